@@ -60,6 +60,11 @@ func (c Claim) admits(sender holder) error {
 	return nil
 }
 
+// sameBeat reports whether a claim has had no beat since it was c, which may be nil.
+func (c *Claim) sameBeat(now Claim) bool {
+	return c != nil && c.holder() == now.holder() && c.Beat == now.Beat
+}
+
 func (c Claim) taken() error {
 	return fmt.Errorf("%w: %s is running %q; let it finish, or pause the rollout", ErrClaimed, c.Driver, c.Action)
 }
@@ -129,6 +134,17 @@ func (c *Client) takeClaim(ctx context.Context, next Claim) (Claim, error) {
 	return c.swapClaim(ctx, last, next)
 }
 
+// rivals returns a blocker for a plan if a live driver holds the claim. A directory that does not answer is a blocker of its own.
+func (c *Client) rivals(ctx context.Context) []string {
+	if h, err := c.headOnce(ctx); err != nil || !h.Claim.Held {
+		return nil
+	}
+	if claim, held, err := c.watchClaim(ctx); err == nil && held {
+		return []string{claim.taken().Error()}
+	}
+	return nil
+}
+
 // swapClaim succeeds only if last is still the claim, and has not had another beat.
 func (c *Client) swapClaim(ctx context.Context, last, next Claim) (Claim, error) {
 	next.Beat, next.Seen, next.Working = last.Beat, time.Now().UTC(), withJoining(nil, last.joining())
@@ -153,7 +169,8 @@ func (c *Client) watchClaim(ctx context.Context) (claim Claim, held bool, err er
 			return now.Claim, true, nil
 		case moved && !stirred:
 			stirred, since, silence = true, time.Now(), 0
-		case silence >= c.lease:
+		case silence >= c.lease, c.lapsed.Load().sameBeat(now.Claim): // a run need not wait again after its plan
+			c.lapsed.Store(&now.Claim)
 			return now.Claim, false, nil
 		}
 		last = now

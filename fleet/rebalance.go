@@ -17,6 +17,8 @@ type Rebalance struct {
 	Policy
 	// Replicas is how many every group is to have.
 	Replicas int
+	// Planned, unless nil, is the plan that the operator has agreed to. The rebalance refuses to make any other change.
+	Planned *Relocation
 	// OnEvent is told of each step, one call at a time.
 	OnEvent func(Event)
 }
@@ -51,6 +53,11 @@ func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 		if err != nil {
 			return err
 		}
+		for _, p := range s.relocation(target.all(), nil).Placements {
+			if r.Planned != nil && !slices.ContainsFunc(r.Planned.Placements, p.equal) {
+				return errNotAsPlanned
+			}
+		}
 		// The aim is recorded first, so that a second run has the same one without being told.
 		if target.Policy != s.dir.Policy || r.Replicas != 0 {
 			if _, err := d.submit(ctx, command{Op: opPolicy, holder: d.holder, Policy: target.Policy, Replicas: r.Replicas}); err != nil {
@@ -77,6 +84,9 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
 		} else if len(s.dir.HeldBy(h.ID)) > 0 {
 			return nil, fmt.Errorf("%w: host %d is down, full, or on a release that the commit left behind; mend it, "+
 				"or move its replicas with `afloat repair` or `afloat host remove`", ErrRefused, h.ID)
+		} else if s.reports[h.ID] != nil && !s.fit(h.ID) {
+			return nil, fmt.Errorf("%w: host %d would get no share, since it is full, or on a release that the commit left behind; "+
+				"see `afloat status`, and mend or stop it", ErrRefused, h.ID)
 		}
 	}
 	policy := Policy{CellSize: cmp.Or(r.CellSize, s.dir.Policy.CellSize), Leaders: cmp.Or(r.Leaders, s.dir.Policy.Leaders)}

@@ -19,7 +19,8 @@ type RollingRestart struct {
 }
 
 // Restart restarts every host on the release that it runs, such as to change a flag, with the same waves and checks as [Client.Forward].
-// It goes on with a restart of the same hosts that was cut off, unless r.Afresh is set. An open rollout stays as it is.
+// It goes on with a restart of the same hosts that was cut off, unless r.Afresh is set, no host is left, or a rollout has run since.
+// An open rollout stays as it is.
 func (c *Client) Restart(ctx context.Context, r Rollout) error { return c.roll(ctx, actionRestart, r) }
 
 // PlanRestart says what [Client.Restart] would do, and changes nothing.
@@ -29,7 +30,7 @@ func (c *Client) PlanRestart(ctx context.Context, r Rollout) (Plan, error) {
 
 func (s *survey) courseOfRestart(r Rollout) (course, error) {
 	c := course{action: actionRestart, only: r.Hosts, restart: s.dir.Restart}
-	if c.restart != nil && !r.Afresh && slices.Equal(c.restart.Only, r.Hosts) {
+	if c.restart != nil && !r.Afresh && slices.Equal(c.restart.Only, r.Hosts) && !c.restart.isOver(s) {
 		return c, nil
 	}
 	c.restart = &RollingRestart{Only: r.Hosts, Boots: map[afloat.HostID]uint64{}}
@@ -43,6 +44,14 @@ func (s *survey) courseOfRestart(r Rollout) (course, error) {
 		}
 	}
 	return c, nil
+}
+
+// isOver reports whether no host is left. To go on with such a restart would restart nothing.
+func (r *RollingRestart) isOver(s *survey) bool {
+	return !slices.ContainsFunc(s.dir.hostIDs(), func(id afloat.HostID) bool {
+		_, listed := r.Boots[id]
+		return listed && (s.reports[id] == nil || r.awaits(s.reports[id]))
+	})
 }
 
 // awaits reports whether a host is still in the start that is to be ended. It may be called on nil.

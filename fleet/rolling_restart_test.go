@@ -61,3 +61,32 @@ func TestACrashBeforeTheDrainDoesNotPassForTheRestart(t *testing.T) {
 		f.expectAll("v1", "flat", "") // and not drained
 	})
 }
+
+func TestARestartThatWasGivenUpDoesNotStandForALaterOne(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*testFleet){
+		"a rollout has run": func(f *testFleet) { f.must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{2}})) },
+		"no host is left":   func(f *testFleet) { f.reboot(2, "v1"); f.awaitHealth(); f.reboot(3, "v1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := startFleet(t, 3, 2, 3, "v1")
+				ctx, kill := context.WithCancel(f.ctx)
+				defer kill()
+				f.mustFail(f.Restart(ctx, Rollout{OnEvent: func(e Event) {
+					if e.Phase == PhaseDone {
+						kill()
+					}
+				}}), context.Canceled)
+				meanwhile(f)
+				f.awaitHealth()
+				before := f.restartCount()
+				f.must(f.Restart(f.ctx, Rollout{}))
+				if n := f.restartCount() - before; n != 3 {
+					t.Errorf("%d restarts, want one of each host", n)
+				}
+			})
+		})
+	}
+}

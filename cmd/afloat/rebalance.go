@@ -35,15 +35,15 @@ The fleet remembers --cell-size, --leaders and --replicas.`,
 			return err
 		}
 		fmt.Fprint(op.out, plan)
-		if *dryRun {
-			return nil
+		if *dryRun || plan.Blocked() != nil {
+			return plan.Blocked()
 		}
-		if len(plan.Placements) > 0 && plan.Blocked() == nil && !*yes {
+		if len(plan.Placements) > 0 && !*yes {
 			if err := op.confirm(ctx, "Move those replicas?"); err != nil {
 				return err
 			}
 		}
-		r.OnEvent = op.printEvent
+		r.OnEvent, r.Planned = op.printEvent, &plan
 		return op.conclude(op.Rebalance(ctx, r), "The fleet is balanced.")
 	})
 }

@@ -54,7 +54,7 @@ With --watch it keeps running, and repairs by itself once a host has been down f
 		}
 		fmt.Fprint(op.out, plan)
 		if *dryRun {
-			return nil
+			return plan.Blocked()
 		}
 		if len(plan.Lost) > 0 && len(plan.Placements)+len(plan.Dead)+len(plan.DeadInUse) > 0 && !*yes {
 			if err := op.confirm(ctx, "Go on without the hosts that do not answer?"); err != nil {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -93,7 +92,7 @@ type rolloutStep struct {
 func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	var r fleet.Rollout
 	f := cmd.Flags()
-	dryRun := f.Bool("dry-run", false, "print the plan, and change nothing")
+	dryRun := f.Bool("dry-run", false, "print the plan, change nothing, and fail if it is blocked")
 	yes := f.Bool("yes", false, "do not ask; only commit does")
 	if s.inPlace {
 		// fleet.Rollout.Afresh says what it gains, why it is off and when to use it. See journal/design/repair.md.
@@ -112,9 +111,9 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 		f.Var((*hostList)(&r.Hosts), "hosts", "work on these `hosts` only, one at a time and in this order")
 		f.DurationVar(&r.Soak, "soak", 0, "watch the fleet's health for this long between waves")
 		f.DurationVar(&r.StartTimeout, "start-timeout", 2*time.Minute, "how long a restarted host has to come up")
-		f.StringVar(&r.RestartCommand, "restart-command", "",
-			"restart hosts with this shell `template` on this machine, not through afloat supervise; it may use {{.ID}}, {{.Zone}}, {{.Admin}}, {{.Release}} and {{.Build}}")
 	}
+	f.StringVar(&r.RestartCommand, "restart-command", "",
+		"restart hosts with this shell `template` on this machine, not through afloat supervise; it may use {{.ID}}, {{.Zone}}, {{.Admin}}, {{.Release}} and {{.Build}}")
 	return operate(cmd, func(ctx context.Context, op operator) error {
 		plan, err := s.plan(op.Client, ctx, r)
 		if err != nil {
@@ -122,19 +121,14 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 		}
 		fmt.Fprintln(op.out, strings.TrimSpace(plan.String()))
 		switch {
-		case s.final && len(plan.Blockers) > 0 && !*yes:
-			return errors.New("the fleet is not ready, and nothing was changed: " + plan.Blockers[0])
-		case *dryRun:
-			return nil
+		case *dryRun, s.final && !*yes && !plan.Committed && plan.Blocked() != nil:
+			return plan.Blocked()
 		case s.final && !*yes && !plan.Committed: // what is left of a commit needs no second answer
 			if err := op.confirm(ctx, "After this, no host can ever run a release that lacks these levels. Commit?"); err != nil {
 				return err
 			}
 		}
-		r.OnEvent = op.printEvent
-		if s.final { // what is committed must be what the operator was shown
-			r.To = plan.Goal
-		}
+		r.OnEvent, r.Planned = op.printEvent, &plan
 		if s.final && !*yes {
 			r.Approve = func([]fleet.Move) error {
 				name, _ := plan.Goal.Program()
@@ -160,6 +154,8 @@ func (s rolloutStep) declareEnds(f *pflag.FlagSet, r *fleet.Rollout) {
 
 func (s rolloutStep) conclusion(plan fleet.Plan, only []afloat.HostID) string {
 	switch {
+	case s.inPlace && len(plan.Done) > 0:
+		return fmt.Sprintf("The restart is finished. %d hosts were not restarted now, since they had been after it began; --afresh restarts them too.", len(plan.Done))
 	case s.inPlace:
 		return "The hosts are restarted."
 	case len(only) > 0:

@@ -106,7 +106,8 @@ func TestARolloutIsPausedAndWatchedFromAnotherShell(t *testing.T) {
 	load := r.startTraffic()
 	r.operate("host drain", "--host", 2)
 	r.eventually("the plan names the drained host", func() bool {
-		return strings.Contains(r.operate("rollout forward", "--dry-run"), "host 2, which is drained")
+		plan, err := r.begin("rollout forward", "--dry-run")()
+		return err != nil && strings.Contains(plan, "host 2, which is drained")
 	})
 	r.operate("host undrain", "--host", 2)
 

@@ -31,6 +31,7 @@ func (r rig) rollAllTheWay() {
 	}
 	expectMSet(false)
 	r.refuses("afloat rollout forward", newProgram, r.operatorArgs("rollout commit", "--yes")...)
+	r.refuses("not ready", newProgram, r.operatorArgs("rollout commit", "--yes", "--dry-run")...)
 	r.operate("rollout forward", "--dry-run")
 	r.expectFleet("v1", "flat", "", 1)
 

@@ -1,0 +1,5 @@
+# Checks that changed with the fixes to rollouts
+
+| test | old check | new check | why |
+|---|---|---|---|
+| `TestARolloutIsPausedAndWatchedFromAnotherShell` | `rollout forward --dry-run` beside a drained host names it, and exits with 0. | It names it, and fails. | A dry run fails when its run would be refused ([driver-37](../bugs/driver/driver-37-a-dry-run-that-passes-a-blocked-plan.md)). |
