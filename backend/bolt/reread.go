@@ -13,7 +13,7 @@ import (
 // device has it, with a start's checks. bbolt never changes a page that is in use, and writes all above a changed one anew.
 // So a page that was found sound, with all below it, need not be read again until it has been freed.
 
-// rereadBytes bounds one step, during which nothing can be applied.
+// rereadBytes bounds one step, during which nothing can be applied. It grows with what was written since the last, or the steps might never catch up.
 const rereadBytes = 256 << 10
 
 // soundPage is a page that was found sound, with all below it.
@@ -25,11 +25,11 @@ type soundPage struct {
 
 var errEnough = errors.New("this step has read enough")
 
-// Reread implements [backend.Rereader]. Only the function that it returned last may be used.
+// Reread implements [backend.Rereader]. The functions that it has returned share what they know, and each call of it forgets that.
 func (b *instance) Reread() func(int) (int, bool, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.sound = map[uint64]soundPage{}
+	b.sound, b.writtenBytes = map[uint64]soundPage{}, 0
 	return func(maxBytes int) (read int, done bool, err error) {
 		err = b.use(func() error {
 			if b.sound == nil {
@@ -37,8 +37,10 @@ func (b *instance) Reread() func(int) (int, bool, error) {
 			} else if err := b.leaveCache(); err != nil {
 				return err
 			}
+			stride := min(maxBytes, rereadBytes+2*b.writtenBytes)
+			b.writtenBytes = 0
 			return b.withFile(func(f disk.File, size int64, m meta) (err error) {
-				read, err = b.rereadSome(f, size, m, min(maxBytes, rereadBytes))
+				read, err = b.rereadSome(f, size, m, stride)
 				return err
 			})
 		})

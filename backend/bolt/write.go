@@ -148,6 +148,7 @@ func (b *instance) commit() error {
 	if err := b.tx.Commit(); err != nil {
 		return err
 	}
+	b.writtenBytes += b.heldBytes
 	b.held, b.heldBytes = nil, 0
 	if b.folder != nil {
 		if err := b.folder.Raise(b.head.commits); err != nil {

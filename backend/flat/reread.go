@@ -84,7 +84,7 @@ func (in *instance) readEntriesIn(s *segment) error {
 				continue
 			}
 			if _, err := in.Entries(g.id, first+uint64(i), first+uint64(i), 1); err != nil && !errors.Is(err, backend.ErrNotFound) {
-				return err
+				return &backend.EntryError{Group: g.id, Index: first + uint64(i), Err: err}
 			}
 		}
 	}

@@ -42,6 +42,7 @@ func (b *instance) prepare() error {
 	var newestLog string
 	var newest wal.NumWAL
 	for _, info := range list {
+		b.files.copies.addMarker(filepath.Join(dir, info.Name))
 		number, _, isLog := wal.ParseLogFilename(info.Name)
 		if isLog && number >= newest {
 			newest, newestLog = number, info.Name

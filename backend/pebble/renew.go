@@ -3,6 +3,9 @@ package pebble
 import (
 	"bytes"
 	"errors"
+	"io/fs"
+	"path/filepath"
+	"strings"
 	"sync"
 )
 
@@ -20,8 +23,8 @@ func (b *instance) Renew() (bytes int, done bool, err error) {
 	return 0, true, errors.Join(err, b.folder.Renew())
 }
 
-// copies has what was written to each file that holds no data, by name. Those are the manifest and the
-// options, which each opening writes anew and only ever appends to, and which Pebble cannot be asked to write again.
+// copies has what was written to each file that holds no data, by name. Those are the manifest and the options, which each opening
+// writes anew and only ever appends to, and the markers, which are empty. Pebble cannot be asked to write any of them again.
 type copies struct {
 	sync.Mutex
 	of map[string][]byte
@@ -32,6 +35,15 @@ func (c *copies) add(name string, b []byte) {
 		c.Lock()
 		defer c.Unlock()
 		c.of[name] = append(c.of[name], b...)
+	}
+}
+
+// addMarker notes a file if it is one of those whose names tell Pebble its format and its manifest.
+func (c *copies) addMarker(path string) {
+	if strings.HasPrefix(filepath.Base(path), "marker.") {
+		c.Lock()
+		defer c.Unlock()
+		c.of[path] = []byte{}
 	}
 }
 
@@ -48,12 +60,17 @@ func (c *copies) move(from, to string) {
 	delete(c.of, from)
 }
 
-// mendCopies writes each file again that does not begin with its copy. A crash in that changes no sound byte.
+// mendCopies writes each file again that is gone, or does not begin with its copy. A crash in that changes no sound byte.
 func (fsys *files) mendCopies() error {
 	fsys.copies.Lock()
 	defer fsys.copies.Unlock()
 	for name, want := range fsys.copies.of {
 		f, err := fsys.fs.Edit(name)
+		if errors.Is(err, fs.ErrNotExist) && !fsys.isOpen(name) && fsys.fuse.err() == nil { // Pebble would go on writing to the one that is open
+			if f, err = fsys.fs.Create(name); err == nil {
+				fsys.fuse.change(func() error { return errors.Join(f.Sync(), fsys.fs.SyncDir(fsys.dir)) })
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -70,4 +87,13 @@ func (fsys *files) mendCopies() error {
 		_ = f.Close() // what had to be durable was synced
 	}
 	return fsys.fuse.err()
+}
+
+func (fsys *files) isOpen(name string) bool {
+	for f := range fsys.opened.Range {
+		if f.(*file).name == name {
+			return true
+		}
+	}
+	return false
 }

@@ -15,12 +15,12 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// rereader reads what a start would, after a Flush has left it no log to replay: INSTANCE, the tables, the manifest and the options.
+// rereader reads what a start would, after a Flush has left it no log to replay: INSTANCE, the tables, the manifest, the markers and the options.
 // It also opens each value file, which Pebble may have done long ago. It reads all of one that a compaction
 // has written, since whoever compared those entries may have read the originals.
 type rereader struct {
 	b *instance
-	// sound has the tables and value files that have been read, and appended how much has been of each other file.
+	// sound has the tables and value files that are done with, and appended how much has been of each other file.
 	sound    map[string]bool
 	appended map[string]int
 }
@@ -49,6 +49,7 @@ func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
 		// A file that has been compacted meanwhile may have been read while it was being deleted.
 		if paths, err = r.b.filesInUse(); err == nil && slices.Contains(paths, path) {
 			err = failure
+			_, r.sound[path] = errors.AsType[*backend.EntryError](failure) // so that the next call goes on
 		}
 		return bytes, false, err
 	}
@@ -81,35 +82,49 @@ func (r *rereader) check(path string) (int, error) {
 		content, err := b.readTable(path)
 		return len(content), err
 	}
-	if sum, copied := b.files.copiedValues.Load(path); copied {
-		content, err := disk.ReadFile(b.options.Bulk, path)
-		if err == nil && sum != crc32.ChecksumIEEE(content) {
-			err = notAsWritten(path)
-		}
-		return len(content), err
-	}
 	if _, err := b.files.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return 0, nil // stock Pebble may have rewritten it under another number: see countValueFiles
+		if b.renumbered[filepath.Base(path)] {
+			return 0, nil
+		}
+		return 0, classify(err)
 	}
-	return disk.PageBytes, b.files.tryValueFile(path)
+	read, err := r.checkValues(path)
+	if err != nil { // a start needs only the file's name
+		err = &backend.EntryError{Err: err}
+	}
+	return read, err
 }
 
-// checkCopies holds the manifest and the options to what was written. Each opening writes them anew, so only the next would read them.
+func (r *rereader) checkValues(path string) (int, error) {
+	sum, copied := r.b.files.copiedValues.Load(path)
+	if !copied {
+		return disk.PageBytes, r.b.files.tryValueFile(path)
+	}
+	content, err := disk.ReadFile(r.b.options.Bulk, path)
+	if err == nil && sum != crc32.ChecksumIEEE(content) {
+		err = notAsWritten(path)
+	}
+	return len(content), err
+}
+
+// checkCopies holds the manifest and the options to what was written, and looks for the markers. Only the next opening would read those.
 func (r *rereader) checkCopies() (read int, err error) {
 	copies := r.b.files.copies.all()
 	for path, want := range copies {
 		from := r.appended[path]
-		if from == len(want) {
+		if from == len(want) && from > 0 {
 			continue
 		}
 		from -= from % disk.PageBytes // the last page has been written again
 		found := make([]byte, len(want)-from)
 		f, err := r.b.options.FS.Open(path)
 		if err == nil {
-			_, err = f.ReadAt(found, int64(from))
+			if len(found) > 0 {
+				_, err = f.ReadAt(found, int64(from))
+			}
 			_ = f.Close() // nothing was written
 		}
-		if errors.Is(err, io.EOF) || err == nil && !bytes.Equal(found, want[from:]) {
+		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(found, want[from:]) {
 			err = notAsWritten(path)
 		}
 		if err != nil && r.b.files.copies.all()[path] != nil { // or else it has just been replaced

@@ -61,12 +61,17 @@ func (b *instance) checkValueFiles() error {
 		return err
 	}
 	levels, err := b.db.SSTables()
+	b.renumbered = map[string]bool{}
+	absent := ""
 	for _, table := range slices.Concat(levels...) {
 		for _, id := range table.GetBlobReferenceFiles() {
 			if name := valueFileName(uint64(id)); !present[name] {
-				return b.countValueFiles(name)
+				absent, b.renumbered[name] = name, true
 			}
 		}
+	}
+	if absent != "" {
+		return b.countValueFiles(absent)
 	}
 	return classify(err)
 }

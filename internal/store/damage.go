@@ -286,14 +286,11 @@ func (s *Store) confirm(c *suspect, cause error) bool {
 	if c.damage != nil {
 		return false
 	}
-	if !errors.Is(cause, backend.ErrDamaged) {
-		cause = fmt.Errorf("%w: %w", backend.ErrDamaged, cause)
-	}
 	what, index := "entry", c.first
 	if c.blob != 0 {
 		what, index = "the snapshot at", c.account.state.Snapshot.Index
 	}
-	c.damage = &Damage{c.group, index, c.blob, fmt.Errorf("%s %d of group %d cannot be read: %w", what, index, c.group, cause)}
+	c.damage = &Damage{c.group, index, c.blob, fmt.Errorf("%s %d of group %d cannot be read: %w", what, index, c.group, asDamaged(cause))}
 	s.damage.found++
 	return true
 }

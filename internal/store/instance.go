@@ -19,6 +19,7 @@ type instance struct {
 	// sharer is the same backend, or nil if it does not share its blobs.
 	sharer  backend.Sharer
 	dir     string
+	names   *names
 	reserve *reserve // that of its disk
 	// readsBackFromFiles says that it has no memory to answer a read-back from. Where no sum covers its entries (given.go), that read-back is their proof.
 	readsBackFromFiles bool
@@ -26,8 +27,10 @@ type instance struct {
 	pacing atomic.Int32
 	// isMirror makes what it syncs leave the page cache.
 	isMirror atomic.Bool
-	// tidying is held to reclaim space or delete blobs.
+	// tidying is held to reclaim space, delete blobs or reread.
 	tidying sync.Mutex
+	// renewing is set during a call of Renew.
+	renewing atomic.Bool
 	// undeleted are the dead blobs whose deletion has failed. They are under that lock.
 	undeleted []backend.BlobID
 
@@ -91,6 +94,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		}
 	}
 	i := &instance{id: p.instance, store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}, arrivals: map[backend.BlobID]arrival{}}
+	i.names = newNames(s.options.FS)
 	if p.parent != "" {
 		i.reserve = &reserve{fs: s.options.FS, path: p.reservePath()}
 		i.reserve.measure()
@@ -124,6 +128,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
 	}
+	i.names.locked(func() { i.names.learning = false })
 	_, holdsEntries := i.Backend.(backend.Flusher)
 	i.readsBackFromFiles = driver.ReadsFromFiles && !holdsEntries
 	if driver.SharesBlobs {

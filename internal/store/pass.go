@@ -84,6 +84,9 @@ type session struct {
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
 	approach approach
+	// rereadBegun is set while routineReread is under way: see rereadIfDue.
+	rereadBegun   bool
+	routineReread rereading
 	// diskBytes is the mirror's size, which is next asked for at measureAt.
 	diskBytes int64
 	measureAt time.Duration
@@ -131,6 +134,9 @@ func (m *mirror) work(pending bool) (effort, error) {
 	if err := m.apply(); err != nil {
 		return did, err
 	}
+	if found, err := m.watchNames(); found {
+		return laboured, err
+	}
 	if m.overstated { // the writer has cut what was verified
 		if err := m.saveVerified(); err != nil {
 			return did, err
@@ -169,8 +175,12 @@ func (m *mirror) work(pending bool) (effort, error) {
 			return did, err
 		}
 	}
+	reread, err := m.rereadIfDue(written)
+	if err != nil {
+		return did, err
+	}
 	more, err := m.s.tidy(m.instance)
-	if more {
+	if more || reread {
 		did = laboured
 	} else if moved {
 		did = progress
@@ -204,10 +214,10 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		m.verifyAbreast()
 		switch err := m.takeTurns(m.verifySome); {
 		case err == nil && len(m.todo) == 0:
-			if m.awaitsMending() {
-				return false, nil
+			if waits, err := m.awaitsCheck(); waits || m.awaitsMending() {
+				return false, err
 			}
-			if done, err := m.rereadSome(); !done {
+			if done, err := m.rereadForSwitch(); !done {
 				return true, err
 			}
 			return m.endPass(pending)
@@ -325,11 +335,12 @@ func (m *mirror) reopen() (bool, error) {
 	if err := m.evict(); err != nil {
 		return true, err
 	}
-	if _, _, err := m.open(asMirror); err != nil {
+	_, blobs, err := m.open(asMirror)
+	if err = cmp.Or(err, m.verifyBlobs(blobs)); err != nil {
 		return true, err
 	}
 	m.inheritArrivals(before)
-	m.mustReopen, m.passBytes, m.approach.reread = false, 0, nil
+	m.mustReopen, m.passBytes, m.approach.reread, m.rereadBegun = false, 0, nil, false
 	m.enter(copying)
 	return true, m.verifyRecords()
 }

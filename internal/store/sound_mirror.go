@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -62,6 +63,20 @@ func termAt(state *backend.State, index uint64) uint64 {
 		}
 	}
 	return term
+}
+
+// awaitsCheck reports whether a verification that was asked for has yet to learn that the authority is complete, or is damaged.
+func (m *mirror) awaitsCheck() (bool, error) {
+	switch c := m.check; {
+	case !m.requested || c == nil:
+	case !c.ended():
+		return true, nil
+	case errors.Is(c.err, backend.ErrDamaged):
+		m.passedOver = true
+	case c.err != nil:
+		return true, fmt.Errorf("check the authority: %w", c.err)
+	}
+	return false, nil
 }
 
 // awaitsMending reports whether a verification should wait before it ends. It has passed over damage, and

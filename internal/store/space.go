@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"math/bits"
 	"slices"
 	"time"
@@ -154,6 +155,7 @@ func (s *Store) measureSpace(authority *instance) {
 func (s *Store) noteLogged(bytes int) {
 	s.space.loggedBytes += int64(bytes)
 	s.space.shortBytes += int64(bytes)
+	s.checks.loggedBytes += bytes
 	if s.space.unwatchedBytes += int64(bytes); s.space.unwatchedBytes > s.authority.reserve.pieces(4) {
 		signal(s.spaceWake)
 	}
@@ -272,7 +274,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 		writesNeed = mirrorNeeds // so that the verdict does not flap
 	}
 	// The mirror may have the only sound copy of what the authority cannot read, so it stays until that is replaced.
-	expendable := len(s.knownDamage()) == 0
+	expendable := s.knownFault() == nil
 	if beside && expendable { // its room is there to be had, and will be before the reserve runs out
 		writesNeed -= s.progress.mirrorBytes
 	}
@@ -302,8 +304,12 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	half := reserve.pieces(appendAllowance / 2)
 	switch {
 	case short && expendable && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
-		s.space.lasted, s.space.shortBytes = 0, 0
+		if r.mirror.created {
+			s.prepareDeletion().urgent = true
+		}
 		return s.evictMirror
+	case short && expendable && s.space.lasted >= lasting/2 && r.mirror.created:
+		s.prepareDeletion()
 	case roomy && s.space.lasted >= doubled(lasting, time.Hour, s.space.returns):
 		s.space.lasted = 0
 		s.space.returns++
@@ -312,10 +318,23 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	return nil
 }
 
-// evictMirror drops the mirror to make room, and records why there is none.
+// evictMirror drops the mirror to make room, once the authority has been found complete, and records why there is none.
 func (s *Store) evictMirror() {
-	doomed := s.current().mirror
-	err := s.amend(func(r *record) error {
+	doomed, err := s.current().mirror, error(nil)
+	if doomed.created {
+		err = s.clearDeletion()
+	}
+	if errors.Is(err, errChecking) {
+		return
+	}
+	s.mu.Lock()
+	s.space.lasted, s.space.shortBytes = 0, 0
+	s.mu.Unlock()
+	if err != nil {
+		s.log.Warn("the disk is nearly full, but the mirror is kept, since the authority may not be complete", "err", err)
+		return
+	}
+	err = s.amend(func(r *record) error {
 		if r.mirror.instance != doomed.instance || !doomed.exists() {
 			return errUnchanged
 		}

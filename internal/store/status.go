@@ -126,11 +126,14 @@ func (s *Store) Status() Status {
 		ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 		DiskBytes: s.space.usedBytes, FreeBytes: s.space.freeBytes,
 		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted, Kept: s.keptStatus(r),
-		DamageFound: s.damage.found, ScrubbedBytes: s.scrubbed.bytes, ScrubPasses: s.scrubbed.passes,
+		DamageFound: s.damage.found, ScrubbedBytes: s.scrubbed.bytes, ScrubPasses: s.scrubbed.passes, CheckedBytes: s.checks.bytes,
 	}
 	status.MirrorUnsynced = status.MirrorAttached && s.lacksWitness()
 	if damage := s.knownDamage(); len(damage) > 0 {
 		status.Damaged, status.Damage = len(damage), damage[0].Err.Error()
+	}
+	if fault := s.startFault(); fault != nil {
+		status.Damaged, status.Damage = status.Damaged+1, fault.Error()
 	}
 	if s.authority != nil {
 		status.ReserveBytes = s.authority.reserve.heldBytes.Load()

@@ -41,8 +41,8 @@ type approach struct {
 	close bool
 	tries int
 	tryAt time.Duration
-	// reread is from [backend.Rereader], or nil. rereadBytes is how much that has read.
-	reread      func(int) (int, bool, error)
+	// rereadBytes is how much reread has read.
+	reread      rereading
 	rereadBytes int64
 }
 
@@ -91,6 +91,7 @@ func (m *mirror) intend(pending bool) {
 		return
 	}
 	for _, c := range m.shadows {
+		c.blob.linked = c.blob.linked && m.sharesFile(c.blob.id)
 		c.doubt()
 	}
 	if m.cached = true; m.phase == verifying {
@@ -122,6 +123,9 @@ func (m *mirror) nearSwitch() (bool, error) {
 		return false, nil
 	}
 	if left.blobBytes > 0 || max(int64(m.passBytes), left.leftBytes) > nearBytes && a.rounds < nearRounds {
+		return true, nil
+	}
+	if m.verifyIfLost(m.names.forgetLost()) { // Under the hold there is time only for the open files.
 		return true, nil
 	}
 	switches := m.tally.switches
@@ -241,7 +245,7 @@ func (m *mirror) proveEqual(h *hold) error {
 		return err
 	}
 	for done := false; !done && m.s.holds(h); {
-		if done, err = m.rereadSome(); err != nil {
+		if done, err = m.rereadForSwitch(); err != nil {
 			return err
 		}
 	}
@@ -303,6 +307,7 @@ func (m *mirror) swap(held time.Duration) {
 		c.digests, c.sums, c.inherited = sums, nil, 0
 	}
 	m.rereading, m.cached = true, true
+	m.rereadDue, m.rereadBegun = true, false
 	m.tally.switches++
 	m.tally.hold = held
 	m.writing.Lock()

@@ -148,6 +148,20 @@ func (m *mirror) verifyRecords() error {
 	return compareRecords(given, stored)
 }
 
+// verifyBlobs checks that an opening has found all the snapshots that the mirror was given.
+func (m *mirror) verifyBlobs(found []backend.Blob) error {
+	chunks := map[backend.BlobID]int{}
+	for _, b := range found {
+		chunks[b.BlobID] = b.Chunks
+	}
+	for _, g := range slices.Sorted(maps.Keys(m.shadows)) {
+		if b := &m.shadows[g].blob; chunks[b.id] < b.chunks {
+			return mismatchIn(g, "snapshot: its file is missing")
+		}
+	}
+	return nil
+}
+
 func (m *mirror) records() ([]backend.Replica, error) {
 	stored, err := m.Replicas()
 	if err != nil {
@@ -164,23 +178,43 @@ func unlessPassing(err, verdict error) error {
 	return verdict
 }
 
-// rereadSome has a mirror that is about to be switched to read on in what its next start would need, such as votes.
-func (m *mirror) rereadSome() (done bool, err error) {
-	rereader, ok := m.Backend.(backend.Rereader)
-	if !ok || !m.approach.pending {
+// rereadForSwitch has a mirror that is about to be switched to read on in what its next start would need, such as votes.
+func (m *mirror) rereadForSwitch() (done bool, err error) {
+	if !m.approach.pending {
 		return true, nil
-	}
-	if m.approach.reread == nil {
-		m.approach.reread = rereader.Reread()
 	}
 	m.tidying.Lock()
 	defer m.tidying.Unlock()
-	bytes, done, err := m.approach.reread(m.stride)
+	bytes, done, err := m.rereadSome(&m.approach.reread, m.stride)
 	m.approach.rereadBytes += int64(bytes)
-	if m.spent += bytes; err != nil {
-		return false, unlessPassing(err, mismatch("it could not be opened again: "+err.Error()))
+	m.spent += bytes
+	return done, unopenable(err)
+}
+
+// rereadIfDue does a step of the same after a switch, and in each pass of the scrub. Those read the entries by themselves.
+// It reads more than was written since the last step, so that it ends under any load. It reports whether it did anything.
+func (m *mirror) rereadIfDue(written int) (bool, error) {
+	switch {
+	case m.full || m.approach.pending, !m.rereadDue && !m.rereadBegun:
+		return false, nil
+	case !m.rereadBegun:
+		m.rereadDue, m.rereadBegun, m.routineReread, m.cached = false, true, nil, true
+		return true, m.leaveMemory()
 	}
-	return done, nil
+	m.tidying.Lock()
+	bytes, done, err := m.rereadSome(&m.routineReread, m.stepBytes()+2*written)
+	m.tidying.Unlock()
+	m.s.budget.Spend(bytes)
+	m.rereadBegun = !done
+	return true, unopenable(hindersStart(err))
+}
+
+// unopenable is the verdict on a mirror whose next start would fail.
+func unopenable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return unlessPassing(err, mismatch("it could not be opened again: "+err.Error()))
 }
 
 // readMirror reads entries that should add up to so many bytes. A checksum that

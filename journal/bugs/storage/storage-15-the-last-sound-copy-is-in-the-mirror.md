@@ -11,7 +11,7 @@ The two come together, since a repair needs room.
 
 **The cost.** If the repair does not fit beside the mirror, the host is full until an operator makes room, moves the replica or rolls the store back. After a failed write the operator must `abort` and `migrate`, once the damage is repaired.
 
-**What is left.** Damage that nobody has read yet, or not since the last start, protects nothing. Nothing takes the entry from the mirror by itself.
+**What is left.** Damage that nobody had read protected nothing, until [storage-41](storage-41-the-sound-copy-was-dropped.md). Nothing takes the entry from the mirror by itself.
 
 **Attack.** Someone else found more ways to the same loss, each with a test in `shortage_test.go` that failed.
 - `storage drop`, a commit, a `migrate` into another folder, and the `abort` that a mismatch advises all deleted the mirror. Each is now refused while there is known damage, and the commit asks again (`TestNoCommandDeletesTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry`).

@@ -1,0 +1,357 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// A copy is complete if a fresh start from its files, by name and from the device, would give the canonical form that it has now.
+// That takes three things: the files have their names (names.go), what only a start reads is as it was written
+// ([instance.rereadSome]), and every entry and snapshot can be read. The mirror's own passes see to those (verify.go).
+// This file checks the authority, for the scrub, for `storage verify`, and before any other copy is deleted.
+
+// verdictTime is how long after its end a check may clear a deletion that asks only now and then.
+const verdictTime = 30 * time.Second
+
+// scope says how much of the authority a check reads.
+type scope int
+
+const (
+	startOnly scope = iota + 1
+	wholeCopy
+)
+
+var errChecking = errors.New("the authority is being checked")
+
+// check is one check of the authority. It is under Store.mu, and the rest never changes once done is closed.
+type check struct {
+	scope scope
+	// urgent means that it is not paced, since the disk is waiting for the mirror's room.
+	urgent bool
+	done   chan struct{}
+
+	instance uint64
+	endedAt  time.Duration
+	// err is nil if the copy is complete. It matches [backend.ErrDamaged] unless the check itself has failed.
+	err error
+}
+
+func (c *check) ended() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// checks is under Store.mu.
+type checks struct {
+	// next has not begun, so all who ask before it does can share it. It may be nil.
+	next *check
+	// clearing is the one that the store's own deletions wait for, or nil.
+	clearing *check
+	// fault says why a start could not open the instance faulty, until a check finds that it could. That is tried at retryAt.
+	fault            error
+	faulty           uint64
+	retryAt, backoff time.Duration
+	bytes            int64 // read since the store was opened
+	// loggedBytes were saved since the last step. A step reads more than that, so that a check ends under any load.
+	loggedBytes int
+}
+
+// checking is how far the check under way has come. Only [Store.checkStep] uses it.
+type checking struct {
+	*check
+	of     *instance
+	stage  checkStage
+	reread rereading
+	// renewed and flushed say that the check has come as far as to have the backend do that.
+	renewed, flushed bool
+	walk             walk
+	damage           error // the first that the walk has met
+}
+
+type checkStage int
+
+const (
+	leavingMemory checkStage = iota
+	readingStart
+	renewing
+	readingAll
+)
+
+// rereading is an instance's function from [backend.Rereader], or nil until that is first needed.
+type rereading func(maxBytes int) (bytes int, done bool, err error)
+
+// rereadSome reads on in what only the instance's next start would read, and ends with the names of its open files. It needs the lock for tidying.
+func (i *instance) rereadSome(next *rereading, maxBytes int) (bytes int, done bool, err error) {
+	if rereader, ok := i.Backend.(backend.Rereader); ok {
+		if *next == nil {
+			*next = rereader.Reread()
+		}
+		if bytes, done, err = (*next)(maxBytes); !done || err != nil {
+			return bytes, false, err
+		}
+	}
+	err = i.names.checkOpen()
+	return bytes, err == nil, err
+}
+
+// hindersStart returns an error of rereadSome unless that is only about entries, which a start does not read.
+func hindersStart(err error) error {
+	if _, ok := errors.AsType[*backend.EntryError](err); ok {
+		return nil
+	}
+	return err
+}
+
+// askForCheck returns a check that begins after this call.
+func (s *Store) askForCheck(of scope) *check {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.nextCheck(of)
+}
+
+// nextCheck is askForCheck for a caller that holds mu.
+func (s *Store) nextCheck(of scope) *check {
+	if s.checks.next == nil {
+		s.checks.next = &check{done: make(chan struct{})}
+	}
+	s.checks.next.scope = max(s.checks.next.scope, of)
+	signal(s.checkWake)
+	return s.checks.next
+}
+
+// awaitCheck returns a check's outcome. Without Run it does the work itself.
+func (s *Store) awaitCheck(c *check) error {
+	s.mu.Lock()
+	running := s.running
+	s.mu.Unlock()
+	for !running && !c.ended() {
+		if !s.checkStep() {
+			return cmp.Or(s.Err(), ErrClosed)
+		}
+	}
+	select {
+	case <-c.done:
+		return c.err
+	case <-s.failed:
+		return s.Err()
+	case <-s.quit:
+		return ErrClosed
+	}
+}
+
+// prepareDeletion has the check begin that clearDeletion will wait for. It needs mu.
+func (s *Store) prepareDeletion() *check {
+	c := s.checks.clearing
+	if c == nil || c.ended() && (c.instance != s.authority.id || s.options.Now() > c.endedAt+verdictTime) {
+		s.checks.clearing = s.nextCheck(wholeCopy)
+	}
+	return s.checks.clearing
+}
+
+// clearDeletion returns nil once the store may delete another copy by itself, and errChecking until that is known.
+func (s *Store) clearDeletion() error {
+	s.mu.Lock()
+	if known := s.knownFault(); known != nil {
+		s.mu.Unlock()
+		return known
+	}
+	c, running := s.prepareDeletion(), s.running
+	s.mu.Unlock()
+	if running && !c.ended() {
+		return errChecking
+	}
+	err := s.awaitCheck(c)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.checks.clearing == c {
+		s.checks.clearing = nil
+	}
+	return err
+}
+
+// knownFault returns damage that the authority is known to have, or nil. It needs mu.
+func (s *Store) knownFault() error {
+	if damage := s.knownDamage(); len(damage) > 0 {
+		return damage[0].Err
+	}
+	return s.startFault()
+}
+
+// startFault returns why the authority is known not to open again, or nil. It needs mu.
+func (s *Store) startFault() error {
+	if s.authority == nil || s.authority.id != s.checks.faulty {
+		return nil
+	}
+	return s.checks.fault
+}
+
+// checkStep does one step of checking the authority, and reports whether there was one. It has
+// a goroutine to itself, so that a mirror that hangs cannot hold up its own deletion.
+func (s *Store) checkStep() bool {
+	s.checkMu.Lock()
+	defer s.checkMu.Unlock()
+	c := &s.checking
+	s.mu.Lock()
+	authority := s.borrowForBackground()
+	if authority != nil && c.check == nil {
+		if s.startFault() != nil && s.options.Now() >= s.checks.retryAt {
+			s.nextCheck(startOnly)
+		}
+		c.check, s.checks.next = s.checks.next, nil
+	}
+	paced, stride := c.check != nil && !c.urgent, stepBytes+2*min(s.checks.loggedBytes, 16*stepBytes)
+	s.checks.loggedBytes = 0
+	s.mu.Unlock()
+	if authority == nil {
+		return false
+	}
+	defer s.giveBack(authority)
+	if c.check == nil {
+		return false
+	} else if c.of != authority { // it has just begun, or the store has switched
+		*c = checking{check: c.check, of: authority}
+	}
+
+	bytes, done, err := s.checkSome(c, stride)
+	s.mu.Lock()
+	s.checks.bytes += int64(bytes)
+	if done || err != nil {
+		c.instance, c.endedAt, c.err = authority.id, s.options.Now(), err
+		close(c.done)
+		*c = checking{}
+		signal(s.mirrorWake)
+		signal(s.spaceWake)
+	}
+	s.mu.Unlock()
+	if paced {
+		s.budget.Spend(bytes + turnCostBytes)
+	}
+	return true
+}
+
+func (s *Store) checkSome(c *checking, stride int) (bytes int, done bool, err error) {
+	switch c.stage {
+	case leavingMemory:
+		c.stage = readingStart
+		return 0, false, s.leaveMemory(c)
+	case readingStart:
+		return s.checkStart(c, stride)
+	case renewing:
+		if s.renew(c.of) {
+			c.stage, c.renewed, c.reread = leavingMemory, true, nil
+		}
+		return 0, false, nil
+	}
+	return s.checkPiece(c)
+}
+
+// leaveMemory sees to it that the check's reads come from the device. A flush waits for room, so a disk that needs the mirror's room goes without.
+func (s *Store) leaveMemory(c *checking) error {
+	if err := s.amend(s.unlessRecordReads); err != nil {
+		return err
+	}
+	if flusher, ok := c.of.Backend.(backend.Flusher); ok && c.flushed && !s.Space().Full && s.Space().Pressure < 1 {
+		if err := flusher.Flush(); err != nil {
+			return err
+		}
+	}
+	if c.scope == startOnly {
+		return disk.EvictUnshared(s.fs, c.of.dir)
+	}
+	return disk.EvictAll(s.fs, c.of.dir)
+}
+
+// checkStart reads on in what only a start would. If that is damaged, the backend writes it afresh from its memory, and it is read once more.
+func (s *Store) checkStart(c *checking, stride int) (bytes int, done bool, err error) {
+	if !c.of.tidying.TryLock() { // whoever has it may be waiting for the budget, or for room
+		s.pause()
+		return 0, false, nil
+	}
+	bytes, done, err = c.of.rereadSome(&c.reread, stride)
+	c.of.tidying.Unlock()
+	err = hindersStart(err)
+	_, holdsEntries := c.of.Backend.(backend.Flusher)
+	damaged := unreadable(err) || errors.Is(err, fs.ErrNotExist)
+	switch {
+	case damaged && !c.renewed:
+		s.log.Error("what the next start will read is damaged, and is written again from memory; check the disk", "err", err)
+		c.stage = renewing
+		return bytes, false, nil
+	case damaged:
+		err = fmt.Errorf("a restart could not open %s: %w", c.of.dir, asDamaged(err))
+		s.log.Error("the authority is damaged beyond what it can write again; move the replicas, or switch to the mirror", "err", err)
+	case !done:
+		return bytes, false, err
+	case holdsEntries && !c.flushed: // Only now, since a flush may set off a compaction, which must not meet damage.
+		c.stage, c.flushed = leavingMemory, true
+		return bytes, false, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.checks.backoff = min(max(2*s.checks.backoff, recheckInterval), lastRetry); err == nil {
+		s.checks.backoff = 0
+	}
+	s.checks.fault, s.checks.faulty, s.checks.retryAt = err, c.of.id, s.options.Now()+s.checks.backoff
+	c.stage = readingAll
+	if c.damage = err; c.scope == startOnly {
+		return bytes, true, err
+	}
+	return bytes, false, nil
+}
+
+// checkPiece reads the next entries, or the next chunk of a snapshot. It goes on past damage, so that all of that is listed for repair.
+func (s *Store) checkPiece(c *checking) (bytes int, done bool, err error) {
+	s.mu.Lock()
+	p, more := s.nextPiece(&c.walk)
+	sequence := s.sequence
+	s.mu.Unlock()
+	if !more {
+		return 0, true, cmp.Or(c.damage, c.of.names.checkOpen())
+	}
+	before := c.walk.turn
+	if bytes, err = s.readPiece(&c.walk.turn, c.of, p); err == nil {
+		return bytes, false, nil
+	}
+	s.mu.Lock()
+	stored, written := s.newSuspect(p, 0) != nil, s.applying || s.sequence != sequence
+	s.mu.Unlock()
+	switch {
+	case !stored:
+	case p.blob == 0 && errors.Is(err, backend.ErrNotFound) && written: // a part has been dropped meanwhile, and the rest is still to be read
+		c.walk.turn = before
+		s.pause()
+	case !unreadable(asDamage(err)):
+		return bytes, true, err
+	case c.damage == nil:
+		c.damage = fmt.Errorf("group %d cannot be read: %w", p.group, asDamaged(err))
+	}
+	return bytes, false, nil
+}
+
+// pause lets a moment pass if other goroutines are at work on the store.
+func (s *Store) pause() {
+	s.mu.Lock()
+	running := s.running
+	s.mu.Unlock()
+	if running {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// asDamaged makes an error match [backend.ErrDamaged].
+func asDamaged(err error) error {
+	if errors.Is(err, backend.ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", backend.ErrDamaged, err)
+}

@@ -1,0 +1,319 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// onBoth returns a store that serves from one backend, and has been on the other. Both have a snapshot, and entries in all kinds of file.
+func onBoth(t *testing.T, authority, mirror string) *rig {
+	r := newRig(t, 1, mirror, authority).shareBlobs(true)
+	if authority == "bolt" || mirror == "bolt" {
+		r.options.Dir, r.options.FS = t.TempDir(), nil
+	}
+	r.open()
+	r.write(r.create(1, 10, 100))
+	r.snapshot(1, 5000)
+	r.write(r.extend(1, 10, 100))
+	r.migrate(authority)
+	r.write(r.create(2, 10, 100))
+	r.idle()
+	r.write(r.extend(2, 10, 100))
+	r.write(r.extend(2, 1, 100))
+	return r
+}
+
+// fileOf returns the last of an instance's files whose path, from its folder on, has a word in it.
+func (r *rig) fileOf(p place, word string) string {
+	r.t.Helper()
+	dir := p.dir(r.options.Dir)
+	all := files(r.t, r.Store.options.FS, dir)
+	for _, path := range slices.Backward(slices.Sorted(maps.Keys(all))) {
+		if strings.Contains(path[len(dir):], word) && (all[path] != "" || strings.Contains(word, "marker")) {
+			return path
+		}
+	}
+	r.t.Fatalf("%s has no %s", dir, word)
+	return ""
+}
+
+func (r *rig) lose(p place, word string) {
+	r.t.Helper()
+	r.must(r.Store.options.FS.Remove(r.fileOf(p, word)))
+}
+
+// garble inverts the bytes in the middle of a file. No start can put so many right.
+func (r *rig) garble(p place, word string) {
+	r.t.Helper()
+	fsys, path := r.Store.options.FS, r.fileOf(p, word)
+	content, err := disk.ReadFile(fsys, path)
+	r.must(err)
+	at := len(strings.TrimRight(string(content), "\x00")) / 2
+	wrong := content[at:min(at+16, len(content))]
+	for i := range wrong {
+		wrong[i] ^= 0xff
+	}
+	f, err := fsys.Edit(path)
+	r.must(err)
+	_, err = f.WriteAt(wrong, int64(at))
+	r.must(errors.Join(err, f.Sync(), f.Close()))
+}
+
+// restart ends the process, by a kill where the disk is simulated, and checks what the next start has.
+func (r *rig) restart() {
+	r.t.Helper()
+	if r.options.FS == nil {
+		_ = r.Close()
+	} else {
+		r.crash(false)
+	}
+	r.open()
+	r.wantStanding(backend.Proven)
+	r.check()
+}
+
+type harm struct {
+	backend, file string
+	do            func(*rig, place, string)
+}
+
+func (h harm) other() string {
+	if h.backend == "flat" {
+		return "twin"
+	}
+	return "flat"
+}
+
+func eachHarm(t *testing.T, harms []harm, test func(*testing.T, harm)) {
+	for _, h := range harms {
+		t.Run(h.backend+" "+strings.Trim(h.file, "/"), func(t *testing.T) {
+			t.Parallel()
+			test(t, h)
+		})
+	}
+}
+
+var (
+	lostOpenFiles = []harm{
+		{"flat", ".log", (*rig).lose}, {"pebble", "MANIFEST", (*rig).lose}, {"pebble", "SYNCED", (*rig).lose}, {"bolt", "log.db", (*rig).lose},
+	}
+	// The backend has all of these in its memory.
+	renewableHarms = []harm{
+		{"flat", "index", (*rig).lose}, {"flat", "/index", (*rig).garble},
+		{"pebble", "marker.manifest", (*rig).lose}, {"pebble", "marker.format", (*rig).lose}, {"pebble", "/MANIFEST", (*rig).garble},
+		{"pebble", "INSTANCE", (*rig).lose}, {"pebble", ".sst", (*rig).lose}, {"bolt", "INSTANCE", (*rig).garble},
+	}
+	lostData = []harm{{"flat", "blobs/", (*rig).lose}, {"pebble", "blobs/", (*rig).lose}, {"pebble", "db/00", (*rig).loseValues}, {"bolt", "blobs/", (*rig).lose}}
+	allHarms = slices.Concat(lostOpenFiles, renewableHarms, lostData)
+)
+
+func (r *rig) loseValues(p place, _ string) {
+	for path := range files(r.t, r.disk, filepath.Join(p.dir("/data"), "db")) {
+		if strings.HasSuffix(path, ".blob") {
+			r.must(r.disk.Remove(path))
+		}
+	}
+}
+
+func TestNoSwitchIsMadeToAMirrorThatAStartCouldNotOpen(t *testing.T) {
+	eachHarm(t, allHarms, func(t *testing.T, h harm) {
+		r := onBoth(t, h.other(), h.backend)
+		r.drain()
+		h.do(r, r.current().mirror, h.file)
+		r.must(r.Migrate(h.backend, ""))
+		if r.drain(); r.Status().Authority == h.backend || r.Status().Mismatch == "" {
+			t.Fatalf("%+v", r.Status())
+		}
+		r.restart()
+	})
+}
+
+func TestTheScrubFindsAWayBackThatAStartCouldNotOpen(t *testing.T) {
+	eachHarm(t, allHarms, func(t *testing.T, h harm) {
+		r := onBoth(t, h.other(), h.backend)
+		r.drain()
+		h.do(r, r.current().mirror, h.file)
+		if r.scrubFully(); r.Status().Mismatch == "" || r.Status().MirrorAttached {
+			t.Fatalf("%+v", r.Status())
+		}
+	})
+}
+
+func TestAVerificationOrADropLeavesAnAuthorityThatAStartCanOpen(t *testing.T) {
+	for name, command := range map[string]func(*rig){
+		"verify": func(r *rig) { r.must(r.Verify()); r.reach(Following) },
+		"drop":   func(r *rig) { r.must(r.DropMirror()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachHarm(t, append(slices.Clip(renewableHarms), harm{"pebble", ".log", (*rig).garble}), func(t *testing.T, h harm) {
+				r := onBoth(t, h.backend, h.other())
+				h.do(r, r.current().authority, h.file)
+				command(r)
+				if st := r.Status(); st.Damaged > 0 {
+					t.Fatalf("%+v", st)
+				}
+				r.restart()
+			})
+		})
+	}
+}
+
+func TestAMirrorIsNotDroppedWhileTheAuthorityLacksAFile(t *testing.T) {
+	eachHarm(t, slices.Concat(lostOpenFiles, lostData), func(t *testing.T, h harm) {
+		r := onBoth(t, h.backend, h.other())
+		h.do(r, r.current().authority, h.file)
+		r.wantErr(r.DropMirror(), backend.ErrDamaged)
+		if r.drain(); r.Status().Mirror == "" || r.Status().Damaged == 0 {
+			t.Fatalf("%+v", r.Status())
+		}
+	})
+}
+
+func TestNothingDeletesTheMirrorWhileTheAuthorityHasDamageThatNobodyHasRead(t *testing.T) {
+	for name, deletion := range map[string]func(*rig){
+		"drop":     func(r *rig) { r.wantErr(r.DropMirror(), backend.ErrDamaged) },
+		"a move":   func(r *rig) { r.wantErr(r.Migrate("flat", "/elsewhere"), backend.ErrDamaged) },
+		"shortage": func(r *rig) { r.leave(10_000); r.workFor(3 * lasting) },
+		"abort":    func(r *rig) { r.must(r.mirror.leaveToOperator("it differs")); r.wantErr(r.Abort(), backend.ErrDamaged) },
+		"a failure": func(r *rig) {
+			r.failWritesUnder(r.current().mirror)
+			r.write(r.extend(1, 1, 100))
+			r.workFor(lastRetry)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := withWayBack(t)
+			entries, err := r.Entries(1, 50, 50, 1)
+			r.must(err)
+			mirror := r.current().mirror
+			r.rot(r.current().authority, entries[0].Data)
+			if deletion(r); r.current().mirror != mirror {
+				t.Fatalf("the only sound copy is given up: %+v", r.Status())
+			}
+		})
+	}
+}
+
+func TestARollbackToAThirdBackendKeepsTheMirrorOfADamagedAuthority(t *testing.T) {
+	r := withWayBack(t)
+	entries, err := r.Entries(1, 50, 50, 1)
+	r.must(err)
+	r.scrubFully() // After its checkpoint no start reads the entry.
+	before := r.current()
+	r.rot(before.authority, entries[0].Data)
+	r.stopCleanly()
+	r.options.Drivers = append(r.options.Drivers, drivers("third")...)
+	r.wantErr(Rollback(r.options, "third"), backend.ErrDamaged)
+	if r.open(); r.current().mirror != before.mirror {
+		t.Fatalf("the only sound copy is given up: %+v", r.Status())
+	}
+}
+
+func (r *rig) failWritesUnder(p place) {
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, p.dir("/data")) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func TestAStoreStopsOnceAFileThatItWritesHasLostItsNameAndPutsTheFileBack(t *testing.T) {
+	eachHarm(t, append(slices.Clip(lostOpenFiles), harm{"pebble", ".log", (*rig).lose}), func(t *testing.T, h harm) {
+		r := onBoth(t, h.backend, h.other())
+		r.must(r.DropMirror())
+		r.write(r.extend(2, 1, 100))
+		h.do(r, r.current().authority, h.file)
+		r.pass(namesInterval)
+		r.Work()
+		r.wantErr(r.try(Write{Updates: []backend.Update{r.extend(2, 1, 100)}}), backend.ErrDamaged)
+		r.stopCleanly()
+		r.open()
+		r.wantStanding(backend.Proven)
+		r.check()
+	})
+}
+
+func TestAStoreStopsOnceItsAuthoritysFolderOnAnotherDiskIsGone(t *testing.T) {
+	r := started(t)
+	r.must(r.Migrate("twin", "/other"))
+	r.reach(Following)
+	r.must(disk.RemoveAll(r.disk, "/other"))
+	r.workFor(time.Second)
+	r.wantErr(r.Err(), backend.ErrDamaged)
+}
+
+func TestAFileThatOnlyAStartReadsIsWrittenAgainSoonAfterItIsLost(t *testing.T) {
+	harms := slices.DeleteFunc(slices.Clone(renewableHarms), func(h harm) bool { return h.file[0] == '/' || h.backend == "bolt" })
+	harms = append(harms, harm{"flat", "STORE", func(r *rig, _ place, _ string) { r.must(r.disk.Remove("/data/STORE")) }})
+	eachHarm(t, harms, func(t *testing.T, h harm) {
+		r := onBoth(t, h.backend, h.other())
+		r.stopCleanly() // The files that a start has found are watched too.
+		r.open()
+		h.do(r, r.current().authority, h.file)
+		r.workFor(time.Second)
+		r.restart()
+	})
+}
+
+func TestAMirrorThatLosesAFileIsNoLongerCalledAttached(t *testing.T) {
+	eachHarm(t, slices.Concat(lostOpenFiles, lostData), func(t *testing.T, h harm) {
+		r := onBoth(t, h.other(), h.backend)
+		h.do(r, r.current().mirror, h.file)
+		if r.workFor(time.Second); r.Status().Mismatch == "" || r.Status().MirrorAttached || r.Err() != nil {
+			t.Fatalf("%+v", r.Status())
+		}
+	})
+}
+
+// Here the names are looked for, and the authority is checked, without a pause, while the backend rotates, compacts and deletes its files.
+func TestNoCompactionPassesForALossOrForDamage(t *testing.T) {
+	for _, name := range []string{"flat", "pebble", "bolt"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, name)
+			if r.options.Budget.Off = true; name == "bolt" {
+				r.options.Dir, r.options.FS = t.TempDir(), nil
+			}
+			r.open()
+			r.run()
+			defer r.stopCleanly()
+			authority, stop, failures := r.authority, make(chan struct{}), make(chan error, 2)
+			repeat := func(try func() error) {
+				for {
+					select {
+					case <-stop:
+						failures <- nil
+						return
+					default:
+					}
+					if err := try(); err != nil {
+						failures <- err
+						return
+					}
+				}
+			}
+			go repeat(func() error { return r.awaitCheck(r.askForCheck(wholeCopy)) })
+			go repeat(func() error {
+				time.Sleep(50 * time.Microsecond)
+				if lost := authority.names.forgetLost(); lost != "" {
+					return errors.New(lost + " passes for lost")
+				}
+				return authority.names.checkOpen()
+			})
+			r.churn(map[bool]int{false: 400, true: 20_000}[long])
+			close(stop)
+			r.must(errors.Join(<-failures, <-failures))
+			r.check()
+		})
+	}
+}

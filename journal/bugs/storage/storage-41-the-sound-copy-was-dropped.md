@@ -1,0 +1,18 @@
+# storage-41: `storage verify` passed an authority that could not be opened, and `drop` deleted the sound copy
+
+**Who found it.** An independent test of storage, on real processes. It is also what storage-15 had left open.
+
+**How it showed.** 64 bytes go wrong in the authority's Pebble log, Pebble manifest or flat index. `storage verify` and status succeeded, `drop` deleted the mirror, and the next start lost acknowledged writes.
+
+**The cause.** The authority was read through `Entries` and `Replicas`, which answer from memory. A deletion asked only whether damage was already known.
+
+**The fix.** A check of the authority (`internal/store/complete.go`) empties the page cache, reads what a start would, flushes, and reads every entry and snapshot. What only a start reads is written again from memory if it is damaged, and read once more.
+A verification waits for such a check. So does every deletion of another copy: by a command, a commit, a rollback, a shortage, a failed write, or the release of a former authority.
+The check has a goroutine of its own, so a mirror that hangs cannot hold up its own deletion. It may outlast an order, so the host goes on with it, and the command repeats the order while `checked_bytes` grows.
+
+**The tests.** In `complete_test.go`: `TestAVerificationOrADropLeavesAnAuthorityThatAStartCanOpen`, `TestAMirrorIsNotDroppedWhileTheAuthorityLacksAFile`,
+`TestNothingDeletesTheMirrorWhileTheAuthorityHasDamageThatNobodyHasRead` and `TestARollbackToAThirdBackendKeepsTheMirrorOfADamagedAuthority`.
+
+**The cost.** `drop`, `abort` and the last step of a commit take as long as reading the store within the budget, and `Storage.DropMirror` blocks for that long. A disk that fills suddenly may refuse new data until the unpaced reading has ended.
+
+**What is left.** Damage that comes after its bytes were read. A backend without `Rereader` is checked only by its names, entries and snapshots.
