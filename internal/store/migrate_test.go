@@ -410,3 +410,21 @@ func TestCopyingIsTrueFromTheBulkCopyToTheSwitch(t *testing.T) {
 		t.Fatalf("%+v", status)
 	}
 }
+
+func TestAMigrationIntoAFolderSucceedsOnlyIfTheAuthorityEndsUpThere(t *testing.T) {
+	r := started(t)
+	r.must(r.Migrate("flat", "/data"))
+	r.must(r.Migrate("twin", "/first"))
+	r.reach(Following)
+	r.must(r.Migrate("twin", "/first/"))
+	if err := r.Migrate("twin", "/second"); err == nil {
+		t.Fatalf("the move has succeeded, and the authority is in %s", r.current().authority.parent)
+	}
+	r.migrate("flat") // as the refusal advises
+	r.must(r.Migrate("twin", "/second"))
+	r.reach(Following)
+	if got := r.current().authority.parent; got != "/second" {
+		t.Fatalf("the authority is in %q", got)
+	}
+	r.check()
+}
