@@ -44,10 +44,17 @@ func (s *survey) splits() (problems []string) {
 		seen[group] = lead.Incarnation
 	}
 	groups, hosts := map[afloat.GroupID]bool{}, map[afloat.HostID]bool{}
+	var cutOff []string
 	for _, id := range sortedKeys(s.reports) {
 		report := s.reports[id]
 		for _, r := range slices.Concat(report.Led, report.Adrift) { //nolint:gocritic // one copy each does no harm
 			if r.Incarnation == 0 || (r.Leader == 0 && r.Last.Index <= 1) { // it holds nothing
+				continue
+			}
+			if s.dir.awaitsRecord(&r) {
+				if r.Standing != standingStale || s.leads[r.Group] != nil { // a stale one is otherwise a backup like any other
+					cutOff = append(cutOff, s.cutOffAdvice(id, r.Group))
+				}
 				continue
 			}
 			// A stale replica may be the backup that the group is about to be recovered from.
@@ -60,8 +67,10 @@ func (s *survey) splits() (problems []string) {
 			}
 		}
 		for group, others := range report.OtherHistory {
-			groups[group] = true
-			mark(hosts, others)
+			if !s.dir.awaitsRecord(s.adrift(id, group)) {
+				groups[group] = true
+				mark(hosts, others)
+			}
 		}
 	}
 	if len(groups) > 0 {
@@ -69,19 +78,29 @@ func (s *survey) splits() (problems []string) {
 			"or retire them; otherwise stop the hosts that hold the wrong history, move their folders away, and start them again",
 			listed("group", sortedKeys(groups)), listed("host", sortedKeys(hosts))))
 	}
-	for _, p := range s.dir.all() {
-		if s.isUnrecorded(p.Group) && !groups[p.Group] {
-			problems = append(problems, fmt.Sprintf("the last recovery of %s is not on record; run `afloat group recover` on it again, which loses nothing", groupName(p.Group)))
-		}
-	}
+	problems = append(problems, cutOff...)
 	if len(s.retired) > 0 {
 		problems = append(problems, fmt.Sprintf("retired, but still leading groups: %s; stop them, since the fleet never sees what they acknowledge", listed("host", s.retired)))
 	}
 	return problems
 }
 
+// awaitsRecord reports whether a replica, which may be nil, is the survivor of a recovery that the record has neither listed nor given up.
+func (d *Directory) awaitsRecord(r *Replica) bool {
+	return r != nil && len(r.Voters) == 1 && d.lacksRecovery(r.Group, r.Incarnation)
+}
+
+// cutOffAdvice says how to finish or abandon a recovery that is not on record.
+func (s *survey) cutOffAdvice(survivor afloat.HostID, group afloat.GroupID) string {
+	if lead := s.leads[group]; lead != nil && lead.Leader != survivor {
+		return fmt.Sprintf("%s has gone on without a recovery on host %d that is not on record; that host sets its replica aside once the leader turns to it, "+
+			"so if it is no member, add it with `afloat group add-replica`", groupName(group), survivor)
+	}
+	return fmt.Sprintf("the last recovery of %s is not on record, and waits on host %d; if a majority of its hosts can be started, it goes on without that recovery. "+
+		"Otherwise run `afloat group recover` on it again, which says what may be lost", groupName(group), survivor)
+}
+
 // isUnrecorded reports whether a group is led by the survivor of a recovery that was cut off.
 func (s *survey) isUnrecorded(group afloat.GroupID) bool {
-	lead := s.leaderOf(group)
-	return lead != nil && len(lead.Voters) == 1 && s.dir.lacksRecovery(group, lead.Incarnation)
+	return s.dir.awaitsRecord(s.leaderOf(group))
 }

@@ -89,6 +89,9 @@ func (a *Agent) recoverGroup(ctx context.Context, o order) error {
 	if o.Incarnation == 0 {
 		return a.host.Group(o.Group).Recover(ctx)
 	}
+	if err := a.noteOrigin(ctx, o.Group, o.Incarnation); err != nil {
+		return err
+	}
 	return a.host.Group(o.Group).RecoverAs(ctx, o.Incarnation)
 }
 

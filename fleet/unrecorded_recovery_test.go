@@ -185,7 +185,7 @@ func TestOnlyGroupRecoverFinishesARecoveryThatWasCutOff(t *testing.T) {
 		f.mustFail(f.order(f.ctx, 5, "group/change", order{Group: 1, Add: []afloat.HostID{1}}), ErrRefused, "not on record")
 		f.expectSilent(5, 1)
 
-		f.finishRecovery(1)
+		f.finishRecovery(1, 6)
 		f.must(f.move(1, 5, 1, 2))
 		st, err := f.agent(5).Host().Group(1).Status(f.ctx)
 		dir, dirErr := f.Directory(f.ctx)

@@ -63,9 +63,10 @@ func recoverCommand() *cobra.Command {
 lost, and if the lost hosts return the group may split in two. If they are only
 down, start them instead. After a reboot, try ` + "`afloat host vouch`" + ` first.
 
-Name with --dead each host of the group that does not answer. The command refuses
-while any replica hears a leader, or the survivor reaches a majority. The replicas
-that it replaces are set aside in their stores' folders, and not deleted.
+Name with --dead each host of the group that does not answer, its learners' too.
+The command refuses while any replica hears a leader, or the survivor reaches a
+majority. The replicas that it replaces are set aside in their stores' folders,
+and not deleted. If it is cut off, run it again, or start the lost hosts.
 
 The survivor's store must be accepted. If the directory has lost its majority too,
 it is recovered first, in the same way. That takes a host with a cached copy of it.

@@ -141,7 +141,7 @@ func (r *replica) snapshotDue() bool {
 	}
 	interval := max(float64(least), size*logPerSnapshot*share) * (1 - snapshotSpread*own)
 	old := r.node.BeforeTerms(maxTerms)
-	return fresh > 0 && (float64(fresh) >= interval || r.node.Changes() > maxChanges || r.node.Snapshot().Index < old && old <= r.applied)
+	return fresh > 0 && !r.provisional() && (float64(fresh) >= interval || r.node.Changes() > maxChanges || r.node.Snapshot().Index < old && old <= r.applied)
 }
 
 // nextCapture says what the state should be captured for now, if nobody has asked for a snapshot. A snapshot that may not

@@ -48,9 +48,9 @@ func (r *replica) requestSnapshot(n need) {
 	}
 }
 
-// pendingNeed returns the combined requests for a new snapshot, or the zero need if there are none.
+// pendingNeed returns the combined requests for a new snapshot, or the zero need if there are none. They wait while the replica is provisional.
 func (r *replica) pendingNeed() need {
-	if r.asked.urgent && r.asked.index <= r.node.Snapshot().Index {
+	if r.asked.urgent && r.asked.index <= r.node.Snapshot().Index || r.provisional() {
 		return need{}
 	}
 	return r.asked

@@ -6,11 +6,14 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // The hosts that a recovery has given up may never meet its survivor. So the shard's owner can keep a record of recoveries, and tell
 // every host. A replica of a history before the last on record stops. With Config.AwaitsRecord, a survivor serves only once its own
 // history is the last. A recovery that is cut off has then acknowledged nothing, and the record has every history that has.
+//
+// So such a recovery does not count yet. Its survivor tells no replica of it, and gives way if the history that it was to replace goes on.
 
 // Recoveries lists, for each group that was recovered by force, the incarnations that this has given it, oldest first.
 // The last one counts. It is also the highest, unless f88932a2 made it, whose epochs are partly random.
@@ -63,8 +66,10 @@ func (rs Recoveries) Merge(other Recoveries) (merged Recoveries, grew bool) {
 var (
 	errGivenUp = errors.New("a forced recovery has given this replica up; add this host to the group again, retire it, or start it on an empty folder; " +
 		"but if the group has no other replica, recover it from this one")
-	errUnrecorded = errors.New("its recovery is not on record, as far as this host has heard; if that recovery was cut off, run it again")
+	errUnrecorded = errors.New("its recovery is not on record, as far as this host has heard; if that recovery was cut off, and the group has no leader, run it again")
 )
+
+var errAbandoned = errors.New("the group has gone on without this replica's recovery, which is on no record, so the replica is being set aside")
 
 // SetRecoveries adds to the shard's record. It stops the replicas that were given up, and has this host follow none of their leaders.
 // A stale replica counts for nothing and has no leader then, so it need not stop. It may be a backup, which the group can be recovered from once more.
@@ -95,9 +100,27 @@ func (r *replica) checkRecord() {
 }
 
 // unrecorded reports whether this replica is the survivor of a recovery, and must wait for that to be recorded.
+func (r *replica) unrecorded() bool { return r.offRecord() && r.node.Standing() != backend.Stale }
+
+// offRecord is unrecorded for a stale replica too, such as a backup of the survivor.
 // A history with several voters has been recorded, since the owner adds none before that. This host may only not have heard yet.
-func (r *replica) unrecorded() bool {
+func (r *replica) offRecord() bool {
 	ours := r.node.Incarnation()
-	return r.shard.config.AwaitsRecord && ours.Epoch() != 0 && ours != r.shard.recoveries.Last(r.group) &&
-		r.node.Standing() != backend.Stale && !r.node.HasOtherVoters()
+	return r.shard.config.AwaitsRecord && ours.Epoch() != 0 && ours != r.shard.recoveries.Last(r.group) && !r.node.HasOtherVoters()
+}
+
+// provisional reports whether this replica's history is on no record, and has acknowledged no write. The log must show the second,
+// since a host can lose its record, and earlier builds served without one. So such a replica takes no snapshot of its own accord.
+func (r *replica) provisional() bool { return r.offRecord() && r.node.HoldsOnlyOrigin() }
+
+// yieldTo handles a message of an earlier history at a provisional replica. It gets no answer, which would stop its sender.
+// The replica makes room for a leader that has all its committed writes. It lists any other sender, for whoever would finish the recovery.
+func (r *replica) yieldTo(m *raft.Message) {
+	if m.Term == 0 || r.shard.recoveries.GaveUp(r.group, m.Incarnation) { // the first comes from a tombstone
+		return
+	}
+	if r.noteStranger(m.From); r.node.IsOutlivedBy(m) {
+		r.fail(errAbandoned)
+		r.setAside()
+	}
 }

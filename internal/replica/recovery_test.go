@@ -421,3 +421,67 @@ func TestRequestsThatArriveAsASurvivorIsRebuiltAreNotAnsweredBeforeTheRecord(t *
 		}
 	}
 }
+
+// rebuiltOffRecord has host 3 rebuild the group while it is cut off, after a write that all have. Nothing is on record.
+func rebuiltOffRecord(t *testing.T) (c *trio, old backend.Incarnation) {
+	t.Helper()
+	c = newTrio(t)
+	c.writeThrough(1, "x")
+	c.pass(time.Second)
+	c.cutOff(3)
+	old, c.replica(3).shard.config.AwaitsRecord = c.replica(3).node.Incarnation(), true
+	c.finish(t, c.start(3, Recover(5, time.Time{}))).want(t, nil)
+	return c, old
+}
+
+func TestASurvivorOnNoRecordStopsNobodyAndRejoinsTheOldHistory(t *testing.T) {
+	c, old := rebuiltOffRecord(t)
+	c.cutOff()
+	c.await(t, "host 3 is back in the old history", func() bool {
+		r := c.replica(3)
+		return r != nil && r.node.Incarnation() == old && r.node.Standing() == backend.Proven
+	})
+	for host := 1; host <= 3; host++ {
+		if err := c.replica(host).stopped(); err != nil {
+			t.Errorf("host %d has stopped: %v", host, err)
+		}
+	}
+}
+
+// Such a leader may have been paused, and the survivor may have the last copy of what its successor committed.
+func TestASurvivorOnNoRecordDoesNotYieldToALeaderThatMayLackItsWrites(t *testing.T) {
+	c, old := rebuiltOffRecord(t)
+	origin := c.replica(3).node.Snapshot().Position
+	m := raft.Message{From: 1, To: 3, Group: 1, Incarnation: old, Term: origin.Term - 1}
+	raft.Heartbeat{Commit: origin.Index - 2}.Pack(&m)
+	if c.deliver(m); !c.replica(3).alive() || len(c.held) > 0 && c.held[len(c.held)-1].From == 3 {
+		t.Fatalf("host 3 is %+v, and has sent %v", c.replica(3).status(), c.held)
+	}
+}
+
+// Its host has lost the record, under which it has acknowledged a write.
+func TestASurvivorThatHasServedDoesNotYield(t *testing.T) {
+	c, _ := rebuiltOffRecord(t)
+	r := c.replica(3)
+	r.shard.SetRecoveries(Recoveries{1: {r.node.Incarnation()}})
+	write := c.writeThrough(3, "y")
+	if c.pass(time.Second); write.err != nil {
+		t.Fatal(write.err)
+	}
+	r.shard.recoveries = nil
+	c.cutOff()
+	c.await(t, "the old leader has stopped", func() bool { return !c.replica(1).alive() })
+	if !r.alive() {
+		t.Fatalf("the survivor has stopped: %v", r.stopped())
+	}
+}
+
+func TestASurvivorOnNoRecordKeepsTheSnapshotThatShowsItHasNotServed(t *testing.T) {
+	c, _ := lastSurvivor(t, true)
+	r := c.replica(2)
+	r.shard.config.AwaitsRecord = true
+	c.finish(t, c.start(2, Recover(5, time.Time{}))).want(t, nil)
+	if c.pass(30 * time.Second); !r.provisional() {
+		t.Fatalf("it is %+v", r.status())
+	}
+}

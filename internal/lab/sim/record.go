@@ -297,7 +297,7 @@ func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 	case index == 0 && before.Last <= 1 && (before.Standing == backend.Stale || !g.isFounded() || h.world.countHosts(func(h *host) bool { return h.away }) > 0):
 		// It holds no entry. If it counts, its founding has failed, or looks so while the stores that have an entry are away.
 		h.note("blank replica gives way", "group %d", g.id)
-	case index == 0 && h.world.group(g.id).incarnation.Replaces(before.Incarnation):
+	case index == 0 && (h.world.group(g.id).incarnation.Replaces(before.Incarnation) || h.world.history(g.id, before.Incarnation).isAbandoned()):
 		h.checkSetAside(before)
 	case index == backend.Dissolved && g.dissolved:
 	case index == 0 || index > g.commit() || isMember(g.committed[index].members, h.id):

@@ -24,6 +24,8 @@ type recovery struct {
 	capturedAt uint64
 	// filesAt is how far its files had come when they were last opened.
 	filesAt uint64
+	// cutOff means that the attempt will never be put on record.
+	cutOff bool
 }
 
 // tentativeRun is what came of an entry that a survivor applied although it was not committed.
@@ -66,6 +68,7 @@ func (g *group) recoverByForce() {
 	if w.chance(0.3) {
 		survivor.crash(pick(w, killed, rebooted))
 	}
+	g.cutOff = w.keepsRecord() && w.seed%3 == 0 && len(g.voterHosts()) > 2
 	recovered := g.recoverFrom(survivor)
 	for _, h := range rest {
 		h.retired = false
@@ -77,6 +80,10 @@ func (g *group) recoverByForce() {
 		return
 	}
 	recovered.keepBusy([]*host{survivor}, w.electionTimeout)
+	if g.cutOff {
+		g.goOnWithout(recovered, survivor)
+		return
+	}
 	w.pass(2 * w.requestTimeout) // so that no request for the old history is still to be sent to anyone
 
 	w.heal()
@@ -95,6 +102,25 @@ func (g *group) recoverByForce() {
 	}
 }
 
+// goOnWithout lets a history meet the survivor of a recovery that is on no record. That must stop nobody, and become a member again.
+func (g *group) goOnWithout(recovered *group, survivor *host) {
+	w := g.world
+	w.pass(2 * w.requestTimeout) // so that no request for the new history is still to be sent
+	w.groups[g.id-1], g.survivor = g, nil
+	w.heal()
+	g.keepBusy(w.hosts, 2*w.electionTimeout)
+	w.awaitWithHelp(func() error {
+		if survivor.running == nil || survivor.holds(recovered) {
+			return fmt.Errorf("host %d keeps to a recovery of group %d that is on no record", survivor.id, g.id)
+		}
+		return w.amiss()
+	})
+	w.reach("survivor that is on no record yields")
+}
+
+// isAbandoned reports whether a history comes from a recovery that its group has gone on without.
+func (g *group) isAbandoned() bool { return g.parent != nil && g.parent == g.world.group(g.id) }
+
 // recoverTask has a clock that is anywhere in a century, so that it often goes back.
 func (w *world) recoverTask() replica.Task {
 	random := w.random.Uint64()
@@ -106,7 +132,7 @@ func (w *world) keepsRecord() bool { return w.seed%2 == 0 }
 
 // awaitRecord has a process that holds a recovered history hear, after a while, that this is on record.
 func (p *process) awaitRecord(g *group) {
-	if w := p.world; w.keepsRecord() && g.parent != nil {
+	if w := p.world; w.keepsRecord() && g.parent != nil && !g.parent.cutOff {
 		p.after(w.between(ms, w.electionTimeout), func() {
 			if st, err := p.shard.Status(g.id); err == nil && st.Stopped != "" && st.Leader == p.id && !g.recorded {
 				w.reach("survivor waits for the record")
@@ -154,7 +180,9 @@ func (g *group) recoverFrom(survivor *host) *group {
 		g.filesAt = p.opened[g.id].openedAt
 	}
 	w.awaitWithHelp(func() error {
-		if w.group(g.id) != g {
+		if w.group(g.id) != g && g.cutOff {
+			return survivor.amiss()
+		} else if w.group(g.id) != g {
 			return w.group(g.id).amiss()
 		}
 		if w.chance(0.3) {

@@ -66,6 +66,7 @@ var required = []string{
 	"sole founder of a grown group loses its disk", "backup from the time as the only voter is restored",
 	"recovery is refused while the group can serve", "group recovered", "survivor waits for the record", "recovery leaves committed entries behind",
 	"recovery keeps entries that were not committed", "recovery from files that are ahead of the log", "recovery is given up after a crash",
+	"survivor that is on no record yields",
 	"replaced replica is set aside", "founding is refused while every volume is missing", "two histories meet", "two clusters meet",
 
 	"empty host joins the cluster", "empty host joins a stranger", "stranger is refused", "connections reset",

@@ -150,7 +150,7 @@ func (p *process) excusesStop(attrs []slog.Attr, cause error) bool {
 	switch {
 	case errors.Is(cause, errMachine):
 		w.reach("failed state machine stops its replica") // it must mend itself, without a restart
-	case w.group(id).incarnation.Replaces(st.Incarnation): // it is to be set aside
+	case w.group(id).incarnation.Replaces(st.Incarnation), w.history(id, st.Incarnation).isAbandoned(): // it is to be set aside
 	case p.opened[id] != nil && (p.opened[id].foreign || p.opened[id].tentative): // its files are
 	default:
 		return false

@@ -1,0 +1,276 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// PlanRecovery is the dry run of [Client.Recover]. dead are the hosts that the operator knows to be gone for good.
+// Silence on an admin port does not show that, so it refuses unless each of the group's hosts, its learners' too, either answers or is named.
+// It also refuses if any of them hears a leader, or if the group could do without a recovery. It sees only
+// one moment, so the survivor checks both again, for a whole election timeout, before it changes anything.
+//
+// A run that follows one which was cut off makes the same checks. The earlier survivor counts for the log that it was rebuilt from, and for no more.
+func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []afloat.HostID) (Recovery, error) {
+	s, err := c.surveyPatiently(ctx)
+	if err != nil {
+		return Recovery{}, err
+	}
+	p, isListed := s.dir.placement(group)
+	holders := s.holders(p)
+	if !isListed { // only its survivor's log says who its members are
+		p, holders = Placement{Group: group}, s.unlistedGroups()[group]
+	}
+	switch {
+	case s.dir.Version == 0 && group != DirectoryGroup: // the draft says where to look for the directory, and no more
+		return Recovery{}, fmt.Errorf("%w: no host that answers has the directory; recover that first, as group %d", ErrRefused, DirectoryGroup)
+	case !isListed && len(holders) == 0:
+		return Recovery{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
+	}
+	views, err := c.survivorsAndMembers(ctx, s, group, holders)
+	if err != nil {
+		return Recovery{}, err
+	}
+	knowers := slices.Concat(s.dir.Own.Hosts, sortedKeys(views))
+	if s.leads[DirectoryGroup] == nil { // then nobody may have been there to hand a record to
+		knowers = sortedKeys(s.reports)
+	}
+	s.dir = c.gatherRecord(ctx, s.dir, except(knowers, sortedKeys(s.down)...))
+	ranked, err := s.rank(p, views)
+	if err != nil {
+		return Recovery{}, err
+	}
+	r := Recovery{Group: group, survey: s, views: views}
+	best := firstOf(ranked, (*candidate).usable)
+	if best != nil {
+		r.keep(best)
+	}
+	r.sortHosts(p, best)
+	return r, cmp.Or(r.needless(s, views), s.declaredDead(r, dead), r.checkUnheard(best), r.checkNewest(ranked, best), r.checkNoMajority(ranked, best))
+}
+
+func (r *Recovery) keep(c *candidate) {
+	r.Survivor, r.Standing, r.Rebuilt = c.host, c.status.Standing, r.survey.dir.isCutOff(c.host, c.status)
+	r.Last, r.Commit = c.status.Last, c.status.Commit
+	if r.Rebuilt && !c.offRecord {
+		r.Last = presumedOrigin(c.status).Last.Index
+	} else if c.offRecord && (r.Rebuilt || c.origin.From != 0) {
+		r.Last = c.origin.Last.Index
+	}
+	r.Commit = min(r.Commit, r.Last)
+}
+
+// sortHosts says what becomes of each host that holds a replica, or may. best is nil if there is no survivor.
+// If a move was cut off, the survivor's log has other members than the directory places, and the claim may have a learner that the log lacks.
+func (r *Recovery) sortHosts(p Placement, best *candidate) {
+	s, origin := r.survey, Origin{}
+	if best != nil {
+		origin = best.origin
+	}
+	if s.dir.Version == 0 && len(origin.Voters) > 0 && (best.offRecord || !r.Rebuilt) { // the draft knows of no move since the founding
+		p.Hosts = slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return !slices.Contains(origin.Voters, id) })
+	}
+	wanted := p.wanted()
+	for _, id := range except(origin.Voters, s.dir.Retired...) {
+		p = p.with(id)
+	}
+	members := p
+	for _, id := range origin.Learners {
+		members = members.with(id)
+	}
+	answering := sortedKeys(s.reports)
+	r.Others = except(p.Hosts, append(except(p.Hosts, answering...), r.Survivor)...)
+	joining := s.claim().joining().byHost()
+	for _, id := range sortedKeys(joining) {
+		if !slices.Contains(joining[id], r.Group) || p.Has(id) || id == r.Survivor {
+			continue
+		}
+		members = members.with(id)
+		if _, holds := r.views[id]; holds && len(r.Others)+1 < wanted { // the application's learners get no vote
+			r.Others = append(r.Others, id)
+		}
+	}
+	r.Lost = except(members.Hosts, slices.Concat(answering, s.dir.Retired)...)
+	r.LeftOut = except(sortedKeys(r.views), append(slices.Clone(r.Others), r.Survivor)...)
+	r.Accept = s.toAccept(append(slices.Clone(r.Others), r.Survivor), []afloat.HostID{r.Survivor})
+	if r.Survivor != 0 && !r.Rebuilt && !s.accepted(r.Survivor) {
+		r.Accept = append(r.Accept, r.Survivor)
+	}
+}
+
+// checkUnheard stands in for the probe of a survivor that has been rebuilt, and so has no peers to ask.
+func (r *Recovery) checkUnheard(best *candidate) error {
+	if best == nil || !best.offRecord {
+		return nil
+	}
+	if heard := except(best.status.OtherHistory, sortedKeys(r.survey.reports)...); len(heard) > 0 {
+		return fmt.Errorf("%w: host %d has lately heard from %s in %s, which may be serving there; mend the route to their admin ports, or stop them",
+			ErrRefused, best.host, listed("host", heard), groupName(r.Group))
+	}
+	return nil
+}
+
+// checkNewest refuses unless there is a survivor, and no replica that answers may have a newer log.
+func (r *Recovery) checkNewest(ranked []*candidate, best *candidate) error {
+	dir, name := r.survey.dir, groupName(r.Group)
+	for _, rebuilt := range ranked {
+		if other := firstOf(ranked, func(other *candidate) bool { return rebuilt.mayLack(dir, other) }); other != nil {
+			return fmt.Errorf("%w: host %d has rebuilt %s after entry %d, in a recovery that is not on record, and host %d may have later writes, up to entry %d. "+
+				"To keep those, stop host %[2]d, and restart any host whose replica has stopped; if the group then finds no leader, run this again, and name host %[2]d with --dead. "+
+				"If you would give them up, stop host %[5]d instead",
+				ErrRefused, rebuilt.host, name, rebuilt.origin.Last.Index, other.host, other.origin.Last.Index)
+		}
+	}
+	if len(ranked) == 0 {
+		return fmt.Errorf("%w: no replica of %s is left; restore one of its hosts from a backup first", ErrRefused, name)
+	}
+	switch newest := ranked[0]; {
+	case best != nil && dir.compareLogs(newest, best) <= 0:
+	case dir.gaveUp(r.Group, newest.status.Incarnation) || strings.Contains(newest.status.Stopped, givenUp):
+		return fmt.Errorf("%w: host %d has the newest log of %s, but an earlier recovery gave that replica up. "+
+			"To recover from it, see \"When a group has no quorum\" in docs/rollout.md. If you would give up its writes, stop the host and name it with --dead",
+			ErrRefused, newest.host, name)
+	default:
+		return fmt.Errorf("%w: host %d has the newest log of %s, but its replica has stopped (%s). Restart that host. "+
+			"If the replica stops again, and you would give up its writes, stop the host and name it with --dead",
+			ErrRefused, newest.host, name, newest.status.Stopped)
+	}
+	if r.Group == DirectoryGroup && !r.Rebuilt && dir.Incarnation.Replaces(best.status.Incarnation) && !r.survey.reports[r.Survivor].OrdersHistories {
+		return fmt.Errorf("%w: an earlier recovery has replaced the directory's replica on host %d, and no host would follow what f88932a2 makes of it; "+
+			"restart that host on this build first", ErrRefused, r.Survivor)
+	}
+	return nil
+}
+
+// checkNoMajority refuses if the history that would be given up can elect a leader. A rebuilt survivor has left that history, so the next best replica says who its voters are.
+func (r *Recovery) checkNoMajority(ranked []*candidate, best *candidate) error {
+	judge := firstOf(ranked, func(c *candidate) bool { return c.usable() && !c.offRecord })
+	if judge == nil || judge == best && r.Rebuilt || best.origin.From.Replaces(judge.status.Incarnation) && judge != best {
+		return nil
+	}
+	view, seats := briefly(judge.status), seatsOf(judge.status)
+	sound := slices.DeleteFunc(slices.Clone(view.Voters), func(id afloat.HostID) bool {
+		st, ok := r.views[id]
+		return !ok || st.Stopped != "" || st.Standing == standingStale || st.Incarnation != view.Incarnation || st.Seat != seats[id]
+	})
+	if view.isMajority(sound) {
+		return fmt.Errorf("%w: a majority of %s is up, so nothing need be lost; mend the network, or vouch for its hosts", ErrRefused, groupName(r.Group))
+	}
+	return nil
+}
+
+// holders returns the hosts that answer, and that the directory places a group on or that report a replica of it.
+func (s *survey) holders(p Placement) []afloat.HostID {
+	lead := s.leads[p.Group]
+	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		return !p.Has(id) && s.adrift(id, p.Group) == nil && (lead == nil || lead.Leader != id)
+	})
+}
+
+// isCutOff reports whether a host's replica is the survivor of a recovery that is unfinished, and that no later one has given up.
+func (d *Directory) isCutOff(id afloat.HostID, st *afloat.GroupStatus) bool {
+	p, _ := d.placement(st.Group)
+	unfinished := len(except(p.Hosts, id)) > 0 || d.lacksRecovery(st.Group, st.Incarnation) || st.Group == DirectoryGroup && st.Incarnation != d.Incarnation
+	return leadsAlone(id, st) && unfinished && !d.gaveUp(st.Group, st.Incarnation)
+}
+
+// leadsAlone reports whether a host's replica is its group's only member, and leads it or is about to, as just after it was rebuilt.
+func leadsAlone(id afloat.HostID, st *afloat.GroupStatus) bool {
+	sound := st.Stopped == "" || strings.Contains(st.Stopped, unrecorded)
+	return len(st.Members) == 1 && (st.Leader == id || st.Members[0].Host == id && st.Standing == standingProven && sound)
+}
+
+// survivors returns the replicas that some hosts hold of a group. Every one of
+// the hosts must answer, since the one that does not might have the longest log.
+func (c *Client) survivors(ctx context.Context, group afloat.GroupID, hosts []afloat.HostID) (map[afloat.HostID]afloat.GroupStatus, error) {
+	views := map[afloat.HostID]afloat.GroupStatus{}
+	for _, id := range hosts {
+		all, err := c.Groups(ctx, id)
+		if err != nil {
+			return nil, fmt.Errorf("%w; nothing was changed, so run this again", err)
+		}
+		if i := slices.IndexFunc(all, func(st afloat.GroupStatus) bool { return st.Group == group }); i >= 0 {
+			views[id] = all[i]
+		}
+	}
+	return views, nil
+}
+
+// survivorsAndMembers also asks the members that those replicas name. A learner that still believes in a dead leader is in no report.
+func (c *Client) survivorsAndMembers(ctx context.Context, s *survey, group afloat.GroupID, hosts []afloat.HostID) (map[afloat.HostID]afloat.GroupStatus, error) {
+	views, err := c.survivors(ctx, group, hosts)
+	if err != nil {
+		return nil, err
+	}
+	named := map[afloat.HostID]bool{}
+	for _, st := range views { //nolint:gocritic // one copy each does no harm
+		for _, m := range st.Members {
+			if s.reports[m.Host] != nil {
+				named[m.Host] = true
+			}
+		}
+	}
+	more, err := c.survivors(ctx, group, except(sortedKeys(named), hosts...))
+	maps.Copy(views, more)
+	return views, err
+}
+
+// rebuilding is why a replica says that it has stopped, in every build, from when a recovery can no longer be called off until its snapshot is stored.
+const rebuilding = "the group is being recovered from this replica"
+
+// givenUp is why a replica says that it has stopped, if the record of recoveries has left it behind.
+const givenUp = "a forced recovery has given this replica up"
+
+// unrecorded is why a survivor says that it has stopped, until its host has heard that its recovery is on record.
+const unrecorded = "its recovery is not on record"
+
+// needless refuses to recover a group that has a leader, whether or not the operator can reach that, or that is about to have one.
+func (r *Recovery) needless(s *survey, views map[afloat.HostID]afloat.GroupStatus) error {
+	other := func(leader afloat.HostID) bool { return leader != 0 && (!r.Rebuilt || leader != r.Survivor) }
+	if lead := s.leads[r.Group]; lead != nil && other(lead.Leader) {
+		if p, _ := s.dir.placement(r.Group); len(lead.Voters) < p.wanted() {
+			return fmt.Errorf("%w: %s has a leader, host %d, so it needs no recovery. But it has only %d of its %d voters, as when a recovery was cut off; run `afloat repair`",
+				ErrRefused, groupName(r.Group), lead.Leader, len(lead.Voters), p.wanted())
+		}
+		return fmt.Errorf("%w: %s has a leader, host %d, so it needs no recovery", ErrRefused, groupName(r.Group), lead.Leader)
+	}
+	for _, id := range sortedKeys(views) {
+		if strings.Contains(views[id].Stopped, rebuilding) { // to choose another meanwhile would give the group two histories
+			return fmt.Errorf("%w: host %d is still rebuilding %s for an earlier run; run this again once it has done so. If it never does, see its log, and restart it",
+				ErrRefused, id, groupName(r.Group))
+		}
+		if st := views[id]; st.Stopped == "" && other(st.Leader) {
+			return fmt.Errorf("%w: host %d hears a leader of %s, host %d, so it needs no recovery; "+
+				"if that does not answer you, mend the route to its admin port", ErrRefused, id, groupName(r.Group), st.Leader)
+		}
+	}
+	return nil
+}
+
+// declaredDead checks that the operator has named every host that the recovery gives up, and none that answers.
+func (s *survey) declaredDead(r Recovery, dead []afloat.HostID) error {
+	for _, id := range dead {
+		if _, err := s.dir.member(id); err != nil && !errors.Is(err, ErrRetired) && !slices.Contains(r.Lost, id) {
+			return err
+		}
+		if s.reports[id] != nil {
+			return fmt.Errorf("%w: host %d answers, so it is not dead; leave it out of --dead", ErrRefused, id)
+		}
+	}
+	unnamed := except(r.Lost, dead...)
+	if unasked := except(unnamed, sortedKeys(s.down)...); len(unasked) > 0 {
+		return fmt.Errorf("%w: %s. It is a member of %s; if you know that it is gone for good, name it with --dead", ErrRefused, unlisted(unasked[0]), groupName(r.Group))
+	}
+	if len(unnamed) > 0 {
+		return fmt.Errorf("%w: no answer from %s of %s. Start them if you can. If you know that they are gone for good, name them with --dead",
+			ErrRefused, listed("host", unnamed), groupName(r.Group))
+	}
+	return nil
+}

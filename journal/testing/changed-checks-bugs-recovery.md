@@ -1,0 +1,5 @@
+# Checks that changed with the fixes of forced recoveries
+
+| test | old check | new check | why |
+|---|---|---|---|
+| `TestOnlyGroupRecoverFinishesARecoveryThatWasCutOff` | The rerun named no host as dead, though host 6, a voter of the survivor's old log, was silent. | It names host 6, as the first run did. No assertion changed. | A rerun that gives up a silent member unnamed is [fleet-30](../bugs/fleet/fleet-30-a-rerun-undoes-later-writes.md). `TestARepeatedRecoveryOfAnUnlistedGroupNamesTheHostsThatItGivesUp` demands the refusal. |
