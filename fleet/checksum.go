@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -39,6 +40,7 @@ var errMissed = errors.New("it missed the checksum")
 
 // Checksum has each voter of a group hash its state at one index, while the group serves. See [afloat.Group.Checksum] for what
 // is hashed. It fails only if the group has no leader: a replica that gives no checksum has its reason in the result.
+// If the replicas differ, the fleet is not healthy until another call has found them equal.
 func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums, error) {
 	s, err := c.surveyAll(ctx)
 	if err != nil {
@@ -51,35 +53,57 @@ func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums,
 	if len(p.Hosts) == 0 {
 		return Checksums{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}
-	var sums Checksums
-	err = c.insist(ctx, c.patience, func() (err error) {
-		sums, err = c.checksumOnce(ctx, p)
-		return err
-	})
+	sums, err := c.compare(ctx, s, p, false)
 	if errors.Is(err, errMissed) && ctx.Err() == nil {
 		return sums, nil
 	}
 	return sums, err
 }
 
-func (c *Client) checksumOnce(ctx context.Context, p Placement) (Checksums, error) {
-	sums := Checksums{Group: p.Group}
+// compare tries for the patience to get a group's checksums, and tells its voters the outcome.
+// With needsAll, a voter that gives none is an error, unless the others differ.
+func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll bool) (sums Checksums, err error) {
+	lead := s.leads[p.Group]
+	err = c.insist(ctx, c.patience, func() (err error) {
+		if lead == nil {
+			lead = c.surveyOf(ctx, p.Hosts).leads[p.Group]
+		}
+		if lead == nil {
+			return errors.New(groupName(p.Group) + " has no leader")
+		}
+		for _, id := range lead.Voters {
+			p = p.with(id)
+		}
+		sums, err = c.checksumOnce(ctx, lead)
+		lead = nil // it may have moved by the next try
+		if i := slices.IndexFunc(sums.Replicas, func(r ReplicaChecksum) bool { return r.Error != "" }); i >= 0 && needsAll && !sums.Differ() {
+			return errors.New(sums.Replicas[i].Error)
+		}
+		return err
+	})
+	c.tellVoters(ctx, s, sums)
+	return sums, err
+}
+
+func (c *Client) checksumOnce(ctx context.Context, lead *Replica) (Checksums, error) {
+	sums := Checksums{Group: lead.Group}
 	ask := func(id afloat.HostID, index uint64) (answer ReplicaChecksum, err error) {
 		h, err := c.find(ctx, id)
-		if err == nil {
-			err = c.call(ctx, h, orderTimeout+callTimeout, "/v1/group/checksum", checksumRequest{Group: p.Group, Index: index}, &answer)
+		if err != nil {
+			return answer, err
 		}
-		return answer, err
+		for start := time.Now(); ; { // a large state takes longer to hash than one request may last
+			err = c.call(ctx, h, orderTimeout+callTimeout, "/v1/group/checksum", checksumRequest{Group: lead.Group, Index: index}, &answer)
+			if !errors.Is(err, errSlow) || time.Since(start) >= c.patience {
+				return answer, err
+			}
+		}
 	}
-	st, err := c.leaderOf(ctx, p.Group, p.Hosts)
-	if err != nil {
-		return sums, fmt.Errorf("%s: %w", groupName(p.Group), err)
-	}
-	started, err := ask(st.Leader, 0)
+	started, err := ask(lead.Leader, 0)
 	if err != nil {
 		return sums, err
 	}
-	voters := slices.Sorted(slices.Values(briefly(&st).Voters))
+	voters := slices.Sorted(slices.Values(lead.Voters))
 	sums.Index, sums.Replicas = started.Index, make([]ReplicaChecksum, len(voters))
 	errs := make([]error, len(voters))
 	fanOut(len(voters), func(i int) {
@@ -116,6 +140,8 @@ func (a *Agent) serveChecksum(r *http.Request) (any, error) {
 	sum, err := g.Checksum(ctx, req.Index)
 	if errors.Is(err, afloat.ErrBusy) {
 		err = fmt.Errorf("%w: %w", errMissed, err)
+	} else if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w; if its state is large, give a longer patience: %w", errSlow, err)
 	}
 	return ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: hex.EncodeToString(sum)}, err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -43,5 +44,70 @@ func TestAChecksumFindsAReplicaThatHasDiverged(t *testing.T) {
 		if r := sums.Replicas; sums.Equal || !sums.Differ() || r[0].Checksum != r[2].Checksum || r[1].Checksum == r[0].Checksum {
 			t.Fatalf("%+v", sums)
 		}
+	})
+}
+
+func TestACommitComparesTheReplicasAndIsRefusedIfTheyDiffer(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.skewed = 2
+		f.up("v1")
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.mustFail(f.Commit(f.ctx, Rollout{}), ErrRefused, "differ in groups 1, 2")
+		plan, err := f.PlanCommit(f.ctx, Rollout{})
+		f.must(err)
+		f.mustFail(plan.Blocked(), ErrRefused, "differ in groups 1, 2")
+		f.mustFail(f.Commit(f.ctx, Rollout{Planned: &plan}), ErrRefused, "differ in groups 1, 2")
+		f.must(f.Back(f.ctx, Rollout{}))
+	})
+}
+
+func TestReplicasThatDifferMakeTheFleetUnhealthyUntilTheyAreFoundEqual(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.skewed = 2
+		f.up("v1")
+		compare := func() { _, err := f.Checksum(f.ctx, 1); f.must(err) }
+		expectDiverged := func(when string) {
+			t.Helper()
+			f.must(f.AwaitLeaders(f.ctx))
+			if st, err := f.Status(f.ctx); err != nil || st.Healthy || st.Groups.Diverged != 1 {
+				t.Fatalf("%s, the groups are %+v, and the problems %q; %v", when, st.Groups, st.Problems, err)
+			}
+		}
+		compare()
+		expectDiverged("after the comparison")
+		f.stop(1, 2, 3)
+		for _, h := range f.file.Hosts {
+			f.must(f.start(h.ID, "v1"))
+		}
+		expectDiverged("after a restart of every host")
+		f.stop(2)
+		compare()
+		expectDiverged("after a comparison without the odd one")
+
+		f.wipe(2)
+		f.skewed = 0
+		f.must(f.start(2, "v1"))
+		f.awaitStatus("only the difference is left", func(st Status) bool { return len(st.Problems) == 1 })
+		compare()
+		f.awaitHealth()
+	})
+}
+
+func TestAKindWhoseSnapshotsVaryIsCommittedUncompared(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.skewed, f.amend = 2, func(k *afloat.Kind) { k.SnapshotsVary = true }
+		f.up("v1")
+		f.must(f.Forward(f.ctx, Rollout{}))
+		if sums, err := f.Checksum(f.ctx, 1); err != nil || !sums.Differ() {
+			t.Fatalf("%+v, %v", sums, err)
+		}
+		f.awaitHealth()
+		f.must(f.Commit(f.ctx, Rollout{}))
 	})
 }

@@ -67,6 +67,9 @@ func (e *Ends) complete() bool {
 // start returns where going back takes a host.
 func (e *Ends) start(id afloat.HostID) Goal { return cmp.Or(e.Except[id], e.Except[mostHosts], e.From) }
 
+// migrates reports whether the rollout changes a host's backend.
+func (e *Ends) migrates(id afloat.HostID) bool { return e.start(id).Backend != e.To.Backend }
+
 // starts returns every place where some host started.
 func (e *Ends) starts() []Goal {
 	starts := []Goal{e.From}

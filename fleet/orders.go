@@ -80,6 +80,8 @@ func (a *Agent) mountOrders() {
 		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },
 		"group/recover":  a.recoverGroup,
 		"group/change":   a.changeGroup,
+		"group/differs":  a.noteComparison(true),
+		"group/agrees":   a.noteComparison(false),
 	} {
 		mount(path, a.fenced(act))
 	}

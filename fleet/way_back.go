@@ -44,6 +44,8 @@ var (
 	mirrorPaused   = hindrance{WayBackNarrowed, "the mirror is paused on %s: going back needs the new release to bring it up to date"}
 	mirrorBehind   = hindrance{WayBackNarrowed, "the mirror is detached, and catching up, on %s: until it has, going back without loss needs the new release's program"}
 	mirrorUnsynced = hindrance{WayBackNarrowed, "the mirror is not synced for each write on %s: after a power loss, going back without loss would need the new release's program"}
+	mirrorStale    = hindrance{WayBackNarrowed, "every replica is stale on %s: until one has caught up, going back after a power loss would need the new release's program"}
+	hostCrashes    = hindrance{WayBackNarrowed, "the new release has crashed on %s: unless it stays up for long enough, going back there needs `afloat store rollback`"}
 	hostSilent     = hindrance{WayBackNarrowed, "no answer from %s: going back may need the new release's program there"}
 	noDirectory    = hindrance{WayBackBlocked, "the directory has no leader on %s: until it has, hosts can go back only by hand"}
 	hostNeeded     = hindrance{WayBackNarrowed, "going back would pass over %s, which some group cannot spare now: see `afloat rollout back --dry-run`"}
@@ -53,7 +55,7 @@ var (
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy,
-		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, hostSilent, hostCutOff, hostNeeded, hostStandsIn, notEquipped,
+		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostNeeded, hostStandsIn, notEquipped,
 	}
 )
 
@@ -80,6 +82,24 @@ func hindranceOf(st *afloat.StorageStatus, old string) hindrance {
 	return mirrorBehind
 }
 
+// hindranceOn judges a host's way back to a backend. If the host serves from that, it may still keep the
+// mirror of an earlier rollout that was never committed. The way back then leads on to that mirror.
+func (d *Directory) hindranceOn(r *Report, old string) hindrance {
+	st, settled := &r.Storage, firstBackend
+	if d.Commit != nil {
+		settled = d.Commit.Goal.Backend
+	}
+	if earlier := cmp.Or(st.Mirror, st.Evicted); d.Rollout != nil && st.Authority == old && old != settled &&
+		!slices.Contains([]string{"", st.Target, d.Rollout.To.Backend}, earlier) && !d.leftBackend(earlier) {
+		old = earlier
+	}
+	what := hindranceOf(st, old)
+	if what == (hindrance{}) && st.Authority != old && r.Replicas.Total > 0 && r.Replicas.Stale == r.Replicas.Total {
+		return mirrorStale
+	}
+	return what
+}
+
 func (s *survey) wayBack() WayBack {
 	if !s.reversible() {
 		return WayBack{State: WayBackClosed}
@@ -93,7 +113,7 @@ func (s *survey) wayBack() WayBack {
 		}
 		if r := s.reports[h.ID]; r == nil {
 			silent = append(silent, h.ID)
-		} else if what := hindranceOf(&r.Storage, old); what != (hindrance{}) {
+		} else if what := s.dir.hindranceOn(r, old); what != (hindrance{}) {
 			hosts[what] = append(hosts[what], h.ID)
 		}
 	}
@@ -133,6 +153,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		}
 		away, restarted[id] = true, !r.runs(start)
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
+		note(r.revived(), hostCrashes)
 		note(r.Directory > 0 && back.standIn(s.dir, r) != nil, hostStandsIn)
 		note(restarted[id] && len(r.Installed) > 0 && !slices.Contains(r.Installed, start.name()), notEquipped)
 	}

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -100,6 +102,8 @@ func TestStatusCallsTheWayBackOpenOnlyIfTheDriverWouldTakeEveryHostBack(t *testi
 		"pass over hosts 1, 3, which":  func(s *survey) { s.reports[2].Replicas.Draining = true },
 		"no leader is heard on host 3": func(s *survey) { s.reports[3].Replicas = afloat.ReplicaCounts{Total: 2, Leaderless: 2} },
 		"pass over host 2, until":      func(s *survey) { s.reports[2].Accepted = false },
+		"stale on host 2":              func(s *survey) { s.reports[2].Replicas = afloat.ReplicaCounts{Total: 2, Stale: 2} },
+		"crashed on host 2":            func(s *survey) { s.reports[2].Failed = "v2" },
 		"lacks the old release":        func(s *survey) { s.reports[2].Installed = []string{"v2"} },
 		"the directory has no leader": func(s *survey) {
 			delete(s.leads, DirectoryGroup)
@@ -130,7 +134,7 @@ func TestStatusDoesNotAdviseARolloutOnceTheDirectoryItselfHasStopped(t *testing.
 	}
 }
 
-// A store keeps a witness only for a way back to its host's first backend. Without one, a power loss closes the old program's way back.
+// A start renews a witness only for a way back to an older backend. Without one, a power loss closes the old program's way back.
 func TestTheBackendForNewStoresDoesNotCostAnOldStoreItsWitness(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
@@ -153,5 +157,39 @@ func TestTheBackendForNewStoresDoesNotCostAnOldStoreItsWitness(t *testing.T) {
 		if got := first(); got != "flat" {
 			t.Errorf("a store that the rollout found on flat would keep its way back to %s", got)
 		}
+	})
+}
+
+// No rollout is open, as when an operator migrates a host by hand.
+func TestTheBackendForNewStoresDoesNotCostAnOldStoreItsWitnessOutsideARollout(t *testing.T) {
+	f := newFleet(t, 1, 1, 1)
+	f.file.Backend = "pebble"
+	config := f.config(1, "v2")
+	config.Cluster, config.Listen = f.file.Name, f.file.Hosts[0].Raft
+	host, err := afloat.Start(config)
+	f.must(err)
+	f.must(errors.Join(host.Storage().SaveNote(cacheNote, nil), host.Close()))
+	a := &Agent{options: Options{Cluster: f.file, Self: f.file.Hosts[0]}, config: config, log: config.Logger}
+	f.must(a.locate(f.file.outline()))
+	if first := a.config.Release.Backends[0].Name; first != "flat" {
+		t.Errorf("a store on flat would keep its way back to %s", first)
+	}
+}
+
+func TestTheWayBackIsKeptAndJudgedThroughARolloutOfAFix(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.must(f.Forward(f.ctx, toRelease("v2.1")))
+		f.write()()
+		f.awaitStatus("the way back is open", func(st Status) bool { return st.WayBack.State == WayBackOpen })
+		for _, h := range f.file.Hosts {
+			f.must(retry(f.ctx, forever, func() error { _, err := os.Stat(filepath.Join(h.Data, "WITNESS")); return err }))
+		}
+		f.must(f.PauseStorage(f.ctx, 2))
+		f.awaitStatus("the paused mirror narrows the way back", func(st Status) bool {
+			return strings.Contains(strings.Join(st.WayBack.Needs, ";"), "paused on host 2")
+		})
 	})
 }

@@ -30,6 +30,24 @@ func TestTheOldProgramGoesBackAfterAPowerLoss(t *testing.T) {
 	r.check()
 }
 
+func TestTheOldProgramGoesBackAfterAPowerLossWhicheverBackendIsListedFirst(t *testing.T) {
+	r := newRig(t, 1, "flat", "pebble")
+	r.options.AllowStale = false
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.migrate("pebble")
+	r.stopCleanly()
+	r.options.Drivers = drivers("pebble", "flat")
+	r.open()
+	r.write(r.extend(1, 5, 10))
+	r.idle()
+	r.wantAttached(true)
+	r.write(r.extend(1, 5, 10))
+	r.reboot()
+	r.goBackAlone()
+	r.check()
+}
+
 // loseWitness leaves a stopped store as if it had never had room for one.
 func (r *rig) loseWitness() { r.t.Helper(); r.must(r.disk.Remove(r.witnessPath())) }
 

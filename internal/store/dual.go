@@ -282,14 +282,14 @@ func (m *mirror) putOffAttaching() {
 
 // resume attaches the mirror before a start takes any write, if it held all that was acknowledged
 // up to a sync number. Otherwise a release that crashes soon after each start would leave it incomplete.
-// A start must not hang on what the host may have fled from, so this is only for the release's first
-// backend, which the old release has too, and only on a disk that the host cannot do without.
+// A start must not hang on what the host may have fled from, so this is only for a backend that the
+// release lists first, or before the authority's, and only on a disk that the host cannot do without.
 //
 // It fails only if a way back lacks the last batch, and the authority cannot read that. It was
 // not acknowledged, but would be once the host served, and the way back would then never have it.
 func (m *mirror) resume(sequence, boot uint64) error {
 	s, r := m.s, m.s.current()
-	if r.mirror.backend != s.options.Drivers[0].Name || r.paused || r.mismatch != "" || r.mirror.parent != "" && r.mirror.parent != r.authority.parent {
+	if !s.isOlder(r.mirror, r.authority) || r.paused || r.mismatch != "" || r.mirror.parent != "" && r.mirror.parent != r.authority.parent {
 		return nil
 	}
 	err := m.beginSession(r.mirror, sequence)

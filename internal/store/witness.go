@@ -67,10 +67,18 @@ func noteBeside(witnessPath string, sequence uint64) string {
 	return fmt.Sprintf("%s.%d", witnessPath, sequence%2)
 }
 
-// mayHaveWitness reports whether the open mirror is a way back for the old release.
+// mayHaveWitness reports whether the open mirror has been the authority. The store cannot know which backends an earlier release has, so any may be its way back.
 func (m *mirror) mayHaveWitness() bool {
 	r := m.s.current()
-	return r.wayBack && r.mirror == m.place && r.mirror.backend == m.s.options.Drivers[0].Name
+	return r.wayBack && r.mirror == m.place
+}
+
+// isOlder reports whether the release lists a mirror's backend first, or before the authority's.
+func (s *Store) isOlder(mirror, authority place) bool {
+	rank := func(p place) int {
+		return slices.IndexFunc(s.options.Drivers, func(d backend.Driver) bool { return d.Name == p.backend })
+	}
+	return rank(mirror) >= 0 && rank(mirror) < max(rank(authority), 1)
 }
 
 // needsWitness reports whether such a mirror is attached, and is not yet synced for each batch.

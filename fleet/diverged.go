@@ -1,0 +1,156 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// No replica can tell by itself that it differs from the others. So whoever has compared them tells every voter, and each repeats
+// that in its report until a comparison has found all voters equal. The directory cannot keep it, since replicas of 93481c62 would drop it.
+
+// divergedNote is the name under which the store keeps the list of such groups.
+const divergedNote = "diverged"
+
+// divergence has the groups whose replicas a host was told to differ.
+type divergence struct {
+	saving longLock
+	groups atomic.Pointer[[]afloat.GroupID]
+}
+
+func (a *Agent) loadDiverged() {
+	var groups []afloat.GroupID
+	data, err := a.host.Storage().Note(divergedNote)
+	if err == nil {
+		err = json.Unmarshal(data, &groups)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.log.Warn("the list of groups whose replicas differ cannot be read; the other voters keep theirs", "err", err)
+	}
+	a.diverged.groups.Store(&groups)
+}
+
+// noteComparison returns the action by which a host is told whether a group's replicas differ.
+func (a *Agent) noteComparison(differ bool) action {
+	return func(_ context.Context, o order) error {
+		a.diverged.saving.Lock()
+		defer a.diverged.saving.Unlock()
+		groups := slices.DeleteFunc(slices.Clone(*a.diverged.groups.Load()), func(g afloat.GroupID) bool { return g == o.Group })
+		if differ {
+			groups = append(groups, o.Group)
+			a.log.Error("the replicas of a group differ; see afloat status", "group", o.Group)
+		}
+		a.diverged.groups.Store(&groups)
+		data, err := json.Marshal(groups)
+		if err != nil {
+			return err
+		}
+		return a.host.Storage().SaveNote(divergedNote, data)
+	}
+}
+
+// reportDiverged adds what the host was told of the groups that it still holds.
+func (a *Agent) reportDiverged(r *Report, held []afloat.GroupStatus) {
+	for i := range a.config.Kinds {
+		if kind := &a.config.Kinds[i]; kind.SnapshotsVary {
+			r.SnapshotsVary = append(r.SnapshotsVary, kind.Name)
+		}
+	}
+	for _, group := range *a.diverged.groups.Load() {
+		i, ok := slices.BinarySearchFunc(held, group, func(g afloat.GroupStatus, id afloat.GroupID) int { return cmp.Compare(g.Group, id) })
+		if ok && !slices.Contains(r.SnapshotsVary, held[i].Kind) {
+			r.Diverged = append(r.Diverged, group)
+		}
+	}
+}
+
+// diverged returns the groups whose replicas are known to differ, each with the hosts that say so.
+func (s *survey) diverged() map[afloat.GroupID][]afloat.HostID {
+	groups := map[afloat.GroupID][]afloat.HostID{}
+	for id, r := range s.reports {
+		for _, group := range r.Diverged {
+			groups[group] = append(groups[group], id)
+		}
+	}
+	return groups
+}
+
+// snapshotsVary reports whether one of a group's hosts says that equal states of its kind need not have equal checksums.
+func (s *survey) snapshotsVary(p Placement) bool {
+	kind := s.dir.Kind
+	if lead := s.leaderOf(p.Group); lead != nil {
+		kind = lead.Kind
+	}
+	return slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool {
+		return s.reports[id] != nil && slices.Contains(s.reports[id].SnapshotsVary, kind)
+	})
+}
+
+// tellVoters passes on what a comparison has shown. One voter that remembers a difference is enough, and hosts of 93481c62 take no such order.
+func (c *Client) tellVoters(ctx context.Context, s *survey, sums Checksums) {
+	var hosts []afloat.HostID
+	what := "group/differs"
+	if sums.Equal {
+		what, hosts = "group/agrees", s.diverged()[sums.Group]
+	} else if sums.Differ() {
+		for _, r := range sums.Replicas {
+			if r.Checksum != "" {
+				hosts = append(hosts, r.Host)
+			}
+		}
+	}
+	fanOut(len(hosts), func(i int) { _ = c.order(ctx, hosts[i], what, order{Group: sums.Group}) })
+}
+
+func divergedAdvice(groups []afloat.GroupID) string {
+	return fmt.Sprintf("the replicas' states differ in %s; `afloat group checksum` shows which. If a release is at fault, leave it first. "+
+		"Then stop a host that is wrong, move its files away, start it, and run that command again", listed("group", groups))
+}
+
+// compareAll compares the replicas of every group that has a leader, and returns what stands in the way of a commit. The directory is
+// compared only if it is known to differ. Hashing is not paced, so each host has few groups in hand at a time.
+func (c *Client) compareAll(ctx context.Context, s *survey) (reasons []string, err error) {
+	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
+		return p.Group == DirectoryGroup && s.diverged()[p.Group] == nil || s.snapshotsVary(p)
+	})
+	results := make([]Checksums, len(groups))
+	work, going := errgroup.WithContext(ctx)
+	work.SetLimit(min(max(4, len(s.reports)/2), 64))
+	for i, p := range groups {
+		if going.Err() != nil {
+			break
+		}
+		c.waiting(s.began, fmt.Errorf("the replicas of %d groups of %d are still to be compared", len(groups)-i, len(groups)))
+		work.Go(func() (err error) {
+			if results[i], err = c.compare(going, s, p, true); err != nil {
+				return fmt.Errorf("the replicas of %s could not be compared: %w", groupName(p.Group), err)
+			}
+			return nil
+		})
+	}
+	failure := work.Wait()
+	differing := s.diverged()
+	for _, sums := range results {
+		if sums.Equal {
+			delete(differing, sums.Group)
+		} else if sums.Differ() {
+			differing[sums.Group] = nil
+		}
+	}
+	if len(differing) > 0 {
+		reasons = append(reasons, divergedAdvice(sortedKeys(differing)))
+	}
+	if failure != nil {
+		reasons = append(reasons, failure.Error())
+	}
+	return reasons, context.Cause(ctx)
+}
