@@ -156,3 +156,107 @@ func TestOnlyOneMorePipelineFailsBehindAFailure(t *testing.T) {
 		})
 	}
 }
+
+// A lost packet, or a busy thread of the client's, holds up the rest of a pipeline.
+func TestASlotStaysClosedThroughAStallBehindAFullPacket(t *testing.T) {
+	t.Parallel()
+	large := "SET b " + strings.Repeat("x", 8000)
+	for _, library := range []string{"any", "redis-py", "go-redis", "ioredis"} {
+		for _, packets := range []int{0, 3} {
+			for _, stall := range []time.Duration{1500 * time.Millisecond, 20 * time.Second} {
+				t.Run(fmt.Sprint(library, ", ", packets, " more packets, ", stall), func(t *testing.T) {
+					onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+						s.automatic.Store(true)
+						c := s.terminal(1).named(library).send("INCRBY b x", large).sendSlowly([]string{""})
+						c.sendSlowly(slices.Repeat([]string{large + "\r\n"}, packets))
+						time.Sleep(stall)
+						c.send("SET b 1").expect("-ERR value").expect(slices.Repeat([]string{behindFailure}, packets+2)...)
+						time.Sleep(time.Second)
+						c.send("GET b").expect("$-1")
+					})
+				})
+			}
+		}
+	}
+}
+
+// redis-py ends a write to its socket behind a large command, and with hiredis ahead of one too.
+func TestNothingRunsBehindAFailedFirstCommandThatArrivedByItself(t *testing.T) {
+	t.Parallel()
+	large := strings.Repeat("x", 6000)
+	for name, c := range map[string][2]string{
+		"a large failure":        {"SETEX b 60 " + large, "INCR b\r\n"},
+		"a large second command": {"SETEX b 60 1", "SET b " + large + "\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				s.automatic.Store(true)
+				client := s.terminal(1).send(c[0])
+				time.Sleep(500 * time.Millisecond)
+				client.sendSlowly(c[1:]).expect("-ERR unknown", behindFailure)
+			})
+		})
+	}
+}
+
+func TestASlotDoesNotOpenWhileTheCommandBehindItsFailureIsArriving(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		c := s.terminal(1).send("SET b 1")
+		first := s.next()
+		s.automatic.Store(true)
+		c.sendSlowly([]string{"SET b"})
+		first.fail(afloat.ErrDiskFull)
+		c.expect("-DISKFULL").send(" 2").expect(behindFailure)
+	})
+}
+
+func TestACallerMayGoOnAfterALargeMistakeThatCameAlone(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		large := strings.Repeat("x", 6000)
+		s.terminal(1).send("SETEX b 60 " + large).expect("-ERR unknown").send("SET b " + large).expect("+OK")
+	})
+}
+
+func TestOnlyOneMorePipelineFailsBehindAFailureInALargeOne(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		adds, refusals := slices.Repeat([]string{"INCR b"}, 200), slices.Repeat([]string{behindFailure}, 200)
+		c := s.terminal(1).send(append([]string{"INCRBY b x"}, adds...)...).expect("-ERR value").expect(refusals...)
+		c.send(adds...).expect(refusals...).send(adds...).expect(":1\r")
+	})
+}
+
+func TestASlotOpensAgainForANamelessClientThatKeepsUsingIt(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		c := s.failPipeline(s.terminal(1)).expect("-DISKFULL", behindFailure)
+		const sets = 600
+		c.sendSlowly([]string{""})
+		for range sets {
+			c.send("SET b 3")
+			time.Sleep(20 * time.Millisecond)
+		}
+		c.expect(slices.Repeat([]string{""}, sets-1)...).expect("+OK")
+	})
+}
+
+func TestASlotStaysClosedToAPipelineThatComesOneCommandAtATime(t *testing.T) {
+	t.Parallel()
+	for _, library := range []string{"redis-py", "any"} {
+		t.Run(library, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				const pieces = 400
+				c := s.failPipeline(s.terminal(1).named(library)).sendSlowly(slices.Repeat([]string{"SET b 2\r\n"}, pieces))
+				c.expect("-DISKFULL").expect(slices.Repeat([]string{behindFailure}, pieces+1)...)
+				s.terminal(1).send("GET b").expect("$-1")
+			})
+		})
+	}
+}
+
+func TestNothingRunsBehindASmallFailureWhoseClientWritesEachCommandByItself(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).sendSlowly([]string{"INCRBY b x\r\n", "SET b 1\r\n"}).expect("-ERR value", behindFailure)
+	})
+}

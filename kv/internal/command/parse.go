@@ -111,31 +111,6 @@ func (s *Spec) lastKey(args [][]byte) int {
 	return s.LastKey
 }
 
-// AnySlot stands for the keys of a refused command, if they are not known or are in several slots.
-const AnySlot = -1
-
-// SlotOfRefused returns the slot that a command was meant for, and false if it names no key.
-// An unknown command is taken to begin with its key, as nearly all of Redis's do.
-func SlotOfRefused(args [][]byte) (slot int, keyed bool) {
-	s := Lookup(Specs, args[0])
-	switch {
-	case resp.Is(args[0], "EVAL"), resp.Is(args[0], "EVALSHA"), resp.Is(args[0], "FCALL"):
-		s = &Spec{FirstKey: 3, LastKey: 3, KeyStep: 1}
-	case s == nil:
-		s = Specs["get"]
-	}
-	if s.FirstKey >= len(args) {
-		return AnySlot, false
-	}
-	slot = Slot(args[s.FirstKey])
-	for i := s.FirstKey; i <= s.lastKey(args); i += s.KeyStep {
-		if Slot(args[i]) != slot {
-			return AnySlot, true
-		}
-	}
-	return slot, true
-}
-
 func (c *Command) set(op byte, args ...[]byte) []byte {
 	c.Entry = appendEntry(c.Space[:0], op, args)
 	return nil

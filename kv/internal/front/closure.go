@@ -10,14 +10,21 @@ import (
 )
 
 // When a command fails, its client may already have sent the next one for the same slot, which must not run: the
-// caller may retry the first, and the second may depend on it. The protocol does not show where a pipeline ends.
-// So a failure closes its slot until the client has been told, and has then paused between commands for a second in all.
+// caller may retry the first, and the second may depend on it. The protocol does not show where a pipeline ends, but
+// there are two signs of it: input that stops short of a full packet, and a second of silence between two commands.
+// Either can also come in the middle of a pipeline. So a failure closes its slot until the client has been told, and has
+// given a sign and then a silence. No single stall behind a full packet opens it, unless that lasts for half a minute.
 
 const (
 	// closedFor is that second, less the error of measuring it in ticks.
 	closedFor, tick = time.Second - 2*tick, 25 * time.Millisecond
-	// linkDoubt divides a short wait behind a full packet, which may be the link's and not the client's.
-	linkDoubt = 4
+	// A client whose callers share the connection may never be silent, so its pauses add up to that second. One behind a full
+	// packet may be the link's, and is divided by linkDoubt; or by sharedDoubt, if it is short and the library is known to share.
+	linkDoubt, sharedDoubt = 30, 4
+	// prolongFor is how long each use of a closed slot begins that sum again. A client that goes on for longer must be sharing.
+	prolongFor = 10 * time.Second
+	// ownWriteBytes is less than the size of a command that redis-py sends apart from those before it.
+	ownWriteBytes = 4 << 10
 	// maxClosedSlots is how many slots a connection closes one by one, before it closes all.
 	maxClosedSlots = 1024
 )
@@ -29,7 +36,9 @@ type closure struct {
 	reply    []byte
 	failures int
 	untold   int           // the failures whose replies the writer has not taken
-	paused   time.Duration // since the last was taken
+	toldAt   time.Time     // when the last was taken
+	paused   time.Duration // since then
+	signed   bool          // there has been one sign that the pipeline has ended
 }
 
 // closures are a connection's.
@@ -40,6 +49,9 @@ type closures struct {
 	// holdUntil is the latest time until which the connection's last reply is kept back: see withholds.
 	holdUntil time.Time
 	silence   time.Duration // the present pause, as far as it has come since a failure was last told
+
+	// lone has the closures of a small command that came alone, from when its slots have opened until the next command.
+	lone map[int]*closure
 }
 
 // behind returns the reply to the commands behind a failure.
@@ -58,8 +70,11 @@ func (cs *closures) refusal(r *request) []byte {
 	}
 	for _, slot := range [...]int{command.AnySlot, r.Slot} {
 		if c := cs.bySlot[slot]; c != nil {
-			if c.untold == 0 && !r.library.shared() {
-				cs.holdUntil = r.arrived.Add(2 * closedFor)
+			if c.untold == 0 && !r.library.shared() && time.Since(c.toldAt) < prolongFor {
+				c.paused = 0
+			}
+			if c.untold == 0 {
+				cs.hold(r, 2*closedFor)
 			}
 			return c.reply
 		}
@@ -67,41 +82,96 @@ func (cs *closures) refusal(r *request) []byte {
 	return nil
 }
 
-// withholds reports whether r's reply must wait. A command that is refused after the failure was told may be of the client's next
-// pipeline. Such a client is silent while it lacks its last reply, which opens the slot. So only one more of its pipelines fails.
+// reclose closes the slot of a failure that seemed to have come alone, if the next command r may be of the same pipeline after all.
+func (q *queue) reclose(r *request) {
+	cs := &q.closures
+	for slot, c := range cs.lone {
+		if len(r.Entry) >= ownWriteBytes && time.Since(c.toldAt) < closedFor {
+			cs.bySlot[slot] = c
+			q.watchPauses()
+		}
+		delete(cs.lone, slot)
+	}
+}
+
+// hold keeps the connection's last reply back, for so long after r's arrival at most.
+func (cs *closures) hold(r *request, longest time.Duration) {
+	if until := r.arrived.Add(longest); !r.library.shared() && until.After(cs.holdUntil) {
+		cs.holdUntil = until
+	}
+}
+
+// withholds reports whether r's reply must wait. A client that has sent its whole pipeline is
+// silent while it lacks its last reply, which is a sign. So only one more of its pipelines fails.
 func (q *queue) withholds(r *request) bool {
 	cs := &q.closures
-	return cs.ticker != nil && r == q.last && !q.ended && time.Now().Before(cs.holdUntil)
+	return cs.ticker != nil && r == q.last && !q.ended && cs.silence < closedFor && time.Now().Before(cs.holdUntil)
 }
 
-// close notes that r has failed.
-func (cs *closures) close(r *request) {
+// closeSlots notes that r has failed.
+func (q *queue) closeSlots(r *request) {
+	cs := &q.closures
 	if cs.bySlot == nil {
-		cs.bySlot = map[int]*closure{}
+		cs.bySlot, cs.lone = map[int]*closure{}, map[int]*closure{}
 	}
 	reply := behind(r.reply)
-	if cs.bySlot[r.Slot] == nil && len(cs.bySlot) >= maxClosedSlots {
-		r.Slot, reply = command.AnySlot, replyBehind
+	if (cs.bySlot[r.Slot] == nil || len(r.moreSlots) > 0) && len(cs.bySlot)+len(r.moreSlots) >= maxClosedSlots {
+		r.Slot, r.moreSlots, reply = command.AnySlot, nil, replyBehind
 	}
-	c := cs.bySlot[r.Slot]
-	if c == nil {
-		c = &closure{reply: reply}
-		cs.bySlot[r.Slot] = c
+	for _, slot := range r.slots() {
+		c := cs.bySlot[slot]
+		if c == nil {
+			c = &closure{reply: reply}
+			cs.bySlot[slot] = c
+		}
+		c.failures, c.untold, c.signed = c.failures+1, c.untold+1, false
 	}
-	c.failures++
-	c.untold++
+	switch {
+	case q.bulk:
+		cs.hold(r, 2*closedFor)
+		q.watchPauses()
+	case r.alone: // Some libraries write each command of a pipeline by itself.
+		cs.hold(r, tick)
+		q.watchPauses()
+	}
 }
 
-// told is called when the writer takes the reply of a request that has closed its slot.
+func (r *request) slots() []int { return append([]int{r.Slot}, r.moreSlots...) }
+
+// told is called when the writer takes the reply of a request that has closed its slots.
 func (q *queue) told(r *request) {
 	cs := &q.closures
-	c := cs.bySlot[r.Slot]
-	c.untold, c.paused, cs.silence = c.untold-1, 0, 0
-	switch {
-	case r.alone && c.failures == 1: // Its caller sees the error before it sends more.
-		delete(cs.bySlot, r.Slot)
-	case cs.ticker == nil:
-		cs.ticker, cs.lastTick = time.AfterFunc(tick, q.countPause), time.Now()
+	signed := cs.silence >= closedFor && r == q.last
+	cs.silence = 0
+	for _, slot := range r.slots() {
+		c := cs.bySlot[slot]
+		c.untold, c.paused, c.toldAt, c.signed = c.untold-1, 0, time.Now(), signed
+		switch alone := r.alone && c.failures == 1; { // Its caller sees the error before it sends more.
+		case alone && !q.bulk:
+			cs.lone[slot] = c
+			fallthrough
+		case alone && time.Since(r.arrived) >= closedFor:
+			delete(cs.bySlot, slot)
+		default:
+			q.watchPauses()
+		}
+	}
+}
+
+// endPause is called when input comes, before the queue has taken note of it.
+func (q *queue) endPause() {
+	cs := &q.closures
+	if q.resting && (!q.bulk || cs.silence >= closedFor) {
+		for _, c := range cs.bySlot {
+			c.signed = c.signed || c.untold == 0
+		}
+	}
+	cs.silence = 0
+}
+
+func (q *queue) watchPauses() {
+	if cs := &q.closures; cs.ticker == nil {
+		cs.ticker, cs.lastTick, cs.silence = time.AfterFunc(tick, q.countPause), time.Now(), 0
 	}
 }
 
@@ -115,12 +185,15 @@ func (q *queue) countPause() {
 	if !q.resting || q.midRecord {
 		passed = 0
 	}
-	if cs.silence += passed; q.bulk {
+	switch cs.silence += passed; {
+	case q.bulk && q.shared && cs.silence < closedFor/sharedDoubt:
+		passed /= sharedDoubt
+	case q.bulk:
 		passed /= linkDoubt
 	}
 	maps.DeleteFunc(cs.bySlot, func(_ int, c *closure) bool {
 		c.paused += passed
-		return c.untold == 0 && max(c.paused, cs.silence) >= closedFor
+		return c.untold == 0 && (c.paused >= closedFor || c.signed && cs.silence >= closedFor)
 	})
 	q.work.Signal() // A reply may have been withheld.
 	if cs.lastTick = time.Now(); len(cs.bySlot) == 0 || q.ended {

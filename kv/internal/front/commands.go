@@ -22,6 +22,7 @@ var (
 	replyWrongPassword = resp.Error("WRONGPASS invalid username-password pair")
 	replyInMulti       = resp.Error("ERR transactions are not supported, so this command was not run")
 	replyExecAbort     = resp.Error("EXECABORT transactions are not supported, so none of its commands was run")
+	replyOtherDatabase = resp.Error("ERR not run: the connection has asked for a database other than 0, and there is none; SELECT 0 to go on")
 	replyQuoted        = resp.Error("ERR an inline command cannot have quotes or control characters; send it as an array of bulk strings")
 
 	refusals = [...][]byte{resp.TooLarge: command.ReplyTooLarge, resp.NoMemory: ReplyBusy, resp.Quoted: replyQuoted}
@@ -69,12 +70,16 @@ func (c *conn) take(args [][]byte, refusal resp.Refusal) {
 		r, args = newTaggedRequest(), args[2:]
 		r.tagged, r.tag = true, tag
 	} else {
-		c.queue.add(&request{reply: resp.Error("ERR a tag must be an unsigned integer")})
+		c.queue.add(&request{Command: command.Command{Slot: command.AnySlot}, keyed: true, reply: resp.Error("ERR a tag must be an unsigned integer")})
 		return
 	}
 	r.resp3, r.library, r.arrived, r.followed = c.RESP3, c.Library, c.arrived, c.commands.In.Buffered() > 0
 	if r.reply = refusals[refusal]; r.reply == nil {
 		r.reply = c.run(r, args)
+	}
+	// Some clients go on after a refused SELECT, and would then use another application's keys.
+	if len(args) > 1 && resp.Is(args[0], "SELECT") {
+		c.OtherDatabase = !resp.Is(args[1], "0") || c.OtherDatabase && r.reply[0] == '-'
 	}
 	switch {
 	case r.Entry != nil:
@@ -83,11 +88,15 @@ func (c *conn) take(args [][]byte, refusal resp.Refusal) {
 		c.queue.ask(r, string(bytes.ToUpper(args[1])))
 		return
 	case r.reply[0] != '-' || !c.Authenticated:
-	case len(args) == 0 || refusal == resp.Quoted:
-		r.Slot, r.keyed = command.AnySlot, refusal != 0
+	case len(args) == 0, refusal == resp.Quoted, resp.Is(args[0], "SELECT"), resp.Is(args[0], "MULTI"):
+		r.Slot, r.keyed = command.AnySlot, true
 	case command.Lookup(locals, args[0]) == nil:
-		r.Slot, r.keyed = command.SlotOfRefused(args)
-		r.keyed = r.keyed || refusal != 0
+		// Of a command that was skipped, only the first keys are known.
+		if spec := command.Lookup(command.Specs, args[0]); refusal != 0 && (spec == nil || spec.LastKey != 1) {
+			r.Slot, r.keyed = command.AnySlot, true
+		} else if slots := command.SlotsOfRefused(args); len(slots) > 0 {
+			r.Slot, r.moreSlots, r.keyed = slots[0], slots[1:], true
+		}
 	}
 	c.queue.add(r)
 }
@@ -99,6 +108,9 @@ func (c *conn) run(r *request, args [][]byte) []byte {
 	}
 	spec := command.Lookup(command.Specs, args[0])
 	if spec != nil && c.Authenticated && !c.InMulti {
+		if c.OtherDatabase {
+			return replyOtherDatabase
+		}
 		return spec.Parse(&r.Command, args)
 	}
 	cmd := command.Lookup(locals, args[0])
@@ -212,6 +224,8 @@ func runSelect(_ *conn, args [][]byte) []byte {
 
 // runClient lets a client say who it is. Only the name of its library is kept.
 func runClient(c *conn, args [][]byte) []byte {
+	// A client that has asked for replies to be left out would take each reply for that of a later command.
+	c.quitting = len(args) > 2 && resp.Is(args[1], "REPLY") && !resp.Is(args[2], "ON")
 	if !resp.Is(args[1], "SETNAME") && !resp.Is(args[1], "SETINFO") {
 		return UnknownSubcommand(string(args[1]))
 	}

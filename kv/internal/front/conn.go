@@ -36,6 +36,7 @@ type session struct {
 	Strikes       int // commands that left it without the password
 	RESP3         bool
 	InMulti       bool // between MULTI and its EXEC or DISCARD
+	OtherDatabase bool `json:",omitempty"` // its last SELECT was refused, so it may neither read nor write
 	Library       library
 	Unread        []byte // taken from the socket, and not yet given to the reader
 }

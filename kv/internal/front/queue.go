@@ -34,6 +34,8 @@ type request struct {
 
 	// keyed says that it reads or writes, or would if it had not been refused. Its failure closes its slot.
 	keyed bool
+	// moreSlots are the other slots of a refused command whose keys are in several.
+	moreSlots []int
 	// aboutCluster says that the backend answers it, and no group.
 	aboutCluster bool
 	// alone says that it is a pipeline by itself, so far: its client waits for the reply before it sends more.
@@ -91,6 +93,7 @@ type queue struct {
 	resting    bool // the reader waits for the first byte of a command
 	midRecord  bool // and a part of the TLS record that brings it has come
 	bulk       bool // the last input was a full packet or more
+	shared     bool // the client's library shares the connection among its callers
 	lastTagged bool
 	asking     bool // the backend has a CLUSTER command
 	stuck      bool // the client is not taking its replies
@@ -160,10 +163,15 @@ func (q *queue) inputArrived(n int, l library) {
 	if n > 0 && l == goRedis {
 		q.notePiece(n)
 	}
-	if q.resting = false; n > 0 {
+	if n > 0 {
+		q.endPause()
 		q.backlog.read(n)
-		q.bulk, q.closures.silence = n >= fullPacketBytes, 0
+		q.bulk, q.shared = n >= fullPacketBytes, l.shared()
+		if q.last != nil {
+			q.last.alone = false
+		}
 	}
+	q.resting = false
 }
 
 // stir is called when a part of a TLS record has come. The wait for the rest is the link's, and no pause of the client's.
@@ -196,7 +204,7 @@ func (q *queue) add(r *request) {
 		r.keyed, r.Slot, r.reply = true, command.AnySlot, replyUnread
 	}
 	r.alone = q.untaken == 0 && !r.followed && !r.library.shared()
-	if r.reply == nil {
+	if q.reclose(r); r.reply == nil {
 		repeated := r.library == goRedis && q.mayBeRepeat(r)
 		if r.reply = q.closures.refusal(r); r.reply != nil {
 			r.keyed = false
@@ -237,7 +245,7 @@ func (q *queue) enter(r *request) {
 	}
 	q.owed++
 	q.untaken++
-	q.charge(r, requestBytes+len(r.Entry))
+	q.charge(r, requestBytes+len(r.Entry)+8*cap(r.moreSlots))
 	switch {
 	case r.tagged:
 	case q.first == nil:
@@ -288,7 +296,7 @@ func (q *queue) settleSharing(r *request, reply []byte, size int) {
 	if r.tagged {
 		q.answeredTags = append(q.answeredTags, r)
 	} else if r.keyed && reply[0] == '-' {
-		q.closures.close(r)
+		q.closeSlots(r)
 	}
 	if r.tagged || r == q.first {
 		q.work.Signal()
