@@ -20,12 +20,9 @@ type parts struct {
 
 func (p *parts) Replicas() ([]backend.Replica, error) { return p.replicas, nil }
 
+// describeLosses names every group, however many there are: the list is all that tells an operator what to restore.
 func (p *parts) describeLosses() string {
-	const most = 10
-	if n := len(p.losses); n > most {
-		return fmt.Sprintf("%s; and %d more", strings.Join(p.losses[:most], "; "), n-most)
-	}
-	return cmp.Or(strings.Join(p.losses, "; "), "none")
+	return cmp.Or(strings.Join(p.losses, "; "), "none that can be named")
 }
 
 // readableParts reads all of a source. It leaves out each replica whose snapshot is damaged, and ends each log before its first damaged entry after the snapshot.
@@ -35,6 +32,11 @@ func readableParts(from backend.Source) (*parts, error) {
 		return nil, err
 	}
 	p := &parts{Source: from}
+	if lister, ok := from.(backend.LossLister); ok {
+		for _, g := range lister.LeftOut() {
+			p.losses = append(p.losses, fmt.Sprintf("group %d is left out, since its state is lost", g))
+		}
+	}
 	for _, r := range all {
 		if err := checkSnapshot(from, &r.State); unreadable(err) {
 			p.losses = append(p.losses, fmt.Sprintf("group %d is left out, since its snapshot is damaged", r.Group))

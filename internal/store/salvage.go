@@ -54,7 +54,8 @@ func (s *Store) salvage(cause error) error {
 	if err != nil {
 		return err
 	}
-	s.log.Error("the store was damaged, and what could be read of it is salvaged. Its replicas are stale until they have caught up with their peers; check the disk, and accept the store",
+	s.log.Error("the store was damaged, and what could be read of it is salvaged. Beyond the known losses, any group may lack its last writes, or be missing. "+
+		"Its replicas are stale until they have caught up with their peers; check the disk, and accept the store",
 		"replicas", len(parts.replicas), "known_losses", parts.describeLosses(), "damaged_files", s.setDamagedAside(r.authority), "cause", errors.Unwrap(cause)) // without its remedy
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -251,6 +252,36 @@ func TestNoDamageToAnyFileGivesAGroupALogThatItNeverHad(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The damaged batch has all the states, and each group has an entry far behind it.
+func TestASalvageNamesEveryGroupThatItLeavesOut(t *testing.T) {
+	const groups = 40
+	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver()} {
+		t.Run(driver.Name, func(t *testing.T) {
+			c, log := newChronicle(t, 1, driver), &bytes.Buffer{}
+			var creations []backend.Update
+			for g := range backend.GroupID(groups) {
+				creations = append(creations, c.create(1+g, 1, 60))
+			}
+			c.write(creations...)
+			for g := range backend.GroupID(groups) {
+				c.write(c.extend(1+g, 1, 60))
+			}
+			path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[driver.Name]))
+			c.crash(false)
+			c.must(garbleSector(c.disk, path, 512))
+			exported := fmt.Sprint(Export(c.options, io.Discard))
+			c.options.Logger = slog.New(slog.NewTextHandler(log, nil))
+			c.open()
+			c.stopCleanly()
+			for g := range groups {
+				if want := fmt.Sprintf("group %d is left out", 1+g); !strings.Contains(log.String(), want) || !strings.Contains(exported, want) {
+					t.Fatalf("%d replicas are left, and nothing says that %s. The export: %s. The log: %s", len(c.Replicas()), want, exported, log)
+				}
+			}
+		})
 	}
 }
 

@@ -104,22 +104,32 @@ func (x *Index[Place]) Remains(blobs *blobdir.Dir, read Reader[Place], release f
 	}
 	for _, blob := range stored {
 		// A recovered history arrives as a snapshot. If a gap has taken that snapshot's state, the entries after the gap are not this state's.
-		if g := x.groups[blob.Group]; g != nil && g.state != nil && blob.Number > g.state.Snapshot.Blob {
+		if g := x.group(blob.Group); g.state != nil && blob.Number > g.state.Snapshot.Blob {
 			g.runs = slices.DeleteFunc(g.runs, func(r run[Place]) bool { return r.gaps > g.stateGaps })
 		}
 	}
-	maps.DeleteFunc(x.groups, func(_ backend.GroupID, g *group[Place]) bool { return g.state == nil })
-	return &remains[Place]{blobs, x.groups, read, release}, nil
+	var leftOut []backend.GroupID
+	for _, id := range slices.Sorted(maps.Keys(x.groups)) {
+		if x.groups[id].state == nil {
+			leftOut = append(leftOut, id)
+			delete(x.groups, id)
+		}
+	}
+	return &remains[Place]{blobs, x.groups, leftOut, read, release}, nil
 }
 
 type remains[Place any] struct {
 	*blobdir.Dir
 	groups  map[backend.GroupID]*group[Place]
+	leftOut []backend.GroupID
 	read    Reader[Place]
 	release func() error
 }
 
 func (r *remains[Place]) Close() error { return r.release() }
+
+// LeftOut implements [backend.LossLister].
+func (r *remains[Place]) LeftOut() []backend.GroupID { return r.leftOut }
 
 func (r *remains[Place]) Replicas() (replicas []backend.Replica, _ error) {
 	for _, g := range r.groups {
