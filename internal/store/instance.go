@@ -20,6 +20,7 @@ type instance struct {
 	sharer  backend.Sharer
 	dir     string
 	names   *names
+	outside outside
 	reserve *reserve // that of its disk
 	// readsBackFromFiles says that it has no memory to answer a read-back from. Where no sum covers its entries (given.go), that read-back is their proof.
 	readsBackFromFiles bool
@@ -82,19 +83,31 @@ const (
 
 // openInstance opens a place, or makes it afresh if it was never completely
 // created. It returns the blobs in order besides.
-func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, error) {
+func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob, err error) {
 	driver, ok := s.options.driver(p.backend)
 	if !ok {
 		return nil, nil, fmt.Errorf("%w %q", ErrUnknownBackend, p.backend)
 	}
 	dir := p.dir(s.options.Dir)
 	if !p.created {
-		if err := disk.RemoveAll(s.fs, dir); err != nil {
+		if err := s.removeInstance(s.fs, p); err != nil {
 			return nil, nil, err
 		}
 	}
 	i := &instance{id: p.instance, store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}, arrivals: map[backend.BlobID]arrival{}}
-	i.names = newNames(s.options.FS)
+	defer func() {
+		if err != nil {
+			i.outside.release()
+		}
+	}()
+	if how == asAuthority || how == asMirror {
+		if err := s.holdOutside(&i.outside, p); err != nil {
+			return nil, nil, err
+		}
+	}
+	if i.names = newNames(s.options.FS); i.outside.pinned != nil {
+		i.names.FS = i.outside.pinned
+	}
 	if p.parent != "" {
 		i.reserve = &reserve{fs: s.options.FS, path: p.reservePath()}
 		i.reserve.measure()
@@ -118,7 +131,6 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		Scarce: func() bool { return s.Space().Pressure > 0.75 },
 		Logger: s.log.With("backend", p.backend),
 	}
-	var err error
 	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
 	if i.Backend, err = driver.Open(o); errors.Is(err, backend.ErrDamaged) && p.created && p.instance == s.current().authority.instance {
 		o.Mend = true
@@ -142,7 +154,16 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 	for _, b := range blobs {
 		i.blobs[b.BlobID] = true
 	}
+	if i.outside.pinned != nil {
+		s.recordOwner(p)
+	}
 	return i, blobs, nil
+}
+
+// Close closes the backend, and lets go of its folder.
+func (i *instance) Close() error {
+	defer i.outside.release()
+	return i.Backend.Close()
 }
 
 func (s *Store) borrowAuthority() (*instance, error) {

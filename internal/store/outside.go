@@ -1,0 +1,184 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// An instance in another folder than its store's is covered neither by the store's lock nor by the pin on its folder, and every
+// copy of the store names it too. So it is pinned by itself, and has a file beside it that is locked while the instance
+// is written or deleted. That file says in which folder the host last ran. An offline tool changes the instance only
+// from that folder. A host takes the instance over by opening it, since its store may have been moved, unless another still runs there.
+
+const ownerMagic = "AFLOATO1"
+
+func (p place) ownerPath() string {
+	return filepath.Join(p.parent, fmt.Sprintf("OWNER-%016x", p.instance))
+}
+
+// outside is what a store holds of such an instance. The zero value holds nothing.
+type outside struct {
+	pinned *disk.Pinned
+	held   []io.Closer
+}
+
+func (o *outside) keep(held io.Closer, err error) error {
+	if err == nil {
+		o.held = append(o.held, held)
+	}
+	return err
+}
+
+func (o *outside) release() {
+	for _, held := range o.held {
+		_ = held.Close() // nothing was written through it
+	}
+	o.held = nil
+}
+
+// isOutside is false on a simulated disk, whose folders have no identity.
+func (s *Store) isOutside(p place) bool { return p.parent != "" && s.pinned != nil }
+
+func (s *Store) isHost() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.serving || s.starting
+}
+
+// holdOutside comes before an instance is opened for writing. It holds nothing if the folder is missing, which is for the backend to report.
+func (s *Store) holdOutside(o *outside, p place) error {
+	if !s.isOutside(p) {
+		return nil
+	}
+	fsys, dir := s.options.FS, p.dir(s.options.Dir)
+	if !p.created {
+		if err := s.fs.MkdirAll(dir); err != nil {
+			return err
+		}
+	}
+	pinned := disk.Pin(dir)
+	if err := o.keep(pinned.Hold()); err != nil {
+		return ignoreAbsent(err)
+	}
+	o.pinned = pinned
+	if disk.Lost(fsys, p.ownerPath(), nil) {
+		if f, err := fsys.Create(p.ownerPath()); err == nil { // A full disk must not hinder a start, and recordOwner warns.
+			_ = f.Close()
+		}
+	}
+	return s.lockAsOwner(o, p)
+}
+
+// lockAsOwner locks the file beside an instance, if there is one, and fails unless this store may change the instance.
+func (s *Store) lockAsOwner(o *outside, p place) error {
+	fsys, dir := s.options.FS, p.dir(s.options.Dir)
+	if err := o.keep(fsys.Lock(p.ownerPath())); err != nil {
+		return inUseElsewhere(dir, ignoreAbsent(err))
+	}
+	folder, path, err := s.readOwner(p)
+	switch {
+	case err != nil || folder == 0 || folder == s.Folder():
+		return err
+	case !s.isHost():
+		return fmt.Errorf("%w: %s is not its own, but that of the store in %q, of which this is a copy. "+
+			"If the host has moved here for good, start it once, or remove %s", ErrWrongStore, dir, path, p.ownerPath())
+	case disk.SameFile(fsys, path, s.options.Dir):
+		return nil
+	}
+	var probe outside
+	defer probe.release()
+	if err := probe.keep(fsys.Lock(path)); errors.Is(err, ErrLocked) {
+		return inUseElsewhere(dir, err)
+	}
+	return nil
+}
+
+// lockForDeletion refuses a host too, if that has not taken the instance over and the owner's store is still there.
+// It also takes the lock on the instance's folder. That is the backend's own, and the only one that a host of 93481c62 holds.
+func (s *Store) lockForDeletion(o *outside, p place) error {
+	if !s.isOutside(p) {
+		return nil
+	}
+	if err := s.lockAsOwner(o, p); err != nil {
+		return err
+	}
+	fsys, dir := s.options.FS, p.dir(s.options.Dir)
+	folder, path, _ := s.readOwner(p)
+	if folder != 0 && folder != s.Folder() && !disk.SameFile(fsys, path, s.options.Dir) && !disk.Lost(fsys, filepath.Join(path, recordName), nil) {
+		return fmt.Errorf("%w: %s was last used by the store in %q, of which this is a copy. If the host has moved here for good, empty that folder", ErrWrongStore, dir, path)
+	}
+	return inUseElsewhere(dir, ignoreAbsent(o.keep(fsys.Lock(dir))))
+}
+
+// mayDelete fails if removeInstance would be refused now.
+func (s *Store) mayDelete(p place) error {
+	var o outside
+	defer o.release()
+	return s.lockForDeletion(&o, p)
+}
+
+// removeInstance is the only way in which an instance's folder is deleted.
+func (s *Store) removeInstance(fsys disk.FS, p place) error {
+	var o outside
+	err := s.lockForDeletion(&o, p)
+	if err == nil {
+		err = disk.RemoveAll(fsys, p.dir(s.options.Dir))
+	}
+	if o.release(); err != nil || !s.isOutside(p) {
+		return err
+	}
+	return ignoreAbsent(s.fs.Remove(p.ownerPath()))
+}
+
+// readOwner returns the identity and the path of the owner's folder. The identity is 0 if none is recorded, or none can be compared with it.
+func (s *Store) readOwner(p place) (folder uint64, path string, err error) {
+	if s.Folder() == 0 {
+		return 0, "", nil
+	}
+	b, err := disk.ReadFile(s.fs, p.ownerPath())
+	if body, torn := unseal(b, ownerMagic); torn == nil {
+		in := field.NewReader(body)
+		folder, path = in.Uint(), string(in.Bytes())
+	}
+	return folder, path, err
+}
+
+// recordOwner makes this store the owner of an instance that it has opened. It writes in place, since the file is locked.
+func (s *Store) recordOwner(p place) {
+	here, err := filepath.Abs(s.options.Dir)
+	if folder, path, _ := s.readOwner(p); s.Folder() == 0 || folder == s.Folder() && path == here {
+		return
+	}
+	var f disk.File
+	if err == nil {
+		f, err = s.options.FS.Edit(p.ownerPath())
+	}
+	if err == nil {
+		b := seal(field.AppendBytes(field.AppendUint([]byte(ownerMagic), s.Folder()), here))
+		_, err = f.WriteAt(b, 0)
+		err = errors.Join(err, f.Truncate(int64(len(b))), f.Sync(), f.Close(), s.options.FS.SyncDir(p.parent))
+	}
+	if err != nil {
+		s.log.Warn("could not record which store the backend in another folder belongs to", "err", err)
+	}
+}
+
+func inUseElsewhere(dir string, err error) error {
+	if errors.Is(err, ErrLocked) {
+		return fmt.Errorf("%s: %w, such as a host on another copy of this store", dir, ErrLocked)
+	}
+	return err
+}
+
+func ignoreAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

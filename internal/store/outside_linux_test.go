@@ -1,0 +1,111 @@
+package store
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// onASecondDisk returns a store on real files that has switched to a backend in another folder.
+func onASecondDisk(t *testing.T, name string) (r *rig, second string) {
+	r, second = newRig(t, 1, "flat", name), filepath.Join(t.TempDir(), "second")
+	r.options.Dir, r.options.FS = t.TempDir(), nil
+	t.Cleanup(func() { _ = r.Close() })
+	r.open()
+	r.write(r.create(1, 10, 100))
+	r.must(r.Migrate(name, second))
+	r.reach(Following)
+	return r, second
+}
+
+// copyFolder returns the options for a copy of the store's own folder, with another runtime folder.
+func (r *rig) copyFolder() Options {
+	o := r.options
+	o.Dir, o.RuntimeFS = r.t.TempDir(), disk.NewSim(1)
+	r.must(os.CopyFS(o.Dir, os.DirFS(r.options.Dir)))
+	return o
+}
+
+func TestNoCommandOnACopyOfAStoreChangesTheOriginalsBackendInAnotherFolder(t *testing.T) {
+	for _, name := range []string{"twin", "pebble"} {
+		t.Run(name, func(t *testing.T) {
+			r, second := onASecondDisk(t, name)
+			r.must(r.Pause())
+			r.drain()
+			r.write(r.extend(1, 1, 100))
+			rehearsal, another := r.copyFolder(), r.copyFolder()
+			rehearsal.Drivers = drivers("flat")
+			r.must(Rollback(rehearsal, "flat"))
+			r.wantErr(DiscardKept(rehearsal), ErrLocked)
+			_, err := Open(another)
+			r.wantErr(err, ErrLocked)
+
+			r.stopCleanly()
+			before := files(t, disk.OS(), second)
+			r.wantErr(DiscardKept(rehearsal), ErrWrongStore)
+			r.wantErr(Rollback(another, "flat"), ErrWrongStore)
+			if !maps.Equal(before, files(t, disk.OS(), second)) {
+				t.Fatal("the original's files have changed")
+			}
+			r.open()
+			r.check()
+		})
+	}
+}
+
+func TestAHostOnACopyDeletesAMirrorInAnotherFolderOnlyOnceTheOriginalIsGone(t *testing.T) {
+	r, second := onASecondDisk(t, "twin")
+	r.migrate("flat")
+	r.must(r.Pause())
+	r.stopCleanly()
+	moved := r.copyFolder()
+	r.open() // It does not open a mirror that is paused.
+	original := r.Store
+	defer original.Close()
+	r.openAs(moved)
+	before := files(t, disk.OS(), second)
+	r.must(r.DropMirror())
+	r.drain()
+	r.must(original.Close())
+	r.pass(lastRetry)
+	if r.drain(); !maps.Equal(before, files(t, disk.OS(), second)) {
+		t.Fatal("the original's mirror has changed")
+	}
+	r.must(os.RemoveAll(r.options.Dir))
+	r.pass(lastRetry)
+	r.reach(Idle)
+	if left := files(t, disk.OS(), second); len(left) > 0 {
+		t.Fatalf("%d files are left", len(left))
+	}
+}
+
+func TestAStoreThatWasMovedOwnsItsBackendInAnotherFolderOnceItsHostHasStarted(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.must(r.DropMirror())
+	r.stopCleanly()
+	moved := r.copyFolder()
+	r.openAs(moved)
+	r.stopCleanly()
+	r.wantErr(Rollback(r.options, "flat"), ErrWrongStore)
+	r.must(Rollback(moved, "flat"))
+}
+
+func TestAStoreWritesNothingIntoAVolumeThatTakesThePlaceOfItsSecondDisk(t *testing.T) {
+	r, second := onASecondDisk(t, "twin")
+	r.must(os.Rename(second, second+".hidden"))
+	r.must(os.CopyFS(second, os.DirFS(second+".hidden")))
+	dir := r.current().authority.dir(r.options.Dir)
+	before := files(t, disk.OS(), dir)
+	for range 4 { // These need new segments, and the store has had no time to look.
+		_ = r.try(Write{Updates: []backend.Update{r.extend(1, 10, 1000)}})
+	}
+	r.Work()
+	r.wantErr(r.Err(), ErrFolderReplaced)
+	if _ = r.Close(); !maps.Equal(before, files(t, disk.OS(), dir)) {
+		t.Fatal("the volume's files have changed")
+	}
+}
