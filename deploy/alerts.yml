@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} keep meeting another history of their group."
           action: "`afloat status` names the groups and hosts. Stop those that hold the wrong history."
+      - alert: AfloatReplicasDiffer
+        expr: max by (job) (afloat_groups_diverged) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of some groups hold different states."
+          action: "Do not commit. `afloat status` names the groups, and `afloat group checksum` the hosts; suspect the new release."
       - alert: AfloatBackendsDiffer
         expr: afloat_mirror_mismatch > 0
         labels: {severity: page}

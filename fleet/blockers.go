@@ -35,7 +35,9 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	if s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own) {
 		note(replicaID{group: DirectoryGroup}, fmt.Errorf("the directory has no leader (%s); start its hosts, with their volumes", listed("host", s.dir.Own.Hosts)))
 	}
-	if c.action != actionBack {
+	if c.action == actionBack {
+		found = append(found, s.unequipped(p, r)...)
+	} else {
 		note(replicaID{}, s.mismatch())
 		for _, id := range sortedKeys(s.reports) {
 			note(replicaID{host: id}, c.earlierCrash(s.dir.Rollout, s.reports[id]))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -77,7 +78,9 @@ type driver struct {
 	halt    context.CancelCauseFunc
 	stir    chan struct{} // asks for a beat ahead of time
 
-	eventMu sync.Mutex // puts calls of onEvent in a row
+	silent atomic.Bool // it has left out beats, because it was held up
+
+	eventMu longLock // puts calls of onEvent in a row
 	mu      sync.Mutex
 	claim   Claim
 	blamed  map[afloat.HostID]Phase // the hosts whose failure halts the run; see crashes.go
@@ -198,7 +201,9 @@ func (d *driver) keepBeating(ctx context.Context) {
 		case <-tick.C:
 		case <-d.stir:
 		}
-		if err := d.beat(ctx, func(*Claim) {}); err != nil {
+		if d.heldUp.Load() > 0 {
+			d.silent.Store(true)
+		} else if err := d.keepClaim(ctx); err != nil {
 			d.halt(err)
 			return
 		}
@@ -285,7 +290,7 @@ func (d *driver) emit(e Event) {
 	if d.onEvent != nil {
 		d.eventMu.Lock()
 		defer d.eventMu.Unlock()
-		d.onEvent(e)
+		d.callOperator(func() { d.onEvent(e) })
 	}
 }
 

@@ -201,6 +201,6 @@ func (a *Agent) restart(ctx context.Context, o order) error {
 }
 
 func notInstalled(host afloat.HostID, release string) error {
-	return fmt.Errorf("%w: host %d cannot restart itself on release %q; install that under its supervisor, or give a restart command",
+	return fmt.Errorf("%w: host %d cannot restart itself on release %q; install that under its supervisor and see that the supervisor runs, or give a restart command",
 		ErrRefused, host, release)
 }

@@ -139,6 +139,17 @@ func TestStatusNamesOneVouchingForAllTheHostsThatNeedIt(t *testing.T) {
 	}
 }
 
+func TestTheHostsToVouchForIncludeThoseThatOnlyTheDirectoryNeeds(t *testing.T) {
+	s := soundFleet()
+	delete(s.leads, DirectoryGroup)
+	for id, standing := range map[afloat.HostID]afloat.Standing{1: standingProven, 2: standingUnproven, 3: standingStale} {
+		s.reports[id].Adrift = []Replica{{Group: DirectoryGroup, Standing: standing, Voters: s.dir.Own.Hosts}}
+	}
+	if got := s.summary().VouchFor; !slices.Equal(got, []afloat.HostID{2}) {
+		t.Errorf("a vouching is advised for hosts %v", got)
+	}
+}
+
 // Host 3's disk hangs. It still answers, so host 1 goes on leading, and commits nothing.
 func TestStatusAdvisesVouchingThoughAGroupHasALeader(t *testing.T) {
 	for _, c := range []struct{ unhealthy, want []afloat.HostID }{

@@ -40,6 +40,7 @@ const (
 type Supervisor struct {
 	releases []string
 	pipe     *os.File
+	parent   int // its process id. A host whose supervisor has died has another parent
 }
 
 // Supervised returns this process's supervisor, or nil if it has none.
@@ -51,7 +52,7 @@ var supervisor = sync.OnceValue(func() *Supervisor {
 		return nil
 	}
 	syscall.CloseOnExec(supervisorFD)
-	return &Supervisor{releases: strings.Split(names, ","), pipe: os.NewFile(supervisorFD, "supervisor")}
+	return &Supervisor{releases: strings.Split(names, ","), pipe: os.NewFile(supervisorFD, "supervisor"), parent: os.Getppid()}
 })
 
 // Releases names those that are installed.

@@ -22,7 +22,7 @@ func (c *Client) waiting(since time.Time, why error) {
 	}
 	now := time.Now()
 	if last := c.spoke.Load(); (last == nil || now.Sub(*last) >= waitGap) && c.spoke.CompareAndSwap(last, &now) {
-		c.onWait(why)
+		c.callOut(func() { c.onWait(why) })
 	}
 }
 

@@ -51,11 +51,12 @@ var (
 	hostNeeded     = hindrance{WayBackNarrowed, "going back would pass over %s, which some group cannot spare now: see `afloat rollout back --dry-run`"}
 	hostCutOff     = hindrance{WayBackNarrowed, "no leader is heard on %s: a host that cannot reach the directory obeys no order to go back"}
 	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
-	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s: going back needs it, or a restart command"}
+	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
+	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s: going back starts whatever build that is now"}
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy,
-		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostNeeded, hostStandsIn, notEquipped,
+		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostNeeded, hostStandsIn, notEquipped, otherFile,
 	}
 )
 
@@ -155,7 +156,8 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
 		note(r.revived(), hostCrashes)
 		note(r.Directory > 0 && back.standIn(s.dir, r) != nil, hostStandsIn)
-		note(restarted[id] && len(r.Installed) > 0 && !slices.Contains(r.Installed, start.name()), notEquipped)
+		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
+		note(r.mayStray(start), otherFile)
 	}
 	if own := s.dir.Own; away && len(own.Hosts) > 0 && s.leads[DirectoryGroup] == nil && !s.followed(own) {
 		hosts[noDirectory] = own.Hosts

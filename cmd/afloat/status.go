@@ -93,10 +93,11 @@ func printSummary(out io.Writer, st fleet.Status) error {
 }
 
 func levelText(g fleet.GroupSummary) string {
-	if g.MinProtocolLevel == g.MaxProtocolLevel {
-		return fmt.Sprint("level ", g.MinProtocolLevel)
+	lowest, highest := afloat.Level{Protocol: g.MinProtocolLevel, App: g.MinAppLevel}, afloat.Level{Protocol: g.MaxProtocolLevel, App: g.MaxAppLevel}
+	if lowest == highest {
+		return fmt.Sprint("level ", lowest)
 	}
-	return fmt.Sprintf("levels %d to %d", g.MinProtocolLevel, g.MaxProtocolLevel)
+	return fmt.Sprintf("levels %s to %s", lowest, highest)
 }
 
 func printHosts(out io.Writer, hosts []fleet.HostStatus, all bool) error {

@@ -39,6 +39,8 @@ type sample struct {
 	CommitP50 time.Duration `json:"commit_p50_ns"`
 	CommitP99 time.Duration `json:"commit_p99_ns"`
 	SyncP99   time.Duration `json:"sync_p99_ns"`
+	// Measured is false for the first sample, and for the first after a gap. They say nothing about writes.
+	Measured bool `json:"measured"`
 }
 
 func (w *watch) see(st *fleet.Status) {
@@ -61,6 +63,7 @@ func (w *watch) see(st *fleet.Status) {
 	}
 	s := sample{AtMillis: now.UnixMilli()}
 	if now.Sub(w.seen) <= maxGap {
+		s.Measured = true
 		s.CommitP50, s.CommitP99, s.SyncP99 = commit.Quantile(0.5), commit.Quantile(0.99), sync.Quantile(0.99)
 	}
 	oldest := now.Add(-historySpan).UnixMilli()

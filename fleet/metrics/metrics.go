@@ -72,6 +72,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.latency(r.Latency)
 	s.replicas(r.Replicas)
 	s.groups(r.Led)
+	s.gauge("groups_diverged", "Groups of this host whose replicas differed when they were last compared.", float64(len(r.Diverged)))
 	s.peers(r.Peers)
 	s.identity(&r.HostStatus)
 	s.certificate(r.Certificate)

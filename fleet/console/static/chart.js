@@ -10,7 +10,7 @@ export function chart(samples) {
   const last = samples.at(-1);
   const legend = h('ul', {class: 'legend'}, series.map(([key, name]) =>
     h('li', {}, h('i', {class: `swatch ${key}`}), name, h('b', {id: key}, duration(last[key])))));
-  if (values.length === 0) return [legend, h('p', {class: 'empty'}, 'No writes have been seen lately.')];
+  if (values.length === 0) return [legend, h('p', {class: 'empty'}, last.measured ? 'No writes have been seen lately.' : 'Measuring.')];
 
   const low = Math.floor(Math.log10(Math.min(...values)));
   const high = Math.max(low + 1, Math.ceil(Math.log10(Math.max(...values))));

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/programfile"
 )
 
 // CameUp is logged each time that a host has come up, and its release is remembered.
@@ -85,7 +86,8 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout
-	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name)
+	o.files[r.Name] = programfile.At(r.Path)
+	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name, programfile.Env(o.files))
 	if err := cmd.Start(); err != nil {
 		return nil, nil, errors.Join(err, ours.Close())
 	}

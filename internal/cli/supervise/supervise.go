@@ -19,6 +19,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/programfile"
 )
 
 // Release is a program that was installed beforehand.
@@ -48,7 +50,8 @@ type Options struct {
 	StopTimeout time.Duration
 	Logger      *slog.Logger
 
-	retired bool // kept by Run, for Prepare
+	retired bool                        // kept by Run, for Prepare
+	files   map[string]programfile.File // each release's, as it was when that was last started
 }
 
 // Additions go behind a host's arguments, and into its environment.
@@ -62,6 +65,10 @@ func Run(ctx context.Context, o Options) error {
 	o.UpTimeout = cmp.Or(o.UpTimeout, 2*time.Minute)
 	o.StopTimeout = cmp.Or(o.StopTimeout, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.files = map[string]programfile.File{}
+	for _, r := range o.Releases {
+		o.files[r.Name] = programfile.Named(r.Path)
+	}
 	release, err := o.first()
 	if err != nil {
 		return err

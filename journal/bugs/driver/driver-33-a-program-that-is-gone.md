@@ -6,8 +6,11 @@
 
 **The cause.** A host reports the releases that its supervisor named when it started, and nothing looks again.
 
-**Open.** No fix was tried. A host does not know the programs' paths, so it takes a new message from the supervisor, and a new option in package `fleet`.
+**The fix** (`fleet/program_files.go`). The supervisor puts its programs' paths into the host's environment, with the size and date that each had when it was last started. The host looks at the files for each report, and at whether it still has the same parent.
+A program that is gone, or a dead supervisor, blocks a rollout before it touches a host, and narrows the way back. A file that has changed narrows it too, and the plan of `back` warns of it.
 
-**The test.** `TestStatusDoesNotCallTheWayBackOpenOnceTheOldProgramIsDeleted` is expected to fail.
+**The tests.** `TestStatusDoesNotCallTheWayBackOpenOnceTheOldProgramIsDeleted` was an expected failure. `TestStatusNarrowsTheWayBackOnceTheOldProgramIsReplacedOrASupervisorHasDied` failed without the fix too. Both use real processes.
 
-**The cost.** None.
+**The cost.** Two looks at each release's file for a report. An old program that is put back by a copy counts as changed.
+
+**What is left.** Supervisors of 93481c62 name no files. A host behind a wrapper that stays its parent does not see its supervisor die.

@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Tools that restart one host after another go on as soon as /readyz says 200. So it must not say that before the host's groups can count on it,
+// by the judgement of [Client.SafeToStop]. Only the leaders know whether it has caught up. They are asked until they have said so once,
+// and again after any trouble of the host's own, so that a probe of a sound host costs its peers nothing.
+
+type readiness struct {
+	countedOn atomic.Bool
+	asking    singleflight.Group
+}
+
+// ready fails unless the host is in the directory, knows a leader for each of its application groups, and can be counted on.
+func (a *Agent) ready() error {
+	ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // not the probe's, which may give up sooner than a silent peer is given up
+	defer cancel()
+	r, err := a.serving(ctx)
+	if err != nil || len(r.Adrift) > 0 {
+		a.readiness.countedOn.Store(false)
+	}
+	if err != nil || a.readiness.countedOn.Load() {
+		return err
+	}
+	_, err, _ = a.readiness.asking.Do("", func() (any, error) {
+		err := a.askIfCountedOn(ctx)
+		a.readiness.countedOn.Store(err == nil && len(r.Adrift) == 0)
+		return struct{}{}, err
+	})
+	return err
+}
+
+// serving makes the checks that need no other host.
+func (a *Agent) serving(ctx context.Context) (Report, error) {
+	if a.ctx.Err() != nil {
+		return Report{}, final(cmp.Or(a.Err(), afloat.ErrStopped))
+	}
+	if err := a.Waiting(); err != nil {
+		return Report{}, err
+	}
+	dir := a.edition.Load().dir
+	if _, ok := dir.Host(a.self.ID); !ok {
+		return Report{}, errors.New("the host is not in the directory yet")
+	}
+	for _, p := range dir.Groups {
+		if p.Has(a.self.ID) && a.host.Group(p.Group).Leader() == 0 {
+			return Report{}, fmt.Errorf("group %d has no leader", p.Group)
+		}
+	}
+	r, err := a.report(ctx, false)
+	switch {
+	case err != nil:
+	case r.Replicas.Draining:
+		err = errors.New("the host is drained")
+	case r.Storage.DiskFull:
+		err = errors.New("the host's disk is full")
+	}
+	return r, err
+}
+
+// askIfCountedOn judges the host by its fellow members' reports. A group without a leader is left out, unless clients are routed to it.
+func (a *Agent) askIfCountedOn(ctx context.Context) error {
+	held, err := a.host.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	s, self, circle := newSurvey(a.edition.Load().dir), a.self.ID, map[afloat.HostID]bool{}
+	for _, p := range s.dir.HeldBy(self) {
+		mark(circle, p.Hosts)
+	}
+	for i := range held {
+		mark(circle, briefly(&held[i]).Voters)
+	}
+	s.ask(ctx, a.client, slices.DeleteFunc(slices.Clone(s.dir.Hosts), func(h Host) bool { return !circle[h.ID] }), a.client.timeout)
+	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
+		return !p.Has(self) || p.Group == DirectoryGroup && s.leads[p.Group] == nil
+	})
+	for _, p := range groups {
+		if i := slices.IndexFunc(p.Hosts, func(other afloat.HostID) bool { return s.isCut(self, other) }); i >= 0 {
+			return fmt.Errorf("the host is not connected to host %d", p.Hosts[i])
+		}
+	}
+	if len(groups) == 0 {
+		return nil
+	}
+	return s.countedOn(self, groups)
+}
