@@ -9,7 +9,6 @@
  */
 
 #define HOSTS 3
-#define WRITES 2
 
 bool up[HOSTS], rebuilt[HOSTS];
 byte holds[HOSTS];   /* the writes in the host's log, or in the origin of its rebuilt replica */
