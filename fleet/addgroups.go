@@ -58,17 +58,17 @@ func (s *survey) placeNew(total int) ([]Placement, error) {
 	if err := s.checkUnused(afloat.GroupID(max(known, total))); err != nil || total <= known {
 		return nil, err
 	}
-	takes := s.takers()
+	takes, replicas := s.takers(), dir.replicas()
 	hosts := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return !takes(h.ID) })
-	if !dir.founded() || dir.Replicas == 0 || len(hosts) < dir.Replicas {
-		return nil, fmt.Errorf("%w: a new group needs a founded fleet, and %d hosts that are up and have room", ErrRefused, dir.Replicas)
+	if !dir.founded() || replicas == 0 || len(hosts) < replicas {
+		return nil, fmt.Errorf("%w: a new group needs a founded fleet, and %d hosts that are up and have room", ErrRefused, replicas)
 	}
 	cellOf := cellsOf(groups)
 	empty := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return cellOf[h.ID] != 0 })
-	best := zoneSpread(hosts, dir.Replicas)
+	best := zoneSpread(hosts, replicas)
 	var cells []*layout
-	for _, cell := range slices.Concat(presentCells(hosts, groups), formCells(empty, dir.Policy.CellSize, dir.Replicas)) {
-		if slices.Equal(zoneSpread(cell, dir.Replicas), best) {
+	for _, cell := range slices.Concat(presentCells(hosts, groups), formCells(empty, dir.Policy.CellSize, replicas)) {
+		if slices.Equal(zoneSpread(cell, replicas), best) {
 			cells = append(cells, newLayout(cell, groups))
 		}
 	}
@@ -76,7 +76,7 @@ func (s *survey) placeNew(total int) ([]Placement, error) {
 		cells = append(cells, newLayout(hosts, groups))
 	}
 	for len(groups) < total {
-		groups = append(groups, placeGroup(cells, afloat.GroupID(len(groups)+1), dir.Replicas))
+		groups = append(groups, placeGroup(cells, afloat.GroupID(len(groups)+1), replicas))
 	}
 	if dir.Policy.Leaders == LeadersConcentrated {
 		concentrateLeaders(dir.Hosts, groups)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -58,6 +59,9 @@ func (d *Directory) Host(id afloat.HostID) (Host, bool) {
 
 // InitialGroups returns those that the fleet was founded with. An application that divides its keys by the number of groups must use these.
 func (d *Directory) InitialGroups() []Placement { return d.Groups[:len(d.Groups)-d.Added] }
+
+// replicas returns how many a new group gets. A directory that was converted from a6566c3 does not say.
+func (d *Directory) replicas() int { return cmp.Or(d.Replicas, mostWanted(d.Groups)) }
 
 // placement finds a group, which may be the directory's own.
 func (d *Directory) placement(group afloat.GroupID) (Placement, bool) {

@@ -92,7 +92,7 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
 	policy := Policy{CellSize: cmp.Or(r.CellSize, s.dir.Policy.CellSize), Leaders: cmp.Or(r.Leaders, s.dir.Policy.Leaders)}
 	target := s.dir.following(policy, r.Replicas)
 	switch most := mostWanted(target.all()); {
-	case r.Replicas < 0 || (r.Replicas != 0 && r.Replicas < min(3, s.dir.Replicas)):
+	case r.Replicas < 0 || (r.Replicas != 0 && r.Replicas < min(3, s.dir.replicas())):
 		return nil, fmt.Errorf("%w: fewer than three replicas cannot outvote an old disk", ErrRefused)
 	case most > len(hosts):
 		return nil, fmt.Errorf("%w: %d replicas of a group need as many hosts, and %d are up; add hosts, or lower --replicas", ErrRefused, most, len(hosts))
