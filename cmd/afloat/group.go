@@ -125,7 +125,7 @@ func planRecoveries(ctx context.Context, op operator, group afloat.GroupID, dead
 	own := st.Directory.Own
 	up := slices.DeleteFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up || !own.Has(h.ID) })
 	directory, err := op.PlanRecovery(ctx, fleet.DirectoryGroup, dead)
-	if errors.Is(err, fleet.ErrRefused) && len(up) > len(own.Hosts)/2 { // it has a leader, or can elect one
+	if errors.Is(err, fleet.ErrRefused) && (st.DirectoryLeader != 0 || len(up) > len(own.Hosts)/2) { // in a move, its voters are not its placed hosts
 		return []fleet.Recovery{plan}, nil
 	}
 	return []fleet.Recovery{directory, plan}, err

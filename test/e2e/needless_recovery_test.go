@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -89,4 +90,33 @@ func TestARecoveryThatIsRefusedHalfWaySaysThatTheDirectoryWasRecovered(t *testin
 		t.Fatalf("the recovery ended with %v: %s", err, &complaint)
 	}
 	t.Log(&complaint)
+}
+
+// A move of the directory to hosts 1, 2 and 4 is recorded, and unfinished. Its voters, hosts 1 to 3, keep their leader when 2 and 4 die.
+func TestAGroupIsRecoveredBesideADirectoryThatHasALeaderAndLacksItsPlacedHosts(t *testing.T) {
+	b := &byHand{shell: newShell(t), runtime: afloattest.RuntimeDir(t)}
+	dir, cluster := b.handMade(4)
+	cluster.Groups, cluster.Replicas = 1, 3
+	cluster.Placement.Directory, cluster.Placement.Groups = []afloat.HostID{1, 2, 4}, [][]afloat.HostID{{2, 3, 4}}
+	b.cluster, b.file = cluster, filepath.Join(dir, "cluster.json")
+	b.check(cluster.Save(b.file))
+	b.startAll(b.runtime)
+	b.found("--cluster", b.file)
+	b.eventually("the cluster is healthy", func() bool { return strings.Contains(b.status(), "yes: all 4 hosts are up") })
+	for _, change := range []string{`"add":[3],"promote":[3]`, `"remove":[4]`} {
+		b.eventually("the directory's voters are changed", func() bool {
+			order := strings.NewReader(`{"group":1000000,` + change + "}")
+			req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+cluster.Hosts[0].Admin+"/v1/group/change", order)
+			b.check(err)
+			req.Header.Set("Content-Type", "application/json")
+			resp, err := http.DefaultClient.Do(req)
+			return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
+		})
+	}
+	b.hosts[1].kill()
+	b.hosts[3].kill()
+	b.eventually("the group is recovered", func() bool {
+		out, err := b.command(newProgram, "group", "recover", "--cluster", b.file, "--group", 1, "--dead=2,4", "--yes").Output()
+		return err == nil && bytes.Count(out, []byte("rebuilt from")) == 1
+	})
 }
