@@ -103,7 +103,7 @@ func (r *replica) checkRecord() {
 func (r *replica) unrecorded() bool { return r.offRecord() && r.node.Standing() != backend.Stale }
 
 // offRecord is unrecorded for a stale replica too, such as a backup of the survivor.
-// A history with several voters has been recorded, since the owner adds none before that. This host may only not have heard yet.
+// A history with several voters has been recorded, since none can be added before that. This host may only not have heard yet.
 func (r *replica) offRecord() bool {
 	ours := r.node.Incarnation()
 	return r.shard.config.AwaitsRecord && ours.Epoch() != 0 && ours != r.shard.recoveries.Last(r.group) && !r.node.HasOtherVoters()

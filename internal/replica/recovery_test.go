@@ -485,3 +485,13 @@ func TestASurvivorOnNoRecordKeepsTheSnapshotThatShowsItHasNotServed(t *testing.T
 		t.Fatalf("it is %+v", r.status())
 	}
 }
+
+func TestASurvivorOnNoRecordTakesNoNewMember(t *testing.T) {
+	c, _ := rebuiltOffRecord(t)
+	c.cutOff(1)
+	add := c.start(3, ChangeMembers(raft.Change{Add: []backend.HostID{2}}))
+	if c.pass(time.Second); len(c.replica(3).node.Members()) != 1 || !c.replica(2).alive() {
+		t.Fatalf("the survivor is %+v", c.replica(3).status())
+	}
+	c.finish(t, add).want(t, errUnrecorded)
+}

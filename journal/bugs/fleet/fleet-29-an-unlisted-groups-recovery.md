@@ -15,4 +15,6 @@ I rejected exempting unlisted groups from the wait. A host's copy of the directo
 **The tests.** `TestAnUnlistedGroupIsRecoveredLikeAnyOther` and `TestTheApplicationsOwnRecoveryOfAnUnlistedGroupCanBeFinished` failed without the fix.
 
 **What is left.** A silent voter that the survivor's log does not name is not asked for, since no placement names it either. A run that finishes an earlier one adds no voter.
-An application that adds a voter to its survivor by itself ends the wait, and that history is then on no record.
+
+**Later.** An application that added a voter to its survivor ended the wait. That history served on no record, so nothing stopped the hosts that it had given up.
+Such a survivor now takes no member (`TestASurvivorOnNoRecordTakesNoNewMember`, which failed first). The check is in the leader's step, since a change may have been waiting since before the recovery.
