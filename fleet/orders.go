@@ -94,7 +94,7 @@ func (a *Agent) recoverGroup(ctx context.Context, o order) error {
 	if err := a.noteOrigin(ctx, o.Group, o.Incarnation); err != nil {
 		return err
 	}
-	return a.host.Group(o.Group).RecoverAs(ctx, o.Incarnation)
+	return a.host.Group(o.Group).RecoverAs(ctx, o.Incarnation, o.Remove...)
 }
 
 func (a *Agent) changeGroup(ctx context.Context, o order) error {

@@ -33,18 +33,18 @@ func (d *Directory) isOffRecord(st *afloat.GroupStatus) bool {
 	return len(st.Members) == 1 && st.Incarnation.Epoch() != 0 && !slices.Contains(d.Recoveries[st.Group], st.Incarnation)
 }
 
-// originOf returns the log that a replica counts for. That is its own, unless it is off the record. noted may be nil.
+// originOf returns the log that a replica counts for. That is its own, as far as its state machine's files have come, unless it is off the record. noted may be nil.
 func (d *Directory) originOf(st *afloat.GroupStatus, noted *Origin) Origin {
 	if !d.isOffRecord(st) {
-		view := briefly(st)
-		return Origin{From: st.Incarnation, Last: backend.Position{Index: st.Last, Term: st.LastTerm}, Voters: view.Voters, Learners: view.Learners}
+		view, last := briefly(st), cmp.Or(st.Files, backend.Position{Index: st.Last, Term: st.LastTerm})
+		return Origin{From: st.Incarnation, Last: last, Voters: view.Voters, Learners: view.Learners}
 	}
 	presumed := presumedOrigin(st)
 	if noted == nil || noted.Runs[st.Incarnation] == 0 {
 		return presumed
 	}
 	origin := *noted
-	if noted.Runs[st.Incarnation] != presumed.Last.Index { // the log grew after the note was saved, or the state machine's files held more
+	if noted.Runs[st.Incarnation] != presumed.Last.Index { // the log grew after the note was saved
 		origin.From, origin.Last = 0, presumed.Last
 	}
 	return origin
@@ -75,7 +75,7 @@ func (a *Agent) noteOrigin(ctx context.Context, group afloat.GroupID, next afloa
 	}
 	noted := a.notedOrigin(group)
 	origin := a.newest().originOf(&st, noted)
-	origin.Runs = map[afloat.Incarnation]uint64{next: st.Last}
+	origin.Runs = map[afloat.Incarnation]uint64{next: max(st.Last, st.Files.Index)}
 	if noted != nil && noted.From == origin.From && noted.Last == origin.Last {
 		maps.Copy(origin.Runs, noted.Runs)
 	}

@@ -58,7 +58,7 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 
 func (r *Recovery) keep(c *candidate) {
 	r.Survivor, r.Standing, r.Rebuilt = c.host, c.status.Standing, r.survey.dir.isCutOff(c.host, c.status)
-	r.Last, r.Commit = c.status.Last, c.status.Commit
+	r.Last, r.Commit = cmp.Or(c.status.Files.Index, c.status.Last), max(c.status.Files.Index, c.status.Commit)
 	if r.Rebuilt && !c.offRecord {
 		r.Last = presumedOrigin(c.status).Last.Index
 	} else if c.offRecord && (r.Rebuilt || c.origin.From != 0) {

@@ -113,7 +113,7 @@ func TestARepeatedRecoveryKeepsANewerLogThanItsSurvivorWasRebuiltFrom(t *testing
 				for range rebuilds - 1 {
 					f.must(f.drive(f.ctx, "reserve", Goal{}, nil, func(ctx context.Context, d *driver) error {
 						st, err := f.agent(6).Host().Group(1).Status(ctx)
-						return errors.Join(err, d.addToRecord(ctx, reservations(1), st.Incarnation.Recovered(0)))
+						return errors.Join(err, d.addToRecord(ctx, reservations, st.Incarnation.Recovered(0)))
 					}))
 					f.recoverAndBeKilled(f.awaitPlan(1, 4, 5))
 				}

@@ -161,7 +161,8 @@ func TestAHistoryThatTheRecordLacksStopsThoughItHasSeveralVoters(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		f := startWithoutMajority(t)
 		f.recoverAndBeKilled(f.planRecovery(1, 5, 6))
-		f.must(f.start(6, "v1"))
+		st, err := f.agent(4).Host().Group(1).Status(f.ctx)
+		f.must(errors.Join(err, f.start(6, "v1"), f.agent(4).Host().SetRecoveries(f.ctx, afloat.Recoveries{1: {st.Incarnation}}))) // which it forgets when it stops
 		f.must(retry(f.ctx, forever, func() error { return f.agent(4).Host().Group(1).AddVoter(f.ctx, 6, f.agent(6).Host().Addr()) }))
 		f.stop(4, 6)
 		f.reimport(5)

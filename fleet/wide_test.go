@@ -155,7 +155,7 @@ func TestAStartingHostIsSentTheDirectoryOnlyIfItDiffers(t *testing.T) {
 		dir := *f.agent(6).Directory()
 		f.stop(6)
 		f.stop(dir.Own.Hosts...)
-		dir.noteRecovery(reservations(1), 1<<60)
+		dir.noteRecovery(reservations, 1<<60)
 		bystander, _ := dir.Host(except(dir.hostIDs(), append(slices.Clone(dir.Own.Hosts), 6)...)[0])
 		f.must(f.handRecord(f.ctx, bystander, &dir))
 		seen.copies.Store(0)
@@ -220,7 +220,7 @@ func TestAnUnfinishedBootstrapHoldsBackMarksAndNoOtherNews(t *testing.T) {
 			t.Errorf("a follower went from version %d to %d while the directory, which is at %d, only marked groups", held, now, dir.Version)
 		}
 
-		dir.noteRecovery(reservations(1), 1<<60)
+		dir.noteRecovery(reservations, 1<<60)
 		for _, id := range dir.Own.Hosts {
 			h, _ := dir.Host(id)
 			f.must(f.handRecord(f.ctx, h, &dir))

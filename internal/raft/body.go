@@ -326,6 +326,7 @@ func (m *Message) RecoveryProbe() RecoveryProbe {
 type RecoveryProbeReply struct {
 	Number uint64
 	// Last is where the sender's log ends. If Left, the sender has no replica, and had left the group by Last.Index.
+	// Left with a term is a second answer instead, for a state machine whose files have come to Last.
 	Last backend.Position
 	Left bool
 	// Leader is the leader that the sender knows of, or the sender if it is recovering the group itself, or 0.

@@ -51,7 +51,7 @@ func TestTheAnswerToAProbeShowsWhoMayVoteAndWhoHasMore(t *testing.T) {
 	} {
 		w := founded(t, 5)
 		tc.befall(w)
-		mayVote, better := w.at(3).WeighProbeReply(w.probe(3, 2))
+		mayVote, better := w.at(3).WeighProbeReply(w.probe(3, 2), backend.Position{})
 		w.expect(mayVote == tc.mayVote && better == tc.better, "the asker is right about "+name)
 	}
 }

@@ -25,6 +25,8 @@ type recovery struct {
 	random uint64
 	// next is the new incarnation.
 	next backend.Incarnation
+	// departed are the members that the owner knows to have left since, so that their tombstones tell it nothing new.
+	departed []backend.HostID
 	// voters are the hosts that have answered, and may vote.
 	voters map[backend.HostID]bool
 	// answers has the last that each replica has given.
@@ -42,7 +44,7 @@ type recovery struct {
 // if a majority of the voters answers and may vote, if a newer replica answers, or unless a whole election timeout
 // passes in which nobody knows of a leader.
 func Recover(random uint64, clock time.Time) Task {
-	return recoverTask(random, func(r *replica) backend.Incarnation {
+	return recoverTask(random, nil, func(r *replica) backend.Incarnation {
 		latest, members := r.node.Incarnation(), r.node.Members()
 		for _, made := range r.shard.recoveries[r.group] {
 			if made.Replaces(latest) {
@@ -54,12 +56,12 @@ func Recover(random uint64, clock time.Time) Task {
 	})
 }
 
-// RecoverAs is Recover for an owner that has chosen the new incarnation.
-func RecoverAs(random uint64, next backend.Incarnation) Task {
-	return recoverTask(random, func(*replica) backend.Incarnation { return next })
+// RecoverAs is Recover for an owner that has chosen the new incarnation, and knows which of this replica's members have left the group.
+func RecoverAs(random uint64, next backend.Incarnation, departed ...backend.HostID) Task {
+	return recoverTask(random, slices.Clone(departed), func(*replica) backend.Incarnation { return next })
 }
 
-func recoverTask(random uint64, choose func(*replica) backend.Incarnation) Task {
+func recoverTask(random uint64, departed []backend.HostID, choose func(*replica) backend.Incarnation) Task {
 	var own *recovery
 	return Task{needsNoRecord: true, step: func(r *replica, started bool) (raft.Progress, error) {
 		now := r.shard.host.Now
@@ -75,7 +77,10 @@ func recoverTask(random uint64, choose func(*replica) backend.Incarnation) Task 
 			if ours := r.node.Incarnation(); !next.Replaces(ours) || r.shard.recoveries.GaveUp(r.group, next) {
 				return raft.Waiting, fmt.Errorf("incarnation %s does not replace %s, or the last on record: %w", next, ours, ErrInvalid)
 			}
-			own = &recovery{random: random, next: next, voters: map[backend.HostID]bool{}, answers: map[backend.HostID]raft.Message{}, startedAt: now, leaderAt: now}
+			own = &recovery{
+				random: random, next: next, departed: departed, startedAt: now, leaderAt: now,
+				voters: map[backend.HostID]bool{}, answers: map[backend.HostID]raft.Message{},
+			}
 			r.recovery = own
 		case r.recovery != own:
 			return raft.Waiting, fmt.Errorf("a later call is recovering the group: %w", ErrInvalid)
@@ -121,9 +126,20 @@ func (r *replica) noteLeaderForRecovery(leader backend.HostID) {
 	}
 }
 
+// answerProbe also speaks for files that hold more than the log. Their answer is like a tombstone's, but has a term.
+func (r *replica) answerProbe(m *raft.Message) {
+	r.node.AnswerProbe(m)
+	if files := r.filesBeyondLog(); files.Index != 0 && !m.Overdue { // a probe with that flag is not a recovery's
+		raft.RecoveryProbeReply{Number: m.RecoveryProbe().Number, Left: true, Last: files}.Pack(r.node.Envelope(m.From))
+	}
+}
+
 func (r *replica) onProbeReply(m *raft.Message) {
 	if rc, reply := r.recovery, m.RecoveryProbeReply(); rc != nil && reply.Number == rc.random {
-		mayVote, better := r.node.WeighProbeReply(m)
+		mayVote, better := r.node.WeighProbeReply(m, r.filesBeyondLog())
+		if reply.Left && reply.Last.Term == 0 && slices.Contains(rc.departed, m.From) {
+			return
+		}
 		if rc.voters[m.From] = rc.voters[m.From] || mayVote; better {
 			rc.better = m.From
 		}
@@ -152,6 +168,14 @@ func (r *replica) mayWithdraw() bool {
 // filesOutrunLog reports whether the state machine's files end with an entry that the log lacks, as after a
 // power loss. Those files hold more than the log does, and the log's last entries may be ones that were replaced.
 func (r *replica) filesOutrunLog() bool { return r.kept.Index > r.node.Commit() }
+
+// filesBeyondLog returns the last entry of sound files that outrun the log, or else zero.
+func (r *replica) filesBeyondLog() backend.Position {
+	if r.broken != nil || !r.filesOutrunLog() || r.node.Holds(r.kept.Position) {
+		return backend.Position{}
+	}
+	return r.kept.Position
+}
 
 // withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all are now applied, unless the files hold more.
 func (r *replica) withdraw() {

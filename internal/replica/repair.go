@@ -142,6 +142,9 @@ func (r *replica) askForSnapshot() {
 // onRepair offers a damaged peer the current snapshot, or else has one taken for the next time that it asks.
 func (r *replica) onRepair(m *raft.Message) {
 	current, needed := r.node.Snapshot(), m.Repair().Index
+	if r.leader == 0 && !r.busy { // nobody else will say what is committed
+		r.node.WasApplied(r.kept.Position)
+	}
 	switch {
 	case needed > r.node.Commit():
 	case (needed > current.Index && r.thins()) || current.Thin:
@@ -165,6 +168,9 @@ func (r *replica) onRepairReply(m *raft.Message) {
 		return
 	}
 	offer, err := backend.DecodeSnapshot(m.RepairReply().Header)
+	if err == nil && r.leader == 0 && r.blocked() { // a snapshot is of committed entries
+		r.node.WasApplied(offer.Position)
+	}
 	if err == nil && r.peerOffer == nil && r.mendedBy(&offer) {
 		r.peerOffer, r.offeredBy = &offer, m.From
 	}

@@ -91,7 +91,7 @@ func (s *Shard) HasUnacceptedSeat() bool {
 
 func (r *replica) status() Status {
 	st := r.node.Status()
-	st.OtherHistory = r.strangerHosts()
+	st.OtherHistory, st.Files = r.strangerHosts(), r.filesBeyondLog()
 	st.SnapshotBytes, st.LogBytes = r.node.Snapshot().Size, r.logBytes-r.bytesAtSnapshot
 	if p := r.pull; p != nil {
 		st.PulledBytes = min(int64(p.next)*r.shard.host.Limits.ChunkBytes, p.header.Size)

@@ -28,7 +28,7 @@ Without a coordinator 32 bits cannot rule out every tie: the same host, or two w
 The old format's top four bits count recoveries, so comparing integers agrees with descent for any mixture of old and new, up to f88932a2's sixteenth recovery.
 It does not agree with the record for two old rivals, of which the later may have drawn the lower number. So `Recoveries.Replaces` lets the record overrule the integers. That is the one rule left about rivals, and stored data needs it.
 
-**The reservation** is a list in the record, under the key `group | 1<<63`. A new field would have been cleaner, but a replica of the directory on f88932a2 would drop it, and its checksum would differ.
+**The reservation** is a list in the record, under the key 0 ([at first](../bugs/fleet/fleet-34-an-id-with-its-top-bit-set.md) under `group | 1<<63`). A new field would have been cleaner, but a replica of the directory on f88932a2 would drop it, and its checksum would differ.
 A reservation fences nobody, so a survivor that refuses leaves nothing to undo.
 
 **A rerun rebuilds again unless its survivor has the last reservation.** I first meant only to record it. The survivor of a later run that was cut off would then have been silent, but higher, and would have stopped the live leader when its host was added (`FINISHES_AN_EARLIER_RUN`).
