@@ -56,9 +56,10 @@ type Door struct {
 	lastFailure atomic.Pointer[error]
 	connecting  sync.WaitGroup
 
-	warmUp sync.Once
-	quorum *quorumCheck
-	doors  doorCheck
+	warmUp  sync.Once
+	quorum  *quorumCheck
+	doors   doorCheck
+	notices noticeExchange
 }
 
 // Stats are the load of a [Door] or a [Server] at present, and its counts since it was made.
@@ -89,6 +90,7 @@ func NewDoor(o DoorOptions) (*Door, error) {
 	}
 	client.indexLife = untilRefused
 	d := &Door{options: o, client: client, quorum: newQuorumCheck(), connected: make(chan struct{}), hurry: make(chan struct{}, 1)}
+	d.notices.byLink = map[*link]*keeper{}
 	limits := newLimits(o.MaxConnections, o.MaxBufferedBytes)
 	if o.Local != nil {
 		limits = o.Local.front.Limits

@@ -148,8 +148,9 @@ func TestADoorInsideAHostOpensNoConnectionToItsOwnGroups(t *testing.T) {
 		_, addr := openDoor(t, s.network, DoorOptions{Local: s.servers[1]})
 		c := s.network.terminal(t, addr).send("INCR a", "SET b x", "GET b", "GET c").expect(":1", "+OK", "$1", "x", "$-1")
 		for id, server := range s.servers {
-			if n := server.Stats().Accepted; n != 0 {
-				t.Errorf("host %d has accepted %d connections", id, n)
+			// The other hosts are only told of pipelines that may come again.
+			if n := server.Stats(); n.Reads+n.Writes != 0 || id == 1 && n.Accepted != 0 {
+				t.Errorf("host %d has served %+v", id, n)
 			}
 		}
 		s.leader.Store(2)

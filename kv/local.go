@@ -30,6 +30,8 @@ func (l *link) sendLocally(op *Op, id afloat.RequestID, w waiter) {
 		l.local.submit(&command.Command{Slot: op.slot, Entry: op.entry, ID: id}, deliver)
 	case op == &ping:
 		deliver(resp.OK, 0, 0)
+	case op.words[1] == "NOTICES":
+		deliver(l.local.front.AnswerNotices([]byte(op.words[2])), 0, 0)
 	default:
 		deliver(l.local.replyTopology(), 0, 0)
 	}

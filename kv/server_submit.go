@@ -50,6 +50,9 @@ func (s serverBackend) Start(f *front.Flight) {
 	})
 }
 
+// ShareNotices does nothing, since the doors come to a host's board.
+func (serverBackend) ShareNotices(time.Time) {}
+
 func (s serverBackend) CanBatch(slot int) bool {
 	t := s.options.Topology()
 	return t.usable() && s.replica(t.Groups[t.IndexOf(slot)].ID).Level().App >= LevelBatch

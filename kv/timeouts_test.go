@@ -256,7 +256,7 @@ func TestEachPipelineOfGoRedisHasItsOwnDeadlineWithAndWithoutTLS(t *testing.T) {
 					stream := tls.Client(c.Conn, guest.ClientConfig())
 					c = &terminal{t, stream, bufio.NewReader(stream)}
 				}
-				c.named("go-redis")
+				c.goRedis("9.24.0")
 				for _, size := range []int{1, 1, 1, 2900, 2900, 2900, 1} {
 					c.send(slices.Repeat([]string{"INCR b"}, size)...).expect(slices.Repeat([]string{":"}, size)...)
 					time.Sleep(2 * time.Second)

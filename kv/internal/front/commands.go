@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resend"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
@@ -222,7 +225,7 @@ func runSelect(_ *conn, args [][]byte) []byte {
 	return resp.OK
 }
 
-// runClient lets a client say who it is. Only the name of its library is kept.
+// runClient lets a client say who it is. Only its library and that library's timeout are kept.
 func runClient(c *conn, args [][]byte) []byte {
 	// A client that has asked for replies to be left out would take each reply for that of a later command.
 	c.quitting = len(args) > 2 && resp.Is(args[1], "REPLY") && !resp.Is(args[2], "ON")
@@ -232,6 +235,9 @@ func runClient(c *conn, args [][]byte) []byte {
 	if len(args) == 4 && resp.Is(args[2], "LIB-NAME") {
 		c.Library = libraryNamed(args[3])
 	}
+	if len(args) == 4 && resp.Is(args[2], "LIB-VER") {
+		c.Patient = c.Library == goRedis && hasLongTimeout(args[3])
+	}
 	return resp.OK
 }
 
@@ -240,7 +246,21 @@ func UnknownSubcommand(name string) []byte {
 	return resp.Error(fmt.Sprintf("ERR unknown subcommand '%.40s'", name))
 }
 
-func runCluster(_ *conn, args [][]byte) []byte {
+// AnswerNotices takes a door's news, and returns the reply with this front's.
+func (f *Front) AnswerNotices(text []byte) []byte {
+	var news resend.News
+	if json.Unmarshal(text, &news) != nil {
+		return command.ReplySyntax
+	}
+	f.Notices.Hear(news)
+	text, _ = json.Marshal(f.Notices.Since(news.Position)) // Its fields cannot fail.
+	return resp.Bulk(text)
+}
+
+func runCluster(c *conn, args [][]byte) []byte {
+	if resp.Is(args[1], "NOTICES") && len(args) == 3 {
+		return c.front.AnswerNotices(args[2])
+	}
 	if resp.Is(args[1], "KEYSLOT") && len(args) == 3 {
 		return redcon.AppendInt(nil, int64(command.Slot(args[2])))
 	}
@@ -248,7 +268,7 @@ func runCluster(_ *conn, args [][]byte) []byte {
 }
 
 // runCommand tells cluster clients which arguments are keys, and which commands only read.
-func runCommand(_ *conn, args [][]byte) []byte {
+func runCommand(c *conn, args [][]byte) []byte {
 	all := maps.Clone(command.Specs)
 	for name, cmd := range locals {
 		all[name] = &command.Spec{Arity: cmd.arity}
@@ -259,10 +279,15 @@ func runCommand(_ *conn, args [][]byte) []byte {
 		}
 		return UnknownSubcommand(string(args[1]))
 	}
+	// go-redis 8 cannot read the three fields that Redis 7 added. It would dial and ask again for each command, and so send a pipeline again only after minutes.
+	fields := 7
+	if c.RESP3 {
+		fields = 10
+	}
 	out := redcon.AppendArray(nil, len(all))
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		s := all[name]
-		out = redcon.AppendInt(resp.AppendStrings(redcon.AppendArray(out, 10), name), int64(s.Arity))
+		out = redcon.AppendInt(resp.AppendStrings(redcon.AppendArray(out, fields), name), int64(s.Arity))
 		switch {
 		case s.Write:
 			out = resp.AppendStrings(redcon.AppendArray(out, 1), "write")
@@ -271,7 +296,7 @@ func runCommand(_ *conn, args [][]byte) []byte {
 		default:
 			out = redcon.AppendArray(out, 0)
 		}
-		out = fmt.Appendf(out, ":%d\r\n:%d\r\n:%d\r\n*0\r\n*0\r\n*0\r\n*0\r\n", s.FirstKey, s.LastKey, s.KeyStep)
+		out = fmt.Appendf(out, ":%d\r\n:%d\r\n:%d\r\n%s", s.FirstKey, s.LastKey, s.KeyStep, strings.Repeat("*0\r\n", fields-6))
 	}
 	return out
 }

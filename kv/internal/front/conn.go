@@ -38,6 +38,8 @@ type session struct {
 	InMulti       bool // between MULTI and its EXEC or DISCARD
 	OtherDatabase bool `json:",omitempty"` // its last SELECT was refused, so it may neither read nor write
 	Library       library
+	Patient       bool   `json:",omitempty"` // it is a go-redis with the longer timeout
+	Guard         *guard `json:",omitempty"` // set only on the way to the next door
 	Unread        []byte // taken from the socket, and not yet given to the reader
 }
 
@@ -49,6 +51,9 @@ type conn struct {
 	socket net.Conn
 	stream net.Conn // the socket, or TLS over it
 	queue  queue
+
+	opened  time.Time
+	machine uint64 // see machineOf
 
 	sending atomic.Bool // it has sent a full packet since the writer's watchdog last looked
 	expired atomic.Bool // its certificate is no longer accepted
@@ -96,6 +101,7 @@ func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
 	} else if c.Authenticated {
 		guest.Admit()
 	}
+	c.opened, c.machine = c.arrived, machineOf(socket.RemoteAddr())
 	c.queue.init(c)
 	c.commands = resp.Reader{In: bufio.NewReaderSize(c, resp.SmallBytes), Reserve: c.reserve}
 	return c
@@ -120,6 +126,7 @@ func (c *conn) serve() {
 			c.interrupt()
 		})()
 	}
+	c.queue.resumeGuard()
 	var writer sync.WaitGroup
 	writer.Go(c.writeReplies)
 	c.reading.Store(true)
@@ -128,13 +135,27 @@ func (c *conn) serve() {
 	if errors.Is(err, resp.ErrProtocol) {
 		c.queue.add(&request{reply: resp.Error("ERR " + err.Error())})
 	}
-	// A script may close its side behind its last command, and wait for the replies.
-	ended := errors.Is(err, io.EOF) && !c.midCommand
-	c.queue.end(c.Library, ended, err != nil && !ended && !errors.Is(err, resp.ErrProtocol) && !errors.Is(err, errMoved))
+	end := broken
+	switch {
+	case err == nil, errors.Is(err, resp.ErrProtocol), errors.Is(err, errMoved):
+		end = stillOpen
+	case errors.Is(err, io.EOF) && !c.midCommand:
+		end = halfClosed
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		end = truncated
+	}
+	if end != stillOpen || errors.Is(err, errMoved) {
+		c.queue.endGuard(end)
+	}
+	c.queue.end(end >= broken || end == halfClosed && c.Library == goRedis) // That library never closes only its own side.
 	close(c.readerEnded)
 	writer.Wait()
 	if !errors.Is(err, errMoved) {
+		if c.hasUnsent() { // Otherwise only the close itself can be unacknowledged afterwards.
+			end = halfClosed
+		}
 		c.linger()
+		c.queue.endGuard(end)
 	}
 }
 
@@ -188,7 +209,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.sending.Store(true)
 		c.setDeadline(time.Time{}) // A large command on a slow link is no stall.
 	}
-	c.queue.inputArrived(n, c.Library)
+	c.queue.inputArrived(p[:n])
 	return n, err
 }
 
@@ -242,6 +263,12 @@ func (c *conn) linger() {
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
+}
+
+// hasUnsent reports whether the client's machine is known to lack some of what was written.
+func (c *conn) hasUnsent() bool {
+	tcp, ok := c.socket.(*net.TCPConn)
+	return ok && unacknowledged(tcp)
 }
 
 func (c *conn) cut() {

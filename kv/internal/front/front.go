@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/afloat-raft/afloat/kv/internal/resend"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 	"github.com/afloat-raft/afloat/lobby"
 )
@@ -31,6 +32,8 @@ type Backend interface {
 	CanBatch(slot int) bool
 	// Cluster answers a subcommand of CLUSTER, which is in upper case. It may take a few seconds.
 	Cluster(subcommand string, from Asker) (reply []byte)
+	// ShareNotices returns when an exchange of the front's notices with the other doors, begun after the time given, has ended or been given up.
+	ShareNotices(since time.Time)
 }
 
 // Asker describes the connection that a CLUSTER command came on.
@@ -58,9 +61,11 @@ type Options struct {
 // Front serves clients until it is shut down.
 type Front struct {
 	Options
+	// Notices are of its own connections, and of those that other processes have told it of.
+	Notices *resend.Board
+
 	pacedTLS *tls.Config
 	counts   counts
-	repeats  repeats
 
 	// departure is nil until HandOver or Shutdown begins.
 	departure atomic.Pointer[departure]
@@ -79,7 +84,7 @@ type Front struct {
 
 // New returns a Front that has no connections yet.
 func New(o Options) *Front {
-	f := &Front{Options: o, conns: map[*conn]struct{}{}, emptied: make(chan struct{})}
+	f := &Front{Options: o, Notices: resend.NewBoard(), conns: map[*conn]struct{}{}, emptied: make(chan struct{})}
 	f.greetings, f.endGreetings = context.WithCancel(context.Background())
 	if o.TLS != nil {
 		f.pacedTLS = lobby.Paced(o.TLS)

@@ -1,173 +1,201 @@
 package front
 
 import (
-	"hash/maphash"
-	"net"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/afloat-raft/afloat/kv/internal/resend"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// A link may be too slow for a pipeline or for its replies, which shows only when some of its writes have run. After 5 s
-// go-redis closes the connection, and sends the same pipeline on another. The front knows it by its first write, and
-// answers UNKNOWN from there on in place of running it. That is safe if the front errs, and the pipeline is a new one.
+// A client that lacks a reply when it times out, or when its connection breaks, sends the same pipeline on another
+// connection, perhaps to another door. So a connection whose replies are in doubt posts a notice that all doors hear, and a
+// pipeline that a notice names gets UNKNOWN from its first write on. That is safe even if the pipeline is a new one.
+// See journal/design/resends.md.
 
 const (
-	// goRedisTimeout is how long go-redis waits for a pipeline to be written, and again for its replies.
-	goRedisTimeout = 5 * time.Second
-	// reviewAfter is when the replies to a pipeline should have arrived.
-	reviewAfter = goRedisTimeout - 500*time.Millisecond
-	// slowTime is how long a pipeline must have taken, for a broken connection to be put down to that timeout.
-	slowTime = 2 * time.Second
+	// reviewEvery is how often a connection in doubt is looked at, and how old the other doors' notices may be.
+	reviewEvery = 100 * time.Millisecond
 	// closeTime is how long a close may be noticed after the attempt that the client sent behind it.
 	closeTime = 250 * time.Millisecond
-	// slowReplyBytes is the least that a link is believed to need so long for.
-	slowReplyBytes = 4 << 10
-	// repeatTime is how long a pipeline is expected again.
-	repeatTime = 4 * goRedisTimeout
-	// maxPieces bounds what a connection remembers of one pipeline.
-	maxPieces = 256
+	// lastTimeout is how long after a pipeline's last byte a close may still be its timeout, as a proxy passes that on.
+	lastTimeout = longTimeout + 2*time.Second
 )
 
-var (
-	// replyRepeated is short, since a slow link may have to carry one for each command.
-	replyRepeated = resp.Error("UNKNOWN it may have run before a timeout")
-	digestSeed    = maphash.MakeSeed()
-)
+// replyRepeated is short, since a slow link may have to carry one for each command.
+var replyRepeated = resp.Error("UNKNOWN it may have run before a timeout")
 
-// piece is input that began behind a short packet, or when the connection was owed no reply. It is a
-// pipeline, or a later part of one whose head was answered before the link had carried the rest.
-type piece struct {
-	began      time.Time
-	waited     time.Duration // in the middle of commands
-	digest     uint64        // of its first write, or 0
-	bytes      int
-	replyBytes int
-}
-
-// guard follows one connection of go-redis.
+// guard is what a connection knows of its last pipeline. It passes to the next door with the session.
 type guard struct {
-	pieces  []piece     // of what may be one pipeline, the latest last
-	review  *time.Timer // calls reviewReplies
-	waiting time.Time   // since when the reader has waited in the middle of a command; or zero
+	pipeline
+	Notice resend.Notice // the last that was posted, without its heads
+	Posted time.Time
+	// GoRedis says that the client is go-redis, or gives no name and writes as go-redis does.
+	GoRedis bool
+	// Timeout is the least time after which the client may give up.
+	Timeout time.Duration
+
+	review  *time.Timer // set while a review is due
+	stopped bool        // the connection has ended, or moved
 }
 
-func (g *guard) latest() *piece { return &g.pieces[len(g.pieces)-1] }
+// ending is how a connection's input has ended.
+type ending int
 
-func (g *guard) awaitInput(midCommand bool) {
-	if g.waiting = (time.Time{}); midCommand && len(g.pieces) > 0 {
-		g.waiting = time.Now()
-	}
-}
+const (
+	stillOpen ending = iota
+	// halfClosed says that the client has closed its side between two commands. A script may do that and wait for the replies.
+	halfClosed
+	broken
+	// truncated says that it has broken within a TLS record.
+	truncated
+)
 
-// noteReply counts a reply that the writer has taken. Once they are enough to be late, it sees to a review shortly before the client's timeout.
-func (q *queue) noteReply(bytes int) {
+// warnAfter leaves a notice a tenth of the client's timeout to reach the other doors.
+func (g *guard) warnAfter() time.Duration { return g.Timeout * 9 / 10 }
+
+// risk judges the last pipeline.
+func (q *queue) risk(end ending) resend.Risk {
 	g := &q.guard
-	if len(g.pieces) == 0 {
-		return
+	if len(g.heads()) == 0 {
+		return resend.None
 	}
-	p := g.latest()
-	if p.replyBytes += bytes; p.replyBytes < slowReplyBytes || p.replyBytes-bytes >= slowReplyBytes {
-		return
-	}
-	if left := reviewAfter - time.Since(p.began); g.review == nil {
-		g.review = time.AfterFunc(left, q.reviewReplies)
-	} else {
-		g.review.Reset(left)
-	}
-}
-
-// reviewReplies expects a pipeline again if its replies have not reached the client's machine. The next attempt may come before this connection's close does.
-func (q *queue) reviewReplies() {
-	tcp, ok := q.conn.socket.(*net.TCPConn)
-	inKernel := ok && unacknowledged(tcp)
-	q.mu.Lock()
-	defer q.mu.Unlock()
+	late := time.Since(g.latest().Began) >= g.warnAfter()
+	unanswered := q.untaken > 0 || q.stuck || q.abandoned || g.midCommand() || end == truncated
+	// Some libraries end every connection with a reset, which acknowledges nothing. go-redis does not.
+	missing := unanswered && end >= broken || (late || g.GoRedis && end != stillOpen) && (unanswered || q.conn.hasUnsent())
+	// A proxy acknowledges what it has not delivered, and passes a close on late, as if all were well.
+	recent := g.GoRedis && time.Since(g.LastInput) < lastTimeout
+	missing = missing || recent && g.trickles(g.warnAfter())
+	hidden := recent && g.repliesMayOutlast(g.warnAfter())
 	switch {
-	case time.Since(q.guard.latest().began) < reviewAfter || q.ended:
-	case inKernel || q.stuck:
-		q.expectRepeat(nil)
-	default: // They may be waiting in a proxy, or in that machine's kernel. Only a close would show it.
-		q.expectRepeat(q.conn.readerEnded)
+	case !missing && !hidden:
+		return resend.None
+	case end != stillOpen:
+		return resend.Lost
+	case missing && g.GoRedis: // Other libraries wait as long as replies keep coming.
+		return resend.Overdue
 	}
+	return resend.Possible
 }
 
-// notePiece takes note of n bytes of input.
-func (q *queue) notePiece(n int) {
-	g, now := &q.guard, time.Now()
-	if len(g.pieces) == 0 || q.resting && (!q.bulk || q.untaken == 0 && !q.stuck) {
-		if len(g.pieces) > 0 && g.latest().bytes < fullPacketBytes {
-			g.pieces = g.pieces[:0]
-		}
-		if len(g.pieces) == maxPieces {
-			g.pieces = slices.Delete(g.pieces, 0, maxPieces/2)
-		}
-		g.pieces = append(g.pieces, piece{began: now})
-	}
-	p := g.latest()
-	if p.bytes += n; !g.waiting.IsZero() {
-		p.waited += now.Sub(g.waiting)
-	}
-}
-
-// mayBeRepeat reports whether a command may have run before. It also dates the command by its pipeline.
-func (q *queue) mayBeRepeat(r *request) bool {
+// announce posts the connection's notice, unless the last one still says the same. It reports whether it did.
+func (q *queue) announce(risk resend.Risk) bool {
 	g := &q.guard
-	if len(g.pieces) == 0 { // The command came together with the library's name.
-		g.pieces = append(g.pieces, piece{began: r.arrived})
-	}
-	p, repeats := g.latest(), &q.conn.front.repeats
-	r.arrived = p.began
-	// No link is too slow for one small write. A write with a request id may come again.
-	if r.Reads() || r.ID.Seq != 0 || r.alone && p.bytes < fullPacketBytes || p.digest != 0 && repeats.none() {
+	if risk == g.Notice.Risk && (risk == resend.None || time.Since(g.Posted) < resend.Life/4) {
 		return false
 	}
-	machine, _, _ := net.SplitHostPort(q.conn.socket.RemoteAddr().String())
-	digest := maphash.String(digestSeed, machine) ^ maphash.Bytes(digestSeed, r.Entry) | 1
-	if p.digest == 0 {
-		p.digest = digest
+	if g.Notice.Connection == 0 {
+		g.Notice.Connection = rand.Uint64() | 1
 	}
-	e, found := repeats.lookup(digest)
-	switch {
-	case !found || e.ifEnded == nil:
-	case e.ifEnded == q.conn.readerEnded: // A client that timed out would not use this connection again.
-		found = false
-	default:
-		q.mu.Unlock()
-		found = repeats.confirm(digest, e)
-		q.mu.Lock()
+	g.Notice.Version++
+	g.Notice.Risk, g.Notice.Life, g.Posted = risk, resend.Life, time.Now()
+	n := g.Notice
+	if risk != resend.None {
+		n.Heads = g.heads()
 	}
-	return found
+	q.conn.front.Notices.Post(n)
+	return true
 }
 
-// reviewEnd is called when the client has closed the connection, or that has broken.
-func (q *queue) reviewEnd(broken bool) {
+// scheduleReview sees to it that the notice is out before the client can time out. The next attempt may come before this connection's close does.
+func (q *queue) scheduleReview() {
 	g := &q.guard
-	if len(g.pieces) == 0 {
+	if g.review != nil || g.stopped || len(g.Pieces) == 0 {
 		return
 	}
-	waited, replyBytes := time.Duration(0), 0
-	for _, p := range g.pieces {
-		if time.Since(p.began) < repeatTime {
-			waited, replyBytes = waited+p.waited, replyBytes+p.replyBytes
-		}
+	wait := reviewEvery
+	if left := g.warnAfter() - time.Since(g.Pieces[0].Began); left > 0 && g.Notice.Risk == resend.None {
+		wait = left
 	}
-	if !g.waiting.IsZero() {
-		waited += time.Since(g.waiting)
+	g.review = time.AfterFunc(wait, q.review)
+}
+
+func (q *queue) review() {
+	q.mu.Lock()
+	g := &q.guard
+	g.review = nil
+	posted := !g.stopped && q.announce(q.risk(stillOpen))
+	if g.Notice.Risk != resend.None || time.Since(g.latest().Began) < g.warnAfter() {
+		q.scheduleReview()
 	}
-	age := time.Since(g.latest().began)
-	// A proxy may have taken the replies, and then closes the connection as if all were well.
-	timedOut := replyBytes >= slowReplyBytes && answerWithin < age && age < goRedisTimeout+slowTime
-	if timedOut || waited > slowTime || (broken || q.owed > 0) && slowTime < age && age < repeatTime {
-		q.expectRepeat(nil)
+	if q.mu.Unlock(); posted {
+		q.conn.front.Backend.ShareNotices(time.Now())
 	}
 }
 
-func (q *queue) expectRepeat(ifEnded <-chan struct{}) {
-	for _, p := range q.guard.pieces {
-		if p.digest != 0 && time.Since(p.began) < repeatTime {
-			q.conn.front.repeats.expect(p.digest, ifEnded)
+// guardForSuccessor returns what the next door needs to go on with the last pipeline, or nil.
+func (q *queue) guardForSuccessor() *guard {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	g := q.guard
+	if len(g.heads()) == 0 && g.Notice.Risk == resend.None {
+		return nil
+	}
+	g.Pieces = slices.Clone(g.Pieces)
+	g.Notice.Version += 1 << 16 // This door may post more before the connection has left.
+	return &g
+}
+
+// resumeGuard takes over from the door that had the connection, if there was one.
+func (q *queue) resumeGuard() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if c := q.conn; c.Guard != nil {
+		q.guard, c.Guard = *c.Guard, nil
+		q.scheduleReview()
+	}
+}
+
+// endGuard posts the connection's last notice. It is given stillOpen if another door has the connection now.
+func (q *queue) endGuard(end ending) {
+	q.mu.Lock()
+	g := &q.guard
+	posted := !g.stopped && end != stillOpen && q.announce(q.risk(end))
+	if g.stopped = true; g.review != nil {
+		g.review.Stop()
+	}
+	if q.mu.Unlock(); posted {
+		q.conn.front.Backend.ShareNotices(time.Now())
+	}
+}
+
+// mayBeRepeat reports whether a command may have run before. At a pipeline's first write it unlocks the mutex for a while.
+func (q *queue) mayBeRepeat(r *request) bool {
+	g := &q.guard
+	if r.Reads() || r.ID.Seq != 0 { // These may come again.
+		return false
+	}
+	repeat, own := false, g.Notice.Connection
+	for i := len(g.Pieces) - 1; i >= 0 && !g.Pieces[i].Judged; i-- {
+		g.Pieces[i].Judged = true
+		head := g.Pieces[i].Head
+		q.scheduleReview()
+		q.mu.Unlock()
+		repeat = repeat || q.conn.isNoticed(head, own)
+		q.mu.Lock()
+	}
+	return repeat
+}
+
+// isNoticed reports whether a pipeline must be refused. While the other connection is open, it waits a moment for that to end, or to get its replies.
+func (c *conn) isNoticed(head resend.Head, own uint64) bool {
+	f, began := c.front, time.Now()
+	since := began.Add(-reviewEvery)
+	if c.opened.After(since) { // It may replace a connection that has just broken.
+		since = c.opened
+	}
+	for ; ; since = time.Now() {
+		f.Backend.ShareNotices(since)
+		waited := time.Since(began) >= closeTime
+		switch risk := f.Notices.Judge(head, own, waited); {
+		case risk == resend.Lost:
+			f.Backend.ShareNotices(time.Now()) // The notice may be used up.
+			return true
+		case risk == resend.None || waited:
+			return risk != resend.None
 		}
+		time.Sleep(tick)
 	}
 }

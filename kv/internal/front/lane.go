@@ -145,7 +145,7 @@ func (q *queue) plan(l *lane) *Flight {
 	case q.abandoned || q.conn.front.outOfTime.Load():
 		q.conclude(l, replyStopping)
 		return nil
-	case f.Deadline.Sub(now) < leastFlight:
+	case f.Deadline.Sub(now) < f.head.patience/4: // It might not end in time, and would then end in doubt.
 		q.conclude(l, replyLate)
 		return nil
 	}

@@ -54,6 +54,7 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		s := c.session
 		buffered, _ := c.commands.In.Peek(c.commands.In.Buffered())
 		s.Unread = slices.Concat(buffered, s.Unread)
+		s.Guard = c.queue.guardForSuccessor()
 		state, _ := json.Marshal(s) // Its fields cannot fail.
 		if d.give(c.socket, state) == nil {
 			return true, errMoved

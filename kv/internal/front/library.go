@@ -2,21 +2,23 @@ package front
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"time"
 )
 
 // library is a client library, as it names itself with CLIENT SETINFO. Only those that differ from the rest in a way that matters are told apart.
 type library string
 
-const nodeRedis, ioRedis, goRedis, redisPy library = "node-redis", "ioredis", "go-redis", "redis-py"
+const nodeRedis, ioRedis, goRedis, redisPy, otherLibrary, unnamed library = "node-redis", "ioredis", "go-redis", "redis-py", "other", ""
 
 const (
-	// answerWithin is how long a command may take. go-redis and redis-py send it again after 5 s, and it might then run twice.
-	answerWithin = 4 * time.Second
+	// go-redis sends a pipeline again after shortTimeout, and from 9.22 on after longTimeout. redis-py 8 waits that long for each reply.
+	shortTimeout, longTimeout = 3 * time.Second, 5 * time.Second
+	// answerWithin is how long a command may take: four fifths of the timeout.
+	answerWithin = longTimeout * 4 / 5
 	// longPatience replaces it for a client that sends nothing again because of a timeout, or only under a request id.
 	longPatience = 15 * time.Second
-	// leastFlight is the least time that a command is started with. One that could not end in time would end in doubt.
-	leastFlight = time.Second
 	// wakeBytes is what must be read from a full socket, before the sender's kernel is sure to take more from it.
 	wakeBytes = 2 << 20
 )
@@ -27,7 +29,21 @@ func libraryNamed(name []byte) library {
 			return l
 		}
 	}
-	return ""
+	return otherLibrary
+}
+
+// hasLongTimeout is given a version of go-redis.
+func hasLongTimeout(version []byte) bool {
+	var major, minor int
+	_, err := fmt.Sscanf(string(version), "%d.%d", &major, &minor)
+	return err == nil && (major > 9 || major == 9 && minor >= 22)
+}
+
+// writesLikeGoRedis reports whether input begins with an array whose command is in lower case.
+// go-redis 8 and 9.0 give no name, and nor does redis-py 4, which writes commands in upper case.
+func writesLikeGoRedis(input []byte) bool {
+	letter := slices.IndexFunc(input, func(b byte) bool { return b >= 'A' })
+	return input[0] == '*' && letter > 0 && input[letter] >= 'a'
 }
 
 // shared reports whether all of the library's callers send on one connection, without waiting for each other's replies.
@@ -39,9 +55,9 @@ func (r *request) deadline(now time.Time) time.Time {
 	case r.tagged, r.library.shared():
 		return now.Add(longPatience)
 	case r.library == goRedis: // Its timeout is for all of a pipeline's replies. Those of other clients are for each reply.
-		return r.arrived.Add(answerWithin)
+		return r.arrived.Add(r.patience)
 	}
-	return now.Add(answerWithin)
+	return now.Add(r.patience)
 }
 
 // backlog follows a client that is read only as fast as its commands are served. redis-py 8 also sends a pipeline again if it cannot write for 5 s.
@@ -64,5 +80,5 @@ func (b *backlog) read(n int) {
 
 // tooSlow reports whether the rest of the pipeline must be refused, so that it can be read in time. That holds until the backlog is cleared.
 func (b *backlog) tooSlow() bool {
-	return !b.since.IsZero() && time.Since(b.since) > answerWithin-leastFlight
+	return !b.since.IsZero() && time.Since(b.since) > answerWithin*3/4
 }

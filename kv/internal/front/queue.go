@@ -29,8 +29,9 @@ type request struct {
 	tagged, resp3 bool
 	tag           uint64
 	library       library
-	arrived       time.Time // for go-redis, when its pipeline began to arrive
-	followed      bool      // more input had come when it was read
+	arrived       time.Time     // for go-redis, when its pipeline began to arrive
+	patience      time.Duration // how long it may take, unless it is tagged or its library is shared
+	followed      bool          // more input had come when it was read
 
 	// keyed says that it reads or writes, or would if it had not been refused. Its failure closes its slot.
 	keyed bool
@@ -156,22 +157,47 @@ func (q *queue) awaitInput(midCommand bool) {
 	q.startReady()
 }
 
-// inputArrived is called before any of those n bytes is added.
-func (q *queue) inputArrived(n int, l library) {
+// inputArrived is called before any of the input is added.
+func (q *queue) inputArrived(input []byte) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if n > 0 && l == goRedis {
-		q.notePiece(n)
-	}
-	if n > 0 {
+	if n := len(input); n > 0 {
+		q.shared = q.conn.Library.shared()
+		q.followPipeline(input)
 		q.endPause()
 		q.backlog.read(n)
-		q.bulk, q.shared = n >= fullPacketBytes, l.shared()
-		if q.last != nil {
+		if q.bulk = n >= fullPacketBytes; q.last != nil {
 			q.last.alone = false
 		}
 	}
 	q.resting = false
+}
+
+// followPipeline leaves out the clients that send no whole pipeline again, and input that may hold a password.
+func (q *queue) followPipeline(input []byte) {
+	c, g := q.conn, &q.guard
+	if q.shared || q.lastTagged || !c.Authenticated {
+		return
+	}
+	if len(g.Pieces) == 0 || q.resting && (!q.bulk || q.untaken == 0 && !q.stuck) {
+		g.begin(input, c.machine, c.arrived)
+		g.GoRedis = c.Library == goRedis || c.Library == unnamed && (g.GoRedis || writesLikeGoRedis(input))
+		if g.Timeout = shortTimeout; c.Patient {
+			g.Timeout = longTimeout
+		}
+	}
+	g.noteInput(len(input), c.arrived)
+}
+
+// allowTime says how long an untagged request may take, and from when.
+func (q *queue) allowTime(r *request) {
+	g := &q.guard
+	if r.patience = answerWithin; g.GoRedis {
+		r.patience = g.Timeout * 4 / 5
+	}
+	if r.library == goRedis && len(g.Pieces) > 0 {
+		r.arrived = g.latest().Began
+	}
 }
 
 // stir is called when a part of a TLS record has come. The wait for the rest is the link's, and no pause of the client's.
@@ -205,7 +231,8 @@ func (q *queue) add(r *request) {
 	}
 	r.alone = q.untaken == 0 && !r.followed && !r.library.shared()
 	if q.reclose(r); r.reply == nil {
-		repeated := r.library == goRedis && q.mayBeRepeat(r)
+		q.allowTime(r)
+		repeated := q.mayBeRepeat(r)
 		if r.reply = q.closures.refusal(r); r.reply != nil {
 			r.keyed = false
 		} else if repeated {
@@ -310,14 +337,10 @@ func (q *queue) charge(r *request, size int) {
 	q.limits.heldBytes.Add(int64(size))
 }
 
-// end says that no more will be added. closed says that the client has closed its side between two commands, and broken that the connection failed.
-func (q *queue) end(l library, closed, broken bool) {
+// end says that no more will be added, and whether the replies can still reach the client.
+func (q *queue) end(gone bool) {
 	q.mu.Lock()
-	if l == goRedis && (closed || broken) {
-		q.reviewEnd(broken)
-		broken = true // It never closes only its own side, so nobody waits for the replies.
-	}
-	q.ended, q.abandoned = true, q.abandoned || broken
+	q.ended, q.abandoned = true, q.abandoned || gone
 	q.work.Signal()
 	q.startReady()
 }

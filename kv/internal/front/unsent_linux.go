@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unacknowledged reports whether the kernel still holds bytes that were written to a socket.
+// unacknowledged reports whether the kernel still holds bytes that were written to a socket, or did when a failed write closed that.
 func unacknowledged(socket *net.TCPConn) bool {
-	bytes := 0
+	bytes := 1
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
 	}

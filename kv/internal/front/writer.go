@@ -70,7 +70,8 @@ func (q *queue) take(taken []*request) []*request {
 		taken = nil
 	}
 	q.untaken -= len(q.answeredTags)
-	for size := 0; q.firstIsDue() && size < flushBytes; {
+	size := 0
+	for q.firstIsDue() && size < flushBytes {
 		r := q.first
 		q.first, r.next = r.next, nil
 		q.untaken--
@@ -82,8 +83,8 @@ func (q *queue) take(taken []*request) []*request {
 			r.reply = q.forStockClient(r)
 		}
 		taken, size = append(taken, r), size+len(r.reply)
-		q.noteReply(len(r.reply))
 	}
+	q.guard.noteReplies(size)
 	if q.first == nil {
 		q.last = nil
 	}
@@ -173,6 +174,7 @@ func (w *writer) flush() {
 		c.front.Logger.Warn("dropped a client that does not read its replies", "client", c.socket.RemoteAddr())
 	}
 	c.cut()
+	c.queue.endGuard(broken)
 }
 
 // watch is called again and again while a write waits for the client.

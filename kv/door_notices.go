@@ -1,0 +1,150 @@
+package kv
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/resend"
+)
+
+// Doors tell each other which pipelines may come again, through the memory of the keepers: the three hosts with
+// the lowest ids that answer. A door waits for two of them, so the door that posts a notice and the door that looks for it have one in common.
+// No group takes part, so this needs no quorum, no disk and no level.
+
+const (
+	keepers = 3
+	// askAgainAfter is how long a host is left alone that does not know the command.
+	askAgainAfter = 2 * time.Second
+)
+
+// keeper is what a door knows of one host's board.
+type keeper struct {
+	heard     resend.Position // on the host's board
+	told      resend.Position // on the door's
+	silent    bool            // it has not answered in time, nor since
+	refusedAt time.Time
+}
+
+// round is one exchange with the keepers.
+type round struct {
+	began          time.Time
+	owing, answers int
+	over           chan struct{}
+}
+
+// noticeExchange runs one round at a time, which all callers share.
+type noticeExchange struct {
+	mu       sync.Mutex
+	byLink   map[*link]*keeper
+	current  *round
+	lastDone time.Time // when the last round that is over began
+}
+
+func (d doorBackend) ShareNotices(since time.Time) {
+	x := &d.notices
+	if !d.isConnected() { // The write would wait for this too.
+		ctx, cancel := context.WithTimeout(d.client.life, d.client.options.Patience)
+		defer cancel()
+		if d.Ready(ctx) != nil {
+			return
+		}
+	}
+	for {
+		x.mu.Lock()
+		if x.lastDone.After(since) {
+			x.mu.Unlock()
+			return
+		}
+		r, own := x.current, x.current == nil
+		if own {
+			r = d.beginRound()
+		}
+		x.mu.Unlock()
+		if <-r.over; own {
+			return
+		}
+	}
+}
+
+// beginRound is called with the mutex locked.
+func (d *Door) beginRound() *round {
+	x, t := &d.notices, d.client.Topology()
+	r := &round{began: time.Now(), over: make(chan struct{})}
+	x.current = r
+	for _, id := range slices.Sorted(maps.Keys(t.Hosts)) {
+		host := d.client.linkTo(t.Hosts[id])
+		if x.byLink[host] == nil {
+			x.byLink[host] = new(keeper)
+		}
+		if k := x.byLink[host]; !k.silent && time.Since(k.refusedAt) > askAgainAfter && host.usable() {
+			d.exchangeWith(host, k, r)
+		}
+		if r.owing == keepers {
+			break
+		}
+	}
+	if r.owing == 0 {
+		x.finish(r)
+	}
+	return r
+}
+
+// exchangeWith sends a host the door's news. A host that is slow ends its part in the round, and is still heard.
+func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
+	x, board := &d.notices, d.front.Notices
+	own := board.Since(k.told)
+	text, _ := json.Marshal(resend.News{Position: k.heard, Notices: own.Notices}) // Its fields cannot fail.
+	toldTo, counted := k.heard.Board, false
+	count := func() {
+		if !counted {
+			counted, r.owing = true, r.owing-1
+		}
+		if r.owing == 0 || r.answers > keepers/2 {
+			x.finish(r)
+		}
+	}
+	slow := time.AfterFunc(d.client.options.Patience, func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		if !counted {
+			k.silent = true
+			count()
+		}
+	})
+	err := host.send(&Op{words: []string{"CLUSTER", "NOTICES", string(text)}}, afloat.RequestID{}, waiterFunc(func(a answer) {
+		slow.Stop()
+		var news resend.News
+		answered := a.err() == nil && json.Unmarshal(a.reply.Value, &news) == nil
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		if k.silent && answered && len(board.Since(own.Position).Notices) > 0 { // It has missed a round.
+			d.client.spawn(func() { doorBackend{d}.ShareNotices(time.Now()) })
+		}
+		switch k.silent = false; {
+		case answered:
+			board.Hear(news)
+			r.answers++
+			if k.heard, k.told = news.Position, own.Position; toldTo != 0 && toldTo != news.Board { // The host has restarted.
+				k.told = resend.Position{}
+			}
+		case a.lost == nil:
+			k.refusedAt = time.Now()
+		}
+		count()
+	}))
+	if counted = err != nil; !counted {
+		r.owing++
+	}
+}
+
+func (x *noticeExchange) finish(r *round) {
+	if x.current == r {
+		x.current, x.lastDone = nil, r.began
+		close(r.over)
+	}
+}

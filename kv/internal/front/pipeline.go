@@ -1,0 +1,124 @@
+package front
+
+import (
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/afloat-raft/afloat/kv/internal/resend"
+)
+
+const (
+	// slowReplyBytes is the least that a link is believed to need a client's whole timeout for.
+	// One that has just carried a pipeline is trusted with as many bytes more, up to trustedBytes.
+	slowReplyBytes, trustedBytes = 4 << 10, 64 << 10
+	// maxPieces bounds what a connection remembers of one pipeline.
+	maxPieces = 128
+)
+
+// piece is input that began behind a short packet, or when the connection was owed no reply. It is a
+// pipeline, or a later part of one whose head was answered before the link had carried the rest.
+type piece struct {
+	Head              resend.Head
+	Began             time.Time
+	Waited            time.Duration // in the middle of commands
+	Bytes, ReplyBytes int
+	// Judged says that a write without a request id has come in it or behind it, and that its head was then looked up.
+	Judged bool
+}
+
+// pipeline follows what may be one pipeline.
+type pipeline struct {
+	Pieces               []piece // the latest last
+	LastInput, LastReply time.Time
+
+	waiting time.Time // since when the reader has waited in the middle of a command; or zero
+}
+
+func (p *pipeline) latest() *piece   { return &p.Pieces[len(p.Pieces)-1] }
+func (p *pipeline) midCommand() bool { return !p.waiting.IsZero() }
+
+// begin starts a piece. Its first packet has all of it, or else fullPacketBytes at least, so a resend has the same head.
+func (p *pipeline) begin(input []byte, machine uint64, now time.Time) {
+	// A client gives a pipeline one timeout to be written, and one for its replies.
+	p.Pieces = slices.DeleteFunc(p.Pieces, func(old piece) bool { return old.Bytes < fullPacketBytes || now.Sub(old.Began) > 2*longTimeout })
+	if len(p.Pieces) == maxPieces {
+		p.Pieces = slices.Delete(p.Pieces, maxPieces/2, maxPieces/2+1)
+	}
+	head := resend.Head(machine^xxhash.Sum64(input[:min(len(input), fullPacketBytes)])) &^ 1
+	if len(input) < fullPacketBytes {
+		head++
+	}
+	p.Pieces = append(p.Pieces, piece{Head: head, Began: now})
+}
+
+func (p *pipeline) awaitInput(midCommand bool) {
+	if p.waiting = (time.Time{}); midCommand && len(p.Pieces) > 0 {
+		p.waiting = time.Now()
+	}
+}
+
+func (p *pipeline) noteInput(bytes int, now time.Time) {
+	last := p.latest()
+	if last.Bytes += bytes; p.midCommand() {
+		last.Waited += now.Sub(p.waiting)
+	}
+	p.LastInput, p.waiting = now, time.Time{}
+}
+
+func (p *pipeline) noteReplies(bytes int) {
+	if bytes > 0 && len(p.Pieces) > 0 {
+		p.latest().ReplyBytes += bytes
+		p.LastReply = time.Now()
+	}
+}
+
+// trickles reports whether input has been coming for so long, and the reader has spent most of that time waiting in the middle of commands.
+func (p *pipeline) trickles(limit time.Duration) bool {
+	until := p.LastInput
+	if p.midCommand() {
+		until = time.Now()
+	}
+	waited := until.Sub(p.LastInput)
+	for _, part := range slices.Backward(p.Pieces) {
+		waited += part.Waited
+		if took := until.Sub(part.Began); took >= limit && waited >= took*2/3 {
+			return true
+		}
+	}
+	return false
+}
+
+// repliesMayOutlast reports whether the replies were written after the limit, or are so large that they may have needed until then.
+func (p *pipeline) repliesMayOutlast(limit time.Duration) bool {
+	large := slices.ContainsFunc(p.Pieces, func(part piece) bool { return part.ReplyBytes >= slowReplyBytes+min(part.Bytes, trustedBytes) })
+	began := p.latest().Began
+	return p.LastReply.Sub(began) >= limit || large && time.Since(began) >= limit
+}
+
+func (p *pipeline) heads() (heads []resend.Head) {
+	for _, part := range p.Pieces {
+		if part.Judged && !slices.Contains(heads, part.Head) {
+			heads = append(heads, part.Head)
+		}
+	}
+	return heads
+}
+
+var hostname = sync.OnceValue(func() string {
+	name, _ := os.Hostname() // Without it, clients on loopback only count as one machine.
+	return name
+})
+
+// machineOf returns a digest of the machine that a client is on. Clients on other machines may send the same bytes as ever.
+func machineOf(client net.Addr) uint64 {
+	machine, _, _ := net.SplitHostPort(client.String())
+	if net.ParseIP(machine).IsLoopback() {
+		machine = hostname()
+	}
+	return xxhash.Sum64String(machine)
+}

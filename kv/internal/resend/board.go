@@ -1,0 +1,185 @@
+// Package resend keeps the notices of pipelines that their clients may send again, and passes them between processes.
+//
+// Only the door that holds a connection writes that connection's notice, so the highest version is the true one, and boards
+// may exchange notices in any order. They are kept in memory. Lives are sent as durations, so clocks need not agree.
+package resend
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// Life is how long a notice holds. go-redis may wait 1 s before its next attempt, 6 s for its pool, and 5 s each to dial and to greet.
+	Life = 20 * time.Second
+	// maxWeight bounds a board, so that all of it fits in one argument of a command.
+	maxWeight = 32 << 10
+)
+
+// Risk says what is known of the replies to a pipeline. The numbers pass between builds.
+type Risk uint8
+
+const (
+	// None says that they have arrived, or still have time.
+	None Risk = iota
+	// Possible says that only the end of the connection would show that the client has given up.
+	Possible
+	// Overdue says that they have not arrived, though the client is about to time out.
+	Overdue
+	// Lost says that the connection has ended without them.
+	Lost
+)
+
+// Head is a digest of a client's machine and of a pipeline's first bytes. It is odd if those are the whole pipeline.
+type Head uint64
+
+// Notice is what a door says of one of its connections.
+type Notice struct {
+	Connection uint64        `json:"connection"`
+	Version    uint64        `json:"version"`
+	Risk       Risk          `json:"risk"`
+	Heads      []Head        `json:"heads,omitempty"`
+	Life       time.Duration `json:"life_ns"`
+}
+
+func (n *Notice) weight() int { return 5 + len(n.Heads) }
+
+type entry struct {
+	Notice
+	until  time.Time
+	change uint64 // the board's count of changes when this came
+	// dismissed says that a pipeline has waited for this Possible notice in vain, so that no other need wait.
+	dismissed bool
+}
+
+// Board holds one process's notices. It is safe for concurrent use.
+type Board struct {
+	id uint64
+
+	mu           sync.Mutex
+	changes      uint64
+	byConnection map[uint64]*entry
+	mentions     map[Head]int // spares most pipelines a search
+	weight       int
+	swept        time.Time
+}
+
+// NewBoard returns an empty board.
+func NewBoard() *Board {
+	return &Board{id: rand.Uint64() | 1, byConnection: map[uint64]*entry{}, mentions: map[Head]int{}}
+}
+
+// Post replaces a connection's notice by a later one. A full board drops it.
+func (b *Board) Post(n Notice) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sweep()
+	b.post(n)
+}
+
+func (b *Board) post(n Notice) {
+	old, room := b.byConnection[n.Connection], maxWeight-b.weight
+	if old != nil {
+		room += old.weight()
+	}
+	if n.weight() > room || old != nil && old.Version >= n.Version {
+		return
+	}
+	if old != nil {
+		b.remove(old)
+	}
+	b.changes++
+	b.weight += n.weight()
+	b.byConnection[n.Connection] = &entry{Notice: n, until: time.Now().Add(min(n.Life, Life)), change: b.changes}
+	for _, h := range n.Heads {
+		b.mentions[h]++
+	}
+}
+
+func (b *Board) remove(e *entry) {
+	delete(b.byConnection, e.Connection)
+	b.weight -= e.weight()
+	for _, h := range e.Heads {
+		if b.mentions[h]--; b.mentions[h] == 0 {
+			delete(b.mentions, h)
+		}
+	}
+}
+
+func (b *Board) sweep() {
+	if time.Since(b.swept) < time.Second {
+		return
+	}
+	b.swept = time.Now()
+	for _, e := range b.byConnection {
+		if e.until.Before(b.swept) {
+			b.remove(e)
+		}
+	}
+}
+
+// Judge returns the highest risk that another connection's notice gives to a pipeline. If waited is set, it dismisses the Possible ones.
+//
+// A whole pipeline that was lost once is reported once. If that hits another caller, and the resend then runs, the two callers
+// have sent the same writes twice, and they have run twice. That does not hold for pipelines that only begin alike.
+func (b *Board) Judge(h Head, connection uint64, waited bool) Risk {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	risk := None
+	if b.mentions[h] == 0 {
+		return risk
+	}
+	b.sweep()
+	for _, e := range b.byConnection {
+		switch {
+		case e.Connection == connection || e.dismissed || !slices.Contains(e.Heads, h) || time.Now().After(e.until):
+		case e.Risk == Lost && h%2 == 1:
+			rest := slices.DeleteFunc(slices.Clone(e.Heads), func(other Head) bool { return other == h })
+			b.post(Notice{e.Connection, e.Version + 1, Lost, rest, time.Until(e.until)})
+			return Lost
+		case e.Risk == Possible && waited:
+			e.dismissed = true
+		default:
+			risk = max(risk, e.Risk)
+		}
+	}
+	return risk
+}
+
+// Position names a board, and counts its changes.
+type Position struct {
+	Board   uint64 `json:"board"`
+	Changes uint64 `json:"changes"`
+}
+
+// News is what a door sends to a host, and what the host answers. The position is always on the host's board:
+// how far the door has heard it, and in the answer how far it goes.
+type News struct {
+	Position
+	Notices []Notice `json:"notices,omitempty"`
+}
+
+// Since returns what has changed since a position, or everything if that is another board's.
+func (b *Board) Since(p Position) News {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	news := News{Position: Position{b.id, b.changes}}
+	if p == news.Position {
+		return news
+	}
+	for _, e := range b.byConnection {
+		if e.Life = time.Until(e.until); e.Life > 0 && (p.Board != b.id || e.change > p.Changes) {
+			news.Notices = append(news.Notices, e.Notice)
+		}
+	}
+	return news
+}
+
+// Hear posts another board's notices.
+func (b *Board) Hear(news News) {
+	for _, n := range news.Notices {
+		b.Post(n)
+	}
+}
