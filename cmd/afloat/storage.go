@@ -77,7 +77,10 @@ func migrateCommand() *cobra.Command {
 			return c.Migrate(ctx, id, to, into, progress)
 		})
 	cmd.Long = `The former backend stays as the mirror, so migrating to it again is quick: that
-is the way back. The host goes on by itself if this command is interrupted.`
+is the way back. A store has one mirror, so a migration to a third backend, or
+into another folder, deletes the present one first.
+
+The host goes on by itself if this command is interrupted.`
 	cmd.Use += " --to BACKEND"
 	cmd.Example += " --to pebble"
 	cmd.Flags().StringVar(&to, "to", "", "the `backend`: pebble, bolt or flat")

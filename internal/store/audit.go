@@ -30,12 +30,34 @@ func VerifyOffline(o Options) (v Verification, err error) {
 				}
 			}
 		}
-		if v, err = s.audit(a); err == nil && s.mended.Load() {
+		if v, err = s.audit(a); err == nil && v.Behind > 0 {
+			err = s.checkLaggingMirror()
+		}
+		if err == nil && s.mended.Load() {
 			return fmt.Errorf("%w, but only by single bits or in tables that have duplicates, which the host's next start puts right; check the disk", backend.ErrDamaged)
 		}
 		return err
 	})
 	return v, err
+}
+
+// checkLaggingMirror tells a mirror that has lost something from one that has yet to catch up. That is a whole replica, if an older one, and no mark vouches for it.
+func (s *Store) checkLaggingMirror() error {
+	readable, err := readableParts(s.follower)
+	if err != nil {
+		return err
+	} else if len(readable.losses) > 0 {
+		return mismatch("not all that it holds can be read: " + readable.describeLosses())
+	}
+	var found *mark // A tool that cannot see the mark has only less evidence.
+	if s.openRuntime(false) == nil {
+		found, _ = s.readMark()
+	}
+	r, sequence := s.current(), s.follower.Sequence()
+	if judge(found, r, s.authority.Sequence()) == reached && found.mirrored == r.pair() && sequence != 0 && sequence < found.sequence {
+		return mismatch(fmt.Sprintf("it was given the batches up to %d, and has lost those after %d", found.sequence, sequence))
+	}
+	return nil
 }
 
 // audit reads all of the authority from the device, and compares it with a.mirror if that is set.

@@ -137,6 +137,75 @@ func TestNoSwitchIsMadeToAMirrorThatAStartCouldNotOpen(t *testing.T) {
 	})
 }
 
+// Only the device has lost the sector, and the page cache still has it.
+func TestNoSwitchPassesOverDamageInASnapshotThatBothBackendsShare(t *testing.T) {
+	for name, prepare := range map[string]func(*rig){
+		"a new mirror":      func(r *rig) { r.snapshot(1, 5000) },
+		"a verified mirror": func(r *rig) { r.snapshot(1, 5000); r.mirrorOnly("twin") },
+		"the way back":      func(r *rig) { r.migrate("twin"); r.migrate("flat"); r.snapshot(1, 5000); r.idle() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1).shareBlobs(true)
+			r.open()
+			r.write(r.create(1, 10, 100))
+			prepare(r)
+			r.must(r.disk.LoseSector(r.fileOf(r.current().authority, "blobs/"), 1024))
+			wayBack := r.current().wayBack // which never waits for a repair
+			r.must(r.Migrate("twin", ""))
+			for range 100 {
+				r.pass(tick)
+				r.Work()
+			}
+			if r.Status().Damaged != 1 || (r.Status().Authority == "twin") != wayBack {
+				t.Fatalf("%+v", r.Status())
+			}
+			r.snapshot(1, 5000) // the repair
+			r.migrate("twin")
+			r.restart()
+		})
+	}
+}
+
+// The kill has come before VERIFIED was brought up to date.
+func TestAStaleTakeUpBelievesNoEntryThatHasReplacedAVerifiedOneWrongly(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 10, 100))
+	r.migrate("twin")
+	r.idle()
+	r.must(r.Pause())
+	r.drain()
+	r.write(r.extend(1, 1, 100))
+	r.must(applyAndSync(r.follower, backend.Batch{Updates: []backend.Update{{Group: 1, Cut: 6, Entries: r.entries(5, r.term, 5, 100)}}}))
+	r.crash(false)
+	r.must(Rollback(r.oldRelease(), "flat"))
+	if r.openAs(r.oldRelease()); r.Replicas()[0].Last > 5 {
+		t.Fatalf("the replica has %d entries, and those after the fifth are wrong", r.Replicas()[0].Last)
+	}
+}
+
+func TestAnOfflineVerificationAfterAKillFindsAMirrorThatIsNotComplete(t *testing.T) {
+	for name, harm := range map[string]func(*rig, place){
+		"a snapshot": func(r *rig, p place) { r.lose(p, "blobs/") },
+		"half of its log": func(r *rig, p place) {
+			path := r.fileOf(p, ".log")
+			f, err := r.disk.Edit(path)
+			r.must(err)
+			r.must(f.Truncate(int64(len(strings.TrimRight(files(t, r.disk, "/data")[path], "\x00")) / 2)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := onBoth(t, "twin", "flat")
+			r.crash(false)
+			_, err := VerifyOffline(r.options)
+			r.must(err)
+			harm(r, r.current().mirror)
+			_, err = VerifyOffline(r.options)
+			r.wantErr(err, ErrMismatch)
+		})
+	}
+}
+
 func TestTheScrubFindsAWayBackThatAStartCouldNotOpen(t *testing.T) {
 	eachHarm(t, allHarms, func(t *testing.T, h harm) {
 		r := onBoth(t, h.other(), h.backend)

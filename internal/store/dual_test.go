@@ -403,15 +403,16 @@ func (r *rig) countReads(part string) *atomic.Int64 {
 	return &bytes
 }
 
-func TestASharedSnapshotIsReadByVerifyButByNoSwitch(t *testing.T) {
+func TestASharedSnapshotIsReadOnceByEachSwitchAndByVerify(t *testing.T) {
 	t.Parallel()
 	bothModes(t, func(t *testing.T, start func(*rig)) {
 		r := sharing(t)
 		read := r.countReads(".blob")
 		start(r)
 		switchTo := func(to string) {
-			if r.migrate(to); read.Load() >= backend.ChunkBytes {
-				t.Fatalf("%d bytes of the snapshot were read on the way to %s", read.Load(), to)
+			r.migrate(to)
+			if bytes := read.Swap(0); bytes < bigSnapshot || bytes >= bigSnapshot+backend.ChunkBytes {
+				t.Fatalf("%d bytes of the snapshot were read on the way to %s", bytes, to)
 			}
 		}
 		switchTo("pebble")

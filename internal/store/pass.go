@@ -98,7 +98,7 @@ var errMoved = errors.New("the authority has moved on")
 // startOver forgets what was verified, and begins a full pass.
 func (m *mirror) startOver(requested bool) {
 	for _, c := range m.shadows {
-		if c.forgetVerified(); requested {
+		if c.forgetVerified(); requested || m.approach.pending {
 			c.blob.checked = 0
 		}
 	}
@@ -316,10 +316,14 @@ func (m *mirror) leaveMemory() error {
 	return err
 }
 
+// readsShared reports whether a snapshot that both backends name is to be read. It is equal to itself, but
+// the operator's verification and a switch both say that the mirror is complete.
+func (m *mirror) readsShared() bool { return m.requested || m.approach.pending }
+
 // evict empties the page cache of the mirror. Files that it shares stay, unless they are to be read.
 func (m *mirror) evict() error {
 	dir := m.place.dir(m.s.options.Dir)
-	if m.cached = false; m.requested {
+	if m.cached = false; m.readsShared() {
 		return disk.EvictAll(m.s.fs, dir)
 	}
 	return disk.EvictUnshared(m.s.fs, dir)

@@ -334,7 +334,7 @@ func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 	switch {
 	case how == arriving:
 		return true, nil
-	case how == copied || how == linked:
+	case how > written:
 	case exists:
 		blobs, err := m.Blobs()
 		m.noteBlobs(slices.DeleteFunc(blobs, func(found backend.Blob) bool { return found.BlobID != b.id }))
@@ -348,7 +348,9 @@ func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 		m.blobs[b.id] = true
 		s.mu.Unlock()
 	}
-	if b.chunks, b.linked = c.wantChunks(), how == linked; !b.linked || !m.requested {
+	if b.chunks, b.linked = c.wantChunks(), how != copied; how == linked {
+		m.noteShared(b)
+	} else {
 		b.checked = b.chunks
 	}
 	if size := c.want.state.Snapshot.Size; b.linked {
@@ -365,9 +367,17 @@ func (m *mirror) noteBlobs(found []backend.Blob) {
 	for _, b := range found {
 		if c := m.shadows[b.Group]; c != nil && c.blob.id == b.BlobID {
 			if c.blob.chunks, c.blob.linked = b.Chunks, m.sharesFile(b.BlobID); c.blob.linked {
-				c.blob.checked = b.Chunks
+				m.noteShared(&c.blob)
 			}
 		}
+	}
+}
+
+// noteShared takes in a snapshot that both backends name, and that has not been read back.
+func (m *mirror) noteShared(b *shadowBlob) {
+	if b.checked = b.chunks; m.readsShared() {
+		b.checked = 0
+		m.evictBlob(b.id)
 	}
 }
 

@@ -10,15 +10,14 @@ import (
 // before it was asked for read again. That takes only the mirror: the entries after the snapshot are held to the sums that were
 // found equal then, and all else to its own checksums. The verdicts stand meanwhile, so the mirror stays attached, and VERIFIED whole.
 
-// doubt has all that is verified so far read again. A file that both backends name is not, since the switch changes nothing about it.
+// doubt has all that is verified so far read again.
 func (c *shadow) doubt() {
 	c.reread, c.doubted = 0, c.checked
-	if b := &c.blob; !b.linked {
-		if b.checked == b.chunks {
-			b.copied = b.chunks // so that the SHA-256 in the header stands for the authority
-		}
-		b.checked = 0
+	b := &c.blob
+	if b.checked == b.chunks {
+		b.copied = b.chunks // so that the SHA-256 in the header stands for the authority
 	}
+	b.checked = 0
 }
 
 // toReread returns the entries that are still in doubt. If there are none, first > last.

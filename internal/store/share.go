@@ -31,6 +31,7 @@ const (
 	written
 	copied // and read back from the device
 	linked
+	linkedAndRead // from the device, since a switch was pending
 )
 
 // hasWhole reports whether a snapshot is known to have arrived. It needs mu.
@@ -127,6 +128,8 @@ func (s *Store) sendSnapshot(blob backend.Blob, from, to *instance) {
 func transferBlob(blob backend.Blob, from, to *instance, progressed func()) (arrival, error) {
 	if ok, err := linkBlob(blob, from, to); err != nil {
 		return 0, err
+	} else if ok && to.store.current().pending {
+		return to.readLinked(blob, progressed), nil
 	} else if ok {
 		return linked, nil
 	}
@@ -149,6 +152,29 @@ func transferBlob(blob backend.Blob, from, to *instance, progressed func()) (arr
 		progressed()
 	}
 	return copied, nil
+}
+
+// readLinked reads a new snapshot back at once, so that no run of them can put off a switch. If it fails, the mirror's pass finds out why.
+func (i *instance) readLinked(blob backend.Blob, progressed func()) arrival {
+	i.evictBlob(blob.BlobID)
+	for n := range blob.Chunks {
+		chunk, err := i.Chunk(blob.BlobID, n)
+		if err != nil {
+			return linked
+		}
+		i.store.budget.Spend(len(chunk))
+		progressed()
+	}
+	return linkedAndRead
+}
+
+// evictBlob has the next reads of a shared snapshot come from the device. They also report a file that cannot be opened.
+func (i *instance) evictBlob(id backend.BlobID) {
+	if file, err := i.sharer.BlobFile(id); err == nil {
+		if f, err := i.store.fs.Open(file.Path); err == nil {
+			_, _ = f.Evict(), f.Close()
+		}
+	}
 }
 
 // linkBlob gives one backend the other's file of a snapshot, if the two can share it.

@@ -153,3 +153,21 @@ func TestAMirrorThatHasFailedToTakeASnapshotIsNotShownAsFollowing(t *testing.T) 
 	}
 	r.reach(Failed)
 }
+
+func TestADropThatWaitsForTheReaderOfABackupSaysSo(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 10, 100))
+	reader, err := r.OpenSnapshot(1, r.snapshot(1, 5000))
+	r.must(err)
+	r.snapshot(1, 5000)
+	r.migrate("twin")
+	r.must(r.DropMirror())
+	if r.drain(); r.Status().Stage != Dropping || r.Status().HeldUp == "" {
+		t.Fatalf("%+v", r.Status())
+	}
+	reader.Release()
+	if r.reach(Idle); r.Status().HeldUp != "" {
+		t.Fatalf("%+v", r.Status())
+	}
+}

@@ -46,6 +46,7 @@ type progress struct {
 	left        backlog
 	mirrorBytes int64
 	trouble     error
+	heldUp      string
 
 	// rate is measured since ratedAt, when ratedBytes had been done.
 	rate, ratedBytes int64
@@ -56,7 +57,7 @@ func (r *record) pair() uint64 { return r.authority.instance + r.mirror.instance
 
 func (m *mirror) report() {
 	s, r := m.s, m.s.current()
-	p := progress{tally: m.tally, asked: m.asked, stage: Copying, trouble: m.trouble}
+	p := progress{tally: m.tally, asked: m.asked, stage: Copying, trouble: m.trouble, heldUp: m.heldUp}
 	s.budget.SetMirrored(m.session != nil && !r.paused || s.Space().Pressure > 0) // more snapshots need the higher floor too
 	bulk := false
 	if m.session != nil && m.place.instance == r.mirror.instance {
@@ -129,6 +130,7 @@ func (s *Store) Status() Status {
 		DamageFound: s.damage.found, ScrubbedBytes: s.scrubbed.bytes, ScrubPasses: s.scrubbed.passes, CheckedBytes: s.checks.bytes,
 	}
 	status.MirrorUnsynced = status.MirrorAttached && s.lacksWitness()
+	status.HeldUp = s.heldUp()
 	if damage := s.knownDamage(); len(damage) > 0 {
 		status.Damaged, status.Damage = len(damage), damage[0].Err.Error()
 	}
@@ -146,6 +148,18 @@ func (s *Store) Status() Status {
 		status.Error = status.Err.Error()
 	}
 	return status
+}
+
+// heldUp needs mu.
+func (s *Store) heldUp() string {
+	if f := s.follower; f != nil && f.closing {
+		for _, h := range s.blobs.held {
+			if h.home == f {
+				return "a backup or a peer is still reading a snapshot that only the former authority has"
+			}
+		}
+	}
+	return s.progress.heldUp
 }
 
 func (r *record) target() string {
