@@ -43,8 +43,7 @@ func (fsys *files) stampOf(table string, content []byte) []byte {
 
 // duplicate writes a table's duplicate if it can, and does not sync it. One that is torn counts as none, and the scrub makes it again.
 func (fsys *files) duplicate(through disk.FS, table string, content []byte) {
-	free, err := fsys.fs.Free(fsys.dir)
-	if err != nil || free < int64(len(content))+duplicateSlackBytes || fsys.scarce() || fsys.fuse.err() != nil {
+	if !fsys.hasRoomForDuplicate(len(content)) {
 		return
 	}
 	if f, err := through.Create(duplicateOf(table)); err == nil {
@@ -54,11 +53,17 @@ func (fsys *files) duplicate(through disk.FS, table string, content []byte) {
 	}
 }
 
+func (fsys *files) hasRoomForDuplicate(bytes int) bool {
+	free, err := fsys.fs.Free(fsys.dir)
+	return err == nil && free >= int64(bytes)+duplicateSlackBytes && !fsys.scarce() && fsys.fuse.err() == nil
+}
+
 // dropDuplicates gives their room back to a disk that has run short. One goes only once its table has been read from the device, and is sound.
 func (b *instance) dropDuplicates(ctx context.Context) {
 	if b.files.unduplicated.Swap(true) {
 		return
 	}
+	b.files.dropDuplicateOfManifest()
 	paths, _ := b.tables() // there are none once the fuse has blown
 	for _, path := range paths {
 		if f, err := b.options.FS.Open(duplicateOf(path)); err == nil {

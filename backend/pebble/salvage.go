@@ -95,6 +95,7 @@ func (v *salvager) collect(s settings) (backend.Remains, error) {
 	if err != nil {
 		return nil, err
 	}
+	v.standInForManifest(list)
 	whole, err := v.collectTables(s)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,8 @@ import (
 type tablesOnly struct {
 	disk.FS
 	lost map[string]bool // by path
+	// standIns has, by path, what is shown in the place of a manifest or a marker.
+	standIns map[string]memoryFile
 	// needed says that the manifest names a table that is lost.
 	needed bool
 	empty  memoryFile
@@ -48,19 +51,21 @@ func newTablesOnly(fsys disk.FS) (*tablesOnly, error) {
 	if err := sstable.NewWriter(&table, sstable.WriterOptions{TableFormat: pebble.FormatValueSeparation.MaxTableFormat()}).Close(); err != nil {
 		return nil, err
 	}
-	return &tablesOnly{FS: fsys, lost: map[string]bool{}, empty: table.Data()}, nil
+	return &tablesOnly{FS: fsys, lost: map[string]bool{}, standIns: map[string]memoryFile{}, empty: table.Data()}, nil
 }
 
 func (view *tablesOnly) Open(path string) (disk.File, error) {
 	if view.lost[path] {
 		return view.empty, nil
+	} else if f, ok := view.standIns[path]; ok {
+		return f, nil
 	}
 	return view.FS.Open(path)
 }
 
 func (view *tablesOnly) List(dir string) ([]disk.Info, error) {
 	list, err := view.FS.List(dir)
-	for path := range view.lost {
+	for _, path := range slices.AppendSeq(slices.Collect(maps.Keys(view.lost)), maps.Keys(view.standIns)) {
 		list = append(list, disk.Info{Name: filepath.Base(path)}) // files.List drops a name that it has twice
 	}
 	return slices.DeleteFunc(list, func(f disk.Info) bool { return filepath.Ext(f.Name) == ".log" || strings.HasPrefix(f.Name, "OPTIONS-") }), err

@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -14,9 +15,12 @@ const (
 	sectorBytes = 512
 	// maxBadSectors is how many may be unreadable. Beyond that the disk as a whole has failed, or is away for a while, and a salvage would only guess.
 	maxBadSectors = 1024
+	// A sector is given up after sectorTries reads. A disk that is slow to fail gets as many as fit sectorPatience, and one at least.
+	sectorTries    = 64
+	sectorPatience = time.Second
 )
 
-// Options returns the options with which a salvage reads an instance. Nothing is written, and a sector that gives EIO reads as zeros, which fail their checksum.
+// Options returns the options with which a salvage reads an instance. Nothing is written, and a sector that keeps giving EIO reads as zeros, which fail their checksum.
 func Options(o backend.Options) backend.Options {
 	o.ReadOnly, o.Mend, o.Create = true, true, false
 	o.FS = &forgivingFS{FS: o.FS, bad: map[sector]bool{}}
@@ -53,6 +57,12 @@ func (fsys *forgivingFS) forgive(bad sector) bool {
 	return fsys.bad[bad]
 }
 
+func (fsys *forgivingFS) hasForgiven(bad sector) bool {
+	fsys.mu.Lock()
+	defer fsys.mu.Unlock()
+	return fsys.bad[bad]
+}
+
 type forgivingFile struct {
 	disk.File
 	fs   *forgivingFS
@@ -73,6 +83,11 @@ func (f forgivingFile) ReadAt(b []byte, offset int64) (int, error) {
 		}
 		n, err = f.ReadAt(b[half:], offset+half)
 		return int(half) + n, err
+	}
+	for try, end := 1, time.Now().Add(sectorPatience); try < sectorTries && time.Now().Before(end) && !f.fs.hasForgiven(sector{f.path, first}); try++ {
+		if n, err = f.File.ReadAt(b, offset); !errors.Is(err, syscall.EIO) {
+			return n, err
+		}
 	}
 	size, sizeErr := f.Size()
 	if sizeErr != nil || !f.fs.forgive(sector{f.path, first}) {

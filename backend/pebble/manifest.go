@@ -1,0 +1,121 @@
+package pebble
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Only the manifest says which value files a table refers to, and a value does not name its group. So without the manifest no entry
+// in a table can be told from another group's, and it has a duplicate too. Only a salvage reads that, as a hint of where to look.
+// It is named as a table's would be. No table has a manifest's number, so each opening of any build removes it with the other strays.
+
+const (
+	manifestPrefix = "MANIFEST-"
+	// The names of Pebble's two markers go on with a count, a dot and the value.
+	manifestMarker, formatMarker = "marker.manifest.", "marker.format-version."
+)
+
+// duplicateOfManifest returns the path of a file's duplicate, if it is a manifest.
+func duplicateOfManifest(path string) (duplicate string, ok bool) {
+	number, ok := strings.CutPrefix(filepath.Base(path), manifestPrefix)
+	if !ok {
+		return "", false
+	}
+	return duplicateOf(filepath.Join(filepath.Dir(path), number)), true
+}
+
+// duplicateManifest brings the duplicate up to date if this is a manifest, and if it can. It does not sync it.
+func (f *file) duplicateManifest() {
+	fsys := f.files
+	path, ok := duplicateOfManifest(f.name)
+	if !ok {
+		return
+	}
+	content := fsys.copies.all()[f.name]
+	if !fsys.hasRoomForDuplicate(len(content)) {
+		return
+	}
+	to, err := fsys.fs.Edit(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		f.duplicated = 0
+		to, err = fsys.fs.Create(path)
+	}
+	if err != nil {
+		return
+	}
+	if _, err := to.WriteAt(content[f.duplicated:], int64(f.duplicated)); err == nil {
+		f.duplicated = len(content)
+	}
+	_ = to.Close()
+}
+
+// dropDuplicateOfManifest removes that if the device has the manifest as it was written.
+func (fsys *files) dropDuplicateOfManifest() {
+	for path, written := range fsys.copies.all() {
+		duplicate, ok := duplicateOfManifest(path)
+		if !ok {
+			continue
+		}
+		if f, err := fsys.fs.Open(path); err == nil && errors.Join(f.Evict(), f.Close()) == nil {
+			if found, _ := disk.ReadFile(fsys.fs, path); bytes.HasPrefix(found, written) {
+				_ = fsys.fs.Remove(duplicate) // failing that, it goes with the manifest
+			}
+		}
+	}
+}
+
+// standInForManifest shows Pebble the markers that are lost, and the manifest's duplicate if more of that can be read.
+func (v *salvager) standInForManifest(list []disk.Info) {
+	dir, manifest, marked := v.files.dir, "", false
+	for _, info := range list { // by name, so the markers come last
+		if isMarker := strings.HasPrefix(info.Name, manifestMarker); isMarker || strings.HasPrefix(info.Name, manifestPrefix) {
+			manifest, marked = info.Name[strings.LastIndex(info.Name, ".")+1:], isMarker
+		}
+	}
+	path := filepath.Join(dir, manifest)
+	duplicatePath, ok := duplicateOfManifest(path)
+	if !ok {
+		return
+	}
+	if !marked {
+		v.view.standIns[filepath.Join(dir, manifestMarker+"000001."+manifest)] = memoryFile{}
+	}
+	if !slices.ContainsFunc(list, func(f disk.Info) bool { return strings.HasPrefix(f.Name, formatMarker) }) {
+		v.view.standIns[filepath.Join(dir, fmt.Sprint(formatMarker, "000001.", pebble.FormatValueSeparation.String()))] = memoryFile{}
+	}
+	original, _ := disk.ReadFile(v.options.FS, path) // A file that cannot be read has no records.
+	duplicate, _ := disk.ReadFile(v.options.FS, duplicatePath)
+	for _, m := range v.files.mended[path] {
+		if m.offset < int64(len(original)) {
+			original[m.offset] = m.value
+		}
+	}
+	if countRecords(duplicate) > countRecords(original) {
+		v.view.standIns[path] = duplicate
+		delete(v.files.mended, path)
+	}
+}
+
+// countRecords returns how many records a manifest has before its end, or its first damage.
+func countRecords(manifest []byte) (count int) {
+	for records := record.NewReader(bytes.NewReader(manifest), 0); ; count++ {
+		r, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
+		if err != nil {
+			return count
+		}
+	}
+}
