@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"strings"
 
 	"github.com/afloat-raft/afloat/disk"
@@ -16,6 +17,9 @@ const (
 	talliesSuffix, talliesMagic = ".tallies", "AFLOATT1"
 	vmSuffix, vmMagic           = ".vm", "AFLOATG1"
 )
+
+// disownedName is an empty file in the store's folder. It says what a voided mark does, and outlasts a reboot.
+const disownedName = "DISOWNED"
 
 var errNewGeneration = errors.New("the hypervisor says that this machine was put back together with its memory")
 
@@ -108,8 +112,23 @@ func (s *Store) dropTallies() error {
 	return s.removeCompanion(talliesSuffix)
 }
 
+func (s *Store) disownedPath() string { return filepath.Join(s.options.Dir, disownedName) }
+
+// recordDisowning is left to Close, since Disown must not wait for the disk.
+func (s *Store) recordDisowning() error {
+	if !s.caught.Load() {
+		return nil
+	}
+	return disk.ReplaceFile(s.fs, s.disownedPath(), nil)
+}
+
 // checkGeneration disowns a start whose machine has been put back since the last start.
 func (s *Store) checkGeneration() error {
+	if _, err := disk.ReadFile(s.fs, s.disownedPath()); err == nil {
+		s.disowned = true
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if s.options.VMGeneration == nil {
 		return nil
 	}
@@ -128,6 +147,9 @@ func (s *Store) checkGeneration() error {
 // lowered, since it destroys the evidence for that; and before the mark, so that no new mark lacks its generation.
 func (s *Store) keepCompanions() error {
 	if s.disowned {
+		if err := ignoreAbsent(s.fs.Remove(s.disownedPath())); err != nil {
+			return err
+		}
 		if err := s.dropTallies(); err != nil {
 			return fmt.Errorf("%w; the runtime folder must be writable", err)
 		}

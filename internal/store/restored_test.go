@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // inGeneration kills the store, and has the hypervisor report a generation to its next start.
@@ -91,4 +92,23 @@ func TestTheFilesBesideTheMarkAreMadeAgainToo(t *testing.T) {
 		r.open()
 		r.wantStanding(backend.Unproven)
 	}
+}
+
+func TestADisownedStoreIsUnprovenAfterARebootThoughItsDiskIsTrusted(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.TrustDisk = true
+	r.open()
+	r.write(r.create(1, 1, 1))
+	reboot := func() {
+		r.stopCleanly()
+		r.disk.PowerLoss()
+		r.options.RuntimeFS = disk.NewSim(1)
+		r.open()
+	}
+	r.Disown(errors.New("it was put back"))
+	reboot()
+	r.wantStanding(backend.Unproven)
+	r.write(r.create(1, 1, 1)) // It has caught up.
+	reboot()
+	r.wantStanding(backend.Proven)
 }
