@@ -307,19 +307,21 @@ func (m *Message) SnapshotOffer() SnapshotOffer {
 	return SnapshotOffer{Header: m.Data, Background: m.Token == 1, InMemoryUpTo: backend.Level{Protocol: uint16(m.Index), App: uint16(m.Index >> 16)}}
 }
 
-// RecoveryProbe asks a member whether the group could go on without a forced recovery.
+// RecoveryProbe asks a member whether the group could go on without a forced recovery, or any host whether it has a newer log.
 type RecoveryProbe struct {
 	Number uint64
+	// RollCall marks the second use: see rollcall.go. Learner then means that the receiver is a learner by the sender's log.
+	RollCall, Learner bool
 }
 
 // Pack makes m a MsgProbe.
 func (b RecoveryProbe) Pack(m *Message) {
-	m.Type, m.Token = MsgProbe, b.Number
+	m.Type, m.Token, m.Overdue, m.Reject = MsgProbe, b.Number, b.RollCall, b.Learner
 }
 
 // RecoveryProbe unpacks a MsgProbe.
 func (m *Message) RecoveryProbe() RecoveryProbe {
-	return RecoveryProbe{Number: m.Token}
+	return RecoveryProbe{Number: m.Token, RollCall: m.Overdue, Learner: m.Reject}
 }
 
 // RecoveryProbeReply answers the RecoveryProbe with the same Number.

@@ -75,3 +75,9 @@ func TestTwoOfThreeServeAfterOneOfThemHasLostItsPower(t *testing.T) {
 	w.pass(time.Minute)
 	w.expect(w.serves(1, 2), "writes continue with one replica down")
 }
+
+// The three have never heard of another host. They would have the same bytes if they were the whole cluster, and two had rebooted.
+func TestOldDisksAndARemovedVoterThatKnowNoOtherHostLoseNoWrite(t *testing.T) {
+	w := outgrownWithoutHost3(t, 1, 2, 3)
+	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
+}

@@ -23,11 +23,6 @@ func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) 
 	w.expect(!w.serves(1), "the original does not serve by itself")
 }
 
-func TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite(t *testing.T) {
-	w := grownAndPutBack(t)
-	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
-}
-
 // Host 2 has a newer log, is killed in each of its elections, and is back within a timeout. Each time the others enter its term, and begin to wait afresh.
 func TestAVoterWithANewerLogThatDiesInEachOfItsElectionsDoesNotDelayAVouchingForEver(t *testing.T) {
 	const away, witness = 1, 2

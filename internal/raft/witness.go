@@ -16,7 +16,8 @@ import (
 //     refusal would not stop the election. Only a replica that is unproven or vouched for heeds such a voter, and an unproven replica
 //     listens for one for a while after it has started.
 //
-// A replica that has met a forced recovery withholds every vote: see MeetRecovery.
+// An unproven replica also waits for its roll call: see rollcall.go. One that has met a forced recovery withholds every vote: see
+// MeetRecovery.
 //
 // To withhold a vote is always safe, so these rules can cost only time. The replica's status says what it withholds, and what ends
 // that.
@@ -120,7 +121,8 @@ func (n *Node) asksInVain() bool {
 // withholdsFrom reports whether this replica refuses its pre-vote to a log that ends at last, even if that log is as new as its own.
 func (n *Node) withholdsFrom(last backend.Position) bool {
 	listens := n.standing == backend.Unproven && n.host.Now < n.hearsay.listensUntil
-	return listens || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last)
+	callsRoll := n.standing == backend.Unproven && n.rollObjectsTo(last, 1)
+	return listens || callsRoll || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last)
 }
 
 // withheld says why this replica would not vote for a log like its own, and what an operator can do about that. It returns "" if the
@@ -132,14 +134,20 @@ func (n *Node) withheld() string {
 		return "the group was recovered by force without this replica; add its host to that group, or if that was a mistake, vouch for the host"
 	case !n.votes():
 	case n.hearsay.lacksWitnessedLog(n.host, last):
-		return fmt.Sprintf("host %d has a newer log, and may have saved writes that old disks lack; start the other voters of that log, "+
-			"or vouch for those whose disks are not old; to go on without those writes, stop host %[1]d", n.hearsay.witness.host)
+		return newerLogAt(n.hearsay.witness.host)
 	case n.hearsay.shown.at != 0 && !n.host.Elapsed(Timeout, n.hearsay.shown.at):
 		return fmt.Sprintf("host %d had entry %d and has forgotten it, as after its machine was put back with its memory; "+
 			"reboot that machine, and start the other voters", n.hearsay.shown.host, n.hearsay.shown.last.Index)
 	case n.hearsay.lacksCommit(last):
 		return fmt.Sprintf("entry %d was saved, as a leader has said, and this log ends at %d; start a host that has it, on the disk that it had; "+
 			"to go on without it, restart host %d", n.hearsay.commit.Index, last.Index, n.host.ID)
+	default:
+		return n.awaitedInRollCall()
 	}
 	return ""
+}
+
+func newerLogAt(host backend.HostID) string {
+	return fmt.Sprintf("host %d has a newer log, and may have saved writes that old disks lack; start the other voters of that log, "+
+		"or vouch for those whose disks are not old; to go on without those writes, stop host %[1]d", host)
 }

@@ -246,14 +246,14 @@ func TestOldDisksDoNotOutvoteVotersOfWhichTheyHaveNeverHeard(t *testing.T) {
 				}
 				old1, old2 := w.at(1).disk.clone(), w.at(2).disk.clone()
 				w.only(1, 2, 4, 5)
+				_, _ = w.change(1, Change{Remove: []id{3}})
 				for _, host := range []id{4, 5} {
 					w.startOn(host, image{Replica: w.empty, accepted: true})
 					_, _ = w.change(1, Change{Add: []id{host}})
 					w.pass(time.Second)
 					_, _ = w.change(1, Change{Promote: []id{host}})
 				}
-				_, _ = w.change(1, Change{Remove: []id{3}})
-				w.expect(w.counting(1, 2, 4, 5) == 4 && len(w.at(1).members) == 4, "four voters take a write")
+				w.expect(w.counting(1, 2, 4, 5) == 4 && len(w.at(1).members) == 4 && countVoters(w.at(1).members) == 4, "four voters take a write")
 				w.only()
 				w.pass(2 * time.Second)
 				w.restore(1, old1)

@@ -129,7 +129,7 @@ func (r *replica) noteLeaderForRecovery(leader backend.HostID) {
 // answerProbe also speaks for files that hold more than the log. Their answer is like a tombstone's, but has a term.
 func (r *replica) answerProbe(m *raft.Message) {
 	r.node.AnswerProbe(m)
-	if files := r.filesBeyondLog(); files.Index != 0 && !m.Overdue { // a probe with that flag is not a recovery's
+	if files := r.filesBeyondLog(); files.Index != 0 && !m.RecoveryProbe().RollCall {
 		raft.RecoveryProbeReply{Number: m.RecoveryProbe().Number, Left: true, Last: files}.Pack(r.node.Envelope(m.From))
 	}
 }

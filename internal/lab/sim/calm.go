@@ -180,7 +180,7 @@ func (v *vouchings) isDue(h *host) (due bool) {
 }
 
 // paysThePrice reports whether, with a lost disk or a dead host among them, or with fewer than three, too few voters count
-// in a configuration that some member goes by.
+// in a configuration that some member goes by, or its roll call cannot end.
 func (g *group) paysThePrice() bool {
 	for _, h := range g.world.hosts {
 		g := g
@@ -189,12 +189,24 @@ func (g *group) paysThePrice() bool {
 		}
 		if h.running != nil && h.standing(g) != backend.Stale && isMember(g.head().members, h.id) {
 			st, _ := h.running.shard.Status(g.id)
-			if members := membersOf(&st); g.tooFewCount(members, backend.Incoming) || g.tooFewCount(members, backend.Outgoing) {
+			if members := membersOf(&st); g.tooFewCount(members, backend.Incoming) || g.tooFewCount(members, backend.Outgoing) || g.mayHaveGrownOntoADeadHost(members) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// mayHaveGrownOntoADeadHost reports whether, by some members, a dead host may be the only voter that has a write and is not on an old disk.
+func (g *group) mayHaveGrownOntoADeadHost(members backend.Membership) bool {
+	var voters, learners, deadLearners int
+	for _, m := range members {
+		voters += count(m.Role == backend.Voter)
+		learners += count(m.Role == backend.Learner)
+		deadLearners += count(m.Role == backend.Learner && g.world.host(m.Host).retired)
+	}
+	dead, joint := g.world.countHosts(func(h *host) bool { return h.retired }), voters+learners < len(members)
+	return dead > 0 && g.leader() == nil && (joint || learners > 1 || voters%2 == 0 && deadLearners > 0)
 }
 
 func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) bool {

@@ -62,7 +62,12 @@ func (p *process) accept(far *socket, hello *wire.Hello) {
 		return
 	}
 	if !p.meet(hello) {
-		far.owner.after(w.transit(p.host, far.owner.host), func() { far.close(unexplained) })
+		dialler, empty := far.owner, hello.ClusterID != 0 && p.store.ClusterID() == 0
+		dialler.after(w.transit(p.host, dialler.host), func() {
+			if far.close(unexplained); empty {
+				dialler.enqueue(func() { dialler.shard.PeerEmpty(p.id) })
+			}
+		})
 		return
 	}
 	s := &socket{lane: &p.peer(far.owner.id).lanes[far.number], side: accepted, far: far}

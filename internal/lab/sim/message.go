@@ -22,6 +22,9 @@ func (p *process) checkMessage(m *raft.Message) {
 	if m.Type == raft.MsgAppend && m.Term == 1 && len(m.Entries) > 0 && stored.Last < 2 {
 		w.fail("host %d sent %s, and a crash could still leave it blank", p.id, describeMessage(m))
 	}
+	if m.Type == raft.MsgHeartbeat && m.Term == 0 && m.Commit == 0 { // a roll call sends it, and no replica heeds it
+		return
+	}
 	if m.Type.FromLeader() {
 		g.elect(p, m.Term)
 		if m.Commit > g.commit() { // its replica was removed in the round in which it committed

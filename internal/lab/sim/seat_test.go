@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
@@ -215,38 +214,6 @@ func TestAnOldAnswerDoesNotUndoAFoundingByAnotherProcess(t *testing.T) {
 		if !g.isFounded() || lagging.stored[g.id].Last != 1 {
 			w.fail("the second process has not founded the group without host 3")
 		}
-		w.calm()
-		w.finish()
-	})
-}
-
-// The group grows from three voters to five while host 3 is down. Hosts 1 and 2 then boot on disks from before that, just as host 3 returns.
-func TestOldDisksOfASmallerGroupDoNotOutvoteTheVotersThatItHasGained(t *testing.T) {
-	script(t, func(w *world) {
-		w.populate(quietPlan(5))
-		m := &mix{world: w, g: w.newGroup(memoryKind, fiveHosts[:3])}
-		m.settle()
-		m.transfer(w.host(1))
-		for _, h := range w.hosts[:2] {
-			h.backUp()
-		}
-		w.host(3).retired = true
-		w.host(3).crash(killed)
-		for _, id := range fiveHosts[3:] {
-			m.do(m.g.ask(&raft.Change{Add: []backend.HostID{id}, Promote: []backend.HostID{id}}))
-		}
-		for _, h := range w.hosts[:2] {
-			h.crash(rebooted)
-			h.putBack(h.backups[0])
-		}
-		w.host(3).retired = false
-		for _, h := range w.hosts[:3] {
-			h.start()
-			for _, newer := range w.hosts[3:] { // they are slow to find those that have returned
-				w.cut(newer, h, w.electionTimeout*3/4)
-			}
-		}
-		w.pass(4 * w.electionTimeout)
 		w.calm()
 		w.finish()
 	})

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// outgrow has a group of hosts 1 to 3 grow to five voters while host 3 is down, and then puts back the disks of hosts 1 and 2.
+// Of five hosts, host 3 has heard of the new ones as learners. Of six, it has heard of none, and is removed. All three are left down.
+func (w *world) outgrow(p plan) {
+	w.populate(p)
+	m := &mix{world: w, g: w.newGroup(memoryKind, fiveHosts[:3])}
+	m.settle()
+	m.transfer(w.host(1))
+	for _, h := range w.hosts[:2] {
+		h.backUp()
+	}
+	newcomers, away := w.hostIDs()[3:], w.host(3)
+	if len(newcomers) == 2 {
+		m.do(m.g.ask(&raft.Change{Add: newcomers}))
+	}
+	away.retired = true
+	away.crash(pick(w, killed, rebooted))
+	if len(newcomers) == 3 {
+		m.do(m.g.ask(&raft.Change{Remove: []backend.HostID{away.id}}))
+	}
+	for _, id := range newcomers {
+		m.do(m.g.ask(&raft.Change{Add: []backend.HostID{id}, Promote: []backend.HostID{id}}))
+	}
+	for _, h := range w.hosts[:2] {
+		h.crash(rebooted)
+		h.putBack(h.backups[0])
+	}
+	away.retired = false
+}
+
+// The new voters are slow to find those that have returned, or are cut off from them for long.
+func TestOldDisksOfASmallerGroupDoNotOutvoteTheVotersThatItHasGained(t *testing.T) {
+	for seed := uint64(1); seed <= 40; seed++ {
+		w := newWorld(seed, options)
+		if err := w.judge(func() {
+			w.outgrow(quietPlan(pick(w, 5, 6)))
+			apart := w.electionTimeout * pick[time.Duration](w, 3, 40) / 4
+			for _, h := range w.hosts[:3] {
+				h.start()
+				for _, newer := range w.hosts[3:] {
+					w.cut(newer, h, apart)
+				}
+			}
+			w.pass(apart + 4*w.electionTimeout)
+			w.calm()
+			w.finish()
+		}).Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,253 @@
+package raft
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// A replica knows the voters only from its own log. Old disks that are a minority of the group's voters may be a majority of the
+// voters that it had when they were copied, and the rest of those may have been away ever since. Together they look like a group that
+// has never changed, and returns from a blackout. Only hosts that are no voters by their logs can know better. So a quorum that needs
+// an unproven voter elects nobody until those hosts have answered a roll call, and none of them has a newer log.
+//
+// This is enough. Take the last membership that was committed. A majority of its voters has it, so one of them has it on a disk that
+// is not old. If the candidate lacks that membership, then this host refuses either its vote or the roll call. Otherwise the candidate
+// asks the right voters, and the argument of quorum.go holds. A majority of proven voters needs no roll call, since the first change
+// after any membership is known to half of that membership's voters, and an old disk is not proven.
+//
+// The roll call reaches the log's learners, and every host of [Host.Known]. It cannot reach a host of which the caller has never
+// heard: see mayOutgrow. test/spec/growth.pml is a model of these rules.
+//
+// The candidate calls the roll after each voter's present boot has granted its pre-vote, so the answers are younger than every restore.
+// An unproven replica also withholds its pre-vote until it has called the roll itself, since a candidate of an earlier build calls none.
+
+// rollCall is what a replica without a leader has asked and heard. Questions are numbered in rounds, which rise within a boot.
+type rollCall struct {
+	// round is the last that was asked. beganAt is when the first was, and nextAt is when another may be.
+	round           uint64
+	beganAt, nextAt time.Duration
+	// since, unless 0, is the first round whose answers count for this replica's own pre-vote.
+	since uint64
+	hosts map[backend.HostID]calledHost
+}
+
+// calledHost is one host's part in a roll call.
+type calledHost struct {
+	// asked and answered are the last such rounds. pinged is the last in which the host was sent a heartbeat as well: see callRoll.
+	asked, answered, pinged uint64
+	// at is when the host answered, and last is where its log ended. If left, it has no replica, and had none at the committed last.Index.
+	at   time.Duration
+	last backend.Position
+	left bool
+}
+
+// outdoes reports whether the host has shown something that a log lacks, if that log ends at last.
+func (c calledHost) outdoes(last backend.Position) bool {
+	if c.left {
+		return c.last.Index > last.Index
+	}
+	return isLater(c.last, last)
+}
+
+// rollNumberShift leaves room for the round below the boot, in the number of a question.
+const rollNumberShift = 20
+
+// bystanders yields the hosts that a roll call asks: the learners, and the known hosts that are no members.
+func (n *Node) bystanders(yield func(backend.HostID) bool) {
+	for _, m := range n.members {
+		if m.Role == backend.Learner && m.Host != n.host.ID && !yield(m.Host) {
+			return
+		}
+	}
+	for _, host := range n.host.knownHosts() {
+		if _, member := n.members.Find(host); !member && host != n.host.ID && !yield(host) {
+			return
+		}
+	}
+}
+
+// maySkip reports whether a roll call can do without the only host that is silent, so that one dead host stops only its own groups.
+// Even that host gets a timeout in which to answer.
+//
+// If a log with 2k+1 voters lacks a committed entry, then k+1 of them are on old disks. Those are a minority only if the group now has
+// k+2 voters whose disks are not old, and at most k of these are voters of that log. Of the other two, one has answered. It has shown a
+// newer log, unless it is a learner that was promoted without hearing of that. The silent host is then a learner of this log too: see
+// mayOutgrow. An even number of voters is outgrown by the promotion of a single learner.
+func (n *Node) maySkip(silent backend.HostID) bool {
+	var voters, learners int
+	for _, m := range n.members {
+		switch c := n.roll.hosts[m.Host]; {
+		case m.Role == backend.Voter:
+			voters++
+		case m.Host == silent || !c.left && c.last.Index > 0:
+			learners++
+		}
+	}
+	_, isLearner := n.members.Find(silent)
+	waited := n.roll.hosts != nil && n.host.Elapsed(Timeout, n.roll.beganAt)
+	return waited && !n.joint() && learners <= 1 && (voters%2 == 1 || !isLearner)
+}
+
+// objections returns what keeps a log that ends at last from being elected, by the answers from some round on. That is a host which
+// still answers with a newer log, or else too many hosts that are silent. A host that had a newer log counts as silent once it stops.
+func (n *Node) objections(last backend.Position, since uint64) (newer backend.HostID, silent []backend.HostID) {
+	for host := range n.bystanders {
+		switch c := n.roll.hosts[host]; {
+		case c.outdoes(last) && !n.host.Elapsed(Timeout, c.at):
+			return host, nil
+		case c.outdoes(last) || c.answered < since:
+			silent = append(silent, host)
+		}
+	}
+	if len(silent) == 1 && n.maySkip(silent[0]) {
+		return 0, nil
+	}
+	return 0, silent
+}
+
+func (n *Node) rollObjectsTo(last backend.Position, since uint64) bool {
+	newer, silent := n.objections(last, since)
+	return newer != 0 || silent != nil
+}
+
+// awaitsRollCall reports whether a pre-vote that has a quorum must wait for the roll call. It begins one if need be.
+func (n *Node) awaitsRollCall() bool {
+	if n.provenQuorum(func(p *peer) bool { return p.answer == granted }) {
+		return false
+	}
+	if n.roll.since == 0 {
+		n.roll.since, n.roll.nextAt = n.roll.round+1, 0
+	}
+	return n.rollObjectsTo(n.log.lastPosition(), n.roll.since)
+}
+
+// rollSince returns the first round whose answers this replica needs, or 0 if it needs no roll call. It first listens for a leader, so
+// that one host's reboot does not have it dial the whole cluster.
+func (n *Node) rollSince() uint64 {
+	if n.roll.since == 0 && n.standing == backend.Unproven && n.leader == 0 && n.host.Now >= n.hearsay.listensUntil {
+		return 1
+	}
+	return n.roll.since
+}
+
+// callRoll asks the hosts that have yet to answer, and those that have a newer log.
+//
+// A host of an earlier build answers no probe for a group that it has never held. But it answers a leader's message with MsgMissing, and
+// a replica ignores such a message if its term is 0. So a host that has ignored one probe is sent a heartbeat of term 0 with the next.
+func (n *Node) callRoll() {
+	r, since, last := &n.roll, n.rollSince(), n.log.lastPosition()
+	if since == 0 || n.host.Now < r.nextAt || !n.rollObjectsTo(last, since) {
+		return
+	}
+	if r.hosts == nil {
+		r.hosts, r.beganAt = map[backend.HostID]calledHost{}, n.host.Now
+	}
+	r.round, r.nextAt = r.round+1, n.host.In(rollCallTime)
+	for host := range n.bystanders {
+		c := r.hosts[host]
+		if c.answered >= since && !c.outdoes(last) {
+			continue
+		}
+		_, learner := n.members.Find(host)
+		RecoveryProbe{Number: n.boot<<rollNumberShift + r.round, RollCall: true, Learner: learner}.Pack(n.Envelope(host))
+		if c.asked > c.answered || c.pinged != 0 && c.pinged == c.answered {
+			Heartbeat{}.Pack(n.host.Envelope(host, n.group, n.incarnation))
+			c.pinged = r.round
+		}
+		c.asked = r.round
+		r.hosts[host] = c
+	}
+}
+
+// lastForRollCall returns the position that this replica shows to a roll call. A blackout may leave a learner with an entry that no
+// voter has synced, and a learner cannot be elected. So a replica that is a learner by both logs shows only what is committed.
+func (n *Node) lastForRollCall(probe RecoveryProbe) backend.Position {
+	if probe.Learner && !n.mayBeVoter() {
+		committed := min(n.commit, n.log.last)
+		return backend.Position{Index: committed, Term: n.log.term(committed)}
+	}
+	return n.log.lastPosition()
+}
+
+func (n *Node) onProbeReply(m *Message) {
+	reply := m.RecoveryProbeReply()
+	if c, round := n.roll.hosts[m.From], reply.Number-n.boot<<rollNumberShift; round != 0 && c.answered <= round && round <= c.asked {
+		n.noteRollAnswer(m.From, round, reply.Last, reply.Left)
+	}
+}
+
+// onMissingInRollCall takes a MsgMissing for an answer, unless the host has answered that round's probe too.
+func (n *Node) onMissingInRollCall(host backend.HostID) {
+	if c := n.roll.hosts[host]; c.pinged > c.answered {
+		n.noteRollAnswer(host, c.pinged, backend.Position{}, true)
+	}
+}
+
+// PeerEmpty says that a host has just been found with an empty store. It reports whether a roll call was waiting for that host.
+func (n *Node) PeerEmpty(host backend.HostID) bool {
+	c := n.roll.hosts[host]
+	if c.asked == c.answered || n.halted() {
+		return false
+	}
+	n.noteRollAnswer(host, c.asked, backend.Position{}, true)
+	return true
+}
+
+func (n *Node) noteRollAnswer(host backend.HostID, round uint64, last backend.Position, left bool) {
+	c := n.roll.hosts[host]
+	c.answered, c.at, c.last, c.left = round, n.host.Now, last, left
+	if n.roll.hosts[host] = c; n.roll.since != 0 {
+		n.countPreVotes()
+	}
+}
+
+// awaitedInRollCall says what this replica's roll call waits for, and what an operator can do about that, or returns "".
+func (n *Node) awaitedInRollCall() string {
+	since := n.rollSince()
+	if since == 0 || n.roll.round <= since { // Every host gets one round in which to answer.
+		return ""
+	}
+	switch newer, silent := n.objections(n.log.lastPosition(), since); {
+	case newer != 0:
+		return newerLogAt(newer)
+	case silent != nil:
+		const most = 8
+		return fmt.Sprintf("the group may have gained voters since its disks were copied, and %d of the other hosts cannot be asked, such as %v; "+
+			"start them, or vouch for a majority of the voters if their disks are not old", len(silent), silent[:min(len(silent), most)])
+	}
+	return ""
+}
+
+// mayOutgrow reports whether this leader may change its voters to those of a target. If more old disks would be a minority then than
+// now, every voter that stays must first have the entries that added the others. A voter that was away throughout would know nobody to
+// ask in a roll call, and nor would the old disks. A group of one or two voters is exempt, since it never counts an unproven voter.
+//
+// The error names a voter that has been silent for too long to wait for.
+func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
+	var before, after int
+	var newest uint64
+	for _, m := range target {
+		if m.Role == backend.Voter || m.Role == backend.Outgoing {
+			before++
+		}
+		if m.Role == backend.Voter || m.Role == backend.Incoming {
+			after, newest = after+1, max(newest, m.Since)
+		}
+	}
+	if before < 3 || (after-1)/2 <= (before-1)/2 {
+		return true, nil
+	}
+	for _, m := range target {
+		switch p := n.peer(m.Host); {
+		case m.Role != backend.Voter || p.match >= newest:
+		case n.host.Elapsed(absentTime, p.heardAt):
+			return false, fmt.Errorf("host %d does not answer, and the group cannot grow to %d voters until every voter has heard of the new ones; "+
+				"start that host, or first remove it from the group", m.Host, after)
+		default:
+			return false, nil
+		}
+	}
+	return true, nil
+}

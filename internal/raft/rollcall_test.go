@@ -1,0 +1,126 @@
+package raft
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite(t *testing.T) {
+	w := grownAndPutBack(t)
+	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
+}
+
+// threeOf returns a group of three voters. The other hosts are no members, and have empty replicas.
+func threeOf(t *testing.T, hosts id) *world {
+	w := founded(t, hosts)
+	for host := id(4); host <= hosts; host++ {
+		_, _ = w.change(1, Change{Remove: []id{host}})
+	}
+	for host := id(4); host <= hosts; host++ {
+		w.startOn(host, image{Replica: w.empty, accepted: true})
+	}
+	return w
+}
+
+func (w *world) addVoter(host id) (Progress, error) {
+	_, _ = w.change(1, Change{Add: []id{host}})
+	w.pass(2 * time.Second)
+	return w.change(1, Change{Promote: []id{host}})
+}
+
+func (w *world) blackout(hosts ...id) {
+	for _, host := range hosts {
+		w.restore(host, w.at(host).disk)
+	}
+}
+
+// outgrownWithoutHost3 returns a group that removed host 3 while it was down, and grew to five voters. Two of those are on disks from before.
+func outgrownWithoutHost3(t *testing.T, known ...id) *world {
+	w := threeOf(t, 6)
+	w.known = known
+	old := w.savedOn(1, 2, 4, 5, 6)
+	_, _ = w.change(1, Change{Remove: []id{3}})
+	for host := id(4); host <= 6; host++ {
+		_, _ = w.addVoter(host)
+	}
+	w.expect(w.counting(1, 2, 4, 5, 6) == 5 && countVoters(w.at(1).members) == 5, "five voters take a write")
+	w.restore(1, old[1])
+	w.restore(2, old[2])
+	return w
+}
+
+func TestOldDisksAndAVoterThatHasMissedItsRemovalWaitForTheOtherHosts(t *testing.T) {
+	w := outgrownWithoutHost3(t, 1, 2, 3, 4, 5, 6)
+	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
+	w.expect(strings.Contains(w.at(1).Status().Withholds, "such as [4 5 6]"), "host 1 says whom it waits for")
+	w.expect(w.counting(1, 2, 4, 5, 6) == 5, "the old disks catch up")
+}
+
+func TestAGroupGrowsToFiveVotersOnlyOnceEveryVoterHasHeardOfTheNewOnes(t *testing.T) {
+	w := threeOf(t, 5)
+	old := w.savedOn(1, 2, 4, 5)
+	progress, err := w.addVoter(4)
+	w.expect(progress == Done && err == nil, "a fourth voter is added, as in the replacement of a dead one")
+	_, err = w.addVoter(5)
+	w.expect(err != nil && strings.Contains(err.Error(), "host 3 does not answer") && countVoters(w.at(1).members) == 4, "the fifth is refused")
+
+	w.heal()
+	w.pass(time.Second)
+	w.only(1, 2, 4, 5)
+	progress, err = w.addVoter(5)
+	w.expect(progress == Done && err == nil && w.serves(1, 2, 4, 5), "host 3 need only have heard of it")
+	w.restore(1, old[1])
+	w.restore(2, old[2])
+	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
+	w.wantCounting(5, "once all have met")
+}
+
+func TestAfterABlackoutAGroupWaitsForAllButOneOfTheOtherHostsOrForAVouching(t *testing.T) {
+	for _, vouched := range []bool{false, true} {
+		w := threeOf(t, 6)
+		w.known = []id{1, 2, 3, 4, 5, 6}
+		w.blackout(1, 2, 3)
+		w.expect(!w.serves(1, 2, 3, 4), "two silent hosts may be new voters")
+		if vouched {
+			w.at(1).Vouch()
+			w.at(2).Vouch()
+			w.expect(w.serves(1, 2, 3), "a vouching ends the wait")
+		} else {
+			w.only(1, 2, 3, 4, 5)
+			w.pass(time.Second)
+			w.expect(w.leader() != 0 && w.serves(1, 2, 3), "one silent host stops nothing")
+		}
+	}
+}
+
+func TestOneVotersRebootNeedsNoRollCall(t *testing.T) {
+	w := threeOf(t, 6)
+	w.known = []id{1, 2, 3, 4, 5, 6}
+	w.blackout(1)
+	w.expect(w.counting(1, 2, 3) == 3 && len(w.heldOf(MsgProbe)) == 0, "the group heals, and asks no other host")
+}
+
+func TestALearnersEntryThatNoVoterHasDoesNotStopAGroupAfterABlackout(t *testing.T) {
+	w := founded(t, 4)
+	_, _ = w.change(1, Change{Demote: []id{4}})
+	w.only(1, 4)
+	w.at(1).stalled = true
+	w.propose(1, "never committed")
+	w.at(1).stalled = false
+	w.blackout(1, 2, 3, 4)
+	w.expect(w.at(4).log.last > w.at(1).log.last, "the learner has the longest log")
+	w.expect(w.serves(1, 2, 3, 4), "the group heals")
+}
+
+// Host 3 is frozen as it is about to take over. It wakes among the old disks, with its leader's messages still to be read.
+func TestALateHandoverDoesNotRestOnOldDisks(t *testing.T) {
+	w := grownAndPutBack(t)
+	w.only(1, 2, 3)
+	order := Message{From: 1, To: 3, Term: w.at(3).term}
+	Prepare{Attempt: 1}.Pack(&order)
+	w.deliver(order)
+	TakeOver{}.Pack(&order)
+	w.deliver(order)
+	w.expect(w.at(3).term > order.Term && !w.serves(1, 2, 3), "host 3 campaigns, and is not elected")
+}
