@@ -86,7 +86,7 @@ func TestACaptureIsWrittenOnceThoughTheHostClosesBeforeItsJobIsFinished(t *testi
 	env := &paused{distant: c.hosts[0]}
 	env.shard.env = env
 	c.start(1, TakeSnapshot())
-	c.settle()
+	c.await(t, "the capture has a job", func() bool { return len(env.jobs) > 0 })
 	env.jobs[0].Run()
 	folders[1].failing = "Snapshot" // the write clears it
 	env.shard.Stop()
