@@ -21,14 +21,28 @@ func (s *survey) commitsWithout(host afloat.HostID, lead *Replica, remaining []a
 	if full := except(remaining, able...); len(full) > 0 && !lead.isMajority(able) {
 		return refuse("needs %s, whose disk is full; free some space there", listed("host", full))
 	}
-	// Only a voter with the newest log can be elected, and that may be any of them. So each must reach a majority.
-	for _, id := range able {
-		reached := slices.DeleteFunc(slices.Clone(able), func(other afloat.HostID) bool { return s.isCut(id, other) })
-		if cut := except(able, reached...); len(cut) > 0 && !lead.isMajority(reached) {
-			return refuse("needs host %d to reach %s, which it does not; mend the route between their Raft ports", id, listed("host", cut))
+	// A candidate needs a majority whose logs are no newer than its own, and the logs may be in any order. So there must be some
+	// voters of which each reaches a majority among them. The one of those with the newest log can then be elected.
+	var first error
+	for len(able) > 0 {
+		i := slices.IndexFunc(able, func(id afloat.HostID) bool {
+			cut := s.cutFrom(id, able)
+			return (len(cut) > 0 || first != nil) && !lead.isMajority(except(able, cut...))
+		})
+		if i < 0 {
+			return nil
 		}
+		if first == nil {
+			first = refuse("needs host %d to reach %s, which it does not; mend the route between their Raft ports", able[i], listed("host", s.cutFrom(able[i], able)))
+		}
+		able = slices.Delete(able, i, i+1)
 	}
-	return nil
+	return first
+}
+
+// cutFrom returns those of some hosts that are cut from one.
+func (s *survey) cutFrom(id afloat.HostID, hosts []afloat.HostID) []afloat.HostID {
+	return slices.DeleteFunc(slices.Clone(hosts), func(other afloat.HostID) bool { return !s.isCut(id, other) })
 }
 
 // withRoom returns those of some hosts that have not reported a full disk.

@@ -31,6 +31,9 @@ func TestAHostIsSparedOnlyIfTheRemainingVotersCanCommit(t *testing.T) {
 		"it joins two halves":          {5, nil, []link{{2, 4}, {2, 5}, {3, 4}, {3, 5}}, "to reach hosts 4, 5", "to reach hosts 4, 5"},
 		"a cut link, and a full disk":  {5, []afloat.HostID{5}, []link{{2, 3}}, "to reach host 3", "to reach host 3"},
 		"a cut link of the full disk":  {5, []afloat.HostID{3}, []link{{2, 3}}, "", ""},
+		"three reach each other":       {5, nil, []link{{2, 3}, {2, 4}, {2, 5}}, "", ""},
+		"a ring of four":               {5, nil, []link{{2, 4}, {3, 5}}, "", ""},
+		"a chain of four":              {5, nil, []link{{2, 4}, {2, 5}, {3, 5}}, "to reach hosts 4, 5", "to reach hosts 4, 5"},
 		"a host outside is not needed": {3, nil, []link{{2, 9}}, "", ""},
 	} {
 		dir := Cluster{Hosts: hostsIn(c.voters, c.voters), Groups: 1}.draft().next()

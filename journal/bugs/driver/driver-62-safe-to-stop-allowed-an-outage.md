@@ -7,7 +7,7 @@ By reading, the same test found that the application's own groups were not count
 
 **The cause.** A voter was judged by its leader alone. A leader knows only its own links, and calls a follower healthy that has all of its log.
 
-**The fix.** Each host reports the peers that it fails to dial and has no connection with. One function, `commitsWithout`, judges the voters that would remain: those with room must be a majority, and each of those must reach such a majority.
+**The fix.** Each host reports the peers that it fails to dial and has no connection with. One function, `commitsWithout`, judges the voters that would remain: those with room must be a majority, and [enough of those must reach each other](driver-63-cut-links-held-up-the-way-back.md).
 `safe-to-stop`, the driver, its plans and status's way back all go through it. A cut link between two voters of a group is a problem in status. `safe-to-stop` also counts unlisted groups that have a leader.
 
 **Options that were dropped.**
