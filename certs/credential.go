@@ -84,23 +84,32 @@ func (c *Credential) Reload() error {
 	return nil
 }
 
-// Expires returns when peers will begin to refuse the certificate that is in use: at its own end, or its authority's.
-// Call Reload first, to see a renewal.
+// Expires returns when peers will begin to refuse the certificate that is in use: at its own end, or that of an
+// intermediate or of its authority. Call Reload first, to see a renewal.
 func (c *Credential) Expires() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	leaf := c.current.pair.Leaf
-	var issuerEnds time.Time // the latest, since an authority may be listed again with a later end
-	for block, rest := pem.Decode(c.current.files[0]); block != nil; block, rest = pem.Decode(rest) {
-		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && bytes.Equal(ca.SubjectKeyId, leaf.AuthorityKeyId) && ca.NotAfter.After(issuerEnds) {
-			issuerEnds = ca.NotAfter
+	chainEnds := c.current.pair.Leaf.NotAfter
+	var pathEnds []time.Time // peers take any path to an authority, and one may be listed again with a later end
+	for _, der := range c.current.pair.Certificate {
+		cert, err := x509.ParseCertificate(der)
+		if err != nil {
+			break
+		}
+		chainEnds = earlier(chainEnds, cert.NotAfter)
+		for block, rest := pem.Decode(c.current.files[0]); block != nil; block, rest = pem.Decode(rest) {
+			if ca, err := x509.ParseCertificate(block.Bytes); err == nil && bytes.Equal(ca.SubjectKeyId, cert.AuthorityKeyId) {
+				pathEnds = append(pathEnds, earlier(chainEnds, ca.NotAfter))
+			}
 		}
 	}
-	if !issuerEnds.IsZero() && issuerEnds.Before(leaf.NotAfter) {
-		return issuerEnds
+	if len(pathEnds) == 0 {
+		return chainEnds
 	}
-	return leaf.NotAfter
+	return slices.MaxFunc(pathEnds, time.Time.Compare)
 }
+
+func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // Addresses returns the DNS names and IP addresses that the certificate in dir is for, or nil if it cannot be read.
 func Addresses(dir string) []string {

@@ -1,0 +1,14 @@
+# service-71: an intermediate certificate expired unseen
+
+**Found by** an independent review of what the code assumes of its libraries.
+
+**How it showed.** With the root in `ca.crt`, and the leaf and an intermediate in `tls.crt`, `Credential.Expires` gave the leaf's end. No alert fired when the intermediate or the root ended first, and all hosts were cut off together.
+
+**The cause.** It looked only for the leaf's own issuer in `ca.crt`.
+
+**The fix.** It follows the chain, and takes the path to an authority that lasts longest.
+
+**The test.** `TestACredentialExpiresWithWhicheverOfItsChainEndsFirst`.
+
+**What is left.** The same review found that an authority with name constraints cannot be used: Go refuses a URI without a host under any constraint. `TestAnAuthorityThatIsLimitedToADomainWillDo` is expected to fail.
+To hide the URI from that check would let every intermediate that was limited to some domain issue hosts' identities, which today it cannot.
