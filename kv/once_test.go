@@ -12,7 +12,7 @@ import (
 
 // goRedis returns a client of a door inside host 1.
 func (s *service) goRedis() *redis.ClusterClient {
-	_, door := openDoor(s.t, loopback, DoorOptions{Local: s.servers[1]})
+	_, door := openDoor(s.t, loopback, DoorOptions{Local: s.servers[1], Hosts: ClientOptions{Patience: oneAttempt}})
 	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{door}, ReadTimeout: giveUpTime})
 	s.t.Cleanup(func() { _ = c.Close() })
 	return c
@@ -79,9 +79,9 @@ func TestAGroupServesAnyNumberOfClientsAndThoseThatItHasForgotten(t *testing.T) 
 func TestGoRedisKeepsOnceInOrderWithTheOtherCommandsOfItsKey(t *testing.T) {
 	t.Parallel()
 	s := newService(t, ServerOptions{})
-	c, ctx := s.goRedis(), s.context()
+	c := s.goRedis()
 	for seq := 1; seq <= 50; seq++ {
-		key, pipe := fmt.Sprint("k", seq), c.Pipeline()
+		key, pipe, ctx := fmt.Sprint("k", seq), c.Pipeline(), s.context()
 		pipe.Do(ctx, "ONCE", 7, seq, seq, 0, "SET", key, "v")
 		get := pipe.Get(ctx, key)
 		if _, err := pipe.Exec(ctx); get.Val() != "v" {

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -22,6 +23,9 @@ import (
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/certs"
 )
+
+// oneAttempt is the patience of a client whose test expects a refusal. A client that left a slow host would rightly call the outcome unknown.
+const oneAttempt = time.Hour
 
 // service is the real thing in one process: four hosts, each with three of four groups.
 type service struct {
@@ -133,7 +137,7 @@ func TestValuesOfEverySizeComeBackAsTheyWent(t *testing.T) {
 func TestMSetIsRefusedWholeUntilLevel2(t *testing.T) {
 	t.Parallel()
 	s := newService(t, ServerOptions{})
-	c, ctx := s.dial(ClientOptions{}), s.context()
+	c, ctx := s.dial(ClientOptions{Patience: oneAttempt}), s.context()
 	values := map[string][]byte{"{t}from": []byte("1"), "{t}to": []byte("2")}
 	for _, want := range []error{afloat.ErrLevel, nil} {
 		if err := c.MSet(ctx, values); !errors.Is(err, want) {
