@@ -54,7 +54,7 @@ or with --insecure.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			defer takeDoorSignals(&s.DoorOptions)()
-			s.Door.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: s.logLevel}))
+			s.Door.Logger = runAsDaemon(cmd, s.logLevel)
 			if err := cmp.Or(s.resolveHosts(), s.resolveClients()); err != nil {
 				return err
 			}

@@ -52,7 +52,7 @@ func supervisedDoorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			s.config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: s.logLevel})).With("door", s.config.ID)
+			s.config.Logger = runAsDaemon(cmd, s.logLevel).With("door", s.config.ID)
 			if o.Door, _, err = s.doorOptions(); err != nil {
 				return err
 			}

@@ -47,20 +47,21 @@ clients, and the admin API for operators.
 
 The founding hosts all take the same --cluster file, which gives their addresses.
 On empty folders they wait until ` + "`afloat init`" + ` founds the cluster.
-A later host takes --join, and its own addresses as flags. Any flag can also come
-from the --config file, a JSON object such as {"id": 3, "keep-log": "8MiB"}.
+A later host takes --join, its own addresses, and --cluster-name if the cluster
+file has a name. Any flag can also come from the --config file,
+a JSON object such as {"id": 3, "keep-log": "8MiB"}.
 
 On SIGTERM the host hands over its groups, answers the requests that it has read,
 and exits. It listens beyond loopback only with certificates, or with --insecure.`,
 		Example: `  afloat host --cluster cluster.json --id 3 --data /var/lib/afloat/store
-  afloat host --id 11 --zone a --data /var/lib/afloat/store --certs /etc/afloat/certs \
+  afloat host --id 11 --cluster-name pay --zone a --data /var/lib/afloat/store --certs /etc/afloat/certs \
       --join 10.0.0.1:7201 --raft 10.0.0.11:7101 --client 10.0.0.11:7001 --admin 10.0.0.11:7201`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := setFlagsFrom(file, cmd.Flags()); err != nil {
 				return err
 			}
-			s.config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: s.logLevel}))
+			s.config.Logger = runAsDaemon(cmd, s.logLevel)
 			return serveAcrossMounts(cmd.Context(), s)
 		},
 	}
@@ -76,6 +77,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.clusterFile, "cluster", "", "the cluster `file`")
 	f.StringSliceVar(&s.join, "join", nil, "admin `addresses` of running hosts, for a host that the cluster file does not list")
 	f.StringVar(&s.cluster.Name, "cluster-name", "", "the cluster's `name`, if there is no cluster file")
+	f.TextVar(&s.config.ClusterID, "cluster-id", afloat.ClusterID(0), "`id` of the only cluster that it may join, for an empty host in a restore")
 	f.StringVar(&s.self.Zone, "zone", "", "`name` of what fails together with this host")
 	f.StringVar(&s.self.Data, "data", "", "`folder` for the store")
 	f.StringVar(&s.config.RuntimeDir, "runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")

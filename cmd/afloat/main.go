@@ -22,7 +22,12 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends a command that is slow to notice the first
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
+	root := rootCommand()
+	err := root.ExecuteContext(ctx)
+	if log, ok := root.ErrOrStderr().(*impatientLog); ok {
+		log.await(lastLinesPatience)
+	}
+	if err != nil {
 		os.Exit(1)
 	}
 }

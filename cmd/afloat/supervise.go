@@ -39,7 +39,7 @@ On SIGHUP it hands over to a fresh process of that file.`,
 				return err
 			}
 			defer outlastSignals()()
-			o.Args, o.Logger = args, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			o.Args, o.Logger = args, runAsDaemon(cmd, slog.LevelInfo)
 			ctx, stop := tiedContext(cmd, tied)
 			defer stop()
 			if len(args) > 0 && args[0] == "host" {

@@ -16,6 +16,7 @@ import (
 // disks. A host that has none takes the id of the first peer that leads a group or
 // is founding one, which is how a new or wiped host joins. Only such a peer has
 // anything to give it, and a host that was started on an earlier cluster's disk is neither.
+// If it has an address for that peer, it goes by who answers there: the caller may be a copy, as in the rehearsal of a restore.
 
 // Identity is where a host keeps its cluster's id. The store implements it.
 type Identity interface {
@@ -62,6 +63,18 @@ func (t *Transport) checkIdentity(peer *wire.Hello) error {
 		t.noteStranger(peer)
 	}
 	return err
+}
+
+// checkCaller is checkIdentity for the end that accepted.
+func (t *Transport) checkCaller(caller *wire.Hello) error {
+	id, p := t.opts.Identity, t.peer(caller.From)
+	if id != nil && id.ClusterID() == 0 && caller.ClusterID != 0 && !caller.Idle && !caller.Founding && p != nil && p.knownAddress() != "" {
+		if err := t.Greet(caller.From); id.ClusterID() == 0 {
+			t.metCluster.Store(caller.ClusterID)
+			return fmt.Errorf("this host joins the cluster of host %d only once that answers at %s: %w", caller.From, p.knownAddress(), err)
+		}
+	}
+	return t.checkIdentity(caller)
 }
 
 // maxStrangers bounds how many are remembered. The one that was seen longest ago goes first.

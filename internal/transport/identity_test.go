@@ -122,3 +122,20 @@ func TestAStoreIsAcceptedOnlyIfItJoinsWhileTheClusterIsFoundedWithIt(t *testing.
 		}
 	}
 }
+
+func TestAnEmptyHostJoinsTheClusterThatAnswersAtItsCallersAddress(t *testing.T) {
+	for name, want := range map[string]uint64{"it answers": 7, "it refuses": 0} {
+		t.Run(name, func(t *testing.T) {
+			var joined identity
+			rehearsed, empty := pair(t, (&identity{id: 8}).use, joined.use)
+			live := newHost(t, 1, (&identity{id: 7}).use)
+			empty.SetPeer(1, live.addr)
+			if want == 0 {
+				live.Ban(2)
+			}
+			if err := rehearsed.Greet(2); err == nil || joined.ClusterID() != want {
+				t.Errorf("the handshake gave %v, and the host is of cluster %d", err, joined.ClusterID())
+			}
+		})
+	}
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	// logPatience is how long a line waits for the log's reader, before the program goes on without it.
+	logPatience = 100 * time.Millisecond
+	// lastLinesPatience is how long a program that ends waits for that reader.
+	lastLinesPatience = 5 * time.Second
+	// maxUnreadLogBytes is how much is kept for a reader that has stalled. Further lines are dropped, and counted.
+	maxUnreadLogBytes = 1 << 20
+)
+
+// runAsDaemon makes a command that serves independent of its terminal and of its log's reader, and returns its logger.
+func runAsDaemon(cmd *cobra.Command, level slog.Level) *slog.Logger {
+	// Go ends a program at a write to a closed standard error unless SIGPIPE is caught, even if it was started with that ignored.
+	caught := make(chan os.Signal, 1)
+	signal.Notify(caught, syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) { // under nohup its children must go on ignoring it
+		signal.Notify(caught, syscall.SIGHUP)
+	}
+	log := &impatientLog{out: cmd.ErrOrStderr()}
+	cmd.Root().SetErr(log)
+	return slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level}))
+}
+
+// impatientLog writes each line before it returns, so that a crash loses none, unless the reader has stalled.
+type impatientLog struct {
+	out io.Writer
+
+	mu           sync.Mutex
+	unread       [][]byte
+	unreadBytes  int
+	droppedLines int
+	written      chan struct{} // closed once nothing is unread, and then nil
+}
+
+func (l *impatientLog) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	stalled := l.written != nil
+	if !stalled {
+		l.written = make(chan struct{})
+		go l.writeOut()
+	}
+	if l.unreadBytes < maxUnreadLogBytes {
+		l.unread, l.unreadBytes = append(l.unread, bytes.Clone(line)), l.unreadBytes+len(line)
+	} else {
+		l.droppedLines++
+	}
+	l.mu.Unlock()
+	if !stalled {
+		l.await(logPatience)
+	}
+	return len(line), nil
+}
+
+// writeOut makes one write of each line, since other processes may share the pipe.
+func (l *impatientLog) writeOut() {
+	for line, more := l.next(); more; line, more = l.next() {
+		_, _ = l.out.Write(line) // there is nowhere to report this
+	}
+}
+
+// next reports false if all is written.
+func (l *impatientLog) next() (line []byte, more bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case len(l.unread) > 0:
+		line, l.unread = l.unread[0], l.unread[1:]
+		l.unreadBytes -= len(line)
+	case l.droppedLines > 0:
+		line = fmt.Appendf(nil, "time=%s level=WARN msg=\"the log was not read, and lines were dropped\" lines=%d\n", time.Now().Format(time.RFC3339), l.droppedLines)
+		l.droppedLines = 0
+	default:
+		close(l.written)
+		l.written = nil
+	}
+	return line, l.written != nil
+}
+
+// await returns once all is written, or after patience.
+func (l *impatientLog) await(patience time.Duration) {
+	l.mu.Lock()
+	written := l.written
+	l.mu.Unlock()
+	if written != nil {
+		select {
+		case <-written:
+		case <-time.After(patience):
+		}
+	}
+}
