@@ -67,6 +67,7 @@ var errSlow = errors.New("still under way")
 // setbacks are the errors that callers tell apart, and after which trying again may help.
 var setbacks = map[string]error{
 	"slow": errSlow, "missed": errMissed, "other_cluster": errOtherCluster, "partial_backup": afloat.ErrPartialBackup,
+	"other_name":   errOtherName,
 	"not_accepted": afloat.ErrNotAccepted, // a seat is accepted a moment after its store
 }
 
