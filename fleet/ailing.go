@@ -123,7 +123,7 @@ func (s *survey) presume(c course) {
 	if s.goingBack = c.action == actionBack; s.goingBack {
 		s.dead = sortedKeys(s.down)
 	}
-	s.ailing = s.unfitReplicas(c, s.groups())
+	s.ailing = s.unfitReplicas(c, s.guarded())
 	for id := range s.ailing {
 		if !s.goingBack && s.adrift(id.host, id.group) == nil {
 			delete(s.ailing, id)
@@ -175,7 +175,7 @@ func (s *survey) excused(host afloat.HostID, group afloat.GroupID) bool {
 // acknowledges reports whether a voter counts in quorums now, by the leader's word and by its own. A replica whose state machine has failed does.
 func (s *survey) acknowledges(lead *Replica, host afloat.HostID) bool {
 	r, own := s.reports[host], s.adrift(host, lead.Group)
-	return r != nil && r.Restarting == "" && (own == nil || own.Standing == standingProven && own.Leader != 0) &&
+	return r != nil && r.Restarting == "" && r.DiskError == "" && (own == nil || own.Standing == standingProven && own.Leader != 0) &&
 		(!slices.Contains(lead.Unhealthy, host) || slices.Contains(lead.Acknowledging, host))
 }
 

@@ -55,7 +55,7 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	if !r.ForgetCommands {
 		commands = s.claim().strays()
 	}
-	restarted, groups := map[afloat.HostID]bool{}, s.groups()
+	restarted, groups := map[afloat.HostID]bool{}, s.guarded()
 	for _, m := range p.restarts() {
 		mark(restarted, m.Hosts)
 	}
@@ -92,7 +92,7 @@ func (s *survey) foreseeing(c course) *survey {
 		}
 	}
 	ahead.presume(c)
-	ahead.ailing = ahead.unfitReplicas(c, ahead.groups())
+	ahead.ailing = ahead.unfitReplicas(c, ahead.guarded())
 	return &ahead
 }
 

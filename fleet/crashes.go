@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ type probation struct {
 	mu      sync.Mutex
 	reports map[afloat.HostID]*Report
 	since   map[afloat.HostID]time.Time // a survey that began earlier may show the start before
-	looked  time.Time                   // when all of them were last asked
+	looked  time.Time                   // when all of them last answered
 }
 
 // isNew reports whether a host runs what the course brings, and did not before.
@@ -54,6 +55,7 @@ func (r *roller) watch(report *Report) {
 
 // crashed returns an error if a survey shows that a host on probation has crashed. One that has another store,
 // or that was put on another program, has slipped instead. It leaves probation, and is rolled again.
+// Only a supervisor can tell the second from a crash, so with a restart command that counts as one.
 func (r *roller) crashed(s *survey) error {
 	r.probation.mu.Lock()
 	defer r.probation.mu.Unlock()
@@ -61,7 +63,7 @@ func (r *roller) crashed(s *survey) error {
 		was, now := r.probation.reports[id], s.reports[id]
 		switch {
 		case was == nil, was.Boot == now.Boot, s.began.Before(r.probation.since[id]):
-		case now.Failed == was.name(), now.StoreID == was.StoreID && now.identity() == was.identity():
+		case now.Failed == was.name(), now.StoreID == was.StoreID && (now.identity() == was.identity() || r.command != nil):
 			r.blame(id)
 			return crashError(was.name(), now)
 		default:
@@ -84,7 +86,6 @@ func (d *driver) blame(id afloat.HostID) {
 func (r *roller) onProbation() []afloat.HostID {
 	r.probation.mu.Lock()
 	defer r.probation.mu.Unlock()
-	r.probation.looked = time.Now()
 	return sortedKeys(r.probation.reports)
 }
 
@@ -96,7 +97,13 @@ func (r *roller) awaitSurvivors(ctx context.Context) error {
 		if silent = sortedKeys(s.down); len(silent) > 0 {
 			return cmp.Or(r.crashed(s), r.paused(), fmt.Errorf("down since the rollout's change: %s; read the log there, and start or replace", listed("host", silent)))
 		}
-		return r.crashed(s)
+		if err := r.crashed(s); err != nil {
+			return err
+		}
+		r.probation.mu.Lock()
+		defer r.probation.mu.Unlock()
+		r.probation.looked = time.Now()
+		return nil
 	})
 }
 
@@ -108,7 +115,35 @@ func (r *roller) glanceAtSurvivors(ctx context.Context) error {
 	if !due {
 		return nil
 	}
-	return r.crashed(r.surveyOf(ctx, r.onProbation()))
+	return r.awaitSurvivors(ctx)
+}
+
+// failedNote is the name under which the store keeps [Options.Failed], behind the identity of the program that was given it.
+const failedNote = "failed"
+
+// recallFailure makes a failure outlast the supervisor that has seen it.
+func (a *Agent) recallFailure() {
+	own := a.config.Release.Name + "/" + a.config.Release.Build + "\n"
+	if a.options.Failed != "" {
+		if err := a.host.Storage().SaveNote(failedNote, []byte(own+a.options.Failed)); err != nil {
+			a.log.Warn("the next start will not know that a release has failed", "release", a.options.Failed, "err", err)
+		}
+		return
+	}
+	note, _ := a.host.Storage().Note(failedNote) // as a rule there is none
+	if failed, ok := strings.CutPrefix(string(note), own); ok {
+		a.options.Failed = failed
+	}
+}
+
+// drainOnOrder drains the host. A driver does that only to restart it, and the next start is then not to repeat a failure.
+func (a *Agent) drainOnOrder(ctx context.Context, o order) error {
+	if o.Epoch != 0 && a.options.Failed != "" {
+		if err := a.host.Storage().SaveNote(failedNote, nil); err != nil {
+			a.log.Warn("the next start will still say that a release has failed", "err", err)
+		}
+	}
+	return a.drain(ctx)
 }
 
 // revived reports whether a host runs a program again that its supervisor has seen crash.
@@ -134,7 +169,7 @@ func (c course) earlierCrash(open *Ends, r *Report) error {
 		return nil
 	}
 	goesOn := open != nil && open.To == c.goal && (open.Stage == GoingForward || open.Stage == WentForward)
-	if r.revived() && r.runs(c.goal) && !r.runs(c.ends.start(r.ID)) ||
+	if r.revived() && c.isNew(r) ||
 		r.fellBack(c.goal) && goesOn && !slices.Contains(c.only, r.ID) && !slices.Contains(c.culprits, r.ID) {
 		return errors.New(r.crashAdvice())
 	}

@@ -122,3 +122,65 @@ func TestARerunBeginsWithTheHostWhoseCrashHaltedTheLastRun(t *testing.T) {
 		f.expectAll("v2", "flat", "")
 	})
 }
+
+func TestACrashOnANewBackendBlocksTheRolloutAlsoAfterAReboot(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.file.FirstRollout = nil
+		f.up("v2")
+		canary := []afloat.HostID{2}
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{Backend: "pebble"}, Hosts: canary}))
+		for _, told := range []string{"v2", ""} {
+			f.crash(2, "v2", told)
+			f.awaitHealth()
+			if plan, err := f.PlanForward(f.ctx, Rollout{}); err != nil || !strings.Contains(fmt.Sprint(plan.Blockers), "host 2 has crashed") {
+				t.Errorf("after a start that was told of %q, the plan is\n%s%v", told, plan, err)
+			}
+		}
+		f.must(f.Restart(f.ctx, Rollout{Hosts: canary}))
+		f.must(f.Forward(f.ctx, Rollout{}))
+	})
+}
+
+func TestAHostThatStaysDownHaltsItsOwnWave(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 9, 3, 3, "v1")
+		var once testenv.Once
+		f.mustFail(f.newClient(ClientOptions{Patience: 3 * time.Second}).Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}, Limit: 1, OnEvent: func(e Event) {
+			if e.Phase == PhaseDone && e.Wave == 2 {
+				once.Do(func() { f.stop(e.Host); _ = sleep(f.ctx, watchGap) })
+			}
+		}}), nil, "down since")
+		if n := f.restartCount(); n != 2 {
+			t.Errorf("%d restarts, want two", n)
+		}
+	})
+}
+
+func TestWithARestartCommandAHostThatReturnsOnItsOldProgramHasCrashed(t *testing.T) {
+	r, err := newRoller(&driver{}, course{action: actionForward}, Rollout{RestartCommand: "true"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.watch(soundFleet().reports[1])
+	s := soundFleet()
+	s.reports[1].Release, s.reports[1].Boot = "v1", 2
+	mustFail(t, r.crashed(s), ErrRefused, "host 1 has crashed on v2")
+}
+
+func TestTheCanaryHoldsAGroup(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 6, 1, 3)
+		f.file.Placement.Groups = [][]afloat.HostID{{4, 5, 6}}
+		f.up("v1")
+		for range 2 { // and also once a host that holds none is done
+			if plan, err := f.PlanForward(f.ctx, Rollout{}); err != nil || !plan.Canary || fmt.Sprint(plan.Waves[0]) != "[4]" {
+				t.Errorf("the plan is\n%s%v", plan, err)
+			}
+			f.must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{2}}))
+		}
+	})
+}

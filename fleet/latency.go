@@ -104,6 +104,7 @@ func (s *stopwatch) read() Histogram {
 type stopwatches struct {
 	commit, sync stopwatch
 	syncedBytes  atomic.Uint64
+	syncedAt     atomic.Int64 // in nanoseconds since processStart, or 0
 }
 
 // tap returns events that are counted here, and then passed on to the application's.
@@ -117,6 +118,7 @@ func (s *stopwatches) tap(events afloat.Events) afloat.Events {
 	}
 	events.Sync = func(took time.Duration, bytes int) {
 		s.sync.add(took)
+		s.syncedAt.Store(int64(time.Since(processStart)))
 		s.syncedBytes.Add(uint64(bytes))
 		if sync != nil {
 			sync(took, bytes)
@@ -127,4 +129,12 @@ func (s *stopwatches) tap(events afloat.Events) afloat.Events {
 
 func (s *stopwatches) read() Latency {
 	return Latency{Commit: s.commit.read(), Sync: s.sync.read(), SyncedBytes: s.syncedBytes.Load()}
+}
+
+func (s *stopwatches) sinceSync() time.Duration {
+	at := time.Duration(s.syncedAt.Load())
+	if at == 0 {
+		return forever
+	}
+	return time.Since(processStart) - at
 }

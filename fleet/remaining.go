@@ -45,6 +45,11 @@ func (s *survey) cutFrom(id afloat.HostID, hosts []afloat.HostID) []afloat.HostI
 	return slices.DeleteFunc(slices.Clone(hosts), func(other afloat.HostID) bool { return !s.isCut(id, other) })
 }
 
+// guarded returns the groups that a rollout keeps serving: the directory's, and those of the application's own that have a leader and can spare a voter at all.
+func (s *survey) guarded() []Placement {
+	return append(s.groups(), slices.DeleteFunc(s.unlistedWithLeaders(), func(p Placement) bool { return len(p.Hosts) < 3 })...)
+}
+
 // withRoom returns those of some hosts that have not reported a full disk.
 func (s *survey) withRoom(hosts []afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(id afloat.HostID) bool { return s.reports[id] != nil && s.reports[id].Storage.DiskFull })

@@ -102,3 +102,31 @@ func TestSafeToStopCountsTheApplicationsOwnGroups(t *testing.T) {
 		f.mustFail(f.SafeToStop(f.ctx, 5), nil, "group 5000")
 	})
 }
+
+func TestARolloutKeepsTheApplicationsOwnGroupsServing(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 6, 1, 3)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+		f.up("v1")
+		_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", 4, 1, 6) // hosts 1 and 4 are in one zone
+		f.must(err)
+		f.must(retry(f.ctx, forever, func() error { return f.SafeToStop(f.ctx, 4) }))
+		plan, err := f.PlanForward(f.ctx, Rollout{})
+		f.must(err)
+		for _, wave := range plan.Waves {
+			if len(wave)-len(except(wave, 1, 4, 6)) > 1 {
+				t.Errorf("two of its voters are restarted together:\n%s", plan)
+			}
+		}
+		f.stop(6)
+		plan, err = f.PlanForward(f.ctx, Rollout{Hosts: []afloat.HostID{1}})
+		f.must(err)
+		f.mustFail(plan.Blocked(), ErrRefused, "group 5000")
+		f.must(f.start(6, "v1"))
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.must(f.Back(f.ctx, Rollout{}))
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.must(f.Commit(f.ctx, Rollout{}))
+	})
+}

@@ -163,7 +163,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		hosts[noDirectory] = own.Hosts
 	}
 	claim, needed := cmp.Or(s.claim(), &Claim{}), map[afloat.HostID]bool{}
-	for _, p := range s.groups() {
+	for _, p := range s.guarded() {
 		if s.leaderOf(p.Group) == nil && s.followed(p) {
 			continue // a handover, or a leader that is named among the silent hosts
 		}

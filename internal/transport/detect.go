@@ -71,6 +71,11 @@ func (p *peer) obey(v Verdict) {
 	if v.Suspect {
 		p.t.opts.Down(p.host)
 	}
+	if v.Redial {
+		p.mu.Lock()
+		p.closeAll(errSilent)
+		p.mu.Unlock()
+	}
 	if v.Failing {
 		p.t.opts.Failing(p.host)
 	}

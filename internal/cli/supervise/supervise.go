@@ -128,7 +128,13 @@ func Run(ctx context.Context, o Options) error {
 // open the store leads to one that nobody chose: a port that is taken must not upgrade a host.
 func (o *Options) revival(died Release, end ending) Release {
 	if end.unfit {
-		return o.Releases[(slices.Index(o.Releases, died)+1)%len(o.Releases)]
+		at := slices.Index(o.Releases, died)
+		for _, next := range slices.Concat(o.Releases[at+1:], o.Releases[:at]) {
+			if !programfile.At(next.Path).Missing() {
+				return next
+			}
+		}
+		return died
 	}
 	if last, err := o.first(); err == nil && !end.cameUp {
 		return last

@@ -157,3 +157,11 @@ func TestAHostThatIsRevivedIsToldOfItsCrashUntilItAsksForARestart(t *testing.T) 
 		t.Errorf("the host was told %s (%v)", s.read("told"), err)
 	}
 }
+
+func TestAnUnfitReleaseYieldsToTheNextWhoseFileExists(t *testing.T) {
+	s := newStage(t, "[ $starts -gt 2 ] || { echo unfit >&3; exit 1; }", "echo up >&3")
+	s.Revive, s.Releases = true, []Release{s.Releases[0], {"deleted", filepath.Join(s.dir, "deleted")}, s.Releases[1]}
+	if err := Run(t.Context(), s.Options); err != nil || s.read("starts") != "v1 v2" {
+		t.Errorf("it started %s (%v)", s.read("starts"), err)
+	}
+}

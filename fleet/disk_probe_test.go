@@ -1,0 +1,27 @@
+package fleet
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+func TestSafeToStopDoesNotCountOnAQuietVoterThatCannotWrite(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v2")
+		obstacle := filepath.Join(f.file.Hosts[2].Data, "notes", probeNote)
+		f.must(os.MkdirAll(filepath.Join(obstacle, "in-the-way"), 0o700))
+		f.awaitStatus("host 3 is quiet", func(st Status) bool {
+			return st.Healthy && st.Groups.Displaced == 0 && f.agent(3).latency.sinceSync() > 3*recentSync
+		})
+		f.mustFail(f.SafeToStop(f.ctx, 1), nil, "host 3, which cannot write")
+		f.awaitStatus("status names the disk", func(st Status) bool { return strings.Contains(st.Next, "host 3: its disk takes no writes") })
+		f.must(os.RemoveAll(filepath.Join(obstacle, "in-the-way")))
+		f.must(os.Remove(obstacle))
+		f.awaitHealth()
+	})
+}

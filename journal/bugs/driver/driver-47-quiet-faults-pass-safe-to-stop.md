@@ -1,0 +1,17 @@
+# driver-47: `safe-to-stop` counted on links and disks that nothing was using
+
+**Found by** an independent test of the operator's tools, which attacked the fix of driver-62 on real processes.
+
+**How it showed.** Status was healthy, `safe-to-stop` succeeded, and writes then stopped. In one case the link between two followers dropped every packet. In another a follower's disk had failed while its groups were quiet. In a third the link lost only large packets.
+
+**The cause.** The transport's watchdog does not listen on a connection that carries no messages, so a dead one stayed open. And nothing wrote to the disk.
+
+**The fix.** A peer that has kept the failure detector's rhythm, and is then silent for three election timeouts, has its connections closed once. The next dial fails, and the host reports that as before. To report the silence itself would be wrong for good if the peer had merely stopped its rhythm.
+`safe-to-stop` and the driver first have a host's peers write a small file, unless they have just synced their logs (`fleet/disk_probe.go`). One that fails says so in its report until a write works, and no group counts on it.
+
+**The tests.** `TestALinkBetweenFollowersThatDropsEverythingInSilenceIsAProblem` and `TestSafeToStopDoesNotCountOnAQuietVoterThatCannotWrite` failed without the fixes. The finder's scripts for these two pass.
+
+**The cost.** Each sync of the log reads the clock once more. `safe-to-stop` surveys twice, and waits 5 s for a disk that hangs.
+
+**Open.** The third case: `TestSafeToStopDoesNotCountOnAnIdleLinkThatLosesLargePackets` is expected to fail. Padded keepalives would only stall the connection, and the small handshake of the next would succeed. It takes a large message with an answer, which hosts of 93481c62 do not know. That was not built.
+A host with over 64 peers keeps no rhythm, so its idle links are not watched. The probe writes to the store's own folder, and not to a backend's other disk.
