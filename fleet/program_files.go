@@ -1,11 +1,34 @@
 package fleet
 
 import (
+	"encoding/json"
 	"os"
+	"os/exec"
 	"slices"
-
-	"github.com/afloat-raft/afloat/internal/programfile"
 )
+
+// SupervisorFilesEnv has a JSON object with the [ProgramFile] of each of the supervisor's releases, as it was when
+// that release was last started. Of one that was never started it has only the path.
+const SupervisorFilesEnv = "AFLOAT_RELEASE_FILES"
+
+// ProgramFile is a program's file as it was at one time.
+type ProgramFile struct {
+	Path string `json:"path"`
+	// Size and Modified are zero if there was nothing to run.
+	Size     int64 `json:"size,omitempty"`
+	Modified int64 `json:"modified_ns,omitempty"`
+}
+
+// Now looks at the file again.
+func (f ProgramFile) Now() ProgramFile {
+	now := ProgramFile{Path: f.Path}
+	if found, err := exec.LookPath(f.Path); err == nil {
+		if info, err := os.Stat(found); err == nil {
+			now.Size, now.Modified = info.Size(), info.ModTime().UnixNano()
+		}
+	}
+	return now
+}
 
 // inspect says which of the supervisor's releases it could not start now, and which have another file than when it last started them.
 // Supervisors of 93481c62 name no files.
@@ -16,11 +39,12 @@ func (s *Supervisor) inspect() (missing, replaced []string) {
 	if os.Getppid() != s.parent {
 		return slices.Clone(s.releases), nil
 	}
-	files := programfile.FromEnv()
+	var files map[string]ProgramFile
+	_ = json.Unmarshal([]byte(os.Getenv(SupervisorFilesEnv)), &files)
 	for _, name := range sortedKeys(files) {
-		if then, now := files[name], programfile.At(files[name].Path); now.Missing() {
+		if then, now := files[name], files[name].Now(); now.Size == 0 {
 			missing = append(missing, name)
-		} else if !then.Missing() && now != then {
+		} else if then.Size != 0 && now != then {
 			replaced = append(replaced, name)
 		}
 	}

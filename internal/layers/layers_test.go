@@ -28,7 +28,7 @@ var tiers = [][]string{
 	{"internal/leadership"},
 	{"internal/legacy", "backend", "statemachine", "status"},
 	{"disk"},
-	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/programfile", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks"},
+	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks"},
 }
 
 // tier returns a package's depth, or -1 if it has none.

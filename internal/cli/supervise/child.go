@@ -3,6 +3,7 @@ package supervise
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/programfile"
 )
 
 // CameUp is logged each time that a host has come up, and its release is remembered.
@@ -86,8 +86,9 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout
-	o.files[r.Name] = programfile.At(r.Path)
-	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name, programfile.Env(o.files))
+	o.files[r.Name] = o.files[r.Name].Now()
+	files, _ := json.Marshal(o.files) //nolint:errchkjson // plain values
+	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name, fleet.SupervisorFilesEnv+"="+string(files))
 	if err := cmd.Start(); err != nil {
 		return nil, nil, errors.Join(err, ours.Close())
 	}

@@ -16,11 +16,12 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/afloat-raft/afloat/internal/programfile"
+	"github.com/afloat-raft/afloat/fleet"
 )
 
 // Release is a program that was installed beforehand.
@@ -50,8 +51,8 @@ type Options struct {
 	StopTimeout time.Duration
 	Logger      *slog.Logger
 
-	retired bool                        // kept by Run, for Prepare
-	files   map[string]programfile.File // each release's, as it was when that was last started
+	retired bool                         // kept by Run, for Prepare
+	files   map[string]fleet.ProgramFile // each release's, as it was when that was last started
 }
 
 // Additions go behind a host's arguments, and into its environment.
@@ -65,9 +66,12 @@ func Run(ctx context.Context, o Options) error {
 	o.UpTimeout = cmp.Or(o.UpTimeout, 2*time.Minute)
 	o.StopTimeout = cmp.Or(o.StopTimeout, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	o.files = map[string]programfile.File{}
+	o.files = map[string]fleet.ProgramFile{}
 	for _, r := range o.Releases {
-		o.files[r.Name] = programfile.Named(r.Path)
+		if whole, err := filepath.Abs(r.Path); err == nil && strings.ContainsRune(r.Path, filepath.Separator) { // the host may change its working folder
+			r.Path = whole
+		}
+		o.files[r.Name] = fleet.ProgramFile{Path: r.Path}
 	}
 	release, err := o.first()
 	if err != nil {
@@ -130,7 +134,7 @@ func (o *Options) revival(died Release, end ending) Release {
 	if end.unfit {
 		at := slices.Index(o.Releases, died)
 		for _, next := range slices.Concat(o.Releases[at+1:], o.Releases[:at]) {
-			if !programfile.At(next.Path).Missing() {
+			if o.files[next.Name].Now().Size != 0 {
 				return next
 			}
 		}
