@@ -88,3 +88,29 @@ func TestAReplicaThatWasInvitedBackDisbelievesTheNewsOfItsEarlierRemoval(t *test
 	w.deliver(Message{Type: MsgRemoved, From: 2, To: 1, Index: 9, LogTerm: 1})
 	w.expect(w.at(1).Removed() == 0, "it stays, although its log does not show its return yet")
 }
+
+// Host 3 has the whole log, but its state machine has lost its files, and has applied nothing.
+func TestANewLeaderDoesNotLeaveTheGroupToAVoterThatHasAppliedNothing(t *testing.T) {
+	w := founded(t, 3)
+	w.propose(1, "saved")
+	w.hold = func(m *Message) bool {
+		switch {
+		case m.From == 3 && m.Type == MsgAppendReply:
+			reply := m.AppendReply()
+			reply.Applied = 0
+			reply.Pack(m)
+		case m.From == 3 && m.Type == MsgHeartbeatReply:
+			reply := m.HeartbeatReply()
+			reply.Applied = 0
+			reply.Pack(m)
+		}
+		return false
+	}
+	w.elect(2)
+	_, _ = w.change(2, Change{Remove: []id{1}})
+	w.expect(len(w.at(2).members) == 3, "the change waits")
+	w.expect(!w.at(2).Status().Members[2].Healthy, "host 3 is not called healthy")
+	w.heal()
+	progress, _ := w.change(2, Change{Remove: []id{1}})
+	w.expect(progress == Done, "it ends once host 3 has the state")
+}

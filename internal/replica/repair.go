@@ -137,6 +137,10 @@ func (r *replica) askForSnapshot() {
 			raft.Repair{Index: r.damage.Index}.Pack(r.node.Envelope(member.Host))
 		}
 	}
+	// A leader that has removed itself stays until some voter can take over.
+	if _, member := r.node.Members().Find(r.leader); !member && r.leader != 0 && !r.node.Leads() && (p == nil || r.leader == p.from) {
+		raft.Repair{Index: r.damage.Index}.Pack(r.node.Envelope(r.leader))
+	}
 }
 
 // onRepair offers a damaged peer the current snapshot, or else has one taken for the next time that it asks.
