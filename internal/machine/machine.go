@@ -134,12 +134,19 @@ func (m *Machine) point() statemachine.Point {
 	return m.pointAt(backend.Position{Index: m.applied, Term: m.appliedTerm}, m.levels.Active.App)
 }
 
+// ErrNotDeleted means that a removed replica's files are still there, and that another Close may delete them.
+var ErrNotDeleted = errors.New("the state machine's files are not deleted")
+
 // Close closes the state machine. If the replica was removed, the state machine deletes its files.
-// Close returns an error only if the application panics.
+// Apart from ErrNotDeleted, Close returns an error only if the application panics.
 func (m *Machine) Close(removed bool) error {
 	if removed && m.kind != nil && m.kind.Open != nil {
 		// Only an open state machine can delete its files, and only files of this history may be deleted.
-		removed = m.Open() == nil && !m.isUnstamped()
+		err := m.Open()
+		if IsFault(err) && !SpoilsFiles(err) {
+			return fmt.Errorf("%w: %w", ErrNotDeleted, err)
+		}
+		removed = err == nil && !m.isUnstamped()
 	}
 	sm := m.sm
 	if m.sm = nil; sm == nil || m.kind.Close == nil {

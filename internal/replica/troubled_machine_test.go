@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+func TestACallInAHungMachineEndsThoughItsReplicaLeavesOrStops(t *testing.T) {
+	for name, end := range map[string]func(*testing.T, *trio){
+		"removed": func(t *testing.T, c *trio) {
+			c.finish(t, c.start(1, ChangeMembers(raft.Change{Remove: []backend.HostID{2}}))).want(t, nil)
+		},
+		"dissolved": func(t *testing.T, c *trio) { c.finish(t, c.start(1, Dissolve())).want(t, nil) },
+		"stopped":   func(_ *testing.T, c *trio) { c.replica(2).fail(errors.New("given up")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := foundedOnDisk(t, false)
+			env := &paused{distant: c.hosts[1]}
+			env.shard.env, env.shard.config.RequestTimeout = env, 5*time.Second
+			read := c.read(2, Read{Stale: true})
+			end(t, c)
+			if c.pass(6 * time.Second); !errors.Is(read.err, ErrUnavailable) {
+				t.Fatalf("after its timeout, the read has %+v", read)
+			}
+		})
+	}
+}
+
+// hanging never runs a background job.
+type hanging struct{ *distant }
+
+func (hanging) Background(Job) {}
+
+func TestALeaderThatCannotWriteASnapshotHandsOverSoThatAnEmptyMemberIsRefilled(t *testing.T) {
+	for name, hangs := range map[string]bool{"it hangs": true, "it fails": false} {
+		t.Run(name, func(t *testing.T) {
+			c, folders := foundedOnDisk(t, true)
+			c.finish(t, c.start(1, TakeSnapshot())).want(t, nil)
+			must(t, c.perform(t, 1, ChangeMembers(raft.Change{Demote: []backend.HostID{3}})))
+			if hangs {
+				c.hosts[0].shard.env = hanging{c.hosts[0]}
+			}
+			folders[3].files = files{}
+			c.wipe(t, 3)
+			for range 400 {
+				if !hangs {
+					folders[1].failing, folders[1].failure = "Snapshot", errors.New("broken")
+				}
+				c.pass(100 * time.Millisecond)
+			}
+			if folders[3].state != "ab" {
+				t.Fatalf("host 3 has %q, and host %d leads", folders[3].state, c.replica(2).leader)
+			}
+		})
+	}
+}
+
+func TestTheFilesOfADissolvedGroupGoThoughOpenFailsAtFirst(t *testing.T) {
+	c, folders := foundedOnDisk(t, true)
+	f := folders[2]
+	f.failing, f.failure = "Apply", errors.New("broken")
+	kind := &c.hosts[1].shard.config.Kinds[0]
+	open, broken := kind.Open, true
+	kind.Open = func(group backend.GroupID) (StateMachine, statemachine.Stamp, error) {
+		if broken {
+			f.failing = "Open"
+		}
+		return open(group)
+	}
+	c.writeThrough(1, "c")
+	c.await(t, "the machine is closed", func() bool { return !f.open })
+	c.finish(t, c.start(1, Dissolve())).want(t, nil)
+	c.await(t, "the replica is gone", func() bool { return c.replica(2) == nil })
+	c.pass(2 * time.Second)
+	broken = false
+	c.await(t, "the files are deleted", func() bool { return f.files == files{} })
+}
