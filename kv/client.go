@@ -20,8 +20,12 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// refreshGap is the least time between two fetches of the topology.
-const refreshGap = 500 * time.Millisecond
+const (
+	// refreshGap is the least time between two fetches of the topology.
+	refreshGap = 500 * time.Millisecond
+	// checkHostsEvery is how often a host is asked which hosts there are. By the first failure, all that the client knows may have been replaced.
+	checkHostsEvery = 5 * time.Second
+)
 
 var (
 	// ErrAuth means that a server refused the password, or wanted one.
@@ -228,6 +232,9 @@ func (c *Client) followTopology() {
 	for {
 		select {
 		case <-c.stale:
+		case <-time.After(checkHostsEvery):
+			c.checkHosts()
+			continue
 		case <-c.life.Done():
 			return
 		}
@@ -236,6 +243,23 @@ func (c *Client) followTopology() {
 		case <-time.After(refreshGap):
 		case <-c.life.Done():
 		}
+	}
+}
+
+// checkHosts has the topology fetched again if its hosts have changed. That is far cheaper than a fetch, which lists every group.
+func (c *Client) checkHosts() {
+	r := c.routes[0]
+	r.mu.Lock()
+	host := r.pick()
+	r.mu.Unlock()
+	compare := waiterFunc(func(a answer) {
+		var hosts map[afloat.HostID]string
+		if json.Unmarshal(a.reply.Value, &hosts) != nil || !maps.Equal(hosts, c.Topology().Hosts) { // An older host cannot say.
+			c.doubtTopology()
+		}
+	})
+	if host == nil || host.send(&Op{words: []string{"CLUSTER", "HOSTS"}}, afloat.RequestID{}, compare) != nil {
+		c.doubtTopology()
 	}
 }
 

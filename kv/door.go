@@ -58,7 +58,7 @@ type Door struct {
 
 	warmUp  sync.Once
 	quorum  *quorumCheck
-	doors   doorCheck
+	doors   doorChecks
 	notices noticeExchange
 }
 
@@ -90,7 +90,7 @@ func NewDoor(o DoorOptions) (*Door, error) {
 	}
 	client.indexLife = untilRefused
 	d := &Door{options: o, client: client, quorum: newQuorumCheck(), connected: make(chan struct{}), hurry: make(chan struct{}, 1)}
-	d.notices.byLink = map[*link]*keeper{}
+	d.notices.byLink, d.doors.byAddr = map[*link]*keeper{}, map[string]*doorCheck{}
 	limits := newLimits(o.MaxConnections, o.MaxBufferedBytes)
 	if o.Local != nil {
 		limits = o.Local.front.Limits
@@ -188,12 +188,16 @@ func (d *Door) Adopt(socket net.Conn, state []byte) error { return d.front.Adopt
 
 // Shutdown closes the listeners, reads on for up to a second while a client is sending, answers every command that it
 // has read, and closes the connections. So a command without an answer was not applied, unless Shutdown returns an error:
-// if ctx ends first, the connections are cut half a second later at most. Before ctx's deadline it refuses what it has not started.
+// if ctx ends first, writes under way get UNKNOWN, and the connections are cut half a second later at most. Before ctx's deadline it refuses what it has not started.
 func (d *Door) Shutdown(ctx context.Context) error {
-	err := d.front.Shutdown(ctx)
-	d.client.end()
-	d.connecting.Wait()
-	return errors.Join(err, d.client.Close())
+	closeClient := sync.OnceValue(func() error {
+		d.client.end()
+		d.connecting.Wait()
+		return d.client.Close()
+	})
+	// A client sends again a write that has no answer, so those under way get UNKNOWN before the connections are cut.
+	defer context.AfterFunc(ctx, func() { _ = closeClient() })()
+	return errors.Join(d.front.Shutdown(ctx), closeClient())
 }
 
 // Stats may be called at any time.

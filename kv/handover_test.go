@@ -3,6 +3,7 @@ package kv
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -95,10 +96,36 @@ func TestAConnectionKeepsItsStateThroughAHandover(t *testing.T) {
 	})
 }
 
+func TestAConnectionMustShowThePasswordAgainIfItsNextDoorHasAnother(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for old, want := range map[string]string{"": "-NOAUTH", "barley": "-NOAUTH", "sesame": "$-1"} {
+			d := s.doors(DoorOptions{Password: old})
+			c := d.terminal().send("AUTH " + cmp.Or(old, "any")).expect("+OK")
+			d.options.Password = "sesame"
+			d.handOver()
+			c.send("GET b", "AUTH sesame", "GET b").expect(want, "+OK", "$-1")
+		}
+	})
+}
+
+func TestAConnectionFromADoorOf93481c62StaysAuthenticated(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		d := s.doors(DoorOptions{Password: "sesame"})
+		c := s.network.terminal(t, d.port.Addr().String())
+		socket, _ := d.port.Accept()
+		if err := d.current.Adopt(socket, []byte(`{"Authenticated":true,"Strikes":0,"RESP3":false,"InMulti":false,"Library":"ioredis","Unread":null}`)); err != nil {
+			t.Fatal(err)
+		}
+		c.send("GET b").expect("$-1")
+	})
+}
+
 // Doors of different builds exchange these bytes.
 func TestTheStateOfAConnectionKeepsItsGoldenBytes(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		const golden = `{"Authenticated":true,"Strikes":0,"RESP3":false,"InMulti":false,"Library":"ioredis","Unread":null}`
+		const golden = `{"Authenticated":true,"Strikes":0,"RESP3":false,"InMulti":false,"Library":"ioredis","Password":"47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=","Unread":null}`
 		d := s.doors(DoorOptions{})
 		d.terminal().named("ioredis")
 		var got string

@@ -32,6 +32,8 @@ func (l *link) sendLocally(op *Op, id afloat.RequestID, w waiter) {
 		deliver(resp.OK, 0, 0)
 	case op.words[1] == "NOTICES":
 		deliver(l.local.front.AnswerNotices([]byte(op.words[2])), 0, 0)
+	case op.words[1] == "HOSTS":
+		deliver(l.local.replyHosts(), 0, 0)
 	default:
 		deliver(l.local.replyTopology(), 0, 0)
 	}

@@ -185,3 +185,11 @@ func TestCommandIsAnsweredInTheFormThatGoRedis8Reads(t *testing.T) {
 		s.terminal(1).send("COMMAND").expect("*", "*7", "$4", "auth", ":-2", "*0", ":0", ":0", ":0", "*0", "*7")
 	})
 }
+
+func TestTheGreetingOfIORedisIsNoPipelineThatMayComeAgain(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		_ = s.terminal(1).named("ioredis").send("INCR a").expect(":1").sendSlowly([]string{"IN"}).Close()
+		s.terminal(1).named("ioredis").send("INCR b").expect(":1")
+	})
+}

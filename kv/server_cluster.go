@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"slices"
 
 	"github.com/tidwall/redcon"
@@ -20,6 +21,8 @@ func (s serverBackend) Cluster(subcommand string, from front.Asker) []byte {
 		return redcon.AppendBulkString(nil, s.cluster().String())
 	case subcommand == "TOPOLOGY":
 		return s.replyTopology()
+	case subcommand == "HOSTS":
+		return s.replyHosts()
 	}
 	switch t := s.Topology(); {
 	case t == nil && subcommand == "INFO":
@@ -27,7 +30,8 @@ func (s serverBackend) Cluster(subcommand string, from front.Asker) []byte {
 	case t == nil, subcommand == "ID": // A host that has no cluster may yet join any.
 		return s.replyNoTopology()
 	case subcommand == "INFO":
-		return replyInfo(s.checkQuorum(t), len(t.Hosts), len(t.Hosts))
+		failed := s.checkQuorum(t)
+		return replyInfo(failed == 0, failed, len(t.Hosts), len(t.Hosts))
 	default:
 		return t.describe(subcommand, s.self, from.RESP3)
 	}
@@ -91,6 +95,15 @@ func (s *Server) replyTopology() []byte {
 		return t.reply()
 	}
 	return s.replyNoTopology()
+}
+
+func (s *Server) replyHosts() []byte {
+	t := s.options.Topology()
+	if !t.usable() {
+		return s.replyNoTopology()
+	}
+	text, _ := json.Marshal(t.Hosts) // Numbers and strings cannot fail.
+	return resp.Bulk(text)
 }
 
 func (s *Server) replyNoTopology() []byte {

@@ -78,9 +78,9 @@ func (t *Topology) replyShards(resp3 bool) []byte {
 }
 
 // replyInfo answers CLUSTER INFO, given the slots that were found to have no quorum.
-func replyInfo(failedSlots, nodes, masters int) []byte {
+func replyInfo(ok bool, failedSlots, nodes, masters int) []byte {
 	state := "ok"
-	if failedSlots > 0 {
+	if !ok {
 		state = "fail"
 	}
 	return redcon.AppendBulkString(nil, fmt.Sprintf(

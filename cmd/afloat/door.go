@@ -44,8 +44,9 @@ shows the hosts the one in the folder "client".
 
 On SIGHUP it starts its program afresh, which reads the flags' files again, and
 hands that its port and its unencrypted connections. TLS connections stay with
-the old process until they close. If the new process does not start, the old one
-goes on. On SIGTERM it answers the commands that it has read, and exits.
+the old process until they close, or a password changes. If the new process does
+not start, the old one goes on. On SIGTERM it answers the commands that it has
+read, and exits.
 
 It listens beyond loopback only with TLS and a password or client certificates,
 or with --insecure.`,
@@ -58,7 +59,7 @@ or with --insecure.`,
 			if err := cmp.Or(s.resolveHosts(), s.resolveClients()); err != nil {
 				return err
 			}
-			s.MetricsOf = doorMetrics
+			s.MetricsOf, s.Outdated = doorMetrics, s.passwordsChanged
 			return clientport.RunDoor(cmd.Context(), s.DoorOptions)
 		},
 	}
@@ -130,12 +131,38 @@ func (s *doorSettings) resolveClients() (err error) {
 	if s.clientCA == "" {
 		return nil
 	}
-	authorities, err := os.ReadFile(s.clientCA)
-	s.Door.TLS.ClientAuth, s.Door.TLS.ClientCAs = tls.RequireAndVerifyClientCert, x509.NewCertPool()
-	if err == nil && !s.Door.TLS.ClientCAs.AppendCertsFromPEM(authorities) {
+	s.Door.TLS.ClientAuth, s.Door.TLS.VerifyConnection = tls.RequireAndVerifyClientCert, s.verifyClient
+	s.Door.TLS.ClientCAs, err = s.readAuthorities()
+	return err
+}
+
+func (s *doorSettings) readAuthorities() (*x509.CertPool, error) {
+	text, err := os.ReadFile(s.clientCA)
+	pool := x509.NewCertPool()
+	if err == nil && !pool.AppendCertsFromPEM(text) {
 		err = fmt.Errorf("%s holds no certificate in PEM form", s.clientCA)
 	}
+	return pool, err
+}
+
+// verifyClient checks a client against the file of authorities as it is now. The door repeats that for open connections, also after it has handed over.
+func (s *doorSettings) verifyClient(state tls.ConnectionState) error {
+	roots, err := s.readAuthorities()
+	if err != nil { // The file may be half written. No new process would start with it.
+		roots = s.Door.TLS.ClientCAs
+	}
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	for _, cert := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(cert)
+	}
+	_, err = state.PeerCertificates[0].Verify(options)
 	return err
+}
+
+func (s *doorSettings) passwordsChanged() bool {
+	own, ownErr := readPassword(s.passwordFile)
+	hosts, hostsErr := readPassword(cmp.Or(s.hostPasswordFile, s.passwordFile))
+	return ownErr == nil && own != s.Door.Password || hostsErr == nil && hosts != s.Door.Hosts.Password
 }
 
 func doorMetrics(door *kv.Door) http.Handler {

@@ -483,3 +483,14 @@ func TestASupervisorClosesTheDoorOfARetiredHost(t *testing.T) {
 		t.Error("the retired host's client port is open")
 	}
 }
+
+func TestStoppingALocalDoorLetsItAnswer(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 1, Groups: 1})
+	r.check(r.Stop(r.ctx, 1))
+	client := r.connect(r.ClientAddrs()[0], nil)
+	client.expect("PING\r\nINCR n", "+PONG")
+	r.check(r.StopDoor(r.ctx, 1))
+	if reply, err := client.in.ReadString('\n'); !strings.HasPrefix(reply, "-") {
+		t.Errorf("the write that waited for the host got %q, %v", reply, err)
+	}
+}

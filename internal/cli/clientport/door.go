@@ -33,6 +33,7 @@ type DoorOptions struct {
 	// ShowsHostCertificate is set if the hosts admit by certificate. It reports whether the door has only its host's to show.
 	ShowsHostCertificate func() bool
 	// Outdated, if set, is asked whenever a host calls. If it says that the settings have changed, the door upgrades itself.
+	// A process that has handed over asks it every second, and then stops.
 	Outdated func() bool
 
 	// Program is started with this process's arguments at each value from Upgrade, to take over.
@@ -63,6 +64,7 @@ type process struct {
 
 	stop     context.CancelFunc
 	upgrades chan upgrade
+	replaced bool // it has handed over because it could no longer serve
 
 	// leaving is held for reading while a connection from the predecessor is taken in, so that none is taken in too late.
 	leaving   sync.RWMutex

@@ -56,6 +56,7 @@ func (p *process) awaitSuccessor(ctx context.Context) *handoff.Line {
 		}
 		successor, err := p.startSuccessor(ctx, bequest{Name: p.callers.name, Cluster: cmp.Or(u.cluster, p.cluster()), Reached: !u.outdated && p.reached.Load()})
 		if err == nil {
+			p.replaced = u.outdated
 			return successor
 		}
 		p.log.Error("the door goes on as it is, since its successor did not start", "program", p.Program, "err", err)
@@ -199,11 +200,24 @@ func (p *process) handOver(ctx context.Context, inherited <-chan struct{}) {
 	go p.stopWithLastDoor(ctx)
 	// No connection moves under TLS. So the line ends early, and the successor need not outlive this process.
 	if p.Door.TLS != nil {
+		go p.stopOnceOutdated(ctx)
 		<-inherited
 		_ = p.successor.Close()
 	}
 	_ = p.door.HandOver(ctx, func(conn net.Conn, state []byte) error { return p.passOn(giveClient, state, conn.(socket)) })
 	<-inherited
+}
+
+// stopOnceOutdated stops a process that has handed over, once its settings no longer hold. The hosts would
+// refuse it for good, or it would serve those whom the new settings shut out. Its clients then connect to the successor.
+func (p *process) stopOnceOutdated(ctx context.Context) {
+	for !p.replaced && (p.Outdated == nil || !p.Outdated()) {
+		if !pause(ctx, orphanTime) {
+			return
+		}
+	}
+	p.log.Info("the door's old process stops, since the settings have changed", "pid", os.Getpid())
+	p.stop()
 }
 
 // stopWithLastDoor stops this process once no door has had the port for orphanTime. Nobody else knows of it any more.

@@ -67,13 +67,20 @@ func (c *Cluster) awaitDoors(ctx context.Context, hosts []fleet.Host) {
 	}
 }
 
-// StopDoor kills the door of a host that is down, and returns once all of the door's processes are gone.
+// StopDoor stops the door of a host that is down, and returns once all of the door's processes are gone.
+// A client sends again what has no answer, so the door is killed only if it overruns its time to stop.
 func (c *Cluster) StopDoor(ctx context.Context, id afloat.HostID) error {
-	for killed := 0; c.doorRuns(id); {
-		if pid, err := c.DoorPID(id); err == nil && pid != killed {
-			killed = pid
-			if err := syscall.Kill(pid, syscall.SIGKILL); err != nil && !errors.Is(err, syscall.ESRCH) {
-				return fmt.Errorf("kill the door of host %d: %w", id, err)
+	for told, began := 0, time.Now(); c.doorRuns(id); {
+		signals, overdue := []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT}, time.Since(began) > clientport.StopTime+time.Second
+		if overdue {
+			signals = []syscall.Signal{syscall.SIGKILL}
+		}
+		if pid, err := c.DoorPID(id); err == nil && (pid != told || overdue) {
+			told = pid
+			for _, signal := range signals {
+				if err := syscall.Kill(pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+					return fmt.Errorf("stop the door of host %d: %w", id, err)
+				}
 			}
 		}
 		if err := pause(ctx); err != nil {

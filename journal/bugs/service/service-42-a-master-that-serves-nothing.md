@@ -7,7 +7,6 @@ While it was down, the other doors named another master. Once its door listened,
 
 **The cause.** `doorCheck` takes a door for sound if it accepts a TCP connection.
 
-**Open.** The check must ask the door itself for `CLUSTER ID`, on an unmarked connection with TLS and the password. To ask its host would be wrong, since a door serves while its host is down.
-Only a clear refusal may count, and no slow answer: a master that changes while its door still serves lets cluster clients reorder their commands.
+**The fix** is that of [service-47](service-47-doors-name-the-wrong-master.md): the door itself is asked.
 
-**The test.** `TestADoorThatHasReachedNoHostIsNotNamedAsMaster` is expected to fail.
+**The test.** `TestADoorThatHasReachedNoHostIsNotNamedAsMaster`.

@@ -161,9 +161,9 @@ func runAuth(c *conn, args [][]byte) []byte {
 
 // authenticate compares digests, so that its time shows nothing of the password, not even its length.
 func (c *conn) authenticate(user, password []byte) []byte {
-	if secret := c.front.Password; secret != "" {
-		want, got := sha256.Sum256([]byte(secret)), sha256.Sum256(password)
-		if subtle.ConstantTimeCompare(want[:], got[:]) != 1 || string(user) != "default" {
+	if c.front.Password != "" {
+		got := sha256.Sum256(password)
+		if subtle.ConstantTimeCompare(c.front.passwordDigest(), got[:]) != 1 || string(user) != "default" {
 			return replyWrongPassword
 		}
 	}
@@ -301,7 +301,8 @@ func runCommand(c *conn, args [][]byte) []byte {
 	return out
 }
 
-func runInfo(c *conn, _ [][]byte) []byte {
+func runInfo(c *conn, args [][]byte) []byte {
+	c.ChecksReady = c.ChecksReady || c.Library == unnamed && !c.queue.used && len(args) == 1
 	stats := c.front.Stats()
 	return redcon.AppendBulkString(nil, fmt.Sprintf(
 		"# Server\r\nredis_version:%s\r\nredis_mode:cluster\r\n%s\r\n\r\n"+

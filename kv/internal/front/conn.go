@@ -39,6 +39,8 @@ type session struct {
 	OtherDatabase bool `json:",omitempty"` // its last SELECT was refused, so it may neither read nor write
 	Library       library
 	Patient       bool   `json:",omitempty"` // it is a go-redis with the longer timeout
+	ChecksReady   bool   `json:",omitempty"` // it gave no name, and began with INFO
+	Password      []byte `json:",omitempty"` // on the way to the next door, a digest of this one's password
 	Guard         *guard `json:",omitempty"` // set only on the way to the next door
 	Unread        []byte // taken from the socket, and not yet given to the reader
 }
@@ -151,10 +153,11 @@ func (c *conn) serve() {
 	close(c.readerEnded)
 	writer.Wait()
 	if !errors.Is(err, errMoved) {
-		if c.hasUnsent() { // Otherwise only the close itself can be unacknowledged afterwards.
+		unsent := c.hasUnsent()
+		c.linger(end == stillOpen && (unsent || c.Library.shared() || c.mayBeIORedis()))
+		if unsent { // Otherwise only the close itself can be unacknowledged now.
 			end = halfClosed
 		}
-		c.linger()
 		c.queue.endGuard(end)
 	}
 }
@@ -258,10 +261,16 @@ func (c *conn) reserve(bytes int) bool {
 
 // linger takes in what the client still sends. Closing a socket with unread
 // input resets it, which can destroy replies that are on their way.
-func (c *conn) linger() {
-	if half, ok := c.stream.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+//
+// A stop waits longer if patient is set. A Node client whose event loop is busy writes before it reads, and drops its unread replies at a reset.
+// It closes once it has read them, whereas a pool's idle connection never would.
+func (c *conn) linger(patient bool) {
+	half, ok := c.stream.(interface{ CloseWrite() error })
+	for again := ok && half.CloseWrite() == nil; again; {
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
-		_, _ = io.Copy(io.Discard, c.socket)
+		_, err := io.Copy(io.Discard, c.socket)
+		d := c.front.departure.Load()
+		again = patient && errors.Is(err, os.ErrDeadlineExceeded) && d != nil && d.lingers()
 	}
 }
 

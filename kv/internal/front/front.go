@@ -39,7 +39,11 @@ type Backend interface {
 // Asker describes the connection that a CLUSTER command came on.
 type Asker struct {
 	Local, Remote net.Addr
-	RESP3         bool
+	// Machine is a digest of the client's machine, which is the same at every door.
+	Machine uint64
+	RESP3   bool
+	// MayBeReadyCheck says that ioredis asks, on a connection that has not read, written or asked about the cluster yet.
+	MayBeReadyCheck bool
 }
 
 // Options describe a Front. Package kv documents those that it passes on, and gives them their defaults.

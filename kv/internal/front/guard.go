@@ -117,7 +117,7 @@ func (q *queue) review() {
 	g := &q.guard
 	g.review = nil
 	posted := !g.stopped && q.announce(q.risk(stillOpen))
-	if g.Notice.Risk != resend.None || time.Since(g.latest().Began) < g.warnAfter() {
+	if g.Notice.Risk != resend.None || len(g.Pieces) > 0 && time.Since(g.latest().Began) < g.warnAfter() {
 		q.scheduleReview()
 	}
 	if q.mu.Unlock(); posted {

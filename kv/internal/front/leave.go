@@ -1,7 +1,9 @@
 package front
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,7 +33,12 @@ var errMoved = errors.New("handed over")
 type departure struct {
 	began time.Time
 	give  func(socket net.Conn, state []byte) error
-	over  atomic.Bool // the handover has ended, and the connections that are left stay
+	over  atomic.Bool // its time has run out; after a handover, the connections that are left stay
+}
+
+// lingers reports whether it is a stop that can still wait for a client to close.
+func (d *departure) lingers() bool {
+	return d.give == nil && !d.over.Load() && time.Since(d.began) < lastReadTime+answerWithin
 }
 
 // leave is called between two commands. It reports whether the reader must end, and with which error.
@@ -54,7 +61,7 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		s := c.session
 		buffered, _ := c.commands.In.Peek(c.commands.In.Buffered())
 		s.Unread = slices.Concat(buffered, s.Unread)
-		s.Guard = c.queue.guardForSuccessor()
+		s.Guard, s.Password = c.queue.guardForSuccessor(), c.front.passwordDigest()
 		state, _ := json.Marshal(s) // Its fields cannot fail.
 		if d.give(c.socket, state) == nil {
 			return true, errMoved
@@ -85,7 +92,14 @@ func (f *Front) Adopt(socket net.Conn, state []byte) error {
 		_ = socket.Close()
 		return fmt.Errorf("kv: adopt a connection: %w", err)
 	}
+	// A door of 93481c62 does not say which password it had.
+	s.Authenticated = s.Authenticated && (s.Password == nil || bytes.Equal(s.Password, f.passwordDigest()))
 	return f.open(socket, s)
+}
+
+func (f *Front) passwordDigest() []byte {
+	digest := sha256.Sum256([]byte(f.Password))
+	return digest[:]
 }
 
 // HandOver closes the listeners, and passes each unencrypted connection to give. It returns when none is left, or ctx ends.
@@ -99,7 +113,8 @@ func (f *Front) HandOver(ctx context.Context, give func(socket net.Conn, state [
 // Shutdown closes the listeners, answers every command that was read, and closes the connections. Before
 // ctx's deadline it refuses what it has not started. If ctx ends first, it cuts the connections half a second later at most.
 func (f *Front) Shutdown(ctx context.Context) error {
-	f.depart(&departure{began: time.Now()})
+	d := &departure{began: time.Now()}
+	f.depart(d)
 	defer f.endGreetings()
 	defer time.AfterFunc(readOnTime, f.endGreetings).Stop()
 	if deadline, ok := ctx.Deadline(); ok {
@@ -110,6 +125,7 @@ func (f *Front) Shutdown(ctx context.Context) error {
 		return nil
 	}
 	f.outOfTime.Store(true)
+	d.over.Store(true)
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), cutTime)
 	defer cancel()
 	if f.awaitEmpty(last, true) == nil {

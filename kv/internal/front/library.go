@@ -49,6 +49,9 @@ func writesLikeGoRedis(input []byte) bool {
 // shared reports whether all of the library's callers send on one connection, without waiting for each other's replies.
 func (l library) shared() bool { return l == nodeRedis || l == ioRedis }
 
+// mayBeIORedis includes the versions up to 5.3, which give no name.
+func (s *session) mayBeIORedis() bool { return s.Library == ioRedis || s.ChecksReady }
+
 // deadline returns when a request that is started now must have its reply.
 func (r *request) deadline(now time.Time) time.Time {
 	switch {

@@ -98,6 +98,7 @@ type queue struct {
 	lastTagged bool
 	asking     bool // the backend has a CLUSTER command
 	stuck      bool // the client is not taking its replies
+	used       bool // it has had a read, a write or a CLUSTER command
 	wrote      bool // an untagged write was started
 	ended      bool // no more will be added
 	abandoned  bool // no reply can reach the client, so nothing more is started
@@ -177,6 +178,7 @@ func (q *queue) inputArrived(input []byte) {
 func (q *queue) followPipeline(input []byte) {
 	c, g := q.conn, &q.guard
 	if q.shared || q.lastTagged || !c.Authenticated {
+		g.Pieces = nil
 		return
 	}
 	if len(g.Pieces) == 0 || q.resting && (!q.bulk || q.untaken == 0 && !q.stuck) {
@@ -192,7 +194,7 @@ func (q *queue) followPipeline(input []byte) {
 // allowTime says how long an untagged request may take, and from when.
 func (q *queue) allowTime(r *request) {
 	g := &q.guard
-	if r.patience = answerWithin; g.GoRedis {
+	if r.patience = answerWithin; g.GoRedis && !q.conn.mayBeIORedis() {
 		r.patience = g.Timeout * 4 / 5
 	}
 	if r.library == goRedis && len(g.Pieces) > 0 {
@@ -270,6 +272,7 @@ func (q *queue) enter(r *request) {
 	default:
 		counts.writes.Add(1)
 	}
+	q.used = q.used || r.keyed || r.aboutCluster
 	q.owed++
 	q.untaken++
 	q.charge(r, requestBytes+len(r.Entry)+8*cap(r.moreSlots))
@@ -298,10 +301,11 @@ func (q *queue) ask(r *request, subcommand string) {
 		return
 	}
 	q.asking, r.aboutCluster = true, true
+	c := q.conn
+	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis() && !q.used}
 	q.enter(r)
 	go func() {
-		socket := q.conn.socket
-		reply := q.conn.front.Backend.Cluster(subcommand, Asker{socket.LocalAddr(), socket.RemoteAddr(), r.resp3})
+		reply := c.front.Backend.Cluster(subcommand, from)
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.asking = false

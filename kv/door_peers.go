@@ -1,0 +1,180 @@
+package kv
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/front"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+// A cluster client that is told of another master drops its connection, and ioredis sends again what was under way.
+// So doors tell each other which master they have named to a machine, and go on naming it for as long as it serves.
+
+const (
+	// shownDoors is how many doors a cluster client is told of, and triedDoors how many are tried for that.
+	shownDoors, triedDoors = 3, 8
+	// doorWait is how long a client waits for other doors to be checked. ioredis gives the whole question a second.
+	doorWait = 600 * time.Millisecond
+	// doorCheckTime is how long another door may take to answer, and doorCheckLife how long that finding is used.
+	doorCheckTime, doorCheckLife = 3 * time.Second, time.Second
+)
+
+func doorID(addr string) uint64 { return xxhash.Sum64String(addr) | 1 }
+
+// doorsFor returns the doors to name to a client, the master first.
+func (d doorBackend) doorsFor(from front.Asker, own string) []string {
+	doors, board := []string{own}, d.front.Notices
+	if d.options.AtHosts {
+		ctx, cancel := context.WithTimeout(d.client.life, doorWait)
+		defer cancel()
+		d.ShareNotices(time.Now())
+		machine, _ := splitAddress(from.Remote.String())
+		master := board.Master(from.Machine)
+		rank := func(door string) uint64 {
+			if doorID(door) == master {
+				return 0
+			}
+			return xxhash.Sum64String(door + " " + machine)
+		}
+		ranked := func() []string {
+			return slices.SortedFunc(maps.Values(d.client.Topology().Hosts), func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+		}
+		if doors = ranked(); master != 0 && doorID(doors[0]) != master { // It may be that of a new host.
+			d.client.refresh(ctx)
+			doors = ranked()
+		}
+		doors = d.serving(ctx, doors[:min(len(doors), triedDoors)], own, master)
+		if !slices.Contains(doors, own) && len(doors) < shownDoors {
+			doors = append(doors, own)
+		}
+		defer d.client.spawn(func() { d.ShareNotices(time.Now()) })
+	}
+	board.SetMaster(from.Machine, doorID(doors[0]))
+	return doors
+}
+
+// serving returns the first shownDoors of addrs that serve. The door at own is taken to.
+// One that has not answered when ctx ends is left out, unless it is the master and its last check did not fail.
+func (d *Door) serving(ctx context.Context, addrs []string, own string, master uint64) (doors []string) {
+	// All are asked ahead of need, so that several dead ones cost the time of one.
+	checks := make([]*doorCheck, len(addrs))
+	for i, addr := range addrs {
+		if addr != own {
+			checks[i] = d.checkDoor(addr)
+		}
+	}
+	for i, c := range checks {
+		if len(doors) < shownDoors && (c == nil || c.await(ctx, doorID(addrs[i]) == master)) {
+			doors = append(doors, addrs[i])
+		}
+	}
+	return doors
+}
+
+// doorChecks has the last check of each other door.
+type doorChecks struct {
+	mu     sync.Mutex
+	byAddr map[string]*doorCheck
+}
+
+type doorCheck struct {
+	failedBefore bool
+	over         chan struct{} // closed when the rest is set
+	serves       bool
+	ended        time.Time
+}
+
+func (c *doorCheck) isOver() bool {
+	select {
+	case <-c.over:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *doorCheck) await(ctx context.Context, isMaster bool) bool {
+	select {
+	case <-c.over:
+	case <-ctx.Done():
+	}
+	if c.isOver() {
+		return c.serves
+	}
+	return isMaster && !c.failedBefore
+}
+
+func (d *Door) checkDoor(addr string) *doorCheck {
+	d.doors.mu.Lock()
+	defer d.doors.mu.Unlock()
+	last := d.doors.byAddr[addr]
+	if last != nil && (!last.isOver() || time.Since(last.ended) < doorCheckLife) {
+		return last
+	}
+	c := &doorCheck{failedBefore: last != nil && !last.serves, over: make(chan struct{})}
+	d.doors.byAddr[addr] = c
+	d.client.spawn(func() {
+		c.serves, c.ended = d.askDoor(addr), time.Now()
+		close(c.over)
+	})
+	return c
+}
+
+// askDoor reports whether another door serves. Its kernel would accept a connection even if it were frozen.
+// A door that refuses this one's credentials, or is too old to know the question, is taken to serve.
+func (d *Door) askDoor(addr string) bool {
+	ctx, cancel := context.WithTimeout(d.client.life, doorCheckTime)
+	defer cancel()
+	o := &d.client.options
+	socket, err := o.Dial(ctx, addr)
+	if err != nil {
+		return false
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	stream := socket
+	if o.TLS != nil {
+		stream = tls.Client(socket, o.tlsFor(addr))
+	}
+	in := bufio.NewReader(stream)
+	if o.Password != "" {
+		exchange(stream, in, "AUTH", o.Password)
+	}
+	a := exchange(stream, in, "CLUSTER", "REACH")
+	return ctx.Err() == nil && !strings.HasPrefix(a.failure, "CLUSTERDOWN")
+}
+
+// replyReach says whether this door is cut off from all hosts but its own. With only one other, that may as well be down.
+func (d *Door) replyReach(ctx context.Context) []byte {
+	hosts := d.client.Topology().Hosts
+	reached, answered := context.WithCancel(ctx)
+	defer answered()
+	asked := 0
+	for _, addr := range hosts {
+		if host := d.client.linkTo(addr); addr != d.options.Self && host.local == nil && asked < triedDoors {
+			asked++
+			_ = host.send(&ping, afloat.RequestID{}, waiterFunc(func(a answer) { // If it cannot be sent, the host is not reached.
+				if a.lost == nil {
+					answered()
+				}
+			}))
+		}
+	}
+	if asked > 1 {
+		<-reached.Done()
+	}
+	if ctx.Err() != nil {
+		return resp.Error("CLUSTERDOWN the door reaches no other host")
+	}
+	return resp.OK
+}
