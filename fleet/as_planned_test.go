@@ -3,10 +3,13 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -65,6 +68,10 @@ func TestEveryPlanIsBlockedWhileAnotherDriverLives(t *testing.T) {
 					t.Errorf("the plan is\n%s%v", plan, err)
 				}
 			}
+			repair, _ := c.PlanRepair(ctx, nil)
+			f.mustFail(repair.Blocked(), nil, `is running "repair"`)
+			rebalance, _ := c.PlanRebalance(ctx, Rebalance{})
+			f.mustFail(rebalance.Blocked(), nil, `is running "repair"`)
 			return nil
 		}))
 	})
@@ -92,5 +99,35 @@ func TestARebalanceIsRefusedWhileAHostThatIsUpCanGetNoShare(t *testing.T) {
 		f.join(4, "a", "v1")
 		f.awaitStatus("host 4 has enrolled", func(st Status) bool { return len(st.Hosts) == 4 && st.Hosts[3].Up })
 		f.mustFail(f.Rebalance(f.ctx, Rebalance{}), ErrRefused, "host 4 would get no share")
+	})
+}
+
+func TestARepairFailsIfAnotherHostWasLostSinceItsPlan(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 7, 1, 5, "v2")
+		held := f.awaitHealth().Directory.Groups[0].Hosts
+		lose := func(id afloat.HostID) {
+			f.stop(id)
+			f.must(retry(f.ctx, forever, func() error {
+				if s, err := f.surveyAll(f.ctx); err != nil || len(s.leaderless()) > 0 || !slices.Contains(s.lost(), id) {
+					return errAgain
+				}
+				return nil
+			}))
+		}
+		lose(held[4])
+		plan, err := f.PlanRepair(f.ctx, nil)
+		f.must(err)
+		repairer := f.newClient(ClientOptions{})
+		attachCord(repairer).after = func(r *http.Request) {
+			if r.Method != http.MethodPost || r.URL.Path != "/v1/directory" {
+				return
+			}
+			if h, err := f.head(f.ctx); err == nil && h.Claim.Action == "repair" && !h.Claim.Held {
+				lose(held[3])
+			}
+		}
+		f.mustFail(repairer.Repair(f.ctx, plan, nil), nil, "went down meanwhile")
 	})
 }

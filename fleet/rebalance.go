@@ -25,6 +25,14 @@ type Rebalance struct {
 
 // PlanRebalance says what [Client.Rebalance] would do, and changes nothing.
 func (c *Client) PlanRebalance(ctx context.Context, r Rebalance) (Relocation, error) {
+	plan, err := c.planRebalance(ctx, r)
+	if err == nil {
+		plan.Blockers = append(plan.Blockers, c.rivals(ctx)...)
+	}
+	return plan, err
+}
+
+func (c *Client) planRebalance(ctx context.Context, r Rebalance) (Relocation, error) {
 	s, err := c.surveySettled(ctx)
 	if err != nil {
 		return Relocation{}, err
@@ -41,7 +49,7 @@ func (c *Client) PlanRebalance(ctx context.Context, r Rebalance) (Relocation, er
 // Rebalance gives the fleet the shape that a new one on the same hosts would have: cells, in which replicas and leaders are even.
 // It keeps the cells, and the replicas, that it can, and leaves the application's learners as they are. Groups serve throughout. If it is cut off, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
-	if plan, err := c.PlanRebalance(ctx, r); err != nil || plan.Blocked() != nil { // a refusal should not replace the claim
+	if plan, err := c.planRebalance(ctx, r); err != nil || plan.Blocked() != nil { // a refusal should not replace the claim
 		return cmp.Or(err, plan.Blocked())
 	}
 	return c.drive(ctx, "rebalance", Goal{}, r.OnEvent, func(ctx context.Context, d *driver) error {

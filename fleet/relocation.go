@@ -27,6 +27,8 @@ type Relocation struct {
 	Accept []afloat.HostID `json:"accept,omitempty"`
 	// Blockers say what else the plan has to leave undone.
 	Blockers []string `json:"blockers,omitempty"`
+
+	whole bool // it set out to replace every host that was lost, as an automatic repair does not
 }
 
 // LoadChange says how many replicas a host holds before and after a [Relocation].

@@ -28,15 +28,17 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 		return Relocation{}, fmt.Errorf("%w: leaders still hear from %s, so only its admin port is silent; mend that, or use `afloat host remove`",
 			ErrRefused, listed("host", heard))
 	}
-	return s.planRepair(s.lost(), dead), nil
+	plan := s.planRepair(s.lost(), dead)
+	plan.whole, plan.Blockers = true, append(c.rivals(ctx), plan.Blockers...)
+	return plan, nil
 }
 
 // Repair carries out a plan, but spares the hosts that have returned since it was made. It changes no other group, gives replicas to
 // no other host, and leaves the application's learners alone, except on a host that it retires. If some groups
 // cannot be repaired it repairs the others, and then returns an error that says why. It retires no host while a group of which anything is left lacks a leader.
-// It fails unless every host that was declared dead is retired.
+// It fails unless every host that was declared dead is retired, and if another host with replicas was lost meanwhile.
 func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
-	return c.drive(ctx, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
+	err := c.drive(ctx, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)
 		if err != nil {
 			return err
@@ -57,6 +59,17 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 		}
 		return errors.Join(err, now.Blocked())
 	})
+	if err != nil || !plan.whole {
+		return err
+	}
+	s, err := c.surveyAll(ctx)
+	if err != nil {
+		return err
+	}
+	if since := slices.DeleteFunc(s.lost(), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 }); len(since) > 0 {
+		return fmt.Errorf("the plan was carried out, but replicas are on %s, which went down meanwhile; run this again", listed("host", since))
+	}
+	return nil
 }
 
 // surveySettled gives the groups of a host that has only just died a moment to miss it, and to elect new leaders.

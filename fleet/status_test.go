@@ -14,6 +14,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // restingReports are those of a fleet in which every group is led by its preferred host.
@@ -148,6 +149,22 @@ func TestTheHostsToVouchForIncludeThoseThatOnlyTheDirectoryNeeds(t *testing.T) {
 	if got := s.summary().VouchFor; !slices.Equal(got, []afloat.HostID{2}) {
 		t.Errorf("a vouching is advised for hosts %v", got)
 	}
+}
+
+func TestUnequalElectionTimeoutsAreAProblem(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v2")
+		f.stop(3)
+		config := f.config(3, "v2")
+		config.ElectionTimeout = 10 * time.Second
+		a, err := Start(config, Options{Cluster: f.file})
+		f.must(err)
+		f.agents[3] = a
+		f.awaitStatus("status names the timeouts", func(st Status) bool {
+			return strings.Contains(strings.Join(st.Problems, ";"), "1s on hosts 1, 2, 10s on host 3")
+		})
+	})
 }
 
 // Host 3's disk hangs. It still answers, so host 1 goes on leading, and commits nothing.

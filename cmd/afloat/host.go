@@ -106,7 +106,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	// Saves the wait for every voter or a vouching after reboots, which was not measured. Off because an old disk can then lose
 	// writes. For disks that can never be restored, copied or mounted wrongly. See journal/design/old-and-empty-disks.md.
 	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")
-	f.DurationVar(&s.config.ElectionTimeout, "election-timeout", time.Second, "how long a silent leader is waited for")
+	f.DurationVar(&s.config.ElectionTimeout, "election-timeout", time.Second, "how long a silent leader is waited for; it must be the same on all hosts")
 	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")
 	f.IntVar(&s.config.Shards, "shards", 0, "goroutines that share the groups (default: by GOMAXPROCS)")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
@@ -130,6 +130,9 @@ func setFlagsFrom(file string, flags *pflag.FlagSet) error {
 	for name, raw := range values {
 		if flags.Changed(name) || flags.Lookup(name) == nil && flags.ParseErrorsAllowlist.UnknownFlags {
 			continue
+		}
+		if string(raw) == "null" {
+			return fmt.Errorf("%s: %q is null; give it a value, or leave it out", file, name)
 		}
 		text, list := string(raw), []string(nil) // a number or a boolean is its own text
 		if json.Unmarshal(raw, &text) != nil && json.Unmarshal(raw, &list) == nil {
