@@ -15,8 +15,8 @@ import (
 
 // A host that crashes on what a rollout has brought halts that rollout, at whatever time.
 //
-// While a driver runs, it watches the start that each host was left in. It cannot tell a crash from a kill for lack of memory, or from
-// a reboot, so it halts for all of them. Between two runs only a supervisor sees a crash, and the host repeats that as [Report.Failed].
+// While a driver runs, it watches the start that each host was left in. It cannot tell a crash from a kill or a reboot, so it halts for all
+// of them, unless the host knows that it has not crashed. Then it halts at the second, which may be for lack of memory. Between two runs only [Report.Failed] shows a crash.
 
 // crashError says that a host has started anew by itself, after the rollout had taken it to a program.
 func crashError(program string, now *Report) error {
@@ -28,6 +28,7 @@ type probation struct {
 	mu      sync.Mutex
 	reports map[afloat.HostID]*Report
 	since   map[afloat.HostID]time.Time // a survey that began earlier may show the start before
+	killed  map[afloat.HostID]bool      // those that have started anew once, without a crash
 	looked  time.Time                   // when all of them last answered
 }
 
@@ -63,6 +64,8 @@ func (r *roller) crashed(s *survey) error {
 		was, now := r.probation.reports[id], s.reports[id]
 		switch {
 		case was == nil, was.Boot == now.Boot, s.began.Before(r.probation.since[id]):
+		case now.KnowsCrashes && now.Failed == "" && now.StoreID == was.StoreID && now.identity() == was.identity() && !r.probation.killed[id]:
+			r.probation.killed[id], r.probation.reports[id], r.probation.since[id] = true, now, time.Now()
 		case now.Failed == was.name(), now.StoreID == was.StoreID && (now.identity() == was.identity() || r.command != nil):
 			r.blame(id)
 			return crashError(was.name(), now)
@@ -133,17 +136,16 @@ func (a *Agent) recallFailure() {
 	note, _ := a.host.Storage().Note(failedNote) // as a rule there is none
 	if failed, ok := strings.CutPrefix(string(note), own); ok {
 		a.options.Failed = failed
+	} else if len(note) > 0 {
+		a.forgetFailure()
 	}
 }
 
-// drainOnOrder drains the host. A driver does that only to restart it, and the next start is then not to repeat a failure.
-func (a *Agent) drainOnOrder(ctx context.Context, o order) error {
-	if o.Epoch != 0 && a.options.Failed != "" {
-		if err := a.host.Storage().SaveNote(failedNote, nil); err != nil {
-			a.log.Warn("the next start will still say that a release has failed", "err", err)
-		}
+// forgetFailure is for a host that is stopped on purpose, or that has come up as another build.
+func (a *Agent) forgetFailure() {
+	if err := a.host.Storage().SaveNote(failedNote, nil); err != nil {
+		a.log.Warn("a later start may still say that a release has failed", "err", err)
 	}
-	return a.drain(ctx)
 }
 
 // revived reports whether a host runs a program again that its supervisor has seen crash.
@@ -157,7 +159,7 @@ func (r *Report) fellBack(goal Goal) bool {
 // crashAdvice says what a host's supervisor has seen, and what to do. It is for a host whose Failed is set.
 func (r *Report) crashAdvice() string {
 	if r.revived() {
-		return fmt.Sprintf("host %d has crashed on %s, and was started on it again; read its log. If %[2]s is not at fault, run `afloat rollout restart --hosts %[1]d`", r.ID, r.Failed)
+		return fmt.Sprintf("host %d has crashed on %s, and was started on it again; read its log. If %[2]s is not at fault, run `afloat rollout restart --hosts %[1]d`, or stop and start it by hand", r.ID, r.Failed)
 	}
 	return fmt.Sprintf("host %d has failed on %s, and runs %s instead; read its log. To try %[2]s there again, run the rollout with `--hosts %[1]d`", r.ID, r.Failed, r.name())
 }

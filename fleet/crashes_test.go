@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -132,7 +134,8 @@ func TestACrashOnANewBackendBlocksTheRolloutAlsoAfterAReboot(t *testing.T) {
 		canary := []afloat.HostID{2}
 		f.must(f.Forward(f.ctx, Rollout{To: Goal{Backend: "pebble"}, Hosts: canary}))
 		for _, told := range []string{"v2", ""} {
-			f.crash(2, "v2", told)
+			f.killWithItsNote(2)
+			f.must(f.startInstead(2, "v2", told))
 			f.awaitHealth()
 			if plan, err := f.PlanForward(f.ctx, Rollout{}); err != nil || !strings.Contains(fmt.Sprint(plan.Blockers), "host 2 has crashed") {
 				t.Errorf("after a start that was told of %q, the plan is\n%s%v", told, plan, err)
@@ -183,4 +186,47 @@ func TestTheCanaryHoldsAGroup(t *testing.T) {
 			f.must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{2}}))
 		}
 	})
+}
+
+// killWithItsNote stops a host, and leaves its note of a failure as a kill would.
+func (f *testFleet) killWithItsNote(id afloat.HostID) {
+	path := filepath.Join(f.config(id, "v1").Dir, "notes", failedNote)
+	note, err := os.ReadFile(path)
+	if f.stop(id); err == nil {
+		f.must(os.WriteFile(path, note, 0o600))
+	}
+}
+
+func TestACrashIsForgottenAtAnOrderlyStopAndUnderAnotherBuild(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 1, 1, 1, "v2")
+		for name, meanwhile := range map[string]func(){
+			"an orderly stop": func() {},
+			"another build":   func() { f.killWithItsNote(1); f.must(f.start(1, "v1")) },
+		} {
+			f.crash(1, "v2", "v2")
+			meanwhile()
+			f.stop(1)
+			f.must(f.start(1, "v2"))
+			if r, err := f.agent(1).Report(f.ctx); err != nil || r.Failed != "" {
+				t.Errorf("after %s, the host says that %q has failed; %v", name, r.Failed, err)
+			}
+		}
+	})
+}
+
+func TestAHostThatKnowsThatItHasNotCrashedHaltsARolloutAtItsSecondKill(t *testing.T) {
+	r, err := newRoller(&driver{}, course{action: actionForward}, Rollout{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.watch(soundFleet().reports[1])
+	for _, boot := range []uint64{1, 1, 2} {
+		s := soundFleet()
+		s.reports[1].KnowsCrashes, s.reports[1].Boot = true, boot
+		if err := r.crashed(s); (err != nil) != (boot == 2) {
+			t.Errorf("after %d kills, the driver says %v", boot, err)
+		}
+	}
 }

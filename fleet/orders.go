@@ -62,7 +62,7 @@ func (a *Agent) mountOrders() {
 		mount("storage/"+path, a.alone(a.fenced(act)))
 	}
 	for path, act := range map[string]action{
-		"drain":   a.drainOnOrder,
+		"drain":   func(ctx context.Context, _ order) error { return a.drain(ctx) },
 		"undrain": func(ctx context.Context, _ order) error { return a.host.Undrain(ctx) },
 		"vouch":   func(ctx context.Context, _ order) error { return a.host.Vouch(ctx) },
 		"restart": a.restart,

@@ -8,7 +8,7 @@ import (
 )
 
 // SupervisorFilesEnv has a JSON object with the [ProgramFile] of each of the supervisor's releases, as it was when
-// that release was last started. Of one that was never started it has only the path.
+// that release was last started, or else when the supervisor was.
 const SupervisorFilesEnv = "AFLOAT_RELEASE_FILES"
 
 // ProgramFile is a program's file as it was at one time.

@@ -87,12 +87,24 @@ func (a *Agent) askIfCountedOn(ctx context.Context) error {
 		return !p.Has(self) || p.Group == DirectoryGroup && s.leads[p.Group] == nil
 	})
 	for _, p := range groups {
-		if i := slices.IndexFunc(p.Hosts, func(other afloat.HostID) bool { return s.isCut(self, other) }); i >= 0 {
-			return fmt.Errorf("the host is not connected to host %d", p.Hosts[i])
+		if cut := s.missedBy(self, s.leads[p.Group]); len(cut) > 0 {
+			return fmt.Errorf("the host is not connected to %s", listed("host", cut))
 		}
 	}
 	if len(groups) == 0 {
 		return nil
 	}
 	return s.countedOn(self, groups)
+}
+
+// missedBy returns the sound voters that a host is cut from, if it would reach no majority once any other voter had stopped. lead may be nil.
+func (s *survey) missedBy(host afloat.HostID, lead *Replica) []afloat.HostID {
+	if lead == nil {
+		return nil
+	}
+	cut := slices.DeleteFunc(slices.Clone(lead.Voters), func(other afloat.HostID) bool { return !s.isCut(host, other) || s.unreliable(lead, other) != "" })
+	if len(lead.Voters)-len(cut)-1 > len(lead.Voters)/2 {
+		return nil
+	}
+	return cut
 }

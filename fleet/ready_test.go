@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
@@ -44,4 +45,16 @@ func TestAnEmptiedHostIsNotReadyUntilItsGroupsCanCountOnIt(t *testing.T) {
 		f.accept(2, 3)
 		f.awaitReady(3)
 	})
+}
+
+func TestAHostIsNotUnreadyForAPeerThatIsCutOffFromItsLeaderToo(t *testing.T) {
+	s := soundFleet()
+	s.reports[2].Unreachable = []afloat.HostID{3}
+	if got := s.missedBy(2, s.leads[1]); !slices.Equal(got, []afloat.HostID{3}) {
+		t.Errorf("with one link cut, host 2 misses %v", got)
+	}
+	s.leads[1].Unhealthy = []afloat.HostID{3}
+	if got := s.missedBy(2, s.leads[1]); len(got) > 0 {
+		t.Errorf("with host 3 cut off, host 2 misses %v", got)
+	}
 }

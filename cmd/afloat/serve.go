@@ -86,7 +86,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	agent, err := fleet.Start(s.config, fleet.Options{
 		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin,
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
-		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failed,
+		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failed, KnowsCrashes: true,
 	})
 	if err != nil {
 		return supervisor.NotStarted(err)

@@ -71,7 +71,7 @@ func Run(ctx context.Context, o Options) error {
 		if whole, err := filepath.Abs(r.Path); err == nil && strings.ContainsRune(r.Path, filepath.Separator) { // the host may change its working folder
 			r.Path = whole
 		}
-		o.files[r.Name] = fleet.ProgramFile{Path: r.Path}
+		o.files[r.Name] = fleet.ProgramFile{Path: r.Path}.Now()
 	}
 	release, err := o.first()
 	if err != nil {

@@ -165,3 +165,10 @@ func TestAnUnfitReleaseYieldsToTheNextWhoseFileExists(t *testing.T) {
 		t.Errorf("it started %s (%v)", s.read("starts"), err)
 	}
 }
+
+func TestAHostIsToldOfTheFilesOfReleasesThatThisSupervisorHasNotStarted(t *testing.T) {
+	s := newStage(t, `echo "$AFLOAT_RELEASE_FILES" >told; echo up >&3`, "")
+	if err := Run(t.Context(), s.Options); err != nil || strings.Count(s.read("told"), `"size"`) != 2 {
+		t.Errorf("the host was told %s (%v)", s.read("told"), err)
+	}
+}
