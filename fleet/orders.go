@@ -88,6 +88,9 @@ func (a *Agent) mountOrders() {
 }
 
 func (a *Agent) recoverGroup(ctx context.Context, o order) error {
+	if o.Group == DirectoryGroup && a.offered.Load() != nil { // otherwise the command has no copy to go by but this replica's
+		a.rebuiltDirectory.Store(true)
+	}
 	if o.Incarnation == 0 {
 		return a.host.Group(o.Group).Recover(ctx)
 	}

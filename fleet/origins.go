@@ -86,6 +86,32 @@ func (a *Agent) noteOrigin(ctx context.Context, group afloat.GroupID, next afloa
 	return a.host.Storage().SaveNote(originNote(group), data)
 }
 
+// publish takes each version of the directory from this host's own replica. It does not block.
+func (a *Agent) publish(dir *Directory) {
+	if !a.rebuiltDirectory.Load() {
+		a.offer(dir)
+		return
+	}
+	a.unchecked.Store(dir)
+	nudge(a.news)
+}
+
+// offerChecked drops a version that comes from an unfinished recovery. That applies entries which were not committed, under the old
+// history's name. If the old history goes on after all, it gives the same version to another directory.
+func (a *Agent) offerChecked() {
+	if dir := a.unchecked.Swap(nil); dir != nil {
+		st, err := a.host.Group(DirectoryGroup).Status(a.ctx)
+		if err == nil && st.Incarnation == dir.Incarnation && isUsable(&st) || a.offered.Load() == nil {
+			a.offer(dir)
+		}
+	}
+}
+
+// isUsable reports whether a replica runs, or only waits for the record.
+func isUsable(st *afloat.GroupStatus) bool {
+	return st.Stopped == "" || strings.Contains(st.Stopped, unrecorded)
+}
+
 // candidate is a replica that a group could be recovered from.
 type candidate struct {
 	host      afloat.HostID
@@ -97,10 +123,7 @@ type candidate struct {
 // history returns the one whose log the candidate counts for.
 func (c *candidate) history() afloat.Incarnation { return cmp.Or(c.origin.From, c.status.Incarnation) }
 
-// usable reports whether the replica runs, or only waits for the record.
-func (c *candidate) usable() bool {
-	return c.status.Stopped == "" || strings.Contains(c.status.Stopped, unrecorded)
-}
+func (c *candidate) usable() bool { return isUsable(c.status) }
 
 // mayLack reports whether the origin of a survivor is unknown, and a replica of an earlier history may have gone beyond it.
 // The survivor may then have served too, before its record was lost, so neither can be preferred.

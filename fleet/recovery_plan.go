@@ -183,8 +183,7 @@ func (d *Directory) isCutOff(id afloat.HostID, st *afloat.GroupStatus) bool {
 
 // leadsAlone reports whether a host's replica is its group's only member, and leads it or is about to, as just after it was rebuilt.
 func leadsAlone(id afloat.HostID, st *afloat.GroupStatus) bool {
-	sound := st.Stopped == "" || strings.Contains(st.Stopped, unrecorded)
-	return len(st.Members) == 1 && (st.Leader == id || st.Members[0].Host == id && st.Standing == standingProven && sound)
+	return len(st.Members) == 1 && (st.Leader == id || st.Members[0].Host == id && st.Standing == standingProven && isUsable(st))
 }
 
 // survivors returns the replicas that some hosts hold of a group. Every one of

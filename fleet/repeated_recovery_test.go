@@ -311,3 +311,50 @@ func TestARecoveryRefillsTheLearnerOfAMoveThatWasCutOff(t *testing.T) {
 		f.awaitHealth()
 	})
 }
+
+// Host 1 leads the directory as hosts 2 and 3 die, and takes a command that is never committed. Its recovery applies that, and is cut off.
+func TestAnAbandonedRecoveryOfTheDirectoryLeavesNoChangeInAnyCopy(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startApart(t)
+		f.awaitStatus("host 1 leads", func(st Status) bool { return st.DirectoryLeader == 1 })
+		f.stop(2, 3)
+		ctx, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+		defer cancel()
+		_, _ = f.agent(1).propose(ctx, command{Op: opEnrol, Host: f.describe(8, "a")})
+		f.recoverAndBeKilled(f.planRecovery(DirectoryGroup, 2, 3))
+		f.stop(1)
+		f.startOld(1, 2, 3)
+		if hosts := f.awaitHealth().Hosts; len(hosts) != 7 {
+			t.Fatalf("the fleet has %d hosts", len(hosts))
+		}
+	})
+}
+
+// rebootInRegrowth returns a fleet whose group 1 was recovered on host 6, and whose second voter, host 7, has then rebooted.
+func rebootInRegrowth(t *testing.T) *testFleet {
+	t.Helper()
+	f := startApart(t)
+	f.countTo(1, 6)
+	f.stop(4, 5)
+	f.must(errors.Join(f.Recover(f.ctx, f.planRecovery(1, 4, 5)), f.AddReplica(f.ctx, 1, 7)))
+	f.stop(7)
+	f.awaitStatus("host 6 has stepped down", func(st Status) bool { return st.Groups.Leaderless == 1 })
+	f.must(os.RemoveAll(f.config(7, "v1").RuntimeDir))
+	f.startOld(7)
+	return f
+}
+
+func TestARecoveryThatARebootHasStoppedIsFinishedAsStatusAdvises(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := rebootInRegrowth(t)
+		f.awaitStatus("status offers a vouching", func(st Status) bool {
+			return strings.Contains(st.Next, "host 7 were not restored from a backup since they last ran")
+		})
+		f.must(f.Vouch(f.ctx, 7))
+		f.expectCount(1)
+		f.must(f.repair(4, 5))
+		f.awaitHealth()
+	})
+}

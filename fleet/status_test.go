@@ -76,7 +76,7 @@ func TestVouchingIsAdvisedOnlyForStoresThatSomeGroupStillCountsOn(t *testing.T) 
 		replaced [2]afloat.HostID // in groups 1 and 2
 		want     string
 	}{
-		"by every group": {[2]afloat.HostID{2, 2}, "disks of hosts 3, 4, 5 were not restored from a backup, and no copy of them has run, run `afloat host vouch --host 3,4,5`\n"},
+		"by every group": {[2]afloat.HostID{2, 2}, "disks of hosts 3, 4, 5 were not restored from a backup since they last ran, and no copy of them has run, run `afloat host vouch --host 3,4,5`\n"},
 		"by one group":   {[2]afloat.HostID{2, 3}, "Only some of those groups need hosts 2, 3;"},
 	} {
 		dir := Cluster{Hosts: hostsIn(5, 5), Groups: 2}.draft().next()

@@ -129,7 +129,7 @@ func TestARollingRebootWithoutVolumesLosesNoWrite(t *testing.T) {
 		r.check(r.Start(r.ctx, h.ID, ""))
 	}
 	// The volumes of hosts 1 and 2 have lost their seats, and the other three have rebooted.
-	r.awaitStatusText("if the disks of hosts 3, 4, 5 were not restored from a backup, and no copy of them has run, run `afloat host vouch --host 3,4,5`")
+	r.awaitStatusText("if the disks of hosts 3, 4, 5 were not restored from a backup since they last ran, and no copy of them has run, run `afloat host vouch --host 3,4,5`")
 	r.expectNoBalance(client)
 	for _, id := range []afloat.HostID{3, 4, 5} {
 		r.operate("host vouch", "--host", id)

@@ -1,0 +1,14 @@
+# fleet-42: two recoveries that know nothing of each other are ordered by their clocks, and can tie
+
+Open.
+
+**Found by** the design of [ordered histories](../../design/ordered-histories.md).
+
+**How it shows.** Without package `fleet`, or after a restore of the directory while every host that knew is down, a second recovery whose clock is behind gets the lower incarnation.
+
+**No fix of the order.** Take two runs that differ only in which survivor went first, with the clocks shifted to match. Each survivor sees the same in both, so it chooses the same incarnation, and one of the runs has the wrong order.
+Only a record that both reach tells them apart. `RecoverAs` and the fleet's reservations are that.
+
+**The tie** needs the same host, or logs with different members, within the same few seconds. All 64 bits of an incarnation are taken, on disk and in both dialects, so a tie-breaker needs a new level, and would not help a group below it.
+
+**The test.** `TestTheLaterOfTwoRecoveriesThatKnowNothingOfEachOtherCounts` is expected to fail.
