@@ -45,9 +45,11 @@ type applyJob struct {
 	// applied, or the shard once it has waited for too long. Each read belongs to whoever counts it in
 	// readsAnswered, since any one query may hang.
 	winners       []*Proposal
-	reads         []Read
+	reads         []waitingRead
 	answered      atomic.Bool
 	readsAnswered atomic.Int64
+	// yields tells the job to leave its remaining reads for a later one, since entries wait for the machine.
+	yields atomic.Bool
 	// outcomes has one element for each of the winners.
 	outcomes  []machine.Outcome
 	startedAt time.Duration
@@ -197,7 +199,10 @@ func (j *applyJob) runQueries() {
 		if !j.readsAnswered.CompareAndSwap(int64(i), int64(i+1)) {
 			return
 		}
-		j.replica.shard.answerRead(&j.reads[i], Result{Data: data, Index: m.Applied()}, err)
+		j.replica.shard.answerRead(&j.reads[i].Read, Result{Data: data, Index: m.Applied()}, err)
+		if j.yields.Load() && j.fault == nil {
+			return
+		}
 	}
 }
 
@@ -222,6 +227,13 @@ func (j *applyJob) dropCapture() {
 		var unwanted taking
 		unwanted.cancelled.Store(true)
 		_ = j.captured(&unwanted)
+	}
+}
+
+// cutQueriesShort has a job that has run for a beat leave its remaining reads, if entries have been committed behind it.
+func (r *replica) cutQueriesShort() {
+	if j := &r.job; j.replica != nil && r.shard.host.Elapsed(raft.Beat, j.startedAt) && r.node.Commit() > r.applied+uint64(len(j.entries)) {
+		j.yields.Store(true)
 	}
 }
 
@@ -250,6 +262,14 @@ func (j *applyJob) Finish() {
 		r.writeSnapshot(j.captured)
 	} else if j.checksum {
 		r.hashState(j.captured)
+	}
+	switch {
+	case r.gone:
+		j.abandon(ErrNoReplica)
+	case r.failure != nil:
+		j.abandon(r.refusal())
+	default:
+		r.takeBackReads(j.reads[j.readsAnswered.Load():])
 	}
 	fault, upTo := j.fault, r.applied+uint64(len(j.entries))
 	*j = applyJob{winners: emptied(j.winners), reads: emptied(j.reads), outcomes: emptied(j.outcomes)}

@@ -37,7 +37,7 @@ func (r *replica) startQueries() {
 		return
 	}
 	for _, q := range r.readyReads(r.applied, r.shard.host.Limits.Queries-len(r.queries)-len(r.overlapped), nil) {
-		j := &queryJob{replica: r, querier: r.queryable, read: q, index: r.applied, startedAt: r.shard.host.Now}
+		j := &queryJob{replica: r, querier: r.queryable, read: q.Read, index: r.applied, startedAt: r.shard.host.Now}
 		j.read.Context, j.cancel = context.WithCancel(q.Context)
 		r.queries = append(r.queries, j)
 		r.jobStarted()

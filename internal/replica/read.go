@@ -56,7 +56,7 @@ func (s *Shard) Read(q Read) {
 
 // readyReads takes up to limit of the reads that may be answered once an index is applied.
 // A linearizable one also waits until the log has borne out the state machine's own files.
-func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
+func (r *replica) readyReads(applied uint64, limit int, ready []waitingRead) []waitingRead {
 	if len(r.reads) == 0 || r.node.Standing() == backend.Stale {
 		return ready
 	}
@@ -68,7 +68,7 @@ func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
 		}
 		if w.question == 0 && w.index <= applied && (w.Stale || r.kept.Index <= applied) && len(ready) < limit {
 			r.charge(-w.Bytes())
-			ready = append(ready, w.Read)
+			ready = append(ready, w)
 		} else {
 			waiting = append(waiting, w)
 		}
@@ -76,6 +76,14 @@ func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
 	clear(r.reads[len(waiting):])
 	r.reads = waiting
 	return ready
+}
+
+// takeBackReads puts the reads that a job has left at the head of the queue.
+func (r *replica) takeBackReads(left []waitingRead) {
+	for i := range left {
+		r.charge(left[i].Bytes())
+	}
+	r.reads = slices.Insert(r.reads, 0, left...)
 }
 
 func (r *replica) expireReads() {
