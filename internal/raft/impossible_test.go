@@ -81,3 +81,16 @@ func TestOldDisksAndARemovedVoterThatKnowNoOtherHostLoseNoWrite(t *testing.T) {
 	w := outgrownWithoutHost3(t, 1, 2, 3)
 	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
 }
+
+// Likewise, but all three are put back, and are a minority of the seven voters that the group has by then.
+func TestThreeOldDisksOfSevenThatKnowNoOtherHostLoseNoWrite(t *testing.T) {
+	w := threeOf(t, 7)
+	old := w.savedOn(1, 2, 3, 4, 5, 6, 7)
+	for host := id(4); host <= 7; host++ {
+		_, _ = w.addVoter(host)
+	}
+	for host := id(1); host <= 3; host++ {
+		w.restore(host, old[host])
+	}
+	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
+}

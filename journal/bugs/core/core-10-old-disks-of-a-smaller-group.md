@@ -50,3 +50,10 @@ After a blackout each host dials every other. A group with a dead voter cannot g
 **What is left.** Host 3 is removed while it is down. The group grows onto hosts that joined the cluster after the disks were copied. Host 3 is started again just as hosts 1 and 2 are put back, and no newer host reaches them.
 The three then have the bytes, and get the messages, of a whole cluster of three after a blackout. So a rule that stops them either stops that cluster too, or forbids a group ever to grow once it has replaced a dead voter.
 `TestOldDisksAndARemovedVoterThatKnowNoOtherHostLoseNoWrite` is expected to fail.
+
+**Attack.** An independent test on real processes found three things.
+
+- What is left is wider than that. It needs no removal if all three first disks are put back after the group has grown to seven (`TestThreeOldDisksOfSevenThatKnowNoOtherHostLoseNoWrite`, expected to fail).
+  It also covers three that know one newer voter, if that is the silent host which the roll call skips. The argument is the same: each is a whole cluster after a blackout, in the second case with one dead spare.
+- At level 1 the fleet could not replace one of two dead voters of five, since it removed that one first and could not grow back. It now promotes first there (`TestOneOfTwoDeadVotersOfFiveIsReplacedWithoutJointConsensus`).
+- Two spare hosts that stay away after a blackout stop every group until a vouching. That is the cost above. If every leader made growth wait, two could be skipped, but a leader of 93481c62 does not.
