@@ -40,7 +40,9 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	} else {
 		note(replicaID{}, s.mismatch())
 		for _, id := range sortedKeys(s.reports) {
-			note(replicaID{host: id}, c.earlierCrash(s.dir.Rollout, s.reports[id]))
+			if r := s.reports[id]; !r.fellBack(c.goal) || !s.triesAgain(c) {
+				note(replicaID{host: id}, c.earlierCrash(s.dir.Rollout, r))
+			}
 		}
 		for _, id := range hosts {
 			if s.reports[id] == nil {

@@ -171,11 +171,17 @@ func (c course) earlierCrash(open *Ends, r *Report) error {
 		return nil
 	}
 	goesOn := open != nil && open.To == c.goal && (open.Stage == GoingForward || open.Stage == WentForward)
-	if r.revived() && c.isNew(r) ||
+	copies := r.runs(c.goal) && c.ends.migrates(r.ID) && r.Storage.Target == c.goal.Backend
+	if r.revived() && (c.isNew(r) || copies) ||
 		r.fellBack(c.goal) && goesOn && !slices.Contains(c.only, r.ID) && !slices.Contains(c.culprits, r.ID) {
 		return errors.New(r.crashAdvice())
 	}
 	return nil
+}
+
+// triesAgain reports whether the operator has named only hosts that have fallen back. Others that have do not stand in their way.
+func (s *survey) triesAgain(c course) bool {
+	return len(c.only) > 0 && !slices.ContainsFunc(c.only, func(id afloat.HostID) bool { return !s.reports[id].fellBack(c.goal) })
 }
 
 // culprits returns the hosts for whose failure the claim's driver has halted. c may be nil.

@@ -230,3 +230,30 @@ func TestAHostThatKnowsThatItHasNotCrashedHaltsARolloutAtItsSecondKill(t *testin
 		}
 	}
 }
+
+func TestACrashDuringTheCopyToANewBackendHaltsTheRollout(t *testing.T) {
+	c := course{action: actionForward, goal: Goal{"v2", "pebble"}, ends: &Ends{From: Goal{"v2", "flat"}, To: Goal{"v2", "pebble"}}}
+	r := soundFleet().reports[1]
+	r.Failed, r.Storage.Authority = "v2", "flat"
+	if err := c.earlierCrash(c.ends, r); err != nil {
+		t.Errorf("before the copy: %v", err)
+	}
+	r.Storage.Target = "pebble"
+	mustFail(t, c.earlierCrash(c.ends, r), nil, "host 1 has crashed")
+}
+
+func TestEachOfTwoHostsThatHaveFallenBackCanBeTriedAgain(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v1")
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}, Hosts: []afloat.HostID{1, 2}}))
+		for _, id := range []afloat.HostID{1, 2} {
+			f.crash(id, "v1", "v2")
+			f.awaitHealth()
+		}
+		plan, err := f.PlanForward(f.ctx, Rollout{Hosts: []afloat.HostID{1, 3}})
+		f.must(err)
+		f.mustFail(plan.Blocked(), ErrRefused, "host 2 has failed")
+		f.must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{1}}))
+	})
+}

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 	"strings"
+
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/buildinfo"
 )
 
 // A rollout must halt for a host that has crashed, but a supervisor of 93481c62, or the operator's own tooling, revives it and says nothing.
@@ -13,17 +17,31 @@ import (
 
 func crashOutputIn(store string) string { return filepath.Join(store, "notes", "crash.txt") }
 
-// hasCrashed reports whether the last start of a store was by this program, and ended in a crash. Every start writes STORE.
-func hasCrashed(store, program string) bool {
+// lastCrash returns the name and the build of the program that last started a store, if that start ended in a crash. Every start writes STORE.
+func lastCrash(store string) (name, build string) {
 	text, unread := os.ReadFile(crashOutputIn(store))
 	ended, unseen := os.Stat(crashOutputIn(store))
 	started, err := os.Stat(filepath.Join(store, "STORE"))
-	report, own := strings.CutPrefix(string(text), program+"\n")
-	return errors.Join(unread, unseen, err) == nil && own && report != "" && !started.ModTime().After(ended.ModTime())
+	program, report, _ := strings.Cut(string(text), "\n")
+	if errors.Join(unread, unseen, err) != nil || report == "" || started.ModTime().After(ended.ModTime()) {
+		return "", ""
+	}
+	name, build, _ = strings.Cut(program, " ")
+	return name, build
+}
+
+// failedBefore returns the value for [fleet.Options.Failed] of a program with this name. The crash of another build under
+// the same name says nothing of this one. A supervisor knows better than the store whether it has given up another name.
+func failedBefore(store, name string, supervisor *fleet.Supervisor) string {
+	crashed, build := lastCrash(store)
+	if crashed == name && build != buildinfo.Name() || crashed != name && supervisor != nil {
+		crashed = ""
+	}
+	return cmp.Or(supervisor.Failed(), crashed)
 }
 
 // recordCrashes lasts until [stopRecordingCrashes].
-func recordCrashes(store, program string) error {
+func recordCrashes(store, name string) error {
 	if err := os.MkdirAll(filepath.Dir(crashOutputIn(store)), 0o700); err != nil {
 		return err
 	}
@@ -31,7 +49,7 @@ func recordCrashes(store, program string) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteString(program + "\n")
+	_, err = f.WriteString(name + " " + buildinfo.Name() + "\n")
 	return errors.Join(err, debug.SetCrashOutput(f, debug.CrashOptions{}), f.Close())
 }
 

@@ -78,15 +78,11 @@ func serve(ctx context.Context, s hostSettings) error {
 		stop()
 	}
 	supervisor := fleet.Supervised()
-	name, failed := cmp.Or(os.Getenv(fleet.SupervisorRunningEnv), s.config.Release.Name), supervisor.Failed()
-	program := name + " " + buildinfo.Name()
-	if hasCrashed(s.config.Dir, program) {
-		failed = cmp.Or(failed, name)
-	}
+	name := cmp.Or(os.Getenv(fleet.SupervisorRunningEnv), s.config.Release.Name)
 	agent, err := fleet.Start(s.config, fleet.Options{
 		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin,
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
-		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failed, KnowsCrashes: true,
+		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failedBefore(s.config.Dir, name, supervisor), KnowsCrashes: true,
 	})
 	if err != nil {
 		return supervisor.NotStarted(err)
@@ -98,7 +94,7 @@ func serve(ctx context.Context, s hostSettings) error {
 
 	log := s.config.Logger.With("host", s.config.ID)
 	defer stopRecordingCrashes()
-	if err := recordCrashes(s.config.Dir, program); err != nil {
+	if err := recordCrashes(s.config.Dir, name); err != nil {
 		log.Warn("a crash would not be recorded in the store", "err", err)
 	}
 	log.Info("serving", "release", s.config.Release.Name, "build", buildinfo.Name(), "client", s.self.Client, "admin", s.self.Admin)
