@@ -200,6 +200,11 @@ func (f *Flight) Land(reply []byte, index uint64, leader afloat.HostID) {
 	q, l := f.queue, f.lane
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if l == nil && f.Reads() {
+		if q.charge(f.head, -f.head.expected); reply[0] != '-' {
+			q.large.note(f.Entry, len(reply))
+		}
+	}
 	// The size of a read's reply is known only now. Dropping it undoes nothing.
 	large := f.Reads() && len(reply) > requestBytes
 	noRoom := large && !q.limits.hasRoom(q.heldBytes, len(reply))

@@ -47,6 +47,7 @@ type request struct {
 	leader    afloat.HostID
 	repeats   int // how many more commands get its reply
 	heldBytes int
+	expected  int // of those, the bytes for a reply that has not come yet
 	lane      *lane
 	next      *request
 	flight    *Flight // the space for its flight, if it is tagged
@@ -90,6 +91,7 @@ type queue struct {
 	closures closures
 	guard    guard
 	backlog  backlog
+	large    largeValues
 
 	resting    bool // the reader waits for the first byte of a command
 	midRecord  bool // and a part of the TLS record that brings it has come
@@ -258,6 +260,10 @@ func (q *queue) addTagged(r *request) *Flight {
 	if q.enter(r); r.reply != nil {
 		q.settle(r, r.reply)
 		return nil
+	}
+	if r.Reads() {
+		r.expected = q.large.expect(r.Entry)
+		q.charge(r, r.expected)
 	}
 	*r.flight = q.flightOf(nil, r, r.arrived)
 	return r.flight

@@ -1,0 +1,74 @@
+//go:build known_failures
+
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+func TestAWriteOfIORedisWhoseConnectionBreaksRunsOnce(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		_, door := s.door()
+		_ = s.network.terminal(t, door).named("ioredis").send("INCR a").Close()
+		time.Sleep(50 * time.Millisecond)
+		s.network.terminal(t, door).named("ioredis").send("INCR a").expect("")
+		s.terminal(1).send("GET a").expect("$1", "1")
+	})
+}
+
+func TestAPipelineThatOnlyBeginsLikeABrokenOneRuns(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		_, door := s.door()
+		head := slices.Repeat([]string{"INCR a"}, 100)
+		_ = s.network.terminal(t, door).send(head...).sendSlowly([]string{"IN"}).Close()
+		time.Sleep(10 * time.Second)
+		s.network.terminal(t, door).send(append(head, "SET b 1")...).expect(":")
+	})
+}
+
+func TestOneCallersMistakeDoesNotRefuseAnotherCallerOfItsSlot(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.atNewDoor().named("ioredis").send("EXPIRE b 5").expect("-ERR unknown").send("GET b").expect("$-1")
+	})
+}
+
+func TestALongPipelineOfGoRedisGetsNoError(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const adds = 1000
+		s.slowDown()
+		s.atNewDoor().goRedis("9.24.0").send(slices.Repeat([]string{"INCR b"}, adds)...).expect(slices.Repeat([]string{":"}, adds)...)
+	})
+}
+
+func TestAnMSetBelowItsLevelIsRefusedThoughItsHostRestarts(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		c := s.atNewDoor().send("MSET b 1")
+		s.next().fail(afloat.ErrUnknown)
+		s.next().fail(afloat.ErrLevel)
+		c.expect("-FEATURE")
+	})
+}
+
+func TestAGroupRemembersAClientThoughSevenOthersNeverSayDone(t *testing.T) {
+	s := newService(t, ServerOptions{})
+	const pay = "ONCE 8412 1 0 0 INCRBY {a}balance 100"
+	c := dialTerminal(t, s.topology.Hosts[s.topology.Groups[s.topology.IndexOf(Slot("a"))].Members[0]]).send(pay).expect(":100")
+	for client := 1; client <= 7; client++ {
+		for low := 1; low < 10_000; low += 1000 {
+			var writes []string
+			for seq := low; seq < low+1000; seq++ {
+				writes = append(writes, fmt.Sprintf("TAG %d ONCE %d %d 0 0 INCR {a}count", seq, client, seq))
+			}
+			c.send(writes...).expect(slices.Repeat([]string{"*4", ":", ":", ":", ""}, len(writes))...)
+		}
+	}
+	c.send(pay).expect(":100")
+}
