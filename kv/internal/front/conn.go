@@ -154,7 +154,7 @@ func (c *conn) serve() {
 	writer.Wait()
 	if !errors.Is(err, errMoved) {
 		unsent := c.hasUnsent()
-		c.linger(end == stillOpen && (unsent || c.Library.shared() || c.mayBeIORedis()))
+		c.linger(unsent && !c.queue.lastTagged)
 		if unsent { // Otherwise only the close itself can be unacknowledged now.
 			end = halfClosed
 		}
@@ -262,14 +262,15 @@ func (c *conn) reserve(bytes int) bool {
 // linger takes in what the client still sends. Closing a socket with unread
 // input resets it, which can destroy replies that are on their way.
 //
-// A stop waits longer if patient is set. A Node client whose event loop is busy writes before it reads, and drops its unread replies at a reset.
-// It closes once it has read them, whereas a pool's idle connection never would.
-func (c *conn) linger(patient bool) {
+// A stop waits longer while replies are unsent, and for a Node client. If its event loop is busy, that writes
+// before it reads, and drops its unread replies at a reset. It closes once it has read them, whereas a pool's idle connection never would.
+func (c *conn) linger(unsent bool) {
 	half, ok := c.stream.(interface{ CloseWrite() error })
 	for again := ok && half.CloseWrite() == nil; again; {
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
 		_, err := io.Copy(io.Discard, c.socket)
 		d := c.front.departure.Load()
+		patient := unsent && c.hasUnsent() || c.Library.shared() || c.mayBeIORedis()
 		again = patient && errors.Is(err, os.ErrDeadlineExceeded) && d != nil && d.lingers()
 	}
 }
