@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -128,8 +129,19 @@ func (c *candidate) usable() bool { return isUsable(c.status) }
 // mayLack reports whether the origin of a survivor is unknown, and a replica of an earlier history may have gone beyond it.
 // The survivor may then have served too, before its record was lost, so neither can be preferred.
 func (c *candidate) mayLack(d *Directory, other *candidate) bool {
-	ours, theirs := c.origin.Last, other.origin.Last
-	return c.origin.From == 0 && d.Recoveries.Replaces(c.status.Group, c.history(), other.history()) && (theirs.Index > ours.Index || theirs.Term > ours.Term)
+	return c.origin.From == 0 && d.Recoveries.Replaces(c.status.Group, c.history(), other.history()) && other.goesBeyond(c) &&
+		!slices.Contains(d.Recoveries[reservations], other.outrankedBy(c.status.Incarnation))
+}
+
+// goesBeyond reports whether a log looks newer than another by its index or its term. That of a deposed leader may, and yet be older.
+func (c *candidate) goesBeyond(other *candidate) bool {
+	return c.origin.Last.Index > other.origin.Last.Index || c.origin.Last.Term > other.origin.Last.Term
+}
+
+// outrankedBy returns the mark that a run leaves beside its reservation, if it has found this log older than its survivor's though it goes
+// beyond that. Later plans then need no note of the survivor's. The mark is a checksum with epoch 0, so it replaces no incarnation.
+func (c *candidate) outrankedBy(run afloat.Incarnation) afloat.Incarnation {
+	return afloat.Incarnation(crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %d", run, c.history(), c.origin.Last.Term, c.origin.Last.Index)))
 }
 
 // compareLogs is positive if a has the better log to keep. Positions can be compared only within one history.

@@ -51,6 +51,7 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 	best := firstOf(ranked, (*candidate).usable)
 	if best != nil {
 		r.keep(best)
+		r.longer = slices.DeleteFunc(slices.Clone(ranked), func(c *candidate) bool { return !c.goesBeyond(best) })
 	}
 	r.sortHosts(p, best)
 	return r, cmp.Or(r.needless(s, views), s.declaredDead(r, dead), r.checkUnheard(best), r.checkNewest(ranked, best), r.checkNoMajority(ranked, best))
@@ -121,7 +122,13 @@ func (r *Recovery) checkUnheard(best *candidate) error {
 func (r *Recovery) checkNewest(ranked []*candidate, best *candidate) error {
 	dir, name := r.survey.dir, groupName(r.Group)
 	for _, rebuilt := range ranked {
-		if other := firstOf(ranked, func(other *candidate) bool { return rebuilt.mayLack(dir, other) }); other != nil {
+		other := firstOf(ranked, func(other *candidate) bool { return rebuilt.mayLack(dir, other) })
+		if other != nil && other.origin.Last.Term < rebuilt.origin.Last.Term {
+			return fmt.Errorf("%w: host %d has rebuilt %s after entry %d, when it had seen term %d, in a recovery that is not on record. Host %d has a longer log, up to entry %d, of the earlier term %d. "+
+				"Either may have acknowledged writes that the other lacks: host %[2]d if it had followed a later leader, as is usual, and otherwise host %[6]d. "+
+				"Start more of the group's hosts if you can. If not, stop the one that you give up, and name it with --dead",
+				ErrRefused, rebuilt.host, name, rebuilt.origin.Last.Index, rebuilt.origin.Last.Term, other.host, other.origin.Last.Index, other.origin.Last.Term)
+		} else if other != nil {
 			return fmt.Errorf("%w: host %d has rebuilt %s after entry %d, in a recovery that is not on record, and host %d may have later writes, up to entry %d. "+
 				"To keep those, stop host %[2]d, and restart any host whose replica has stopped; if the group then finds no leader, run this again, and name host %[2]d with --dead. "+
 				"If you would give them up, stop host %[5]d instead",
@@ -193,7 +200,7 @@ func (c *Client) survivors(ctx context.Context, group afloat.GroupID, hosts []af
 	for _, id := range hosts {
 		all, err := c.Groups(ctx, id)
 		if err != nil {
-			return nil, fmt.Errorf("%w; nothing was changed, so run this again", err)
+			return nil, fmt.Errorf("%w; run this again", err)
 		}
 		if i := slices.IndexFunc(all, func(st afloat.GroupStatus) bool { return st.Group == group }); i >= 0 {
 			views[id] = all[i]

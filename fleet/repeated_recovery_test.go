@@ -358,3 +358,32 @@ func TestARecoveryThatARebootHasStoppedIsFinishedAsStatusAdvises(t *testing.T) {
 		f.awaitHealth()
 	})
 }
+
+// Host 4 was deposed with a long tail that nobody acknowledged. The survivor has no note of its origin, as on 93481c62.
+func TestARepeatedRecoveryPassesOverADeposedLeadersLongerLog(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 8, 1, 5)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{4, 5, 6, 7, 8}}, []afloat.HostID{1, 2, 3}
+		f.up("v1").awaitStatus("host 4 leads", func(st Status) bool { return st.Healthy && st.Groups.Displaced == 0 })
+		f.stop(7, 8)
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		g := f.agent(4).Host().Group(1)
+		f.stop(5, 6)
+		for range 50 {
+			go g.Do(ctx, afloat.Request{}) //nolint:errcheck // it is never answered
+		}
+		f.awaitStatus("host 4 has stepped down", func(st Status) bool { return st.Groups.Leaderless == 1 })
+		f.stop(4)
+		f.startOld(5, 6, 7)
+		f.countTo(2, 5)
+		f.stop(6, 7)
+		f.planRecovery(1, 4, 6, 7, 8)
+		f.startOld(4)
+		f.recoverAndBeKilled(f.planRecovery(1, 6, 7, 8))
+		f.must(os.Remove(filepath.Join(f.config(5, "v1").Dir, "notes", originNote(1))))
+		f.must(f.Recover(f.ctx, f.awaitPlan(1, 6, 7, 8)))
+		f.expectCount(2)
+	})
+}
