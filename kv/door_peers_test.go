@@ -62,8 +62,8 @@ func (f *changingFleet) doorOf(id afloat.HostID, dial func(context.Context, stri
 	return addr
 }
 
-func (f *changingFleet) masterAt(door string) string {
-	return regexp.MustCompile(`(\S+)@.* 0-16383`).FindStringSubmatch(f.network.terminal(f.t, door).send("CLUSTER NODES").bulk())[1]
+func (s *stage) masterAt(door string) string {
+	return regexp.MustCompile(`(\S+)@.* 0-16383`).FindStringSubmatch(s.network.terminal(s.t, door).send("CLUSTER NODES").bulk())[1]
 }
 
 func TestDoorsKeepAMachinesMasterAsHostsAreAdded(t *testing.T) {
