@@ -53,20 +53,21 @@ func (a *Agent) serving(ctx context.Context) (Report, error) {
 	if _, ok := dir.Host(a.self.ID); !ok {
 		return Report{}, errors.New("the host is not in the directory yet")
 	}
-	for _, p := range dir.Groups {
-		if p.Has(a.self.ID) && a.host.Group(p.Group).Leader() == 0 {
-			return Report{}, fmt.Errorf("group %d has no leader", p.Group)
-		}
-	}
 	r, err := a.report(ctx, false)
 	switch {
 	case err != nil:
+		return r, err
 	case r.Replicas.Draining:
-		err = errors.New("the host is drained")
+		return r, errors.New("the host is drained")
 	case r.Storage.DiskFull:
-		err = errors.New("the host's disk is full")
+		return r, errors.New("the host's disk is full")
 	}
-	return r, err
+	for _, p := range dir.Groups {
+		if p.Has(a.self.ID) && a.host.Group(p.Group).Leader() == 0 {
+			return r, fmt.Errorf("group %d has no leader", p.Group)
+		}
+	}
+	return r, nil
 }
 
 // askIfCountedOn judges the host by its fellow members' reports. A group without a leader is left out, unless clients are routed to it.
