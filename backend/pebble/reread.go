@@ -15,7 +15,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// rereader reads what a start would, after a Flush has left it no log to replay: INSTANCE, the tables, the manifest, the markers and the options.
+// rereader reads what a start would: INSTANCE, the tables, the logs (reread_logs.go), the manifest, the markers and the options.
 // It also opens each value file, which Pebble may have done long ago. It reads all of one that a compaction
 // has written, since whoever compared those entries may have read the originals.
 type rereader struct {
@@ -23,17 +23,22 @@ type rereader struct {
 	// sound has the tables and value files that are done with, and appended how much has been of each other file.
 	sound    map[string]bool
 	appended map[string]int
+	logs     map[string]logReading
 }
 
 // Reread implements [backend.Rereader].
 func (b *instance) Reread() func(int) (int, bool, error) {
-	return (&rereader{b, map[string]bool{}, map[string]int{}}).next
+	return (&rereader{b, map[string]bool{}, map[string]int{}, map[string]logReading{}}).next
 }
 
 func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
+	// The logs come first, so that what is flushed meanwhile is read in a table.
+	if bytes, done, err = r.checkLogs(maxBytes); !done {
+		return bytes, false, err
+	}
 	paths, err := r.b.filesInUse()
 	if err != nil {
-		return 0, false, err
+		return bytes, false, err
 	}
 	for _, path := range paths {
 		if r.sound[path] {

@@ -72,10 +72,10 @@ type checking struct {
 	of     *instance
 	stage  checkStage
 	reread rereading
-	// renewed and flushed say that the check has come as far as to have the backend do that.
-	renewed, flushed bool
-	walk             walk
-	damage           error // the first that the walk has met
+	// renewed says that the check has had the backend do that.
+	renewed bool
+	walk    walk
+	damage  error // the first that the walk has met
 }
 
 type checkStage int
@@ -179,6 +179,14 @@ func (s *Store) clearDeletion() error {
 	return err
 }
 
+// evictionAwaitsCheck reports whether only a check stands between a full disk and the mirror's room.
+func (s *Store) evictionAwaitsCheck() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.checks.clearing
+	return c != nil && c.urgent && !c.ended()
+}
+
 // knownFault returns damage that the authority is known to have, or nil. It needs mu.
 func (s *Store) knownFault() error {
 	if damage := s.knownDamage(); len(damage) > 0 {
@@ -255,15 +263,10 @@ func (s *Store) checkSome(c *checking, stride int) (bytes int, done bool, err er
 	return s.checkPiece(c)
 }
 
-// leaveMemory sees to it that the check's reads come from the device. A flush waits for room, so a disk that needs the mirror's room goes without.
+// leaveMemory sees to it that the check's reads come from the device. It flushes nothing, since that may wait for the room of the very mirror that waits for the check.
 func (s *Store) leaveMemory(c *checking) error {
 	if err := s.amend(s.unlessRecordReads); err != nil {
 		return err
-	}
-	if flusher, ok := c.of.Backend.(backend.Flusher); ok && c.flushed && !s.Space().Full && s.Space().Pressure < 1 {
-		if err := flusher.Flush(); err != nil {
-			return err
-		}
 	}
 	if c.scope == startOnly {
 		return disk.EvictUnshared(s.fs, c.of.dir)
@@ -280,7 +283,6 @@ func (s *Store) checkStart(c *checking, stride int) (bytes int, done bool, err e
 	bytes, done, err = c.of.rereadSome(&c.reread, stride)
 	c.of.tidying.Unlock()
 	err = hindersStart(err)
-	_, holdsEntries := c.of.Backend.(backend.Flusher)
 	damaged := unreadable(err) || errors.Is(err, fs.ErrNotExist)
 	switch {
 	case damaged && !c.renewed:
@@ -292,9 +294,6 @@ func (s *Store) checkStart(c *checking, stride int) (bytes int, done bool, err e
 		s.log.Error("the authority is damaged beyond what it can write again; move the replicas, or switch to the mirror", "err", err)
 	case !done:
 		return bytes, false, err
-	case holdsEntries && !c.flushed: // Only now, since a flush may set off a compaction, which must not meet damage.
-		c.stage, c.flushed = leavingMemory, true
-		return bytes, false, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -6,13 +6,16 @@
 
 **The cause.** The authority was read through `Entries` and `Replicas`, which answer from memory. A deletion asked only whether damage was already known.
 
-**The fix.** A check of the authority (`internal/store/complete.go`) empties the page cache, reads what a start would, flushes, and reads every entry and snapshot. What only a start reads is written again from memory if it is damaged, and read once more.
+**The fix.** A check of the authority (`internal/store/complete.go`) empties the page cache, reads what a start would, and reads every entry and snapshot. What only a start reads is written again from memory if it is damaged, and read once more.
 A verification waits for such a check. So does every deletion of another copy: by a command, a commit, a rollback, a shortage, a failed write, or the release of a former authority.
 The check has a goroutine of its own, so a mirror that hangs cannot hold up its own deletion. It may outlast an order, so the host goes on with it, and the command repeats the order while `checked_bytes` grows.
 
 **The tests.** In `complete_test.go`: `TestAVerificationOrADropLeavesAnAuthorityThatAStartCanOpen`, `TestAMirrorIsNotDroppedWhileTheAuthorityLacksAFile`,
 `TestNothingDeletesTheMirrorWhileTheAuthorityHasDamageThatNobodyHasRead` and `TestARollbackToAThirdBackendKeepsTheMirrorOfADamagedAuthority`.
 
-**The cost.** `drop`, `abort` and the last step of a commit take as long as reading the store within the budget, and `Storage.DropMirror` blocks for that long. A disk that fills suddenly may refuse new data until the unpaced reading has ended.
+**What failed.** The first version flushed Pebble, and did not read its log. A flush needs room, so a full disk went without, and deleted the mirror beside a damaged log. Pebble now keeps a checksum of what it has synced of each log, and is held to that.
+Under a quota the first version also hung: the writer waited for the mirror's room inside flat, whose locks held up the check. The batch in flight may now finish from the reserve. `check_without_room_test.go` has both cases.
+
+**The cost.** A CRC-32 of each write to Pebble's log. `drop`, `abort` and the last step of a commit take as long as reading the store within the budget, and `Storage.DropMirror` blocks for that long. A disk that fills suddenly may refuse new data until the unpaced reading has ended.
 
 **What is left.** Damage that comes after its bytes were read. A backend without `Rereader` is checked only by its names, entries and snapshots.

@@ -1,0 +1,99 @@
+package pebble
+
+import (
+	"cmp"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+)
+
+// extent is the beginning of a log: its length, and its checksum.
+type extent struct {
+	bytes int64
+	sum   uint32
+}
+
+func (e *extent) add(p []byte) {
+	e.bytes, e.sum = e.bytes+int64(len(p)), crc32.Update(e.sum, crc32.IEEETable, p)
+}
+
+type syncedLog struct {
+	path string
+	extent
+}
+
+// syncedLogs has what is synced of each log that this process has written and Pebble still has, oldest first.
+type syncedLogs struct {
+	sync.Mutex
+	logs []syncedLog
+}
+
+func (s *syncedLogs) note(path string, synced extent) {
+	s.Lock()
+	defer s.Unlock()
+	if n := len(s.logs); n == 0 || s.logs[n-1].path != path { // Pebble closes one log before it begins the next.
+		s.logs = append(s.logs, syncedLog{path: path})
+	}
+	s.logs[len(s.logs)-1].extent = synced
+}
+
+func (s *syncedLogs) forget(path string) {
+	s.Lock()
+	defer s.Unlock()
+	s.logs = slices.DeleteFunc(s.logs, func(l syncedLog) bool { return l.path == path })
+}
+
+// liveLogs returns the logs that a start would replay.
+func (b *instance) liveLogs() (logs []syncedLog, err error) {
+	b.files.synced.Lock()
+	logs = slices.Clone(b.files.synced.logs)
+	b.files.synced.Unlock()
+	err = b.use(func() error {
+		logs = logs[max(0, len(logs)-int(b.db.Metrics().WAL.Files)):]
+		return nil
+	})
+	return logs, err
+}
+
+// logReading is how much of a log has been read, and what that is next compared with.
+type logReading struct{ read, goal extent }
+
+// checkLogs reads on in the live logs. It is done once it has come as far as was synced when it was called.
+func (r *rereader) checkLogs(maxBytes int) (bytes int, done bool, err error) {
+	logs, err := r.b.liveLogs()
+	for _, log := range logs {
+		for at := r.logs[log.path]; at.read != log.extent; r.logs[log.path] = at {
+			if bytes > 0 && bytes >= maxBytes {
+				return bytes, false, nil
+			} else if at.read == at.goal {
+				at.goal = log.extent
+			}
+			n, failure := r.readLog(log.path, &at, max(maxBytes-bytes, logBlockBytes))
+			if bytes += n; failure == nil {
+				continue
+			}
+			// A log that has been flushed meanwhile may have been read while it was being reused.
+			if logs, err = r.b.liveLogs(); slices.ContainsFunc(logs, func(l syncedLog) bool { return l.path == log.path }) {
+				err = cmp.Or(err, failure)
+			}
+			return bytes, false, err
+		}
+	}
+	return bytes, err == nil, err
+}
+
+func (r *rereader) readLog(path string, at *logReading, maxBytes int) (int, error) {
+	piece := make([]byte, min(int64(maxBytes), at.goal.bytes-at.read.bytes))
+	f, err := r.b.options.FS.Open(path)
+	if err == nil {
+		_, err = f.ReadAt(piece, at.read.bytes)
+		_ = f.Close() // nothing was written
+	}
+	if at.read.add(piece); errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || err == nil && at.read.bytes == at.goal.bytes && at.read != at.goal {
+		err = notAsWritten(path)
+	}
+	return len(piece), err
+}

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// underQuota is a disk whose free space says nothing of what may be written.
+type underQuota struct{ *disk.Sim }
+
+func (underQuota) Free(string) (int64, error) { return 1 << 40, nil }
+
+// The check that comes before the deletion must not wait for the room that the deletion would make.
+func TestAQuotaThatIsUsedUpCostsTheMirrorAndNotTheWrites(t *testing.T) {
+	for _, name := range []string{"twin", "pebble"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, "flat", name)
+			r.options.FS, r.options.Budget.Off = underQuota{r.disk}, true
+			r.open()
+			r.write(r.create(1, 300, 10_000))
+			r.migrate(name)
+			r.idle()
+			r.disk.SetCapacity(r.disk.Used())
+			mirror := r.current().mirror
+			r.run()
+			var saved atomic.Bool
+			entries := r.extend(1, 100, 3000).Entries
+			var submit func(error)
+			submit = func(err error) {
+				if saved.Store(err == nil && len(entries) == 0); err == nil && len(entries) > 0 {
+					next := backend.Update{Group: 1, Entries: entries[:1]}
+					entries = entries[1:]
+					r.Submit(Write{Updates: []backend.Update{next}, Done: submit})
+				}
+			}
+			submit(nil)
+			r.workUntil("the last write", func() bool {
+				r.Store.mu.Lock()
+				defer r.Store.mu.Unlock()
+				if r.reserve.left(logAllowance) <= 0 && r.current().mirror.exists() { // The writer waits, and the shortage is taken to have lasted.
+					r.space.lasted = lasting
+				}
+				return saved.Load()
+			})
+			if r.current().mirror == mirror {
+				t.Fatalf("%+v", r.Status())
+			}
+		})
+	}
+}
+
+func TestAFullDiskCostsNoWriteThoughPebblesLogIsDamaged(t *testing.T) {
+	r := onBoth(t, "pebble", "flat")
+	r.garble(r.current().authority, ".log")
+	r.leave(0)
+	r.workFor(3 * lasting)
+	if r.disk.SetCapacity(1 << 40); r.Status().Mirror != "" {
+		r.workFor(lastRetry) // With room, the log is written again.
+	}
+	r.restart()
+}
