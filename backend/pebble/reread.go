@@ -26,8 +26,9 @@ type rereader struct {
 	logs     map[string]logReading
 }
 
-// Reread implements [backend.Rereader].
+// Reread implements [backend.Rereader]. From here on, an entry that a restart could not read fails its reads too.
 func (b *instance) Reread() func(int) (int, bool, error) {
+	b.files.outdateValueFiles()
 	return (&rereader{b, map[string]bool{}, map[string]int{}, map[string]logReading{}}).next
 }
 

@@ -282,7 +282,11 @@ func (s *Store) checkStart(c *checking, stride int) (bytes int, done bool, err e
 	}
 	bytes, done, err = c.of.rereadSome(&c.reread, stride)
 	c.of.tidying.Unlock()
-	err = hindersStart(err)
+	if err != nil && hindersStart(err) == nil { // Reading the entries shows whether any that is still needed is harmed.
+		s.mu.Lock()
+		c.scope, err = wholeCopy, nil
+		s.mu.Unlock()
+	}
 	damaged := unreadable(err) || errors.Is(err, fs.ErrNotExist)
 	switch {
 	case damaged && !c.renewed:

@@ -206,6 +206,47 @@ func TestAnOfflineVerificationAfterAKillFindsAMirrorThatIsNotComplete(t *testing
 	}
 }
 
+// Pebble has the file open, and its footer in memory.
+func TestAValueFileThatPebbleCouldNotOpenAgainIsDamage(t *testing.T) {
+	for name, harm := range map[string]func(r *rig, path string, content []byte){
+		"its footer": func(r *rig, path string, content []byte) {
+			f, err := r.disk.Edit(path)
+			r.must(err)
+			_, err = f.WriteAt(make([]byte, 16), int64(len(content)-16))
+			r.must(errors.Join(err, f.Sync()))
+		},
+		"a damaged copy in its place": func(r *rig, path string, content []byte) {
+			content[50] ^= 0xff
+			r.must(disk.ReplaceFile(r.disk, path, content))
+		},
+	} {
+		harmed := func(t *testing.T, authority, mirror string) *rig {
+			r := onBoth(t, authority, mirror)
+			r.scrubFully()
+			r.write(r.create(3, 10, 100)) // The newest file has only these.
+			r.scrubFully()
+			r.scrubFully()
+			p := map[string]place{authority: r.current().authority, mirror: r.current().mirror}["pebble"]
+			path := r.fileOf(p, ".blob")
+			harm(r, path, []byte(files(t, r.disk, "/data")[path]))
+			return r
+		}
+		t.Run(name+" in the authority", func(t *testing.T) {
+			r := harmed(t, "pebble", "flat")
+			r.wantErr(r.DropMirror(), backend.ErrDamaged)
+			if r.drain(); len(r.Damage()) == 0 {
+				t.Fatal("no entry is listed for repair")
+			}
+		})
+		t.Run(name+" in the mirror", func(t *testing.T) {
+			r := harmed(t, "flat", "pebble")
+			if r.scrubFully(); r.Status().Mismatch == "" {
+				t.Fatalf("%+v", r.Status())
+			}
+		})
+	}
+}
+
 func TestTheScrubFindsAWayBackThatAStartCouldNotOpen(t *testing.T) {
 	eachHarm(t, allHarms, func(t *testing.T, h harm) {
 		r := onBoth(t, h.other(), h.backend)

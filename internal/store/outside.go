@@ -82,13 +82,16 @@ func (s *Store) lockAsOwner(o *outside, p place) error {
 		return inUseElsewhere(dir, ignoreAbsent(err))
 	}
 	folder, path, err := s.readOwner(p)
-	switch {
-	case err != nil || folder == 0 || folder == s.Folder():
+	if err != nil || folder == 0 {
 		return err
+	}
+	switch remains := s.hasCopyIn(path); {
+	case folder == s.Folder() && !remains: // A copy of a whole volume has the same identity.
+		return nil
 	case !s.isHost():
 		return fmt.Errorf("%w: %s is not its own, but that of the store in %q, of which this is a copy. "+
 			"If the host has moved here for good, start it once, or remove %s", ErrWrongStore, dir, path, p.ownerPath())
-	case disk.SameFile(fsys, path, s.options.Dir):
+	case !remains:
 		return nil
 	}
 	var probe outside
@@ -97,6 +100,17 @@ func (s *Store) lockAsOwner(o *outside, p place) error {
 		return inUseElsewhere(dir, err)
 	}
 	return nil
+}
+
+// hasCopyIn reports whether a path leads to another folder than the store's own, with a STORE that may be this host's.
+func (s *Store) hasCopyIn(dir string) bool {
+	fsys, path := disk.OS(), filepath.Join(dir, recordName)
+	if disk.SameFile(fsys, dir, s.options.Dir) || disk.Lost(fsys, path, nil) {
+		return false
+	}
+	b, _ := disk.ReadFile(fsys, path)
+	theirs, err := decodeRecord(b)
+	return err != nil || theirs.host == s.current().host && theirs.cluster == s.current().cluster
 }
 
 // lockForDeletion refuses a host too, if that has not taken the instance over and the owner's store is still there.
@@ -110,7 +124,7 @@ func (s *Store) lockForDeletion(o *outside, p place) error {
 	}
 	fsys, dir := s.options.FS, p.dir(s.options.Dir)
 	folder, path, _ := s.readOwner(p)
-	if folder != 0 && folder != s.Folder() && !disk.SameFile(fsys, path, s.options.Dir) && !disk.Lost(fsys, filepath.Join(path, recordName), nil) {
+	if folder != 0 && s.hasCopyIn(path) {
 		return fmt.Errorf("%w: %s was last used by the store in %q, of which this is a copy. If the host has moved here for good, empty that folder", ErrWrongStore, dir, path)
 	}
 	return inUseElsewhere(dir, ignoreAbsent(o.keep(fsys.Lock(dir))))

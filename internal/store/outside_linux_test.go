@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
 )
 
 // onASecondDisk returns a store on real files that has switched to a backend in another folder.
@@ -108,4 +109,31 @@ func TestAStoreWritesNothingIntoAVolumeThatTakesThePlaceOfItsSecondDisk(t *testi
 	if _ = r.Close(); !maps.Equal(before, files(t, disk.OS(), dir)) {
 		t.Fatal("the volume's files have changed")
 	}
+}
+
+func TestACopyOfAWholeVolumeIsNotTheOwnerThoughItsFolderHasTheSameIdentity(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.must(r.DropMirror())
+	r.stopCleanly()
+	copied, err := begin(r.copyFolder(), false, func(*Store) error { return nil })
+	r.must(err)
+	r.must(copied.release())
+	owner := seal(field.AppendBytes(field.AppendUint([]byte(ownerMagic), copied.Folder()), r.options.Dir))
+	r.must(os.WriteFile(r.current().authority.ownerPath(), owner, 0o600))
+	o := r.options
+	o.Dir = copied.options.Dir
+	r.wantErr(Rollback(o, "flat"), ErrWrongStore)
+}
+
+func TestAMovedStoreStartsThoughAnotherHostRunsAtItsFormerPath(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.stopCleanly()
+	moved, other := r.copyFolder(), r.options
+	r.must(os.RemoveAll(other.Dir))
+	other.Host = 2
+	neighbour, err := Open(other)
+	r.must(err)
+	defer neighbour.Close()
+	r.openAs(moved)
+	r.stopCleanly()
 }

@@ -205,7 +205,9 @@ func (m *mirror) rereadIfDue(written int) (bool, error) {
 	bytes, done, err := m.rereadSome(&m.routineReread, m.stepBytes()+2*written)
 	m.tidying.Unlock()
 	m.s.budget.Spend(bytes)
-	m.rereadBegun = !done
+	if m.rereadBegun = !done; err != nil && hindersStart(err) == nil { // A verification shows whether any entry that is still needed is harmed.
+		m.s.ask(&m.s.asked.verifies)
+	}
 	return true, unopenable(hindersStart(err))
 }
 

@@ -19,3 +19,6 @@ Under a quota the first version also hung: the writer waited for the mirror's ro
 **The cost.** A CRC-32 of each write to Pebble's log. `drop`, `abort` and the last step of a commit take as long as reading the store within the budget, and `Storage.DropMirror` blocks for that long. A disk that fills suddenly may refuse new data until the unpaced reading has ended.
 
 **What is left.** Damage that comes after its bytes were read. A backend without `Rereader` is checked only by its names, entries and snapshots.
+
+**Attack.** Someone else showed on real processes that a damaged footer of a value file still passed, since Pebble had the file open and the footer in memory.
+Each check now has those files opened again by name, so their entries fail and are repaired (`TestAValueFileThatPebbleCouldNotOpenAgainIsDamage`).

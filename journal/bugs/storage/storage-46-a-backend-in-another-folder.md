@@ -16,3 +16,7 @@ A host on a copy takes the instance over unless the original runs, since that is
 **The cost.** One more small file, which earlier builds ignore and leave behind. After a move by copying, an offline rollback needs one start of the host first, or the removal of that file.
 
 **What is left.** An instance that only 93481c62 has opened has no owner. It is protected while its host runs, and then only if its backend locks its folder, which flat does not.
+A copy of a whole volume passes for the original wherever the original's path leads to the copy, or nowhere.
+
+**Attack.** Someone else found two faults on real processes. A copy of a whole volume has the original's identity, and so could still delete its backend. And a moved store did not start while another host ran at its former path.
+The recorded path now counts whenever it leads to another `STORE` of the same host, and only then. The last two tests of that file show both.
