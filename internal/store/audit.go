@@ -41,7 +41,7 @@ func VerifyOffline(o Options) (v Verification, err error) {
 	return v, err
 }
 
-// checkLaggingMirror tells a mirror that has lost something from one that has yet to catch up. That is a whole replica, if an older one, and no mark vouches for it.
+// checkLaggingMirror tells a mirror that has lost something from one that has yet to catch up. That is a whole replica, if an older one, and no witness says that it was synced for each batch.
 func (s *Store) checkLaggingMirror() error {
 	readable, err := readableParts(s.follower)
 	if err != nil {
@@ -54,7 +54,7 @@ func (s *Store) checkLaggingMirror() error {
 		found, _ = s.readMark()
 	}
 	r, sequence := s.current(), s.follower.Sequence()
-	if judge(found, r, s.authority.Sequence()) == reached && found.mirrored == r.pair() && sequence != 0 && sequence < found.sequence {
+	if judge(found, r, s.authority.Sequence()) == reached && found.mirrored == r.pair() && s.witnessStands() && sequence != 0 && sequence < found.sequence {
 		return mismatch(fmt.Sprintf("it was given the batches up to %d, and has lost those after %d", found.sequence, sequence))
 	}
 	return nil

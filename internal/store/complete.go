@@ -131,10 +131,7 @@ func (s *Store) nextCheck(of scope) *check {
 
 // awaitCheck returns a check's outcome. Without Run it does the work itself.
 func (s *Store) awaitCheck(c *check) error {
-	s.mu.Lock()
-	running := s.running
-	s.mu.Unlock()
-	for !running && !c.ended() {
+	for !s.isRunning() && !c.ended() {
 		if !s.checkStep() {
 			return cmp.Or(s.Err(), ErrClosed)
 		}
@@ -343,12 +340,15 @@ func (s *Store) checkPiece(c *checking) (bytes int, done bool, err error) {
 
 // pause lets a moment pass if other goroutines are at work on the store.
 func (s *Store) pause() {
-	s.mu.Lock()
-	running := s.running
-	s.mu.Unlock()
-	if running {
+	if s.isRunning() {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+func (s *Store) isRunning() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.running
 }
 
 // asDamaged makes an error match [backend.ErrDamaged].

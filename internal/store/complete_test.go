@@ -247,6 +247,58 @@ func TestAValueFileThatPebbleCouldNotOpenAgainIsDamage(t *testing.T) {
 	}
 }
 
+// Pebble keeps what it has not synced in its process, as the contract allows.
+func TestAnOfflineVerificationExcusesAMirrorItsUnsyncedBatches(t *testing.T) {
+	r := newRig(t, 1, "flat", "pebble")
+	r.open()
+	r.write(r.create(1, 10, 100))
+	r.must(r.Migrate("pebble", ""))
+	r.workUntil("dual-writing", func() bool { return r.Status().MirrorAttached })
+	for range 5 {
+		r.must(r.follower.Sync())
+		r.write(r.extend(1, 1, 100))
+	}
+	r.crash(false)
+	_, err := VerifyOffline(r.options)
+	r.must(err)
+}
+
+func TestACommandThatWaitsForItsCheckOutlastsARestartUnlessAnotherFollows(t *testing.T) {
+	for _, followed := range []bool{false, true} {
+		r := newRig(t, 1, "flat", "twin", "third")
+		twin, reading := r.spyOn("twin"), make(chan struct{}, 1)
+		r.options.Budget.Off = true
+		r.open()
+		r.write(r.create(1, 10, 100), r.create(2, 10, 100))
+		r.migrate("twin")
+		r.must(r.Pause())
+		r.drain()
+		first, outcome := r.Store, make(chan error)
+		twin.before = func(call string) error {
+			if call == "Entries" {
+				signal(reading)
+				<-first.quit
+			}
+			return nil
+		}
+		r.run()
+		go func() { outcome <- first.Migrate("third", "") }()
+		if <-reading; r.Status().Target != "third" {
+			t.Fatalf("%+v", r.Status())
+		} else if followed {
+			r.must(r.Abort())
+		}
+		r.stopCleanly()
+		r.wantErr(<-outcome, ErrClosed)
+		r.open()
+		if r.run(); !followed {
+			r.workUntil("the switch", func() bool { return r.Status().Authority == "third" })
+		} else if r.Status().Target != "" {
+			t.Fatalf("%+v", r.Status())
+		}
+	}
+}
+
 func TestTheScrubFindsAWayBackThatAStartCouldNotOpen(t *testing.T) {
 	eachHarm(t, allHarms, func(t *testing.T, h harm) {
 		r := onBoth(t, h.other(), h.backend)

@@ -124,9 +124,8 @@ func (s *Store) recordDisowning() error {
 
 // checkGeneration disowns a start whose machine has been put back since the last start.
 func (s *Store) checkGeneration() error {
-	if _, err := disk.ReadFile(s.fs, s.disownedPath()); err == nil {
-		s.disowned = true
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	_, err := disk.ReadFile(s.fs, s.disownedPath())
+	if s.disowned = s.disowned || err == nil; ignoreAbsent(err) != nil {
 		return err
 	}
 	if s.options.VMGeneration == nil {

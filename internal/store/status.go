@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -112,7 +113,7 @@ func (s *Store) Copying() bool { return s.copying.Load() }
 
 // Status never waits for I/O.
 func (s *Store) Status() Status {
-	rate := s.budget.Rate()
+	rate, ordered := s.budget.Rate(), s.ordered.Load() // before the record, which takes the order's place
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r, p := s.current(), &s.progress
@@ -146,6 +147,12 @@ func (s *Store) Status() Status {
 	}
 	if status.Stage, status.Err = s.stageOf(r); status.Err != nil {
 		status.Error = status.Err.Error()
+	}
+	if ordered != nil {
+		status.Target, status.HeldUp = cmp.Or(status.Target, ordered.to), "the mirror is to be deleted, once all of the authority has been read"
+		if status.Stage == Following {
+			status.Stage = Verifying
+		}
 	}
 	return status
 }

@@ -6,7 +6,9 @@
 
 **The cause.** Without a clean stop, whatever the mirror lacked was put down to its lagging.
 
-**The fix.** A mirror that lags must still be a whole replica, so all that its own records name is read. And one that the mark vouches for must have the mark's batch.
+**The fix.** A mirror that lags must still be a whole replica, so all that its own records name is read. And one that was synced for each batch must have the mark's batch.
+
+**What failed.** At first that was demanded of any attached mirror, and the torture raised a false alarm: a kill takes the batches that Pebble has not synced (`TestAnOfflineVerificationExcusesAMirrorItsUnsyncedBatches`).
 
 **The test.** `TestAnOfflineVerificationAfterAKillFindsAMirrorThatIsNotComplete`.
 
