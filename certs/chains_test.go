@@ -16,12 +16,13 @@ import (
 	"github.com/afloat-raft/afloat/certs"
 )
 
-// issueThroughIntermediate lays a folder out as most other authorities do: the root in ca.crt, and the leaf with its intermediate in tls.crt.
+// issueThroughIntermediate lays a folder out as most other authorities do: the root in ca.crt, and the leaf with two intermediates in tls.crt.
+// Those are not in the order of the chain.
 func issueThroughIntermediate(t *testing.T, amend func(*x509.Certificate)) *certs.Credential {
 	var parent *x509.Certificate
 	var signer ed25519.PrivateKey
 	texts := map[string][]byte{}
-	for _, name := range []string{"root", "intermediate", "leaf"} {
+	for _, name := range []string{"root", "upper", "intermediate", "leaf"} {
 		cert := &x509.Certificate{
 			Subject: pkix.Name{CommonName: name}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(1000 * time.Hour),
 			IsCA: name != "leaf", BasicConstraintsValid: true,
@@ -45,7 +46,7 @@ func issueThroughIntermediate(t *testing.T, amend func(*x509.Certificate)) *cert
 	must(t, err)
 	dir := t.TempDir()
 	for name, text := range map[string][]byte{
-		"ca.crt": texts["root"], "tls.crt": slices.Concat(texts["leaf"], texts["intermediate"]),
+		"ca.crt": texts["root"], "tls.crt": slices.Concat(texts["leaf"], texts["upper"], texts["intermediate"]),
 		"tls.key": pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
 	} {
 		must(t, os.WriteFile(filepath.Join(dir, name), text, 0o600))
@@ -57,7 +58,7 @@ func issueThroughIntermediate(t *testing.T, amend func(*x509.Certificate)) *cert
 
 func TestACredentialExpiresWithWhicheverOfItsChainEndsFirst(t *testing.T) {
 	soon := time.Now().Add(time.Hour).Truncate(time.Second)
-	for _, first := range []string{"root", "intermediate", "leaf"} {
+	for _, first := range []string{"root", "upper", "intermediate", "leaf"} {
 		c := issueThroughIntermediate(t, func(cert *x509.Certificate) {
 			if cert.Subject.CommonName == first {
 				cert.NotAfter = soon

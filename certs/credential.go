@@ -89,27 +89,41 @@ func (c *Credential) Reload() error {
 func (c *Credential) Expires() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	chainEnds := c.current.pair.Leaf.NotAfter
-	var pathEnds []time.Time // peers take any path to an authority, and one may be listed again with a later end
-	for _, der := range c.current.pair.Certificate {
-		cert, err := x509.ParseCertificate(der)
-		if err != nil {
-			break
-		}
-		chainEnds = earlier(chainEnds, cert.NotAfter)
-		for block, rest := pem.Decode(c.current.files[0]); block != nil; block, rest = pem.Decode(rest) {
-			if ca, err := x509.ParseCertificate(block.Bytes); err == nil && bytes.Equal(ca.SubjectKeyId, cert.AuthorityKeyId) {
-				pathEnds = append(pathEnds, earlier(chainEnds, ca.NotAfter))
-			}
-		}
+	leaf := c.current.pair.Leaf
+	if ends := pathEnds(leaf, parseAll(c.current.files[1]), parseAll(c.current.files[0])); !ends.IsZero() {
+		return ends
 	}
-	if len(pathEnds) == 0 {
-		return chainEnds
-	}
-	return slices.MaxFunc(pathEnds, time.Time.Compare)
+	return leaf.NotAfter
 }
 
-func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
+// pathEnds returns when the last path from a certificate to an authority ends, or the zero time if there is none.
+// Peers take any path, in whatever order its certificates are listed.
+func pathEnds(cert *x509.Certificate, intermediates, authorities []*x509.Certificate) time.Time {
+	issued := func(ca *x509.Certificate) bool { return bytes.Equal(ca.SubjectKeyId, cert.AuthorityKeyId) }
+	ends := []time.Time{{}}
+	for _, ca := range authorities {
+		if issued(ca) {
+			ends = append(ends, ca.NotAfter)
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(intermediates), issued)
+	for _, ca := range intermediates {
+		if issued(ca) {
+			ends = append(ends, pathEnds(ca, others, authorities))
+		}
+	}
+	return slices.MinFunc([]time.Time{cert.NotAfter, slices.MaxFunc(ends, time.Time.Compare)}, time.Time.Compare)
+}
+
+// parseAll returns the certificates of a PEM file.
+func parseAll(file []byte) (all []*x509.Certificate) {
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			all = append(all, cert)
+		}
+	}
+	return all
+}
 
 // Addresses returns the DNS names and IP addresses that the certificate in dir is for, or nil if it cannot be read.
 func Addresses(dir string) []string {

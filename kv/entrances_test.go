@@ -2,6 +2,7 @@ package kv
 
 import (
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -28,6 +29,16 @@ func atServerAndDoor(t *testing.T, o ServerOptions, test func(*testing.T, entran
 	t.Run("door", func(t *testing.T) {
 		onFakeClockFromNow(t, ServerOptions{}, func(t *testing.T, s *stage) { test(t, s.doorWith(o)) })
 	})
+}
+
+// alsoOnRealSockets is atServerAndDoor for a test that depends on what the kernel does with a connection.
+func alsoOnRealSockets(t *testing.T, o ServerOptions, test func(*testing.T, entrance)) {
+	atServerAndDoor(t, o, test)
+	t.Run("server on real sockets", func(t *testing.T) {
+		s := newStage(t, o)
+		test(t, entrance{s, s.topology.Hosts[1], s.servers[1].Stats})
+	})
+	t.Run("door on real sockets", func(t *testing.T) { test(t, newStage(t, ServerOptions{}).doorWith(o)) })
 }
 
 // onFakeClockFromNow first sets the fake clock to the real time, so that certificates that were issued outside it are valid.
@@ -72,11 +83,16 @@ func TestInlineCommandsRunAsTheyComeThoughThereAreMoreThanAConnectionCanHold(t *
 }
 
 func TestAPipelineRunsThoughItsSenderClosesItsSideAtOnce(t *testing.T) {
-	atServerAndDoor(t, ServerOptions{}, func(_ *testing.T, s entrance) {
+	alsoOnRealSockets(t, ServerOptions{}, func(_ *testing.T, s entrance) {
 		const adds = 2000
 		s.automatic.Store(true)
 		c := s.connect().sendSlowly([]string{strings.Repeat("*2\r\n$4\r\nINCR\r\n$1\r\nb\r\n", adds)})
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
-		c.expect(slices.Repeat([]string{":"}, adds)...).expectEnd()
+		for range adds {
+			if _, isReal := c.expect(":").Conn.(*net.TCPConn); isReal { // the limit for all replies together is the fake clock's to check
+				_ = c.SetDeadline(time.Now().Add(giveUpTime))
+			}
+		}
+		c.expectEnd()
 	})
 }

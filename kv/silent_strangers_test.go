@@ -29,7 +29,7 @@ func TestSilentStrangersCannotLockClientsOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	const room = 600
-	atServerAndDoor(t, ServerOptions{TLS: credential.OpenServerConfig(), Password: "sesame", MaxConnections: room}, func(t *testing.T, s entrance) {
+	alsoOnRealSockets(t, ServerOptions{TLS: credential.OpenServerConfig(), Password: "sesame", MaxConnections: room}, func(t *testing.T, s entrance) {
 		s.automatic.Store(true)
 		for range room { // the port accepts in order, so all of these come before the client
 			s.connect()

@@ -9,3 +9,8 @@
 | `TestAPathThatLosesLargePacketsIsFailingAtBothEnds` | either host may dial | only the one whose connections lose packets | [flakes-54](../bugs/flakes/flakes-54-four-tests-on-busy-cores.md) |
 | `TestMSetIsRefusedWholeUntilLevel2`, and the door of kv's tests of `ONCE` | the client leaves a host that is silent for 62 ms | it stays | Likewise. These tests have no fault. |
 | `TestGoRedisKeepsOnceInOrderWithTheOtherCommandsOfItsKey` | 30 s for 50 pipelines | 30 s for each | Likewise. It checks order, not speed. |
+
+## The second reading
+
+An independent tester (a model) read each row, and accepted all. It called the last as strict on order and looser on time. It noted that eleven tests had lost their real sockets, and asked to keep those for the two that depend on the kernel.
+So `TestAPipelineRunsThoughItsSenderClosesItsSideAtOnce` and `TestSilentStrangersCannotLockClientsOut` run both ways. On real sockets the first has its 30 s for each reply.

@@ -6,7 +6,7 @@
 
 **The cause.** It looked only for the leaf's own issuer in `ca.crt`.
 
-**The fix.** It follows the chain, and takes the path to an authority that lasts longest.
+**The fix.** It follows the chain, and takes the path to an authority that lasts longest. A first version went by the order of `tls.crt`, and an independent test showed that peers take any order.
 
 **The test.** `TestACredentialExpiresWithWhicheverOfItsChainEndsFirst`.
 
