@@ -5,4 +5,4 @@
 | `TestEachPipelineOfGoRedisHasItsOwnDeadlineWithAndWithoutTLS` | Its client gives the version 9.24.0 with its name, as the library does. | Its pipelines take 2.9 s, which suits only a go-redis with a timeout of 5 s. Without a version a door now assumes 3 s. |
 | `TestADoorInsideAHostOpensNoConnectionToItsOwnGroups` | The door's own host must accept no connection, and no host may get a read or a write over one. Before, no host could accept any. | A door now exchanges notices with two other hosts. |
 | `TestTheStateOfAConnectionKeepsItsGoldenBytes` | The bytes have one more field, `Password`. `TestAConnectionFromADoorOf93481c62StaysAuthenticated` reads the former bytes. | service-49 |
-| `TestADoorThatHasReachedNoHostIsNotNamedAsMaster` | It was an expected failure, and passed unchanged. It now runs on the fake clock, and reads the master from `CLUSTER NODES`. | It failed once in 60 runs on crowded cores. A master that takes over 0.6 s to answer a check is kept, on purpose, until it has answered. |
+| `TestADoorThatHasReachedNoHostIsNotNamedAsMaster` | It was an expected failure, and passed unchanged. It now runs on the fake clock, and reads the master from `CLUSTER NODES`. | It failed once in 60 runs on crowded cores, in its set-up: the real port that it frees and opens again was in use. |
