@@ -73,6 +73,9 @@ func (s *survey) splits() (problems []string) {
 			}
 		}
 	}
+	if lead := s.leads[DirectoryGroup]; lead != nil && lead.Incarnation.Replaces(s.dir.Incarnation) && !s.dir.awaitsRecord(lead) {
+		problems = append(problems, fmt.Sprintf("the recovery of the directory is unfinished; run `afloat group recover --group %d`", DirectoryGroup))
+	}
 	if len(groups) > 0 {
 		problems = append(problems, fmt.Sprintf("two histories of %s: look at %s. If a recovery gave those replicas up, add their hosts again with `afloat group add-replica`, "+
 			"or retire them; otherwise stop the hosts that hold the wrong history, move their folders away, and start them again",

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -385,5 +386,63 @@ func TestARepeatedRecoveryPassesOverADeposedLeadersLongerLog(t *testing.T) {
 		f.must(os.Remove(filepath.Join(f.config(5, "v1").Dir, "notes", originNote(1))))
 		f.must(f.Recover(f.ctx, f.awaitPlan(1, 6, 7, 8)))
 		f.expectCount(2)
+	})
+}
+
+// The survivor is the group's first host, whose view status would go by.
+func TestStatusOffersAVouchingToAbandonARecovery(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startApart(t)
+		f.stop(5, 6)
+		f.recoverAndBeKilled(f.planRecovery(1, 5, 6))
+		f.must(errors.Join(os.RemoveAll(f.config(5, "v1").RuntimeDir), os.RemoveAll(f.config(6, "v1").RuntimeDir)))
+		f.startOld(5, 6)
+		f.awaitStatus("host 4 has heard the others", func(Status) bool {
+			st, err := f.agent(4).Host().Group(1).Status(f.ctx)
+			return err == nil && len(st.OtherHistory) > 0
+		})
+		st := f.awaitStatus("status asks for a vouching", func(st Status) bool { return commaList(st.Groups.VouchFor) == "5,6" })
+		if said := fmt.Sprint(st.Problems, st.Notices); strings.Contains(said, "folders away") {
+			t.Fatalf("status says: %s", said)
+		}
+	})
+}
+
+// recordDirectoryUntil recovers the directory from host 1, and calls cut for each request from the first that hands a host the record.
+func (f *testFleet) recordDirectoryUntil(ctx context.Context, cut func(*http.Request) error) {
+	f.t.Helper()
+	f.stop(2, 3)
+	plan, c := f.planRecovery(DirectoryGroup, 2, 3), f.newClient(ClientOptions{})
+	var rebuilt atomic.Bool
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		if rebuilt.Load() && r.URL.Path == "/v1/recoveries" {
+			if err := cut(r); err != nil {
+				return nil, err
+			}
+		}
+		rebuilt.CompareAndSwap(false, strings.HasSuffix(r.URL.Path, "group/recover"))
+		return send()
+	}}
+	if c.Recover(ctx, plan) == nil {
+		f.t.Fatal("the recovery was not cut off")
+	}
+}
+
+func TestAnInterruptDoesNotLeaveTheRecordOfTheDirectorysRecoveryHalfTold(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startApart(t)
+		ctx, interrupt := context.WithCancel(f.ctx)
+		defer interrupt()
+		f.recordDirectoryUntil(ctx, func(*http.Request) error { interrupt(); return nil })
+		if record := f.agent(1).newest().Recoveries; len(record[DirectoryGroup]) != 1 {
+			t.Fatalf("the survivor's record is %v", record)
+		}
+		f.startOld(2, 3)
+		f.Client = f.newClient(ClientOptions{}) // as each command has
+		f.awaitStatus("status says how to finish", func(st Status) bool { return strings.Contains(st.Next, "group recover --group 1000000") })
+		f.must(f.Recover(f.ctx, f.awaitPlan(DirectoryGroup)))
+		f.awaitHealth()
 	})
 }

@@ -495,3 +495,15 @@ func TestASurvivorOnNoRecordTakesNoNewMember(t *testing.T) {
 	}
 	c.finish(t, add).want(t, errUnrecorded)
 }
+
+func TestASurvivorReportsNoOtherHistoryForWhatItHeardBeforeTheRecord(t *testing.T) {
+	c, old := rebuiltOffRecord(t)
+	r, m := c.replica(3), raft.Message{From: 1, To: 3, Group: 1, Incarnation: old, Term: 1}
+	raft.Heartbeat{}.Pack(&m)
+	if c.deliver(m); len(r.status().OtherHistory) != 1 {
+		t.Fatalf("the survivor is %+v", r.status())
+	}
+	if r.shard.SetRecoveries(Recoveries{1: {r.node.Incarnation()}}); len(r.status().OtherHistory) > 0 {
+		t.Fatalf("the survivor is %+v", r.status())
+	}
+}

@@ -5,3 +5,6 @@
 | `TestOnlyGroupRecoverFinishesARecoveryThatWasCutOff` | The rerun named no host as dead, though host 6, a voter of the survivor's old log, was silent. | It names host 6, as the first run did. No assertion changed. | A rerun that gives up a silent member unnamed is [fleet-30](../bugs/fleet/fleet-30-a-rerun-undoes-later-writes.md). `TestARepeatedRecoveryOfAnUnlistedGroupNamesTheHostsThatItGivesUp` demands the refusal. |
 | `TestAHistoryThatTheRecordLacksStopsThoughItHasSeveralVoters` | To set up, it added a voter to a survivor that was on no record. | Only the survivor's process is told of a record first, and forgets it when it stops. The state that is tested, and the assertion, are the same. | The old set-up was the rest of [fleet-29](../bugs/fleet/fleet-29-an-unlisted-groups-recovery.md), and is now refused. |
 | the two tests of the advice to vouch, in `fleet/status_test.go` and `test/e2e/acceptance_test.go` | "were not restored from a backup" | "were not restored from a backup since they last ran" | The old words forbade the only way on to an operator whose host had rebooted just after a restore ([fleet-40](../bugs/fleet/fleet-40-a-reboot-while-a-recovery-regrows.md)). |
+| the simulator's `excusesStop` and `checkErase` | Only a replica that a later history replaced might stop, and be erased. | So may the survivor of a recovery that its group has gone on without. `checkSetAside` still demands a durable copy. | That is the yielding of fleet-30. A stop of any replica of the old history still fails the run. |
+| the simulator's `recoverByForce`, for seeds that six divides, in groups of three voters or more | The recovery was recorded, and the group regrown. | It is never recorded. `recoverFrom` awaits only the survivor's host, and `goOnWithout` then the whole world. | No run abandoned a recovery before. The other seeds finish theirs as they did. |
+| `fleet/wide_test.go`, `internal/raft/recovery_test.go`, and the planted bugs `recovery-ignores-followers` and `recovery-not-reserved` | | They follow a new key, a new argument and moved code. | Mechanical. |
