@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -60,10 +61,34 @@ func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums,
 	return sums, err
 }
 
-// compare tries for the patience to get a group's checksums, and tells its voters the outcome.
-// With needsAll, a voter that gives none is an error, unless the others differ.
-func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll bool) (sums Checksums, err error) {
-	lead := s.leads[p.Group]
+// compare gets a group's checksums, and tells its voters the outcome. With needsAll, a voter that gives none is an error, unless the others differ.
+//
+// A replica gives up only a few snapshots in a row for checksums, and then misses every one until it has finished a snapshot. Quick tries
+// would keep some replica of a busy group in that state. So the pause after a miss doubles, until it is long enough for all to finish.
+func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll bool) (Checksums, error) {
+	limit := c.patience
+	if needsAll {
+		limit *= restlessFactor
+	}
+	start := time.Now()
+	sums, err := c.checksumFromLeader(ctx, s.leads[p.Group], p, needsAll)
+	for pause := 50 * time.Millisecond; errors.Is(err, errMissed) && time.Since(start) < limit; pause *= 2 {
+		c.waiting(start, fmt.Errorf("a replica of %s is busy with a snapshot", groupName(p.Group)))
+		if err := sleep(ctx, min(pause, limit-time.Since(start))); err != nil {
+			return sums, err
+		}
+		for _, r := range sums.Replicas {
+			p = p.with(r.Host)
+		}
+		sums, err = c.checksumFromLeader(ctx, nil, p, needsAll)
+	}
+	c.tellVoters(ctx, s, sums)
+	return sums, err
+}
+
+// checksumFromLeader tries for the patience, but not again after errMissed. lead may be nil.
+func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placement, needsAll bool) (sums Checksums, err error) {
+	var missed error
 	err = c.insist(ctx, c.patience, func() (err error) {
 		if lead == nil {
 			lead = c.surveyOf(ctx, p.Hosts).leads[p.Group]
@@ -74,15 +99,17 @@ func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll b
 		for _, id := range lead.Voters {
 			p = p.with(id)
 		}
-		sums, err = c.checksumOnce(ctx, lead)
+		if sums, err = c.checksumOnce(ctx, lead); errors.Is(err, errMissed) {
+			missed = err
+			return nil
+		}
 		lead = nil // it may have moved by the next try
 		if i := slices.IndexFunc(sums.Replicas, func(r ReplicaChecksum) bool { return r.Error != "" }); i >= 0 && needsAll && !sums.Differ() {
 			return errors.New(sums.Replicas[i].Error)
 		}
 		return err
 	})
-	c.tellVoters(ctx, s, sums)
-	return sums, err
+	return sums, cmp.Or(err, missed)
 }
 
 func (c *Client) checksumOnce(ctx context.Context, lead *Replica) (Checksums, error) {

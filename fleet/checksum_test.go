@@ -4,7 +4,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
@@ -109,5 +114,48 @@ func TestAKindWhoseSnapshotsVaryIsCommittedUncompared(t *testing.T) {
 		}
 		f.awaitHealth()
 		f.must(f.Commit(f.ctx, Rollout{}))
+	})
+}
+
+// busyReplicas answers as a group does in which some replica misses each checksum, unless none has been started for as long as a snapshot takes.
+type busyReplicas struct {
+	http.RoundTripper
+	snapshotTime time.Duration
+
+	mu      sync.Mutex
+	started time.Time
+	misses  bool
+}
+
+func (b *busyReplicas) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path != "/v1/group/checksum" {
+		return b.RoundTripper.RoundTrip(r)
+	}
+	body, _ := r.GetBody()
+	text, _ := io.ReadAll(body)
+	asks := strings.Contains(string(text), "index")
+	b.mu.Lock()
+	if !asks {
+		b.misses, b.started = time.Since(b.started) < b.snapshotTime, time.Now()
+	}
+	misses := asks && b.misses
+	b.mu.Unlock()
+	if misses {
+		return nil, errMissed
+	}
+	return b.RoundTripper.RoundTrip(r)
+}
+
+func TestACommitLetsBusyReplicasFinishTheirSnapshots(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.awaitHealth()
+		c := f.newClient(ClientOptions{Patience: 5 * time.Second})
+		c.http.Transport = &busyReplicas{RoundTripper: c.http.Transport, snapshotTime: 3 * time.Second, started: time.Now()}
+		plan, err := c.PlanCommit(f.ctx, Rollout{})
+		f.must(err)
+		f.must(plan.Blocked())
 	})
 }

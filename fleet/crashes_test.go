@@ -12,9 +12,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
+// stopOnceStarted stops a host that a driver may have seen come up before its supervisor has.
+func (f *testFleet) stopOnceStarted(id afloat.HostID) {
+	_ = retry(f.ctx, forever, func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.restarting[id] {
+			return errAgain
+		}
+		return nil
+	})
+	f.stop(id)
+}
+
 // crash starts a host anew, as a supervisor does that has seen the release failed crash, or with "" has seen it killed.
 func (f *testFleet) crash(id afloat.HostID, release, failed string) {
-	f.stop(id)
+	f.stopOnceStarted(id)
 	if err := f.startInstead(id, release, failed); err != nil {
 		f.t.Error(err)
 	}
@@ -60,7 +73,7 @@ func TestAHostThatStaysDownAfterItsTurnFailsTheRollout(t *testing.T) {
 		f := startFleet(t, 3, 2, 3, "v1")
 		f.mustFail(f.newClient(ClientOptions{Patience: 3 * time.Second}).Forward(f.ctx, Rollout{OnEvent: func(e Event) {
 			if e.Phase == PhaseDone && e.Host == 3 {
-				f.stop(3)
+				f.stopOnceStarted(3)
 			}
 		}}), nil, "down", "host 3")
 	})
@@ -153,7 +166,7 @@ func TestAHostThatStaysDownHaltsItsOwnWave(t *testing.T) {
 		var once testenv.Once
 		f.mustFail(f.newClient(ClientOptions{Patience: 3 * time.Second}).Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}, Limit: 1, OnEvent: func(e Event) {
 			if e.Phase == PhaseDone && e.Wave == 2 {
-				once.Do(func() { f.stop(e.Host); _ = sleep(f.ctx, watchGap) })
+				once.Do(func() { f.stopOnceStarted(e.Host); _ = sleep(f.ctx, watchGap) })
 			}
 		}}), nil, "down since")
 		if n := f.restartCount(); n != 2 {

@@ -18,8 +18,10 @@ func TestSafeToStopDoesNotCountOnAQuietVoterThatCannotWrite(t *testing.T) {
 		f.awaitStatus("host 3 is quiet", func(st Status) bool {
 			return st.Healthy && st.Groups.Displaced == 0 && f.agent(3).latency.sinceSync() > 3*recentSync
 		})
+		f.awaitReady(3)
 		f.mustFail(f.SafeToStop(f.ctx, 1), nil, "host 3, which cannot write")
 		f.awaitStatus("status names the disk", func(st Status) bool { return strings.Contains(st.Next, "host 3: its disk takes no writes") })
+		f.mustFail(f.get(f.ctx, 3, "/readyz", nil), nil, "takes no writes")
 		f.must(os.RemoveAll(filepath.Join(obstacle, "in-the-way")))
 		f.must(os.Remove(obstacle))
 		f.awaitHealth()

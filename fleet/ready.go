@@ -61,6 +61,8 @@ func (a *Agent) serving(ctx context.Context) (Report, error) {
 		return r, errors.New("the host is drained")
 	case r.Storage.DiskFull:
 		return r, errors.New("the host's disk is full")
+	case r.DiskError != "":
+		return r, errors.New("the host's disk takes no writes")
 	}
 	for _, p := range dir.Groups {
 		if p.Has(a.self.ID) && a.host.Group(p.Group).Leader() == 0 {
