@@ -260,3 +260,12 @@ func TestNothingRunsBehindASmallFailureWhoseClientWritesEachCommandByItself(t *t
 		s.terminal(1).sendSlowly([]string{"INCRBY b x\r\n", "SET b 1\r\n"}).expect("-ERR value", behindFailure)
 	})
 }
+
+func TestTheCallersOfAnOldIORedisDoNotKeepASlotClosed(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		c := s.terminal(1).sendArrays("info")
+		c.bulk()
+		s.failPipeline(c).expect("-DISKFULL", behindFailure).sendSlowly(slices.Repeat([]string{"SET b 3\r\n"}, 300))
+		c.expect(slices.Repeat([]string{""}, 299)...).expect("+OK")
+	})
+}

@@ -18,6 +18,8 @@ import (
 
 const (
 	keepers = 3
+	// maxAsked bounds the hosts that one round tries, in place of those that are down or too old.
+	maxAsked = 16
 	// askAgainAfter is how long a host is left alone that does not know the command.
 	askAgainAfter = 2 * time.Second
 )
@@ -34,6 +36,7 @@ type keeper struct {
 type round struct {
 	began          time.Time
 	owing, answers int
+	next           []*link // the hosts that have not been asked
 	over           chan struct{}
 }
 
@@ -82,16 +85,26 @@ func (d *Door) beginRound() *round {
 			x.byLink[host] = new(keeper)
 		}
 		if k := x.byLink[host]; !k.silent && time.Since(k.refusedAt) > askAgainAfter && host.usable() {
-			d.exchangeWith(host, k, r)
+			r.next = append(r.next, host)
 		}
-		if r.owing == keepers {
+		if len(r.next) == maxAsked {
 			break
 		}
+	}
+	for range keepers {
+		d.askNext(r)
 	}
 	if r.owing == 0 {
 		x.finish(r)
 	}
 	return r
+}
+
+// askNext has one more host take part in a round, if one is left.
+func (d *Door) askNext(r *round) {
+	for owing := r.owing; r.owing == owing && len(r.next) > 0; r.next = r.next[1:] {
+		d.exchangeWith(r.next[0], d.notices.byLink[r.next[0]], r)
+	}
 }
 
 // exchangeWith sends a host the door's news. A host that is slow ends its part in the round, and is still heard.
@@ -134,6 +147,9 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 			}
 		case a.lost == nil:
 			k.refusedAt = time.Now()
+		}
+		if !answered && !counted {
+			d.askNext(r)
 		}
 		count()
 	}))

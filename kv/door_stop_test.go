@@ -59,3 +59,14 @@ func TestAnOldIORedisIsNotHurriedLikeGoRedis(t *testing.T) {
 		c.expect(":1")
 	})
 }
+
+func TestAnIdleRedisPyThatBeganWithInfoHoldsNoStopUp(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		door, addr := s.door()
+		s.network.terminal(t, addr).sendArrays("INFO").bulk()
+		began := time.Now()
+		if stopWithin(t, door, 13*time.Second)(); time.Since(began) > time.Second {
+			t.Errorf("the stop took %v", time.Since(began))
+		}
+	})
+}

@@ -217,3 +217,16 @@ func TestAConnectionUnderTLSStaysWithItsDoorUntilItsClientClosesIt(t *testing.T)
 		t.Errorf("the old door has %+v, and the new one %+v", old.Stats(), d.current.Stats())
 	}
 }
+
+// If the connection ended, its client would send the head again, which has run.
+func TestTheRestOfAPipelineIsAnsweredThoughThePasswordChangesWithinIt(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		d := s.doors(DoorOptions{Password: "barley"})
+		c := d.terminal().send("AUTH barley", "INCR a").expect("+OK", ":1")
+		d.options.Password = "sesame"
+		d.handOver()
+		c.send(slices.Repeat([]string{"INCR a"}, 100)...).expect(slices.Repeat([]string{"-NOAUTH"}, 100)...)
+		c.send(slices.Repeat([]string{"AUTH guess"}, 100)...).expect(slices.Repeat([]string{"-WRONGPASS"}, 16)...).expectEnd()
+	})
+}

@@ -50,7 +50,7 @@ func TestNothingRunsBehindAFailureWhoseKeysAreUnknown(t *testing.T) {
 func TestAFailureThatCannotConcernASlotLeavesItOpen(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)
-		for _, mistake := range []string{"CLIENT ID", "CONFIG GET save", "COMMAND DOCS", "HELLO 4", "EXPIRE a 5", "UNLINK a", "EVAL script 1 a b"} {
+		for _, mistake := range []string{"CLIENT ID", "SCAN 0", "CONFIG GET save", "COMMAND DOCS", "HELLO 4", "EXPIRE a 5", "UNLINK a", "EVAL script 1 a b"} {
 			s.terminal(1).send(mistake, "INCR b").expect("-", ":")
 		}
 	})

@@ -193,3 +193,45 @@ func TestTheGreetingOfIORedisIsNoPipelineThatMayComeAgain(t *testing.T) {
 		s.terminal(1).named("ioredis").send("INCR b").expect(":1")
 	})
 }
+
+func TestAResendIsKnownThoughItsFirstWriteIsBehindAFailure(t *testing.T) {
+	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		door, addr := s.door()
+		pipeline := []string{"exists a", "incr a", "incr c", "get b"}
+		timeOut(t, door, s.network.terminal(t, addr).goRedis(version).sendArrays(pipeline...))
+		s.network.terminal(t, addr).goRedis(version).sendArrays(pipeline...).expect("-ERR unknown", "-", "-UNKNOWN")
+	})
+}
+
+func TestLargeWritesThatGoRedisSendsOneByOneAreNoOnePipeline(t *testing.T) {
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		set := string(resp.AppendStrings(redcon.AppendArray(nil, 3), "set", "a", strings.Repeat("x", 2000)))
+		for range 2 {
+			c := s.terminal(1).goRedis(version)
+			for range 80 {
+				c.sendSlowly([]string{set[:1000]})
+				time.Sleep(100 * time.Millisecond)
+				c.sendSlowly([]string{set[1000:]}).expect("+OK")
+			}
+			_ = c.Close()
+		}
+	})
+}
+
+func TestDoorsPassOverThreeHostsThatKeepNoNotices(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		f := s.changingFleet(5)
+		first := s.network.terminal(t, f.doorOf(4, nil)).send("CLUSTER ID").expect("$", "")
+		second := s.network.terminal(t, f.doorOf(5, nil)).send("CLUSTER ID").expect("$", "")
+		for id := range afloat.HostID(3) {
+			_ = f.hosts[id+1].Shutdown(t.Context())
+		}
+		s.leader.Store(5)
+		adds := slices.Repeat([]string{"INCR a"}, 100)
+		_ = first.send(adds...).sendSlowly([]string{"IN"}).Close()
+		time.Sleep(time.Second)
+		second.send(adds...).expect("-UNKNOWN")
+	})
+}

@@ -47,8 +47,8 @@ An error without effect is better than a write that runs twice.
 
 go-redis 8.11.5, 9.0.5, 9.21.0 and 9.24.0 at their defaults, plain and in cluster mode, with and without TLS, at levels 1 and 3, on real processes. A proxy sent each new connection to the other of two doors.
 The cases were 10,000 writes in one slot, replies at 128 KiB/s, commands at 32 KiB/s, both with and without a proxy that buffers everything, and a connection that is broken within the pipeline.
-No pipeline that timed out ran twice. Two of the 32 that were broken did, both under TLS on crowded cores. A break within a TLS record was not counted as one then.
-But a break also gives no warning, so its notice races with the resend if that goes to another door.
+No pipeline that timed out ran twice. Two of the 32 that were broken did, both under TLS on crowded cores. So did four in a second run, with and without TLS.
+A break gives no warning, so its notice races with the resend if that goes to another door.
 
 ## Wrong guesses
 
@@ -56,7 +56,17 @@ But a break also gives no warning, so its notice races with the resend if that g
 - The cluster client of go-redis 8 sent its pipeline again after 70 s and more. It cannot read Redis 7's reply to `COMMAND`, and dialled again for each command: 22,000 times for one pipeline's four attempts. RESP2 now gets Redis 6's form.
 - Using up a notice at its first refusal is unsafe for pipelines that only begin alike. It is done only where the 512 bytes are the whole pipeline, or one broken connection would stop a hot counter for 20 s.
 
-## What no door can do
+An attack on the first version found more.
+
+| find | mend |
+|---|---|
+| A resend whose first write lay behind a failure was refused only in that slot. | The guard's refusal comes first. |
+| Large `SET`s, sent one by one over a full link, passed for one slow pipeline, and a job's next run was refused. | A piece of go-redis with 16 commands or fewer is taken to be whole. Longer pipelines on a full link can still be mistaken so. |
+| If the first three hosts were too old, a notice reached nobody. | A round asks another host for each that fails. |
+| A change of password within a pipeline ended the connection after 16 commands, and the head came again. | For 10 s only wrong passwords count against such a connection. |
+| redis-py 4 that began with `INFO` passed for an old ioredis. | Only `info` in lower case does. |
+
+## What is left
 
 A door that is killed or frozen posts nothing. ioredis sends again from its first unanswered command, and a door cannot know which that is. A proxy that takes a small reply and then breaks looks like a client that is done.
 These are [resends without an id](../limits/impossible-resend-without-an-id.md).

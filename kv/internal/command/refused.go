@@ -15,7 +15,7 @@ var unsupported = map[string]*Spec{}
 
 func init() {
 	for spec, names := range map[*Spec]string{
-		{}:                                     "acl config dbsize lastsave latency memory module role sentinel slowlog time unwatch",
+		{}:                                     "acl config dbsize keys lastsave latency memory module randomkey role scan script sentinel slowlog time unwatch",
 		{FirstKey: 1, LastKey: -1, KeyStep: 1}: "exists mget touch unlink watch rename renamenx",
 		{FirstKey: 1, LastKey: 1, KeyStep: 1}: `append decr decrby getdel getex getrange getset incrbyfloat psetex setex setrange strlen getbit setbit bitcount
 			expire expireat pexpire pexpireat persist ttl pttl type dump restore publish pfadd

@@ -70,7 +70,7 @@ func (cs *closures) refusal(r *request) []byte {
 	}
 	for _, slot := range [...]int{command.AnySlot, r.Slot} {
 		if c := cs.bySlot[slot]; c != nil {
-			if c.untold == 0 && !r.library.shared() && time.Since(c.toldAt) < prolongFor {
+			if c.untold == 0 && !r.mayShare && time.Since(c.toldAt) < prolongFor {
 				c.paused = 0
 			}
 			if c.untold == 0 {
@@ -123,6 +123,9 @@ func (q *queue) closeSlots(r *request) {
 		if c == nil {
 			c = &closure{reply: reply}
 			cs.bySlot[slot] = c
+		}
+		if bytes.Equal(reply, replyRepeated) {
+			c.reply = reply
 		}
 		c.failures, c.untold, c.signed = c.failures+1, c.untold+1, false
 	}

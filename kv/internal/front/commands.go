@@ -77,6 +77,7 @@ func (c *conn) take(args [][]byte, refusal resp.Refusal) {
 		return
 	}
 	r.resp3, r.library, r.arrived, r.followed = c.RESP3, c.Library, c.arrived, c.commands.In.Buffered() > 0
+	r.mayShare = c.Library.shared() || c.ChecksReady
 	if r.reply = refusals[refusal]; r.reply == nil {
 		r.reply = c.run(r, args)
 	}
@@ -164,6 +165,7 @@ func (c *conn) authenticate(user, password []byte) []byte {
 	if c.front.Password != "" {
 		got := sha256.Sum256(password)
 		if subtle.ConstantTimeCompare(c.front.passwordDigest(), got[:]) != 1 || string(user) != "default" {
+			c.guessed = true
 			return replyWrongPassword
 		}
 	}
@@ -302,7 +304,7 @@ func runCommand(c *conn, args [][]byte) []byte {
 }
 
 func runInfo(c *conn, args [][]byte) []byte {
-	c.ChecksReady = c.ChecksReady || c.Library == unnamed && !c.queue.used && len(args) == 1
+	c.ChecksReady = c.ChecksReady || c.Library == unnamed && !c.queue.used && len(args) == 1 && string(args[0]) == "info"
 	stats := c.front.Stats()
 	return redcon.AppendBulkString(nil, fmt.Sprintf(
 		"# Server\r\nredis_version:%s\r\nredis_mode:cluster\r\n%s\r\n\r\n"+

@@ -39,10 +39,12 @@ type session struct {
 	OtherDatabase bool `json:",omitempty"` // its last SELECT was refused, so it may neither read nor write
 	Library       library
 	Patient       bool   `json:",omitempty"` // it is a go-redis with the longer timeout
-	ChecksReady   bool   `json:",omitempty"` // it gave no name, and began with INFO
+	ChecksReady   bool   `json:",omitempty"` // it gave no name, and began with "info", in lower case
 	Password      []byte `json:",omitempty"` // on the way to the next door, a digest of this one's password
 	Guard         *guard `json:",omitempty"` // set only on the way to the next door
 	Unread        []byte // taken from the socket, and not yet given to the reader
+	// Until SparedUntil only guesses are strikes. The password has changed, perhaps within a pipeline whose head would come again if the connection ended.
+	SparedUntil time.Time `json:",omitzero"`
 }
 
 // conn is one client's connection. One goroutine reads and starts commands, and
@@ -68,6 +70,7 @@ type conn struct {
 	commands      resp.Reader
 	reservedBytes int // for the command being read
 	quitting      bool
+	guessed       bool // it has given a wrong password
 	midCommand    bool
 	stayUntil     time.Time // no handover is tried before this
 	arrived       time.Time // when input last came
@@ -187,7 +190,7 @@ func (c *conn) readCommands() error {
 		if len(c.commands.Args) > 0 || c.commands.Refusal != 0 {
 			c.take(c.commands.Args, c.commands.Refusal)
 		}
-		if !c.Authenticated {
+		if !c.Authenticated && (c.guessed || time.Now().After(c.SparedUntil)) {
 			c.Strikes++
 		}
 		c.commands.Forget()

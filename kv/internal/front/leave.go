@@ -93,7 +93,9 @@ func (f *Front) Adopt(socket net.Conn, state []byte) error {
 		return fmt.Errorf("kv: adopt a connection: %w", err)
 	}
 	// A door of 93481c62 does not say which password it had.
-	s.Authenticated = s.Authenticated && (s.Password == nil || bytes.Equal(s.Password, f.passwordDigest()))
+	if s.Authenticated && s.Password != nil && !bytes.Equal(s.Password, f.passwordDigest()) {
+		s.Authenticated, s.SparedUntil = false, time.Now().Add(2*longTimeout)
+	}
 	return f.open(socket, s)
 }
 

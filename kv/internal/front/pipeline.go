@@ -18,6 +18,8 @@ const (
 	slowReplyBytes, trustedBytes = 4 << 10, 64 << 10
 	// maxPieces bounds what a connection remembers of one pipeline.
 	maxPieces = 128
+	// fewCommands is so few that hardly ever does one of them end just where a packet does.
+	fewCommands = 16
 )
 
 // piece is input that began behind a short packet, or when the connection was owed no reply. It is a
@@ -27,6 +29,7 @@ type piece struct {
 	Began             time.Time
 	Waited            time.Duration // in the middle of commands
 	Bytes, ReplyBytes int
+	Commands          int
 	// Judged says that a write without a request id has come in it or behind it, and that its head was then looked up.
 	Judged bool
 }
@@ -54,6 +57,19 @@ func (p *pipeline) begin(input []byte, machine uint64, now time.Time) {
 		head++
 	}
 	p.Pieces = append(p.Pieces, piece{Head: head, Began: now})
+}
+
+// forgetIfWhole drops the latest piece if it has so few commands that it was a pipeline by itself. It is for a client that fills its packets.
+func (p *pipeline) forgetIfWhole() {
+	if len(p.Pieces) > 0 && p.latest().Commands <= fewCommands {
+		p.Pieces = p.Pieces[:len(p.Pieces)-1]
+	}
+}
+
+func (p *pipeline) noteCommand() {
+	if len(p.Pieces) > 0 {
+		p.latest().Commands++
+	}
 }
 
 func (p *pipeline) awaitInput(midCommand bool) {

@@ -31,6 +31,7 @@ type request struct {
 	library       library
 	arrived       time.Time     // for go-redis, when its pipeline began to arrive
 	patience      time.Duration // how long it may take, unless it is tagged or its library is shared
+	mayShare      bool          // its connection may have other callers
 	followed      bool          // more input had come when it was read
 
 	// keyed says that it reads or writes, or would if it had not been refused. Its failure closes its slot.
@@ -184,6 +185,9 @@ func (q *queue) followPipeline(input []byte) {
 		return
 	}
 	if len(g.Pieces) == 0 || q.resting && (!q.bulk || q.untaken == 0 && !q.stuck) {
+		if g.GoRedis {
+			g.forgetIfWhole()
+		}
 		g.begin(input, c.machine, c.arrived)
 		g.GoRedis = c.Library == goRedis || c.Library == unnamed && (g.GoRedis || writesLikeGoRedis(input))
 		if g.Timeout = shortTimeout; c.Patient {
@@ -233,14 +237,14 @@ func (q *queue) add(r *request) {
 		}
 		r.keyed, r.Slot, r.reply = true, command.AnySlot, replyUnread
 	}
+	q.guard.noteCommand()
 	r.alone = q.untaken == 0 && !r.followed && !r.library.shared()
 	if q.reclose(r); r.reply == nil {
 		q.allowTime(r)
-		repeated := q.mayBeRepeat(r)
-		if r.reply = q.closures.refusal(r); r.reply != nil {
-			r.keyed = false
-		} else if repeated {
+		if q.mayBeRepeat(r) {
 			r.Slot, r.reply = command.AnySlot, replyRepeated
+		} else if r.reply = q.closures.refusal(r); r.reply != nil {
+			r.keyed = false
 		}
 	}
 	if q.enter(r); r.reply != nil {
