@@ -11,5 +11,7 @@
 The same attack found `/readyz` at 200 on a host whose disk had failed its probe. It now fails.
 
 **The tests.** `TestACommitLetsBusyReplicasFinishTheirSnapshots`, which imitates such replicas, and a new line of `TestSafeToStopDoesNotCountOnAQuietVoterThatCannotWrite` failed without the fixes.
+The finder's script was run twice. With four cores to itself it passed: 11 dry runs, of 1 to 17 s. With tests running on the same cores it failed: a voter gave no checksum within the patience, and status then said that one was down or behind.
+So an overloaded group can still block a commit, as it does the commit's other checks.
 
 **The cost.** A comparison of such a group can take about four times as long as a snapshot.
