@@ -235,3 +235,9 @@ func TestDoorsPassOverThreeHostsThatKeepNoNotices(t *testing.T) {
 		second.send(adds...).expect("-UNKNOWN")
 	})
 }
+
+func TestMoreNoticesThanABoardHoldsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.terminal(1).sendArrays(`CLUSTER NOTICES {"notices":[` + strings.Repeat("{},", 300_000) + "{}]}").expect("-ERR")
+	})
+}

@@ -64,6 +64,7 @@ An attack on the first version found more.
 | Large `SET`s, sent one by one over a full link, passed for one slow pipeline, and a job's next run was refused. | A piece of go-redis with 16 commands or fewer is taken to be whole. Longer pipelines on a full link can still be mistaken so. |
 | If the first three hosts were too old, a notice reached nobody. | A round asks another host for each that fails. |
 | A change of password within a pipeline ended the connection after 16 commands, and the head came again. | For 10 s only wrong passwords count against such a connection. |
+| Sixty `CLUSTER NOTICES` of 1 MB took gigabytes to decode. | More than a board holds is refused first. |
 | redis-py 4 that began with `INFO` passed for an old ioredis. | Only `info` in lower case does. |
 
 ## What is left

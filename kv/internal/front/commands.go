@@ -250,8 +250,8 @@ func UnknownSubcommand(name string) []byte {
 
 // AnswerNotices takes a door's news, and returns the reply with this front's.
 func (f *Front) AnswerNotices(text []byte) []byte {
-	var news resend.News
-	if json.Unmarshal(text, &news) != nil {
+	news, ok := resend.ParseNews(text)
+	if !ok {
 		return command.ReplySyntax
 	}
 	f.Notices.Hear(news)

@@ -5,6 +5,8 @@
 package resend
 
 import (
+	"bytes"
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -159,6 +161,13 @@ type Position struct {
 type News struct {
 	Position
 	Notices []Notice `json:"notices,omitempty"`
+}
+
+// ParseNews refuses more than a board holds before it decodes any, since that would take many times the text's memory.
+func ParseNews(text []byte) (news News, ok bool) {
+	const ownCommas = 2
+	ok = bytes.Count(text, []byte(",")) <= maxWeight+ownCommas && json.Unmarshal(text, &news) == nil
+	return news, ok
 }
 
 // Since returns what has changed since a position, or everything if that is another board's.
