@@ -373,7 +373,7 @@ func TestARepeatedRecoveryPassesOverADeposedLeadersLongerLog(t *testing.T) {
 		g := f.agent(4).Host().Group(1)
 		f.stop(5, 6)
 		for range 50 {
-			go g.Do(ctx, afloat.Request{}) //nolint:errcheck // it is never answered
+			go g.Do(ctx, afloat.Request{}) // it is never answered
 		}
 		f.awaitStatus("host 4 has stepped down", func(st Status) bool { return st.Groups.Leaderless == 1 })
 		f.stop(4)
