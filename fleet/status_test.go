@@ -300,16 +300,3 @@ func TestStatusWarnsOfAHostOnWhichOnlySomeReplicasWait(t *testing.T) {
 		t.Fatalf("status says: %s", said)
 	}
 }
-
-func TestStatusAdvisesVouchingForAGroupWhoseRollCallLacksTwoHosts(t *testing.T) {
-	dir := Cluster{Hosts: hostsIn(7, 5), Groups: 1}.draft().next()
-	dir.Groups[0].Hosts = []afloat.HostID{1, 2, 3}
-	s := newSurvey(dir)
-	s.down[6], s.down[7] = errors.New("down"), errors.New("down")
-	for _, id := range dir.Groups[0].Hosts {
-		s.add(&Report{HostStatus: afloat.HostStatus{ID: id}, Adrift: []Replica{{Group: 1, Standing: standingUnproven, Voters: dir.Groups[0].Hosts}}})
-	}
-	if got := s.summary().VouchFor; !slices.Equal(got, dir.Groups[0].Hosts) {
-		t.Errorf("status advises vouching for %v", got)
-	}
-}

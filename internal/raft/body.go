@@ -307,21 +307,21 @@ func (m *Message) SnapshotOffer() SnapshotOffer {
 	return SnapshotOffer{Header: m.Data, Background: m.Token == 1, InMemoryUpTo: backend.Level{Protocol: uint16(m.Index), App: uint16(m.Index >> 16)}}
 }
 
-// RecoveryProbe asks a member whether the group could go on without a forced recovery, or any host whether it has a newer log.
+// RecoveryProbe asks a member whether the group could go on without a forced recovery, or a learner whether it has a newer log.
 type RecoveryProbe struct {
 	Number uint64
-	// RollCall marks the second use: see rollcall.go. Learner then means that the receiver is a learner by the sender's log.
-	RollCall, Learner bool
+	// RollCall marks the second use: see rollcall.go.
+	RollCall bool
 }
 
 // Pack makes m a MsgProbe.
 func (b RecoveryProbe) Pack(m *Message) {
-	m.Type, m.Token, m.Overdue, m.Reject = MsgProbe, b.Number, b.RollCall, b.Learner
+	m.Type, m.Token, m.Overdue = MsgProbe, b.Number, b.RollCall
 }
 
 // RecoveryProbe unpacks a MsgProbe.
 func (m *Message) RecoveryProbe() RecoveryProbe {
-	return RecoveryProbe{Number: m.Token, RollCall: m.Overdue, Learner: m.Reject}
+	return RecoveryProbe{Number: m.Token, RollCall: m.Overdue}
 }
 
 // RecoveryProbeReply answers the RecoveryProbe with the same Number.
@@ -333,16 +333,20 @@ type RecoveryProbeReply struct {
 	Left bool
 	// Leader is the leader that the sender knows of, or the sender if it is recovering the group itself, or 0.
 	Leader backend.HostID
+	// RollCall repeats the probe's. A build that knows no roll call leaves it out, and always shows its whole log.
+	RollCall bool
 }
 
 // Pack makes m a MsgProbeReply.
 func (b RecoveryProbeReply) Pack(m *Message) {
+	m.Overdue = b.RollCall
 	m.Type, m.Token, m.Index, m.LogTerm, m.Reject, m.Commit = MsgProbeReply, b.Number, b.Last.Index, b.Last.Term, b.Left, uint64(b.Leader)
 }
 
 // RecoveryProbeReply unpacks a MsgProbeReply.
 func (m *Message) RecoveryProbeReply() RecoveryProbeReply {
-	return RecoveryProbeReply{Number: m.Token, Last: backend.Position{Index: m.Index, Term: m.LogTerm}, Left: m.Reject, Leader: backend.HostID(m.Commit)}
+	last := backend.Position{Index: m.Index, Term: m.LogTerm}
+	return RecoveryProbeReply{Number: m.Token, Last: last, Left: m.Reject, Leader: backend.HostID(m.Commit), RollCall: m.Overdue}
 }
 
 // OtherHistory says that the sender's replica is of another incarnation than the receiver's.

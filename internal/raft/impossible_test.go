@@ -76,9 +76,9 @@ func TestTwoOfThreeServeAfterOneOfThemHasLostItsPower(t *testing.T) {
 	w.expect(w.serves(1, 2), "writes continue with one replica down")
 }
 
-// The three have never heard of another host. They would have the same bytes if they were the whole cluster, and two had rebooted.
+// The three have never heard of another member. They would have the same bytes if they were the whole cluster, and two had rebooted.
 func TestOldDisksAndARemovedVoterThatKnowNoOtherHostLoseNoWrite(t *testing.T) {
-	w := outgrownWithoutHost3(t, 1, 2, 3)
+	w := outgrownWithoutHost3(t)
 	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
 }
 
@@ -93,4 +93,18 @@ func TestThreeOldDisksOfSevenThatKnowNoOtherHostLoseNoWrite(t *testing.T) {
 		w.restore(host, old[host])
 	}
 	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
+}
+
+// outgrownWithoutHost3 returns a group that removed host 3 while it was down, and grew to five voters. Two of those are on disks from before.
+func outgrownWithoutHost3(t *testing.T) *world {
+	w := threeOf(t, 6)
+	old := w.savedOn(1, 2, 4, 5, 6)
+	_, _ = w.change(1, Change{Remove: []id{3}})
+	for host := id(4); host <= 6; host++ {
+		_, _ = w.addVoter(host)
+	}
+	w.expect(w.counting(1, 2, 4, 5, 6) == 5 && countVoters(w.at(1).members) == 5, "five voters take a write")
+	w.restore(1, old[1])
+	w.restore(2, old[2])
+	return w
 }

@@ -3,6 +3,7 @@
 package raft
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -70,4 +71,56 @@ func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 	}
 	w.at(2).Vouch()
 	w.expect(w.serves(1, 2), "the vouching revives the group")
+}
+
+// Host 2 alone has the write. The others hear its newer log, but it is silent by the time that they are vouched for.
+func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent(t *testing.T) {
+	w := founded(t, 5)
+	disks := w.savedOn(1, 2, 3)
+	disks[2] = w.at(2).disk
+	for host := id(1); host <= 4; host++ {
+		w.restore(host, disks[host])
+	}
+	w.only(1, 2, 3, 4)
+	w.pass(3 * time.Second)
+	w.only(1, 3, 4)
+	for _, host := range []id{1, 3, 4} {
+		w.at(host).Vouch()
+	}
+	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
+}
+
+// The second in rank refuses the first an instant before it gives up the leader itself, and so knows of no rival.
+func TestFourVotersThatMissTheirLeaderTogetherNeedOneElection(t *testing.T) {
+	w := founded(t, 5)
+	four, term := []id{2, 3, 4, 5}, w.at(2).term
+	slices.SortFunc(four, func(a, b id) int { return w.at(2).rank(a) - w.at(2).rank(b) })
+	w.only(four...)
+	w.alsoHold(MsgPreVoteReply)
+	w.alsoHold(MsgVote)
+	for _, host := range four[2:] {
+		w.at(host).becomeFollower(0)
+	}
+	for _, host := range four[:2] {
+		w.at(host).becomeFollower(0)
+		w.at(host).startPreVote()
+		w.settle()
+	}
+	w.deliver(w.heldOf(MsgPreVoteReply)...)
+	votes := w.heldOf(MsgVote)
+	isFarther := func(m Message) bool { return slices.Index(four, m.To) != slices.Index(four, m.From)+2 }
+	w.deliver(slices.Concat(slices.DeleteFunc(slices.Clone(votes), isFarther), votes)...)
+	w.only(four...)
+	w.pass(3 * time.Second)
+	w.expect(w.leader() > 1 && w.at(w.leader()).term == term+1, "one election is enough")
+}
+
+// The founder's first entry rots before another founder has it, so no message can carry it.
+func TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent(t *testing.T) {
+	w, _ := blank(t)
+	w.restart(1)
+	w.at(1).SetDamaged(true)
+	w.hold = func(m *Message) bool { return m.Type == MsgAppend && m.From == 1 && w.at(1).log.term(2) == 1 }
+	w.pass(time.Minute)
+	w.expect(w.at(2).commit > 1, "the group commits an entry")
 }

@@ -9,16 +9,14 @@ import (
 
 // A replica knows the voters only from its own log. Old disks that are a minority of the group's voters may be a majority of the
 // voters that it had when they were copied, and the rest of those may have been away ever since. Together they look like a group that
-// has never changed, and returns from a blackout. Only hosts that are no voters by their logs can know better. So a quorum that needs
-// an unproven voter elects nobody until those hosts have answered a roll call, and none of them has a newer log.
+// has never changed, and returns from a blackout. Two rules keep them from electing a leader:
 //
-// This is enough. Take the last membership that was committed. A majority of its voters has it, so one of them has it on a disk that
-// is not old. If the candidate lacks that membership, then this host refuses either its vote or the roll call. Otherwise the candidate
-// asks the right voters, and the argument of quorum.go holds. A majority of proven voters needs no roll call, since the first change
-// after any membership is known to half of that membership's voters, and an old disk is not proven.
+//  1. A group grows only once every voter that stays has heard of the new ones, as learners at least: see mayOutgrow.
+//  2. A quorum that needs an unproven voter elects nobody until the learners have answered a roll call, and none has a newer log.
 //
-// The roll call reaches the log's learners, and every host of [Host.Known]. It cannot reach a host of which the caller has never
-// heard: see mayOutgrow. test/spec/growth.pml is a model of these rules.
+// Such a quorum needs every voter. So if one of them has stayed, on a disk that is not old, the candidate knows whom to ask. A majority
+// of proven voters needs no roll call, since the first change after any membership is known to half of that membership's voters, and
+// an old disk is not proven. test/spec/growth.pml is a model of these rules, and docs/fault-model.md has the case that they miss.
 //
 // The candidate calls the roll after each voter's present boot has granted its pre-vote, so the answers are younger than every restore.
 // An unproven replica also withholds its pre-vote until it has called the roll itself, since a candidate of an earlier build calls none.
@@ -41,6 +39,8 @@ type calledHost struct {
 	at   time.Duration
 	last backend.Position
 	left bool
+	// unsure means that the host is a learner of an earlier build, whose newer entries may never have been committed.
+	unsure bool
 }
 
 // outdoes reports whether the host has shown something that a log lacks, if that log ends at last.
@@ -54,27 +54,20 @@ func (c calledHost) outdoes(last backend.Position) bool {
 // rollNumberShift leaves room for the round below the boot, in the number of a question.
 const rollNumberShift = 20
 
-// bystanders yields the hosts that a roll call asks: the learners, and the known hosts that are no members.
-func (n *Node) bystanders(yield func(backend.HostID) bool) {
+// learners yields the hosts that a roll call asks.
+func (n *Node) learners(yield func(backend.HostID) bool) {
 	for _, m := range n.members {
 		if m.Role == backend.Learner && m.Host != n.host.ID && !yield(m.Host) {
 			return
 		}
 	}
-	for _, host := range n.host.knownHosts() {
-		if _, member := n.members.Find(host); !member && host != n.host.ID && !yield(host) {
-			return
-		}
-	}
 }
 
-// maySkip reports whether a roll call can do without the only host that is silent, so that one dead host stops only its own groups.
-// Even that host gets a timeout in which to answer.
+// maySkip reports whether a roll call can do without the only learner that is silent. Even that one gets a timeout in which to answer.
 //
-// If a log with 2k+1 voters lacks a committed entry, then k+1 of them are on old disks. Those are a minority only if the group now has
-// k+2 voters whose disks are not old, and at most k of these are voters of that log. Of the other two, one has answered. It has shown a
-// newer log, unless it is a learner that was promoted without hearing of that. The silent host is then a learner of this log too: see
-// mayOutgrow. An even number of voters is outgrown by the promotion of a single learner.
+// If a log with 2k+1 voters lacks a committed entry, then k+1 of them are on old disks. Those are a minority only if two learners have
+// been promoted, and one that holds any of the log may have been promoted without hearing of it. An even number of voters is outgrown
+// by the promotion of a single learner.
 func (n *Node) maySkip(silent backend.HostID) bool {
 	var voters, learners int
 	for _, m := range n.members {
@@ -85,17 +78,17 @@ func (n *Node) maySkip(silent backend.HostID) bool {
 			learners++
 		}
 	}
-	_, isLearner := n.members.Find(silent)
 	waited := n.roll.hosts != nil && n.host.Elapsed(Timeout, n.roll.beganAt)
-	return waited && !n.joint() && learners <= 1 && (voters%2 == 1 || !isLearner)
+	return waited && !n.joint() && learners <= 1 && voters%2 == 1
 }
 
 // objections returns what keeps a log that ends at last from being elected, by the answers from some round on. That is a host which
-// still answers with a newer log, or else too many hosts that are silent. A host that had a newer log counts as silent once it stops.
+// still answers with a newer log, or else too many hosts that are silent. A host with a newer log counts as silent once it stops,
+// or if it is unsure.
 func (n *Node) objections(last backend.Position, since uint64) (newer backend.HostID, silent []backend.HostID) {
-	for host := range n.bystanders {
+	for host := range n.learners {
 		switch c := n.roll.hosts[host]; {
-		case c.outdoes(last) && !n.host.Elapsed(Timeout, c.at):
+		case c.outdoes(last) && !c.unsure && !n.host.Elapsed(Timeout, c.at):
 			return host, nil
 		case c.outdoes(last) || c.answered < since:
 			silent = append(silent, host)
@@ -123,8 +116,7 @@ func (n *Node) awaitsRollCall() bool {
 	return n.rollObjectsTo(n.log.lastPosition(), n.roll.since)
 }
 
-// rollSince returns the first round whose answers this replica needs, or 0 if it needs no roll call. It first listens for a leader, so
-// that one host's reboot does not have it dial the whole cluster.
+// rollSince returns the first round whose answers this replica needs, or 0 if it needs no roll call. It first listens for a leader.
 func (n *Node) rollSince() uint64 {
 	if n.roll.since == 0 && n.standing == backend.Unproven && n.leader == 0 && n.host.Now >= n.hearsay.listensUntil {
 		return 1
@@ -145,13 +137,12 @@ func (n *Node) callRoll() {
 		r.hosts, r.beganAt = map[backend.HostID]calledHost{}, n.host.Now
 	}
 	r.round, r.nextAt = r.round+1, n.host.In(rollCallTime)
-	for host := range n.bystanders {
+	for host := range n.learners {
 		c := r.hosts[host]
 		if c.answered >= since && !c.outdoes(last) {
 			continue
 		}
-		_, learner := n.members.Find(host)
-		RecoveryProbe{Number: n.boot<<rollNumberShift + r.round, RollCall: true, Learner: learner}.Pack(n.Envelope(host))
+		RecoveryProbe{Number: n.boot<<rollNumberShift + r.round, RollCall: true}.Pack(n.Envelope(host))
 		if c.asked > c.answered || c.pinged != 0 && c.pinged == c.answered {
 			Heartbeat{}.Pack(n.host.Envelope(host, n.group, n.incarnation))
 			c.pinged = r.round
@@ -164,7 +155,7 @@ func (n *Node) callRoll() {
 // lastForRollCall returns the position that this replica shows to a roll call. A blackout may leave a learner with an entry that no
 // voter has synced, and a learner cannot be elected. So a replica that is a learner by both logs shows only what is committed.
 func (n *Node) lastForRollCall(probe RecoveryProbe) backend.Position {
-	if probe.Learner && !n.mayBeVoter() {
+	if probe.RollCall && !n.mayBeVoter() {
 		committed := min(n.commit, n.log.last)
 		return backend.Position{Index: committed, Term: n.log.term(committed)}
 	}
@@ -174,14 +165,14 @@ func (n *Node) lastForRollCall(probe RecoveryProbe) backend.Position {
 func (n *Node) onProbeReply(m *Message) {
 	reply := m.RecoveryProbeReply()
 	if c, round := n.roll.hosts[m.From], reply.Number-n.boot<<rollNumberShift; round != 0 && c.answered <= round && round <= c.asked {
-		n.noteRollAnswer(m.From, round, reply.Last, reply.Left)
+		n.noteRollAnswer(m.From, round, reply)
 	}
 }
 
 // onMissingInRollCall takes a MsgMissing for an answer, unless the host has answered that round's probe too.
 func (n *Node) onMissingInRollCall(host backend.HostID) {
 	if c := n.roll.hosts[host]; c.pinged > c.answered {
-		n.noteRollAnswer(host, c.pinged, backend.Position{}, true)
+		n.noteRollAnswer(host, c.pinged, RecoveryProbeReply{Left: true})
 	}
 }
 
@@ -191,13 +182,14 @@ func (n *Node) PeerEmpty(host backend.HostID) bool {
 	if c.asked == c.answered || n.halted() {
 		return false
 	}
-	n.noteRollAnswer(host, c.asked, backend.Position{}, true)
+	n.noteRollAnswer(host, c.asked, RecoveryProbeReply{Left: true})
 	return true
 }
 
-func (n *Node) noteRollAnswer(host backend.HostID, round uint64, last backend.Position, left bool) {
+func (n *Node) noteRollAnswer(host backend.HostID, round uint64, reply RecoveryProbeReply) {
 	c := n.roll.hosts[host]
-	c.answered, c.at, c.last, c.left = round, n.host.Now, last, left
+	c.answered, c.at, c.last, c.left = round, n.host.Now, reply.Last, reply.Left
+	c.unsure = !reply.Left && !reply.RollCall
 	if n.roll.hosts[host] = c; n.roll.since != 0 {
 		n.countPreVotes()
 	}
@@ -213,9 +205,8 @@ func (n *Node) awaitedInRollCall() string {
 	case newer != 0:
 		return newerLogAt(newer)
 	case silent != nil:
-		const most = 8
-		return fmt.Sprintf("the group may have gained voters since its disks were copied, and %d of the other hosts cannot be asked, such as %v; "+
-			"start them, or vouch for a majority of the voters if their disks are not old", len(silent), silent[:min(len(silent), most)])
+		return fmt.Sprintf("the learners %v cannot be asked, and may have been promoted since the voters' disks were copied; "+
+			"start them, or vouch for a majority of the voters if their disks are not old", silent)
 	}
 	return ""
 }
@@ -223,6 +214,7 @@ func (n *Node) awaitedInRollCall() string {
 // mayOutgrow reports whether this leader may change its voters to those of a target. If more old disks would be a minority then than
 // now, every voter that stays must first have the entries that added the others. A voter that was away throughout would know nobody to
 // ask in a roll call, and nor would the old disks. A group of one or two voters is exempt, since it never counts an unproven voter.
+// So is one that only takes back the voter by which it has shrunk.
 //
 // The error names a voter that has been silent for too long to wait for.
 func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
@@ -239,6 +231,9 @@ func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
 	if before < 3 || (after-1)/2 <= (before-1)/2 {
 		return true, nil
 	}
+	if n.shrunk && after == before+1 {
+		return true, nil
+	}
 	for _, m := range target {
 		switch p := n.peer(m.Host); {
 		case m.Role != backend.Voter || p.match >= newest:
@@ -250,4 +245,19 @@ func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// noteSize is given each membership that is about to replace the present one.
+func (n *Node) noteSize(next backend.Membership) {
+	size := func(members backend.Membership) (voters int) {
+		for _, m := range members {
+			if m.Role == backend.Voter || m.Role == backend.Incoming {
+				voters++
+			}
+		}
+		return voters
+	}
+	if before, after := size(n.members), size(next); before != after {
+		n.shrunk = after < before
+	}
 }

@@ -35,28 +35,6 @@ func (w *world) blackout(hosts ...id) {
 	}
 }
 
-// outgrownWithoutHost3 returns a group that removed host 3 while it was down, and grew to five voters. Two of those are on disks from before.
-func outgrownWithoutHost3(t *testing.T, known ...id) *world {
-	w := threeOf(t, 6)
-	w.known = known
-	old := w.savedOn(1, 2, 4, 5, 6)
-	_, _ = w.change(1, Change{Remove: []id{3}})
-	for host := id(4); host <= 6; host++ {
-		_, _ = w.addVoter(host)
-	}
-	w.expect(w.counting(1, 2, 4, 5, 6) == 5 && countVoters(w.at(1).members) == 5, "five voters take a write")
-	w.restore(1, old[1])
-	w.restore(2, old[2])
-	return w
-}
-
-func TestOldDisksAndAVoterThatHasMissedItsRemovalWaitForTheOtherHosts(t *testing.T) {
-	w := outgrownWithoutHost3(t, 1, 2, 3, 4, 5, 6)
-	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
-	w.expect(strings.Contains(w.at(1).Status().Withholds, "such as [4 5 6]"), "host 1 says whom it waits for")
-	w.expect(w.counting(1, 2, 4, 5, 6) == 5, "the old disks catch up")
-}
-
 func TestAGroupGrowsToFiveVotersOnlyOnceEveryVoterHasHeardOfTheNewOnes(t *testing.T) {
 	w := threeOf(t, 5)
 	old := w.savedOn(1, 2, 4, 5)
@@ -76,43 +54,6 @@ func TestAGroupGrowsToFiveVotersOnlyOnceEveryVoterHasHeardOfTheNewOnes(t *testin
 	w.wantCounting(5, "once all have met")
 }
 
-func TestAfterABlackoutAGroupWaitsForAllButOneOfTheOtherHostsOrForAVouching(t *testing.T) {
-	for _, vouched := range []bool{false, true} {
-		w := threeOf(t, 6)
-		w.known = []id{1, 2, 3, 4, 5, 6}
-		w.blackout(1, 2, 3)
-		w.expect(!w.serves(1, 2, 3, 4), "two silent hosts may be new voters")
-		if vouched {
-			w.at(1).Vouch()
-			w.at(2).Vouch()
-			w.expect(w.serves(1, 2, 3), "a vouching ends the wait")
-		} else {
-			w.only(1, 2, 3, 4, 5)
-			w.pass(time.Second)
-			w.expect(w.leader() != 0 && w.serves(1, 2, 3), "one silent host stops nothing")
-		}
-	}
-}
-
-func TestOneVotersRebootNeedsNoRollCall(t *testing.T) {
-	w := threeOf(t, 6)
-	w.known = []id{1, 2, 3, 4, 5, 6}
-	w.blackout(1)
-	w.expect(w.counting(1, 2, 3) == 3 && len(w.heldOf(MsgProbe)) == 0, "the group heals, and asks no other host")
-}
-
-func TestALearnersEntryThatNoVoterHasDoesNotStopAGroupAfterABlackout(t *testing.T) {
-	w := founded(t, 4)
-	_, _ = w.change(1, Change{Demote: []id{4}})
-	w.only(1, 4)
-	w.at(1).stalled = true
-	w.propose(1, "never committed")
-	w.at(1).stalled = false
-	w.blackout(1, 2, 3, 4)
-	w.expect(w.at(4).log.last > w.at(1).log.last, "the learner has the longest log")
-	w.expect(w.serves(1, 2, 3, 4), "the group heals")
-}
-
 // Host 3 is frozen as it is about to take over. It wakes among the old disks, with its leader's messages still to be read.
 func TestALateHandoverDoesNotRestOnOldDisks(t *testing.T) {
 	w := grownAndPutBack(t)
@@ -123,4 +64,47 @@ func TestALateHandoverDoesNotRestOnOldDisks(t *testing.T) {
 	TakeOver{}.Pack(&order)
 	w.deliver(order)
 	w.expect(w.at(3).term > order.Term && !w.serves(1, 2, 3), "host 3 campaigns, and is not elected")
+}
+
+func TestALearnersEntryThatNoVoterHasDoesNotStopAGroupAfterABlackout(t *testing.T) {
+	for _, earlierBuild := range []bool{false, true} {
+		w := founded(t, 4)
+		_, _ = w.change(1, Change{Demote: []id{4}})
+		w.only(1, 4)
+		w.at(1).stalled = true
+		w.propose(1, "never committed")
+		w.at(1).stalled = false
+		w.blackout(1, 2, 3, 4)
+		w.expect(w.at(4).log.last > w.at(1).log.last, "the learner has the longest log")
+		w.hold = func(m *Message) bool {
+			if m.Type == MsgProbe && earlierBuild { // it knows no flags
+				RecoveryProbe{Number: m.RecoveryProbe().Number}.Pack(m)
+			}
+			return false
+		}
+		w.pass(5 * time.Second)
+		w.expect(w.leader() != 0 && w.serves(1, 2, 3, 4), "the group heals")
+	}
+}
+
+func TestAfterABlackoutAGroupWaitsForTwoLearnersOrAVouchingButNotForOneLearner(t *testing.T) {
+	w := founded(t, 5)
+	_, _ = w.change(1, Change{Demote: []id{4, 5}})
+	w.blackout(1, 2, 3)
+	w.expect(!w.serves(1, 2, 3) && strings.Contains(w.at(1).Status().Withholds, "learners [4 5]"), "host 1 says whom it waits for")
+	w.at(1).Vouch()
+	w.at(2).Vouch()
+	w.expect(w.serves(1, 2, 3), "a vouching ends the wait")
+	_, _ = w.change(w.leader(), Change{Remove: []id{5}})
+	w.blackout(1, 2, 3)
+	w.expect(w.serves(1, 2, 3), "one dead learner stops nothing")
+}
+
+func TestAGroupOfFiveReplacesAVoterWhileAnotherIsDead(t *testing.T) {
+	w := founded(t, 5)
+	w.only(1, 2, 4, 5)
+	_, _ = w.change(1, Change{Remove: []id{5}})
+	w.startOn(5, image{Replica: w.empty, accepted: true})
+	progress, err := w.addVoter(5)
+	w.expect(progress == Done && err == nil, "it grows back to five")
 }

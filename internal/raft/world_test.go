@@ -23,8 +23,6 @@ type world struct {
 	leaders   map[uint64]uint64 // term to boot
 	// empty is what a wiped replica starts with. If the logs begin at index 1, it has the members that a first snapshot would bring.
 	empty backend.Replica
-	// known is Host.Known, for every host.
-	known []id
 }
 
 type member struct {
@@ -120,7 +118,7 @@ func (w *world) restart(host id) {
 	if m.disk.folder != 0 {
 		boot = NewBoot(m.disk.folder, boot)
 	}
-	h := &Host{ID: host, CacheBytes: 1 << 30, Limits: DefaultLimits(), Accepted: m.disk.accepted, Known: func() []id { return w.known }}
+	h := &Host{ID: host, CacheBytes: 1 << 30, Limits: DefaultLimits(), Accepted: m.disk.accepted}
 	m.Node = New(h.Init(time.Second), m.disk.Replica, Options{Boot: boot, Supports: m.supports, Pinned: backend.FirstLevel})
 }
 

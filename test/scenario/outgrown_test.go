@@ -11,12 +11,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// Host 3 is removed while it is down, and the group grows to five voters. Two of those are put back to disks from before,
+// The group grows to five voters while host 3 is down. Two of those are put back to disks from before,
 // host 3 returns, and the three reach nobody else.
 func TestOldDisksFromBeforeAGroupGrewLoseNoSavedWrite(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		c := startGroup(t, 6, 3, oldBuild)
+		c := startGroup(t, 5, 3, oldBuild)
 		snapshots := t.TempDir()
 		snapshotOf := func(dir string) string { return filepath.Join(snapshots, filepath.Base(dir)) }
 		for _, id := range ids(1, 2) {
@@ -25,9 +25,11 @@ func TestOldDisksFromBeforeAGroupGrewLoseNoSavedWrite(t *testing.T) {
 			check(t, c.Start(id, oldBuild))
 			c.WaitHealthy(1, 1, 2, 3)
 		}
+		check(t, change(c, afloat.Change{Add: ids(4, 5)}))
+		check(t, transfer(c, 1))
+		c.WaitHealthy(1, c.IDs()...)
 		c.Stop(3)
-		check(t, change(c, afloat.Change{Remove: ids(3)}))
-		for _, id := range ids(4, 5, 6) {
+		for _, id := range ids(4, 5) {
 			check(t, change(c, afloat.Change{Add: ids(id), Promote: ids(id)}))
 		}
 		write(t, c.Leader(1), 5)
@@ -45,32 +47,16 @@ func TestOldDisksFromBeforeAGroupGrewLoseNoSavedWrite(t *testing.T) {
 			t.Errorf("a linearizable read gave %d after 5 acknowledged writes", binary.BigEndian.Uint64(got))
 		}
 		c.Heal()
-		c.WaitHealthy(1, 1, 2, 4, 5, 6)
+		c.WaitHealthy(1, c.IDs()...)
 		wantCount(t, c.Host(1).Group(1), 5)
 	})
 }
 
-func TestAGroupHealsAfterABlackoutThoughOneOfTheOtherHostsStaysDown(t *testing.T) {
-	t.Parallel()
-	testenv.Run(t, func(t *testing.T) {
-		c := startGroup(t, 6, 3, oldBuild)
-		write(t, c.Leader(1), 5)
-		for _, id := range c.IDs() {
-			c.Kill(id)
-			c.Reboot(id)
-		}
-		for _, id := range ids(1, 2, 3, 4, 5) {
-			check(t, c.Start(id, oldBuild))
-		}
-		c.WaitHealthy(1, 1, 2, 3)
-		wantCount(t, c.Host(1).Group(1), 5)
-	})
-}
-
-func TestAGroupHealsAfterABlackoutThoughTheOtherHostsAreEmpty(t *testing.T) {
+func TestAGroupHealsAfterABlackoutThoughItsLearnersAreEmpty(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 5, 3, oldBuild)
+		check(t, change(c, afloat.Change{Add: ids(4, 5)}))
 		write(t, c.Leader(1), 5)
 		for _, id := range c.IDs() {
 			c.Kill(id)
@@ -81,7 +67,7 @@ func TestAGroupHealsAfterABlackoutThoughTheOtherHostsAreEmpty(t *testing.T) {
 		for _, id := range c.IDs() {
 			check(t, c.Start(id, oldBuild))
 		}
-		c.WaitHealthy(1, 1, 2, 3)
+		c.WaitHealthy(1, c.IDs()...)
 		wantCount(t, c.Host(1).Group(1), 5)
 	})
 }

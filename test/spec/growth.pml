@@ -2,12 +2,10 @@
  * Old disks from before a group grew: rollcall.go in internal/raft.
  *
  * A group begins with FIRST voters among HOSTS hosts. One leader appends up to ENTRIES entries, so a log is a length. Each entry
- * adds a learner, promotes one, removes a voter, or is a write. Each member takes it or falls behind, and may catch up with a later one.
+ * adds a learner, promotes one, or is a write. Each member takes it or falls behind, and may catch up with a later one.
  * At any point the leader dies, a minority of disks is put back, and the model ends with the next election. Any host may be silent.
  *
  * Checked: the next leader has every committed entry.
- *
- * With STRANGERS, a host knows only the members in its log. Otherwise it knows every host. REMOVALS bounds the voters that are removed.
  */
 
 #define only(i)       (1 << (i))
@@ -18,7 +16,7 @@
 
 byte voters[ENTRIES + 1], learners[ENTRIES + 1];   /* as of each entry */
 byte last[HOSTS];
-byte head, committed, removals;
+byte head, committed;
 byte next = FIRST, addedAt;                        /* the next host to be added, and the entry that added the one before */
 byte since[HOSTS];
 byte old;                                          /* the hosts whose disks were put back */
@@ -49,11 +47,7 @@ inline elect() {
 	for (c : 0 .. HOSTS - 1) {
 		granted = 0;
 		for (i : 0 .. HOSTS - 1) { granted = granted | (last[i] <= last[c]) << i }
-#ifdef STRANGERS
 		asked = learners[last[c]];
-#else
-		asked = (only(HOSTS) - 1) & ~voters[last[c]];
-#endif
 		/* lastForRollCall: a learner by both logs shows only what it knows to be committed, which may be nothing. */
 		objecting = asked & ~granted;
 		for (i : 0 .. HOSTS - 1) { objecting = objecting & ~((has(learners[last[c]], i) && !has(voters[last[i]], i)) << i) }
@@ -92,7 +86,6 @@ active proctype group() {
 		if
 		:: h == next -> append(voters[head], learners[head] | only(h)); since[h] = head; next++
 		:: has(learners[head], h) && last[h] >= since[h] && x -> append(voters[head] | only(h), learners[head] & ~only(h))
-		:: has(voters[head], h) && size(voters[head]) > 1 && removals < REMOVALS -> append(voters[head] & ~only(h), learners[head]); removals++
 		:: h == 0 -> append(voters[head], learners[head])
 		:: else -> goto done
 		fi;

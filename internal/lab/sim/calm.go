@@ -205,8 +205,8 @@ func (g *group) mayHaveGrownOntoADeadHost(members backend.Membership) bool {
 		learners += count(m.Role == backend.Learner)
 		deadLearners += count(m.Role == backend.Learner && g.world.host(m.Host).retired)
 	}
-	dead, joint := g.world.countHosts(func(h *host) bool { return h.retired }), voters+learners < len(members)
-	return dead > 0 && g.leader() == nil && (joint || learners > 1 || voters%2 == 0 && deadLearners > 0)
+	joint := voters+learners < len(members)
+	return deadLearners > 0 && g.leader() == nil && (joint || learners > 1 || voters%2 == 0)
 }
 
 func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) bool {

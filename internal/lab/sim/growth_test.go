@@ -9,7 +9,7 @@ import (
 )
 
 // outgrow has a group of hosts 1 to 3 grow to five voters while host 3 is down, and then puts back the disks of hosts 1 and 2.
-// Of five hosts, host 3 has heard of the new ones as learners. Of six, it has heard of none, and is removed. All three are left down.
+// Host 3 has heard of the new ones only as learners. All three are left down.
 func (w *world) outgrow(p plan) {
 	w.populate(p)
 	m := &mix{world: w, g: w.newGroup(memoryKind, fiveHosts[:3])}
@@ -18,15 +18,10 @@ func (w *world) outgrow(p plan) {
 	for _, h := range w.hosts[:2] {
 		h.backUp()
 	}
-	newcomers, away := w.hostIDs()[3:], w.host(3)
-	if len(newcomers) == 2 {
-		m.do(m.g.ask(&raft.Change{Add: newcomers}))
-	}
+	newcomers, away := fiveHosts[3:], w.host(3)
+	m.do(m.g.ask(&raft.Change{Add: newcomers}))
 	away.retired = true
 	away.crash(pick(w, killed, rebooted))
-	if len(newcomers) == 3 {
-		m.do(m.g.ask(&raft.Change{Remove: []backend.HostID{away.id}}))
-	}
 	for _, id := range newcomers {
 		m.do(m.g.ask(&raft.Change{Add: []backend.HostID{id}, Promote: []backend.HostID{id}}))
 	}
@@ -42,7 +37,7 @@ func TestOldDisksOfASmallerGroupDoNotOutvoteTheVotersThatItHasGained(t *testing.
 	for seed := uint64(1); seed <= 40; seed++ {
 		w := newWorld(seed, options)
 		if err := w.judge(func() {
-			w.outgrow(quietPlan(pick(w, 5, 6)))
+			w.outgrow(quietPlan(5))
 			apart := w.electionTimeout * pick[time.Duration](w, 3, 40) / 4
 			for _, h := range w.hosts[:3] {
 				h.start()

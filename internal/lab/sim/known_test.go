@@ -17,36 +17,35 @@ func TestGroupsHealAfterMovesAmidRejoins(t *testing.T) {
 	}
 }
 
-// The single seeds below fail at f88932a2. A seed becomes another run when the engine or the bytes on disk change,
-// and all but one of these have. So they pass, which shows nothing: their bugs are open.
-
-// This is the one seed in 40,000 that showed it, and it is now another run.
-func TestTwoSilentHostsOfFiveCostOneElection(t *testing.T) {
-	if err := Run(122018172, options).Err; err != nil {
-		t.Error(err)
+// withstand puts one group through an ordeal, once for each of some seeds, so that no change of the engine loses the case.
+func withstand(t *testing.T, seeds uint64, p plan, i impairment) {
+	p.voters, p.groupCount = p.hostCount, 1
+	for seed := range seeds {
+		w := newWorld(seed, options)
+		if err := w.judge(func() {
+			w.populate(p)
+			w.await(healingTime, w.amiss)
+			w.probeAll()
+			o := w.newOrdeal(i)
+			o.judge(o.undergo(12*w.electionTimeout, w.electionTimeout/10))
+		}).Err; err != nil {
+			t.Errorf("%v", err)
+		}
 	}
 }
 
-// This is the one seed in 25,000 that showed it, and it is now another run.
+// The follower's snapshot takes many chunks.
 func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
-	if err := Run(123000093, options).Err; err != nil {
-		t.Error(err)
-	}
+	p := quietPlan(3)
+	p.latency, p.limits.ChunkBytes, p.snapshotPaddedBytes = 10*ms, 64, 8<<10
+	withstand(t, 20, p, impairment{"stalled disk while a follower returns", 1, (*ordeal).leaveAnotherBehind, func(o *ordeal) {
+		o.bad.stalledUntil = o.until
+		o.comeBack()
+	}})
 }
 
-// The founder's first entries rot before another founder has any. The seed is now another run.
-func TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent(t *testing.T) {
-	if err := Run(131098366, options).Err; err != nil {
-		t.Error(err)
-	}
-}
-
-// The leader's links are cut afresh every 0.8 timeouts, and each cut costs its own verdict. The seed is now another run.
-func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing.T) {
-	if err := Run(133101652, options).Err; err != nil {
-		t.Error(err)
-	}
-}
+// The single seeds below fail at f88932a2. A seed becomes another run when the engine or the bytes on disk change,
+// and these have. So they pass, which shows nothing: their bugs are open.
 
 // The faults are the observer's: see journal/bugs/core/core-64-the-observer-and-earlier-take-ups.md. The first seed is now another run, and the second still fails.
 func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
@@ -60,6 +59,13 @@ func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 // See journal/bugs/pauses/pauses-17-a-connection-to-a-vanished-machine.md. The seed is now another run.
 func TestAConnectionToAVanishedSecondMachineDoesNotDelayAnElection(t *testing.T) {
 	if err := Run(133226170, options).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+// The leader's links are cut afresh every 0.8 timeouts, and each cut costs its own verdict. The seed is now another run.
+func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing.T) {
+	if err := Run(133101652, options).Err; err != nil {
 		t.Error(err)
 	}
 }

@@ -209,14 +209,6 @@ func (w *world) someHosts(n int) (hosts []backend.HostID) {
 	return hosts
 }
 
-// hostIDs returns every host's id, as the cluster's configuration would list them.
-func (w *world) hostIDs() (ids []backend.HostID) {
-	for _, h := range w.hosts {
-		ids = append(ids, h.id)
-	}
-	return ids
-}
-
 // config is what a host gives its shard.
 func (p *process) config() replica.Config {
 	w := p.world
@@ -224,6 +216,6 @@ func (p *process) config() replica.Config {
 		Host: p.id, Boot: p.boot, Protocol: p.release.Level, Kinds: p.kinds(), AwaitsRecord: w.keepsRecord(),
 		ElectionTimeout: w.electionTimeout, RequestTimeout: w.requestTimeout,
 		MaxPendingBytes: w.maxPendingBytes, KeepLogBytes: w.keepLogBytes, SharedLogBytes: 2000, Limits: w.limits,
-		Logger: p.logger, OnLeader: p.onLeader, OnPeers: p.keepConnected, Known: w.hostIDs,
+		Logger: p.logger, OnLeader: p.onLeader, OnPeers: p.keepConnected,
 	}
 }

@@ -29,3 +29,7 @@ A voter that has only heard of a commit does not stop a vouched majority that ca
 **Attack.** The wait can also strike where no disk is old. A witness that is no voter and is deaf, or a voter that reaches only one of a vouched majority, keeps its group leaderless until its links are mended or it is stopped, as status says.
 Before, the others elected. Each looks just like one that has a saved write, so that is a cost of the fix (`TestAWitnessThatIsPartlyCutOffIsNamedAndWaitedForUntilItIsMendedOrStopped`). Such a voter is still outvoted if it begins to ask only when the others do.
 By reading, a commit that was heard bars no log after a recovery or a vouched election, since both end in a later term, and ea7e7c7 asks again after a refusal.
+
+**An attempt at what is left was not kept.** An unproven or vouched replica heeded every newer log that had asked for its vote, and never forgot it.
+`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent` then passed. But a true vouching no longer revived a group whose longest log had died: nine tests of package raft failed, and 10 of 2,000 seeds never healed.
+The two cases look alike, so a fix needs a second, stronger word from the operator. That test is expected to fail.
