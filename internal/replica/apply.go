@@ -50,6 +50,8 @@ type applyJob struct {
 	readsAnswered atomic.Int64
 	// yields tells the job to leave its remaining reads for a later one, since entries wait for the machine.
 	yields atomic.Bool
+	// queryingAt, unless 0, is when the shard first saw the job at its reads.
+	queryingAt time.Duration
 	// outcomes has one element for each of the winners.
 	outcomes  []machine.Outcome
 	startedAt time.Duration
@@ -230,9 +232,14 @@ func (j *applyJob) dropCapture() {
 	}
 }
 
-// cutQueriesShort has a job that has run for a beat leave its remaining reads, if entries have been committed behind it.
+// cutQueriesShort has a job leave its remaining reads if entries have been committed behind it, once its queries have run for as long
+// as it took to come to them. It is called at each beat.
 func (r *replica) cutQueriesShort() {
-	if j := &r.job; j.replica != nil && r.shard.host.Elapsed(raft.Beat, j.startedAt) && r.node.Commit() > r.applied+uint64(len(j.entries)) {
+	switch j, now := &r.job, r.shard.host.Now; {
+	case j.replica == nil || j.readsAnswered.Load() == 0:
+	case j.queryingAt == 0:
+		j.queryingAt = now
+	case now-j.queryingAt >= j.queryingAt-j.startedAt && r.node.Commit() > r.applied+uint64(len(j.entries)):
 		j.yields.Store(true)
 	}
 }

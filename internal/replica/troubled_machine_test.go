@@ -60,6 +60,42 @@ func TestALeaderThatCannotWriteASnapshotHandsOverSoThatAnEmptyMemberIsRefilled(t
 	}
 }
 
+// unhurried keeps each background job, with the time at which it came.
+type unhurried struct {
+	*distant
+	jobs map[Job]time.Duration
+}
+
+func (u unhurried) Background(j Job) { u.jobs[j] = u.shard.host.Now }
+
+func TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe(t *testing.T) {
+	c, folders := foundedOnDisk(t, true)
+	for host := 1; host <= 2; host++ {
+		c.finish(t, c.start(host, TakeSnapshot())).want(t, nil)
+	}
+	must(t, c.perform(t, 1, ChangeMembers(raft.Change{Demote: []backend.HostID{3}})))
+	voters := []unhurried{{c.hosts[0], map[Job]time.Duration{}}, {c.hosts[1], map[Job]time.Duration{}}}
+	for _, v := range voters {
+		v.shard.env = v
+	}
+	folders[3].files = files{}
+	c.wipe(t, 3)
+	for range 3000 {
+		for _, v := range voters {
+			for job, since := range v.jobs {
+				if v.shard.host.Now-since >= 35*time.Second {
+					delete(v.jobs, job)
+					v.distant.Background(job)
+				}
+			}
+		}
+		c.pass(100 * time.Millisecond)
+	}
+	if folders[3].state != "ab" {
+		t.Fatalf("after five minutes host 3 has %q", folders[3].state)
+	}
+}
+
 func TestTheFilesOfADissolvedGroupGoThoughOpenFailsAtFirst(t *testing.T) {
 	c, folders := foundedOnDisk(t, true)
 	f := folders[2]

@@ -299,6 +299,36 @@ func TestACommandThatWaitsForItsCheckOutlastsARestartUnlessAnotherFollows(t *tes
 	}
 }
 
+// Its change no longer deletes a mirror by then, as when a repetition of it has come first.
+func TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne(t *testing.T) {
+	r := newRig(t, 1, "flat", "twin")
+	twin, reading, resumed := r.spyOn("twin"), make(chan struct{}, 1), make(chan struct{})
+	r.options.Budget.Off = true
+	r.open()
+	r.write(r.create(1, 10, 100))
+	r.migrate("twin")
+	r.must(r.Pause())
+	r.drain()
+	twin.before = func(call string) error {
+		if call == "Entries" {
+			signal(reading)
+			<-resumed
+		}
+		return nil
+	}
+	r.run()
+	outcome := make(chan error)
+	go func() {
+		outcome <- r.checkAndAmend(&order{to: "flat"}, func(r *record) error { r.paused = false; return nil })
+	}()
+	<-reading
+	r.must(r.Pause())
+	close(resumed)
+	if err := <-outcome; err == nil || !r.current().paused {
+		t.Fatalf("the earlier command gave %v, and left %+v", err, r.Status())
+	}
+}
+
 func TestTheScrubFindsAWayBackThatAStartCouldNotOpen(t *testing.T) {
 	eachHarm(t, allHarms, func(t *testing.T, h harm) {
 		r := onBoth(t, h.other(), h.backend)

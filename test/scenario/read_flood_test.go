@@ -38,3 +38,42 @@ func TestAWriteDoesNotWaitForThousandsOfQueuedReads(t *testing.T) {
 		}
 	})
 }
+
+type costlyToWrite struct{ tally }
+
+func (m *costlyToWrite) Apply(batch []*afloat.Command) error {
+	time.Sleep(500 * time.Millisecond)
+	return m.tally.Apply(batch)
+}
+
+// Each batch takes several beats, and more is always committed behind it.
+func TestQueuedReadsDoNotEachWaitForABatchOfWrites(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
+			c.Kinds = []afloat.Kind{{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(costlyToWrite) }}}
+			c.ElectionTimeout, c.RequestTimeout = time.Second, time.Hour
+		}))
+		const reads = 100
+		leader, indexes := c.Leader(1), make(chan uint64, reads)
+		for step := 0; len(indexes) < reads; step++ {
+			leader.Submit(afloat.Request{Command: []byte("x")}, func(afloat.Result, error) {})
+			for i := 0; step == 4 && i < reads; i++ {
+				leader.SubmitRead(nil, func(r afloat.Result, err error) {
+					if err != nil {
+						t.Error(err)
+					}
+					indexes <- r.Index
+				})
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		batches := map[uint64]bool{}
+		for range reads {
+			batches[<-indexes] = true
+		}
+		if len(batches) > reads/4 {
+			t.Errorf("the reads were spread over %d batches", len(batches))
+		}
+	})
+}

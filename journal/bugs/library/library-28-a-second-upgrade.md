@@ -6,8 +6,6 @@
 
 **The cause.** A proposal replaces the pending level.
 
-**The fix.** The leader proposes the join of the two. What an entry does is unchanged.
+**A fix was undone.** The leader proposed the join of the two. But an independent tester showed that replacing it is the only way to withdraw a mistaken level, so that one then blocked every other raise for good. That is worse.
 
-**The test.** `TestASecondUpgradeDoesNotCancelOneThatIsPending`.
-
-**The cost.** A voter that blocks the first raise blocks the second too. Status names it.
+**It is open.** Ask for both levels in one call, or repeat the first. `TestASecondUpgradeDoesNotCancelOneThatIsPending` is expected to fail.

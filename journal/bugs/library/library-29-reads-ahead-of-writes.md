@@ -12,3 +12,5 @@ A fixed number of reads for each job would suit only one cost of query.
 **The test.** `TestAWriteDoesNotWaitForThousandsOfQueuedReads`. On real processes the writer now completed 65 writes, with no election, and the slowest read took 4.4 s.
 
 **The cost.** One atomic load for each query. Reads are still admitted by their bytes, so a longer queue ends in timeouts and not in `ErrBusy`.
+
+**Attack.** An independent tester found that the first version starved reads under steady writes: a long batch used up the beat, so each job answered one read. Queries now run for as long as the batch before them took (`TestQueuedReadsDoNotEachWaitForABatchOfWrites`).

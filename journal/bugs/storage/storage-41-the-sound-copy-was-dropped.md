@@ -23,3 +23,4 @@ Under a quota the first version also hung: the writer waited for the mirror's ro
 **Attack.** Someone else showed on real processes that a damaged footer of a value file still passed, since Pebble had the file open and the footer in memory.
 Each check now has those files opened again by name, so their entries fail and are repaired (`TestAValueFileThatPebbleCouldNotOpenAgainIsDamage`).
 The same tester found that a restart during the check forgot the command. It now waits in the file `ORDERED`, and status shows it (`TestACommandThatWaitsForItsCheckOutlastsARestartUnlessAnotherFollows`).
+A second tester found that a repeated command could then undo a later one. It now changes nothing if any other has come meanwhile (`TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne`).

@@ -1,3 +1,5 @@
+//go:build known_failures
+
 package scenario
 
 import (
