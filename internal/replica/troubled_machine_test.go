@@ -63,10 +63,10 @@ func TestALeaderThatCannotWriteASnapshotHandsOverSoThatAnEmptyMemberIsRefilled(t
 // unhurried keeps each background job, with the time at which it came.
 type unhurried struct {
 	*distant
-	jobs map[Job]time.Duration
+	jobs map[*Job]time.Duration
 }
 
-func (u unhurried) Background(j Job) { u.jobs[j] = u.shard.host.Now }
+func (u unhurried) Background(j Job) { u.jobs[&j] = u.shard.host.Now }
 
 func TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe(t *testing.T) {
 	c, folders := foundedOnDisk(t, true)
@@ -74,7 +74,7 @@ func TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe(t *te
 		c.finish(t, c.start(host, TakeSnapshot())).want(t, nil)
 	}
 	must(t, c.perform(t, 1, ChangeMembers(raft.Change{Demote: []backend.HostID{3}})))
-	voters := []unhurried{{c.hosts[0], map[Job]time.Duration{}}, {c.hosts[1], map[Job]time.Duration{}}}
+	voters := []unhurried{{c.hosts[0], map[*Job]time.Duration{}}, {c.hosts[1], map[*Job]time.Duration{}}}
 	for _, v := range voters {
 		v.shard.env = v
 	}
@@ -85,7 +85,7 @@ func TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe(t *te
 			for job, since := range v.jobs {
 				if v.shard.host.Now-since >= 35*time.Second {
 					delete(v.jobs, job)
-					v.distant.Background(job)
+					v.distant.Background(*job)
 				}
 			}
 		}
