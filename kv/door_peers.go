@@ -35,10 +35,9 @@ func doorID(addr string) uint64 { return xxhash.Sum64String(addr) | 1 }
 // doorsFor returns the doors to name to a client, the master first.
 func (d doorBackend) doorsFor(from front.Asker, own string) []string {
 	doors, board := []string{own}, d.front.Notices
-	if d.options.AtHosts {
-		ctx, cancel := context.WithTimeout(d.client.life, doorWait)
-		defer cancel()
-		d.ShareNotices(time.Now())
+	ctx, cancel := context.WithTimeout(d.client.life, doorWait)
+	defer cancel()
+	if d.ShareNotices(time.Now()); d.options.AtHosts {
 		machine, _ := splitAddress(from.Remote.String())
 		master := board.Master(from.Machine)
 		rank := func(door string) uint64 {
@@ -60,7 +59,11 @@ func (d doorBackend) doorsFor(from front.Asker, own string) []string {
 		}
 		defer d.client.spawn(func() { d.ShareNotices(time.Now()) })
 	}
-	board.SetMaster(from.Machine, doorID(doors[0]))
+	named := doorID(doors[0])
+	if !d.options.AtHosts { // It only notes that the machine has asked. Its other clients keep their master.
+		named = cmp.Or(board.Master(from.Machine), named)
+	}
+	board.SetMaster(from.Machine, named)
 	return doors
 }
 

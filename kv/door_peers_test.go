@@ -134,14 +134,18 @@ func TestADoorHearsOfNewHostsBeforeTheOldOnesAreGone(t *testing.T) {
 	})
 }
 
+func (s *stage) loseSecondGroup() {
+	s.automatic.Store(true)
+	for id, server := range s.servers {
+		server.replica = func(group afloat.GroupID) replica {
+			return map[afloat.GroupID]replica{1: stageReplica{s, id}, 2: noReplica{}}[group]
+		}
+	}
+}
+
 func TestOnlyTheReadyCheckOfIORedisIsToldOKWhileOneGroupIsDown(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		s.automatic.Store(true)
-		for id, server := range s.servers {
-			server.replica = func(group afloat.GroupID) replica {
-				return map[afloat.GroupID]replica{1: stageReplica{s, id}, 2: noReplica{}}[group]
-			}
-		}
+		s.loseSecondGroup()
 		_, door := s.door()
 		expect := func(c *terminal, state string) {
 			t.Helper()
@@ -155,5 +159,25 @@ func TestOnlyTheReadyCheckOfIORedisIsToldOKWhileOneGroupIsDown(t *testing.T) {
 		expect(c, "ok")
 		expect(c, "fail")
 		expect(s.network.terminal(t, door), "fail")
+	})
+}
+
+func TestADoorBesideAnApplicationDoesNotMoveItsMachinesMaster(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		f := s.changingFleet(1)
+		atHost := f.doorOf(1, nil)
+		master := f.masterAt(atHost)
+		_, beside := openDoor(t, s.network, DoorOptions{Hosts: ClientOptions{Addrs: []string{master}}})
+		for id := afloat.HostID(2); id < 60; id++ {
+			f.add(id)
+		}
+		for range 2 {
+			f.masterAt(beside)
+			s.network.terminal(t, beside).send("INCR a").expect(":")
+			time.Sleep(3 * time.Second)
+		}
+		if now := f.masterAt(atHost); now != master {
+			t.Errorf("the master was %s, and is %s", master, now)
+		}
 	})
 }

@@ -72,3 +72,23 @@ func TestAGroupRemembersAClientThoughSevenOthersNeverSayDone(t *testing.T) {
 	}
 	c.send(pay).expect(":100")
 }
+
+// A break gives no warning, as a timeout does.
+func TestAResendThatReachesAnotherDoorAheadOfTheNewsOfItsBreakDoesNotRun(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		adds := slices.Repeat([]string{"incr a"}, 100)
+		first := s.atNewDoor().goRedis("9.24.0").sendArrays(adds...).sendSlowly([]string{"*2"})
+		defer first.Close()
+		s.atNewDoor().goRedis("9.24.0").sendArrays(adds...).expect("-UNKNOWN")
+	})
+}
+
+func TestAHealthCheckOfIORedisBesideAClusterClientHearsThatAGroupIsDown(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.loseSecondGroup()
+		_, door := s.door()
+		s.masterAt(door)
+		s.network.terminal(t, door).named("ioredis").send("CLUSTER INFO").expect("$", "cluster_state:fail")
+	})
+}
