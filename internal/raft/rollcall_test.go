@@ -68,8 +68,9 @@ func TestALateHandoverDoesNotRestOnOldDisks(t *testing.T) {
 
 func TestALearnersEntryThatNoVoterHasDoesNotStopAGroupAfterABlackout(t *testing.T) {
 	for _, earlierBuild := range []bool{false, true} {
-		w := founded(t, 4)
-		_, _ = w.change(1, Change{Demote: []id{4}})
+		w := threeOf(t, 4)
+		_, _ = w.change(1, Change{Add: []id{4}})
+		w.pass(2 * time.Second)
 		w.only(1, 4)
 		w.at(1).stalled = true
 		w.propose(1, "never committed")
