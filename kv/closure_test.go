@@ -192,7 +192,10 @@ func TestNothingRunsBehindAFailedFirstCommandThatArrivedByItself(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 				s.automatic.Store(true)
 				client := s.terminal(1).send(c[0])
-				time.Sleep(500 * time.Millisecond)
+				time.Sleep(20 * time.Millisecond)
+				if len(c[0]) > len(large) {
+					time.Sleep(480 * time.Millisecond)
+				}
 				client.sendSlowly(c[1:]).expect("-ERR unknown", behindFailure)
 			})
 		})
@@ -267,5 +270,12 @@ func TestTheCallersOfAnOldIORedisDoNotKeepASlotClosed(t *testing.T) {
 		c.bulk()
 		s.failPipeline(c).expect("-DISKFULL", behindFailure).sendSlowly(slices.Repeat([]string{"SET b 3\r\n"}, 300))
 		c.expect(slices.Repeat([]string{""}, 299)...).expect("+OK")
+	})
+}
+
+func TestACallerMayGoOnWithALargeWriteAfterASmallMistakeThatCameAlone(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).send("SETEX b 60 1").expect("-ERR unknown").send("SET b " + strings.Repeat("x", 6000)).expect("+OK")
 	})
 }

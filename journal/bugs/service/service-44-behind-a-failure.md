@@ -14,6 +14,8 @@
 **The fix** (`kv/internal/front/closure.go`, `kv/internal/command/refused.go`). A client that has sent all is silent while it lacks its last reply, so the reply to a failure that seems alone is kept back:
 for a second behind a full packet, and otherwise for one tick. Behind a full packet one silence is no longer enough. A refused command closes the slots of the keys that it names, by a table of Redis's common commands, and every slot if it is not in the table.
 
+**Undone.** A large command within a second of a small lone failure was first refused too, since redis-py with hiredis sends it apart. The check of promises found clients refused that had waited for every reply.
+
 **What remains.** The bytes of a pipeline that stalls for long enough are those of a caller that has read the error and gone on. Only a slot that never opens again would be right for every stall,
 and stock clients keep a connection after an error, so that would refuse a pool's callers for good. Closing the connection makes them send again what has run. docs/kv.md gives the stalls that are still mistaken,
 and `TestNothingRunsBehindAFailureThoughItsPipelineStallsForAMinute` is expected to fail.

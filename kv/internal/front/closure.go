@@ -23,8 +23,6 @@ const (
 	linkDoubt, sharedDoubt = 30, 4
 	// prolongFor is how long each use of a closed slot begins that sum again. A client that goes on for longer must be sharing.
 	prolongFor = 10 * time.Second
-	// ownWriteBytes is less than the size of a command that redis-py sends apart from those before it.
-	ownWriteBytes = 4 << 10
 	// maxClosedSlots is how many slots a connection closes one by one, before it closes all.
 	maxClosedSlots = 1024
 )
@@ -49,9 +47,6 @@ type closures struct {
 	// holdUntil is the latest time until which the connection's last reply is kept back: see withholds.
 	holdUntil time.Time
 	silence   time.Duration // the present pause, as far as it has come since a failure was last told
-
-	// lone has the closures of a small command that came alone, from when its slots have opened until the next command.
-	lone map[int]*closure
 }
 
 // behind returns the reply to the commands behind a failure.
@@ -82,18 +77,6 @@ func (cs *closures) refusal(r *request) []byte {
 	return nil
 }
 
-// reclose closes the slot of a failure that seemed to have come alone, if the next command r may be of the same pipeline after all.
-func (q *queue) reclose(r *request) {
-	cs := &q.closures
-	for slot, c := range cs.lone {
-		if len(r.Entry) >= ownWriteBytes && time.Since(c.toldAt) < closedFor {
-			cs.bySlot[slot] = c
-			q.watchPauses()
-		}
-		delete(cs.lone, slot)
-	}
-}
-
 // hold keeps the connection's last reply back, for so long after r's arrival at most.
 func (cs *closures) hold(r *request, longest time.Duration) {
 	if until := r.arrived.Add(longest); !r.library.shared() && until.After(cs.holdUntil) {
@@ -112,7 +95,7 @@ func (q *queue) withholds(r *request) bool {
 func (q *queue) closeSlots(r *request) {
 	cs := &q.closures
 	if cs.bySlot == nil {
-		cs.bySlot, cs.lone = map[int]*closure{}, map[int]*closure{}
+		cs.bySlot = map[int]*closure{}
 	}
 	reply := behind(r.reply)
 	if (cs.bySlot[r.Slot] == nil || len(r.moreSlots) > 0) && len(cs.bySlot)+len(r.moreSlots) >= maxClosedSlots {
@@ -149,13 +132,9 @@ func (q *queue) told(r *request) {
 	for _, slot := range r.slots() {
 		c := cs.bySlot[slot]
 		c.untold, c.paused, c.toldAt, c.signed = c.untold-1, 0, time.Now(), signed
-		switch alone := r.alone && c.failures == 1; { // Its caller sees the error before it sends more.
-		case alone && !q.bulk:
-			cs.lone[slot] = c
-			fallthrough
-		case alone && time.Since(r.arrived) >= closedFor:
+		if r.alone && c.failures == 1 && (!q.bulk || time.Since(r.arrived) >= closedFor) { // Its caller sees the error before it sends more.
 			delete(cs.bySlot, slot)
-		default:
+		} else {
 			q.watchPauses()
 		}
 	}

@@ -239,7 +239,7 @@ func (q *queue) add(r *request) {
 	}
 	q.guard.noteCommand()
 	r.alone = q.untaken == 0 && !r.followed && !r.library.shared()
-	if q.reclose(r); r.reply == nil {
+	if r.reply == nil {
 		q.allowTime(r)
 		if q.mayBeRepeat(r) {
 			r.Slot, r.reply = command.AnySlot, replyRepeated
