@@ -81,9 +81,9 @@ func TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe(t *te
 	folders[3].files = files{}
 	c.wipe(t, 3)
 	for range 3000 {
-		for _, v := range voters {
+		for i, v := range voters {
 			for job, since := range v.jobs {
-				if v.shard.host.Now-since >= 35*time.Second {
+				if !c.replica(i+1).node.Snapshot().Thin || v.shard.host.Now-since >= 35*time.Second { // only a full snapshot is slow
 					delete(v.jobs, job)
 					v.distant.Background(*job)
 				}
