@@ -31,7 +31,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-8](bugs/core/core-8-sole-voter.md) | An original elected itself by a membership that it was only passing through. | in part | A vouched voter cannot become the only one. |
 | [storage-14](bugs/storage/storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
 | [storage-15](bugs/storage/storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
-| [core-10](bugs/core/core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | mended while a new voter is up | The first election after a blackout is 1.3 timeouts later. |
+| [core-10](bugs/core/core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | in part | The first election after a blackout is 1.3 timeouts later, and asks the learners. Growth waits for every voter. |
 | [storage-20](limits/impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended, and worse damage is [salvaged](design/salvage.md) | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
 | [core-11](bugs/core/core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
 | [core-13](bugs/core/core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
@@ -173,7 +173,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-13](bugs/storage/storage-13-back-after-a-power-loss.md) | After a power loss, the old program could not go back. | in part; status says when there is no witness | Until the commit, a write takes three syncs: half the throughput of a few clients. |
 | [storage-32](bugs/storage/storage-32-a-second-migration-had-no-witness.md) | The second migration of an idle store had no witness. | mended |  |
 | [storage-33](bugs/storage/storage-33-notes-that-stayed-open.md) | Two files stayed open on the volume of a backend that was dropped. | mended |  |
-| [storage-34](bugs/storage/storage-34-the-backend-for-new-stores.md) | The cluster file's backend for new stores cost old stores their witness. | mended in a rollout that restarts the hosts |  |
+| [storage-34](bugs/storage/storage-34-the-backend-for-new-stores.md) | The cluster file's backend for new stores cost old stores their witness. | mended |  |
 | [driver-21](bugs/driver/driver-21-six-hundred-hosts.md) | Each host watched every host of its fleet, and kept connections that it had no use for. | mended | Each poll of the directory dials anew. |
 | [driver-22](bugs/driver/driver-22-a-checksum-among-snapshots.md) | `group checksum` missed again and again while replicas took snapshots. | mended | A checksum can waste one snapshot on each replica. |
 | [driver-23](bugs/driver/driver-23-a-switch-that-starves.md) | A switch whose last step outlasted its hold never ended. | mended | Where short holds fail, one may last for 1.6 s. |
@@ -181,7 +181,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [driver-29](bugs/driver/driver-29-a-stall-taken-for-silence.md) | A client whose own request stalled took a live driver for dead. | mended | None, unless the directory is slow. |
 | [driver-31](bugs/driver/driver-31-the-way-back-was-forgotten.md) | After `rollout back` on a full disk, a restart brought the new release back. | mended | None. |
 | [driver-32](bugs/driver/driver-32-back-after-an-upgrade-by-hand.md) | The driver could not take back a fleet that was upgraded by hand. | mended | None. |
-| [driver-33](bugs/driver/driver-33-a-program-that-is-gone.md) | Status calls the way back open though the old program is gone. | open; no fix tried |  |
+| [driver-33](bugs/driver/driver-33-a-program-that-is-gone.md) | Status calls the way back open though the old program is gone. | mended |  |
 | [core-7](bugs/core/core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](bugs/app/app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
 | [library-7](bugs/library/library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
@@ -199,6 +199,96 @@ What a fresh review tried, and found sound: [the engine](testing/hunt-in-the-eng
 Tests that failed now and then: [flakes-2](bugs/flakes/flakes-2-loss-needs-both-lanes.md), [flakes-3](bugs/flakes/flakes-3-operator-vouched-too-early.md), [flakes-4](bugs/flakes/flakes-4-recovery-test-raced-an-election.md), [flakes-6](bugs/flakes/flakes-6-linters-lock.md), [flakes-7](bugs/flakes/flakes-7-meter-slower-than-it-said.md), [flakes-8](bugs/flakes/flakes-8-captured-by-another-test.md), [flakes-9](bugs/flakes/flakes-9-full-follower-test.md), [flakes-10](bugs/flakes/flakes-10-tiny-chunks-on-a-slow-disk.md), [flakes-11](bugs/flakes/flakes-11-black-hole-missed-a-connection.md), [flakes-12](bugs/flakes/flakes-12-late-report-of-a-failed-copy.md), [flakes-13](bugs/flakes/flakes-13-powercut-shares-its-mounts.md), [flakes-14](bugs/flakes/flakes-14-a-scout-ahead-of-the-write.md), [flakes-15](bugs/flakes/flakes-15-keepalives-for-heartbeats.md), [flakes-20](bugs/flakes/flakes-20-a-flush-behind-the-filling.md), [flakes-16](bugs/flakes/flakes-16-damage-on-a-former-leader.md), [flakes-40](bugs/flakes/flakes-40-a-file-that-pebble-had-deleted.md), [flakes-41](bugs/flakes/flakes-41-too-many-fleets-for-the-detector.md), [flakes-50](bugs/flakes/flakes-50-a-reserve-copied-in-memory.md), [flakes-51](bugs/flakes/flakes-51-tests-that-starved-each-other.md), [core-12](bugs/core/core-12-files-of-a-group-in-memory.md).
 
 What was held to have no fix, and how much of that stood: [an operator's wrong word](limits/impossible-an-operators-wrong-word.md), [damage while down](limits/impossible-damage-while-down.md), [detached mirror](limits/impossible-detached-mirror.md), [init again](limits/impossible-init-again.md), [most disks lost](limits/impossible-most-disks-lost.md), [reboot with none to spare](limits/impossible-reboot-with-none-to-spare.md), [recovery beside a majority](limits/impossible-recovery-beside-a-majority.md), [resend without an id](limits/impossible-resend-without-an-id.md), [restored memory](limits/impossible-restored-memory.md), [stalled command](limits/impossible-stalled-command.md), [stock clients](limits/impossible-stock-clients.md), [what a host cannot know](design/what-a-host-cannot-know.md).
+
+### Since 93481c62
+
+By area. Each file says what is left of its bug. Beside them: [resends](design/resends.md), [the work that was set aside](design/work-that-was-set-aside.md), [where the documents promised less](testing/where-93481c62-promised-less.md),
+and the checks that changed: [core](testing/changed-checks-bugs-core.md), [door](testing/changed-checks-bugs-door.md), [ground](testing/changed-checks-bugs-ground.md), [recovery](testing/changed-checks-bugs-recovery.md), [rollout](testing/changed-checks-bugs-rollout.md), [storage](testing/changed-checks-bugs-storage.md).
+
+| bug | what happened |
+|---|---|
+| [core-66](bugs/core/core-66-a-change-just-after-an-election.md) | Just after an election, a change left the group to voters that had no state. |
+| [core-67](bugs/core/core-67-leads-from-unreleased-work.md) | Two failures of the unreleased work are not bugs of 93481c62. |
+| [driver-35](bugs/driver/driver-35-a-crashed-canary.md) | A rollout went on past a host that had crashed on the new release. |
+| [driver-36](bugs/driver/driver-36-a-commit-beyond-its-plan.md) | A commit went further than its plan, without asking. |
+| [driver-37](bugs/driver/driver-37-a-dry-run-that-passes-a-blocked-plan.md) | The dry run of a blocked plan succeeded. |
+| [driver-38](bugs/driver/driver-38-a-restart-that-restarts-nothing.md) | `rollout restart` restarted nothing, and reported success. |
+| [driver-39](bugs/driver/driver-39-balanced-with-an-empty-host.md) | `rebalance` called a fleet balanced while a new host held nothing. |
+| [driver-40](bugs/driver/driver-40-replicas-that-differ-are-committed.md) | Replicas that differed were called healthy, and committed. |
+| [driver-41](bugs/driver/driver-41-a-fix-ends-the-way-back.md) | Rolling a fix before the commit ended the way back after a power loss. |
+| [driver-42](bugs/driver/driver-42-one-host-blocks-all-of-back.md) | One host without the old release blocked all of `rollout back`. |
+| [driver-43](bugs/driver/driver-43-a-driver-with-a-stalled-terminal.md) | A driver whose output was not read held the fleet. |
+| [driver-44](bugs/driver/driver-44-ready-before-caught-up.md) | `/readyz` said 200 for a host that no group could count on. |
+| [driver-45](bugs/driver/driver-45-small-untruths-of-status.md) | Three small untruths of status and the console. |
+| [driver-46](bugs/driver/driver-46-five-crashes-that-halted-nothing.md) | Five more ways in which a crashed host halted nothing. |
+| [driver-47](bugs/driver/driver-47-quiet-faults-pass-safe-to-stop.md) | `safe-to-stop` counted on links and disks that nothing was using. |
+| [driver-48](bugs/driver/driver-48-own-groups-in-a-rollout.md) | A rollout restarted several voters of an application's own group at once. |
+| [driver-49](bugs/driver/driver-49-a-canary-that-holds-nothing.md) | The canary could be a host that held nothing. |
+| [driver-50](bugs/driver/driver-50-a-revival-that-never-gets-past-a-deleted-file.md) | A supervisor never got past a release whose file was deleted. |
+| [driver-51](bugs/driver/driver-51-files-that-were-misread.md) | A repeated key and `null` were misread in silence. |
+| [driver-52](bugs/driver/driver-52-unequal-election-timeouts.md) | Status was healthy while unequal election timeouts caused elections without end. |
+| [driver-53](bugs/driver/driver-53-a-repair-that-claims-too-much.md) | `repair` said that every group had its replicas, though another host had died. |
+| [driver-54](bugs/driver/driver-54-a-kill-halts-the-rollout.md) | One kill or reboot halted a rollout, and the demo with it. |
+| [driver-55](bugs/driver/driver-55-four-breaks-of-new-checks.md) | Four faults in the fixes of driver-33, -44 and -46. |
+| [driver-56](bugs/driver/driver-56-three-more-gaps-around-crashes.md) | Three more gaps in how a rollout treats crashes. |
+| [driver-57](bugs/driver/driver-57-a-crash-hangs-on-a-stalled-log.md) | A host that crashes while its log is not read never ends. |
+| [driver-58](bugs/driver/driver-58-a-busy-group-blocks-the-commit.md) | A busy group blocked the commit of a healthy fleet. |
+| [driver-60](bugs/driver/driver-60-ids-were-octal.md) | `--host 010` meant host 8. |
+| [driver-61](bugs/driver/driver-61-a-fleet-without-groups.md) | A cluster file without `groups` founded a healthy fleet that never served. |
+| [driver-62](bugs/driver/driver-62-safe-to-stop-allowed-an-outage.md) | `safe-to-stop` allowed an outage, beside a cut link or a full disk. |
+| [driver-63](bugs/driver/driver-63-cut-links-held-up-the-way-back.md) | One host's cut links made `rollout back` pass over the others. |
+| [flakes-53](bugs/flakes/flakes-53-one-limit-for-thousands-of-round-trips.md) | One time limit for thousands of round trips. |
+| [flakes-54](bugs/flakes/flakes-54-four-tests-on-busy-cores.md) | Four more tests that timed the machine. |
+| [fleet-30](bugs/fleet/fleet-30-a-rerun-undoes-later-writes.md) | The rerun of a recovery that was cut off discarded writes that the group had acknowledged since. |
+| [fleet-31](bugs/fleet/fleet-31-a-silent-learner.md) | A recovery gave up a silent learner that had the newest log, and never named it. |
+| [fleet-32](bugs/fleet/fleet-32-files-ahead-of-every-log.md) | A recovery passed over a state machine's files that had every write. |
+| [fleet-33](bugs/fleet/fleet-33-a-survivor-without-its-files.md) | The survivor with the longest log was never refilled after it had lost its files. |
+| [fleet-34](bugs/fleet/fleet-34-an-id-with-its-top-bit-set.md) | A recovery stopped the last replica of a group whose id is 2^63 or more. |
+| [fleet-35](bugs/fleet/fleet-35-a-survivor-that-no-copy-places.md) | A recovery of the directory never finished if no copy placed it on the survivor. |
+| [fleet-36](bugs/fleet/fleet-36-refused-for-the-directorys-leader.md) | A lost group could not be recovered "because the directory has a leader". |
+| [fleet-37](bugs/fleet/fleet-37-a-tombstone-refuses-a-restore.md) | A host that a group had left refused its restore. |
+| [fleet-38](bugs/fleet/fleet-38-a-converted-fleet-has-no-number-of-replicas.md) | A fleet that was converted from a6566c3 had no number of replicas. |
+| [fleet-39](bugs/fleet/fleet-39-an-abandoned-recovery-of-the-directory.md) | An abandoned recovery of the directory left an uncommitted change in every host's copy. |
+| [fleet-40](bugs/fleet/fleet-40-a-reboot-while-a-recovery-regrows.md) | After one reboot in a restore, status forbade the only way on. |
+| [fleet-41](bugs/fleet/fleet-41-other-addresses.md) | A host cannot change its addresses, not even in a restore. |
+| [fleet-42](bugs/fleet/fleet-42-recoveries-that-know-nothing-of-each-other.md) | Two recoveries that know nothing of each other are ordered by their clocks, and can tie. |
+| [fleet-43](bugs/fleet/fleet-43-a-deposed-leaders-longer-log.md) | A recovery refused beside a deposed leader's longer log, and advised keeping that. |
+| [fleet-44](bugs/fleet/fleet-44-two-histories-after-a-sound-restore.md) | For five seconds after a sound restore, status reported two histories. |
+| [fleet-45](bugs/fleet/fleet-45-no-vouching-offered-beside-a-survivor.md) | Status offered no vouching when the lost hosts of a cut-off recovery returned after a reboot. |
+| [fleet-46](bugs/fleet/fleet-46-a-record-that-is-half-told.md) | A record that the survivor had not heard could end both histories. |
+| [fleet-60](bugs/fleet/fleet-60-an-empty-host-joins-the-wrong-cluster.md) | An empty host joined a rehearsal, or a rehearsal's host the live cluster. |
+| [fleet-61](bugs/fleet/fleet-61-a-join-under-another-name.md) | The help's own `--join` never joined a named cluster. |
+| [fleet-62](bugs/fleet/fleet-62-no-host-answers.md) | A status that ran out of time said that no host answers. |
+| [library-24](bugs/library/library-24-a-snapshot-of-nothing.md) | Group.Snapshot returned nil and took no snapshot. |
+| [library-25](bugs/library/library-25-a-call-in-a-departed-machine.md) | A call was never answered if its replica left while the state machine hung. |
+| [library-26](bugs/library/library-26-a-leader-without-snapshots.md) | A leader that could not write a snapshot kept leading, and an empty member was never refilled. |
+| [library-27](bugs/library/library-27-files-that-would-not-open.md) | A dissolved group's files stayed for good if Open failed at that moment. |
+| [library-28](bugs/library/library-28-a-second-upgrade.md) | A second Upgrade cancelled the first. |
+| [library-29](bugs/library/library-29-reads-ahead-of-writes.md) | Many cheap reads stopped a group's writes, and caused an election. |
+| [service-43](bugs/service/service-43-a-refused-select.md) | After a refused SELECT, a connection wrote to database 0. |
+| [service-44](bugs/service/service-44-behind-a-failure.md) | Commands ran behind a failed one. |
+| [service-45](bugs/service/service-45-pipelines-that-ran-twice.md) | A stock client's pipeline ran up to four times. |
+| [service-46](bugs/service/service-46-a-stop-that-counts-twice.md) | A door that stopped in good order had writes count twice. |
+| [service-47](bugs/service/service-47-doors-name-the-wrong-master.md) | Doors named a frozen master, different masters, or none in time. |
+| [service-48](bugs/service/service-48-replaced-hosts.md) | A door never heard of replacement hosts. |
+| [service-49](bugs/service/service-49-withdrawn-credentials.md) | A door went on serving a withdrawn password or authority, and stranded holders of the new one. |
+| [service-50](bugs/service/service-50-large-reads.md) | Many reads of one large value stopped its group's writes. |
+| [service-70](bugs/service/service-70-a-log-reader-or-a-hangup-ends-a-host.md) | A log's reader, or a hangup, ended or stalled a host. |
+| [service-71](bugs/service/service-71-an-intermediate-expires-unseen.md) | An intermediate certificate expired unseen. |
+| [storage-38](bugs/storage/storage-38-a-lost-manifest.md) | The loss of Pebble's manifest cost every entry in its tables. |
+| [storage-40](bugs/storage/storage-40-a-switch-to-a-mirror-that-lacks-a-file.md) | A host switched to a mirror that lacked a file. |
+| [storage-41](bugs/storage/storage-41-the-sound-copy-was-dropped.md) | `storage verify` passed an authority that could not be opened, and `drop` deleted the sound copy. |
+| [storage-42](bugs/storage/storage-42-a-way-back-that-was-gone.md) | The scrub missed what a start needs, so status showed a way back that was gone. |
+| [storage-43](bugs/storage/storage-43-a-host-without-files.md) | A host whose files were deleted went on acknowledging writes. |
+| [storage-44](bugs/storage/storage-44-a-move-that-moved-nothing.md) | `storage migrate --into` succeeded and moved nothing. |
+| [storage-45](bugs/storage/storage-45-losses-without-names.md) | A salvage dropped groups and logged no loss. |
+| [storage-46](bugs/storage/storage-46-a-backend-in-another-folder.md) | A command on a copy deleted the running host's backend, and a mount over it went unnoticed. |
+| [storage-47](bugs/storage/storage-47-shared-snapshots-at-a-switch.md) | A switch did not read the snapshots that both backends share. |
+| [storage-48](bugs/storage/storage-48-a-lost-mirror-passed-for-a-slow-one.md) | After a kill, `store verify` passed a mirror that had lost a file. |
+| [storage-49](bugs/storage/storage-49-a-wait-without-a-reason.md) | A stalled reader of a backup held up `storage drop`, which did not say why. |
+| [storage-50](bugs/storage/storage-50-a-reboot-cleared-a-caught-machine.md) | With `--trust-disk`, a reboot made a machine proven that had been caught with restored memory. |
+| [storage-51](bugs/storage/storage-51-a-lost-end-passes-for-a-torn-one.md) | After a power loss, a damaged end of the log passes for a torn write (open). |
+| [storage-52](bugs/storage/storage-52-a-disk-without-a-size.md) | A file system that reports no size counted as full. |
 
 ## Decisions
 

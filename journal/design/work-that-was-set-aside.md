@@ -11,7 +11,7 @@ a host at another address is not always sent its clients, and a leader with a na
 
 | seen there | in 93481c62 |
 |---|---|
-| In simulator seed 9604976, a leader's seat is never accepted. | The seed is another run here. Only sleeping groups made it visible. |
+| In simulator seed 9604976, a leader's seat is never accepted. | The seed passes here, where no group sleeps: [core-67](../bugs/core/core-67-leads-from-unreleased-work.md). Why the seat was not accepted is not traced. |
 | Promise 76: with a short timeout, status said that no host answered. | Repeated, and mended: [fleet-62](../bugs/fleet/fleet-62-no-host-answers.md). Its other breaks of that promise were in new code, or in the rig. |
 | Promise 140 | A leader with a narrow link is not replaced at all: [check-6](../bugs/check/check-6-a-leader-on-a-slow-link.md). |
 | Filling 480 hosts collapsed, since the Go client sends a refused write again within 50 ms, whatever its size. | Repeated, and open: `TestALargeWriteIsSeldomSentToAHostThatStaysBusy`. |
