@@ -265,6 +265,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [door]
 | [library-27](bugs/library/library-27-files-that-would-not-open.md) | A dissolved group's files stayed for good if Open failed at that moment. |
 | [library-28](bugs/library/library-28-a-second-upgrade.md) | A second Upgrade cancelled the first. |
 | [library-29](bugs/library/library-29-reads-ahead-of-writes.md) | Many cheap reads stopped a group's writes, and caused an election. |
+| [library-30](bugs/library/library-30-a-stopped-replica-is-not-dissolved.md) | Dissolve skips a replica that has stopped for good. |
 | [service-43](bugs/service/service-43-a-refused-select.md) | After a refused SELECT, a connection wrote to database 0. |
 | [service-44](bugs/service/service-44-behind-a-failure.md) | Commands ran behind a failed one. |
 | [service-45](bugs/service/service-45-pipelines-that-ran-twice.md) | A stock client's pipeline ran up to four times. |
