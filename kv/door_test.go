@@ -149,7 +149,7 @@ func TestADoorInsideAHostOpensNoConnectionToItsOwnGroups(t *testing.T) {
 		c := s.network.terminal(t, addr).send("INCR a", "SET b x", "GET b", "GET c").expect(":1", "+OK", "$1", "x", "$-1")
 		for id, server := range s.servers {
 			// The other hosts are only told of pipelines that may come again.
-			if n := server.Stats(); n.Reads+n.Writes != 0 || id == 1 && n.Accepted != 0 {
+			if n := server.Stats(); n.Reads+n.Writes != 0 || n.Accepted > 1 || id == 1 && n.Accepted != 0 {
 				t.Errorf("host %d has served %+v", id, n)
 			}
 		}

@@ -241,3 +241,14 @@ func TestMoreNoticesThanABoardHoldsAreRefusedBeforeTheyAreDecoded(t *testing.T) 
 		s.terminal(1).sendArrays(`CLUSTER NOTICES {"notices":[` + strings.Repeat("{},", 300_000) + "{}]}").expect("-ERR")
 	})
 }
+
+func TestATricklingPipelineIsKnownThoughItsFirstPacketEndedWithACommand(t *testing.T) {
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		head := []string{"incr a", "set c " + strings.Repeat("x", 1000)}
+		first := s.terminal(1).goRedis(version).sendArrays(head...).expect(":1", "+OK").sendSlowly([]string{"*2"})
+		defer first.Close()
+		time.Sleep(timeoutOfGoRedis[version])
+		s.terminal(1).goRedis(version).sendArrays(head...).expect("-UNKNOWN")
+	})
+}

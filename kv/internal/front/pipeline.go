@@ -32,6 +32,8 @@ type piece struct {
 	Commands          int
 	// Judged says that a write without a request id has come in it or behind it, and that its head was then looked up.
 	Judged bool
+	// Whole says that it was most likely a pipeline by itself. It then counts only if the input behind it is unfinished or slow.
+	Whole bool
 }
 
 // pipeline follows what may be one pipeline.
@@ -59,10 +61,10 @@ func (p *pipeline) begin(input []byte, machine uint64, now time.Time) {
 	p.Pieces = append(p.Pieces, piece{Head: head, Began: now})
 }
 
-// forgetIfWhole drops the latest piece if it has so few commands that it was a pipeline by itself. It is for a client that fills its packets.
-func (p *pipeline) forgetIfWhole() {
+// markIfWhole judges the latest piece, once it has ended. It is for a client that fills its packets.
+func (p *pipeline) markIfWhole() {
 	if len(p.Pieces) > 0 && p.latest().Commands <= fewCommands {
-		p.Pieces = p.Pieces[:len(p.Pieces)-1]
+		p.latest().Whole = true
 	}
 }
 
@@ -101,6 +103,9 @@ func (p *pipeline) trickles(limit time.Duration) bool {
 	}
 	waited := until.Sub(p.LastInput)
 	for _, part := range slices.Backward(p.Pieces) {
+		if part.Whole {
+			break
+		}
 		waited += part.Waited
 		if took := until.Sub(part.Began); took >= limit && waited >= took*2/3 {
 			return true
@@ -111,14 +116,17 @@ func (p *pipeline) trickles(limit time.Duration) bool {
 
 // repliesMayOutlast reports whether the replies were written after the limit, or are so large that they may have needed until then.
 func (p *pipeline) repliesMayOutlast(limit time.Duration) bool {
-	large := slices.ContainsFunc(p.Pieces, func(part piece) bool { return part.ReplyBytes >= slowReplyBytes+min(part.Bytes, trustedBytes) })
+	large := slices.ContainsFunc(p.Pieces, func(part piece) bool {
+		return !part.Whole && part.ReplyBytes >= slowReplyBytes+min(part.Bytes, trustedBytes)
+	})
 	began := p.latest().Began
 	return p.LastReply.Sub(began) >= limit || large && time.Since(began) >= limit
 }
 
 func (p *pipeline) heads() (heads []resend.Head) {
+	mayGoOn := p.midCommand() || p.trickles(shortTimeout/2)
 	for _, part := range p.Pieces {
-		if part.Judged && !slices.Contains(heads, part.Head) {
+		if part.Judged && (!part.Whole || mayGoOn) && !slices.Contains(heads, part.Head) {
 			heads = append(heads, part.Head)
 		}
 	}

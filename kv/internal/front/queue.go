@@ -186,7 +186,7 @@ func (q *queue) followPipeline(input []byte) {
 	}
 	if len(g.Pieces) == 0 || q.resting && (!q.bulk || q.untaken == 0 && !q.stuck) {
 		if g.GoRedis {
-			g.forgetIfWhole()
+			g.markIfWhole()
 		}
 		g.begin(input, c.machine, c.arrived)
 		g.GoRedis = c.Library == goRedis || c.Library == unnamed && (g.GoRedis || writesLikeGoRedis(input))
