@@ -279,3 +279,19 @@ func TestACallerMayGoOnWithALargeWriteAfterASmallMistakeThatCameAlone(t *testing
 		s.terminal(1).send("SETEX b 60 1").expect("-ERR unknown").send("SET b " + strings.Repeat("x", 6000)).expect("+OK")
 	})
 }
+
+// The second mistake comes between two ticks of the clock that the first has started.
+func TestACallerMayGoOnAfterSeveralMistakesThatEachCameAlone(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		c := s.terminal(1)
+		for pause := range 40 {
+			for _, size := range []int{1, 6000, 6000, 100_000} {
+				time.Sleep(time.Duration(pause) * time.Millisecond)
+				c.sendArrays("SETEX b 60 " + strings.Repeat("x", size)).expect("-ERR unknown")
+			}
+			c.send("SET b 1").expect("+OK")
+			_ = c.SetDeadline(time.Now().Add(giveUpTime))
+		}
+	})
+}

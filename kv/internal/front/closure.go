@@ -132,7 +132,7 @@ func (q *queue) told(r *request) {
 	for _, slot := range r.slots() {
 		c := cs.bySlot[slot]
 		c.untold, c.paused, c.toldAt, c.signed = c.untold-1, 0, time.Now(), signed
-		if r.alone && c.failures == 1 && (!q.bulk || time.Since(r.arrived) >= closedFor) { // Its caller sees the error before it sends more.
+		if r.alone && c.failures == 1 && (!q.bulk || signed || time.Since(r.arrived) >= closedFor) { // Its caller sees the error before it sends more.
 			delete(cs.bySlot, slot)
 		} else {
 			q.watchPauses()
