@@ -319,7 +319,11 @@ func (s *Store) checkPiece(c *checking) (bytes int, done bool, err error) {
 		return 0, true, cmp.Or(c.damage, c.of.names.checkOpen())
 	}
 	before := c.walk.turn
-	if bytes, err = s.readPiece(&c.walk.turn, c.of, p); err == nil {
+	if bytes, err = s.readPiece(&c.walk.turn, c.of, p); err != nil { // one error may be a device's passing fault
+		c.walk.turn = before
+		bytes, err = s.readPiece(&c.walk.turn, c.of, p)
+	}
+	if err == nil {
 		return bytes, false, nil
 	}
 	s.mu.Lock()

@@ -329,6 +329,24 @@ func TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne(t *testing.T) {
 	}
 }
 
+func TestOneFailedReadIsNotTakenForDamageOfTheAuthority(t *testing.T) {
+	r := newRig(t, 1, "flat", "twin")
+	twin, failed := r.spyOn("twin"), false
+	r.open()
+	r.write(r.create(1, 10, 100))
+	r.migrate("twin")
+	twin.before = func(call string) error {
+		if call == "Entries" && !failed {
+			failed = true
+			return syscall.EIO
+		}
+		return nil
+	}
+	if r.must(r.DropMirror()); !failed {
+		t.Fatal("the authority was not read")
+	}
+}
+
 func TestTheScrubFindsAWayBackThatAStartCouldNotOpen(t *testing.T) {
 	eachHarm(t, allHarms, func(t *testing.T, h harm) {
 		r := onBoth(t, h.other(), h.backend)

@@ -24,3 +24,4 @@ Under a quota the first version also hung: the writer waited for the mirror's ro
 Each check now has those files opened again by name, so their entries fail and are repaired (`TestAValueFileThatPebbleCouldNotOpenAgainIsDamage`).
 The same tester found that a restart during the check forgot the command. It now waits in the file `ORDERED`, and status shows it (`TestACommandThatWaitsForItsCheckOutlastsARestartUnlessAnotherFollows`).
 A second tester found that a repeated command could then undo a later one. It now changes nothing if any other has come meanwhile (`TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne`).
+Seed 71102372 of the simulator showed that one failed read passed for damage, so a failed mirror was left to the operator. Each piece now gets a second reading (`TestOneFailedReadIsNotTakenForDamageOfTheAuthority`).
