@@ -70,6 +70,11 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 
 func (b *instance) listener() *pebble.EventListener {
 	return &pebble.EventListener{
+		WALCreated: func(info pebble.WALCreateInfo) {
+			if info.Err == nil {
+				b.files.synced.note(info.Path, extent{})
+			}
+		},
 		BackgroundError: b.backgroundFailed,
 		// By default this ends the process. Whoever was reading gets the error too.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -46,7 +46,8 @@ func (s *syncedLogs) forget(path string) {
 	s.logs = slices.DeleteFunc(s.logs, func(l syncedLog) bool { return l.path == path })
 }
 
-// liveLogs returns the logs that a start would replay.
+// liveLogs returns the logs that a start would replay. Pebble says only how many they are, so a new log is listed only
+// once Pebble counts it, and the list is read before the count. While a log is being begun, the result may have one too many, but never too few.
 func (b *instance) liveLogs() (logs []syncedLog, err error) {
 	b.files.synced.Lock()
 	logs = slices.Clone(b.files.synced.logs)

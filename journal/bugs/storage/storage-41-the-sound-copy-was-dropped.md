@@ -25,3 +25,7 @@ Each check now has those files opened again by name, so their entries fail and a
 The same tester found that a restart during the check forgot the command. It now waits in the file `ORDERED`, and status shows it (`TestACommandThatWaitsForItsCheckOutlastsARestartUnlessAnotherFollows`).
 A second tester found that a repeated command could then undo a later one. It now changes nothing if any other has come meanwhile (`TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne`).
 Seed 71102372 of the simulator showed that one failed read passed for damage, so a failed mirror was left to the operator. Each piece now gets a second reading (`TestOneFailedReadIsNotTakenForDamageOfTheAuthority`).
+
+**A race in the check.** `TestAFullDiskCostsNoWriteThoughPebblesLogIsDamaged` failed 34 runs of 960 on busy cores, and rightly: the mirror was deleted beside a damaged log, and the next start lost acknowledged writes.
+The check reads the newest logs, as many as Pebble counts. A new log was listed when its file was made, but Pebble counts it only after a sync of the folder. In between, the check read the new, empty log in place of the damaged one.
+A full disk makes that likely, since it has Pebble begin new logs. A log is now listed once Pebble reports it, and the unchanged test passed 4,800 runs.
