@@ -3,6 +3,7 @@ package pebble
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -58,6 +59,27 @@ func TestRereadGoesOnBesideWritesAndReadsTheValuesThatACompactionHasCopied(t *te
 		return
 	}
 	if err := rereadAll(b.Reread()); !errors.Is(err, backend.ErrDamaged) && slices.Contains(must(b.filesInUse()), copied) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// Pebble makes the file of its next log, syncs the folder, and only then counts that log.
+func TestRereadFindsADamagedLogWhileTheNextIsBeingBegun(t *testing.T) {
+	l, sim := simLogs(t, small)
+	b := l.Backend.(*instance)
+	l.add(1, 3, 200)
+	check(t, l.commit())
+	logs := must(b.liveLogs())
+	check(t, sim.FlipBit(logs[len(logs)-1].path, 100))
+	var once sync.Once
+	var err error
+	sim.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpSyncDir {
+			once.Do(func() { err = rereadAll(b.Reread()) })
+		}
+		return nil
+	})
+	if check(t, b.db.Flush()); !errors.Is(err, backend.ErrDamaged) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -28,4 +28,4 @@ Seed 71102372 of the simulator showed that one failed read passed for damage, so
 
 **A race in the check.** `TestAFullDiskCostsNoWriteThoughPebblesLogIsDamaged` failed 34 runs of 960 on busy cores, and rightly: the mirror was deleted beside a damaged log, and the next start lost acknowledged writes.
 The check reads the newest logs, as many as Pebble counts. A new log was listed when its file was made, but Pebble counts it only after a sync of the folder. In between, the check read the new, empty log in place of the damaged one.
-A full disk makes that likely, since it has Pebble begin new logs. A log is now listed once Pebble reports it, and the unchanged test passed 4,800 runs.
+A full disk makes that likely, since it has Pebble begin new logs. A log is now listed once Pebble reports it, and the unchanged test passed 4,800 runs. `TestRereadFindsADamagedLogWhileTheNextIsBeingBegun` checks at that very moment, and fails every time without the fix.
