@@ -55,10 +55,10 @@ func (s *survey) withRoom(hosts []afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(id afloat.HostID) bool { return s.reports[id] != nil && s.reports[id].Storage.DiskFull })
 }
 
-// isCut reports whether two hosts are up, and one of them fails to connect to the other.
+// isCut reports whether two hosts are up, and one of them fails to connect to the other. An empty host refuses its peers until it has joined.
 func (s *survey) isCut(a, b afloat.HostID) bool {
 	one, other := s.reports[a], s.reports[b]
-	return one != nil && other != nil && (slices.Contains(one.Unreachable, b) || slices.Contains(other.Unreachable, a))
+	return one != nil && other != nil && one.Cluster == other.Cluster && (slices.Contains(one.Unreachable, b) || slices.Contains(other.Unreachable, a))
 }
 
 // link is a pair of hosts, the lower id first.

@@ -130,3 +130,16 @@ func TestARolloutKeepsTheApplicationsOwnGroupsServing(t *testing.T) {
 		f.must(f.Commit(f.ctx, Rollout{}))
 	})
 }
+
+func TestAHostThatHasYetToJoinIsNotCalledCutOff(t *testing.T) {
+	dir := Cluster{Hosts: hostsIn(3, 3), Groups: 1}.draft().next()
+	all, s := restingReports(dir), newSurvey(dir)
+	all[1].Cluster, all[2].Cluster, all[3].Cluster = 7, 7, 0
+	all[1].Unreachable = []afloat.HostID{2, 3}
+	for _, r := range all {
+		s.add(r)
+	}
+	if cuts := s.cutLinks(); len(cuts) != 1 || cuts[0] != (link{1, 2}) {
+		t.Errorf("the cut links are %v", cuts)
+	}
+}

@@ -239,6 +239,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [door]
 | [driver-63](bugs/driver/driver-63-cut-links-held-up-the-way-back.md) | One host's cut links made `rollout back` pass over the others. |
 | [flakes-53](bugs/flakes/flakes-53-one-limit-for-thousands-of-round-trips.md) | One time limit for thousands of round trips. |
 | [flakes-54](bugs/flakes/flakes-54-four-tests-on-busy-cores.md) | Four more tests that timed the machine. |
+| [flakes-55](bugs/flakes/flakes-55-an-operator-that-never-vouched.md) | The torture's operator never vouched beside an empty host. |
 | [fleet-30](bugs/fleet/fleet-30-a-rerun-undoes-later-writes.md) | The rerun of a recovery that was cut off discarded writes that the group had acknowledged since. |
 | [fleet-31](bugs/fleet/fleet-31-a-silent-learner.md) | A recovery gave up a silent learner that had the newest log, and never named it. |
 | [fleet-32](bugs/fleet/fleet-32-files-ahead-of-every-log.md) | A recovery passed over a state machine's files that had every write. |

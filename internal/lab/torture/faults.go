@@ -277,7 +277,9 @@ func (r *round) vouchIfAsked() {
 		}
 		asked := slices.ContainsFunc(status.Problems, func(p string) bool { return strings.Contains(p, "afloat host vouch") })
 		report, err := r.cluster.Fleet().Report(ctx, r.old)
-		if asked && err == nil && slices.ContainsFunc(report.Adrift, func(g fleet.Replica) bool { return g.Standing == "stale" }) {
+		// A host that was emptied before any group had a leader again has no replica to be stale.
+		nobodyLeads := status.DirectoryLeader == 0 && status.Groups.Leaderless == status.Groups.Total
+		if asked && err == nil && (nobodyLeads && report.Replicas.Total == 0 || slices.ContainsFunc(report.Adrift, func(g fleet.Replica) bool { return g.Standing == "stale" })) {
 			r.reach("operator: vouching beside a lost disk", 1)
 			each(without(r.members, r.old), func(id afloat.HostID) { _ = r.cluster.Fleet().Vouch(ctx, id) }) // status will ask again
 		}

@@ -11,7 +11,8 @@ A shorter one would pass leadership round among machines that are only slow to w
 
 **The test.** `TestALeaderThatCannotWriteASnapshotHandsOverSoThatAnEmptyMemberIsRefilled`.
 
-**The cost.** If every voter's capture fails, leadership moves once in 30 timeouts for as long as a member waits.
+**The cost.** If every voter's capture fails, leadership keeps moving, ever more slowly, for as long as a member waits.
 
 **Attack.** An independent tester found that a machine which needs 35 s for its first byte then never refilled anybody, since each leader handed over after 30 s. A replica whose capture has ended late now gives the next twice as long
 (`TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe`). Such a refill still takes a round of handovers more than on 93481c62.
+That patience never falls, so a replica whose capture once hung for an hour waits two hours for the next, until its host restarts.

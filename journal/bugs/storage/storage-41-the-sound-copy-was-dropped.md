@@ -23,7 +23,7 @@ Under a quota the first version also hung: the writer waited for the mirror's ro
 **Attack.** Someone else showed on real processes that a damaged footer of a value file still passed, since Pebble had the file open and the footer in memory.
 Each check now has those files opened again by name, so their entries fail and are repaired (`TestAValueFileThatPebbleCouldNotOpenAgainIsDamage`).
 The same tester found that a restart during the check forgot the command. It now waits in the file `ORDERED`, and status shows it (`TestACommandThatWaitsForItsCheckOutlastsARestartUnlessAnotherFollows`).
-A second tester found that a repeated command could then undo a later one. It now changes nothing if any other has come meanwhile (`TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne`).
+A second tester found that a repeated command could then undo a later one. It now changes nothing if any other has finished meanwhile (`TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne`). One that is syncing just as the check ends can still be undone.
 Seed 71102372 of the simulator showed that one failed read passed for damage, so a failed mirror was left to the operator. Each piece now gets a second reading (`TestOneFailedReadIsNotTakenForDamageOfTheAuthority`).
 
 **A race in the check.** `TestAFullDiskCostsNoWriteThoughPebblesLogIsDamaged` failed 34 runs of 960 on busy cores, and rightly: the mirror was deleted beside a damaged log, and the next start lost acknowledged writes.
