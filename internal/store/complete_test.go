@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"path/filepath"
+	"regexp"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"syscall"
@@ -49,6 +51,27 @@ func (r *rig) fileOf(p place, word string) string {
 func (r *rig) lose(p place, word string) {
 	r.t.Helper()
 	r.must(r.Store.options.FS.Remove(r.fileOf(p, word)))
+}
+
+var goroutineAtRest = regexp.MustCompile(`^goroutine \d+ \[(select|chan |sleep|sync\.Cond|sync\.WaitGroup)`)
+
+// loseTable removes the oldest table, once Pebble's own goroutines rest. The newest may be one that a compaction is writing, or will soon replace.
+func (r *rig) loseTable(p place, word string) {
+	r.t.Helper()
+	busy := func(stack string) bool {
+		return strings.Contains(stack, "pebble") && !strings.Contains(stack, "testing.tRunner") && !goroutineAtRest.MatchString(stack)
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
+		var stacks strings.Builder
+		r.must(pprof.Lookup("goroutine").WriteTo(&stacks, 2))
+		if !slices.ContainsFunc(strings.Split(stacks.String(), "\n\n"), busy) {
+			break
+		} else if time.Now().After(deadline) {
+			r.t.Fatalf("Pebble never came to rest: %s", &stacks)
+		}
+	}
+	paths := slices.Sorted(maps.Keys(files(r.t, r.disk, p.dir("/data"))))
+	r.must(r.disk.Remove(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, word) })]))
 }
 
 // garble inverts the bytes in the middle of a file. No start can put so many right.
@@ -110,7 +133,7 @@ var (
 	renewableHarms = []harm{
 		{"flat", "index", (*rig).lose}, {"flat", "/index", (*rig).garble},
 		{"pebble", "marker.manifest", (*rig).lose}, {"pebble", "marker.format", (*rig).lose}, {"pebble", "/MANIFEST", (*rig).garble},
-		{"pebble", "INSTANCE", (*rig).lose}, {"pebble", ".sst", (*rig).lose}, {"bolt", "INSTANCE", (*rig).garble},
+		{"pebble", "INSTANCE", (*rig).lose}, {"pebble", ".sst", (*rig).loseTable}, {"bolt", "INSTANCE", (*rig).garble},
 	}
 	lostData = []harm{{"flat", "blobs/", (*rig).lose}, {"pebble", "blobs/", (*rig).lose}, {"pebble", "db/00", (*rig).loseValues}, {"bolt", "blobs/", (*rig).lose}}
 	allHarms = slices.Concat(lostOpenFiles, renewableHarms, lostData)
