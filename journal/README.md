@@ -203,7 +203,7 @@ What was held to have no fix, and how much of that stood: [an operator's wrong w
 ### Since 93481c62
 
 By area. Each file says what is left of its bug. Beside them: [resends](design/resends.md), [the work that was set aside](design/work-that-was-set-aside.md), [where the documents promised less](testing/where-93481c62-promised-less.md),
-and the checks that changed: [core](testing/changed-checks-bugs-core.md), [door](testing/changed-checks-bugs-door.md), [ground](testing/changed-checks-bugs-ground.md), [recovery](testing/changed-checks-bugs-recovery.md), [rollout](testing/changed-checks-bugs-rollout.md), [storage](testing/changed-checks-bugs-storage.md), with [their second reading](testing/second-reading-since-93481c62.md).
+and the checks that changed: [core](testing/changed-checks-bugs-core.md), [door](testing/changed-checks-bugs-door.md), [fulldisk](testing/changed-checks-bugs-fulldisk.md), [ground](testing/changed-checks-bugs-ground.md), [recovery](testing/changed-checks-bugs-recovery.md), [rollout](testing/changed-checks-bugs-rollout.md), [storage](testing/changed-checks-bugs-storage.md), with [their second reading](testing/second-reading-since-93481c62.md).
 
 | bug | what happened |
 |---|---|
