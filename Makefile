@@ -59,7 +59,7 @@ test-ci: test ## on Linux: also whole sweeps, the real clock, the race detector,
 # other processes. The store's sweeps and the scenarios that move much data take twenty times as long with it, so it sees them in test-full.
 STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
-BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses
+BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses|KeepsTheApplicationsOwnGroupsServing|OnNoRecordYieldsToTheOldHistory
 STOCK_CLIENTS := StockClient|GoRedis|Ioredis|NodeRedis
 ci-%: export AFLOAT_REAL_CLOCK = 1
 
