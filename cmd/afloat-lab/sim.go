@@ -24,6 +24,7 @@ type simFlags struct {
 	seed, first, seeds  uint64
 	workers             int
 	messages, keepGoing bool
+	anchored            bool
 }
 
 func simCommand() *cobra.Command {
@@ -40,7 +41,7 @@ mix of faults, while every promise is checked. A seed replays exactly.`,
 			if !cmd.Flags().Changed("seed") {
 				return f.sweep(cmd)
 			}
-			result := sim.Run(f.seed, sim.Options{Release: afloat.V2(), Trace: cmd.OutOrStdout(), Messages: f.messages})
+			result := sim.Run(f.seed, sim.Options{Release: afloat.V2(), Trace: cmd.OutOrStdout(), Messages: f.messages, Anchored: f.anchored})
 			if result.Err == nil {
 				cmd.Printf("Seed %d passed. The hash of its run is %016x.\n", f.seed, result.Hash)
 			}
@@ -53,13 +54,14 @@ mix of faults, while every promise is checked. A seed replays exactly.`,
 	cmd.Flags().BoolVar(&f.keepGoing, "keep-going", false, "list every seed that fails, rather than stop at the first")
 	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "run this one seed, and print its trace")
 	cmd.Flags().BoolVar(&f.messages, "messages", false, "also trace every message and every sync")
+	cmd.Flags().BoolVar(&f.anchored, "anchored", false, "give each host an anchor; a seed then replays only with this flag")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	return cmd
 }
 
 func (f *simFlags) sweep(cmd *cobra.Command) error {
 	debug.SetGCPercent(1600) // a run keeps little, and makes much garbage
-	began, options, reached := time.Now(), sim.Options{Release: afloat.V2()}, sim.Counts{}
+	began, options, reached := time.Now(), sim.Options{Release: afloat.V2(), Anchored: f.anchored}, sim.Counts{}
 	var passed, failed int
 	var hashes uint64 // A sum does not depend on the order in which the workers finish.
 	err := sim.Sweep(cmd.Context(), f.first, f.seeds, max(1, f.workers), options, func(r sim.Result) error {

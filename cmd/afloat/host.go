@@ -81,6 +81,9 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.self.Zone, "zone", "", "`name` of what fails together with this host")
 	f.StringVar(&s.self.Data, "data", "", "`folder` for the store")
 	f.StringVar(&s.config.RuntimeDir, "runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")
+	// Makes a reboot no worse than a restart, and shows any old disk. Off because it needs such a folder, and a second sync for each
+	// write. For hosts that have one. See journal/design/anchor.md.
+	f.StringVar(&s.config.AnchorDir, "anchor-dir", "", "durable `folder` that is never restored with the store or the machine; the host then counts at once after a reboot")
 
 	f.StringVar(&s.self.Raft, "raft", "", "`address` that peers dial")
 	f.StringVar(&s.self.Client, "client", "", "`address` that clients dial")

@@ -76,6 +76,11 @@ func openFolder(parent int, name, path string) (*privateFolder, error) {
 	return folder, nil
 }
 
+func sameFileSystem(a, b string) bool {
+	var first, second unix.Stat_t
+	return unix.Stat(a, &first) == nil && unix.Stat(b, &second) == nil && first.Dev == second.Dev
+}
+
 func ours(stat *unix.Stat_t) bool { return int(stat.Uid) == os.Geteuid() }
 
 func (p *privateFolder) private() bool { return ours(&p.stat) && p.stat.Mode&0o022 == 0 }

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/afloat-raft/afloat/disk"
 )
@@ -15,3 +17,9 @@ func openPrivate(string, string, bool) (*privateFolder, error) { return nil, err
 func (*privateFolder) open(string, bool) (disk.File, error) { return nil, errors.ErrUnsupported }
 func (*privateFolder) remove(string) error                  { return errors.ErrUnsupported }
 func (*privateFolder) lost(string) bool                     { return false }
+
+func sameFileSystem(a, b string) bool {
+	first, errA := filepath.Abs(a)
+	second, errB := filepath.Abs(b)
+	return errA == nil && errB == nil && strings.EqualFold(filepath.VolumeName(first), filepath.VolumeName(second))
+}

@@ -24,6 +24,8 @@ const (
 	recordSumName = "STORE.sum"
 	stagedName    = "STORE.tmp"
 	recordMagic   = "AFLOATS1"
+	// anchoredMagic begins a record that ends with the anchor's folder. A build that would not keep the anchor refuses it.
+	anchoredMagic = "AFLOATSA"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -50,6 +52,8 @@ type record struct {
 	// leftMarks, oldest first, say where the store stood at each start that did not
 	// find its mark. They tell a mark that the disk has outrun from one that it has missed.
 	leftMarks []mark
+	// anchorDir, unless "", holds the store's anchor: see anchor.go.
+	anchorDir string
 
 	authority, mirror place
 	// dropping lists former mirrors whose files are not yet all deleted.
@@ -174,6 +178,10 @@ func (r *record) encode() []byte {
 	for _, kind := range slices.Sorted(maps.Keys(r.appFloors)) {
 		b = field.AppendUint(field.AppendBytes(b, kind), r.appFloors[kind])
 	}
+	if r.anchorDir != "" {
+		copy(b, anchoredMagic)
+		b = field.AppendBytes(b, r.anchorDir)
+	}
 	return seal(b)
 }
 
@@ -197,7 +205,11 @@ func unseal(b []byte, magic string) ([]byte, error) {
 }
 
 func decodeRecord(b []byte) (*record, error) {
-	body, err := unseal(b, recordMagic)
+	magic := recordMagic
+	if bytes.HasPrefix(b, []byte(anchoredMagic)) {
+		magic = anchoredMagic
+	}
+	body, err := unseal(b, magic)
 	if err != nil {
 		return nil, err
 	}
@@ -224,6 +236,9 @@ func decodeRecord(b []byte) (*record, error) {
 	for range in.Count(2) {
 		kind := string(in.Bytes())
 		r.appFloors[kind] = uint16(in.UpTo(math.MaxUint16))
+	}
+	if magic == anchoredMagic {
+		r.anchorDir = string(in.Bytes())
 	}
 	if in.End() != nil || !r.authority.exists() {
 		if format, ok := legacy.OfRecord(body); ok {
@@ -336,7 +351,7 @@ func (s *Store) install(next *record) error {
 		err = s.fs.SyncDir(dir)
 	}
 	if err == nil {
-		err = s.mark.advance(mark{sequence: next.sequence, generation: next.generation})
+		err = s.advanceMarks(mark{sequence: next.sequence, generation: next.generation})
 	}
 	if err != nil {
 		return s.stop(fmt.Errorf("replace %s: %w", recordName, err))

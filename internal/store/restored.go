@@ -163,11 +163,11 @@ func (s *Store) keepCompanions() error {
 	return nil
 }
 
-// PutBack reports whether the hypervisor has put the machine back since the store was opened, and then disowns the store.
-// Until then it only reads one word of memory.
+// PutBack reports whether the hypervisor or the anchor shows that the machine may have been put back since the store was opened,
+// and then stops the store. Without an anchor, it only reads one word of memory until then.
 func (s *Store) PutBack() bool {
 	if s.options.VMGeneration == nil || s.options.VMGeneration() == s.vmGeneration {
-		return false
+		return s.checkAnchor() != nil
 	}
 	s.Disown(errNewGeneration)
 	return true

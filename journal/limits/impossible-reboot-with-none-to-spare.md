@@ -32,3 +32,5 @@ With it the first run served in 0.3 s, and the second read 0 for 1. It is kept a
 The first two tests are expected to fail. So is `TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, in which a group waits in the same way for [another cause](../bugs/core/core-5-stray-store.md).
 
 **A third reader** tried to refute the argument on a reboot in good order, and could not. Anything that B leaves with A must be revoked before B serves with C, and A cannot hear that in the second run. A counter that no restore puts back, as in a TPM, would tell the runs apart, but is neither disk nor memory.
+
+Such a record now exists, for hosts that have a folder for it: [the anchor](../design/anchor.md). The argument stands for those that have none.

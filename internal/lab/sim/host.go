@@ -37,6 +37,7 @@ type host struct {
 	// held keeps the volume that a script has mounted.
 	held    bool
 	runtime *disk.Sim
+	anchor  *disk.Sim
 	backups []backup // of its own volume
 	// attachedOn is the volume of the last process, if that ended with its way back attached, and neither the power nor the disk has failed since.
 	attachedOn *volume
@@ -101,6 +102,7 @@ func (w *world) newMachine(id backend.HostID) *host {
 	h.own = h.newVolume()
 	h.volume = h.own
 	h.loseMark()
+	h.makeAnchorDisk()
 	return h
 }
 
@@ -163,7 +165,7 @@ func (h *host) storeOptions(r *release) store.Options {
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
 		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
 		ReserveBytes: max(reserveBytes, 16*w.segmentBytes), ScrubInterval: pick(w, 0, 3*time.Second, 20*time.Second),
-		Compacts: true,
+		Compacts: true, AnchorDir: h.anchorDir(), AnchorFS: h.anchor,
 	}
 }
 
@@ -217,6 +219,8 @@ func (h *host) refused(err error, changed bool) {
 	case switched:
 		w.reach("old release refuses a switched store")
 		h.goBackOrForward()
+	case errors.Is(err, store.ErrNoAnchor) && h.original != nil:
+		h.giveUpAnchor(err)
 	case h.hadError, errors.Is(err, syscall.ENOSPC) && !h.reserved:
 	case h.flipped:
 		w.reach("damaged store refuses to open")
@@ -260,6 +264,7 @@ func (h *host) end(how ending) {
 		p.abandonCalls()
 	}
 	h.runtime.Kill()
+	h.anchor.Kill()
 	switch how {
 	case killed:
 		h.disk.Kill()
@@ -271,6 +276,7 @@ func (h *host) end(how ending) {
 		fallthrough
 	case keptMarks:
 		h.powerOff()
+		h.anchor.PowerLoss()
 		h.disk.PowerLoss()
 		if h.volume != h.own {
 			h.own.disk.PowerLoss()

@@ -119,6 +119,9 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 		if r.Standing == backend.Stale && r.Removed == 0 && h.stored[id].Standing != backend.Stale && !h.lost && len(h.doubtful) == 0 {
 			w.fail("host %d took its own sound disk for an old one", h.id)
 		}
+		if w.Anchored && r.Standing < h.stored[id].Standing && r.Removed == 0 && !h.lost && len(h.doubtful) == 0 {
+			w.fail("host %d has an anchor, and a start has lowered a standing on its own sound disk", h.id)
+		}
 	}
 	// Even without a replica, an accepted copy beside its original can have the other founders give up the original's attempt.
 	if (len(found) > 0 || (h.original != nil && h.lineage.accepted)) && (h.replaced || h.flipped) {

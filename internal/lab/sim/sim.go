@@ -33,6 +33,8 @@ type Options struct {
 	// Trace, unless nil, is told what happens. With Messages, that includes every message.
 	Trace    io.Writer
 	Messages bool
+	// Anchored gives each machine an anchor, which no restore puts back.
+	Anchored bool
 }
 
 // Counts says how often each situation was reached.
