@@ -26,7 +26,7 @@ const (
 // retries it under that id. It is safe for concurrent use, costs nothing to make, and
 // need not be closed.
 //
-// A group remembers the 4,096 sessions that wrote last. Any number may exist, and
+// A group remembers the 4,096 sessions that wrote last; see Kind.ReserveLevel. Any number may exist, and
 // one that was forgotten simply carries on. But a retry that comes after its session was
 // forgotten gets [ErrTooOld] in place of its answer, so share a session where that is easy.
 type Session struct {

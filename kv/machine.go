@@ -27,6 +27,8 @@ const (
 	LevelMSet = command.LevelMSet
 	// LevelBatch is the application level at which a door puts several commands of one slot in one log entry.
 	LevelBatch = command.LevelBatch
+	// LevelReserve is the application level from which no client's writes make a group forget another of its last 4,096.
+	LevelReserve = 4
 
 	// MaxKeyBytes is the length of the longest key.
 	MaxKeyBytes = command.MaxKeyBytes
@@ -37,9 +39,10 @@ const (
 // Kind returns the state machine, for a release that supports application levels up to level.
 func Kind(level uint16) afloat.Kind {
 	return afloat.Kind{
-		Name:  KindName,
-		Level: min(level, LevelBatch),
-		New:   func(afloat.GroupID) afloat.StateMachine { return &machine{table: newTable()} },
+		Name:         KindName,
+		Level:        min(level, LevelReserve),
+		ReserveLevel: LevelReserve,
+		New:          func(afloat.GroupID) afloat.StateMachine { return &machine{table: newTable()} },
 	}
 }
 

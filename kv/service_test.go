@@ -74,7 +74,7 @@ func (s *service) must(err error) {
 func (s *service) start(id afloat.HostID, peerPort, clientPort net.Listener) {
 	host, err := afloat.Start(afloat.Config{
 		ID: id, Dir: filepath.Join(s.dir, fmt.Sprint(id)), RuntimeDir: s.runtime, Peers: s.peers,
-		Listener: peerPort, Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{Kind(LevelBatch)}, KeepLogBytes: 32 << 10,
+		Listener: peerPort, Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{Kind(LevelReserve)}, KeepLogBytes: 32 << 10,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	s.must(err)
@@ -108,7 +108,7 @@ func (s *service) raise() {
 	for _, g := range s.topology.Groups {
 		eventually(s.t, "the level was raised", func() bool {
 			leader := s.hosts[s.hosts[g.Members[0]].Group(g.ID).Leader()]
-			return leader != nil && leader.Group(g.ID).Upgrade(s.context(), afloat.Level{Protocol: 1, App: LevelBatch}) == nil
+			return leader != nil && leader.Group(g.ID).Upgrade(s.context(), afloat.Level{Protocol: 1, App: LevelReserve}) == nil
 		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // serviceLevel is the highest level of the reference service that this release applies.
-const serviceLevel = 3
+const serviceLevel = 4
 
 // thisRelease is the new one. Flat comes first, so that until the fleet commits
 // even a store that is made afresh can go back to the old release.

@@ -139,6 +139,7 @@ func (m *Machine) gather(b *commandBatch, e *backend.Entry, outcome *Outcome) er
 	}
 	var s *session
 	if id.Client != 0 {
+		m.sessions.reserves = m.kind.ReserveLevel != 0 && level >= m.kind.ReserveLevel
 		var earlier []byte
 		var refusal Refusal
 		if s, earlier, refusal = m.sessions.begin(id, data, e.Index); refusal == ResultLost && outcome != nil {

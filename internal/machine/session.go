@@ -24,9 +24,11 @@ type sessions struct {
 	order    list.List // of *session, least recently used first
 	// forgotten is the highest index of any request in a session that was evicted.
 	forgotten uint64
-	// records and resultBytes are the totals over all sessions.
-	records     int
-	resultBytes int
+	// records and resultBytes are the totals over all sessions. surplus counts the records beyond each session's share.
+	records, surplus int
+	resultBytes      int
+	// reserves says that the group is at its kind's ReserveLevel. Each session then keeps its share, whatever the others do.
+	reserves bool
 
 	// The last two fields are not replicated, and last for one call of Apply: see [Machine.Await].
 	// awaited has the entry data of the writes whose results the replica still needs.
@@ -87,7 +89,9 @@ func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session
 	s.records = slices.Insert(s.records, at, record{seq: id.Seq, index: index, sum: sum, lost: true})
 	s.room = max(s.room, cap(s.records))
 	s.last, s.done = index, max(s.done, id.Done)
-	t.records++
+	if t.records++; len(s.records) > t.share() {
+		t.surplus++
+	}
 	t.order.MoveToBack(element)
 	t.trim(s)
 	return s, nil, NotRefused
@@ -151,16 +155,32 @@ func (t *sessions) trim(s *session) {
 	}
 	t.drop(s, finished)
 	if len(s.records) > t.limits.SessionRecords {
-		s.forgotten = max(s.forgotten, s.records[0].index)
-		t.drop(s, 1)
+		t.forget(s, 1)
 	}
-	for len(t.byClient) > t.limits.Sessions || t.records > t.limits.Records {
+	for len(t.byClient) > t.limits.Sessions || !t.reserves && t.records > t.limits.Records {
 		oldest := sessionOf(t.order.Front())
 		t.forgotten = max(t.forgotten, oldest.last)
 		t.drop(oldest, len(oldest.records))
 		t.order.Remove(t.order.Front())
 		delete(t.byClient, oldest.client)
 	}
+	// The shares come on top of the limit, or clients that are long gone would leave a busy one no room.
+	for e := t.order.Front(); t.surplus > t.limits.Records; e = e.Next() {
+		t.forget(sessionOf(e), t.surplusOf(sessionOf(e)))
+	}
+}
+
+// share is how many of a session's last records are reserved for it.
+func (t *sessions) share() int { return t.limits.Records / t.limits.Sessions }
+
+func (t *sessions) surplusOf(s *session) int { return max(0, len(s.records)-t.share()) }
+
+// forget drops a session's first n records, though its client may still send them again.
+func (t *sessions) forget(s *session, n int) {
+	for _, r := range s.records[:n] {
+		s.forgotten = max(s.forgotten, r.index)
+	}
+	t.drop(s, n)
 }
 
 // forgetUpTo makes the table assume that requests which it has no record of may have run, up to an index.
@@ -178,6 +198,7 @@ func (t *sessions) drop(s *session, n int) {
 		t.resultBytes -= len(r.result)
 	}
 	t.records -= n
+	t.surplus -= min(n, t.surplusOf(s))
 	if len(s.records) <= 8 {
 		s.records = slices.Delete(s.records, 0, n) // keeps the space for the next
 	} else {
@@ -190,6 +211,7 @@ func (t *sessions) drop(s *session, n int) {
 }
 
 // dropResults frees the oldest results, until the rest take half of Limits.ResultBytes.
+// It spares the small results of reserved records, which together cannot take more than that half.
 func (t *sessions) dropResults() {
 	if t.spilled == nil {
 		t.spilled = map[[2]uint64]*record{}
@@ -198,10 +220,12 @@ func (t *sessions) dropResults() {
 			t.spilled[[2]uint64{id.Client, id.Seq}] = nil
 		}
 	}
+	smallBytes := t.limits.ResultBytes / 2 / t.limits.Records
 	for e := t.order.Front(); e != nil; e = e.Next() {
 		records := sessionOf(e).records
 		for i := 0; i < len(records) && t.resultBytes > t.limits.ResultBytes/2; i++ {
-			if r := &records[i]; len(r.result) > 0 {
+			reserved := t.reserves && i >= len(records)-t.share()
+			if r := &records[i]; len(r.result) > smallBytes || len(r.result) > 0 && !reserved {
 				key := [2]uint64{sessionOf(e).client, r.seq}
 				if _, awaited := t.spilled[key]; awaited {
 					t.spilled[key] = new(*r)
@@ -251,6 +275,7 @@ func decodeSessions(b []byte, limits *raft.Limits) (*sessions, error) {
 			r.Fail()
 		}
 		t.add(s)
+		t.surplus += t.surplusOf(s)
 	}
 	return t, r.End()
 }

@@ -18,9 +18,17 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// A door beside the application serves pipelines throughout: from hosts of the baseline at level 2, through their restarts, and across the raise.
 func TestAFleetThatTheBaselineCommittedIsRaisedToBatchesUnderLoad(t *testing.T) {
-	earlier := shell{t, t.Context()}.buildBaseline()
+	raiseUnderLoad(t, baseline, kv.LevelMSet)
+}
+
+func TestAFleetThatTheLastReleaseCommittedIsRaisedUnderLoad(t *testing.T) {
+	raiseUnderLoad(t, lastRelease, kv.LevelBatch)
+}
+
+// raiseUnderLoad has a door beside the application serve pipelines throughout: from an earlier commit's hosts at their highest level, through their restarts, and across the raise.
+func raiseUnderLoad(t *testing.T, commit string, committed int) {
+	earlier := shell{t, t.Context()}.buildCommit(commit)
 	s := newShell(t)
 	installed := filepath.Join(s.TempDir(), "afloat")
 	s.check(os.Symlink(earlier[1].Path, installed))
@@ -69,14 +77,14 @@ func TestAFleetThatTheBaselineCommittedIsRaisedToBatchesUnderLoad(t *testing.T) 
 			t.Fatalf("the groups are %+v, and the door has sent %d batches; want application level %d", g, door.Stats().Batches, level)
 		}
 	}
-	expectLevel(2)
+	expectLevel(committed)
 	for _, program := range []string{newProgram, earlier[1].Path, newProgram} { // Until the commit, the way back is open.
 		r.check(errors.Join(os.Remove(installed), os.Symlink(program, installed)))
 		r.operate("rollout restart")
 		r.expectProgram(program)
-		expectLevel(2)
+		expectLevel(committed)
 	}
 	r.operate("rollout commit", "--yes")
 	r.eventually("commands share log entries", func() bool { return door.Stats().Batches > 100 || t.Failed() })
-	expectLevel(kv.LevelBatch)
+	expectLevel(kv.LevelReserve)
 }
