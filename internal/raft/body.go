@@ -372,16 +372,18 @@ type Found struct {
 	Fence uint64
 	// DeleteBoot, unless 0, is the boot of a blank replica that the receiver is to delete.
 	DeleteBoot uint64
+	// Done makes this no question: the group has been founded, and the receiver is to answer once it has noted that.
+	Done bool
 }
 
 // Pack makes m a MsgFound.
 func (b Found) Pack(m *Message) {
-	m.Type, m.Kind, m.Supports, m.LogTerm, m.Token = MsgFound, b.Kind, b.Level, b.Fence, b.DeleteBoot
+	m.Type, m.Kind, m.Supports, m.LogTerm, m.Token, m.Overdue = MsgFound, b.Kind, b.Level, b.Fence, b.DeleteBoot, b.Done
 }
 
 // Found unpacks a MsgFound.
 func (m *Message) Found() Found {
-	return Found{Kind: m.Kind, Level: m.Supports, Fence: m.LogTerm, DeleteBoot: m.Token}
+	return Found{Kind: m.Kind, Level: m.Supports, Fence: m.LogTerm, DeleteBoot: m.Token, Done: m.Overdue}
 }
 
 // BlankReplica describes a replica that is left over from an earlier attempt to bootstrap its group: see [Node.Blank].
@@ -402,6 +404,8 @@ const saysStale, saysUnproven = 1, 2
 type FoundReply struct {
 	// Exists means that the group is not new to the sender.
 	Exists bool
+	// Noted means that the sender was once told that the group had been founded.
+	Noted bool
 	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
 	NextBoot uint64
 	Accepted bool
@@ -414,6 +418,7 @@ type FoundReply struct {
 func (b FoundReply) Pack(m *Message) {
 	m.Type, m.Reject, m.Boot, m.Accepted, m.Supports = MsgFoundReply, b.Exists, b.NextBoot, b.Accepted, b.Supports
 	m.Token, m.Index, m.LogTerm, m.Data = b.Blank.Boot, uint64(b.Blank.Incarnation), b.Blank.FirstOpenTerm, b.Blank.Members
+	m.Overdue = b.Noted
 	switch {
 	case b.Blank.Boot == 0:
 	case b.Blank.Standing == backend.Stale:
@@ -434,7 +439,7 @@ func (m *Message) FoundReply() FoundReply {
 	default:
 		blank.Standing = backend.Proven
 	}
-	return FoundReply{Exists: m.Reject, NextBoot: m.Boot, Accepted: m.Accepted, Supports: m.Supports, Blank: blank}
+	return FoundReply{Exists: m.Reject, Noted: m.Overdue, NextBoot: m.Boot, Accepted: m.Accepted, Supports: m.Supports, Blank: blank}
 }
 
 // Forward passes a write from a follower to its leader.

@@ -87,3 +87,11 @@ func TestAnchoredDisksThatAreAllPutBackAnswerNothingThoughTheyAreVouchedFor(t *t
 		})
 	}
 }
+
+func TestAnAnchorRemembersAFoundingThoughEveryHostHasLostItsDisk(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		build := anchoredBuild(t)
+		wantNoSecondFounding(t, startGroup(t, 3, 3, build), build)
+	})
+}

@@ -7,32 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// Hosts 4 and 5 keep the cluster's id, and have never had the group. An application calls Create at every start.
-func TestASecondCreateOnEmptyDisksFoundsNoSecondHistory(t *testing.T) {
-	testenv.Run(t, func(t *testing.T) {
-		c := startGroup(t, 5, 3, oldBuild)
-		c.Create(2, "tally", 4, 5)
-		write(t, c.Leader(1), 3)
-		founders := ids(1, 2, 3)
-		for _, id := range founders {
-			c.Kill(id)
-			c.Wipe(id)
-		}
-		for _, id := range founders {
-			check(t, c.Start(id, oldBuild))
-			check(t, c.Host(id).Join(c.Host(4).ClusterID()))
-		}
-		c.Accept(founders...)
-		if g, err := c.Host(1).Create(within(t, 10*time.Second), 1, "tally", founders...); err == nil {
-			wantCount(t, g, 3)
-		}
-	})
+func TestASecondCreateFoundsNoSecondHistoryThoughEveryHostHasLostItsDisk(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) { wantNoSecondFounding(t, startGroup(t, 3, 3, oldBuild), oldBuild) })
 }
 
 func TestOneOldDiskLosesNoWriteThoughDisksAreTrusted(t *testing.T) {
