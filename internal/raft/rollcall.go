@@ -66,18 +66,16 @@ func (n *Node) learners(yield func(backend.HostID) bool) {
 // maySkip reports whether a roll call can do without the only learner that is silent. Even that one gets a timeout in which to answer.
 //
 // If a log with 2k+1 voters lacks a committed entry, then k+1 of them are on old disks. Those are a minority only if two learners have
-// been promoted, and one that holds any of the log may have been promoted without hearing of it. An even number of voters is outgrown
-// by the promotion of a single learner.
-func (n *Node) maySkip(silent backend.HostID) bool {
-	var voters, learners int
+// been promoted. No answer shows that a learner was not: it may not have heard of that, or have been replaced and erased since.
+// An even number of voters is outgrown by the promotion of a single learner.
+func (n *Node) maySkip() bool {
+	var learners int
 	for _, m := range n.members {
-		switch c := n.roll.hosts[m.Host]; {
-		case m.Role == backend.Voter:
-			voters++
-		case m.Host == silent || !c.left && c.last.Index > 0:
+		if m.Role == backend.Learner {
 			learners++
 		}
 	}
+	voters := len(n.members) - learners
 	waited := n.roll.hosts != nil && n.host.Elapsed(Timeout, n.roll.beganAt)
 	return waited && !n.joint() && learners <= 1 && voters%2 == 1
 }
@@ -94,7 +92,7 @@ func (n *Node) objections(last backend.Position, since uint64) (newer backend.Ho
 			silent = append(silent, host)
 		}
 	}
-	if len(silent) == 1 && n.maySkip(silent[0]) {
+	if len(silent) == 1 && n.maySkip() {
 		return 0, nil
 	}
 	return 0, silent

@@ -109,3 +109,73 @@ func TestAGroupOfFiveReplacesAVoterWhileAnotherIsDead(t *testing.T) {
 	progress, err := w.addVoter(5)
 	w.expect(progress == Done && err == nil, "it grows back to five")
 }
+
+// threeWithLearners returns a group of three voters, whose other members have never been voters.
+func threeWithLearners(t *testing.T, learners ...id) *world {
+	w := threeOf(t, id(3+len(learners)))
+	_, _ = w.change(1, Change{Add: learners})
+	w.pass(2 * time.Second)
+	return w
+}
+
+func TestAfterABlackoutAGroupWaitsForEveryOneOfSeveralLearnersOrForAVouching(t *testing.T) {
+	for _, vouched := range []bool{false, true} {
+		w := threeWithLearners(t, 4, 5, 6)
+		w.blackout(1, 2, 3)
+		w.expect(!w.serves(1, 2, 3, 4), "two silent learners may be new voters")
+		w.expect(!w.serves(1, 2, 3, 4, 5), "so may one, beside another that has not heard of its promotion")
+		if vouched {
+			w.at(1).Vouch()
+			w.at(2).Vouch()
+			w.expect(w.serves(1, 2, 3), "a vouching ends the wait")
+		} else {
+			w.expect(w.serves(1, 2, 3, 4, 5, 6), "the last answer ends the wait")
+		}
+	}
+}
+
+func TestOneVotersRebootNeedsNoRollCall(t *testing.T) {
+	w := threeWithLearners(t, 4, 5, 6)
+	w.only(1, 2, 3)
+	w.blackout(1)
+	w.expect(w.counting(1, 2, 3) == 3 && len(w.heldOf(MsgProbe)) == 0, "the group heals, and asks no learner")
+}
+
+func TestADemotedLearnersEntryThatNoVoterHasDoesNotStopAGroupAfterABlackout(t *testing.T) {
+	w := founded(t, 4)
+	_, _ = w.change(1, Change{Demote: []id{4}})
+	w.only(1, 4)
+	w.at(1).stalled = true
+	w.propose(1, "never committed")
+	w.at(1).stalled = false
+	w.blackout(1, 2, 3, 4)
+	w.expect(w.at(4).log.last > w.at(1).log.last, "the learner has the longest log")
+	w.expect(w.serves(1, 2, 3, 4), "the group heals")
+}
+
+// outgrownAndReplaced returns a group that has grown to five voters, of which host 3 has heard only that hosts 4 and 5 are learners.
+// Some of those have since been replaced, and run on empty disks. Hosts 1 and 2 are on disks from before it all.
+func outgrownAndReplaced(t *testing.T, replaced ...id) *world {
+	w := threeOf(t, 7)
+	old := w.savedOn(1, 2, 3, 4, 5, 6, 7)
+	_, _ = w.change(1, Change{Add: []id{4, 5}})
+	w.pass(2 * time.Second)
+	w.only(1, 2, 4, 5, 6, 7)
+	for _, host := range []id{4, 5} {
+		_, _ = w.addVoter(host)
+	}
+	for _, host := range replaced {
+		_, _ = w.change(1, Change{Remove: []id{host}})
+		_, _ = w.addVoter(host + 2)
+		w.startOn(host, image{Replica: w.empty, accepted: true})
+	}
+	w.expect(w.propose(1, "saved by five") == w.at(1).commit && countVoters(w.at(1).members) == 5, "five voters take a write")
+	w.restore(1, old[1])
+	w.restore(2, old[2])
+	return w
+}
+
+func TestALearnerThatWasReplacedAndErasedDoesNotExcuseASilentOne(t *testing.T) {
+	w := outgrownAndReplaced(t, 4)
+	w.expect(!w.serves(1, 2, 3, 4), "the three that lack the write make no quorum")
+}

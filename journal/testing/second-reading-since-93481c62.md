@@ -14,7 +14,7 @@ These checks are not in 93481c62. Each came with a fix, and was cut back when th
 
 | check | what it lost |
 |---|---|
-| `TestOldDisksAndAVoterThatHasMissedItsRemoval…`, and the cases with a removed voter in `TestOldDisksFromBeforeAGroupGrewLoseNoSavedWrite`, the simulator's test of growth and `growth.pml` | The roll call no longer asks every host, so that loss is open again, with an expected failure. No model has removals, or the exemption for taking back a voter. |
-| three tests of the roll call's other hosts, and the demoted learner in `TestALearnersEntryThatNoVoterHas…` | They went with that rule. The reader asked for the first two to return with learners, and for the last case too. That is not done. |
+| `TestOldDisksAndAVoterThatHasMissedItsRemoval…`, and the cases with a removed voter in `TestOldDisksFromBeforeAGroupGrewLoseNoSavedWrite`, the simulator's test of growth and `growth.pml` | The roll call no longer asks every host, so that loss is open again, with an expected failure. `growth.pml` has since gained removals, and the exemption for taking back a voter. |
+| three tests of the roll call's other hosts, and the demoted learner in `TestALearnersEntryThatNoVoterHas…` | They went with that rule. The reader asked for the first two to return with learners, and for the last case too. All three are now in `internal/raft/rollcall_test.go`. |
 | `TestASecondUpgradeDoesNotCancelOneThatIsPending` | It is an expected failure, since [its fix was undone](../bugs/library/library-28-a-second-upgrade.md). |
 | `TestACrashOnANewBackend…AfterAReboot` | A reboot in good order now clears the record of a crash. |

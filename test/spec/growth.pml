@@ -3,7 +3,10 @@
  *
  * A group begins with FIRST voters among HOSTS hosts. One leader appends up to ENTRIES entries, so a log is a length. Each entry
  * adds a learner, promotes one, or is a write. Each member takes it or falls behind, and may catch up with a later one.
+ * With REMOVES it may remove a voter instead of writing, and with DEMOTES demote one.
  * At any point the leader dies, a minority of disks is put back, and the model ends with the next election. Any host may be silent.
+ *
+ * A removed host stays away, or knows of its removal. With ERASED it may answer from an empty disk, and with RETURNS from the log that it had.
  *
  * Checked: the next leader has every committed entry.
  */
@@ -14,6 +17,11 @@
 #define most(set, of) (2 * size((set) & (of)) > size(of))
 #define minority(of)  ((size(of) - 1) / 2)
 
+/* The first PROMPT hosts never fall behind, which keeps the larger searches small. */
+#ifndef PROMPT
+#define PROMPT 0
+#endif
+
 byte voters[ENTRIES + 1], learners[ENTRIES + 1];   /* as of each entry */
 byte last[HOSTS];
 byte head, committed;
@@ -21,8 +29,12 @@ byte next = FIRST, addedAt;                        /* the next host to be added,
 byte since[HOSTS];
 byte old;                                          /* the hosts whose disks were put back */
 
+bool shrunk, exempted;                             /* the last change took a voter away; a growth has needed that */
+
+#define removed ((only(next) - 1) & ~voters[committed] & ~learners[committed] & ~learners[head])
+
 byte h, x;
-hidden byte i, c, holders, granted, asked, objecting, skips;
+hidden byte i, c, holders, granted, asked, objecting, skips, erased;
 
 inline choose(v, from, to) { v = from; do :: v < to -> v++ :: break od; skip }
 
@@ -48,22 +60,44 @@ inline elect() {
 		granted = 0;
 		for (i : 0 .. HOSTS - 1) { granted = granted | (last[i] <= last[c]) << i }
 		asked = learners[last[c]];
+#ifndef RETURNS
+		granted = granted & ~removed;
+#endif
 		/* lastForRollCall: a learner by both logs shows only what it knows to be committed, which may be nothing. */
 		objecting = asked & ~granted;
 		for (i : 0 .. HOSTS - 1) { objecting = objecting & ~((has(learners[last[c]], i) && !has(voters[last[i]], i)) << i) }
+#ifndef RETURNS
+		objecting = objecting | asked & removed;
+#endif
+#ifdef ERASED
+		erased = asked & removed;
+#else
+		erased = 0;
+#endif
+		objecting = objecting & ~erased;
 #if defined(NO_ROLL_CALL)
 		skips = HOSTS;
 #elif defined(SKIPS_TWO)
 		skips = 2;
+#elif defined(SKIPS_BESIDE_AN_EMPTY)
+		skips = size(asked & ~erased) <= 1 && size(voters[last[c]]) % 2 == 1;
 #elif defined(SKIPS_A_LEARNER)
 		skips = 1;
 #else
 		skips = size(learners[last[c]]) <= 1 && (size(voters[last[c]]) % 2 == 1 || (objecting & learners[last[c]]) == 0);
 #endif
 		if
-		:: has(voters[last[c]], c) && (most(granted & ~old, voters[last[c]]) ||
+		:: has(voters[last[c]] & granted, c) && (most(granted & ~old, voters[last[c]]) ||
 		   (granted & voters[last[c]]) == voters[last[c]] && size(voters[last[c]]) > 2 && size(objecting) <= skips) ->
+#ifdef NO_EXCUSE
 			assert(last[c] >= committed);
+#else
+			/* If every learner answers, one that was erased passes for one that was never invited. */
+			assert(last[c] >= committed || erased != 0 && objecting == 0);
+#endif
+#ifdef NEVER_EXEMPT
+			assert(!exempted);
+#endif
 #ifdef WITNESS
 			assert(size(old) < 2)
 #endif
@@ -85,14 +119,27 @@ active proctype group() {
 		}
 		if
 		:: h == next -> append(voters[head], learners[head] | only(h)); since[h] = head; next++
-		:: has(learners[head], h) && last[h] >= since[h] && x -> append(voters[head] | only(h), learners[head] & ~only(h))
+		:: has(learners[head], h) && last[h] >= since[h] && (x || shrunk) ->
+			append(voters[head] | only(h), learners[head] & ~only(h));
+#ifdef NEVER_EXEMPT
+			exempted = exempted || !x;
+#endif
+#ifndef STAYS_EXEMPT
+			shrunk = false
+#endif
+#if defined(REMOVES)
+		:: has(voters[head], h) && h >= 2 && size(voters[head]) > 3 -> append(voters[head] & ~only(h), learners[head]); shrunk = true
+#elif defined(DEMOTES)
+		:: has(voters[head], h) && h >= 2 && size(voters[head]) > 3 -> append(voters[head] & ~only(h), learners[head] | only(h)); shrunk = true
+#else
 		:: h == 0 -> append(voters[head], learners[head])
+#endif
 		:: else -> goto done
 		fi;
 		for (h : 0 .. HOSTS - 1) {
 			if
 			:: has(voters[head] | learners[head], h) -> last[h] = head
-			:: skip
+			:: h >= PROMPT
 			fi
 		}
 		h = 0; x = 0;

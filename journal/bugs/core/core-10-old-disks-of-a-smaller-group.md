@@ -25,7 +25,7 @@ That argument shows a cost in availability. Two rules in `internal/raft/rollcall
 2. **A roll call.** An election that counts an unproven voter first needs an answer from each learner, and none may have a newer log. An unproven replica withholds its own pre-vote likewise.
    The election of a handover has no pre-vote, so it counts proven voters only.
 
-So a minority of old disks loses nothing while one voter of their time is still a voter, on a disk that is not old.
+So a minority of old disks loses nothing while one voter of their time is still a voter, on a disk that is not old, and the learners that it knows are still voters too.
 
 | option | why not |
 |---|---|
@@ -55,3 +55,28 @@ Otherwise it adds an election timeout. A group without learners asks nobody, and
 **What is left.** Every voter of the smaller group is on an old disk, or was removed while it was down and returns, and no newer voter reaches them. They then have the bytes of a group that never grew, after a blackout.
 If they know no other host, a rule that stops them stops that group too, or forbids growth. If they do know one, asking it would help, at a cost that a bounded roll call has yet to show bearable.
 `TestOldDisksAndARemovedVoterThatKnowNoOtherHostLoseNoWrite` and `TestThreeOldDisksOfSevenThatKnowNoOtherHostLoseNoWrite` are expected to fail.
+
+## A second pass: removals in the model
+
+`growth.pml` now removes and demotes voters, and has the exemption for taking one back. With six hosts and seven entries it holds while a removed host stays away or knows of its removal, and it fails if the exemption outlasts one growth.
+
+**It found a loss that the claim had missed.** Host 3 stays a voter, but is down from when it has heard of the learners 4 and 5. Both are promoted. Host 4 is later replaced and erased, and runs empty.
+Its answer passed for that of a learner that was never invited, so the silent host 5 counted as the only one, and was skipped. On seven real hosts that read 1 after 2 was acknowledged, and a new voter then deleted its replica.
+
+| attempt | result |
+|---|---|
+| Skip a silent learner only if the log has no other. | Kept. The real hosts waited, and then read 2 (`TestALearnerThatWasReplacedAndErasedDoesNotExcuseASilentOne`). 5,000 seeds passed. After a blackout, a dead learner beside an empty one now needs a vouching. |
+| Count every empty learner as silent. | Not kept. Seeds 72108669 and 72109397 of those 5,000 never healed, and `TestAGroupHealsAfterABlackoutThoughItsLearnersAreEmpty` failed, though every host was up. |
+
+So the loss stands if every learner that host 3 knows answers, and none has a newer log (`TestOldDisksLoseNoWriteThoughEveryLearnerThatTheyKnowWasReplacedAndErased`). Real hosts read 1 there too.
+
+**[Anchors](../../design/anchor.md) close all of these cases,** since an old disk is then stale whatever it knows. Those real hosts waited and read 2, and `TestAnchoredDisksFromBeforeAGroupGrewElectNobody` has three old disks of seven.
+
+**A proof for hosts without anchors.** Assume that after a blackout a group must serve, without an operator, once all of its members are up on sound disks, whichever other hosts are away.
+
+1. *The good run.* A, B and C are the only members. At time 1 all hosts lose their power. At time 3 only those three start. They must serve.
+2. *The bad run.* At time 1 the disks of A and B are copied, and C loses its power. C is removed, which must be possible with C dead. D, E and F are added, and a write is saved. At time 2 all lose their power, and the two disks are put back. At time 3 only A, B and C start.
+3. At time 3 the three have the disks of time 1, no memory, and no message from anyone else, in both runs. So they serve in both, and in the second without the write.
+
+Nothing that peers keep helps, since whoever has learnt anything after time 1 is away or put back. To refute the proof, drop the assumption, which is what asking every host did: two absent spares then stopped every group.
+Or forbid growth until each removed host has heard of its removal. That stops this run, but not three old disks of seven, and a destroyed host would never hear.

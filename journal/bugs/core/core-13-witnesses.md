@@ -33,3 +33,10 @@ By reading, a commit that was heard bars no log after a recovery or a vouched el
 **An attempt at what is left was not kept.** An unproven or vouched replica heeded every newer log that had asked for its vote, and never forgot it.
 `TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent` then passed. But a true vouching no longer revived a group whose longest log had died: nine tests of package raft failed, and 10 of 2,000 seeds never healed.
 The two cases look alike, so a fix needs a second, stronger word from the operator. That test is expected to fail.
+
+**A second look.** What is left here and in core-11 begins with a vouching for an old disk. A host with [an anchor](../../design/anchor.md) knows such a disk as stale, and takes no vouching for it, whoever is silent, late or damaged
+(`TestAnchoredDisksThatAreAllPutBackAnswerNothingThoughTheyAreVouchedFor`).
+
+No rule on logs can do the same. Of five voters, let host 2 alone have an entry, show it after a blackout, and die. In one run the leader sent it only to host 2, and lost its power before its own sync. In the other, hosts 1 and 3 had it too, and were put back.
+Every log and every vote request is the same in both, since no commit index is stored, and to store one would not help if the power fails before host 2 hears of the commit. A true vouching must revive the first.
+So only a record of the *disks'* progress can tell them apart.
