@@ -192,10 +192,7 @@ func TestNothingRunsBehindAFailedFirstCommandThatArrivedByItself(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 				s.automatic.Store(true)
 				client := s.terminal(1).send(c[0])
-				time.Sleep(20 * time.Millisecond)
-				if len(c[0]) > len(large) {
-					time.Sleep(480 * time.Millisecond)
-				}
+				time.Sleep(500 * time.Millisecond)
 				client.sendSlowly(c[1:]).expect("-ERR unknown", behindFailure)
 			})
 		})
@@ -293,5 +290,26 @@ func TestACallerMayGoOnAfterSeveralMistakesThatEachCameAlone(t *testing.T) {
 			c.send("SET b 1").expect("+OK")
 			_ = c.SetDeadline(time.Now().Add(giveUpTime))
 		}
+	})
+}
+
+func TestNothingRunsBehindAFailureThoughItsPipelineStallsForAMinute(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		c := s.terminal(1).send("INCRBY b x", "SET b "+strings.Repeat("x", 8000))
+		time.Sleep(time.Minute)
+		_ = c.SetDeadline(time.Now().Add(giveUpTime))
+		c.send("SET b 1").expect("-ERR value", behindFailure, behindFailure)
+	})
+}
+
+func TestASlotStaysClosedThroughAStallInWhichItsDoorIsReplaced(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		d := s.doors(DoorOptions{})
+		c := d.terminal().send("INCRBY b x", "SET b "+strings.Repeat("x", 8000)).expect("-ERR value", behindFailure)
+		d.handOver()
+		d.handOver()
+		c.send("SET b 1").expect(behindFailure).send("GET b").expect("$-1")
 	})
 }

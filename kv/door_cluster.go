@@ -27,13 +27,15 @@ func (d doorBackend) Cluster(subcommand string, from front.Asker) []byte {
 		if d.options.AtHosts {
 			nodes = min(len(d.client.Topology().Hosts), shownDoors)
 		}
-		// A cluster client of ioredis asks for the slots, and then sends nothing to any group until the state is ok.
+		// A cluster client of ioredis asks for the slots, and then sends nothing to any group while the state is exactly "fail".
+		// With a space behind that word it serves the healthy groups.
 		failed := d.checkQuorum()
 		if from.MayBeReadyCheck && 0 < failed && failed < Slots {
-			d.ShareNotices(time.Now())
-			return replyInfo(d.front.Notices.Master(from.Machine) != 0, failed, nodes, 1)
+			if d.ShareNotices(time.Now()); d.front.Notices.Master(from.Machine) != 0 {
+				return replyInfo("fail ", failed, nodes, 1)
+			}
 		}
-		return replyInfo(failed == 0, failed, nodes, 1)
+		return replyInfo("fail", failed, nodes, 1)
 	case err != nil:
 		return resp.Error("CLUSTERDOWN " + err.Error())
 	case subcommand == "ID" && d.Door.Cluster() == 0:

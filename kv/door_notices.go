@@ -35,6 +35,8 @@ type keeper struct {
 // round is one exchange with the keepers.
 type round struct {
 	began          time.Time
+	claim          resend.Claim
+	rivals         []uint64
 	owing, answers int
 	next           []*link // the hosts that have not been asked
 	over           chan struct{}
@@ -79,6 +81,7 @@ func (d *Door) beginRound() *round {
 	x, t := &d.notices, d.client.Topology()
 	r := &round{began: time.Now(), over: make(chan struct{})}
 	x.current = r
+	r.claim, r.rivals = d.front.Claim()
 	for _, id := range slices.Sorted(maps.Keys(t.Hosts)) {
 		host := d.client.linkTo(t.Hosts[id])
 		if x.byLink[host] == nil {
@@ -111,7 +114,7 @@ func (d *Door) askNext(r *round) {
 func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 	x, board := &d.notices, d.front.Notices
 	own := board.Since(k.told)
-	text, _ := json.Marshal(resend.News{Position: k.heard, Notices: own.Notices}) // Its fields cannot fail.
+	text, _ := json.Marshal(resend.News{Position: k.heard, Notices: own.Notices, Claims: []resend.Claim{r.claim}, Rivals: r.rivals}) // Its fields cannot fail.
 	toldTo, counted := k.heard.Board, false
 	count := func() {
 		if !counted {

@@ -143,20 +143,20 @@ func (s *stage) loseSecondGroup() {
 	}
 }
 
-func TestOnlyTheReadyCheckOfIORedisIsToldOKWhileOneGroupIsDown(t *testing.T) {
+func TestTheReadyCheckOfIORedisPassesWhileOneGroupIsDownThoughNobodyIsToldOK(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		s.loseSecondGroup()
 		_, door := s.door()
 		expect := func(c *terminal, state string) {
 			t.Helper()
-			if info := c.send("CLUSTER INFO").bulk(); !strings.HasPrefix(info, "cluster_state:"+state) || !strings.Contains(info, "slots_fail:8192") {
+			if info := c.send("CLUSTER INFO").bulk(); !strings.HasPrefix(info, "cluster_state:"+state+"\r\n") || !strings.Contains(info, "slots_fail:8192") {
 				t.Errorf("want %s, and got %q", state, info)
 			}
 		}
 		expect(s.network.terminal(t, door).named("ioredis"), "fail")
 		s.network.terminal(t, door).send("CLUSTER SLOTS").expect("*1")
 		c := s.network.terminal(t, door).named("ioredis")
-		expect(c, "ok")
+		expect(c, "fail ")
 		expect(c, "fail")
 		expect(s.network.terminal(t, door), "fail")
 	})
@@ -179,5 +179,14 @@ func TestADoorBesideAnApplicationDoesNotMoveItsMachinesMaster(t *testing.T) {
 		if now := f.masterAt(atHost); now != master {
 			t.Errorf("the master was %s, and is %s", master, now)
 		}
+	})
+}
+
+func TestAHealthCheckOfIORedisBesideAClusterClientHearsThatAGroupIsDown(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.loseSecondGroup()
+		_, door := s.door()
+		s.masterAt(door)
+		s.network.terminal(t, door).named("ioredis").send("CLUSTER INFO").expect("$", "cluster_state:fail")
 	})
 }

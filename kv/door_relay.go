@@ -14,9 +14,6 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// probeBatchesEvery is how often a group that has not taken a batch yet is asked again, while commands queue up for it.
-const probeBatchesEvery = 2 * time.Second
-
 // doorBackend runs a door's commands through its one Client. A group remembers only
 // so many clients, so all of a door's connections share that Client's id.
 type doorBackend struct{ *Door }
@@ -42,6 +39,12 @@ func (d doorBackend) Start(f *front.Flight) {
 	}
 	// A read from every group gives the Client their indexes, so that not even the first write to a group must ask for one.
 	d.warmUp.Do(func() { d.client.spawn(func() { d.checkQuorum() }) })
+	if f.Entry[0] == command.MSet {
+		if group := d.client.routes[d.client.Topology().IndexOf(f.Slot)]; !group.msets.Load() && !group.batches.Load() {
+			d.probeMSet(f, group)
+			return
+		}
+	}
 	r := &relay{flight: f}
 	op := opOf(f.Slot, f.Entry)
 	op.own, op.heard = f.ID, &r.heard
@@ -90,28 +93,4 @@ func (r *relay) explain(err error) []byte {
 		return front.ReplyBusy
 	}
 	return resp.Error("CLUSTERDOWN no leader with a quorum answered in time")
-}
-
-// CanBatch finds out with an empty batch. Real commands could not be risked: if one attempt
-// were lost and the next refused for its level, they would end in doubt. A level that is active stays so.
-func (d doorBackend) CanBatch(slot int) bool {
-	if !d.isConnected() {
-		return false
-	}
-	r := d.client.routes[d.client.Topology().IndexOf(slot)]
-	if r.batches.Load() {
-		return true
-	}
-	now, last := int64(time.Since(d.client.epoch)+probeBatchesEvery), r.probedAt.Load()
-	if (last == 0 || now-last >= int64(probeBatchesEvery)) && r.probedAt.CompareAndSwap(last, now) {
-		d.client.spawn(func() {
-			ctx, cancel := context.WithTimeout(d.client.life, probeBatchesEvery)
-			defer cancel()
-			near := readNear(d.client.Topology(), slot, indexPrefix)
-			if _, err := d.client.Do(ctx, opOf(near.slot, command.Entry(command.Batch, command.Key(near.entry)))); err == nil {
-				r.batches.Store(true)
-			}
-		})
-	}
-	return false
 }

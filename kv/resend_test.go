@@ -252,3 +252,19 @@ func TestATricklingPipelineIsKnownThoughItsFirstPacketEndedWithACommand(t *testi
 		s.terminal(1).goRedis(version).sendArrays(head...).expect("-UNKNOWN")
 	})
 }
+
+func TestPipelinesThatFillALinkMayBeRunAgainByTheNextJob(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		adds := strings.Repeat("INCR a\r\n", 200)
+		for range 2 {
+			c := s.terminal(1).goRedis("9.24.0")
+			for range 80 {
+				c.sendSlowly([]string{adds[:801]})
+				time.Sleep(100 * time.Millisecond)
+				c.sendSlowly([]string{adds[801:]}).expect(slices.Repeat([]string{":"}, 200)...)
+			}
+			_ = c.Close()
+		}
+	})
+}

@@ -50,8 +50,8 @@ func (s serverBackend) Start(f *front.Flight) {
 	})
 }
 
-// ShareNotices does nothing, since the doors come to a host's board.
-func (serverBackend) ShareNotices(time.Time) {}
+// ShareNotices only looks at the server's own connections, since the doors come to a host's board.
+func (s serverBackend) ShareNotices(time.Time) { s.front.Claim() }
 
 func (s serverBackend) CanBatch(slot int) bool {
 	t := s.options.Topology()

@@ -149,3 +149,44 @@ func TestAStrangerDelaysAStopOnlySoLong(t *testing.T) {
 		c.expectEnd()
 	}
 }
+
+// redis-py sends all of a pipeline again when its connection breaks.
+func TestAPipelineThatOutlastsAStopHasNoEffect(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		piece := "CR b\r\n" + strings.Repeat("INCR b\r\n", 100) + "IN"
+		c := s.terminal(1).named("redis-py").sendSlowly([]string{"IN", piece})
+		ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
+		defer cancel()
+		stopped := stopInBackground(ctx, s.servers[1])
+		for _, err := io.WriteString(c, piece); err == nil; _, err = io.WriteString(c, piece) {
+			time.Sleep(50 * time.Millisecond)
+		}
+		_ = receive(t, stopped)
+		s.terminal(2).send("GET b").expect("$-1")
+	})
+}
+
+// The link needs 20 s for the values. If a reply were missing, the client would send its write again.
+func TestValuesThatHoldUpAStopGiveWay(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		const reads = 40
+		s.automatic.Store(true)
+		s.machine.table.set([]byte(keyOne), []byte(strings.Repeat("x", MaxValueBytes)))
+		c := s.terminal(1).send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...).expect(":1")
+		ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
+		defer cancel()
+		stopped := stopInBackground(ctx, s.servers[1])
+		for range reads {
+			if line, err := c.in.ReadString('\n'); strings.HasPrefix(line, "$") {
+				c.expect("xxx")
+				time.Sleep(500 * time.Millisecond)
+			} else if !strings.HasPrefix(line, "-RESULTLOST") {
+				t.Fatalf("read %q, %v", line, err)
+			}
+		}
+		if err := receive(t, stopped); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -4,23 +4,9 @@ package kv
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/afloat-raft/afloat"
 )
-
-func TestAWriteOfIORedisWhoseConnectionBreaksRunsOnce(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		s.automatic.Store(true)
-		_, door := s.door()
-		_ = s.network.terminal(t, door).named("ioredis").send("INCR a").Close()
-		time.Sleep(50 * time.Millisecond)
-		s.network.terminal(t, door).named("ioredis").send("INCR a").expect("")
-		s.terminal(1).send("GET a").expect("$1", "1")
-	})
-}
 
 func TestAPipelineThatOnlyBeginsLikeABrokenOneRuns(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
@@ -48,47 +34,22 @@ func TestALongPipelineOfGoRedisGetsNoError(t *testing.T) {
 	})
 }
 
-func TestAnMSetBelowItsLevelIsRefusedThoughItsHostRestarts(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		c := s.atNewDoor().send("MSET b 1")
-		s.next().fail(afloat.ErrUnknown)
-		s.next().fail(afloat.ErrLevel)
-		c.expect("-FEATURE")
-	})
-}
-
-// A break gives no warning, as a timeout does.
-func TestAResendThatReachesAnotherDoorAheadOfTheNewsOfItsBreakDoesNotRun(t *testing.T) {
+// Only the client has seen the break. To the door these are two callers with the same write.
+func TestAWriteRunsOnceThoughItsDoorDoesNotSeeTheBreak(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)
-		adds := slices.Repeat([]string{"incr a"}, 100)
-		first := s.atNewDoor().goRedis("9.24.0").sendArrays(adds...).sendSlowly([]string{"*2"})
-		defer first.Close()
-		s.atNewDoor().goRedis("9.24.0").sendArrays(adds...).expect("-UNKNOWN")
+		s.atNewDoor().goRedis("9.24.0").sendArrays("incr a")
+		s.atNewDoor().goRedis("9.24.0").sendArrays("incr a").expect("")
+		s.terminal(1).send("GET a").expect("$1", "1")
 	})
 }
 
-func TestAHealthCheckOfIORedisBesideAClusterClientHearsThatAGroupIsDown(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		s.loseSecondGroup()
-		_, door := s.door()
-		s.masterAt(door)
-		s.network.terminal(t, door).named("ioredis").send("CLUSTER INFO").expect("$", "cluster_state:fail")
-	})
-}
-
-func TestPipelinesThatFillALinkMayBeRunAgainByTheNextJob(t *testing.T) {
+func TestNothingRunsOfAnUnfinishedPipelineWhoseFirstPacketEndsWithACommand(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)
-		adds := strings.Repeat("INCR a\r\n", 200)
-		for range 2 {
-			c := s.terminal(1).goRedis("9.24.0")
-			for range 80 {
-				c.sendSlowly([]string{adds[:801]})
-				time.Sleep(100 * time.Millisecond)
-				c.sendSlowly([]string{adds[801:]}).expect(slices.Repeat([]string{":"}, 200)...)
-			}
-			_ = c.Close()
-		}
+		c := s.terminal(1).named("go-redis").send(slices.Repeat([]string{"INCR b"}, 1448/len("INCR b\r\n"))...)
+		time.Sleep(100 * time.Millisecond) // the link's time for a packet
+		_ = c.sendSlowly([]string{"INCR b\r\nIN"}).Close()
+		s.terminal(1).send("GET b").expect("$-1")
 	})
 }

@@ -69,7 +69,7 @@ An attack on the first version found more.
 
 ## What is left
 
-A door that is killed or frozen posts nothing. ioredis sends again from its first unanswered command, and a door cannot know which that is. A proxy that takes a small reply and then breaks looks like a client that is done.
+Breaks, ioredis and dead doors were taken up in [service-73](../bugs/service/service-73-a-break-counts-twice.md). A proxy that takes a small reply and then closes looks like a client that is done.
 These are [resends without an id](../limits/impossible-resend-without-an-id.md).
 
 ## The cost

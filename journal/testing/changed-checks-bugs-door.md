@@ -7,3 +7,15 @@
 | `TestTheStateOfAConnectionKeepsItsGoldenBytes` | The bytes have one more field, `Password`. `TestAConnectionFromADoorOf93481c62StaysAuthenticated` reads the former bytes. | service-49 |
 | `TestADoorThatHasReachedNoHostIsNotNamedAsMaster` | It was an expected failure, and passed unchanged. It now runs on the fake clock, and reads the master from `CLUSTER NODES`. | It failed once in 60 runs on crowded cores, in its set-up: the real port that it frees and opens again was in use. |
 | `TestNothingRunsBehindAFailedFirstCommandThatArrivedByItself`, which is new with these fixes | Behind a small first command its gap is 20 ms, and was 500 ms. **That is weaker.** | The rule that passed it refused clients that wait for each reply (service-44). |
+
+## With service-72 to -78
+
+| test | change | why |
+|---|---|---|
+| `TestNothingRunsBehindAFailedFirstCommandThatArrivedByItself` | Its gap is 500 ms again. | service-74 |
+| `TestOnlyTheReadyCheckOfIORedisIsToldOK...` | Renamed. It demands `fail` and a space where it demanded `ok`, and compares the whole line. | service-75 |
+| `TestAGroupRemembersAClientThoughSevenOthersNeverSayDone` | It was an expected failure. It now raises the level first, and gives each thousand writes their own 30 s. | The fix needs level 4. |
+| kv's `raise`, and `TestAFleetThatTheBaselineCommittedIsRaisedToBatchesUnderLoad` | They end at level 4. | It is the highest. |
+| the rig's `behind-doors*` and `calm` | Their exceptions are gone. | Stricter. |
+| the rig's `stock-pipelines` | Any error breaks promise 114. | Stricter. It reports 114 as broken. |
+| `TestNothingRunsOfAPipelineThatItsClientCouldNotSendWhole`, `TestAPipelineThatOutlastsAStopHasNoEffect`, `TestValuesThatHoldUpAStopGiveWay` | They stand for tests of f88932a2 that had been deleted. **They ask less:** their pieces end within commands, and the client reads slowly, where it read nothing. | The case of a packet that ends with a command is back as an expected failure. |

@@ -136,7 +136,6 @@ func (r *run) commitToBatches() {
 	r.expect(pBatches, n == 0, "before level 3 was committed, a door had sent %d batches", n)
 	r.featuresFrom = min(r.featuresFrom, now())
 	r.roll("commit --yes")
-	r.batchesFrom = now()
 	r.expect(pBatches, r.becomes(returnLimit, func(fleetStatus) bool { return r.batches() > 0 }), "at level 3, a door sent no batch in %v", returnLimit)
 }
 

@@ -147,6 +147,7 @@ func (r *run) pipeline(client stockClient, p plan, when string) {
 	r.expect(pStockPipelines, wrong == nil, "%s: %d counters are wrong: %v", what, len(wrong), wrong[:min(1, len(wrong))])
 	r.expect(pStockPipelines, swapped == 0, "%s: %d INCRs ran before an earlier one of their key", what, swapped)
 	r.expect(pStockPipelines, ahead == 0, "%s: %d INCRs got a sum above their place in the pipeline", what, ahead)
+	r.expectInTime(pBehindDoors, interval{from, now()}, example == "", "%s: %s: %.80s", what, show(ended), example)
 	// What is larger than a connection's memory may be refused whole, but then nothing may be left in doubt.
 	refusedWhole := p.incrs*p.bytes > 64<<20 && ended["refused"] == p.incrs
 	if ended["done"] == 0 && wrong == nil && !refusedWhole {

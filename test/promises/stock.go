@@ -240,14 +240,6 @@ func (c *crowd) watch(w route, h *host, key func(string) string) {
 	c.r.expect(pBehindDoors, read[0] <= read[1], "behind %v, host %v read %s as %d, and then %s as %d", w, h, key("b"), read[0], key("a"), read[1])
 }
 
-// tooLong reports whether a door has refused the rest of a long pipeline, as docs/kv.md says that it must. Below level 3 a slot's commands
-// commit one by one, and go-redis gives up on all of them after 5 s.
-func (c *crowd) tooLong(e *exchange) bool {
-	failure := slices.IndexFunc(e.Replies, failed)
-	return len(e.Commands) > shortPipeline && e.Call < c.r.batchesFrom && e.Return-e.Call >= 3*time.Second && e.Library == "go-redis" &&
-		strings.Contains(e.Replies[failure], "ERR not run: its turn did not come")
-}
-
 // judge replays each caller's commands. An error ends a caller, so it is held against its door once.
 func (c *crowd) judge() {
 	r, values, told := c.r, map[string]string{}, map[string]bool{}
@@ -267,9 +259,6 @@ func (c *crowd) judge() {
 			}
 			next, want := apply(values[args[1]], a)
 			switch got := e.Replies[i]; {
-			case failed(got) && c.tooLong(e):
-				r.Counts["commands refused in long pipelines below level 3"]++
-				continue
 			case failed(got):
 				if r.Counts["errors of stock clients"]++; i == failure && first("error", e) {
 					r.expectInTime(pBehindDoors, during, false, "%s failed at %v: %.200s", where, args, got)

@@ -13,13 +13,14 @@ import (
 // caller may retry the first, and the second may depend on it. The protocol does not show where a pipeline ends, but
 // there are two signs of it: input that stops short of a full packet, and a second of silence between two commands.
 // Either can also come in the middle of a pipeline. So a failure closes its slot until the client has been told, and has
-// given a sign and then a silence. No single stall behind a full packet opens it, unless that lasts for half a minute.
+// given a sign and then a silence. No single stall behind a full packet opens it, unless the client has long timed out.
 
 const (
 	// closedFor is that second, less the error of measuring it in ticks.
 	closedFor, tick = time.Second - 2*tick, 25 * time.Millisecond
 	// A client whose callers share the connection may never be silent, so its pauses add up to that second. One behind a full
-	// packet may be the link's, and is divided by linkDoubt; or by sharedDoubt, if it is short and the library is known to share.
+	// packet may be the link's. It is divided by linkDoubt; or by sharedDoubt, if it is short and the library is known to share.
+	// Only its first second counts, except with go-redis, which gives up on a pipeline that stalls.
 	linkDoubt, sharedDoubt = 30, 4
 	// prolongFor is how long each use of a closed slot begins that sum again. A client that goes on for longer must be sharing.
 	prolongFor = 10 * time.Second
@@ -113,13 +114,19 @@ func (q *queue) closeSlots(r *request) {
 		c.failures, c.untold, c.signed = c.failures+1, c.untold+1, false
 	}
 	switch {
-	case q.bulk:
+	case q.bulk, r.alone && r.library != goRedis && !q.invitesRetry(r): // Some libraries write each command of a pipeline by itself.
 		cs.hold(r, 2*closedFor)
 		q.watchPauses()
-	case r.alone: // Some libraries write each command of a pipeline by itself.
+	case r.alone:
 		cs.hold(r, tick)
 		q.watchPauses()
 	}
+}
+
+// invitesRetry reports whether a failure tells its client to send the command again at once.
+func (q *queue) invitesRetry(r *request) bool {
+	word := resp.ErrorWord(r.reply)
+	return q.conn.front.InvitesRetries && (word == "MOVED" || word == "TRYAGAIN" || word == "CLUSTERDOWN")
 }
 
 func (r *request) slots() []int { return append([]int{r.Slot}, r.moreSlots...) }
@@ -148,7 +155,9 @@ func (q *queue) endPause() {
 			c.signed = c.signed || c.untold == 0
 		}
 	}
-	cs.silence = 0
+	if cs.silence = 0; len(cs.bySlot) > 0 {
+		q.watchPauses()
+	}
 }
 
 func (q *queue) watchPauses() {
@@ -167,20 +176,51 @@ func (q *queue) countPause() {
 	if !q.resting || q.midRecord {
 		passed = 0
 	}
+	stalled := false // Only input can change anything more.
 	switch cs.silence += passed; {
 	case q.bulk && q.shared && cs.silence < closedFor/sharedDoubt:
 		passed /= sharedDoubt
-	case q.bulk:
+	case q.bulk && (q.guard.library == goRedis || cs.silence < closedFor):
 		passed /= linkDoubt
+	case q.bulk:
+		passed, stalled = 0, true
 	}
 	maps.DeleteFunc(cs.bySlot, func(_ int, c *closure) bool {
 		c.paused += passed
 		return c.untold == 0 && (c.paused >= closedFor || c.signed && cs.silence >= closedFor)
 	})
 	q.work.Signal() // A reply may have been withheld.
-	if cs.lastTick = time.Now(); len(cs.bySlot) == 0 || q.ended {
+	if cs.lastTick = time.Now(); len(cs.bySlot) == 0 || q.ended || stalled {
 		cs.ticker = nil
 		return
 	}
 	cs.ticker.Reset(tick)
+}
+
+// closedSlots returns what the next door must know of the closures.
+func (q *queue) closedSlots() (slots []int, inDoubt bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for slot, c := range q.closures.bySlot {
+		slots, inDoubt = append(slots, slot), inDoubt || bytes.Equal(c.reply, replyRepeated)
+	}
+	return slots, inDoubt
+}
+
+// resumeClosures takes over from the door that had the connection, which had seen it fall silent behind a full packet.
+func (q *queue) resumeClosures() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	c, reply := q.conn, replyBehind
+	if len(c.Closed) == 0 {
+		return
+	}
+	if c.ClosedInDoubt {
+		reply = replyRepeated
+	}
+	q.bulk, q.closures = true, closures{bySlot: map[int]*closure{}, silence: closedFor}
+	for _, slot := range c.Closed {
+		q.closures.bySlot[slot] = &closure{reply: reply, failures: 1}
+	}
+	c.Closed, c.ClosedInDoubt = nil, false
 }

@@ -254,8 +254,7 @@ func (f *Front) AnswerNotices(text []byte) []byte {
 	if !ok {
 		return command.ReplySyntax
 	}
-	f.Notices.Hear(news)
-	text, _ = json.Marshal(f.Notices.Since(news.Position)) // Its fields cannot fail.
+	text, _ = json.Marshal(f.Notices.Answer(news)) // Its fields cannot fail.
 	return resp.Bulk(text)
 }
 

@@ -42,6 +42,9 @@ type session struct {
 	ChecksReady   bool   `json:",omitempty"` // it gave no name, and began with "info", in lower case
 	Password      []byte `json:",omitempty"` // on the way to the next door, a digest of this one's password
 	Guard         *guard `json:",omitempty"` // set only on the way to the next door
+	// Closed has the closed slots, on the way to the next door. ClosedInDoubt says that their commands may have run before.
+	Closed        []int  `json:",omitempty"`
+	ClosedInDoubt bool   `json:",omitempty"`
 	Unread        []byte // taken from the socket, and not yet given to the reader
 	// Until SparedUntil only guesses are strikes. The password has changed, perhaps within a pipeline whose head would come again if the connection ended.
 	SparedUntil time.Time `json:",omitzero"`
@@ -132,6 +135,7 @@ func (c *conn) serve() {
 		})()
 	}
 	c.queue.resumeGuard()
+	c.queue.resumeClosures()
 	var writer sync.WaitGroup
 	writer.Go(c.writeReplies)
 	c.reading.Store(true)
@@ -149,10 +153,14 @@ func (c *conn) serve() {
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		end = truncated
 	}
+	gone := end >= broken || end == halfClosed && c.Library.closesWhole()
+	if gone {
+		c.queue.dropUnfinished()
+	}
 	if end != stillOpen || errors.Is(err, errMoved) {
 		c.queue.endGuard(end)
 	}
-	c.queue.end(end >= broken || end == halfClosed && c.Library == goRedis) // That library never closes only its own side.
+	c.queue.end(gone)
 	close(c.readerEnded)
 	writer.Wait()
 	if !errors.Is(err, errMoved) {
@@ -282,6 +290,13 @@ func (c *conn) linger(unsent bool) {
 func (c *conn) hasUnsent() bool {
 	tcp, ok := c.socket.(*net.TCPConn)
 	return ok && unacknowledged(tcp)
+}
+
+func (c *conn) socketEnding() ending {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		return endingOf(tcp)
+	}
+	return stillOpen
 }
 
 func (c *conn) cut() {

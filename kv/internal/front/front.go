@@ -68,8 +68,9 @@ type Front struct {
 	// Notices are of its own connections, and of those that other processes have told it of.
 	Notices *resend.Board
 
-	pacedTLS *tls.Config
-	counts   counts
+	pacedTLS  *tls.Config
+	counts    counts
+	claimants claimants
 
 	// departure is nil until HandOver or Shutdown begins.
 	departure atomic.Pointer[departure]
@@ -89,6 +90,7 @@ type Front struct {
 // New returns a Front that has no connections yet.
 func New(o Options) *Front {
 	f := &Front{Options: o, Notices: resend.NewBoard(), conns: map[*conn]struct{}{}, emptied: make(chan struct{})}
+	f.claimants.queues = map[*queue]struct{}{}
 	f.greetings, f.endGreetings = context.WithCancel(context.Background())
 	if o.TLS != nil {
 		f.pacedTLS = lobby.Paced(o.TLS)

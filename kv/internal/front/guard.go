@@ -15,7 +15,7 @@ import (
 // See journal/design/resends.md.
 
 const (
-	// reviewEvery is how often a connection in doubt is looked at, and how old the other doors' notices may be.
+	// reviewEvery is how often a connection in doubt is looked at, and how old the other doors' notices may be for a pipeline that is not claimed.
 	reviewEvery = 100 * time.Millisecond
 	// closeTime is how long a close may be noticed after the attempt that the client sent behind it.
 	closeTime = 250 * time.Millisecond
@@ -36,8 +36,14 @@ type guard struct {
 	// Timeout is the least time after which the client may give up.
 	Timeout time.Duration
 
-	review  *time.Timer // set while a review is due
-	stopped bool        // the connection has ended, or moved
+	library library
+	arrays  bool          // its commands are not inline
+	judging bool          // the reader is looking a head up
+	claimed bool          // it is among the claimants
+	lost    []resend.Head // those of its last notice, if that said Lost
+	ending  ending        // the worst that is known
+	review  *time.Timer   // set while a review is due
+	stopped bool          // the connection has ended, or moved
 }
 
 // ending is how a connection's input has ended.
@@ -55,16 +61,30 @@ const (
 // warnAfter leaves a notice a tenth of the client's timeout to reach the other doors.
 func (g *guard) warnAfter() time.Duration { return g.Timeout * 9 / 10 }
 
+// connection returns the number of the connection's notice.
+func (g *guard) connection() uint64 {
+	if g.Notice.Connection == 0 {
+		g.Notice.Connection = rand.Uint64() | 1
+	}
+	return g.Notice.Connection
+}
+
+// claims reports whether the client comes back so soon after a break that its pipelines must be claimed.
+func (g *guard) claims() bool { return g.GoRedis || g.library == redisPy }
+
 // risk judges the last pipeline.
 func (q *queue) risk(end ending) resend.Risk {
 	g := &q.guard
-	if len(g.heads()) == 0 {
+	if len(q.startedHeads()) == 0 {
 		return resend.None
 	}
 	late := time.Since(g.latest().Began) >= g.warnAfter()
 	unanswered := q.untaken > 0 || q.stuck || q.abandoned || g.midCommand() || end == truncated
-	// Some libraries end every connection with a reset, which acknowledges nothing. go-redis does not.
-	missing := unanswered && end >= broken || (late || g.GoRedis && end != stillOpen) && (unanswered || q.conn.hasUnsent())
+	missing := unanswered && end >= broken || (late || g.claims() && end != stillOpen) && (unanswered || q.conn.hasUnsent())
+	// Some libraries end every connection with a reset. go-redis does not, so a proxy may have taken its replies and failed.
+	missing = missing || g.GoRedis && end >= broken && time.Since(g.LastInput) < lastTimeout
+	// The rest of a pipeline that has begun to run may be missing because of a break, which only its client has seen.
+	missing = missing || g.GoRedis && g.midCommand() && g.latest().Judged && g.latest().Head%2 == 0 && !g.judging && !q.gathering.holds
 	// A proxy acknowledges what it has not delivered, and passes a close on late, as if all were well.
 	recent := g.GoRedis && time.Since(g.LastInput) < lastTimeout
 	missing = missing || recent && g.trickles(g.warnAfter())
@@ -80,20 +100,41 @@ func (q *queue) risk(end ending) resend.Risk {
 	return resend.Possible
 }
 
+// startedHeads returns the heads of the pipelines that have run a write, or still may.
+func (q *queue) startedHeads() []resend.Head {
+	p := q.guard.pipeline
+	if q.gathering.holds && q.abandoned && len(p.Pieces) > 0 {
+		p.Pieces = p.Pieces[:len(p.Pieces)-1]
+	}
+	return p.heads()
+}
+
 // announce posts the connection's notice, unless the last one still says the same. It reports whether it did.
-func (q *queue) announce(risk resend.Risk) bool {
+func (q *queue) announce(end ending) bool {
 	g := &q.guard
+	g.ending = max(g.ending, end)
+	risk, heads := q.risk(g.ending), q.resentHeads(g.ending)
+	if risk != resend.None {
+		heads = append(heads, q.startedHeads()...)
+	} else if len(heads) > 0 {
+		risk = resend.Lost
+	}
+	// Once a connection is lost, doors count its notice's versions on as they use it up. What it says later is a notice of its own.
+	if g.Notice.Risk == resend.Lost {
+		if !slices.ContainsFunc(heads, func(h resend.Head) bool { return !slices.Contains(g.lost, h) }) {
+			return false
+		}
+		g.Notice = resend.Notice{}
+	}
 	if risk == g.Notice.Risk && (risk == resend.None || time.Since(g.Posted) < resend.Life/4) {
 		return false
 	}
-	if g.Notice.Connection == 0 {
-		g.Notice.Connection = rand.Uint64() | 1
-	}
+	g.Notice.Connection = g.connection()
 	g.Notice.Version++
 	g.Notice.Risk, g.Notice.Life, g.Posted = risk, resend.Life, time.Now()
 	n := g.Notice
-	if risk != resend.None {
-		n.Heads = g.heads()
+	if n.Heads = heads; risk == resend.Lost {
+		g.lost = heads
 	}
 	q.conn.front.Notices.Post(n)
 	return true
@@ -116,7 +157,7 @@ func (q *queue) review() {
 	q.mu.Lock()
 	g := &q.guard
 	g.review = nil
-	posted := !g.stopped && q.announce(q.risk(stillOpen))
+	posted := !g.stopped && q.announce(stillOpen)
 	if g.Notice.Risk != resend.None || len(g.Pieces) > 0 && time.Since(g.latest().Began) < g.warnAfter() {
 		q.scheduleReview()
 	}
@@ -152,7 +193,8 @@ func (q *queue) resumeGuard() {
 func (q *queue) endGuard(end ending) {
 	q.mu.Lock()
 	g := &q.guard
-	posted := !g.stopped && end != stillOpen && q.announce(q.risk(end))
+	posted := !g.stopped && (max(end, g.ending) != stillOpen && q.announce(end) || g.claimed) // The door may be about to exit, and must leave no claim.
+	q.dropClaim()
 	if g.stopped = true; g.review != nil {
 		g.review.Stop()
 	}
@@ -167,27 +209,52 @@ func (q *queue) mayBeRepeat(r *request) bool {
 	if r.Reads() || r.ID.Seq != 0 { // These may come again.
 		return false
 	}
-	repeat, own := false, g.Notice.Connection
+	c := q.conn
+	repeat, claims := c.mayBeIORedis() && q.mayBeResent(r), g.claims() && !c.mayBeIORedis()
 	for i := len(g.Pieces) - 1; i >= 0 && !g.Pieces[i].Judged; i-- {
 		g.Pieces[i].Judged = true
-		head := g.Pieces[i].Head
-		q.scheduleReview()
-		q.mu.Unlock()
-		repeat = repeat || q.conn.isNoticed(head, own)
-		q.mu.Lock()
+		head, own := g.Pieces[i].Head, g.connection()
+		if q.scheduleReview(); claims {
+			q.claim()
+		}
+		q.gather(!repeat)
+		q.whileJudging(func() { c.hearNotices(head, claims) })
+		if repeat || q.abandoned || !c.front.Notices.Mentions(head) {
+			continue
+		}
+		q.gather(false) // It may use a notice up, so a break must leave another.
+		q.whileJudging(func() { repeat = c.isNoticed(head, own) })
+		q.gather(!repeat)
 	}
 	return repeat
 }
 
+// whileJudging calls judge with the mutex unlocked.
+func (q *queue) whileJudging(judge func()) {
+	q.guard.judging = true
+	q.mu.Unlock()
+	judge()
+	q.mu.Lock()
+	q.guard.judging = false
+}
+
+// hearNotices returns when the board has what the other doors can say of a head.
+func (c *conn) hearNotices(head resend.Head, claimed bool) {
+	switch f, trusted := c.front, time.Now().Add(-reviewEvery); {
+	case claimed:
+		for _, unsaid := range f.awaitRivals(head) {
+			f.Notices.Post(unsaid)
+		}
+	case c.opened.After(trusted): // It may replace a connection that has just broken.
+		f.Backend.ShareNotices(c.opened)
+	default:
+		f.Backend.ShareNotices(trusted)
+	}
+}
+
 // isNoticed reports whether a pipeline must be refused. While the other connection is open, it waits a moment for that to end, or to get its replies.
 func (c *conn) isNoticed(head resend.Head, own uint64) bool {
-	f, began := c.front, time.Now()
-	since := began.Add(-reviewEvery)
-	if c.opened.After(since) { // It may replace a connection that has just broken.
-		since = c.opened
-	}
-	for ; ; since = time.Now() {
-		f.Backend.ShareNotices(since)
+	for f, began := c.front, time.Now(); ; f.Backend.ShareNotices(time.Now()) {
 		waited := time.Since(began) >= closeTime
 		switch risk := f.Notices.Judge(head, own, waited); {
 		case risk == resend.Lost:

@@ -75,6 +75,9 @@ func (ls *lanes) list(l *lane) {
 // nextLane returns a lane that may start a flight now, or nil. The command whose reply is the next to be written
 // always may. So a client never waits longer than one flight takes for its next reply, and there is always a way to free memory.
 func (q *queue) nextLane() *lane {
+	if q.gathering.holds && !q.abandoned {
+		return nil
+	}
 	if q.first != nil && q.first.lane != nil && !q.first.lane.flying {
 		return q.first.lane
 	}

@@ -24,6 +24,8 @@ const (
 	quietTime, readOnTime, lastReadTime = 100 * time.Millisecond, time.Second, 8 * time.Second
 	// cutTime is how long the replies that are ready get, once the time for a stop has run out.
 	cutTime = 500 * time.Millisecond
+	// lastBufferBytes has room for what a full socket holds, and for a value that is half sent.
+	lastBufferBytes = 4 << 20
 )
 
 // errMoved says that another front serves the connection now.
@@ -47,7 +49,10 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		// A new connection is given the time to send a command too, since clients do not retry a failed greeting.
 		quiet := c.commands.In.Buffered() == 0 && time.Since(c.arrived) > quietTime
 		midPipeline := (c.queue.bulk || c.commands.In.Buffered() > 0) && time.Since(d.began) < lastReadTime && !c.front.outOfTime.Load()
-		return c.queue.lastTagged || quiet || time.Since(d.began) > readOnTime && !midPipeline, nil
+		if gone = c.queue.lastTagged || quiet || time.Since(d.began) > readOnTime && !midPipeline; gone && (c.queue.bulk || c.commands.In.Buffered() > 0) {
+			c.queue.dropUnfinished()
+		}
+		return gone, nil
 	}
 	if c.front.TLS != nil || d.over.Load() || time.Now().Before(c.stayUntil) {
 		return false, nil
@@ -62,6 +67,7 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		buffered, _ := c.commands.In.Peek(c.commands.In.Buffered())
 		s.Unread = slices.Concat(buffered, s.Unread)
 		s.Guard, s.Password = c.queue.guardForSuccessor(), c.front.passwordDigest()
+		s.Closed, s.ClosedInDoubt = c.queue.closedSlots()
 		state, _ := json.Marshal(s) // Its fields cannot fail.
 		if d.give(c.socket, state) == nil {
 			return true, errMoved
@@ -128,6 +134,7 @@ func (f *Front) Shutdown(ctx context.Context) error {
 	}
 	f.outOfTime.Store(true)
 	d.over.Store(true)
+	f.eachConn((*conn).widen)
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), cutTime)
 	defer cancel()
 	if f.awaitEmpty(last, true) == nil {
@@ -135,6 +142,13 @@ func (f *Front) Shutdown(ctx context.Context) error {
 	}
 	f.eachConn((*conn).cut)
 	return fmt.Errorf("kv: clients were cut off, perhaps without an answer: %w", ctx.Err())
+}
+
+// widen gives the socket room for the last replies, as far as the system allows. The kernel goes on sending them when the process has ended.
+func (c *conn) widen() {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		_ = tcp.SetWriteBuffer(lastBufferBytes)
+	}
 }
 
 func (f *Front) depart(d *departure) {

@@ -49,6 +49,9 @@ func writesLikeGoRedis(input []byte) bool {
 // shared reports whether all of the library's callers send on one connection, without waiting for each other's replies.
 func (l library) shared() bool { return l == nodeRedis || l == ioRedis }
 
+// closesWhole reports whether the library never closes only its own side, and sends a whole pipeline again if its connection breaks.
+func (l library) closesWhole() bool { return l == goRedis || l == redisPy }
+
 // mayBeIORedis includes the versions up to 5.3, which give no name.
 func (s *session) mayBeIORedis() bool { return s.Library == ioRedis || s.ChecksReady }
 

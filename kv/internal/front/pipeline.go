@@ -34,6 +34,10 @@ type piece struct {
 	Judged bool
 	// Whole says that it was most likely a pipeline by itself. It then counts only if the input behind it is unfinished or slow.
 	Whole bool
+	// Paused says that the client was silent behind it while its last reply was kept back, for longer than the link would explain.
+	Paused bool `json:",omitempty"`
+
+	longestGap time.Duration // between two of its inputs
 }
 
 // pipeline follows what may be one pipeline.
@@ -41,6 +45,7 @@ type pipeline struct {
 	Pieces               []piece // the latest last
 	LastInput, LastReply time.Time
 
+	idle    time.Time // when the reader last began to wait
 	waiting time.Time // since when the reader has waited in the middle of a command; or zero
 }
 
@@ -75,13 +80,19 @@ func (p *pipeline) noteCommand() {
 }
 
 func (p *pipeline) awaitInput(midCommand bool) {
-	if p.waiting = (time.Time{}); midCommand && len(p.Pieces) > 0 {
-		p.waiting = time.Now()
+	if p.waiting = (time.Time{}); len(p.Pieces) == 0 {
+		return
+	}
+	if p.idle = time.Now(); midCommand {
+		p.waiting = p.idle
 	}
 }
 
 func (p *pipeline) noteInput(bytes int, now time.Time) {
 	last := p.latest()
+	if last.Bytes > 0 && !p.idle.IsZero() {
+		last.longestGap = max(last.longestGap, now.Sub(p.idle))
+	}
 	if last.Bytes += bytes; p.midCommand() {
 		last.Waited += now.Sub(p.waiting)
 	}
@@ -102,8 +113,14 @@ func (p *pipeline) trickles(limit time.Duration) bool {
 		until = time.Now()
 	}
 	waited := until.Sub(p.LastInput)
-	for _, part := range slices.Backward(p.Pieces) {
-		if part.Whole {
+	pauses := 0 // One may have been a stall, just where a packet ended with a command.
+	for _, part := range p.Pieces[:max(len(p.Pieces), 1)-1] {
+		if part.Paused {
+			pauses++
+		}
+	}
+	for i, part := range slices.Backward(p.Pieces) {
+		if part.Whole || part.Paused && pauses > 1 && i < len(p.Pieces)-1 {
 			break
 		}
 		waited += part.Waited

@@ -88,11 +88,13 @@ type queue struct {
 	heldBytes    int        // by all of those
 	replyBytes   int        // by the ones that have their replies
 
-	lanes    lanes
-	closures closures
-	guard    guard
-	backlog  backlog
-	large    largeValues
+	lanes     lanes
+	closures  closures
+	guard     guard
+	recent    recentWrites
+	gathering gathering
+	backlog   backlog
+	large     largeValues
 
 	resting    bool // the reader waits for the first byte of a command
 	midRecord  bool // and a part of the TLS record that brings it has come
@@ -128,8 +130,7 @@ func (q *queue) waitForRoom() bool {
 	defer q.mu.Unlock()
 	for !q.abandoned && q.full() && !q.overflows() {
 		q.backlog.waits(q.conn.Library)
-		q.startLater()
-		q.room.Wait()
+		q.awaitRoom()
 	}
 	return !q.abandoned
 }
@@ -147,8 +148,7 @@ func (q *queue) awaitBytes(reserved, bytes int) bool {
 			return false
 		}
 		q.backlog.waits(q.conn.Library)
-		q.startLater()
-		q.room.Wait()
+		q.awaitRoom()
 	}
 	return true
 }
@@ -158,6 +158,7 @@ func (q *queue) awaitInput(midCommand bool) {
 	q.mu.Lock()
 	q.resting, q.midRecord = !midCommand, false
 	q.guard.awaitInput(midCommand)
+	q.awaitEnd()
 	q.startReady()
 }
 
@@ -165,6 +166,7 @@ func (q *queue) awaitInput(midCommand bool) {
 func (q *queue) inputArrived(input []byte) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.endWait()
 	if n := len(input); n > 0 {
 		q.shared = q.conn.Library.shared()
 		q.followPipeline(input)
@@ -184,11 +186,12 @@ func (q *queue) followPipeline(input []byte) {
 		g.Pieces = nil
 		return
 	}
-	if len(g.Pieces) == 0 || q.resting && (!q.bulk || q.untaken == 0 && !q.stuck) {
+	if len(g.Pieces) == 0 || q.resting && !q.gathering.holds && (!q.bulk || q.untaken == 0 && !q.stuck) {
 		if g.GoRedis {
 			g.markIfWhole()
 		}
 		g.begin(input, c.machine, c.arrived)
+		g.library, g.arrays = c.Library, input[0] == '*'
 		g.GoRedis = c.Library == goRedis || c.Library == unnamed && (g.GoRedis || writesLikeGoRedis(input))
 		if g.Timeout = shortTimeout; c.Patient {
 			g.Timeout = longTimeout
@@ -300,8 +303,7 @@ func (q *queue) ask(r *request, subcommand string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for q.asking {
-		q.startLater()
-		q.room.Wait()
+		q.awaitRoom()
 	}
 	if q.lastTagged = r.tagged; q.overflows() {
 		q.mu.Unlock()
@@ -355,6 +357,7 @@ func (q *queue) charge(r *request, size int) {
 func (q *queue) end(gone bool) {
 	q.mu.Lock()
 	q.ended, q.abandoned = true, q.abandoned || gone
+	q.gathering.holds = q.gathering.holds && q.abandoned
 	q.work.Signal()
 	q.startReady()
 }
@@ -367,7 +370,7 @@ func (q *queue) abandon() {
 	q.startLater()
 }
 
-// awaitIdle reports whether the connection came to be owed no reply, and to have no closed slot, within the time given.
+// awaitIdle reports whether the connection came to be owed no reply, and to have no slot that time alone would open, within the time given.
 func (q *queue) awaitIdle(patience time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -379,8 +382,7 @@ func (q *queue) awaitIdle(patience time.Duration) bool {
 		q.room.Signal()
 	}).Stop()
 	for q.owed > 0 && !late {
-		q.startLater()
-		q.room.Wait()
+		q.awaitRoom()
 	}
-	return q.owed == 0 && len(q.closures.bySlot) == 0
+	return q.owed == 0 && (len(q.closures.bySlot) == 0 || q.closures.ticker == nil)
 }

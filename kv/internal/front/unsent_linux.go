@@ -14,3 +14,21 @@ func unacknowledged(socket *net.TCPConn) bool {
 	}
 	return bytes > 0
 }
+
+// endingOf returns how the kernel has seen a socket's input end, however much of that is still to be read.
+func endingOf(socket *net.TCPConn) ending {
+	polled := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			polled[0].Fd = int32(fd)
+			_, _ = unix.Poll(polled, 0) // If that fails, the reader still meets the end.
+		})
+	}
+	switch events := polled[0].Revents; {
+	case events&(unix.POLLERR|unix.POLLHUP) != 0:
+		return broken
+	case events&unix.POLLRDHUP != 0:
+		return halfClosed
+	}
+	return stillOpen
+}

@@ -6,3 +6,6 @@ import "net"
 
 // unacknowledged cannot tell here. So only replies that the kernel has no room for count as late.
 func unacknowledged(*net.TCPConn) bool { return false }
+
+// endingOf leaves it to the reader to meet the end.
+func endingOf(*net.TCPConn) ending { return stillOpen }

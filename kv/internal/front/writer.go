@@ -20,6 +20,8 @@ const (
 	stuckTime = 500 * time.Millisecond
 )
 
+var replyDropped = resp.Error("RESULTLOST the server had to stop before it could send the value")
+
 // writer is the state of the goroutine that writes a connection's replies.
 type writer struct {
 	conn     *conn
@@ -82,6 +84,10 @@ func (q *queue) take(taken []*request) []*request {
 			}
 			r.reply = q.forStockClient(r)
 		}
+		// A client that misses a reply sends its writes again, so at the end of a stop the values give way.
+		if r.keyed && r.reply[0] == '$' && len(r.reply) > fullPacketBytes && q.wrote && q.conn.front.outOfTime.Load() {
+			r.reply = replyDropped
+		}
 		taken, size = append(taken, r), size+len(r.reply)
 	}
 	q.guard.noteReplies(size)
@@ -98,7 +104,7 @@ func (q *queue) take(taken []*request) []*request {
 }
 
 func (q *queue) firstIsDue() bool {
-	return q.first != nil && q.first.reply != nil && !q.withholds(q.first)
+	return q.first != nil && q.first.reply != nil && !q.withholds(q.first) && (q.first != q.last || !q.gathering.listens)
 }
 
 // forStockClient rewords the failure of an untagged command.

@@ -66,11 +66,15 @@ type Board struct {
 	mentions     map[Head]int // spares most pipelines a search
 	weight       int
 	swept        time.Time
+
+	rounds      uint64            // that its door has begun
+	claims      map[uint64]*Claim // of other doors
+	claimWeight int
 }
 
 // NewBoard returns an empty board.
 func NewBoard() *Board {
-	return &Board{id: rand.Uint64() | 1, byConnection: map[uint64]*entry{}, mentions: map[Head]int{}}
+	return &Board{id: rand.Uint64() | 1, byConnection: map[uint64]*entry{}, mentions: map[Head]int{}, claims: map[uint64]*Claim{}}
 }
 
 // Post replaces a connection's notice by a later one. A full board drops it.
@@ -120,6 +124,45 @@ func (b *Board) sweep() {
 			b.remove(e)
 		}
 	}
+	for door, c := range b.claims {
+		if b.swept.Sub(c.made) > Life {
+			b.claimWeight -= c.weight()
+			delete(b.claims, door)
+		}
+	}
+}
+
+// Mentions reports whether any notice may name a head.
+func (b *Board) Mentions(h Head) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.mentions[h] > 0
+}
+
+// IsCrowded reports whether half of the board is taken.
+func (b *Board) IsCrowded() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sweep()
+	return b.weight >= maxWeight/2
+}
+
+// LostWith returns all heads of the lost connections that have one head, in order, and when the last of their notices ends.
+func (b *Board) LostWith(h Head) (heads []Head, until time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.mentions[h] == 0 {
+		return nil, until
+	}
+	for _, e := range b.byConnection {
+		if e.Risk == Lost && time.Now().Before(e.until) && slices.Contains(e.Heads, h) {
+			if heads = append(heads, e.Heads...); e.until.After(until) {
+				until = e.until
+			}
+		}
+	}
+	slices.Sort(heads)
+	return slices.Compact(heads), until
 }
 
 // Judge returns the highest risk that another connection's notice gives to a pipeline. If waited is set, it dismisses the Possible ones.
@@ -161,12 +204,15 @@ type Position struct {
 type News struct {
 	Position
 	Notices []Notice `json:"notices,omitempty"`
+	// Claims has the door's own, and in the answer those of the doors that claim one of its heads, or that it has named as Rivals.
+	Claims []Claim  `json:"claims,omitempty"`
+	Rivals []uint64 `json:"rivals,omitempty"`
 }
 
 // ParseNews refuses more than a board holds before it decodes any, since that would take many times the text's memory.
 func ParseNews(text []byte) (news News, ok bool) {
 	const ownCommas = 2
-	ok = bytes.Count(text, []byte(",")) <= maxWeight+ownCommas && json.Unmarshal(text, &news) == nil
+	ok = bytes.Count(text, []byte(",")) <= maxWeight+maxClaimWeight+ownCommas && json.Unmarshal(text, &news) == nil
 	return news, ok
 }
 
@@ -186,9 +232,21 @@ func (b *Board) Since(p Position) News {
 	return news
 }
 
-// Hear posts another board's notices.
+// Hear posts another board's notices, and only then its claims, so that no claim ends before the notice that replaces it is there.
 func (b *Board) Hear(news News) {
 	for _, n := range news.Notices {
 		b.Post(n)
 	}
+	for _, c := range news.Claims {
+		b.hearClaim(c)
+	}
+}
+
+// Answer hears a door's news, and returns the host's.
+func (b *Board) Answer(news News) News {
+	b.Hear(news)
+	claims := b.claimsFor(news) // first, for the reason that Hear takes them last
+	answer := b.Since(news.Position)
+	answer.Claims = claims
+	return answer
 }

@@ -1,0 +1,52 @@
+# service-73: a write whose connection broke counted twice
+
+**Found by** the runs that checked service-45, and an independent test of doors.
+
+**How it showed.** A proxy sent connections to two doors in turn, and broke one at every twelfth packet: by a reset, by a close, or by a reset in place of the reply. Each call had a key of its own. Real processes, on four crowded cores:
+
+| client | breaks | calls that counted twice |
+|---|---|---|
+| go-redis 9.24, plain and cluster | 189 | 31 |
+| go-redis 8.11 | 81 | 3 |
+| ioredis 6.2, plain and cluster | 222 | 289 |
+
+With the fix none did, in some 1,300 breaks of those clients: at level 4 without TLS, and at level 1 with it.
+
+**The causes.**
+
+1. go-redis is back within 10 ms, on a pooled connection. The notice raced with it, and a door trusted what it had heard for 100 ms.
+2. A reply counted as delivered once a proxy had acknowledged it, even if a reset followed.
+3. ioredis had no guard, since it resends from the middle of its stream.
+4. The head of a pipeline ran while the rest was on its way.
+
+**The fix.**
+
+1. A door claims a pipeline's head at the hosts before it runs a write of it, in the same exchange in which it hears the others' claims (`kv/internal/resend/claim.go`). Of two doors, one at least sees the other.
+   It then waits until the other has begun a new round, and each round first asks the kernel about the claimed sockets. So a break that has reached the first door's machine is known before the resend runs, however slow that door is. A door that stays silent counts as having lost its connections.
+2. For go-redis and ioredis, a reset puts recent replies in doubt.
+3. The notice of ioredis names each recent write (`kv/internal/front/recent.go`).
+4. Writes wait for the end of their pipeline again, as at f88932a2 (`kv/internal/front/whole.go`). Such a resend needs no refusal.
+
+| other options, none built | verdict |
+|---|---|
+| Trust the board for 4 ms. | It is still a race, which a busy door loses. |
+| Wait until the equal pipeline has been answered. | A hot counter would make one write for each commit. |
+| Claim only for machines that are known at two doors. | A resend is often its machine's first command at the second door. |
+| Send claims as notices. | Every door would hear every write. A host answers only with the claims that meet the asker's. |
+
+**The tests.** `kv/break_test.go`, `kv/break_linux_test.go`, `TestAPipelineThatOutlastsAStopHasNoEffect`.
+
+**The cost.** Each writing pipeline of go-redis, or of a named redis-py, waits for a round trip to two of the three lowest hosts, which a door's connections share.
+With three hosts, two doors and the client on four cores, in two runs each:
+
+| `INCR`s of go-redis, calls a second | before | after |
+|---|---|---|
+| one caller | 928, 843 | 681, 830 |
+| 32 callers, a key each | 11,961, 11,740 | 7,473, 8,113 |
+| 32 callers, one key, through two doors | 13,510, 10,258 | 4,805, 5,557 |
+| 32 callers, pipelines of 1,000 | 667, 547 | 645, 653 |
+
+After a break, all callers of an ioredis connection get `UNKNOWN` for about a second. A job that ends with writes unanswered, or with a reset, looks like a break, so its next run may be refused.
+
+**What is left.** [A break that the door does not see](../../limits/impossible-for-stock-clients.md). A dead door's claim refuses one of several equal short pipelines, and none of ioredis.
+Over 2,048 different pipelines at one door are not all claimed. Outside Linux the kernel is not asked. redis-py 8 could not be installed, so only its name was tested.

@@ -1,0 +1,13 @@
+# service-75: CLUSTER INFO said ok while a group was down
+
+**Found by** an independent attack on [service-47](service-47-doors-name-the-wrong-master.md), whose fix caused it.
+
+**How it showed.** A health check in ioredis, on a machine that also had a cluster client, heard `cluster_state:ok`.
+
+**The cause.** The cluster client of ioredis serves no group while the state is `fail`, and its ready check has the same bytes as a health check.
+
+**The fix.** Nobody is told `ok`. Those who were now get `fail` and a space. The ready check (`readyCheck` in `cluster/index.js` of 6.2.0) stops only at the exact word.
+
+**The tests.** `TestAHealthCheckOfIORedisBesideAClusterClientHearsThatAGroupIsDown`, `TestTheReadyCheckOfIORedisPassesWhileOneGroupIsDownThoughNobodyIsToldOK`.
+
+**What is left.** A health check that is written just like the ready check, comparing with `fail` and not trimming, misses it. No reply can stop one of two equal programs and not the other.

@@ -1,0 +1,173 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+func TestAWriteOfIORedisWhoseConnectionBreaksRunsOnce(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		_, door := s.door()
+		_ = s.network.terminal(t, door).named("ioredis").send("INCR a").Close()
+		time.Sleep(50 * time.Millisecond)
+		s.network.terminal(t, door).named("ioredis").send("INCR a").expect("")
+		s.terminal(1).send("GET a").expect("$1", "1")
+	})
+}
+
+// A break gives no warning, as a timeout does.
+func TestAResendThatReachesAnotherDoorAheadOfTheNewsOfItsBreakDoesNotRun(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		adds := slices.Repeat([]string{"incr a"}, 100)
+		first := s.atNewDoor().goRedis("9.24.0").sendArrays(adds...).sendSlowly([]string{"*2"})
+		defer first.Close()
+		s.atNewDoor().goRedis("9.24.0").sendArrays(adds...).expect("-UNKNOWN")
+	})
+}
+
+// laggingConn holds each write up for as long as it is told.
+type laggingConn struct {
+	net.Conn
+	lag *atomic.Int64
+}
+
+func (c laggingConn) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(c.lag.Load()))
+	return c.Conn.Write(p)
+}
+
+// doorThrough opens a door whose connections to the hosts are wrapped.
+func (s *stage) doorThrough(wrap func(net.Conn) net.Conn) string {
+	_, addr := openDoor(s.t, s.network, DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}, Patience: time.Minute, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		socket, err := s.network.dial(ctx, addr)
+		return wrap(socket), err
+	}}})
+	return addr
+}
+
+func TestAResendOnAPooledConnectionWaitsForTheNewsOfASlowDoor(t *testing.T) {
+	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
+		var lag atomic.Int64
+		slow := s.doorThrough(func(c net.Conn) net.Conn { return laggingConn{c, &lag} })
+		first := s.network.terminal(t, slow).goRedis(version).sendArrays("incr a")
+		defer s.next().fail(afloat.ErrDiskFull)
+		s.automatic.Store(true)
+		pooled := s.atNewDoor().goRedis(version).sendArrays("incr c").expect(":1")
+		lag.Store(int64(100 * time.Millisecond))
+		_ = first.Close()
+		pooled.sendArrays("incr a").expect("-UNKNOWN")
+		lag.Store(0)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAWriteWhoseDoorHasVanishedIsRefusedOnceAtAnother(t *testing.T) {
+	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
+		var gone atomic.Bool
+		s.network.terminal(t, s.doorThrough(func(c net.Conn) net.Conn { return vanishingConn{c, &gone} })).goRedis(version).sendArrays("incr a")
+		defer s.next().fail(afloat.ErrDiskFull)
+		s.automatic.Store(true)
+		gone.Store(true)
+		defer gone.Store(false)
+		s.atNewDoor().goRedis(version).sendArrays("incr a").expect("-UNKNOWN")
+		s.atNewDoor().goRedis(version).sendArrays("incr a").expect(":")
+		for _, server := range s.servers {
+			cut(server)
+		}
+	})
+}
+
+func TestEqualWritesThatAreUnderWayAtTwoDoorsBothRun(t *testing.T) {
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		first, second := s.atNewDoor().goRedis(version).sendArrays("incr a"), s.atNewDoor().goRedis(version).sendArrays("incr a")
+		for _, a := range []asked{s.next(), s.next()} {
+			a.answer(":1\r\n")
+		}
+		first.expect(":1")
+		second.expect(":1")
+	})
+}
+
+// In cluster mode a new command can overtake those that are sent again.
+func TestIORedisIsRefusedFromWhicheverWriteItSendsAgain(t *testing.T) {
+	for name, c := range map[string]struct{ writes, from, ahead int }{
+		"the first": {10, 0, 0}, "a later one": {10, 7, 0}, "behind a new one": {10, 7, 1}, "one of more than a notice names": {1000, 3, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				s.automatic.Store(true)
+				var adds []string
+				for i := range c.writes {
+					adds = append(adds, fmt.Sprint("INCR k", i))
+				}
+				_ = s.atNewDoor().named("ioredis").send(adds...).expect(slices.Repeat([]string{":1"}, c.writes)...).sendSlowly([]string{"IN"}).Close()
+				again := s.atNewDoor().named("ioredis").send(append(slices.Repeat([]string{"INCR new"}, c.ahead), adds[c.from:]...)...)
+				again.expect(slices.Repeat([]string{":1"}, c.ahead)...).expect(slices.Repeat([]string{"-UNKNOWN"}, c.writes-c.from)...)
+				s.atNewDoor().named("ioredis").send("INCR other").expect(":1")
+				again.send("PING").expect("+PONG")
+				time.Sleep(2 * time.Second)
+				again.send(adds[c.from]).expect(":2")
+			})
+		})
+	}
+}
+
+func TestAJobOfIORedisThatHadItsRepliesMayRunAgain(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for run := range 3 {
+			_ = s.atNewDoor().named("ioredis").send("INCR a").expect(fmt.Sprint(":", run+1)).Close()
+		}
+	})
+}
+
+func TestNothingRunsOfAPipelineThatItsClientCouldNotSendWhole(t *testing.T) {
+	for _, library := range []string{"go-redis", "redis-py", ""} {
+		t.Run(library, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				s.automatic.Store(true)
+				const add = "*2\r\n$4\r\nINCR\r\n$1\r\nb\r\n"
+				pieces := []string{add + add + add[:2], add[2:] + add[:2], add[2:]}
+				first, again := s.atNewDoor(), s.atNewDoor()
+				if library != "" {
+					first.named(library)
+					again.named(library)
+				}
+				_ = first.sendSlowly(pieces[:2]).Close()
+				again.sendSlowly(pieces).expect(":1", ":2", ":3", ":4")
+			})
+		})
+	}
+}
+
+func TestAClaimWhoseEndOneHostHasMissedRefusesNobody(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		var gone atomic.Bool
+		var lag atomic.Int64
+		lag.Store(int64(time.Millisecond))
+		wrap := func(gone *atomic.Bool) func(net.Conn) net.Conn {
+			return func(c net.Conn) net.Conn {
+				if c != nil && c.RemoteAddr().String() == s.topology.Hosts[1] {
+					return vanishingConn{c, gone}
+				}
+				return laggingConn{c, &lag}
+			}
+		}
+		s.network.terminal(t, s.doorThrough(wrap(&gone))).sendArrays("incr a").expect(":1")
+		gone.Store(true)
+		time.Sleep(2 * time.Second)
+		s.network.terminal(t, s.doorThrough(wrap(new(atomic.Bool)))).sendArrays("incr a").expect(":2")
+		lag.Store(0)
+		time.Sleep(time.Second)
+	})
+}

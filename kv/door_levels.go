@@ -1,0 +1,59 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/front"
+)
+
+// A door finds out a group's level with writes that have no effect. Real commands could not be risked: if one
+// attempt were lost and the next refused for its level, they would end in doubt. A level that is active stays so.
+
+// probeBatchesEvery is how often a group that has not taken a batch yet is asked again, while commands queue up for it.
+const probeBatchesEvery = 2 * time.Second
+
+// probeMSet starts an MSET once its group has been found to take those. The probe claims to follow an index that
+// no group reaches, so it never runs: it gets FEATURE below the level, and ERR from then on.
+func (d doorBackend) probeMSet(f *front.Flight, group *route) {
+	r := &relay{flight: f}
+	near := readNear(d.client.Topology(), f.Slot, indexPrefix)
+	op := opOf(near.slot, command.Entry(command.MSet, command.Key(near.entry), nil))
+	op.own, op.heard = afloat.RequestID{Client: d.client.id, Seq: math.MaxInt64, After: math.MaxInt64}, &r.heard
+	d.client.start(r, op, func(_ Reply, err error) {
+		if err != nil && !strings.HasPrefix(r.heard.failure, "ERR ") {
+			f.Land(r.explain(errors.Join(err, afloat.ErrNotApplied)), r.heard.index, r.heard.leader)
+			return
+		}
+		group.msets.Store(true)
+		d.Start(f)
+	})
+}
+
+// CanBatch finds out with an empty batch.
+func (d doorBackend) CanBatch(slot int) bool {
+	if !d.isConnected() {
+		return false
+	}
+	r := d.client.routes[d.client.Topology().IndexOf(slot)]
+	if r.batches.Load() {
+		return true
+	}
+	now, last := int64(time.Since(d.client.epoch)+probeBatchesEvery), r.probedAt.Load()
+	if (last == 0 || now-last >= int64(probeBatchesEvery)) && r.probedAt.CompareAndSwap(last, now) {
+		d.client.spawn(func() {
+			ctx, cancel := context.WithTimeout(d.client.life, probeBatchesEvery)
+			defer cancel()
+			near := readNear(d.client.Topology(), slot, indexPrefix)
+			if _, err := d.client.Do(ctx, opOf(near.slot, command.Entry(command.Batch, command.Key(near.entry)))); err == nil {
+				r.batches.Store(true)
+			}
+		})
+	}
+	return false
+}

@@ -1,0 +1,100 @@
+package front
+
+import "time"
+
+// go-redis and redis-py send all of a pipeline again if their connection breaks while they write it. If none of it has run, that does no
+// harm, and needs no refusal. So their writes start only when the pipeline seems whole: when its input has
+// ended between two commands, and the client has been silent for longer than the link has made it wait so far.
+
+const (
+	// gatherTime bounds the wait of a client whose time is running, or that gives no name and may be a stream without end.
+	gatherTime = 2 * closeTime
+	// gapFactor is how many times its longest gap a pipeline must be followed by silence.
+	gapFactor = 3
+)
+
+// gathering is a connection's wait for the end of its pipeline.
+type gathering struct {
+	// holds says that no command of the latest piece has started, and that none may.
+	holds bool
+	// listens says that the last reply is kept back, since a client that has sent all is silent without it.
+	listens bool
+	timer   *time.Timer
+}
+
+// gather is called at the first write of a pipeline.
+func (q *queue) gather(runs bool) {
+	g := &q.guard
+	q.gathering.holds = runs && (g.claims() || g.arrays && q.conn.Library == unnamed) && !q.conn.mayBeIORedis() && len(q.lanes.bySlot) == 0
+}
+
+// awaitEnd is called when the reader begins to wait, and again whenever that wait may have become long enough.
+func (q *queue) awaitEnd() {
+	g, w := &q.guard, &q.gathering
+	if len(g.Pieces) == 0 {
+		w.holds, w.listens = false, false
+		return
+	}
+	p := g.latest()
+	silence := gapFactor * p.longestGap
+	if p.Commands == 1 || p.Bytes < fullPacketBytes {
+		silence = 0
+	}
+	between, silent, age := q.resting && !q.midRecord, time.Since(g.idle), time.Since(p.Began)
+	hold := gatherTime - age
+	switch {
+	case g.library == redisPy && between:
+		hold = min(silence, gatherTime) - silent
+	case g.library == redisPy: // It has no timeout for a whole pipeline.
+		hold = gatherTime
+	case between:
+		hold = min(hold, min(silence, tick)-silent)
+	}
+	w.holds = w.holds && (hold > 0 || q.abandoned)
+
+	// Pipelines that fill their link would soon pass for one that trickles in and times out. The silence tells them apart.
+	listen := silence - silent
+	p.Paused = w.listens && between && listen <= 0
+	w.listens = between && listen > 0 && g.GoRedis && p.Judged && age+listen < g.Timeout*4/5 && g.trickles(g.Timeout/4)
+	if w.holds && hold > 0 {
+		q.awaitEndAgain(hold)
+	} else if w.listens {
+		q.awaitEndAgain(listen)
+	}
+}
+
+func (q *queue) awaitEndAgain(wait time.Duration) {
+	var timer *time.Timer
+	timer = time.AfterFunc(wait, func() {
+		q.mu.Lock()
+		if q.gathering.timer == timer {
+			q.awaitEnd()
+			q.work.Signal()
+		}
+		q.startReady()
+	})
+	q.gathering.timer = timer
+}
+
+// endWait is called when the reader's wait has ended.
+func (q *queue) endWait() {
+	if w := &q.gathering; w.timer != nil {
+		w.timer.Stop()
+		w.timer, w.listens = nil, false
+		q.work.Signal()
+	}
+}
+
+// awaitRoom has the reader wait for earlier commands, which must then run though their pipeline is not whole.
+func (q *queue) awaitRoom() {
+	q.gathering.holds = q.gathering.holds && q.abandoned
+	q.startLater()
+	q.room.Wait()
+}
+
+// dropUnfinished refuses a pipeline of which nothing has run, and whose end will not be read.
+func (q *queue) dropUnfinished() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.abandoned = q.abandoned || q.gathering.holds
+}
