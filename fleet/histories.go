@@ -37,6 +37,19 @@ func (s *survey) dropOutcasts() {
 	}
 }
 
+// givenUpReplicas returns those of the hosts that answer.
+func (s *survey) givenUpReplicas() replicaSet {
+	all := replicaSet{}
+	for id, report := range s.reports {
+		for i := range report.Adrift {
+			if r := &report.Adrift[i]; s.dir.gaveUp(r.Group, r.Incarnation) {
+				all[replicaID{id, r.Group}] = true
+			}
+		}
+	}
+	return all
+}
+
 // splits returns a problem for each kind of sign that some group has two histories.
 func (s *survey) splits() (problems []string) {
 	seen := map[afloat.GroupID]afloat.Incarnation{}

@@ -82,6 +82,9 @@ func (a *Agent) mountOrders() {
 		"group/change":   a.changeGroup,
 		"group/differs":  a.noteComparison(true),
 		"group/agrees":   a.noteComparison(false),
+		"group/recover-empty": func(ctx context.Context, o order) error {
+			return a.host.RecoverEmpty(ctx, DirectoryGroup, directoryKind, o.Incarnation)
+		},
 	} {
 		mount(path, a.fenced(act))
 	}

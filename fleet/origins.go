@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
@@ -106,11 +105,6 @@ func (a *Agent) offerChecked() {
 			a.offer(dir)
 		}
 	}
-}
-
-// isUsable reports whether a replica runs, or only waits for the record.
-func isUsable(st *afloat.GroupStatus) bool {
-	return st.Stopped == "" || strings.Contains(st.Stopped, unrecorded)
 }
 
 // candidate is a replica that a group could be recovered from.

@@ -150,6 +150,12 @@ func (c *filedCounter) amend(kind *afloat.Kind) {
 
 // The survivor is lost too, and host 5 has the last copy, of which no backup can be made. A store that is older than its mark is stale, as an imported one is.
 func TestAReplicaThatWasGivenUpAndCannotBeExportedIsRecoveredFromAsTheRunbookSays(t *testing.T) {
+	recoverFromGivenUpFiles(t, true)
+}
+
+func TestAReplicaThatWasGivenUpIsRecoveredFromAsItIs(t *testing.T) { recoverFromGivenUpFiles(t, false) }
+
+func recoverFromGivenUpFiles(t *testing.T, byHand bool) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 6, 1, 3)
@@ -179,12 +185,17 @@ func TestAReplicaThatWasGivenUpAndCannotBeExportedIsRecoveredFromAsTheRunbookSay
 		f.mustFail(afloat.ExportStore(c, io.Discard), nil, "only the running host")
 		f.must(os.CopyFS(c.Dir+".copy", os.DirFS(c.Dir)))
 		start(5)
-		_, err = f.PlanRecovery(f.ctx, 1, []afloat.HostID{4, 6})
-		f.mustFail(err, ErrRefused, "an earlier recovery gave", "docs/rollout.md")
-		f.stop(5)
-		f.must(errors.Join(os.Rename(c.Dir, c.Dir+".given-up"), os.Rename(c.Dir+".copy", c.Dir)))
-		start(5)
-		f.accept(5)
+		_, err = f.PlanRecovery(f.ctx, 1, []afloat.HostID{6})
+		f.mustFail(err, ErrRefused, "no answer from host 4")
+		if plan := f.planRecovery(1, 4, 6); !strings.Contains(plan.String(), "Also lost: every write since an earlier recovery") {
+			t.Fatalf("the plan is: %v", plan)
+		}
+		if byHand {
+			f.stop(5)
+			f.must(errors.Join(os.Rename(c.Dir, c.Dir+".given-up"), os.Rename(c.Dir+".copy", c.Dir)))
+			start(5)
+			f.accept(5)
+		}
 		f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
 		if n, err := f.count(1); err != nil || n != written {
 			t.Fatalf("it reads %d (%v) after %d writes", n, err, written)

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // PlanRecovery is the dry run of [Client.Recover]. dead are the hosts that the operator knows to be gone for good.
@@ -48,10 +48,12 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 		return Recovery{}, err
 	}
 	r := Recovery{Group: group, survey: s, views: views}
-	best := firstOf(ranked, (*candidate).usable)
+	best := firstOf(ranked, func(c *candidate) bool { return maySurvive(c.status) })
 	if best != nil {
 		r.keep(best)
 		r.longer = slices.DeleteFunc(slices.Clone(ranked), func(c *candidate) bool { return !c.goesBeyond(best) })
+	} else if group == DirectoryGroup && len(ranked) == 0 && s.dir.Version > 0 {
+		r.keepCopy()
 	}
 	r.sortHosts(p, best)
 	return r, cmp.Or(r.needless(s, views), s.declaredDead(r, dead), r.checkUnheard(best), r.checkNewest(ranked, best), r.checkNoMajority(ranked, best))
@@ -66,6 +68,17 @@ func (r *Recovery) keep(c *candidate) {
 		r.Last = c.origin.Last.Index
 	}
 	r.Commit = min(r.Commit, r.Last)
+	r.Undoes = r.survey.dir.gaveUp(r.Group, c.history())
+}
+
+// keepCopy chooses where the directory is made anew from the hosts' newest copy: on one of its own hosts if it can, and on an accepted store.
+// A host on an empty folder will not do, since it joins its cluster only once the directory has a quorum.
+func (r *Recovery) keepCopy() {
+	s := r.survey
+	hosts := slices.DeleteFunc(slices.Concat(s.dir.Own.Hosts, s.dir.hostIDs()), func(id afloat.HostID) bool { return s.reports[id] == nil || s.reports[id].Cluster == 0 })
+	if len(hosts) > 0 {
+		r.FromCopy, r.Survivor = true, hosts[max(0, slices.IndexFunc(hosts, s.accepted))]
+	}
 }
 
 // sortHosts says what becomes of each host that holds a replica, or may. best is nil if there is no survivor.
@@ -135,14 +148,16 @@ func (r *Recovery) checkNewest(ranked []*candidate, best *candidate) error {
 				ErrRefused, rebuilt.host, name, rebuilt.origin.Last.Index, other.host, other.origin.Last.Index)
 		}
 	}
-	if len(ranked) == 0 {
+	if r.FromCopy {
+		return nil
+	} else if len(ranked) == 0 {
 		return fmt.Errorf("%w: no replica of %s is left; restore one of its hosts from a backup first", ErrRefused, name)
 	}
 	switch newest := ranked[0]; {
 	case best != nil && dir.compareLogs(newest, best) <= 0:
-	case dir.gaveUp(r.Group, newest.status.Incarnation) || strings.Contains(newest.status.Stopped, givenUp):
-		return fmt.Errorf("%w: host %d has the newest log of %s, but an earlier recovery gave that replica up. "+
-			"To recover from it, see \"When a group has no quorum\" in docs/rollout.md. If you would give up its writes, stop the host and name it with --dead",
+	case recoveryPhase(newest.status) == status.GivenUp:
+		return fmt.Errorf("%w: host %d has the newest log of %s, but an earlier recovery gave that replica up, and its build cannot recover from such a one. "+
+			"Restart it on this build, or see \"When a group has no quorum\" in docs/rollout.md. If you would give up its writes, stop the host and name it with --dead",
 			ErrRefused, newest.host, name)
 	default:
 		return fmt.Errorf("%w: host %d has the newest log of %s, but its replica has stopped (%s). Restart that host. "+
@@ -228,15 +243,6 @@ func (c *Client) survivorsAndMembers(ctx context.Context, s *survey, group afloa
 	return views, err
 }
 
-// rebuilding is why a replica says that it has stopped, in every build, from when a recovery can no longer be called off until its snapshot is stored.
-const rebuilding = "the group is being recovered from this replica"
-
-// givenUp is why a replica says that it has stopped, if the record of recoveries has left it behind.
-const givenUp = "a forced recovery has given this replica up"
-
-// unrecorded is why a survivor says that it has stopped, until its host has heard that its recovery is on record.
-const unrecorded = "its recovery is not on record"
-
 // needless refuses to recover a group that has a leader, whether or not the operator can reach that, or that is about to have one.
 func (r *Recovery) needless(s *survey, views map[afloat.HostID]afloat.GroupStatus) error {
 	other := func(leader afloat.HostID) bool { return leader != 0 && (!r.Rebuilt || leader != r.Survivor) }
@@ -248,11 +254,12 @@ func (r *Recovery) needless(s *survey, views map[afloat.HostID]afloat.GroupStatu
 		return fmt.Errorf("%w: %s has a leader, host %d, so it needs no recovery", ErrRefused, groupName(r.Group), lead.Leader)
 	}
 	for _, id := range sortedKeys(views) {
-		if strings.Contains(views[id].Stopped, rebuilding) { // to choose another meanwhile would give the group two histories
+		st := views[id]
+		if recoveryPhase(&st) == status.Rebuilding { // to choose another meanwhile would give the group two histories
 			return fmt.Errorf("%w: host %d is still rebuilding %s for an earlier run; run this again once it has done so. If it never does, see its log, and restart it",
 				ErrRefused, id, groupName(r.Group))
 		}
-		if st := views[id]; st.Stopped == "" && other(st.Leader) {
+		if st.Stopped == "" && other(st.Leader) {
 			return fmt.Errorf("%w: host %d hears a leader of %s, host %d, so it needs no recovery; "+
 				"if that does not answer you, mend the route to its admin port", ErrRefused, id, groupName(r.Group), st.Leader)
 		}
@@ -271,6 +278,12 @@ func (s *survey) declaredDead(r Recovery, dead []afloat.HostID) error {
 		}
 	}
 	unnamed := except(r.Lost, dead...)
+	if _, isListed := s.dir.placement(r.Group); r.Undoes && !isListed && len(unnamed) == 0 {
+		if silent := except(sortedKeys(s.down), dead...); len(silent) > 0 {
+			return fmt.Errorf("%w: no answer from %s, where an earlier recovery of %s may have gone on. Start them if you can. If you know that they are gone for good, name them with --dead",
+				ErrRefused, listed("host", silent), groupName(r.Group))
+		}
+	}
 	if unasked := except(unnamed, sortedKeys(s.down)...); len(unasked) > 0 {
 		return fmt.Errorf("%w: %s. It is a member of %s; if you know that it is gone for good, name it with --dead", ErrRefused, unlisted(unasked[0]), groupName(r.Group))
 	}

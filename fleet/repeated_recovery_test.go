@@ -446,3 +446,25 @@ func TestAnInterruptDoesNotLeaveTheRecordOfTheDirectorysRecoveryHalfTold(t *test
 		f.awaitHealth()
 	})
 }
+
+// The command is killed when the other hosts have the record, and the survivor has not. They are down while the lost hosts return.
+func TestTheDirectoryCanBeRecoveredAfterARecoveryThatWasKilledAsItToldTheHosts(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		f := startApart(t)
+		var stop testenv.Once
+		f.recordDirectoryUntil(f.ctx, func(r *http.Request) error {
+			if f.isFor(r, 1) {
+				return final(errors.New("killed"))
+			}
+			stop.Do(func() { f.stop(1) })
+			return nil
+		})
+		f.stop(4, 5, 6, 7)
+		f.startOld(2, 3, 1)
+		f.must(retry(f.ctx, forever, func() error { _, err := f.agent(1).Host().Group(DirectoryGroup).Read(f.ctx, nil); return err }))
+		f.startOld(4, 5, 6, 7)
+		f.awaitStatus("the old history has stopped", func(st Status) bool { return st.Hosts[0].Replicas.Stopped > 0 })
+		_, err := f.PlanRecovery(f.ctx, DirectoryGroup, nil)
+		f.must(err)
+	})
+}

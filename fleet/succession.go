@@ -43,6 +43,8 @@ type succession struct {
 	room *room
 	// learners are the application's. None of them is chosen to become a voter.
 	learners replicaSet
+	// givenUp are the replicas that a recovery has left behind. Their hosts come first, since one that was cut off meant to refill them.
+	givenUp replicaSet
 	// successors are hosts that held nothing, each in the zone of the leaver whose place it takes.
 	successors map[afloat.HostID]afloat.HostID
 	cells      map[afloat.HostID]afloat.HostID
@@ -75,6 +77,7 @@ func (s *survey) succession(leaving ...afloat.HostID) *succession {
 func (s *survey) successionAmong(takers func(afloat.HostID) bool, leaving []afloat.HostID) *succession {
 	heirs := newSuccession(s.dir, leaving, takers)
 	heirs.room, heirs.learners = new(s.room()), s.applicationLearners()
+	heirs.givenUp = s.givenUpReplicas()
 	return heirs
 }
 
@@ -115,12 +118,14 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 		switch {
 		case !s.fit(id), s.learners[replicaID{id, staying.Group}], s.room != nil && !s.room.fits(id, staying.Group):
 			return unfit
-		case id == s.successors[leaver]:
+		case s.givenUp[replicaID{id, staying.Group}]:
 			return 0
-		case (cell != 0 && s.cells[id] == cell) || s.borrowed[[2]afloat.HostID{cell, id}]:
+		case id == s.successors[leaver]:
 			return 1
+		case (cell != 0 && s.cells[id] == cell) || s.borrowed[[2]afloat.HostID{cell, id}]:
+			return 2
 		}
-		return 2
+		return 3
 	})
 	if i < 0 {
 		return 0, false

@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // The hosts that a recovery has given up may never meet its survivor. So the shard's owner can keep a record of recoveries, and tell
@@ -62,7 +63,7 @@ func (rs Recoveries) Merge(other Recoveries) (merged Recoveries, grew bool) {
 	return merged, grew
 }
 
-// Package fleet knows these two by their first words.
+// The commands of 93481c62 know these two by their first words.
 var (
 	errGivenUp = errors.New("a forced recovery has given this replica up; add this host to the group again, retire it, or start it on an empty folder; " +
 		"but if the group has no other replica, recover it from this one")
@@ -82,9 +83,39 @@ func (s *Shard) SetRecoveries(rs Recoveries) {
 
 func (r *replica) heedRecoveries() {
 	if r.shard.recoveries.GaveUp(r.group, r.node.Incarnation()) && (r.node.Standing() != backend.Stale || r.node.Leader() != 0) {
+		if r.alive() {
+			r.shard.save(r) // the store must have the whole log: see resumeGivenUp
+		}
 		r.fail(errGivenUp)
 		r.shard.config.Gate.drop(r.group, r.refusal())
 	}
+}
+
+func (r *replica) recoveryPhase() status.RecoveryPhase {
+	switch err := r.stopped(); {
+	case errors.Is(err, errRecovering):
+		return status.Rebuilding
+	case errors.Is(err, errUnrecorded):
+		return status.Unrecorded
+	case errors.Is(err, errGivenUp), errors.Is(err, errMetRecovery) && r.shard.recoveries.GaveUp(r.group, r.node.Incarnation()):
+		return status.GivenUp
+	}
+	return ""
+}
+
+// resumeGivenUp lets a replica that was given up run again, for a recovery to next. It is stale from then on, like a backup of itself,
+// so its old history gains no vote. Its state machine is opened afresh, since a stopped replica ignores what its last jobs have done.
+func (r *replica) resumeGivenUp(next backend.Incarnation) {
+	isNew := r.mayRecoverAs(next) && next != r.shard.recoveries.Last(r.group)
+	if r.recoveryPhase() != status.GivenUp || !isNew || r.settingAside || r.running > 0 || !r.node.ResumeStale(r.shard.nextBoot(r.group)+1) {
+		return
+	}
+	r.shard.deleted[r.group]++
+	r.boot = r.shard.nextBoot(r.group)
+	r.shard.config.Logger.Warn("the replica that was given up is stale from now on, so that the group can be recovered from it", "group", r.group)
+	r.failure, r.mustClose = nil, true
+	r.recovery = nil
+	r.found = false // the state machine's files were made from this very store
 }
 
 // checkRecord precedes every step of a recovered replica. A survivor counts as stale until its new ticket is synced, so it has

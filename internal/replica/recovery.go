@@ -16,7 +16,7 @@ import (
 // by itself. The new incarnation then begins with a snapshot of this replica's state, and no
 // log. So every later member gets that very state, wherever it came from.
 
-// Package fleet knows a recovery that is under way by these words.
+// The commands of 93481c62 know a recovery that is under way by these words.
 var errRecovering = errors.New("the group is being recovered from this replica")
 
 // recovery is a replica's part in that. It is kept from the first probe until the new incarnation begins.
@@ -57,8 +57,15 @@ func Recover(random uint64, clock time.Time) Task {
 }
 
 // RecoverAs is Recover for an owner that has chosen the new incarnation, and knows which of this replica's members have left the group.
+// It also works on a replica that the record has given up.
 func RecoverAs(random uint64, next backend.Incarnation, departed ...backend.HostID) Task {
-	return recoverTask(random, slices.Clone(departed), func(*replica) backend.Incarnation { return next })
+	task := recoverTask(random, slices.Clone(departed), func(*replica) backend.Incarnation { return next })
+	task.recoversAs = next
+	return task
+}
+
+func (r *replica) mayRecoverAs(next backend.Incarnation) bool {
+	return next.Replaces(r.node.Incarnation()) && !r.shard.recoveries.GaveUp(r.group, next)
 }
 
 func recoverTask(random uint64, departed []backend.HostID, choose func(*replica) backend.Incarnation) Task {
@@ -74,8 +81,8 @@ func recoverTask(random uint64, departed []backend.HostID, choose func(*replica)
 			return raft.Waiting, fmt.Errorf("this replica holds nothing to recover the group from: %w", ErrInvalid)
 		case own == nil:
 			next := choose(r)
-			if ours := r.node.Incarnation(); !next.Replaces(ours) || r.shard.recoveries.GaveUp(r.group, next) {
-				return raft.Waiting, fmt.Errorf("incarnation %s does not replace %s, or the last on record: %w", next, ours, ErrInvalid)
+			if !r.mayRecoverAs(next) {
+				return raft.Waiting, fmt.Errorf("incarnation %s does not replace %s, or the last on record: %w", next, r.node.Incarnation(), ErrInvalid)
 			}
 			own = &recovery{
 				random: random, next: next, departed: departed, startedAt: now, leaderAt: now,

@@ -507,3 +507,24 @@ func TestASurvivorReportsNoOtherHistoryForWhatItHeardBeforeTheRecord(t *testing.
 		t.Fatalf("the survivor is %+v", r.status())
 	}
 }
+
+func TestAReplicaThatWasGivenUpRunsAgainOnlyForALaterRecovery(t *testing.T) {
+	c := newTrio(t)
+	c.writeThrough(1, "x")
+	c.pass(time.Second)
+	lost := c.replica(1).node.Incarnation().Recovered(5)
+	for host := 1; host <= 3; host++ {
+		c.replica(host).shard.SetRecoveries(Recoveries{1: {lost}})
+	}
+	c.finish(t, c.start(1, RecoverAs(7, lost))).want(t, errGivenUp)
+	for host := 1; host <= 3; host++ { // as for three runs that were killed at once
+		c.replica(host).resumeGivenUp(lost.Recovered(6))
+	}
+	c.pass(10 * time.Second)
+	for host := 1; host <= 3; host++ {
+		if r := c.replica(host); r.node.Leader() != 0 || r.node.Standing() != backend.Stale {
+			t.Fatalf("host %d has %+v", host, r.status())
+		}
+	}
+	c.finish(t, c.start(2, RecoverAs(8, lost.Recovered(7)))).want(t, nil)
+}

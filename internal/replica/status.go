@@ -97,7 +97,7 @@ func (r *replica) status() Status {
 		st.PulledBytes = min(int64(p.next)*r.shard.host.Limits.ChunkBytes, p.header.Size)
 	}
 	if err := r.stopped(); err != nil {
-		st.Stopped = err.Error()
+		st.Stopped, st.Recovery = err.Error(), r.recoveryPhase()
 	}
 	return st
 }

@@ -8,3 +8,9 @@
 | the simulator's `excusesStop` and `checkErase` | Only a replica that a later history replaced might stop, and be erased. | So may the survivor of a recovery that its group has gone on without. `checkSetAside` still demands a durable copy. | That is the yielding of fleet-30. A stop of any replica of the old history still fails the run. |
 | the simulator's `recoverByForce`, for seeds that six divides, in groups of three voters or more | The recovery was recorded, and the group regrown. | It is never recorded. `recoverFrom` awaits only the survivor's host, and `goOnWithout` then the whole world. | No run abandoned a recovery before. The other seeds finish theirs as they did. |
 | `fleet/wide_test.go`, `internal/raft/recovery_test.go`, and the planted bugs `recovery-ignores-followers` and `recovery-not-reserved` | | They follow a new key, a new argument and moved code. | Mechanical. |
+# Checks that changed with the fixes of recoveries
+
+| test | change | why |
+|---|---|---|
+| `TestTheDirectoryCanBeRecoveredAfterARecoveryThatWasKilledAsItToldTheHosts` | `testenv.Once` in place of `sync.Once` | A goroutine that waits for a mutex stops the fake clock, and the test hung. |
+| `TestAReplicaThatWasGivenUpAndCannotBeExportedIsRecoveredFromAsTheRunbookSays` | It demanded a refusal to recover from a replica that was given up. It now demands a refusal until the lost survivor is named dead, and a plan that names the loss. The steps by hand are run as before. | That refusal was [fleet-46](../bugs/fleet/fleet-46-a-record-that-is-half-told.md). |

@@ -1,0 +1,153 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+// recoverForSteps carries out a plan with a client that is killed after so many requests that change something.
+func (f *testFleet) recoverForSteps(plan Recovery, steps int) {
+	c := f.newClient(ClientOptions{})
+	var sent atomic.Int32
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		if r.Method == http.MethodPost && int(sent.Add(1)) > steps || r.Method == http.MethodGet && int(sent.Load()) > steps {
+			return nil, final(errors.New("killed"))
+		}
+		return send()
+	}}
+	if err := c.Recover(f.ctx, plan); int(sent.Load()) <= steps {
+		f.must(err)
+	}
+}
+
+// recoverOnceMore does what an operator is told to after a command that was killed.
+func (f *testFleet) recoverOnceMore(group afloat.GroupID, dead ...afloat.HostID) {
+	f.t.Helper()
+	f.Client = f.newClient(ClientOptions{})
+	plan, err := f.PlanRecovery(f.ctx, group, dead)
+	if err == nil {
+		err = f.Recover(f.ctx, plan)
+	} else if strings.Contains(err.Error(), "needs no recovery") {
+		err = nil
+	}
+	f.must(err)
+}
+
+// disaster befalls a fleet whose directory and only group are on hosts 1 to 3. strike returns the hosts that are gone.
+type disaster struct {
+	lost   []afloat.GroupID
+	strike func(*testFleet) []afloat.HostID
+}
+
+var disasters = map[string]disaster{
+	"a majority is gone": {[]afloat.GroupID{DirectoryGroup, 1}, func(f *testFleet) []afloat.HostID {
+		f.stop(2, 3)
+		return []afloat.HostID{2, 3}
+	}},
+	"every host is restored": {[]afloat.GroupID{DirectoryGroup, 1}, func(f *testFleet) []afloat.HostID {
+		f.restoreAll()
+		return nil
+	}},
+	"the directory has no replica": {[]afloat.GroupID{DirectoryGroup}, func(f *testFleet) []afloat.HostID {
+		f.must(f.move(1, 4, 5))
+		for _, id := range []afloat.HostID{1, 2, 3} {
+			f.stop(id)
+			f.discard(id)
+		}
+		f.startOld(1, 2, 3)
+		f.accept(1, 2, 3)
+		return nil
+	}},
+	"the directory has no host": {[]afloat.GroupID{DirectoryGroup}, func(f *testFleet) []afloat.HostID {
+		f.enrol(6, "c")
+		f.must(f.move(1, 4, 5, 6))
+		f.stop(1, 2, 3)
+		f.file.Hosts = append(f.file.Hosts, f.agent(6).Self())
+		return []afloat.HostID{1, 2, 3}
+	}},
+	"the survivor of a recovery is gone too": {[]afloat.GroupID{DirectoryGroup, 1}, func(f *testFleet) []afloat.HostID {
+		f.stop(2, 3)
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 2, 3)))
+		f.must(f.Recover(f.ctx, f.planRecovery(1, 2, 3)))
+		for _, id := range []afloat.HostID{4, 5} {
+			_, err := f.agent(id).head(f.ctx)
+			f.must(err)
+		}
+		f.stop(1)
+		f.startOld(2, 3)
+		return []afloat.HostID{1}
+	}},
+}
+
+// restoreAll makes a new cluster of all that the hosts' stores hold now.
+func (f *testFleet) restoreAll() {
+	f.t.Helper()
+	hosts := sortedKeys(f.agents)
+	cluster, backups := f.agent(hosts[0]).Host().ClusterID(), map[afloat.HostID][]byte{}
+	f.stop(hosts...)
+	for _, id := range hosts {
+		c := f.config(id, "v1")
+		c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
+		var backup strings.Builder
+		f.must(afloat.ExportStore(c, &backup))
+		backups[id] = []byte(backup.String())
+	}
+	f.restoreInto(cluster.Fork(), backups, hosts...)
+	f.accept(hosts...)
+}
+
+// Each case is killed after one of its first 20 requests that change something, which are all that it has. With -short it takes every seventh.
+func TestARecoveryIsFinishedWhereverItWasKilled(t *testing.T) {
+	t.Parallel()
+	cases := 0
+	for _, name := range sortedKeys(disasters) {
+		d := disasters[name]
+		for _, cut := range d.lost {
+			for _, restored := range []bool{false, true} {
+				for steps := range 20 {
+					if cases++; testing.Short() && cases%7 != 0 || restored && len(d.lost) == 1 { // no backup has a cached copy
+						continue
+					}
+					t.Run(fmt.Sprintf("%s/%s/restored %v/%d", name, groupName(cut), restored, steps), func(t *testing.T) {
+						t.Parallel()
+						testenv.Run(t, func(t *testing.T) { d.killAndFinish(t, cut, steps, restored) })
+					})
+				}
+			}
+		}
+	}
+}
+
+// killAndFinish kills the recovery of one group, has every host restored from a backup of that moment if need be, and recovers all groups again.
+func (d disaster) killAndFinish(t *testing.T, cut afloat.GroupID, steps int, restored bool) {
+	f := newFleet(t, 5, 1, 3)
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+	f.up("v1").countTo(2, 1, 2, 3)
+	f.awaitHealth()
+	dead := d.strike(f)
+	if cut != DirectoryGroup {
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, dead...)))
+	}
+	f.recoverForSteps(f.planRecovery(cut, dead...), steps)
+	f.must(sleep(f.ctx, 3*time.Second)) // in which the survivor hears its old peers
+	if restored {
+		f.restoreAll()
+	}
+	for _, group := range d.lost {
+		f.recoverOnceMore(group, dead...)
+	}
+	f.must(f.repair(dead...))
+	f.expectCount(2)
+	if st, err := f.Status(f.ctx); err != nil || strings.Contains(fmt.Sprint(st.Problems), "two histories") {
+		t.Errorf("status says %q (%v)", st.Problems, err)
+	}
+	f.awaitHealth()
+}

@@ -1,0 +1,12 @@
+# fleet-63: after a recovery that was killed as it refilled, the advised repair left two histories for good
+
+**Found by** our own test, which kills `group recover` after each of its requests.
+
+**How it showed.** In a restore of a fleet with spare hosts, the command was killed once it had placed the group on its survivor. The second run advised `afloat repair`, which gave the replicas to the spares.
+The hosts that the recovery had meant to refill kept their old replicas, and status reported two histories until each was added by hand.
+
+**The cause.** Only the killed command knew which hosts it was to refill.
+
+**The fix.** Within a zone, a repair prefers a host that holds a replica of the group which was given up. That can be seen after any interruption, and in any backup. The replica is set aside, as always.
+
+**The test.** Five cases of `TestARecoveryIsFinishedWhereverItWasKilled` failed without the fix. The fix costs nothing.
