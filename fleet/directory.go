@@ -30,6 +30,8 @@ type Directory struct {
 	Retired []afloat.HostID `json:"retired,omitempty"`
 	// Recoveries are the forced ones. A host that learns of one stops the replica that it gave up.
 	Recoveries afloat.Recoveries `json:"recoveries,omitempty"`
+	// Announced has what hosts have said of themselves. Only copies have it, and the directory's log does not.
+	Announced map[afloat.HostID]Announcement `json:"announced,omitempty"`
 	// Policy is how groups are placed, and Replicas is how many a new group gets.
 	Policy   Policy `json:"policy,omitzero"`
 	Replicas int    `json:"replicas,omitempty"`

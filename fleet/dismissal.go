@@ -97,6 +97,9 @@ func (a *Agent) witnesses(known *Directory, earlier []answer) []Host {
 		for _, id := range slices.Concat(asked.Hosts, others[:min(len(others), bystanders)]) {
 			if h, ok := known.Host(id); ok && id != a.config.ID {
 				hosts = append(hosts, h)
+				if filed, differs := a.client.filedElsewhere(h); differs {
+					hosts = append(hosts, filed)
+				}
 			}
 		}
 	}

@@ -254,12 +254,11 @@ func (r *Recovery) needless(s *survey, views map[afloat.HostID]afloat.GroupStatu
 		return fmt.Errorf("%w: %s has a leader, host %d, so it needs no recovery", ErrRefused, groupName(r.Group), lead.Leader)
 	}
 	for _, id := range sortedKeys(views) {
-		st := views[id]
-		if recoveryPhase(&st) == status.Rebuilding { // to choose another meanwhile would give the group two histories
+		if st := views[id]; recoveryPhase(&st) == status.Rebuilding { // to choose another meanwhile would give the group two histories
 			return fmt.Errorf("%w: host %d is still rebuilding %s for an earlier run; run this again once it has done so. If it never does, see its log, and restart it",
 				ErrRefused, id, groupName(r.Group))
 		}
-		if st.Stopped == "" && other(st.Leader) {
+		if st := views[id]; st.Stopped == "" && other(st.Leader) {
 			return fmt.Errorf("%w: host %d hears a leader of %s, host %d, so it needs no recovery; "+
 				"if that does not answer you, mend the route to its admin port", ErrRefused, id, groupName(r.Group), st.Leader)
 		}

@@ -142,6 +142,8 @@ func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID)
 	for _, id := range dead {
 		if unlisted := s.unlistedOn(id, s.leads); len(unlisted) > 0 {
 			held[id], blockers = true, append(blockers, unlistedError(id, unlisted).Error())
+		} else if err := s.checkUnseen(id, dead); err != nil {
+			held[id], blockers = true, append(blockers, err.Error())
 		}
 	}
 	r := s.relocation(groups, except(dead, sortedKeys(held)...))

@@ -463,8 +463,12 @@ func TestTheDirectoryCanBeRecoveredAfterARecoveryThatWasKilledAsItToldTheHosts(t
 		f.startOld(2, 3, 1)
 		f.must(retry(f.ctx, forever, func() error { _, err := f.agent(1).Host().Group(DirectoryGroup).Read(f.ctx, nil); return err }))
 		f.startOld(4, 5, 6, 7)
-		f.awaitStatus("the old history has stopped", func(st Status) bool { return st.Hosts[0].Replicas.Stopped > 0 })
-		_, err := f.PlanRecovery(f.ctx, DirectoryGroup, nil)
+		f.awaitStatus("the old history has stopped", func(st Status) bool {
+			return !slices.ContainsFunc(st.Hosts[:3], func(h HostStatus) bool { return h.Replicas.Stopped == 0 })
+		})
+		plan, err := f.PlanRecovery(f.ctx, DirectoryGroup, nil)
 		f.must(err)
+		f.must(f.Recover(f.ctx, plan))
+		f.awaitHealth()
 	})
 }

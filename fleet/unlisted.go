@@ -14,7 +14,6 @@ import (
 // unlistedGroups returns the groups that hosts hold and the directory lacks, each with the hosts that report it.
 func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
 	holders := map[afloat.GroupID][]afloat.HostID{}
-	known := afloat.GroupID(len(s.dir.Groups) + len(s.dir.Pending))
 	for _, host := range sortedKeys(s.reports) {
 		r := s.reports[host]
 		groups := slices.Clone(r.Unrouted) // which goes by the host's own copy of the directory
@@ -22,12 +21,39 @@ func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
 			groups = append(groups, replica.Group)
 		}
 		for _, group := range groups {
-			if group > known && group != DirectoryGroup && !slices.Contains(holders[group], host) {
+			if s.dir.lacks(group) && !slices.Contains(holders[group], host) {
 				holders[group] = append(holders[group], host)
 			}
 		}
 	}
 	return holders
+}
+
+// holdsUnlisted reports whether this host has a replica of a group that a directory lacks. It has so many replicas in all.
+func (a *Agent) holdsUnlisted(dir *Directory, replicas int) bool {
+	if replicas == len(dir.HeldBy(a.self.ID)) && !dir.Announced[a.self.ID].HoldsUnlisted { // as is usual, so it spares the shards a list
+		return false
+	}
+	groups, err := a.host.Groups(a.ctx)
+	if err != nil { // the host is stopping
+		return dir.Announced[a.self.ID].HoldsUnlisted
+	}
+	return slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return dir.lacks(g.Group) })
+}
+
+func (d *Directory) lacks(group afloat.GroupID) bool {
+	return group > afloat.GroupID(len(d.Groups)+len(d.Pending)) && group != DirectoryGroup
+}
+
+// checkUnseen refuses to retire a silent host that may share an unlisted group with other silent hosts, so that no report shows
+// the group. It goes by what they have announced. The hosts that leave together have been given up together.
+func (s *survey) checkUnseen(host afloat.HostID, leaving []afloat.HostID) error {
+	unseen := slices.DeleteFunc(sortedKeys(s.down), func(id afloat.HostID) bool { return !s.dir.Announced[id].HoldsUnlisted })
+	if others := except(unseen, leaving...); len(others) > 0 && slices.Contains(unseen, host) {
+		return fmt.Errorf("host %d is not retired, since it may share a group which the directory does not list with %s, and none of them answers. "+
+			"Start one of them. If all are gone for good, name them together in `afloat repair --dead`", host, listed("host", others))
+	}
+	return nil
 }
 
 // unlistedWithLeaders returns the voters of each unlisted group that has a leader.
@@ -81,6 +107,9 @@ func (d *driver) confirmUnlisted(ctx context.Context, hosts []afloat.HostID) err
 				return final(unlistedError(host, groups))
 			} else if len(groups) > 0 {
 				return unlistedError(host, groups)
+			}
+			if err := s.checkUnseen(host, hosts); err != nil {
+				return err
 			}
 		}
 		return nil

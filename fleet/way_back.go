@@ -53,9 +53,10 @@ var (
 	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
 	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s: going back starts whatever build that is now"}
+	hostMoved      = hindrance{WayBackBlocked, "the old build would look for %s at the addresses that they have left: start them there again, or replace them"}
 
 	hindrances = []hindrance{
-		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy,
+		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostNeeded, hostStandsIn, notEquipped, otherFile,
 	}
 )
@@ -154,6 +155,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		}
 		away, restarted[id] = true, !r.runs(start)
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
+		note(restarted[id] && s.dir.hasMoved(id) && start.takesNoAnnouncement(), hostMoved)
 		note(r.revived(), hostCrashes)
 		note(r.Directory > 0 && back.standIn(s.dir, r) != nil, hostStandsIn)
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)

@@ -12,5 +12,5 @@
 
 | test | change | why |
 |---|---|---|
-| `TestTheDirectoryCanBeRecoveredAfterARecoveryThatWasKilledAsItToldTheHosts` | `testenv.Once` in place of `sync.Once` | A goroutine that waits for a mutex stops the fake clock, and the test hung. |
+| `TestTheDirectoryCanBeRecoveredAfterARecoveryThatWasKilledAsItToldTheHosts` | `testenv.Once` in place of `sync.Once`. It waits until all three replicas have stopped, and not only the first. It also carries the plan out. | A goroutine that waits for a mutex stops the fake clock, and the test hung. In one run of 20 the old leader had not yet heard of the record, and a plan is rightly refused beside a leader. |
 | `TestAReplicaThatWasGivenUpAndCannotBeExportedIsRecoveredFromAsTheRunbookSays` | It demanded a refusal to recover from a replica that was given up. It now demands a refusal until the lost survivor is named dead, and a plan that names the loss. The steps by hand are run as before. | That refusal was [fleet-46](../bugs/fleet/fleet-46-a-record-that-is-half-told.md). |

@@ -1,0 +1,89 @@
+package fleet
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A host is at the addresses that it was started with, and announces them if they are new. No write's safety rests on an address:
+// every connection names the cluster and the host that it is for, and a store's seats say whether it counts.
+
+// movedTo returns a host's entry with the addresses that the host was given. Its zone stays, since its groups were placed by that.
+func (h Host) movedTo(given Host) Host {
+	h.Raft, h.Client, h.Admin = newAddress(h.Raft, given.Raft), newAddress(h.Client, given.Client), newAddress(h.Admin, given.Admin)
+	return h
+}
+
+// newAddress keeps the listed address if the given one only says where to listen, and would lead no other machine to the host.
+func newAddress(listed, given string) string {
+	ip, _ := netip.ParseAddr(hostName(given)) // a name gives the zero value
+	if hostName(given) == "" || ip.IsUnspecified() || isLoopback(given) && !isLoopback(listed) {
+		return listed
+	}
+	return given
+}
+
+func isLoopback(address string) bool {
+	ip, _ := netip.ParseAddr(hostName(address))
+	return ip.IsLoopback() || hostName(address) == "localhost"
+}
+
+// refuseTwin returns an error if another process answers under this host's id, at the address that the directory lists. boot is this one's, or 0 before its start.
+func (a *Agent) refuseTwin(listed Host, boot uint64) error {
+	var r Report
+	if a.client.call(a.ctx, listed, a.client.timeout, "/v1/report", nil, &r) != nil || r.Boot == boot {
+		return nil //nolint:nilerr // silence is what a host leaves behind when it moves
+	}
+	return fmt.Errorf("%w: host %d is running at %s; stop it there if it is to move, or else give this one another id", ErrRefused, listed.ID, listed.Admin)
+}
+
+// filedElsewhere returns a host's entry in the cluster file, if that has another admin address. Either may be out of date.
+func (c *Client) filedElsewhere(h Host) (Host, bool) {
+	filed, ok := c.cluster.Host(h.ID)
+	return filed, ok && filed.Admin != h.Admin
+}
+
+// route returns where to call a host. An operator keeps to the cluster file's address while the host answers there, since the directory of a
+// restore lists the addresses of the lost machines.
+func (c *Client) route(to Host) Host {
+	if _, answers := c.answerAsFiled.Load(to.ID); answers {
+		to, _ = c.cluster.Host(to.ID)
+	}
+	return to
+}
+
+// noteRoute follows the request for a host's report.
+func (c *Client) noteRoute(to Host, err error) {
+	if filed, ok := c.cluster.Host(to.ID); err != nil {
+		c.answerAsFiled.Delete(to.ID)
+	} else if ok && filed.Admin == to.Admin && c.ownCluster == nil {
+		c.answerAsFiled.Store(to.ID, true)
+	}
+}
+
+// misaddressed returns the hosts that run at other addresses than the newest copy of the directory lists.
+func (s *survey) misaddressed() []afloat.HostID {
+	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		listed, isMember := s.dir.Host(id)
+		return !isMember || listed.movedTo(s.reports[id].Self) == listed
+	})
+}
+
+// moveNotices names the hosts whose builds take no announcement, if any host has moved.
+func (s *survey) moveNotices() []string {
+	moved := slices.DeleteFunc(s.dir.hostIDs(), func(id afloat.HostID) bool { return !s.dir.hasMoved(id) })
+	deaf := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Self.ID != 0 })
+	if len(moved) == 0 || len(deaf) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the build on %s may send clients to the old addresses of %s; upgrade it", listed("host", deaf), listed("host", moved))}
+}
+
+// takesNoAnnouncement reports whether a goal is one of the two builds that can share a fleet with this one, and go by the addresses in the directory's log.
+func (g Goal) takesNoAnnouncement() bool {
+	return strings.HasPrefix(g.build(), "93481c6") || strings.HasPrefix(g.build(), "f88932a")
+}

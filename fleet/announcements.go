@@ -1,0 +1,166 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A host announces two things that only it knows: that it runs at other addresses than the directory lists, and that it holds groups
+// which the directory does not list. The directory's log cannot take either. Earlier builds have no such op, and hosts that have all moved
+// must find each other before there is a quorum. So announcements pass from copy to copy, and a copy keeps each host's latest.
+// Each host keeps checking its own, and so repeats one that was lost. See journal/bugs/fleet/fleet-41-other-addresses.md.
+
+// Announcement is what a host has last said of itself. The addresses that it gave are in [Directory.Hosts].
+type Announcement struct {
+	// Stamp orders one host's announcements.
+	Stamp int64 `json:"stamp"`
+	// From is the host's entry before its first announcement.
+	From Host `json:"from"`
+	// HoldsUnlisted means that it holds a group which the directory does not list.
+	HoldsUnlisted bool `json:"holds_unlisted,omitempty"`
+}
+
+// announceGap is how often a host checks its announcement, unless its copy of the directory changes sooner.
+const announceGap = 2 * time.Second
+
+// withAnnouncementsOf adds those of another copy, which may be nil, if that is of the same cluster. It returns d itself if none is new.
+func (d *Directory) withAnnouncementsOf(other *Directory) *Directory {
+	if other == nil || other.ClusterID != d.ClusterID {
+		return d
+	}
+	merged := d
+	for id, said := range other.Announced {
+		i, isMember := slices.BinarySearchFunc(d.Hosts, Host{ID: id}, byID)
+		at, isPlaced := other.Host(id)
+		if !isMember || !isPlaced || said.Stamp <= d.Announced[id].Stamp {
+			continue
+		}
+		if merged == d {
+			merged = new(*d)
+			merged.Hosts, merged.Announced = slices.Clone(d.Hosts), map[afloat.HostID]Announcement{}
+			maps.Copy(merged.Announced, d.Announced)
+		}
+		h := &merged.Hosts[i]
+		h.Raft, h.Client, h.Admin = at.Raft, at.Client, at.Admin
+		merged.Announced[id] = said
+	}
+	return merged
+}
+
+// announced returns a number that grows with each announcement that a copy takes. It may be called on a nil directory.
+func (d *Directory) announced() (sum int64) {
+	if d != nil {
+		for _, said := range d.Announced {
+			sum += said.Stamp
+		}
+	}
+	return sum
+}
+
+// hasMoved reports whether a host has announced other addresses than it had at first.
+func (d *Directory) hasMoved(id afloat.HostID) bool {
+	said, ok := d.Announced[id]
+	now, _ := d.Host(id)
+	return ok && said.From != now
+}
+
+// forTheLog returns a copy without its announcements, which a replica of an earlier build could not keep.
+func (d *Directory) forTheLog() *Directory {
+	d = new(*d)
+	d.Announced = nil
+	return d
+}
+
+func (a *Agent) keepAnnouncing() {
+	for {
+		e := a.edition.Load()
+		if err := a.announce(); err != nil && a.ctx.Err() == nil {
+			a.log.Error("this host cannot announce its addresses", "err", err)
+			_ = sleep(a.ctx, longPoll)
+		}
+		select {
+		case <-e.outdated:
+		case <-time.After(announceGap):
+		case <-a.ctx.Done():
+			return
+		}
+	}
+}
+
+// announce tells the directory's hosts what this host's copy has wrong about it, if anything. The others have requests open at those.
+func (a *Agent) announce() error {
+	dir := a.newest()
+	listed, isMember := dir.Host(a.self.ID)
+	if !isMember {
+		return nil
+	}
+	st, err := a.host.Status(a.ctx)
+	if err != nil {
+		return nil //nolint:nilerr // the host is stopping
+	}
+	last, self := dir.Announced[listed.ID], listed.movedTo(a.self)
+	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, st.Replicas.Total)}
+	if said.HoldsUnlisted == last.HoldsUnlisted && self == listed {
+		return nil
+	}
+	if self != listed {
+		if err := a.refuseTwin(listed, st.Boot); err != nil {
+			return err
+		}
+	}
+	said.Stamp = max(last.Stamp+1, time.Now().UnixMilli()) // the clock puts it after any that this copy has missed
+	a.offer(dir.withAnnouncementsOf(&Directory{ClusterID: dir.ClusterID, Hosts: []Host{self}, Announced: map[afloat.HostID]Announcement{self.ID: said}}))
+	told := a.sources(dir, false)
+	if self != listed && dir.Own.Has(self.ID) { // the others may know of none of the directory's hosts that is still where it was
+		told = slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return h.ID == self.ID })
+	}
+	fanOut(len(told), func(i int) { _ = a.client.handAnnouncements(a.ctx, told[i], a.newest()) }) // refresh goes on trying
+	return sleep(a.ctx, announceGap)                                                              // or two processes under one id would take turns at full speed
+}
+
+func (c *Client) handAnnouncements(ctx context.Context, to Host, dir *Directory) error {
+	hosts := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return dir.Announced[h.ID].Stamp == 0 })
+	return c.call(ctx, to, callTimeout, "/v1/announcements", Directory{ClusterID: dir.ClusterID, Hosts: hosts, Announced: dir.Announced}, nil)
+}
+
+func (a *Agent) takeAnnouncements(r *http.Request) (any, error) {
+	var handed Directory
+	if err := readBody(r, afloat.MaxCommandBytes, &handed); err != nil {
+		return nil, err
+	}
+	for _, h := range handed.Hosts {
+		if err := h.validate(); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+	}
+	dir := a.offered.Load()
+	if dir == nil {
+		return nil, errors.New("this host has not heard of the directory yet")
+	}
+	a.offer(dir.withAnnouncementsOf(&handed))
+	return "ok", nil
+}
+
+// followAnnouncements fetches those that some hosts have reported, and that the survey's copy may lack. A silent host that has moved is to be asked again.
+func (s *survey) followAnnouncements(ctx context.Context, c *Client, asked []Host) {
+	fetched := map[int64]bool{0: true}
+	for _, h := range asked {
+		if r := s.reports[h.ID]; r != nil && r.Announced != s.dir.announced() && !fetched[r.Announced] && len(fetched) <= bystanders {
+			fetched[r.Announced] = true
+			s.dir = c.learn(s.dir.withAnnouncementsOf(c.hear(ctx, h, "", nil).dir))
+		}
+	}
+	for _, h := range asked {
+		if now, _ := s.dir.Host(h.ID); s.dir.Announced[h.ID].Stamp != 0 && now.Admin != h.Admin {
+			delete(s.down, h.ID)
+		}
+	}
+}
