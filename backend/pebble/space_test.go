@@ -178,10 +178,20 @@ func TestAPowerLossWhileSpaceIsGivenBackLosesNoEntry(t *testing.T) {
 		mu.Unlock()
 		return nil
 	})
-	check(t, b.sweep(t.Context(), true), b.emptySpareLogs(), l.Close())
-	if sim.SetFault(nil); slices.Contains(find(sim, valuesSuffix), pinned[0]) {
-		t.Fatalf("the value files are still %v", find(sim, valuesSuffix))
+	check(t, b.sweep(t.Context(), true), b.emptySpareLogs())
+	// Pebble removes files from a goroutine that Close cuts off from the disk, and does not wait for.
+	isPinned := func(f disk.Info) bool {
+		return slices.ContainsFunc(pinned, func(p disk.Info) bool { return p.Name == f.Name })
 	}
+	for deadline := time.Now().Add(time.Minute); slices.ContainsFunc(find(sim, valuesSuffix), isPinned); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the value files are still %v", find(sim, valuesSuffix))
+		}
+	}
+	check(t, l.Close())
+	sim.SetFault(nil)
+	mu.Lock()
+	defer mu.Unlock()
 	for _, image := range images {
 		for seed := range uint64(8) {
 			crashed := image.Clone()
