@@ -133,6 +133,9 @@ func (b *instance) Sync() error {
 	})
 }
 
+// Attest implements [backend.Attester].
+func (b *instance) Attest() error { return b.write(b.folder.Attest) }
+
 func (b *instance) commit() error {
 	if b.recount {
 		b.head.digest, b.recount = 0, false

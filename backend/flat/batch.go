@@ -95,6 +95,7 @@ func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32) error
 	b = append(b, make([]byte, headerBytes)...)
 	b = field.AppendUint(b, batch.Sequence)
 	enc.changes, enc.spots = enc.changes[:0], enc.spots[:0]
+	part, divided := len(b), false
 	for i := range batch.Updates {
 		u := &batch.Updates[i]
 		c := change{group: u.Group, erase: u.Erase, cut: u.Cut}
@@ -112,6 +113,10 @@ func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32) error
 		}
 		c.spots = enc.spots[len(enc.spots)-len(u.Entries):]
 		enc.changes = append(enc.changes, c)
+		if last := i == len(batch.Updates)-1; mayEndPart(u) && (last && divided || !last && len(b)-part >= partBytes) {
+			b = s.salt.endPart(b, part, offset, u.Group)
+			part, divided = len(b), true
+		}
 	}
 	if enc.frame = b; len(b) > maxBatchBytes {
 		return fmt.Errorf("a batch of %d bytes is over the limit of %d", len(b), maxBatchBytes)
@@ -124,7 +129,7 @@ func likelyBytes(batch backend.Batch) int {
 	bytes := 2 * disk.PageBytes
 	for i := range batch.Updates {
 		u := &batch.Updates[i]
-		if bytes += maxRecordOverhead; u.State != nil {
+		if bytes += 2 * maxRecordOverhead; u.State != nil {
 			bytes += usualStateBytes
 		}
 		for j := range u.Entries {
@@ -144,6 +149,11 @@ func (x *index) replayBatch(body []byte, end position) (err error) {
 func readBatch(body []byte, end position, each func(*change) error) (sequence uint64, _ error) {
 	r := field.NewReader(body)
 	sequence = r.Uint()
+	return sequence, readChanges(r, end, each)
+}
+
+// readChanges is readBatch for what follows the sequence.
+func readChanges(r field.Reader, end position, each func(*change) error) error {
 	var spots []spot
 	for r.Len() > 0 {
 		c, entries := readHead(&r, minRecordBytes)
@@ -156,7 +166,7 @@ func readBatch(body []byte, end position, each func(*change) error) (sequence ui
 				c.first = e.Index
 			}
 			if err != nil || e.Index != c.first+uint64(i) {
-				return 0, field.ErrMalformed
+				return field.ErrMalformed
 			}
 			r = field.NewReader(rest)
 			spots = append(spots, spot{end.segment, end.offset - uint32(before), uint32(before - len(rest))})
@@ -165,10 +175,10 @@ func readBatch(body []byte, end position, each func(*change) error) (sequence ui
 			break
 		}
 		if err := each(&c); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return sequence, r.Err()
+	return r.Err()
 }
 
 // replay applies a change from the disk, unless reading it failed or it does not fit.

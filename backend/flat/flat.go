@@ -139,6 +139,9 @@ func (in *instance) Close() error {
 	in.writer.Lock()
 	defer in.writer.Unlock()
 	in.writer.failure = errClosed
+	if f := in.writer.attested; f != nil {
+		in.writer.attested, _ = nil, f.Close() // each write was synced
+	}
 
 	in.mu.Lock()
 	segments, spare := in.segments, in.spare

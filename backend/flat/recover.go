@@ -168,7 +168,7 @@ func (in *instance) checkTail(s *segment, walk frames) error {
 			return damaged("the log breaks off at byte %d of %s, yet goes on in %s", walk.offset, s.path, later.path)
 		}
 	}
-	return nil
+	return in.checkAttested(position{s.id, walk.offset})
 }
 
 func (in *instance) logsAfter(id uint32) []*segment {

@@ -8,9 +8,10 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/blobdir"
 	"github.com/afloat-raft/afloat/backend/internal/salvage"
+	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// salvage reads the checkpoints up to the first that is damaged, and then every whole frame of the log after them, whatever lies between.
+// salvage reads the checkpoints up to the first that is damaged, and then every whole frame of the log after them, and every sound part of the others.
 // A frame's checksums name its instance, file and offset, so one that passes them is genuine wherever it is found.
 func (t tuning) salvage(o backend.Options) (backend.Remains, error) {
 	in := t.newInstance(salvage.Options(o))
@@ -61,32 +62,42 @@ func (in *instance) collectFrames(found *salvage.Index[spot], s *segment, offset
 	if err := s.readAt(s.file, walk.rest, offset); err != nil {
 		return 0, err
 	}
+	collect := func(c *change) error {
+		if c.erase {
+			found.Erase(c.group)
+		}
+		if c.cut != 0 {
+			found.Cut(c.group, c.cut)
+		}
+		if c.state != nil {
+			found.SetState(c.state)
+		}
+		for i, at := range c.spots {
+			found.Add(c.group, c.first+uint64(i), at)
+		}
+		return nil
+	}
 	for next == 0 {
 		f, whole := walk.next()
 		if len(f.body) == 0 {
 			if !whole && in.mendFrame(s, walk) {
 				continue
 			}
-			if found.Gap(); !walk.skipToHeader() {
+			lost := walk
+			more := walk.skipToHeader()
+			if more {
+				lost.rest = lost.rest[:walk.offset-lost.offset]
+			}
+			s.salt.soundParts(lost.rest, lost.offset, func(changes []byte, end uint32) {
+				found.Gap()
+				_ = readChanges(field.NewReader(changes), position{s.id, end}, collect) // a gap follows anyway
+			})
+			if found.Gap(); !more {
 				break
 			}
 			continue
 		}
-		_, err := readBatch(f.body, position{s.id, walk.offset}, func(c *change) error {
-			if c.erase {
-				found.Erase(c.group)
-			}
-			if c.cut != 0 {
-				found.Cut(c.group, c.cut)
-			}
-			if c.state != nil {
-				found.SetState(c.state)
-			}
-			for i, at := range c.spots {
-				found.Add(c.group, c.first+uint64(i), at)
-			}
-			return nil
-		})
+		_, err := readBatch(f.body, position{s.id, walk.offset}, collect)
 		if next = f.next; err != nil {
 			found.Gap()
 		}

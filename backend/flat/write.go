@@ -30,6 +30,8 @@ type writer struct {
 	// unsynced is the segment with frames that are not durable, if any. Just
 	// after a rotation it is not the active one.
 	unsynced *segment
+	// attested is the file SYNCED, once Attest has opened it.
+	attested disk.File
 
 	encoder
 	pending map[backend.GroupID]bounds // as the changes checked so far leave them

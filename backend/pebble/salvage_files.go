@@ -75,6 +75,8 @@ func (view *tablesOnly) List(dir string) ([]disk.Info, error) {
 type commit struct {
 	number uint64
 	batch  []byte
+	// next is the sound front of the record that follows, if that is damaged.
+	next []byte
 }
 
 // appendCommits appends the commits of one log, wherever in it they lie.
@@ -90,7 +92,7 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 		log[m.offset] = m.value
 	}
 	var record []byte // nil unless its first chunk was read
-	believed, searched := len(commits), false
+	earlier, believed, searched := len(commits), len(commits), false
 	for at := 0; at < len(log); {
 		nextBlock := at - at%logBlockBytes + logBlockBytes
 		rest := log[at:min(nextBlock, len(log))]
@@ -98,6 +100,9 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 			if at++; len(rest) < longHeaderBytes { // padding
 				at = nextBlock
 			} else {
+				if !searched && len(commits) > earlier && record != nil {
+					commits[len(commits)-1].next = slices.Grow(record, binary.MaxVarintLen32) // Pebble's reader may look that far past the end
+				}
 				commits, record, searched = commits[:believed], nil, true
 			}
 			continue
@@ -113,7 +118,7 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 			continue
 		}
 		if n := commitNumber(record); n != 0 {
-			commits = append(commits, commit{n, record})
+			commits = append(commits, commit{number: n, batch: record})
 		} else if instance, _, ok := decodeWitness(record[max(0, len(record)-witnessBytes):]); ok && instance == v.options.Instance {
 			searched = false
 		}
@@ -144,10 +149,28 @@ func commitNumber(record []byte) (number uint64) {
 	}
 }
 
-// replay reads back what stage has written.
+// upToLastEntry returns the front of a record up to its last whole entry, so that no group is left between its erasure and its state.
+func upToLastEntry(front []byte) (whole []byte) {
+	defer func() { _ = recover() }() // see commitNumber
+	for r := batchrepr.Read(front); ; {
+		kind, k, _, ok, err := r.Next()
+		if err != nil || !ok {
+			return whole
+		} else if kind == pebble.InternalKeyKindSet && len(k) > 0 && k[0] == entryPrefix {
+			whole = front[:len(front)-len(r)]
+		}
+	}
+}
+
 func (c commit) replay(found *salvage.Index[[]byte]) {
-	for r := batchrepr.Read(c.batch); ; {
-		kind, k, value, ok, _ := r.Next() // commitNumber has met any error
+	replayRecord(c.batch, found)
+	replayRecord(upToLastEntry(c.next), found)
+}
+
+// replayRecord reads back what stage has written.
+func replayRecord(record []byte, found *salvage.Index[[]byte]) {
+	for r := batchrepr.Read(record); ; {
+		kind, k, value, ok, _ := r.Next() // the first reading has met any error
 		if !ok {
 			return
 		} else if kind == pebble.InternalKeyKindLogData || len(k) < len(stateKey(0)) {

@@ -8,7 +8,7 @@
 // calls [Claim] before it opens the engine, [Folder.Recovered] with the count
 // that the engine came back with, and [Folder.Raise] after each sync.
 //
-// SYNCED is written after each sync, but is not itself synced until the close.
+// SYNCED is written after each sync, but is not itself synced until the close or [Folder.Attest].
 // It is therefore never ahead of the truth, exact unless power was lost, and
 // costs no wait for the disk. The bytes are described in docs/formats/pebble.md.
 package syncguard
@@ -169,6 +169,9 @@ func (f *Folder) Raise(commits uint64) error {
 	f.synced = commits
 	return f.write()
 }
+
+// Attest makes the last Raise durable, for a [backend.Attester].
+func (f *Folder) Attest() error { return f.file.Sync() }
 
 func (f *Folder) write() error {
 	if f.file == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -71,20 +72,36 @@ func onStorage(name, short string, work storageWork) *cobra.Command {
 }
 
 func migrateCommand() *cobra.Command {
+	var cmd *cobra.Command
 	var to, into string
-	cmd := onStorage("migrate", "Mirror a host's store onto another backend, verify it, and switch",
+	var yes bool
+	cmd = onStorage("migrate", "Mirror a host's store onto another backend, verify it, and switch",
 		func(c *fleet.Client, ctx context.Context, id afloat.HostID, progress func(afloat.StorageStatus)) error {
+			report, err := c.Report(ctx, id)
+			if err != nil {
+				return err
+			}
+			// Every release has flat, so a host on that needs no way back. Nor is a mirror one that is yet to be switched to.
+			s := report.Storage
+			wayBack := s.Authority != "flat" && (s.Mirror == "flat" || s.Mirror != "" && s.Mirror != s.Target)
+			if wayBack && !yes && !slices.Contains([]string{s.Authority, s.Mirror, s.Target}, to) && slices.Contains(report.Backends, to) {
+				if err := confirmDeletion(ctx, cmd, id, s.Mirror); err != nil {
+					return err
+				}
+			}
 			return c.Migrate(ctx, id, to, into, progress)
 		})
 	cmd.Long = `The former backend stays as the mirror, so migrating to it again is quick: that
 is the way back. A store has one mirror, so a migration to a third backend, or
-into another folder, deletes the present one first.
+into another folder, deletes the present one first. It asks before a third
+backend takes the place of the way back.
 
 The host goes on by itself if this command is interrupted.`
 	cmd.Use += " --to BACKEND"
 	cmd.Example += " --to pebble"
 	cmd.Flags().StringVar(&to, "to", "", "the `backend`: pebble, bolt or flat")
 	cmd.Flags().StringVar(&into, "into", "", "put the new backend under this `folder` on the host, such as another disk (default: inside the store)")
+	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	require(cmd, "to")
 	suggest(cmd, "to", "pebble", "bolt", "flat")
 	return cmd
@@ -100,10 +117,7 @@ func dropCommand() *cobra.Command {
 				return err
 			}
 			if mirror := report.Storage.Mirror; mirror != "" && !yes {
-				// On standard error, so that --json prints only JSON.
-				err := operator{Client: c, cmd: cmd, out: cmd.ErrOrStderr()}.confirm(ctx, fmt.Sprintf(
-					"Without its mirror, host %d's way back to %s is a whole new copy of its store. Delete the mirror?", id, mirror))
-				if err != nil {
+				if err := confirmDeletion(ctx, cmd, id, mirror); err != nil {
 					return err
 				}
 			}
@@ -111,4 +125,10 @@ func dropCommand() *cobra.Command {
 		})
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	return cmd
+}
+
+// confirmDeletion asks on standard error, so that --json prints only JSON.
+func confirmDeletion(ctx context.Context, cmd *cobra.Command, id afloat.HostID, mirror string) error {
+	return operator{cmd: cmd, out: cmd.ErrOrStderr()}.confirm(ctx, fmt.Sprintf(
+		"Without its mirror, host %d's way back to %s is a whole new copy of its store. Delete the mirror?", id, mirror))
 }

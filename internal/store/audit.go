@@ -17,6 +17,9 @@ type Verification = status.StoreVerification
 // checksum, and compares with it whatever the mirror should have the same of.
 func VerifyOffline(o Options) (v Verification, err error) {
 	err = view(o, func(s *Store) error {
+		if err := s.checkLogEnd(s.authority.Sequence()); err != nil {
+			return err
+		}
 		var a audit
 		r := s.current()
 		if _, linked := o.driver(r.mirror.backend); linked && r.mirror.created {
@@ -49,11 +52,7 @@ func (s *Store) checkLaggingMirror() error {
 	} else if len(readable.losses) > 0 {
 		return mismatch("not all that it holds can be read: " + readable.describeLosses())
 	}
-	var found *mark // A tool that cannot see the mark has only less evidence.
-	if s.openRuntime(false) == nil {
-		found, _ = s.readMark()
-	}
-	r, sequence := s.current(), s.follower.Sequence()
+	found, r, sequence := s.peekAtMark(), s.current(), s.follower.Sequence()
 	if judge(found, r, s.authority.Sequence()) == reached && found.mirrored == r.pair() && s.witnessStands() && sequence != 0 && sequence < found.sequence {
 		return mismatch(fmt.Sprintf("it was given the batches up to %d, and has lost those after %d", found.sequence, sequence))
 	}

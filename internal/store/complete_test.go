@@ -342,7 +342,7 @@ func TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne(t *testing.T) {
 	r.run()
 	outcome := make(chan error)
 	go func() {
-		outcome <- r.checkAndAmend(&order{to: "flat"}, func(r *record) error { r.paused = false; return nil })
+		outcome <- r.checkAndAmend(&order{to: "flat"}, r.commands, func(r *record) error { r.paused = false; return nil })
 	}()
 	<-reading
 	r.must(r.Pause())

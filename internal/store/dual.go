@@ -15,13 +15,13 @@ import (
 // compared (readback.go), and the mark says so before anything is acknowledged. So after a crash of the
 // process, the mark and the mirror's sync number show whether the mirror is complete.
 //
-// A mirror that fails, keeps the writer waiting or lacks a snapshot is detached. It
-// catches up as a new one does (reconcile.go), and is attached again.
+// A mirror that fails, keeps the writer waiting or lacks a snapshot is detached. It catches up as a new one
+// does (reconcile.go), and is attached again. The writer does more to keep the way back attached: see way_back.go.
 
 const (
-	// The writer waits for the way back for at most wayBackPatience at a stretch, and for
-	// a new mirror that is about to be switched to for at most firstPatience. In the long run it waits for half of its time at most.
-	wayBackPatience = 250 * time.Millisecond
+	// The writer waits for a mirror that no earlier release needs for at most mirrorPatience at a stretch, and for a new one
+	// that is about to be switched to for at most firstPatience. In the long run it waits for those for half of its time at most.
+	mirrorPatience = 250 * time.Millisecond
 	// unfeltWait is the part of each wait that does not count.
 	unfeltWait = time.Millisecond
 )
@@ -45,21 +45,25 @@ type attachment struct {
 	// the ledger's. ended says why the writer has ended the spell. They are under Store.mu.
 	unsettled int
 	ended     error
+	// leaving says that the mirror is about to be reopened, and witnessTried that bearWitness has run. They are under Store.mu.
+	leaving, witnessTried bool
 }
 
 // delivery is a batch on its way to an attached mirror.
 type delivery struct {
 	to   *attachment
 	done chan error
+	// alone says that no other host need have the batch: see attest.go.
+	alone bool
 }
 
 // deliver starts to give a batch to the mirror. It returns nil unless one is attached, and can take it.
-func (s *Store) deliver(batch backend.Batch) *delivery {
+func (s *Store) deliver(batch backend.Batch, alone bool) *delivery {
 	s.mu.Lock()
 	d, running := s.prepareDelivery(batch), s.running
 	var records map[backend.GroupID]extent
 	if d != nil {
-		records = recordsAfter(batch.Updates, s.ledger.extentOf)
+		d.alone, records = alone, recordsAfter(batch.Updates, s.ledger.extentOf)
 	}
 	s.mu.Unlock()
 	switch {
@@ -98,6 +102,9 @@ func (s *Store) putDelivery(d *delivery, batch backend.Batch, records map[backen
 	mirror.writing.Lock()
 	defer mirror.writing.Unlock()
 	err := mirror.put(batch, portionsOf(batch.Updates, records))
+	if err == nil && d.alone && s.witness.syncing.Load() == mirror {
+		err = spoiling(mirror.attest())
+	}
 	if err != nil {
 		_ = s.mark.vouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next
 	}
@@ -125,6 +132,9 @@ func (d *delivery) outcome(syncTime time.Duration) error {
 	case err := <-d.done:
 		return err
 	default:
+	}
+	if d.to.mirror.store.current().needsWayBack() {
+		return d.awaitWayBack(syncTime)
 	}
 	a, began, unfelt := d.to, time.Now(), unfeltWait+d.to.witnessSyncs()*syncTime
 	a.credit = min(a.credit+min(began.Sub(a.waitedUntil), a.patience), a.patience)
@@ -169,7 +179,12 @@ func (i *instance) syncLazily() error {
 // shouldAttach reports whether the mirror is detached, and would be complete if it were given what it lacks.
 // All that it was found with must have been compared by then, and so must every snapshot that was copied.
 func (m *mirror) shouldAttach() bool {
-	if m.attachment != nil || m.mustReopen || m.s.options.Now() < m.attachAt {
+	switch {
+	case m.attachment != nil || m.mustReopen:
+		return false
+	case m.isAwaited(): // it has missed nothing, so that was done before
+		return true
+	case m.s.options.Now() < m.attachAt:
 		return false
 	}
 	for _, c := range m.shadows {
@@ -181,7 +196,10 @@ func (m *mirror) shouldAttach() bool {
 }
 
 // tryAttach holds the writer while the mirror is given the little that it lacks.
+// If the writes keep outrunning a way back, they wait until it has caught up.
 func (m *mirror) tryAttach() error {
+	m.s.setOutrun(m.attachTries >= patientTries && m.s.current().needsWayBack())
+	defer m.s.setOutrun(false)
 	err := m.whileHeld(doubled(firstPatience, lastPatience, m.attachTries), func(h *hold) error {
 		if !m.shouldAttach() { // a snapshot came just before the hold
 			return nil
@@ -241,10 +259,10 @@ func (m *mirror) beginDualWriting() {
 	s, r := m.s, m.s.current()
 	a := &attachment{mirror: m.instance, pair: m.pair(), mayHaveWitness: m.mayHaveWitness(), patience: firstPatience}
 	if r.wayBack || !r.pending {
-		a.patience = wayBackPatience
+		a.patience = mirrorPatience
 	}
 	m.attachment, s.attached, s.ledger.attachment = a, a, a
-	m.attachedAt = s.options.Now()
+	m.attachedAt, m.witnessAt, s.completePair = s.options.Now(), 0, a.pair
 	m.pace(disk.PaceNothing)
 }
 
@@ -252,7 +270,7 @@ func (m *mirror) beginDualWriting() {
 func (m *mirror) detach() {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
-	m.s.attached = nil
+	m.s.attached, m.s.completePair = nil, 0
 }
 
 // noteDetached follows a spell of dual-writing, once nothing of it is under way.
@@ -268,10 +286,6 @@ func (m *mirror) noteDetached(why error) {
 	}
 	if errors.Is(why, errSlow) {
 		m.putOffAttaching()
-		// The writer allows only for syncs as slow as its own. A mirror without a witness is worth more than one that is detached again and again.
-		if r := m.s.current(); r.mirror.parent != r.authority.parent && m.s.witness.written.Swap(false) {
-			m.witnessAt = m.s.options.Now() + slowWitnessRetry
-		}
 	}
 }
 
@@ -290,6 +304,7 @@ func (m *mirror) putOffAttaching() {
 func (m *mirror) resume(sequence, boot uint64) error {
 	s, r := m.s, m.s.current()
 	if !s.isOlder(r.mirror, r.authority) || r.paused || r.mismatch != "" || r.mirror.parent != "" && r.mirror.parent != r.authority.parent {
+		s.completePair, m.completeUpTo = r.pair(), sequence // the writer waits for the mirror's own goroutine instead
 		return nil
 	}
 	err := m.beginSession(r.mirror, sequence)

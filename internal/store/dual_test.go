@@ -260,12 +260,12 @@ func (r *rig) wantCompleteWayBack() {
 }
 
 // The hooks that delay a mirror leave the authority alone: it is flat only until the switch, when they are off.
-func TestAMirrorThatIsSlowOrHangsIsDetachedWhileWritesGoOnAndIsAttachedAgain(t *testing.T) {
+func TestAWayBackThatHangsIsDetachedWhileWritesGoOnAndIsAttachedAgain(t *testing.T) {
 	t.Parallel()
 	for _, tc := range []struct {
 		call  string
 		delay time.Duration
-	}{{"Apply", wayBackPatience / 5}, {"Apply", time.Hour}, {"Entries", time.Hour}, {"Sync", time.Hour}} {
+	}{{"Apply", time.Hour}, {"Entries", time.Hour}, {"Sync", time.Hour}} {
 		t.Run(fmt.Sprint(tc.call, " takes ", tc.delay), func(t *testing.T) {
 			t.Parallel()
 			var slow atomic.Bool

@@ -135,3 +135,15 @@ func TestABatchThatChangesOneGroupSeveralTimesIsCompleteAfterAKillAtAnyStep(t *t
 		}
 	})
 }
+
+func TestADroppedMirrorLeavesNoNotesInTheRuntimeFolder(t *testing.T) {
+	r := dualWriting(t, 1, true)
+	r.churn(4)
+	r.must(r.DropMirror())
+	r.idle()
+	for sequence := range uint64(2) {
+		if _, left := files(t, r.runtime, "/run")["/run/"+lastBatchName(1, r.current().id, sequence)]; left {
+			t.Fatalf("note %d is left", sequence)
+		}
+	}
+}

@@ -39,6 +39,28 @@ func (s *Store) admitOffline() error {
 	return fmt.Errorf("%w that is complete: the host has never finished starting", ErrNotStore)
 }
 
+// peekAtMark returns nil if the tool cannot see the mark, and so has only less evidence.
+func (s *Store) peekAtMark() (found *mark) {
+	if s.runtime != nil || s.openRuntime(false) == nil {
+		found, _ = s.readMark()
+	}
+	return found
+}
+
+// checkLogEnd fails if the authority has opened without batches that STORE, or the mark of its last run, shows to have been saved.
+func (s *Store) checkLogEnd(sequence uint64) error {
+	r := s.current()
+	saved := r.sequence
+	if found := s.peekAtMark(); found != nil && found.boot == r.boot {
+		saved = max(saved, found.sequence)
+	}
+	if sequence >= saved || r.justTakenUp() { // a stale take-up is known to lack some
+		return nil
+	}
+	return fmt.Errorf("%w: %d batches were saved, and %s has only %d; its log has lost its end, or this is an old copy of the store",
+		backend.ErrDamaged, saved, r.authority.backend, sequence)
+}
+
 // Inspect describes a stopped store and the replicas in its authority.
 func Inspect(o Options) (report Report, err error) {
 	err = view(o, func(s *Store) error {
@@ -93,8 +115,10 @@ func (s *Store) export(p place, w io.Writer) error {
 		backend.Source
 		io.Closer
 	}
-	from, _, refusal := s.openInstance(p, readOnly)
-	if refusal != nil {
+	opened, _, refusal := s.openInstance(p, readOnly)
+	if from = opened; refusal == nil && p == s.current().authority {
+		refusal = s.checkLogEnd(opened.Sequence())
+	} else if refusal != nil {
 		var err error
 		if !unreadable(refusal) {
 			return refusal

@@ -3,13 +3,14 @@ package store
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
 // A command that gives up the mirror goes into STORE only once the authority has been found complete. Until then the file ORDERED
-// has it, so that it outlasts a restart. The file counts only for the start after the one that wrote it, since an earlier build ignores it.
+// has it, so that it outlasts a restart. It names the boot, so it lapses with any start of an earlier build, which ignores it.
 
 const orderedName, orderedMagic = "ORDERED", "AFLOATD1"
 
@@ -19,15 +20,23 @@ type order struct{ to, dir string }
 func (s *Store) orderedPath() string { return filepath.Join(s.options.Dir, orderedName) }
 
 // saveOrder does nothing without Run, since the command then does the check itself, at once.
-func (s *Store) saveOrder(o *order) error {
+func (s *Store) saveOrder(o *order, commands uint64) error {
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
-	if err := s.Err(); err != nil || !s.isRunning() {
+	if err := s.Err(); err != nil || !s.isRunning() || s.commands != commands {
 		return err
 	}
-	r := s.current()
-	b := field.AppendUint(field.AppendUint([]byte(orderedMagic), r.boot), r.mirror.instance)
 	s.ordered.Store(o)
+	return s.carryOrder(s.current().boot)
+}
+
+// carryOrder writes the order, if there is one, for STORE's boot and for another. A start calls it before STORE names its own.
+func (s *Store) carryOrder(nextBoot uint64) error {
+	o, r := s.ordered.Load(), s.current()
+	if o == nil {
+		return nil
+	}
+	b := field.AppendUint(field.AppendUint(field.AppendUint([]byte(orderedMagic), r.boot), nextBoot), r.mirror.instance)
 	return disk.ReplaceFile(s.fs, s.orderedPath(), seal(field.AppendBytes(field.AppendBytes(b, o.to), o.dir)))
 }
 
@@ -45,21 +54,25 @@ func (s *Store) forgetOrder(o *order) error {
 func (s *Store) recallOrder() {
 	b, _ := disk.ReadFile(s.fs, s.orderedPath())
 	body, err := unseal(b, orderedMagic)
-	if in, r := field.NewReader(body), s.current(); err == nil && in.Uint() == r.boot && in.Uint() == r.mirror.instance {
+	if in, r := field.NewReader(body), s.current(); err == nil && slices.Contains([]uint64{in.Uint(), in.Uint()}, r.boot) && in.Uint() == r.mirror.instance {
 		s.ordered.Store(&order{to: string(in.Bytes()), dir: string(in.Bytes())})
 	}
 }
 
 func (s *Store) resumeOrder() {
 	var err error
-	switch o := s.ordered.Load(); {
+	o := s.ordered.Load()
+	switch {
 	case o == nil:
 	case o.to == "":
-		err = errors.Join(s.DropMirror(), s.forgetOrder(o))
+		err = s.DropMirror()
 	default:
-		err = errors.Join(s.Migrate(o.to, o.dir), s.forgetOrder(o))
+		err = s.Migrate(o.to, o.dir)
 	}
-	if err != nil && !errors.Is(err, ErrClosed) {
+	if errors.Is(err, ErrClosed) {
+		return
+	}
+	if err = errors.Join(err, s.forgetOrder(o)); err != nil {
 		s.log.Error("a command from before the restart has failed", "err", err)
 	}
 }

@@ -170,6 +170,9 @@ func (m *mirror) work(pending bool) (effort, error) {
 	if err := m.apply(); err != nil {
 		return did, err
 	}
+	if moved && m.isAwaited() { // all else can wait
+		return laboured, nil
+	}
 	if len(m.retired) > 0 || m.s.options.Now() >= m.syncAt {
 		if err := m.sync(); err != nil {
 			return did, err
@@ -276,7 +279,7 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 		return true, err
 	}
 	if m.mustReopen {
-		m.detach()
+		m.detachToReopen()
 		m.enter(reopening)
 		return true, nil
 	}

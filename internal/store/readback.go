@@ -194,6 +194,18 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	}
 }
 
+// removeLastBatchNotes follows the deletion of the mirror. A note that stays misleads nobody.
+func (s *Store) removeLastBatchNotes() {
+	f := &s.lastBatch
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _ = f.close(); s.runtime != nil {
+		for sequence := range uint64(len(f.files)) {
+			_ = s.runtime.remove(lastBatchName(s.options.Host, s.current().id, sequence))
+		}
+	}
+}
+
 // comparedUpTo reports whether a mirror has all up to the mark's sync number, and has stored its last batch rightly.
 func (s *Store) comparedUpTo(mirror backend.Backend, marked uint64) bool {
 	sequence := mirror.Sequence()

@@ -263,7 +263,7 @@ func TestASalvageNamesEveryGroupThatItLeavesOut(t *testing.T) {
 			c, log := newChronicle(t, 1, driver), &bytes.Buffer{}
 			var creations []backend.Update
 			for g := range backend.GroupID(groups) {
-				creations = append(creations, c.create(1+g, 1, 60))
+				creations = append(creations, c.create(1+g, 0, 0))
 			}
 			c.write(creations...)
 			for g := range backend.GroupID(groups) {

@@ -23,6 +23,8 @@ const (
 	lasting = 20 * time.Second
 	// foresight is how long before the log would fill the disk, at its present rate, the pressure begins to rise.
 	foresight = time.Minute
+	// brakingTime is about how long the files go on growing once writes are refused.
+	brakingTime = 2 * time.Second
 )
 
 // Space says how much room the authority's disk has.
@@ -275,11 +277,14 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	}
 	// The mirror may have the only sound copy of what the authority cannot read, so it stays until that is replaced.
 	expendable := s.knownFault() == nil
-	if beside && expendable { // its room is there to be had, and will be before the reserve runs out
-		writesNeed -= s.progress.mirrorBytes
-	}
 	// No more writes are refused while what was given up is still being deleted.
 	relief := dropping || dead && room > 0 && !first
+	switch {
+	case beside && r.needsWayBack() && (s.blobs.writers > 0 || dead): // writes that outrun the snapshots must not cost the way back
+		writesNeed, relief = writesNeed+growth/int64(foresight/brakingTime), dropping
+	case beside && expendable: // its room is there to be had, and will be before the reserve runs out
+		writesNeed -= s.progress.mirrorBytes
+	}
 
 	next := Space{Pressure: min(max(1-float64(room-mirrorNeeds)/float64(comfort), 0), 1)}
 	next.Exhausted = forEntries <= 0 || s.starved.Load()
@@ -379,6 +384,9 @@ func (s *Store) remakeMirror() {
 		s.log.Warn("could not make the mirror again; will try later", "err", err)
 	}
 }
+
+// mirrorLacksRoom reports whether a write to the mirror has just found no space. It needs mu.
+func (s *Store) mirrorLacksRoom() bool { return s.options.Now() < s.space.refusedUntil }
 
 // mirrorMayWait notes that a mirror's write has found no space, and reports whether that mirror is
 // still wanted. If so the write waits, and the writer detaches the mirror as it would any slow one.

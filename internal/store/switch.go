@@ -59,6 +59,8 @@ type hold struct {
 	// After that there is no giving up.
 	replacing *record
 	ended     chan struct{}
+	// steps counts the mirror's steps under it.
+	steps int
 }
 
 var errGaveUp = errors.New("the writer would wait no longer")
@@ -74,7 +76,9 @@ func (s *Store) awaitSwitch() {
 	case <-h.ended:
 	case <-time.After(h.patience):
 	}
-	s.mu.Lock()
+	if s.mu.Lock(); s.wayBackOutrun {
+		s.awaitCatchingUp(h)
+	}
 	for s.hold != nil && s.hold.replacing != nil {
 		s.settled.Wait()
 	}
@@ -210,6 +214,14 @@ func (s *Store) holds(h *hold) bool {
 	return s.hold == h
 }
 
+// goesOn is holds, and also tells the writer that the mirror is at work.
+func (s *Store) goesOn(h *hold) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.steps++
+	return s.hold == h
+}
+
 // finishPhase does the whole of a phase under a hold, or before there is a writer. It leaves its last batch unapplied.
 func (m *mirror) finishPhase(h *hold, p phase, some func(*shadow, extent) (bool, error)) error {
 	for m.enter(p); len(m.todo) > 0; {
@@ -218,7 +230,7 @@ func (m *mirror) finishPhase(h *hold, p phase, some func(*shadow, extent) (bool,
 		}
 		if m.spent, m.stride = 0, m.stepBytes(); h == nil {
 			m.stride = math.MaxInt32 // a start has one batch to make up for, and does so in one
-		} else if !m.s.holds(h) {
+		} else if !m.s.goesOn(h) {
 			return errGaveUp
 		}
 		if p == verifying {

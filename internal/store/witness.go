@@ -30,8 +30,6 @@ const (
 	witnessMagic = "AFLOATW1"
 	// witnessRetry is how long a mirror goes without a witness after one could not be written.
 	witnessRetry = 5 * time.Second
-	// slowWitnessRetry is how long it does after its own disk has proved too slow for a sync of each batch.
-	slowWitnessRetry = time.Hour
 	// witnessed takes the place of the mark's sync number, where it is the witness that vouches for the mirror.
 	witnessed = everything - 1
 )
@@ -109,6 +107,12 @@ func (a *attachment) witnessSyncs() time.Duration {
 func (m *mirror) bearWitness(nextBoot uint64) error {
 	s, w, r := m.s, &m.s.witness, m.s.current()
 	w.written.Store(false)
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		m.attachment.witnessTried = true
+		signal(s.wayBackWake)
+	}()
 	m.writing.Lock()
 	s.mu.Lock()
 	failure := m.fault // then its last batch may be wrong, and the note of that must stay

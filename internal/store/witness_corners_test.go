@@ -104,7 +104,7 @@ func TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk(t *testing.T) {
 	r.write(r.extend(1, 1, 10))
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpSync {
-			time.Sleep(wayBackPatience / 2)
+			time.Sleep(mirrorPatience / 2)
 		}
 		return nil
 	})

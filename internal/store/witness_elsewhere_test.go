@@ -2,10 +2,8 @@ package store
 
 import (
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/afloat-raft/afloat/disk"
 )
@@ -79,30 +77,6 @@ func TestAWitnessDoesNotVouchForAMirrorWhoseVolumeWasPutBack(t *testing.T) {
 	r.reboot()
 	r.putVolumeBack(old, "/data")
 	r.wantErr(Rollback(r.oldRelease(), "flat"), ErrStale)
-}
-
-func TestAMirrorOnADiskWithSlowSyncsDoesWithoutAWitnessAndStaysAttached(t *testing.T) {
-	t.Parallel()
-	r, mirror := switchedToSecond(t)
-	var slow atomic.Bool
-	mirror.before = func(call string) error {
-		if call == "Sync" && slow.Load() {
-			time.Sleep(wayBackPatience / 5)
-		}
-		return nil
-	}
-	r.run()
-	slow.Store(true)
-	r.workUntil("a detachment", func() bool {
-		r.write(r.extend(1, 1, 10))
-		return r.Status().MirrorDetaches > 0
-	})
-	r.awaitAttached()
-	r.pass(time.Minute)
-	r.mirrorStep()
-	if r.mirrorStep(); !r.Status().MirrorUnsynced {
-		t.Fatalf("it is synced for each batch again: %+v", r.Status())
-	}
 }
 
 func TestTheWitnessBesideADroppedBackendIsDeleted(t *testing.T) {

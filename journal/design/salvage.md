@@ -22,7 +22,7 @@ That last rule also costs a group that was only writing a snapshot. The sweeps u
 With one group to a batch and 20 groups, each sector of the log in turn: 18.1 groups whole on average on flat (80 sectors) and 18.8 on Pebble (141), and never a loss in a group that had nothing in the sector.
 With sectors and whole files of every kind harmed, 3.2 to 4.8 of 6 groups were whole. A busy host has many groups in a batch, so a sector costs more there.
 On real processes, a host with 64 groups at 45,000 writes a second of 1,000 bytes lost one page of Pebble's log: 59 groups lost their newest entries, since one batch had them all. Its start, with 400 MiB of log, took 16 s on a busy machine, and the export 3 s.
-To keep the front of a damaged batch was rejected: in flat its entries have checksums, but the group's number before them has none. In Pebble the chunks before the damage could be kept; that was not built.
+To keep the front of a damaged batch was rejected: in flat its entries have checksums, but the group's number before them has none. In Pebble the chunks before the damage could be kept; that was not built. [Both came later](../bugs/storage/storage-53-a-salvage-dropped-sound-entries.md).
 
 ## What standing
 

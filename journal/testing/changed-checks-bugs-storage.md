@@ -5,3 +5,8 @@
 | `TestASharedSnapshotIsReadByVerifyButByNoSwitch` | It is now `TestASharedSnapshotIsReadOnceByEachSwitchAndByVerify`. Each switch must read the whole snapshot, and less than a chunk more. It had to read less than a chunk. | It demanded the bug [storage-47](../bugs/storage/storage-47-shared-snapshots-at-a-switch.md). |
 | `TestALostManifestCostsNoGroupItsEntries` | It is unchanged, and no longer expected to fail. | storage-38 is mended. |
 | the planted bug `switch-reopens-from-the-cache` | It has a new line of context. | The code beside it has changed. |
+| `TestAMirrorThatIsSlowOrHangsIsDetachedWhileWritesGoOnAndIsAttachedAgain` | Its three hangs are now `TestAWayBackThatHangsIsDetached…`. Its slow case runs on a mirror that no release needs, in `TestASlowMirrorThatNoReleaseNeeds…`. | It demanded the bug [storage-54](../bugs/storage/storage-54-load-cost-the-way-back.md). |
+| `TestAMirrorOnADiskWithSlowSyncsDoesWithoutAWitnessAndStaysAttached` | `TestASlowWayBackHasEveryWriteThatIsAcknowledged` replaces it, and demands a rollback after a power loss. | Likewise. |
+| `TestASalvageNamesEveryGroupThatItLeavesOut` | Its damaged batch has only the states, and no entries. The demands are the same. | With entries, flat now salvages 32 of its 40 groups. |
+| `TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne` | It passes a new argument. | The function has one. |
+| the rig's stage `failed-sync` | Its migrations have `--yes`. | One to a third backend now asks. |

@@ -84,6 +84,7 @@ func TestAMigrationCanBePausedResumedAndAborted(t *testing.T) {
 	r.eventually("the store switches by itself", func() bool { return r.storage(3).Authority == "pebble" })
 	r.says("Its mirror on flat", "storage abort", "--host", 3) // the way back is kept
 
+	r.refuses("a whole new copy", newProgram, r.operatorArgs("storage migrate", "--host", 3, "--to", "bolt")...)
 	r.refuses("a whole new copy", newProgram, r.operatorArgs("storage drop", "--host", 3)...)
 	r.says("has no mirror", "storage drop", "--host", 3, "--yes")
 

@@ -127,7 +127,7 @@ func failedSync(r *run) {
 		h := hosts[0]
 		h.mayDie = true
 		if r.status().of(h).Storage.Authority != backend {
-			r.insist(pRunAgain, "storage migrate --host %d --to %s", h.id, backend)
+			r.insist(pRunAgain, "storage migrate --host %d --to %s --yes", h.id, backend)
 		}
 		r.mark(fmt.Sprintf("hosts %v cut off", hosts[1:3]), pTwoSilent, pFailedSync)
 		r.cutOff(hosts[1:3]...)

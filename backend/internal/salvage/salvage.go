@@ -29,6 +29,15 @@ type group[Place any] struct {
 	state     *backend.State // nil until one is read
 	stateGaps int
 	runs      []run[Place] // by index, and they do not overlap
+	// foundUpTo is the last entry that was dropped for being in doubt, so that the loss can be named.
+	foundUpTo uint64
+}
+
+func (g *group[Place]) last() uint64 {
+	if n := len(g.runs); n > 0 {
+		return g.runs[n-1].end() - 1
+	}
+	return 0
 }
 
 // run is some consecutive entries that were stored with no gap between them.
@@ -104,7 +113,8 @@ func (x *Index[Place]) Remains(blobs *blobdir.Dir, read Reader[Place], release f
 	}
 	for _, blob := range stored {
 		// A recovered history arrives as a snapshot. If a gap has taken that snapshot's state, the entries after the gap are not this state's.
-		if g := x.group(blob.Group); g.state != nil && blob.Number > g.state.Snapshot.Blob {
+		if g := x.group(blob.Group); g.state != nil && blob.Number > g.state.Snapshot.Blob && !isUnfinished(blobs, blob) {
+			g.foundUpTo = max(g.foundUpTo, g.last())
 			g.runs = slices.DeleteFunc(g.runs, func(r run[Place]) bool { return r.gaps > g.stateGaps })
 		}
 	}
@@ -116,6 +126,13 @@ func (x *Index[Place]) Remains(blobs *blobdir.Dir, read Reader[Place], release f
 		}
 	}
 	return &remains[Place]{blobs, x.groups, leftOut, read, release}, nil
+}
+
+// isUnfinished reports whether a snapshot was still being written, so that no state can have named it. It is stored a full chunk at a time,
+// and only its end is a shorter one. One finished snapshot in 2²⁰ has no such end.
+func isUnfinished(blobs *blobdir.Dir, blob backend.Blob) bool {
+	last, err := blobs.Chunk(blob.BlobID, max(blob.Chunks-1, 0))
+	return err == nil && len(last) == backend.ChunkBytes
 }
 
 type remains[Place any] struct {
@@ -134,8 +151,8 @@ func (r *remains[Place]) LeftOut() []backend.GroupID { return r.leftOut }
 func (r *remains[Place]) Replicas() (replicas []backend.Replica, _ error) {
 	for _, g := range r.groups {
 		replica := backend.Replica{State: *g.state, Last: max(g.state.Base.Index, g.state.Snapshot.Index)}
-		if n := len(g.runs); n > 0 && g.state.Removed == 0 {
-			replica.Last = max(replica.Last, g.runs[n-1].end()-1)
+		if g.state.Removed == 0 {
+			replica.Last = max(replica.Last, g.last(), g.foundUpTo)
 		}
 		replicas = append(replicas, replica)
 	}

@@ -1,0 +1,51 @@
+package flat
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/afloat-raft/afloat/backend/syncguard"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// syncedName is a file that says how far the log was once durable. Unlike a marker it is synced, and lies apart from the log's end.
+const syncedName = "SYNCED"
+
+// ordinal rises along the log.
+func (p position) ordinal() uint64 { return uint64(p.segment)<<32 | uint64(p.offset) }
+
+// Attest implements [backend.Attester].
+func (in *instance) Attest() error {
+	return in.writing("attest", func() (err error) {
+		w, o := &in.writer, in.options
+		if err := in.sync(); err != nil {
+			return err
+		}
+		if w.attested == nil {
+			f, err := o.FS.Edit(in.path(syncedName))
+			if errors.Is(err, fs.ErrNotExist) {
+				f, err = o.FS.Create(in.path(syncedName))
+			}
+			if err != nil {
+				return err
+			}
+			w.attested = f
+			if err := o.FS.SyncDir(o.Dir); err != nil {
+				return err
+			}
+		}
+		if _, err := w.attested.WriteAt(syncguard.AppendStamp(nil, o.Instance, position{w.active.id, w.offset}.ordinal()), 0); err != nil {
+			return err
+		}
+		return w.attested.Sync()
+	})
+}
+
+// checkAttested refuses a log that ends before what was attested. A file that cannot be read proves nothing, and holds no data.
+func (in *instance) checkAttested(end position) error {
+	b, _ := disk.ReadFile(in.options.FS, in.path(syncedName))
+	if instance, synced, ok := syncguard.DecodeStamp(b); ok && instance == in.options.Instance && end.ordinal() < synced {
+		return damaged("the log breaks off at byte %d of %s, and was synced beyond that", end.offset, segmentName(end.segment, logKind))
+	}
+	return nil
+}
