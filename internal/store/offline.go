@@ -47,6 +47,8 @@ func (s *Store) peekAtMark() (found *mark) {
 	return found
 }
 
+var errLostEnd = errors.New("its log has lost its end, or this is an old copy of the store")
+
 // checkLogEnd fails if the authority has opened without batches that STORE, or the mark of its last run, shows to have been saved.
 func (s *Store) checkLogEnd(sequence uint64) error {
 	r := s.current()
@@ -57,8 +59,8 @@ func (s *Store) checkLogEnd(sequence uint64) error {
 	if sequence >= saved || r.justTakenUp() { // a stale take-up is known to lack some
 		return nil
 	}
-	return fmt.Errorf("%w: %d batches were saved, and %s has only %d; its log has lost its end, or this is an old copy of the store",
-		backend.ErrDamaged, saved, r.authority.backend, sequence)
+	return fmt.Errorf("%w: %d batches were saved, and %s has only %d; %w",
+		backend.ErrDamaged, saved, r.authority.backend, sequence, errLostEnd)
 }
 
 // Inspect describes a stopped store and the replicas in its authority.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"maps"
 	"testing"
@@ -28,7 +29,9 @@ func TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk(t *testing.T) {
 				r.idle()
 				fate.happen(r)
 				for range 2 {
-					r.must(tool(r))
+					if err := tool(r); fate.want != backend.Stale || !errors.Is(err, errLostEnd) { // verify and export say what a start will find
+						r.must(err)
+					}
 				}
 				r.open()
 				r.wantStanding(fate.want)
