@@ -18,9 +18,6 @@ func (p position) ordinal() uint64 { return uint64(p.segment)<<32 | uint64(p.off
 func (in *instance) Attest() error {
 	return in.writing("attest", func() (err error) {
 		w, o := &in.writer, in.options
-		if err := in.sync(); err != nil {
-			return err
-		}
 		if w.attested == nil {
 			f, err := o.FS.Edit(in.path(syncedName))
 			if errors.Is(err, fs.ErrNotExist) {

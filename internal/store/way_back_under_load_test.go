@@ -87,7 +87,6 @@ func TestNoWriteIsAcknowledgedWithoutAWayBackThatIsBeingReopened(t *testing.T) {
 	bothWays(t, func(t *testing.T, shares bool) {
 		r := dualWriting(t, 1, shares)
 		r.drain()
-		r.runPatiently()
 		var reopening atomic.Bool
 		hurried, open := make(chan func()), r.options.Drivers[0].Open
 		r.options.Drivers[0].Open = func(o backend.Options) (backend.Backend, error) {
@@ -97,6 +96,7 @@ func TestNoWriteIsAcknowledgedWithoutAWayBackThatIsBeingReopened(t *testing.T) {
 			return open(o)
 		}
 		reopening.Store(true)
+		r.runPatiently()
 		r.must(r.Verify())
 		defer (<-hurried)()
 		r.write(r.create(7, 5, 10))
