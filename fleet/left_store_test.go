@@ -46,7 +46,9 @@ func TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume(t *testing.T) {
 				return errors.Join(err3, err)
 			}))
 		}
-		f.stop(2, 3)
+		f.stop(1, 2, 3)
+		f.must(os.Remove(f.config(1, "v1").Dir + "/PEERS")) // or host 1 would show the original to be old in their handshake
+		f.must(f.start(1, "v1"))
 		f.awaitStatus("no group has a leader", func(st Status) bool { return st.Groups.Leaderless == 2 && mentions(st, "the directory has no leader") })
 		show(3, ".beneath", ".volume")
 		f.awaitStatus("no vouching is asked for", func(st Status) bool { return st.Hosts[2].Replicas.Unproven == 3 && !mentions(st, "vouch") })

@@ -25,6 +25,9 @@ type order struct {
 
 	ClusterID afloat.ClusterID `json:"cluster_id,omitzero"`
 
+	// Old has a store accepted though it is an old copy.
+	Old bool `json:"old,omitzero"`
+
 	Release string         `json:"release,omitzero"`
 	Backend string         `json:"backend,omitzero"`
 	Dir     string         `json:"dir,omitzero"`

@@ -20,6 +20,10 @@ majority of its voters on stores that you have accepted, and beyond that, replic
 on new stores wait. If you accept a folder that a mount later hides, acknowledged
 writes may be lost. Never put this in a start script.
 
+It refuses a store that another host knows to be an old copy, such as a restored
+disk, or an original beneath a volume. Start that host on its newer disk. Give
+--old only if that is gone for good.
+
 It shows each folder and the mount that holds it, and on a terminal it asks. It
 returns once the hosts' groups have recorded the acceptance.`,
 		Example: `  afloat host accept --cluster cluster.json --host 3,11 --dry-run
@@ -30,9 +34,14 @@ returns once the hosts' groups have recorded the acceptance.`,
 	require(cmd, "host")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the folders, and change nothing")
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
+	old := cmd.Flags().Bool("old", false, "accept old copies too, since their newer disks are gone for good")
 	return operate(cmd, func(ctx context.Context, op operator) error {
 		errShown := errors.New("this is a dry run")
-		err := op.Accept(ctx, hosts, func(reports []fleet.Report) error {
+		accept := op.Accept
+		if *old {
+			accept = op.AcceptOld
+		}
+		err := accept(ctx, hosts, func(reports []fleet.Report) error {
 			fmt.Fprintln(op.out, "To accept a store is to say that its folder is on the host's real volume, which will be there after a reboot.")
 			for i := range reports {
 				fmt.Fprintln(op.out, " ", storeLine(&reports[i]))
@@ -56,6 +65,8 @@ func storeLine(r *fleet.Report) string {
 	line := fmt.Sprintf("host %d: %s", r.ID, placeText(r.Store))
 	if r.Accepted {
 		line += "; it is accepted already"
+	} else if r.OldDisk {
+		line += "; it is an old copy"
 	}
 	return line
 }

@@ -25,7 +25,7 @@ var tiers = [][]string{
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/machine"},
 	{"internal/raft", "internal/wire"},
-	{"internal/leadership"},
+	{"internal/leadership", "internal/runs"},
 	{"internal/legacy", "backend", "statemachine", "status"},
 	{"disk"},
 	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks"},

@@ -9,6 +9,7 @@ import (
 )
 
 // Host 1 is the only voter when it moves to a copy. The copy is vouched for, and the group grows to three healthy voters.
+// The original meets no host that has a note of its copy: see package runs.
 func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) {
 	w := founded(t, 3)
 	_, _ = w.change(1, Change{Demote: []id{2, 3}})

@@ -13,6 +13,8 @@ type durability struct {
 	// The next write stores these, and they become the node's standing and ticket once that write is synced.
 	saveStanding backend.Standing
 	saveTicket   backend.Ticket
+	// staleSince, unless 0, is the version that MakeStale made. The standings of earlier writes are void.
+	staleSince uint32
 }
 
 // versions numbers the changes to a replica's state record, which holds all that is durable but the entries.
@@ -113,6 +115,9 @@ func (n *Node) Synced(r Receipt) {
 	n.versions.noteSynced(r.version)
 	if n.failure != nil {
 		return
+	}
+	if r.version < n.staleSince {
+		r.standing, r.ticket = n.standing, n.ticket
 	}
 	if r.standing != n.standing || r.ticket != n.ticket || r.pin != n.floor.pinned {
 		n.standing, n.ticket = r.standing, r.ticket

@@ -28,15 +28,19 @@ func (r *replica) announce() {
 	// A membership is never changed in place, so one at the same address is the same.
 	if members := r.node.Members(); len(members) > 0 && (len(members) != len(r.latest) || &members[0] != &r.latest[0]) {
 		r.latest, r.uncommitted = members, true
-		for _, m := range members { // it takes effect at once, and so must its addresses
-			if m.Address != "" && c.OnAddress != nil {
-				c.OnAddress(m.Host, m.Address)
-			}
-		}
+		r.shard.announceAddresses(members) // it takes effect at once, and so must its addresses
 	}
 	if r.uncommitted && r.node.MembersCommitted() {
 		r.uncommitted = false
 		r.announceMembers(r.latest)
+	}
+}
+
+func (s *Shard) announceAddresses(members backend.Membership) {
+	for _, m := range members {
+		if m.Address != "" && s.config.OnAddress != nil {
+			s.config.OnAddress(m.Host, m.Address)
+		}
 	}
 }
 

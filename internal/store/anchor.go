@@ -130,10 +130,8 @@ func (s *Store) placeAnchor(r *record) error {
 	if r.anchorDir != "" && r.anchorDir != dir && r.id == s.current().id { // an old copy leaves the anchor to the newer disk
 		s.log.Warn("giving up the anchor, since the host was not started with its folder", "folder", r.anchorDir)
 		clear(s.anchor.seen)
-		for _, path := range anchorPaths(r.anchorDir, r) {
-			if err := disk.ReplaceFile(fsys, path, nil); err != nil {
-				return fmt.Errorf("empty the anchor: %w", err)
-			}
+		if err := s.emptyAnchor(r); err != nil {
+			return err
 		}
 	}
 	r.anchorDir = dir
@@ -144,6 +142,34 @@ func (s *Store) placeAnchor(r *record) error {
 				return fmt.Errorf("make the anchor: %w", err)
 			}
 		}
+	}
+	return nil
+}
+
+// emptyAnchor durably makes the files that a record names empty.
+func (s *Store) emptyAnchor(r *record) error {
+	for _, path := range anchorPaths(r.anchorDir, r) {
+		if err := disk.ReplaceFile(s.anchorFS(), path, nil); err != nil {
+			return fmt.Errorf("empty the anchor: %w", err)
+		}
+	}
+	return nil
+}
+
+// renameAnchor goes on in the empty files of the id that Renew has drawn. The former files are ahead of every STORE with the former id, and so vouch for none.
+func (s *Store) renameAnchor() error {
+	a, r := &s.anchor, s.current()
+	a.turn.Lock()
+	defer a.turn.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, path := range anchorPaths(r.anchorDir, r) {
+		file, err := s.anchorFS().Edit(path)
+		if err != nil {
+			return fmt.Errorf("open the anchor: %w", err)
+		}
+		_ = a.files[i].Close() // all that it holds is synced
+		a.paths[i], a.files[i] = path, file
 	}
 	return nil
 }

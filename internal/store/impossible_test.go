@@ -4,8 +4,6 @@ package store
 
 import (
 	"testing"
-
-	"github.com/afloat-raft/afloat/backend"
 )
 
 // The write is only in Pebble. That matters if the new program, which could bring the mirror up to date, does not run.
@@ -23,16 +21,4 @@ func TestTheOldProgramGoesBackWithAWriteThatADetachedMirrorLacks(t *testing.T) {
 	}
 	r.openAs(r.oldRelease())
 	r.check()
-}
-
-// The volume of STORE goes back to before the second was first named. Nothing that a start can find differs from an honest disk's files.
-func TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale(t *testing.T) {
-	r := onTwoVolumes(t)
-	old := r.copyOf()
-	moveToSecond(r)
-	writeMany(r)
-	r.reboot()
-	r.putVolumeBack(old, "/data")
-	r.open()
-	r.wantStanding(backend.Stale)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
@@ -35,6 +36,10 @@ func (s *Store) noteOwner(name string) []byte {
 func (s *Store) SaveNote(name string, data []byte) error {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
+	return s.saveNote(name, data)
+}
+
+func (s *Store) saveNote(name string, data []byte) error {
 	path, err := s.notePath(name)
 	if err == nil {
 		err = s.fs.MkdirAll(filepath.Dir(path))
@@ -54,6 +59,31 @@ func (s *Store) SaveNote(name string, data []byte) error {
 func (s *Store) Note(name string) ([]byte, error) {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
+	return s.note(name)
+}
+
+// keepingNotes carries the notes over a change of the store's id. The application is running, and would not save them again.
+func (s *Store) keepingNotes(changeID func() error) error {
+	s.noteMu.Lock()
+	defer s.noteMu.Unlock()
+	files, err := s.fs.List(filepath.Join(s.options.Dir, notesFolder))
+	if ignoreAbsent(err) != nil {
+		return err
+	}
+	notes := map[string][]byte{}
+	for _, f := range files {
+		if data, err := s.note(f.Name); err == nil {
+			notes[f.Name] = data
+		}
+	}
+	err = changeID()
+	for name, data := range notes {
+		err = errors.Join(err, s.saveNote(name, data))
+	}
+	return err
+}
+
+func (s *Store) note(name string) ([]byte, error) {
 	path, err := s.notePath(name)
 	if err != nil {
 		return nil, fmt.Errorf("read a note: %w", err)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 )
@@ -31,7 +32,11 @@ type companion struct {
 }
 
 func (s *Store) companionName(suffix string) string {
-	return strings.TrimSuffix(markName(s.options.Host, s.current().id), markSuffix) + suffix
+	return companionName(s.options.Host, s.ID(), suffix)
+}
+
+func companionName(host backend.HostID, store uint64, suffix string) string {
+	return strings.TrimSuffix(markName(host, store), markSuffix) + suffix
 }
 
 // writeCompanion overwrites the file in place. Its checksum exposes a write that a kill has torn.

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/runs"
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
@@ -42,12 +43,15 @@ type conn struct {
 	origin  origin
 	dialect uint16
 	decoder wire.Decoder
-	tally   *tally // nil if the peer has no lineage: see memory.go
+	tally   *tally       // nil if the peer has no lineage: see memory.go
+	shown   []runs.Point // the notes in our half of the handshake
 
-	// writing is guarded by the peer's lock. Whoever set it owns the encoder and lastEcho.
-	writing  bool
-	encoder  wire.Encoder
-	lastEcho uint64
+	// writing is guarded by the peer's lock. Whoever set it owns the fields beside it.
+	writing     bool
+	encoder     wire.Encoder
+	lastEcho    uint64
+	lastPoint   runs.Point
+	nextPointAt int64 // a tick
 
 	// For the watchdog: the ticks at which we last wrote, the reader began to wait
 	// (or notWaiting), it began to wait for this frame, and a message last passed.
@@ -105,7 +109,7 @@ func (c *conn) tryWrite(p *peer, msgs []raft.Message) {
 	msgs = c.readable(msgs)
 	if len(msgs) > 0 && !c.isClosed() {
 		buf := writeBuffers.Get().(*[]byte)
-		*buf = c.encoder.Encode(c.appendEcho(*buf), msgs)
+		*buf = c.encoder.Encode(c.appendPoint(p.t, c.appendEcho(*buf)), msgs)
 		c.activeAt.Store(p.t.ticks.Load())
 		if c.tryWriteFrames(p, *buf) {
 			p.sent.Add(uint64(len(msgs)))
@@ -132,10 +136,10 @@ func (c *conn) readable(msgs []raft.Message) []raft.Message {
 	return msgs[:kept]
 }
 
-// tryWriteKeepalive writes a frame without messages: an echo if one is due, and else an empty frame. It does not block.
+// tryWriteKeepalive writes a frame without messages: an echo or a point if one is due, and else an empty frame. It does not block.
 func (c *conn) tryWriteKeepalive(p *peer) {
 	buf := writeBuffers.Get().(*[]byte)
-	if *buf = c.appendEcho(*buf); len(*buf) == 0 {
+	if *buf = c.appendPoint(p.t, c.appendEcho(*buf)); len(*buf) == 0 {
 		*buf = append(*buf, keepalive...)
 	}
 	c.tryWriteFrames(p, *buf)

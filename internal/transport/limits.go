@@ -18,6 +18,9 @@ type limits struct {
 	minBackoff    time.Duration
 	maxBackoff    time.Duration
 
+	noteInterval time.Duration // between two saves of how far the peers have come
+	noteTimeout  time.Duration // a reader waits this long for the save of a new run
+
 	// A peer has at most two connections a lane, so these two bound the connections.
 	handshakes int // accepted connections that have yet to say who they are
 	peers      int // beyond this many, hosts that SetPeer has not named are refused
@@ -32,6 +35,7 @@ var defaultLimits = limits{
 	tick: 250 * time.Millisecond, keepaliveTicks: 2, silenceTicks: 8, frameTicks: 240, crowdedTicks: 40, idleTicks: 1200,
 	dialTimeout: 2 * time.Second, acceptTimeout: 5 * time.Second,
 	minBackoff: 10 * time.Millisecond, maxBackoff: 250 * time.Millisecond,
+	noteInterval: 5 * time.Second, noteTimeout: time.Second,
 	handshakes: 512, peers: 4096,
 	queueBytes:  [laneCount]int{controlLane: 8 << 20, dataLane: 32 << 20, bulkLane: 16 << 20},
 	directBytes: 256 << 10,

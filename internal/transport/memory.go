@@ -15,10 +15,11 @@ import (
 //
 // No clock is involved, and no delay, loss, pause or kill can look the same: a count is saved before it is echoed,
 // and never falls within a lineage. A host that has lost its saved counts, as at a reboot, takes a new lineage.
+// It still has its notes (notes.go), which are coarser but durable.
 
 // checkMemory fails for good once a peer returns an echo that this host does not remember. The peer must have passed every other check.
 func (t *Transport) checkMemory(theirs *wire.Hello) error {
-	if t.tallies.hasForgotten(theirs) {
+	if t.tallies.hasForgotten(theirs) || t.hasForgottenPoint(theirs) {
 		err := fmt.Errorf("host %d has forgotten what it read from host %d, so its machine was put back together with its memory", t.opts.Host, theirs.From)
 		if t.putBack.CompareAndSwap(nil, &err) && t.opts.PutBack != nil {
 			t.opts.PutBack(err)

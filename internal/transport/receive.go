@@ -74,6 +74,9 @@ func (r *reader) deliver(src []byte) (rest []byte, err error) {
 		}
 		r.frameSince.Store(notWaiting)
 		r.countRead(src[:used])
+		if err := r.takePoint(src[:used]); err != nil {
+			return nil, err
+		}
 		r.msgs, src = msgs, src[used:]
 		if len(msgs) == 0 {
 			continue

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/afloat-raft/afloat/internal/runs"
 )
 
 // A frame is a CRC-32C of all that follows it, the length of the body, and the body.
@@ -59,24 +61,61 @@ func AppendEcho(dst []byte, read uint64) []byte {
 
 func isEcho(body []byte) bool { return len(body) == echoBytes && body[echoBytes-1] == echoTag }
 
-// HoldsMessages reports whether a frame's body is a dialect's to decode. A keepalive's or an echo's is not.
-func HoldsMessages(body []byte) bool { return len(body) > 0 && !isEcho(body) }
+// HoldsMessages reports whether a frame's body is a dialect's to decode. That of a keepalive, an echo or a point is not.
+func HoldsMessages(body []byte) bool { return len(body) > 0 && !isEcho(body) && !isPoint(body) }
 
 // LastEcho returns the count in the last echo in src, or 0. All of src must be frames that [NextFrame] has passed.
 func LastEcho(src []byte) (read uint64) {
+	if body := lastBody(src, isEcho); body != nil {
+		return binary.LittleEndian.Uint64(body)
+	}
+	return 0
+}
+
+// lastBody returns the last body of some kind among checked frames, or nil.
+func lastBody(src []byte, is func([]byte) bool) (last []byte) {
 	for len(src) > 0 {
 		size := FrameSize(src)
-		if body := src[FrameHeaderBytes:size]; isEcho(body) {
-			read = binary.LittleEndian.Uint64(body)
+		if body := src[FrameHeaderBytes:size]; is(body) {
+			last = body
 		}
 		src = src[size:]
 	}
-	return read
+	return last
+}
+
+// A point is a frame between transports too. Its body is four numbers and then pointTag, with which no dialect's body of that length ends.
+const (
+	pointBytes = 33
+	pointTag   = 0xED
+)
+
+// AppendPoint appends a frame that says how far its sender's store has come. Only a peer whose [Hello] has KeepsNotes can be sent one.
+func AppendPoint(dst []byte, p runs.Point) []byte {
+	start := len(dst)
+	dst = BeginFrame(dst)
+	for _, n := range [...]uint64{p.Store, p.Run, p.Generation, p.Sequence} {
+		dst = binary.LittleEndian.AppendUint64(dst, n)
+	}
+	dst = append(dst, pointTag)
+	SealFrame(dst[start:])
+	return dst
+}
+
+func isPoint(body []byte) bool { return len(body) == pointBytes && body[pointBytes-1] == pointTag }
+
+// LastPoint returns the last point in src, if there is any. All of src must be frames that [NextFrame] has passed.
+func LastPoint(src []byte) (runs.Point, bool) {
+	body, number := lastBody(src, isPoint), binary.LittleEndian.Uint64
+	if body == nil {
+		return runs.Point{}, false
+	}
+	return runs.Point{Store: number(body), Run: number(body[8:]), Generation: number(body[16:]), Sequence: number(body[24:])}, true
 }
 
 // NextFrame checks the frame at the front of src, and returns its body and its
-// whole size. The size is 0 if it has not all arrived. The body of an echo is
-// returned as empty, so a decoder skips an echo as it does a keepalive.
+// whole size. The size is 0 if it has not all arrived. The body of an echo or a point is
+// returned as empty, so a decoder skips that frame as it does a keepalive.
 func NextFrame(src []byte) (body []byte, size int, err error) {
 	if len(src) < FrameHeaderBytes {
 		return nil, 0, nil
@@ -91,7 +130,7 @@ func NextFrame(src []byte) (body []byte, size int, err error) {
 	if binary.LittleEndian.Uint32(src) != crc32.Checksum(src[4:size], castagnoli) {
 		return nil, 0, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
 	}
-	if body = src[FrameHeaderBytes:size:size]; isEcho(body) {
+	if body = src[FrameHeaderBytes:size:size]; isEcho(body) || isPoint(body) {
 		return nil, size, nil
 	}
 	return body, size, nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/runs"
 )
 
 const (
@@ -56,6 +57,9 @@ type Hello struct {
 	Lineage uint64
 	// Echoes has the highest echo that the sender has had from each of the reader's latest lineages.
 	Echoes []Echo
+	// KeepsNotes says that the sender can read points. Notes has the last that it knows of each of the reader's stores.
+	KeepsNotes bool
+	Notes      []runs.Point
 }
 
 // Echo says that a host has claimed, under one of its lineages, to have read some number of bytes.
@@ -70,6 +74,7 @@ const (
 	flagRemoved
 	_           // f88932a2 sets this flag, and adds fields that are skipped here
 	flagLineage // Lineage and Echoes follow Boot
+	flagNotes   // Notes come next
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -109,12 +114,18 @@ func AppendHello(b []byte, h *Hello) []byte {
 	if h.Lineage != 0 {
 		flags |= flagLineage
 	}
+	if h.KeepsNotes {
+		flags |= flagNotes
+	}
 	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), flags), h.Boot)
 	if h.Lineage != 0 {
 		b = field.AppendUint(field.AppendUint(b, h.Lineage), len(h.Echoes))
 		for _, echo := range h.Echoes {
 			b = field.AppendUint(field.AppendUint(b, echo.Lineage), echo.Read)
 		}
+	}
+	if h.KeepsNotes {
+		b = runs.AppendPoints(b, h.Notes)
 	}
 	SealFrame(b[start:])
 	return b
@@ -173,6 +184,9 @@ func decodeHello(body []byte) (*Hello, error) {
 		for range r.Count(2) {
 			h.Echoes = append(h.Echoes, Echo{Lineage: r.Uint(), Read: r.Uint()})
 		}
+	}
+	if h.KeepsNotes = flags&flagNotes != 0; h.KeepsNotes {
+		h.Notes = runs.ReadPoints(&r)
 	}
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/runs"
 )
 
 var sampleHello = Hello{
@@ -60,6 +61,23 @@ func TestAnEchoIsFrozenAndIsFoundAmongOtherFrames(t *testing.T) {
 	}
 	if got := LastEcho(AppendKeepalive(AppendEcho(AppendKeepalive(AppendEcho(nil, 5)), 300))); got != 300 {
 		t.Errorf("the last echo is %d", got)
+	}
+}
+
+func TestNotesAndPointsAreFrozen(t *testing.T) {
+	h, point := sampleHello, runs.Point{Store: 1, Run: 2, Generation: 3, Sequence: 300}
+	h.Lineage, h.KeepsNotes, h.Notes = 7, true, []runs.Point{point}
+	b := AppendHello(nil, &h)
+	const tail = "09" + "31" + "05" + "07" + "00" + "01" + "010203ac02" // cluster id, flags, boot, lineage, no echo, and one note
+	if got, err := ReadHello(bytes.NewReader(b)); err != nil || !reflect.DeepEqual(*got, h) || !strings.HasSuffix(hex.EncodeToString(b), tail) {
+		t.Errorf("%x came back as %+v, %v", b, got, err)
+	}
+	frame := AppendPoint(nil, point)
+	if got := hex.EncodeToString(frame[4:]); got != "21000000"+"0100000000000000"+"0200000000000000"+"0300000000000000"+"2c01000000000000"+"ed" {
+		t.Errorf("point: got %s", got)
+	}
+	if got, _ := LastPoint(AppendEcho(frame, 5)); got != point {
+		t.Errorf("the last point is %v", got)
 	}
 }
 

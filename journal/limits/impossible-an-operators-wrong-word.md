@@ -20,3 +20,5 @@ In the third case the word is true. But the original and the third voter have se
 **Verdict.** It cannot be mended while no host within reach knows better (`TestAVouchingForAnOldDiskLosesNoWrite`, `TestAcceptingTheFoldersBeneathTheVolumesLosesNoWrite`, `TestTheOriginalOfAVouchedCopyMakesNoQuorumWithAVoterThatMissedTheMove`).
 A voter that has the write, and hears the others, is [no longer outvoted after its turn](../bugs/core/core-13-witnesses.md).
 All three tests are expected to fail. So is `TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe`, for an original that has nobody to ask ([core-8](../bugs/core/core-8-sole-voter.md)).
+
+**Since then** the peers keep [notes of each store](../design/notes-of-peers.md), so far more hosts know better. These tests now stand for the case in which none of those is within reach.

@@ -27,7 +27,7 @@ const (
 
 // meter makes its users wait for the time that their bytes take.
 type meter struct {
-	mu     sync.Mutex
+	mu     testenv.RWMutex
 	freeAt time.Time
 	// overran is by how much the last sleep did. Without it a busy machine would make the link or the disk slower than the test says.
 	overran time.Duration

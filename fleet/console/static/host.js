@@ -23,11 +23,11 @@ export function hostPage(host) {
   ];
 }
 
-function store({id, storage: s, store: {folder, mount}, accepted}) {
+function store({id, storage: s, store: {folder, mount}, accepted, old_disk: old}) {
   const moving = s.total_bytes > 0 && ['copying', 'verifying', 'paused'].includes(s.stage);
   return card('Store', {id: 'store'}, facts(
     folder && ['Folder', mount ? `${folder}, on ${mount}` : folder],
-    ['Accepted', accepted ? 'yes' : prose(`No. If that is the real volume, run \`afloat host accept --host ${id}\``)],
+    ['Accepted', accepted ? 'yes' : prose(old ? 'No. It is an old copy: see `afloat status`' : `No. If that is the real volume, run \`afloat host accept --host ${id}\``)],
     ['Authority', `${s.authority}, ${bytes(s.disk_bytes)}`],
     ['Mirror', s.mirror ? `${s.mirror}, ${bytes(s.mirror_bytes)}, ${s.stage}` : 'none'],
     moving && ['Copy', h('progress', {max: s.total_bytes, value: s.done_bytes}), ` ${bytes(s.bytes_per_second)}/s`],

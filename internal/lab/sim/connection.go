@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/runs"
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
@@ -24,6 +25,9 @@ type socket struct {
 	arrivalAt time.Duration
 	// These are the ticks of the watchdog at which it last wrote, at which a message last passed, and since which it has listened in vain.
 	wroteAt, activeAt, silentSince int
+	// shown are the notes in its half of the handshake, and nextPointAt is the tick from which it may write another point.
+	shown       []runs.Point
+	nextPointAt int
 }
 
 // side says which end dialled.
@@ -41,6 +45,7 @@ type segment struct {
 	report  bool
 	silence time.Duration
 	hello   *wire.Hello
+	point   *runs.Point
 	fin     bool
 	// partial stands for some bytes of a chunk that is still on its way.
 	partial bool
@@ -58,6 +63,9 @@ const (
 func (s *socket) write(seg segment) {
 	w := s.owner.world
 	s.signs.Spoke = true
+	if seg.hello == nil && !seg.fin {
+		seg.point = s.duePoint()
+	}
 	if s.wroteAt = s.owner.ticks; len(seg.messages) > 0 || seg.report {
 		s.activeAt = s.owner.ticks
 	}
@@ -144,7 +152,9 @@ func (s *socket) receive(seg segment, pk packet) {
 	case seg.hello != nil:
 		p.after(0, func() { s.finishDial(seg.hello) })
 	default:
-		s.hear(&seg)
+		if s.hear(&seg); seg.point != nil {
+			s.takePoint(*seg.point)
+		}
 	}
 	if len(pk.messages) > 0 {
 		w.deliver(pk)

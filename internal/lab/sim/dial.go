@@ -42,7 +42,7 @@ func (l *lane) dial() bool {
 // knock sends a SYN, and with it the dialler's half of the handshake.
 func (s *socket) knock() {
 	p := s.owner
-	w, far, hello := p.world, p.world.host(s.id).atItsAddress(), p.hello()
+	w, far, hello := p.world, p.world.host(s.id).atItsAddress(), s.greeting()
 	w.after(w.transit(p.host, far), func() {
 		switch q := far.running; {
 		case s.closed || !p.alive():
@@ -61,9 +61,18 @@ func (p *process) accept(far *socket, hello *wire.Hello) {
 	if far.closed || !far.owner.alive() {
 		return
 	}
-	if !p.meet(hello) {
+	met := p.meet(hello)
+	behind := met && p.isBehind(hello)
+	if behind {
+		p.peer(hello.From).lanes[controlLane].dial()
+	}
+	if !met || behind {
 		dialler, empty := far.owner, hello.ClusterID != 0 && p.store.ClusterID() == 0
+		refusal := &wire.Hello{From: p.id, Notes: p.store.NotesOf(dialler.id)}
 		dialler.after(w.transit(p.host, dialler.host), func() {
+			if behind && dialler.isBehind(refusal) {
+				dialler.becomeStale()
+			}
 			if far.close(unexplained); empty {
 				dialler.enqueue(func() { dialler.shard.PeerEmpty(p.id) })
 			}
@@ -72,17 +81,21 @@ func (p *process) accept(far *socket, hello *wire.Hello) {
 	}
 	s := &socket{lane: &p.peer(far.owner.id).lanes[far.number], side: accepted, far: far}
 	far.far = s
-	s.write(segment{hello: p.hello()})
+	s.write(segment{hello: s.greeting()})
 	s.attach()
 }
 
 // finishDial is given the acceptor's half of the handshake.
 func (s *socket) finishDial(hello *wire.Hello) {
-	if !s.closed && s.owner.meet(hello) {
+	switch p := s.owner; {
+	case s.closed || !p.meet(hello):
+		s.close(unexplained)
+	case p.isBehind(hello):
+		p.becomeStale()
+		s.close(unexplained)
+	default:
 		s.dialling = nil
 		s.attach()
-	} else {
-		s.close(unexplained)
 	}
 }
 

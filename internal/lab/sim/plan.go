@@ -49,6 +49,8 @@ type plan struct {
 	keepLogBytes, segmentBytes           int64
 	maxPendingBytes, snapshotPaddedBytes int
 	trustDisk, createAtEveryStart        bool
+	// keepsNotes is off in a third of the seeds, as among builds that keep none, so that old disks often go unnoticed.
+	keepsNotes bool
 	// chunkTime is how long a full chunk takes up its link. The sweep draws none.
 	chunkTime time.Duration
 	// sharesBlobs makes the two backends link their snapshots, and not copy them.
@@ -75,6 +77,7 @@ func (w *world) drawPlan() plan {
 		lateShare:       pick(w, 0, 0, 0.3), echoRate: pick(w, 0, 0, 0.1, 0.5),
 		foundsInStorm: w.chance(0.3),
 		sharesBlobs:   w.seed%2 == 0,
+		keepsNotes:    w.seed%3 != 0,
 		trustDisk:     w.chance(0.1), createAtEveryStart: w.chance(0.5),
 	}
 	p.hostCount, p.casualty = p.voters+w.random.IntN(3), p.voters >= 3 && w.chance(0.5)

@@ -52,6 +52,7 @@ type process struct {
 	captures   int // snapshots of state machines that are not written yet
 	switches   uint64
 	vouched    bool
+	oldID      uint64                       // the last id of its store that a peer has shown to be old
 	givenUp    []heldTicket                 // those that it has replaced on its disk
 	syncsFiles bool                         // its kind has Sync
 	found      replicas                     // in the store, at its start
@@ -116,6 +117,7 @@ func (h *host) run(st *store.Store) {
 	p.wake(0)
 	p.work()
 	p.watchPeers()
+	p.keepNotes()
 	p.awaitGreeting()
 }
 

@@ -201,7 +201,7 @@ func (g *group) hasTakenBack(h *host) bool {
 func (h *host) accept() {
 	if p := h.running; p != nil && h.volume == h.own && h.original == nil && !p.store.Accepted() {
 		p.lineage.accepted = true
-		p.command("accept its store", p.store.Accept)
+		p.command("accept its store", p.store.AcceptOld)
 	}
 }
 

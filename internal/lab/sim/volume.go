@@ -38,6 +38,8 @@ type lineage struct {
 	host backend.HostID
 	// accepted means that the operator has called it the host's real store.
 	accepted bool
+	// copied means that a byte copy of it has been put to use.
+	copied bool
 }
 
 // absence is a host's time away from its own volume.
@@ -256,6 +258,7 @@ func (h *host) takeBackup() backup {
 // putBack replaces the host's disk with a byte copy.
 func (h *host) putBack(b backup) {
 	restored := b.disk.Clone()
+	b.lineage.copied = true
 	if h.world.chance(0.5) { // it was taken below the page cache
 		restored.PowerLoss()
 	}

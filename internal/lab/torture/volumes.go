@@ -11,7 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// acceptDisks is the operator's answer to a new host or a replaced disk. The operator
+// acceptDisks is the operator's answer to a new host, or a replaced or restored disk. The operator
 // looks at the mounts first, and so accepts nothing while a volume is missing.
 func (r *run) acceptDisks(ctx context.Context, status *fleet.Status) error {
 	hosts := without(status.Unaccepted, r.leaving)
@@ -20,7 +20,7 @@ func (r *run) acceptDisks(ctx context.Context, status *fleet.Status) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*electionTimeout) // the seats follow by themselves
 	defer cancel()
-	return r.cluster.Fleet().Accept(ctx, hosts, func([]fleet.Report) error {
+	return r.cluster.Fleet().AcceptOld(ctx, hosts, func([]fleet.Report) error {
 		if r.unmounted.Load() {
 			return errors.New("volumes are missing")
 		}

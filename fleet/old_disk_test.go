@@ -1,0 +1,42 @@
+package fleet
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+// Host 3 is down throughout, so no group can spare host 2, and no log records its second run.
+func TestStatusSuggestsNeitherVouchingForNorAcceptingADiskThatIsKnownToBeOld(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f, hosts := startFleet(t, 3, 2, 3, "v1"), []afloat.HostID{2}
+		config := f.config(2, "v1")
+		f.awaitHealth()
+		f.stop(2, 3)
+		f.must(os.CopyFS(config.Dir+".old", os.DirFS(config.Dir)))
+		f.awaitStatus("no group has a leader", func(st Status) bool { return st.Groups.Leaderless == 2 })
+		f.must(f.start(2, "v1"))
+		f.awaitStatus("two hosts serve", func(st Status) bool { return st.Groups.Leaderless == 0 })
+		f.stop(2)
+		f.must(errors.Join(os.RemoveAll(config.Dir), os.Rename(config.Dir+".old", config.Dir), os.RemoveAll(config.RuntimeDir)))
+		f.must(f.start(2, "v1"))
+
+		f.awaitStatus("the disk is called old", func(st Status) bool {
+			advice := strings.Join(slices.Concat(st.Problems, st.Notices), "\n")
+			return slices.Equal(st.OldDisks, hosts) && strings.Contains(advice, "is an old copy") &&
+				!strings.Contains(advice, "vouch") && !strings.Contains(advice, "accept --host")
+		})
+		f.mustFail(f.Vouch(f.ctx, 2), nil, "is an old copy")
+		f.mustFail(f.Accept(f.ctx, hosts, nil), ErrRefused, "is an old copy")
+		f.must(f.start(3, "v1"))
+		f.awaitStatus("the host catches up by itself", func(st Status) bool { return st.Healthy })
+		f.must(f.AcceptOld(f.ctx, hosts, nil))
+		f.awaitStatus("the store is accepted", func(st Status) bool { return len(st.Unaccepted)+len(st.OldDisks) == 0 })
+	})
+}

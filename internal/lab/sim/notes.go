@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// Hosts tell each other how far their stores have come, as the transport and package afloat have them do: see package runs.
+
+const noteInterval = 5 * time.Second
+
+// greeting returns this end's half of the handshake.
+func (s *socket) greeting() *wire.Hello {
+	hello := s.owner.hello()
+	s.shown = s.owner.store.NotesOf(s.id)
+	hello.Notes = s.shown
+	return hello
+}
+
+// duePoint returns the point that goes ahead of this end's next write, or nil.
+func (s *socket) duePoint() *runs.Point {
+	if !s.owner.world.keepsNotes || s.owner.ticks < s.nextPointAt {
+		return nil
+	}
+	point, ok := s.owner.store.Reached()
+	if !ok {
+		return nil
+	}
+	s.nextPointAt = s.owner.ticks + 1
+	return &point
+}
+
+func (s *socket) takePoint(point runs.Point) {
+	p := s.owner
+	switch p.store.NotePeer(s.id, point, s.shown) {
+	case runs.NewRun:
+		p.onDisk(0, p.saveNotes)
+	case runs.Contested:
+		s.close(unexplained)
+	default:
+	}
+}
+
+func (p *process) saveNotes() { _ = p.store.SavePeerNotes() } // the next call tries again
+
+func (p *process) keepNotes() {
+	p.onDisk(noteInterval, func() {
+		p.saveNotes()
+		p.keepNotes()
+	})
+}
+
+// isBehind reports whether a handshake shows the store to be old. That must never be said of a sound disk.
+func (p *process) isBehind(hello *wire.Hello) bool {
+	behind := p.store.IsBehind(hello.Notes)
+	if behind && !p.lineage.copied && !p.flipped {
+		p.world.fail("host %d takes its own sound disk for an old one, by the notes of host %d", p.id, hello.From)
+	}
+	return behind
+}
+
+// becomeStale stands for Host.onBehind.
+func (p *process) becomeStale() {
+	if p.oldID == p.store.ID() {
+		return
+	}
+	p.oldID = p.store.ID()
+	p.note("peer shows a disk to be old", "")
+	p.onDisk(0, func() {
+		if p.store.RecordOld() != nil {
+			return
+		}
+		p.enqueue(func() {
+			p.shard.MakeStale(func() {
+				p.lost = true // until its replicas have caught up
+				p.onDisk(0, func() { _ = p.store.Renew() })
+			})
+		})
+	})
+}

@@ -1,0 +1,32 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+// HasCaughtUp reports whether this replica is proven, is not its group's only voter, and holds all that it has heard a present leader commit.
+//
+// The news that its disk was an old copy may come late, from a host that has been away. Such a replica has by then caught up, or was
+// vouched for and has gone on. To make it stale would bring no write back, and could leave the writes since without a quorum.
+func (n *Node) HasCaughtUp() bool {
+	held := n.matched
+	if n.role == leader {
+		held = n.log.last
+	}
+	return n.Standing() == backend.Proven && n.HasOtherVoters() && n.leader != 0 && held >= n.HeardCommit() && n.log.term(held) == n.term
+}
+
+// ServesAlone reports whether this replica may elect itself without hearing any other host.
+func (n *Node) ServesAlone() bool {
+	return n.standing == backend.Proven && n.votes() && !n.HasOtherVoters()
+}
+
+// MakeStale has the replica go on as if it had restarted on a disk that is known to be old: as a stale follower without a ticket.
+// It needs a new boot, since a leader takes a boot's standing never to fall, and a Rejoin for the former boot must not prove it.
+func (n *Node) MakeStale(boot uint64) {
+	n.boot = boot
+	n.standing, n.ticket = backend.Stale, backend.Ticket{}
+	n.saveStanding, n.saveTicket = n.standing, n.ticket
+	n.staleSince = n.versions.change()
+	n.ballot = ballot{vote: n.ballot.vote}
+	n.following = following{matched: n.commit, leaderCommit: n.leaderCommit}
+	n.becomeFollower(Timeout)
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+var errOldDisk = errors.New("the host's store has turned out to be an old copy")
+
+// MakeStale follows the news that the store is an old copy. It makes each replica stale that has not caught up yet, and calls saved once that is durable.
+func (s *Shard) MakeStale(saved func()) {
+	s.host.Accepted = s.store.Accepted() // this round may have begun before the store lost that
+	for _, r := range s.ordered {
+		if r.alive() && r.node.HasCaughtUp() {
+			continue
+		}
+		if r.node.Withdrawn() {
+			r.abortRecovery(errOldDisk)
+		}
+		r.endRequests(fmt.Errorf("%w: %w", errOldDisk, ErrUnavailable))
+		s.deleted[r.group]++
+		r.boot = s.nextBoot(r.group)
+		r.node.MakeStale(r.boot)
+		s.save(r) // one that has stopped is not advanced any more
+		s.touch(r)
+	}
+	s.afterSync(saved)
+}
+
+// HasSoleVoter reports whether some replica may serve without hearing any other host.
+func (s *Shard) HasSoleVoter() bool {
+	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.ServesAlone() })
+}
+
+// AnnounceAddresses tells [Config.OnAddress] of every member before the first round, which would do so too.
+func (s *Shard) AnnounceAddresses() {
+	for _, r := range s.ordered {
+		s.announceAddresses(r.node.Members())
+	}
+}

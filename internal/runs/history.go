@@ -1,0 +1,56 @@
+package runs
+
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// maxRuns bounds a History.
+const maxRuns = 4096
+
+// History says which runs have led to a disk, and how much of each the disk holds. The zero History covers no point.
+type History struct {
+	// last is the run that was begun last. Only the next start can see where it has ended.
+	last uint64
+	// ends has the end of each earlier run, oldest first, without the store's id.
+	ends []Point
+	// forgotten is where the disk stood after the runs that are not listed.
+	forgotten Point
+}
+
+// Forgotten returns the history of a disk that has come to some point, by runs that are not known.
+func Forgotten(upTo Point) History { return History{forgotten: upTo} }
+
+// Begin returns the history with one more run, whose start has found the disk at some generation and sequence.
+//
+// The runs of a build that keeps no history pass for a part of the run before them.
+func (h History) Begin(run, generation, sequence uint64) History {
+	if h.last != 0 {
+		h.ends = append(slices.Clip(h.ends), Point{Run: h.last, Generation: generation, Sequence: sequence})
+	}
+	if len(h.ends) > maxRuns {
+		h.forgotten, h.ends = h.ends[0], h.ends[1:]
+	}
+	h.last = run
+	return h
+}
+
+// Covers reports whether the disk may hold all that its store had at some point.
+func (h History) Covers(p Point) bool {
+	if i := slices.IndexFunc(h.ends, func(end Point) bool { return end.Run == p.Run }); i >= 0 {
+		return h.ends[i].Reaches(p)
+	}
+	return p.Run == h.last || p.Generation <= h.forgotten.Generation && p.Sequence <= h.forgotten.Sequence
+}
+
+// Append encodes the history.
+func (h History) Append(b []byte) []byte {
+	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.last), h.forgotten.Generation), h.forgotten.Sequence)
+	return AppendPoints(b, h.ends)
+}
+
+// ReadHistory decodes what Append wrote.
+func ReadHistory(in *field.Reader) History {
+	return History{last: in.Uint(), forgotten: Point{Generation: in.Uint(), Sequence: in.Uint()}, ends: ReadPoints(in)}
+}

@@ -1,0 +1,49 @@
+// Package runs lets a store learn from other hosts that it is an old copy.
+//
+// The mark shows that only until the machine reboots. So each host tells its peers what [Point] its store has reached, and they keep
+// that in their [Notes]. A store keeps the [History] of its own runs. Each handshake returns the peer's notes, and a store whose history
+// does not cover one of them is old: it was put back, or a copy of it has gone on elsewhere.
+//
+// A point is durable before it is told, so no crash or power loss makes a sound disk look old. A note may lag or be lost, so notes never
+// show that a disk is current. test/spec/runs.pml is a model of these rules.
+package runs
+
+import (
+	"cmp"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// Point is how far one run of a store has come.
+type Point struct {
+	// Store is the store's id, which its copies share.
+	Store uint64
+	// Run is drawn at random by each start. A count would not do, since an old disk can reach any count by starting often enough.
+	Run uint64
+	// Generation counts the writes of STORE, such as starts and switches. Sequence counts the batches that were synced.
+	Generation, Sequence uint64
+}
+
+// Reaches compares two points of one run. The generation decides, since an offline rollback raises that and may lower the sequence.
+func (p Point) Reaches(other Point) bool {
+	return cmp.Or(cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Sequence, other.Sequence)) >= 0
+}
+
+// AppendPoints encodes a list of points.
+func AppendPoints(b []byte, points []Point) []byte {
+	b = field.AppendUint(b, len(points))
+	for _, p := range points {
+		for _, n := range [...]uint64{p.Store, p.Run, p.Generation, p.Sequence} {
+			b = field.AppendUint(b, n)
+		}
+	}
+	return b
+}
+
+// ReadPoints decodes what AppendPoints wrote.
+func ReadPoints(in *field.Reader) (points []Point) {
+	for range in.Count(4) {
+		points = append(points, Point{Store: in.Uint(), Run: in.Uint(), Generation: in.Uint(), Sequence: in.Uint()})
+	}
+	return points
+}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/runs"
+)
+
+// A store that a peer shows to be old (see package runs) becomes what a start makes of one that is behind its mark, but while it serves:
+//
+//  1. [Store.RecordOld] makes the news durable, and takes the acceptance away. Any start from then on does the rest by itself.
+//  2. The owner makes its replicas stale, and waits for those writes.
+//  3. [Store.Renew] draws a new id. The peers' notes stay with the newer disk, which may yet come back.
+const runsName, runsMagic = "RUNS", "AFLOATH1"
+
+// ErrOld refuses to accept a store that is an old copy.
+var ErrOld = errors.New("the store is an old copy")
+
+// pastRuns is the content of RUNS. One that the store has published is never changed.
+type pastRuns struct {
+	runs.History
+	// oldID, unless 0, is the id that the store had when a peer showed it to be old. An acceptance clears it.
+	oldID uint64
+}
+
+// readSealed decodes a small file in the store's folder. If there is no such file, it does not call decode.
+func (s *Store) readSealed(name, magic string, decode func(*field.Reader)) error {
+	b, err := disk.ReadFile(retryingFS{s.fs, s}, filepath.Join(s.options.Dir, name))
+	if err != nil {
+		return ignoreAbsent(err)
+	}
+	body, err := unseal(b, magic)
+	if err != nil {
+		return err
+	}
+	in := field.NewReader(body)
+	decode(&in)
+	return in.End()
+}
+
+// beginRun adds this start to the history. It comes before the start advances the disk, so that no number of starts brings an old disk level with a note.
+func (s *Store) beginRun(boot uint64) error {
+	var past pastRuns
+	err := s.readSealed(runsName, runsMagic, func(in *field.Reader) { past = pastRuns{runs.ReadHistory(in), in.Uint()} })
+	if err != nil {
+		s.log.Error("the history of this store's runs is lost, so its peers cannot tell whether it was an old copy before this start; check the disk", "file", runsName, "err", err)
+		past = pastRuns{History: runs.Forgotten(runs.Point{Generation: s.found.generation, Sequence: s.sequence})}
+	}
+	if r := s.current(); r.accepted && past.oldID != r.id { // a build that does not know RUNS has accepted it
+		past.oldID = 0
+	}
+	past.History = past.Begin(boot, s.found.generation, s.sequence)
+	return s.saveRuns(past)
+}
+
+// saveRuns needs recordMu, unless the store is starting.
+func (s *Store) saveRuns(past pastRuns) error {
+	content := seal(field.AppendUint(past.Append([]byte(runsMagic)), past.oldID))
+	if err := disk.ReplaceFile(s.fs, filepath.Join(s.options.Dir, runsName), content); err != nil {
+		return fmt.Errorf("write %s: %w", runsName, err)
+	}
+	s.past.Store(&past)
+	return nil
+}
+
+// setOldID needs recordMu.
+func (s *Store) setOldID(id uint64) error {
+	if past := s.past.Load(); past.oldID != id {
+		return s.saveRuns(pastRuns{past.History, id})
+	}
+	return nil
+}
+
+// awaitsRenewal reports whether the store was found old under its present id.
+func (s *Store) awaitsRenewal() bool { return s.past.Load().oldID == s.ID() }
+
+// Reached returns the point to tell the peers, all of which is durable. There is none until this run has had a proven replica.
+// So a copy that is started by mistake, and never counts, does not make the real store look old.
+func (s *Store) Reached() (runs.Point, bool) {
+	if !s.hasCounted.Load() {
+		return runs.Point{}, false
+	}
+	r := s.current()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return runs.Point{Store: r.id, Run: r.boot, Generation: r.generation, Sequence: s.sequence}, s.past.Load().oldID != r.id
+}
+
+// noteStanding must be given each state before its replica can show it.
+func (s *Store) noteStanding(state *backend.State) {
+	if state != nil && state.Standing == backend.Proven {
+		s.hasCounted.Store(true)
+	}
+}
+
+// IsBehind reports whether a peer's notes show that this store is an old copy.
+func (s *Store) IsBehind(notes []runs.Point) bool {
+	id, past := s.ID(), s.past.Load()
+	return slices.ContainsFunc(notes, func(p runs.Point) bool { return p.Store == id && !past.Covers(p) })
+}
+
+// FoundOld reports whether a peer has shown this store to be an old copy, and nobody has accepted it since. It never blocks.
+func (s *Store) FoundOld() bool { return s.past.Load().oldID != 0 }
+
+// RecordOld is the first step for a store that IsBehind. The store stops if that fails.
+func (s *Store) RecordOld() error {
+	err := s.amend(func(r *record) error {
+		r.accepted, s.acceptedAfresh = false, false
+		r.lowerKept(backend.Stale)
+		return s.setOldID(r.id)
+	})
+	if err != nil {
+		return s.stop(fmt.Errorf("the store is an old copy, and cannot record that: %w", err))
+	}
+	return nil
+}
+
+// Renew is the last step. The store stops if that fails.
+func (s *Store) Renew() error {
+	former := s.ID()
+	err := s.keepingNotes(func() error {
+		return s.amend(func(r *record) error {
+			r.id = s.newID()
+			return s.emptyAnchor(r)
+		})
+	})
+	if err == nil {
+		err = errors.Join(s.renameMark(former), s.renameAnchor())
+	}
+	if err != nil {
+		return s.stop(fmt.Errorf("the store is an old copy, and cannot take a new id: %w", err))
+	}
+	return nil
+}
+
+// renameMark moves the mark and its companions from a former id. Left there, the mark would make the newer disk look old.
+func (s *Store) renameMark(former uint64) error {
+	f := &s.mark
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.file == nil || f.voided || f.closed {
+		return nil
+	}
+	name := markName(s.options.Host, s.ID())
+	file, err := s.runtime.open(name, true)
+	if errors.Is(err, fs.ErrNotExist) { // the folder was deleted, and renewRuntime makes it again
+		f.name = name
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(f.at.append(nil), 0)
+	err = errors.Join(err, f.file.Close(), ignoreAbsent(s.runtime.remove(f.name)))
+	f.name, f.file = name, file
+	for _, c := range f.companions() {
+		c.abandon()
+		_ = s.runtime.remove(companionName(s.options.Host, former, c.suffix)) // it is empty, or was never written
+	}
+	s.renewCompanions()
+	return err
+}

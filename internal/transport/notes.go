@@ -1,0 +1,187 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// This file carries the points and notes of package runs, by which a host learns that its disk is an old copy.
+
+// Notebook has a host's own history, and its notes of its peers. The store implements it.
+type Notebook interface {
+	// Reached returns the point to tell the peers, if there is one.
+	Reached() (runs.Point, bool)
+	// IsBehind reports whether a peer's notes show that this host's store is an old copy.
+	IsBehind(notes []runs.Point) bool
+	NotesOf(peer backend.HostID) []runs.Point
+	NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) runs.Change
+	// SavePeerNotes is the only one that waits for the disk.
+	SavePeerNotes() error
+}
+
+var (
+	errBehind    = errors.New("is an old copy")
+	errContested = errors.New("another run of the peer's store has been heard since this connection's handshake")
+)
+
+// addNotes shows a peer what is noted of it, which also asks it to tell its points.
+func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
+	if book := t.opts.Notebook; book != nil {
+		ours.KeepsNotes, ours.Notes = true, book.NotesOf(to)
+	}
+}
+
+// checkNotes ends a handshake whose notes show that this host's store is old. The peer must have passed every other check.
+//
+// Only a peer that this host has dialled is believed. A caller may be a copy of a peer, from a drill on copies of all the disks, and its
+// notes would make every real store stale. So a caller is dialled back.
+func (t *Transport) checkNotes(c *conn, from backend.HostID) error {
+	if book := t.opts.Notebook; book == nil || !book.IsBehind(c.hello.Notes) {
+		return nil
+	}
+	if c.origin == dialled {
+		t.opts.Behind(from, c.hello.Notes)
+	} else {
+		t.ensurePeer(from).dialBack(c.hello.Advertise)
+	}
+	return fmt.Errorf("the store of host %d %w, by the notes of host %d", t.opts.Host, errBehind, from)
+}
+
+// hasForgottenPoint reports whether a handshake returns a point that this very run has told, and has not reached.
+func (t *Transport) hasForgottenPoint(theirs *wire.Hello) bool {
+	if t.opts.Notebook == nil {
+		return false
+	}
+	own, ok := t.opts.Notebook.Reached()
+	return ok && slices.ContainsFunc(theirs.Notes, func(p runs.Point) bool { return p.Run == own.Run && !own.Reaches(p) })
+}
+
+// dialBack goes by the address that the caller has given only if there is no other.
+func (p *peer) dialBack(advertised string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.address == "" && p.advertised == "" {
+		p.advertised = advertised
+	}
+	if !p.closed {
+		p.lanes[controlLane].startDialling()
+	}
+}
+
+// appendPoint appends how far this host's store has come: before the first message that shows a proven replica, and then at most
+// once in a tick. The caller has the right to write.
+func (c *conn) appendPoint(t *Transport, frames []byte) []byte {
+	now := t.ticks.Load()
+	if now < c.nextPointAt || !c.hello.KeepsNotes || t.opts.Notebook == nil {
+		return frames
+	}
+	point, ok := t.opts.Notebook.Reached()
+	if !ok || point == c.lastPoint {
+		return frames
+	}
+	c.lastPoint, c.nextPointAt = point, now+1
+	return wire.AppendPoint(frames, point)
+}
+
+// takePoint notes the last point among some whole, checked frames. If that is of a new run, it waits until the note is durable.
+func (r *reader) takePoint(frames []byte) error {
+	t := r.from.t
+	point, ok := wire.LastPoint(frames)
+	if !ok || t.opts.Notebook == nil {
+		return nil
+	}
+	saved, err := t.saver.note(t.opts.Notebook, r.from.host, point, r.shown)
+	if saved != nil {
+		select {
+		case <-saved:
+		case <-t.ctx.Done():
+		case <-time.After(t.limits.noteTimeout): // a host whose disk hangs promises nothing, and may still pass requests on
+		}
+	}
+	return err
+}
+
+// noteSaver lets all the readers that wait for the notes share one write.
+type noteSaver struct {
+	wake chan struct{}
+
+	mu sync.Mutex
+	// next is closed once the next write to begin has ended.
+	next chan struct{}
+	// ofRun has, for each peer, what next was when its latest run was noted. All of its connections wait for that.
+	ofRun map[backend.HostID]chan struct{}
+}
+
+func newNoteSaver() *noteSaver {
+	return &noteSaver{wake: make(chan struct{}, 1), next: make(chan struct{}), ofRun: map[backend.HostID]chan struct{}{}}
+}
+
+// note returns what to wait for, or nil.
+func (s *noteSaver) note(book Notebook, peer backend.HostID, point runs.Point, shown []runs.Point) (<-chan struct{}, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch book.NotePeer(peer, point, shown) {
+	case runs.Contested:
+		return nil, errContested
+	case runs.NewRun:
+		s.ofRun[peer] = s.next
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	default:
+	}
+	return s.ofRun[peer], nil
+}
+
+// keepNotes saves the notes at once for a new run, and otherwise now and then.
+func (t *Transport) keepNotes() {
+	ticker := time.NewTicker(t.limits.noteInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		case <-t.saver.wake:
+		}
+		t.saver.mu.Lock()
+		saved := t.saver.next
+		t.saver.next = make(chan struct{})
+		t.saver.mu.Unlock()
+		t.saveNotes()
+		close(saved)
+	}
+}
+
+func (t *Transport) saveNotes() {
+	if book := t.opts.Notebook; book != nil {
+		if err := book.SavePeerNotes(); err != nil {
+			t.log.warn("cannot save how far the peers have come, so after a restart this host may not notice that one is on an old disk", "reason", err)
+		}
+	}
+}
+
+// AskForNotes makes one attempt at a handshake with a known host, unless the two are connected.
+// If that host knows this store to be old, [Options.Behind] has returned by the end of it. A host that belongs to no cluster does not join.
+func (t *Transport) AskForNotes(host backend.HostID) {
+	p := t.ensurePeer(host)
+	if p.status().Connected {
+		return
+	}
+	hello := func() *wire.Hello {
+		ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made
+		ours.Idle = true
+		return ours
+	}
+	if c, err := t.connect(p.knownAddress(), hello); err == nil {
+		c.close(errIdle)
+	}
+}
