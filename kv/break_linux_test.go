@@ -8,7 +8,7 @@ import (
 // A proxy has taken the reply, and fails before it has passed that on.
 func TestAWriteWhoseConnectionIsResetBehindItsReplyIsNotRunAgain(t *testing.T) {
 	t.Parallel()
-	for _, library := range []string{"go-redis", "ioredis"} {
+	for _, library := range []string{"go-redis", "redis-py", "ioredis"} {
 		s := newStage(t, ServerOptions{})
 		s.automatic.Store(true)
 		first := s.terminal(1).named(library).send("INCR a").expect(":1")

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,6 +80,7 @@ func TestAWriteWhoseDoorHasVanishedIsRefusedOnceAtAnother(t *testing.T) {
 		s.automatic.Store(true)
 		gone.Store(true)
 		defer gone.Store(false)
+		s.atNewDoor().goRedis(version).sendArrays("incr c").expect(":1").sendArrays("incr a").expect(":") // It was writing there already.
 		s.atNewDoor().goRedis(version).sendArrays("incr a").expect("-UNKNOWN")
 		s.atNewDoor().goRedis(version).sendArrays("incr a").expect(":")
 		for _, server := range s.servers {
@@ -100,7 +103,7 @@ func TestEqualWritesThatAreUnderWayAtTwoDoorsBothRun(t *testing.T) {
 // In cluster mode a new command can overtake those that are sent again.
 func TestIORedisIsRefusedFromWhicheverWriteItSendsAgain(t *testing.T) {
 	for name, c := range map[string]struct{ writes, from, ahead int }{
-		"the first": {10, 0, 0}, "a later one": {10, 7, 0}, "behind a new one": {10, 7, 1}, "one of more than a notice names": {1000, 3, 0},
+		"the first": {10, 0, 0}, "a later one": {10, 7, 0}, "behind a new one": {10, 7, 1}, "an early one of many": {1000, 3, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
@@ -169,5 +172,58 @@ func TestAClaimWhoseEndOneHostHasMissedRefusesNobody(t *testing.T) {
 		s.network.terminal(t, s.doorThrough(wrap(new(atomic.Bool)))).sendArrays("incr a").expect(":2")
 		lag.Store(0)
 		time.Sleep(time.Second)
+	})
+}
+
+// redis-py writes a large value apart from the beginning of its command.
+func TestAResendIsKnownHoweverItsFirstWriteIsCutIntoPackets(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		pieces := []string{"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$8000\r\n", strings.Repeat("x", 8000) + "\r\n"}
+		first := s.atNewDoor().named("redis-py").sendSlowly(pieces)
+		defer s.next().fail(afloat.ErrDiskFull)
+		s.automatic.Store(true)
+		_ = first.Close()
+		s.atNewDoor().named("redis-py").sendSlowly([]string{strings.Join(pieces, "")}).expect("-UNKNOWN")
+	})
+}
+
+func TestAnotherIORedisDoesNotUseUpTheNoticeOfMoreWritesThanItCanName(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		var adds []string
+		for i := range 1100 {
+			adds = append(adds, fmt.Sprint("INCR k", i))
+		}
+		_ = s.atNewDoor().named("ioredis").send(adds...).expect(slices.Repeat([]string{":1"}, len(adds))...).sendSlowly([]string{"IN"}).Close()
+		s.atNewDoor().named("ioredis").send("INCR other").expect("")
+		s.atNewDoor().named("ioredis").send(adds[0]).expect("-UNKNOWN")
+	})
+}
+
+func TestAnIORedisThatIsHandedOverDoesNotPassForANewOne(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		d := s.doors(DoorOptions{})
+		c := d.terminal().named("ioredis").send("INCR a").expect(":1")
+		_ = d.terminal().named("ioredis").send("INCR a").expect(":2").sendSlowly([]string{"IN"}).Close()
+		d.handOver()
+		c.send("INCR a").expect(":3")
+	})
+}
+
+func TestTwoSlowPipelinesThatBeginAlikeBothRun(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		piece := "CR b\r\n" + strings.Repeat("INCR b\r\n", 69) + "IN"
+		var jobs sync.WaitGroup
+		for range 2 {
+			c := s.atNewDoor().goRedis("9.24.0")
+			jobs.Go(func() {
+				c.sendSlowly([]string{"IN" + piece}).sendSlowly(slices.Repeat([]string{"CR b\r\nIN"}, 300)).send("CR b")
+				c.expect(slices.Repeat([]string{":"}, 371)...)
+			})
+			time.Sleep(800 * time.Millisecond)
+		}
+		jobs.Wait()
 	})
 }

@@ -150,23 +150,6 @@ func TestAStrangerDelaysAStopOnlySoLong(t *testing.T) {
 	}
 }
 
-// redis-py sends all of a pipeline again when its connection breaks.
-func TestAPipelineThatOutlastsAStopHasNoEffect(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		s.automatic.Store(true)
-		piece := "CR b\r\n" + strings.Repeat("INCR b\r\n", 100) + "IN"
-		c := s.terminal(1).named("redis-py").sendSlowly([]string{"IN", piece})
-		ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
-		defer cancel()
-		stopped := stopInBackground(ctx, s.servers[1])
-		for _, err := io.WriteString(c, piece); err == nil; _, err = io.WriteString(c, piece) {
-			time.Sleep(50 * time.Millisecond)
-		}
-		_ = receive(t, stopped)
-		s.terminal(2).send("GET b").expect("$-1")
-	})
-}
-
 // The link needs 20 s for the values. If a reply were missing, the client would send its write again.
 func TestValuesThatHoldUpAStopGiveWay(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
@@ -188,5 +171,36 @@ func TestValuesThatHoldUpAStopGiveWay(t *testing.T) {
 		if err := receive(t, stopped); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestAStopRunsAWholePipelineWhoseEndItWasStillWaitingFor(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		adds := strings.Repeat("INCR b\r\n", 200)
+		c := s.terminal(1).named("redis-py").sendSlowly([]string{adds[:801]})
+		time.Sleep(100 * time.Millisecond)
+		c.sendSlowly([]string{adds[801:]})
+		stopped := stopInBackground(t.Context(), s.servers[1])
+		c.expect(slices.Repeat([]string{":"}, 200)...).expectEnd()
+		if err := receive(t, stopped); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// redis-py sends all of a pipeline again when its connection breaks.
+func TestAPipelineThatOutlastsAStopIsNotRunAgain(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		door, addr := s.door()
+		piece := strings.Repeat("INCR b\r\n", 70)
+		c := s.network.terminal(t, addr).named("redis-py").sendSlowly([]string{piece})
+		wait := stopWithin(t, door, 13*time.Second)
+		for _, err := io.WriteString(c, piece); err == nil; _, err = io.WriteString(c, piece) {
+			time.Sleep(90 * time.Millisecond)
+		}
+		wait()
+		_ = s.atNewDoor().named("redis-py").sendSlowly([]string{piece}).expect("-UNKNOWN").Close()
 	})
 }

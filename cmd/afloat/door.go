@@ -49,14 +49,15 @@ not start, the old one goes on. On SIGTERM it answers the commands that it has
 read, and exits.
 
 It listens beyond loopback only with TLS and a password or client certificates,
-or with --insecure.`,
+or with --insecure. If the hosts ask for a credential, so must the door, even on
+loopback.`,
 		Example: `  afloat door --cluster cluster.json --listen 127.0.0.1:6379 --pidfile door.pid
   afloat door --cluster cluster.json --listen :6379 --password-file password --tls-cert door.crt --tls-key door.key`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			defer takeDoorSignals(&s.DoorOptions)()
 			s.Door.Logger = runAsDaemon(cmd, s.logLevel)
-			if err := cmp.Or(s.resolveHosts(), s.resolveClients()); err != nil {
+			if err := cmp.Or(s.resolveHosts(), s.resolveClients(), s.checkLending()); err != nil {
 				return err
 			}
 			s.MetricsOf, s.Outdated = doorMetrics, s.passwordsChanged
@@ -74,7 +75,7 @@ or with --insecure.`,
 	f.StringVar(&s.clientCA, "tls-client-ca", "", "PEM `file` of authorities; clients must show a certificate from one of them")
 	// Saves certificates; its gain in speed was not measured. Off because whoever reaches the port can then read and write
 	// every key. For a network that nobody else can reach. See journal/testing/lab-program.md.
-	f.BoolVar(&s.Door.Insecure, "insecure", false, "allow listening beyond loopback without TLS and a credential")
+	f.BoolVar(&s.Door.Insecure, "insecure", false, "allow listening beyond loopback without TLS and a credential, and lending the door's to anyone")
 	f.StringVar(&s.Metrics, "metrics", "", "`address` on which to serve /metrics, to anyone who reaches it")
 	f.StringVar(&s.PIDFile, "pidfile", "", "`file` for the process id, which changes at each SIGHUP")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
@@ -134,6 +135,14 @@ func (s *doorSettings) resolveClients() (err error) {
 	s.Door.TLS.ClientAuth, s.Door.TLS.VerifyConnection = tls.RequireAndVerifyClientCert, s.verifyClient
 	s.Door.TLS.ClientCAs, err = s.readAuthorities()
 	return err
+}
+
+// checkLending refuses a door that would let every user of its machine into a cluster that asks for a credential.
+func (s *doorSettings) checkLending() error {
+	if d := &s.Door; (d.Hosts.TLS != nil || d.Hosts.Password != "") && d.Password == "" && s.clientCA == "" && !d.Insecure {
+		return errors.New("every user of this machine could use the door's credentials at the hosts; give it --password-file or --tls-client-ca, or allow that with --insecure")
+	}
+	return nil
 }
 
 func (s *doorSettings) readAuthorities() (*x509.CertPool, error) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -9,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -128,29 +128,35 @@ func (s *hostSettings) doorOptions() (o kv.DoorOptions, credential *certs.Creden
 	o.Hosts.TLS, o.Hosts.Password, o.TLS = credential.ClientConfig(), o.Password, credential.OpenServerConfig()
 	if o.Password == "" {
 		o.TLS = credential.ServerConfig(certs.Client, certs.Operator)
-		preferClientCertificate(o.Hosts.TLS, s.cluster.Certs)
+		preferClientCertificate(o.Hosts.TLS, o.TLS, s.cluster.Certs)
 	}
 	return o, credential, nil
 }
 
 // preferClientCertificate has a door show the client's certificate, if the folder has one that is still valid.
 // Without a password, a host of f88932a2 admits no host's certificate on its client port.
-func preferClientCertificate(config *tls.Config, dir string) {
+func preferClientCertificate(config, port *tls.Config, dir string) {
 	own := config.GetClientCertificate
 	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		if client := validClientCredential(dir); client != nil {
-			return client.ClientConfig().GetClientCertificate(request)
+		if client := validClientCertificate(port, dir); client != nil {
+			return client, nil
 		}
 		return own(request)
 	}
 }
 
-// validClientCredential returns nil if the folder has none.
-func validClientCredential(dir string) *certs.Credential {
-	if client, err := certs.Load(clientCerts(dir)); err == nil && time.Now().Before(client.Expires()) {
-		return client
+// validClientCertificate returns nil unless the folder has one that the host's own client port would admit. A copy may be left from an earlier authority.
+func validClientCertificate(port *tls.Config, dir string) *tls.Certificate {
+	client, err := certs.Load(clientCerts(dir))
+	if err != nil {
+		return nil
 	}
-	return nil
+	pair, _ := client.ClientConfig().GetClientCertificate(nil) // It only returns what was loaded.
+	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...))
+	if err != nil || port.VerifyConnection(tls.ConnectionState{PeerCertificates: chain}) != nil {
+		return nil
+	}
+	return pair
 }
 
 // showsHostCertificate returns nil unless hosts admit a door by its certificate.
@@ -158,7 +164,7 @@ func (s *hostSettings) showsHostCertificate(door kv.DoorOptions) func() bool {
 	if door.TLS == nil || door.Password != "" {
 		return nil
 	}
-	return func() bool { return validClientCredential(s.cluster.Certs) == nil }
+	return func() bool { return validClientCertificate(door.TLS, s.cluster.Certs) == nil }
 }
 
 func clientCerts(dir string) string { return filepath.Join(dir, "client") }

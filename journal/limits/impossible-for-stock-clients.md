@@ -16,4 +16,4 @@ Below level 3 that length is small. An entry holds one command, and the next may
 A door could let the client time out, and go on with the resend where it had stopped. But it would then answer another caller's equal pipeline without running it, which loses writes.
 
 **The end of a pipeline.** One that ends with a packet looks like one whose next packet is late, for as long as the door waits. f88932a2 waited half a second behind each large pipeline of redis-py, and a longer stall beat that too.
-And time spent waiting for a slow pipeline of go-redis is taken from its 5 s. So a door waits briefly, and refuses the resend if it was wrong.
+And time spent waiting for a slow pipeline is taken from its client's 5 s: held to its end, redis-py's 2 MB at 2 Mbit/s timed out. So a door waits briefly, and refuses the resend if it was wrong.

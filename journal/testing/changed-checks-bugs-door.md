@@ -18,4 +18,4 @@
 | kv's `raise`, and `TestAFleetThatTheBaselineCommittedIsRaisedToBatchesUnderLoad` | They end at level 4. | It is the highest. |
 | the rig's `behind-doors*` and `calm` | Their exceptions are gone. | Stricter. |
 | the rig's `stock-pipelines` | Any error breaks promise 114. | Stricter. It reports 114 as broken. |
-| `TestNothingRunsOfAPipelineThatItsClientCouldNotSendWhole`, `TestAPipelineThatOutlastsAStopHasNoEffect`, `TestValuesThatHoldUpAStopGiveWay` | They stand for tests of f88932a2 that had been deleted. **They ask less:** their pieces end within commands, and the client reads slowly, where it read nothing. | The case of a packet that ends with a command is back as an expected failure. |
+| `TestNothingRunsOfAPipelineThatItsClientCouldNotSendWhole`, `TestAPipelineThatOutlastsAStopIsNotRunAgain`, `TestValuesThatHoldUpAStopGiveWay` | They stand for tests of f88932a2 that had been deleted. **They ask less:** in the first, pieces end within commands; the second demands that the resend is refused, and not that the head had no effect; in the third the client reads slowly, where it read nothing. | The case of a packet that ends with a command is back as an expected failure. |

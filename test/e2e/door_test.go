@@ -319,6 +319,7 @@ func TestADoorBesideAnApplication(t *testing.T) {
 	own, pidfile := dir+"/password", dir+"/pid"
 	r.check(os.WriteFile(own, []byte("barley\r\n"), 0o600))
 	door := []any{"door", "--cluster", r.File(), "--password-file", own, "--pidfile", pidfile}
+	r.refuses("every user of this machine", newProgram, "door", "--cluster", r.File(), "--listen", spare.Client)
 	r.refuses("--host-password-file", newProgram, append(door, "--listen", spare.Client)...)
 	door = append(door, "--host-password-file", r.certs+"/password")
 	r.refuses("reachable from other machines", newProgram, append(door, "--listen", "0.0.0.0:0")...)

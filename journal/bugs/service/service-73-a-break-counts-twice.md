@@ -22,7 +22,7 @@ With the fix none did, in some 1,300 breaks of those clients: at level 4 without
 **The fix.**
 
 1. A door claims a pipeline's head at the hosts before it runs a write of it, in the same exchange in which it hears the others' claims (`kv/internal/resend/claim.go`). Of two doors, one at least sees the other.
-   It then waits until the other has begun a new round, and each round first asks the kernel about the claimed sockets. So a break that has reached the first door's machine is known before the resend runs, however slow that door is. A door that stays silent counts as having lost its connections.
+   It then waits until the other has begun a new round, and each round first asks the kernel about the claimed sockets. So a break that has reached the first door's machine is known before the resend runs, however slow that door is. If it stays silent, only a connection's first write is refused.
 2. For go-redis and ioredis, a reset puts recent replies in doubt.
 3. The notice of ioredis names each recent write (`kv/internal/front/recent.go`).
 4. Writes wait for the end of their pipeline again, as at f88932a2 (`kv/internal/front/whole.go`). Such a resend needs no refusal.
@@ -34,7 +34,18 @@ With the fix none did, in some 1,300 breaks of those clients: at level 4 without
 | Claim only for machines that are known at two doors. | A resend is often its machine's first command at the second door. |
 | Send claims as notices. | Every door would hear every write. A host answers only with the claims that meet the asker's. |
 
-**The tests.** `kv/break_test.go`, `kv/break_linux_test.go`, `TestAPipelineThatOutlastsAStopHasNoEffect`.
+An independent attack on the first version found these.
+
+| find | mend |
+|---|---|
+| With more writes than a notice names, another ioredis used up the one refusal, and the resend counted twice. | That refusal is not used up. Equal writes count once, and a notice names more. |
+| redis-py counted twice after a reset that lost its reply. | A reset counts for it too. |
+| A door that froze for a second had other doors' clients refused. | Connections that have written are not. |
+| Of two slow uploads that began alike, the second was refused. | Only one that has stalled counts. |
+| redis-py's pipeline was held for as long as it took to arrive, so the client timed out. | Nobody is held for over 0.5 s. |
+| An ioredis that was handed over passed for a new connection. | Its state says that it has written. |
+
+**The tests.** `kv/break_test.go`, `kv/break_linux_test.go`, `TestAPipelineThatOutlastsAStopIsNotRunAgain`.
 
 **The cost.** Each writing pipeline of go-redis, or of a named redis-py, waits for a round trip to two of the three lowest hosts, which a door's connections share.
 With three hosts, two doors and the client on four cores, in two runs each:

@@ -42,6 +42,7 @@ type session struct {
 	ChecksReady   bool   `json:",omitempty"` // it gave no name, and began with "info", in lower case
 	Password      []byte `json:",omitempty"` // on the way to the next door, a digest of this one's password
 	Guard         *guard `json:",omitempty"` // set only on the way to the next door
+	Judged        bool   `json:",omitempty"` // on the way to the next door: it is an ioredis that has written, so it replaces no lost connection
 	// Closed has the closed slots, on the way to the next door. ClosedInDoubt says that their commands may have run before.
 	Closed        []int  `json:",omitempty"`
 	ClosedInDoubt bool   `json:",omitempty"`
@@ -111,6 +112,7 @@ func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
 	}
 	c.opened, c.machine = c.arrived, machineOf(socket.RemoteAddr())
 	c.queue.init(c)
+	c.queue.recent.judged = s.Judged
 	c.commands = resp.Reader{In: bufio.NewReaderSize(c, resp.SmallBytes), Reserve: c.reserve}
 	return c
 }
@@ -141,6 +143,9 @@ func (c *conn) serve() {
 	c.reading.Store(true)
 	err := c.readCommands()
 	c.reading.Store(false)
+	if err == nil && c.expired.Load() {
+		c.queue.cutShort()
+	}
 	if errors.Is(err, resp.ErrProtocol) {
 		c.queue.add(&request{reply: resp.Error("ERR " + err.Error())})
 	}
@@ -165,9 +170,12 @@ func (c *conn) serve() {
 	writer.Wait()
 	if !errors.Is(err, errMoved) {
 		unsent := c.hasUnsent()
-		c.linger(unsent && !c.queue.lastTagged)
+		closed := c.linger(unsent && !c.queue.lastTagged)
 		if unsent { // Otherwise only the close itself can be unacknowledged now.
 			end = halfClosed
+		}
+		if !closed && !c.quitting && c.mayBeIORedis() { // Its next write will be reset.
+			end = broken
 		}
 		c.queue.endGuard(end)
 	}
@@ -275,7 +283,8 @@ func (c *conn) reserve(bytes int) bool {
 //
 // A stop waits longer while replies are unsent, and for a Node client. If its event loop is busy, that writes
 // before it reads, and drops its unread replies at a reset. It closes once it has read them, whereas a pool's idle connection never would.
-func (c *conn) linger(unsent bool) {
+// It reports whether the client has closed its side.
+func (c *conn) linger(unsent bool) (closed bool) {
 	half, ok := c.stream.(interface{ CloseWrite() error })
 	for again := ok && half.CloseWrite() == nil; again; {
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
@@ -283,7 +292,9 @@ func (c *conn) linger(unsent bool) {
 		d := c.front.departure.Load()
 		patient := unsent && c.hasUnsent() || c.Library.shared() || c.mayBeIORedis()
 		again = patient && errors.Is(err, os.ErrDeadlineExceeded) && d != nil && d.lingers()
+		closed = err == nil
 	}
+	return closed
 }
 
 // hasUnsent reports whether the client's machine is known to lack some of what was written.

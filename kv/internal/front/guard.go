@@ -36,14 +36,15 @@ type guard struct {
 	// Timeout is the least time after which the client may give up.
 	Timeout time.Duration
 
-	library library
-	arrays  bool          // its commands are not inline
-	judging bool          // the reader is looking a head up
-	claimed bool          // it is among the claimants
-	lost    []resend.Head // those of its last notice, if that said Lost
-	ending  ending        // the worst that is known
-	review  *time.Timer   // set while a review is due
-	stopped bool          // the connection has ended, or moved
+	library  library
+	cutShort bool          // the reader has stopped, perhaps within the pipeline
+	arrays   bool          // its commands are not inline
+	judging  bool          // the reader is looking a head up
+	claimed  bool          // it is among the claimants
+	lost     []resend.Head // those of its last notice, if that said Lost
+	ending   ending        // the worst that is known
+	review   *time.Timer   // set while a review is due
+	stopped  bool          // the connection has ended, or moved
 }
 
 // ending is how a connection's input has ended.
@@ -78,17 +79,21 @@ func (q *queue) risk(end ending) resend.Risk {
 	if len(q.startedHeads()) == 0 {
 		return resend.None
 	}
+	if g.cutShort {
+		return resend.Lost
+	}
 	late := time.Since(g.latest().Began) >= g.warnAfter()
 	unanswered := q.untaken > 0 || q.stuck || q.abandoned || g.midCommand() || end == truncated
 	missing := unanswered && end >= broken || (late || g.claims() && end != stillOpen) && (unanswered || q.conn.hasUnsent())
-	// Some libraries end every connection with a reset. go-redis does not, so a proxy may have taken its replies and failed.
-	missing = missing || g.GoRedis && end >= broken && time.Since(g.LastInput) < lastTimeout
+	// Some libraries end every connection with a reset. go-redis and redis-py do not, so a proxy may have taken their replies and failed.
+	missing = missing || g.claims() && end >= broken && time.Since(g.LastInput) < lastTimeout
 	// The rest of a pipeline that has begun to run may be missing because of a break, which only its client has seen.
-	missing = missing || g.GoRedis && g.midCommand() && g.latest().Judged && g.latest().Head%2 == 0 && !g.judging && !q.gathering.holds
+	unfinished := g.GoRedis && g.midCommand() && g.latest().Judged && g.latest().Head%2 == 0 && !g.judging && !q.gathering.holds
+	missing = missing || unfinished && time.Since(g.LastInput) >= closeTime-2*tick
 	// A proxy acknowledges what it has not delivered, and passes a close on late, as if all were well.
 	recent := g.GoRedis && time.Since(g.LastInput) < lastTimeout
 	missing = missing || recent && g.trickles(g.warnAfter())
-	hidden := recent && g.repliesMayOutlast(g.warnAfter())
+	hidden := unfinished || recent && g.repliesMayOutlast(g.warnAfter())
 	switch {
 	case !missing && !hidden:
 		return resend.None
@@ -184,7 +189,7 @@ func (q *queue) resumeGuard() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if c := q.conn; c.Guard != nil {
-		q.guard, c.Guard = *c.Guard, nil
+		q.guard, c.Guard, q.wrote = *c.Guard, nil, true
 		q.scheduleReview()
 	}
 }
@@ -198,6 +203,18 @@ func (q *queue) endGuard(end ending) {
 	if g.stopped = true; g.review != nil {
 		g.review.Stop()
 	}
+	if q.mu.Unlock(); posted {
+		q.conn.front.Backend.ShareNotices(time.Now())
+	}
+}
+
+// cutShort is called when the reader stops though its client may be within a pipeline. That client would miss replies, and send all of it again.
+func (q *queue) cutShort() {
+	q.dropUnfinished()
+	q.mu.Lock()
+	g := &q.guard
+	g.cutShort = len(g.Pieces) > 0 && (q.conn.commands.In.Buffered() > 0 || g.latest().Bytes >= fullPacketBytes && time.Since(g.LastInput) < lastTimeout)
+	posted := !g.stopped && q.announce(stillOpen)
 	if q.mu.Unlock(); posted {
 		q.conn.front.Backend.ShareNotices(time.Now())
 	}
@@ -218,12 +235,17 @@ func (q *queue) mayBeRepeat(r *request) bool {
 			q.claim()
 		}
 		q.gather(!repeat)
-		q.whileJudging(func() { c.hearNotices(head, claims) })
-		if repeat || q.abandoned || !c.front.Notices.Mentions(head) {
+		var unsaid []resend.Notice
+		q.whileJudging(func() { unsaid = c.hearNotices(head, claims) })
+		// A silent door may only be frozen, which must not trouble those who were writing here already.
+		if q.wrote {
+			unsaid = nil
+		}
+		if repeat || q.abandoned || len(unsaid) == 0 && !c.front.Notices.Mentions(head) {
 			continue
 		}
 		q.gather(false) // It may use a notice up, so a break must leave another.
-		q.whileJudging(func() { repeat = c.isNoticed(head, own) })
+		q.whileJudging(func() { repeat = c.front.Notices.Assume(unsaid) || c.isNoticed(head, own) })
 		q.gather(!repeat)
 	}
 	return repeat
@@ -238,18 +260,17 @@ func (q *queue) whileJudging(judge func()) {
 	q.guard.judging = false
 }
 
-// hearNotices returns when the board has what the other doors can say of a head.
-func (c *conn) hearNotices(head resend.Head, claimed bool) {
+// hearNotices returns when the board has what the other doors can say of a head. It returns the notices of those that are silent.
+func (c *conn) hearNotices(head resend.Head, claimed bool) []resend.Notice {
 	switch f, trusted := c.front, time.Now().Add(-reviewEvery); {
 	case claimed:
-		for _, unsaid := range f.awaitRivals(head) {
-			f.Notices.Post(unsaid)
-		}
+		return f.awaitRivals(head)
 	case c.opened.After(trusted): // It may replace a connection that has just broken.
 		f.Backend.ShareNotices(c.opened)
 	default:
 		f.Backend.ShareNotices(trusted)
 	}
+	return nil
 }
 
 // isNoticed reports whether a pipeline must be refused. While the other connection is open, it waits a moment for that to end, or to get its replies.

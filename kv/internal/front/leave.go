@@ -49,8 +49,8 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		// A new connection is given the time to send a command too, since clients do not retry a failed greeting.
 		quiet := c.commands.In.Buffered() == 0 && time.Since(c.arrived) > quietTime
 		midPipeline := (c.queue.bulk || c.commands.In.Buffered() > 0) && time.Since(d.began) < lastReadTime && !c.front.outOfTime.Load()
-		if gone = c.queue.lastTagged || quiet || time.Since(d.began) > readOnTime && !midPipeline; gone && (c.queue.bulk || c.commands.In.Buffered() > 0) {
-			c.queue.dropUnfinished()
+		if gone = c.queue.lastTagged || quiet || time.Since(d.began) > readOnTime && !midPipeline; gone && !quiet && (c.queue.bulk || c.commands.In.Buffered() > 0) {
+			c.queue.cutShort()
 		}
 		return gone, nil
 	}
@@ -67,6 +67,7 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		buffered, _ := c.commands.In.Peek(c.commands.In.Buffered())
 		s.Unread = slices.Concat(buffered, s.Unread)
 		s.Guard, s.Password = c.queue.guardForSuccessor(), c.front.passwordDigest()
+		s.Judged = c.queue.recent.judged
 		s.Closed, s.ClosedInDoubt = c.queue.closedSlots()
 		state, _ := json.Marshal(s) // Its fields cannot fail.
 		if d.give(c.socket, state) == nil {

@@ -37,6 +37,7 @@ type piece struct {
 	// Paused says that the client was silent behind it while its last reply was kept back, for longer than the link would explain.
 	Paused bool `json:",omitempty"`
 
+	open       bool          // its head is not complete
 	longestGap time.Duration // between two of its inputs
 }
 
@@ -45,25 +46,23 @@ type pipeline struct {
 	Pieces               []piece // the latest last
 	LastInput, LastReply time.Time
 
-	idle    time.Time // when the reader last began to wait
-	waiting time.Time // since when the reader has waited in the middle of a command; or zero
+	digest  xxhash.Digest // of the latest head
+	idle    time.Time     // when the reader began to wait for the next input; or zero
+	waiting time.Time     // since when the reader has waited in the middle of a command; or zero
 }
 
 func (p *pipeline) latest() *piece   { return &p.Pieces[len(p.Pieces)-1] }
 func (p *pipeline) midCommand() bool { return !p.waiting.IsZero() }
 
-// begin starts a piece. Its first packet has all of it, or else fullPacketBytes at least, so a resend has the same head.
-func (p *pipeline) begin(input []byte, machine uint64, now time.Time) {
+// begin starts a piece.
+func (p *pipeline) begin(now time.Time) {
 	// A client gives a pipeline one timeout to be written, and one for its replies.
 	p.Pieces = slices.DeleteFunc(p.Pieces, func(old piece) bool { return old.Bytes < fullPacketBytes || now.Sub(old.Began) > 2*longTimeout })
 	if len(p.Pieces) == maxPieces {
 		p.Pieces = slices.Delete(p.Pieces, maxPieces/2, maxPieces/2+1)
 	}
-	head := resend.Head(machine^xxhash.Sum64(input[:min(len(input), fullPacketBytes)])) &^ 1
-	if len(input) < fullPacketBytes {
-		head++
-	}
-	p.Pieces = append(p.Pieces, piece{Head: head, Began: now})
+	p.digest.Reset()
+	p.Pieces = append(p.Pieces, piece{Began: now, open: true})
 }
 
 // markIfWhole judges the latest piece, once it has ended. It is for a client that fills its packets.
@@ -83,20 +82,32 @@ func (p *pipeline) awaitInput(midCommand bool) {
 	if p.waiting = (time.Time{}); len(p.Pieces) == 0 {
 		return
 	}
-	if p.idle = time.Now(); midCommand {
-		p.waiting = p.idle
+	now := time.Now()
+	if p.idle.IsZero() { // A reader that is woken without input has not ended the silence.
+		p.idle = now
+	}
+	if midCommand {
+		p.waiting = now
 	}
 }
 
-func (p *pipeline) noteInput(bytes int, now time.Time) {
-	last := p.latest()
+// noteInput also extends the head, so that a resend has the same however its first write is cut into packets.
+func (p *pipeline) noteInput(input []byte, machine uint64, now time.Time) {
+	last, bytes := p.latest(), len(input)
+	if last.open && !last.Judged {
+		_, _ = p.digest.Write(input[:min(bytes, fullPacketBytes-last.Bytes)]) // It cannot fail.
+		last.Head = resend.Head(machine^p.digest.Sum64()) &^ 1
+		if last.open = last.Bytes+bytes < fullPacketBytes; last.open {
+			last.Head++
+		}
+	}
 	if last.Bytes > 0 && !p.idle.IsZero() {
 		last.longestGap = max(last.longestGap, now.Sub(p.idle))
 	}
 	if last.Bytes += bytes; p.midCommand() {
 		last.Waited += now.Sub(p.waiting)
 	}
-	p.LastInput, p.waiting = now, time.Time{}
+	p.LastInput, p.waiting, p.idle = now, time.Time{}, time.Time{}
 }
 
 func (p *pipeline) noteReplies(bytes int) {

@@ -190,14 +190,14 @@ func (q *queue) followPipeline(input []byte) {
 		if g.GoRedis {
 			g.markIfWhole()
 		}
-		g.begin(input, c.machine, c.arrived)
+		g.begin(c.arrived)
 		g.library, g.arrays = c.Library, input[0] == '*'
 		g.GoRedis = c.Library == goRedis || c.Library == unnamed && (g.GoRedis || writesLikeGoRedis(input))
 		if g.Timeout = shortTimeout; c.Patient {
 			g.Timeout = longTimeout
 		}
 	}
-	g.noteInput(len(input), c.arrived)
+	g.noteInput(input, c.machine, c.arrived)
 }
 
 // allowTime says how long an untagged request may take, and from when.

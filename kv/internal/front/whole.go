@@ -7,7 +7,7 @@ import "time"
 // ended between two commands, and the client has been silent for longer than the link has made it wait so far.
 
 const (
-	// gatherTime bounds the wait of a client whose time is running, or that gives no name and may be a stream without end.
+	// gatherTime bounds the wait, since the client's time is running, and its commands may be a stream without end.
 	gatherTime = 2 * closeTime
 	// gapFactor is how many times its longest gap a pipeline must be followed by silence.
 	gapFactor = 3
@@ -43,10 +43,8 @@ func (q *queue) awaitEnd() {
 	between, silent, age := q.resting && !q.midRecord, time.Since(g.idle), time.Since(p.Began)
 	hold := gatherTime - age
 	switch {
-	case g.library == redisPy && between:
-		hold = min(silence, gatherTime) - silent
-	case g.library == redisPy: // It has no timeout for a whole pipeline.
-		hold = gatherTime
+	case g.library == redisPy && between: // It ends each write to its socket with a command.
+		hold = min(hold, silence-silent)
 	case between:
 		hold = min(hold, min(silence, tick)-silent)
 	}

@@ -122,3 +122,16 @@ func (r Rivalry) Settle(silence time.Duration) (settled bool, unsaid []Notice) {
 	}
 	return true, unsaid
 }
+
+// Assume takes the notices of silent doors for true. It posts those of whole pipelines, for Judge to use up.
+// It only reports whether there are others, since those would refuse everyone for their whole life.
+func (b *Board) Assume(unsaid []Notice) (lost bool) {
+	for _, n := range unsaid {
+		if n.Heads[0]%2 == 1 {
+			b.Post(n)
+		} else {
+			lost = lost || n.Life > 0
+		}
+	}
+	return lost
+}
