@@ -59,8 +59,8 @@ func OpenAuthority(dir, cluster string) (*Authority, error) {
 			return nil, fmt.Errorf("certs: making an authority in %s: %w", dir, err)
 		}
 	}
-	trusted, certErr := os.ReadFile(certPath)
-	key, keyErr := os.ReadFile(keyPath)
+	trusted, certErr := readPEM(certPath)
+	key, keyErr := readPEM(keyPath)
 	pair, err := tls.X509KeyPair(trusted, key)
 	if err = cmp.Or(certErr, keyErr, err); err != nil {
 		return nil, fmt.Errorf("certs: loading the authority in %s: %w", dir, err)
@@ -131,7 +131,7 @@ type Request struct {
 // MayIssue returns an error if dir has the files of a party that trusts none of the authorities that this one lists.
 // To renew those would cut the party off from its peers. While one authority replaces another, list both in ca.crt.
 func (a *Authority) MayIssue(dir string) error {
-	theirs, err := os.ReadFile(filepath.Join(dir, authorityFile))
+	theirs, err := readPEM(filepath.Join(dir, authorityFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -46,7 +46,7 @@ func Load(dir string) (*Credential, error) {
 func readMaterial(dir string, previous *material) (_ *material, err error) {
 	m := &material{files: make([][]byte, 3), roots: x509.NewCertPool()}
 	for i, name := range []string{authorityFile, certificateFile, keyFile} {
-		if m.files[i], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+		if m.files[i], err = readPEM(filepath.Join(dir, name)); err != nil {
 			return nil, err
 		}
 	}
@@ -65,7 +65,46 @@ func readMaterial(dir string, previous *material) (_ *material, err error) {
 	if previous != nil && m.id != previous.id {
 		return nil, fmt.Errorf("the new certificate is for %s, but this is %s", m.id, previous.id)
 	}
+	if previous != nil && m.unreadable() > previous.unreadable() {
+		return nil, errors.New(authorityFile + " has a certificate that cannot be read")
+	}
+	if previous != nil {
+		if err := m.verifyOwn(); err != nil && previous.verifyOwn() == nil {
+			return nil, fmt.Errorf("peers with this %s would refuse this %s: %w", authorityFile, certificateFile, err)
+		}
+	}
 	return m, nil
+}
+
+// readPEM leaves out byte order marks, behind which package pem would skip a block. Files that were joined can have several.
+func readPEM(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
+}
+
+// unreadable counts the authorities that are listed and cannot be parsed.
+func (m *material) unreadable() int {
+	return bytes.Count(m.files[0], []byte("BEGIN CERTIFICATE-")) - len(parseAll(m.files[0]))
+}
+
+// verifyOwn checks the party's own certificate as a peer with the same authorities would.
+func (m *material) verifyOwn() error {
+	chain := parseAll(m.files[1])
+	if m.id.Role == Host {
+		if err := m.verifyChain(chain, x509.ExtKeyUsageServerAuth); err != nil {
+			return err
+		}
+	}
+	return m.verifyChain(chain, x509.ExtKeyUsageClientAuth)
+}
+
+func (m *material) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	opts := x509.VerifyOptions{Roots: m.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, cert := range chain[1:] {
+		opts.Intermediates.AddCert(cert)
+	}
+	_, err := chain[0].Verify(opts)
+	return err
 }
 
 // Identity returns who the credential stands for. A renewal cannot change that.
@@ -99,7 +138,9 @@ func (c *Credential) Expires() time.Time {
 // pathEnds returns when the last path from a certificate to an authority ends, or the zero time if there is none.
 // Peers take any path, in whatever order its certificates are listed.
 func pathEnds(cert *x509.Certificate, intermediates, authorities []*x509.Certificate) time.Time {
-	issued := func(ca *x509.Certificate) bool { return bytes.Equal(ca.SubjectKeyId, cert.AuthorityKeyId) }
+	issued := func(ca *x509.Certificate) bool {
+		return bytes.Equal(ca.RawSubject, cert.RawIssuer) && cert.CheckSignatureFrom(ca) == nil
+	}
 	ends := []time.Time{{}}
 	for _, ca := range authorities {
 		if issued(ca) {
@@ -127,7 +168,7 @@ func parseAll(file []byte) (all []*x509.Certificate) {
 
 // Addresses returns the DNS names and IP addresses that the certificate in dir is for, or nil if it cannot be read.
 func Addresses(dir string) []string {
-	data, _ := os.ReadFile(filepath.Join(dir, certificateFile))
+	data, _ := readPEM(filepath.Join(dir, certificateFile))
 	block, _ := pem.Decode(data)
 	if block == nil {
 		return nil
@@ -197,11 +238,7 @@ func (c *Credential) verify(state tls.ConnectionState, usage x509.ExtKeyUsage, a
 	if err != nil {
 		return err
 	}
-	opts := x509.VerifyOptions{Roots: c.latest().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, cert := range state.PeerCertificates[1:] {
-		opts.Intermediates.AddCert(cert)
-	}
-	if _, err := state.PeerCertificates[0].Verify(opts); err != nil {
+	if err := c.latest().verifyChain(state.PeerCertificates, usage); err != nil {
 		return fmt.Errorf("the certificate of %s: %w", id, err)
 	}
 	if id.Cluster != c.id.Cluster || !slices.Contains(admit, id.Role) {

@@ -10,7 +10,8 @@
 //	afloat:///CLUSTER/operator/NAME
 //	afloat:///CLUSTER/client/NAME
 //
-// so any other authority that can issue such names will do as well. Parties check
+// so any other authority that can issue such names will do as well, unless it has
+// name constraints, under which Go refuses a URI without a host. Parties check
 // that identity and not a DNS name, since addresses change. A certificate can
 // carry DNS names and IP addresses too, for stock Redis and HTTP clients.
 package certs

@@ -3,7 +3,6 @@ package certs
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"slices"
 	"time"
@@ -17,7 +16,7 @@ var errExpired = errors.New("the peer's certificate has expired")
 
 // Watch calls end, on another goroutine, when the peer of an open connection would no
 // longer get through a handshake: at the earliest expiry in its chain, or when
-// config.VerifyConnection, which is asked again every minute, objects. end should
+// config.VerifyConnection, which is asked again every minute and as any certificate ends, objects. end should
 // close the connection, so that the next one is made with renewed certificates.
 // Call stop when the connection is closed.
 func Watch(config *tls.Config, state tls.ConnectionState, end func(why error)) (stop func()) {
@@ -28,7 +27,14 @@ func Watch(config *tls.Config, state tls.ConnectionState, end func(why error)) (
 	if len(chain) == 0 {
 		return func() {}
 	}
-	expiry := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+	ends := make([]time.Time, len(chain))
+	for i, cert := range chain {
+		ends[i] = cert.NotAfter
+	}
+	expiry := slices.MinFunc(ends, time.Time.Compare)
+	if len(state.VerifiedChains) == 0 && config.VerifyConnection != nil && config.VerifyPeerCertificate == nil {
+		expiry = chain[0].NotAfter // only VerifyConnection knows which of the others the peer needs
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		var why error
@@ -36,7 +42,7 @@ func Watch(config *tls.Config, state tls.ConnectionState, end func(why error)) (
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(min(time.Until(expiry), recheckGap)):
+			case <-time.After(untilRecheck(ends, expiry)):
 			}
 			if time.Now().After(expiry) {
 				why = errExpired
@@ -47,4 +53,14 @@ func Watch(config *tls.Config, state tls.ConnectionState, end func(why error)) (
 		end(why)
 	}()
 	return stop
+}
+
+func untilRecheck(ends []time.Time, expiry time.Time) time.Duration {
+	wait := min(time.Until(expiry)+time.Nanosecond, recheckGap) // a certificate is still good at its very end
+	for _, end := range ends {
+		if left := time.Until(end); left >= 0 {
+			wait = min(wait, left+time.Nanosecond)
+		}
+	}
+	return wait
 }
