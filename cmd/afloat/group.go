@@ -87,13 +87,13 @@ After a restore of every host there is none, so begin with --group 1000000.`,
 		for _, plan := range plans {
 			fmt.Fprintln(op.out, plan)
 		}
-		if *dryRun {
-			return nil
-		}
 		for _, plan := range plans {
 			if err := plan.Blocked(); err != nil {
 				return fmt.Errorf("nothing was changed: %w", err)
 			}
+		}
+		if *dryRun {
+			return nil
 		}
 		if !*yes {
 			if err := op.confirm(ctx, "Recover the group, and accept that loss?"); err != nil {

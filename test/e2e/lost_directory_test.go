@@ -22,3 +22,11 @@ func TestASoleCopyWhoseDirectoryHasLostItsFoundingServesItsOtherGroups(t *testin
 		t.Errorf("the key is %q (%v)", got, err)
 	}
 }
+
+func TestTheDryRunOfARecoveryThatIsBlockedFails(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 1, Groups: 1, Release: local.Old})
+	r.check(r.Kill(r.ctx, 1))
+	r.loseSectorOfLog(1, `"op":"found"`)
+	r.check(r.Start(r.ctx, 1, ""))
+	r.refuses("afloat host accept", newProgram, "group", "recover", "--cluster", r.File(), "--group", 1000000, "--dry-run")
+}
