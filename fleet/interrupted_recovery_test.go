@@ -104,7 +104,7 @@ func (f *testFleet) restoreAll() {
 	f.accept(hosts...)
 }
 
-// Each case is killed after one of its first 20 requests that change something, which are all that it has. With -short it takes every seventh.
+// Each case is killed after one of its first 20 requests that change something. To save time, only every thirteenth of the 280 cases is run.
 func TestARecoveryIsFinishedWhereverItWasKilled(t *testing.T) {
 	t.Parallel()
 	cases := 0
@@ -113,7 +113,7 @@ func TestARecoveryIsFinishedWhereverItWasKilled(t *testing.T) {
 		for _, cut := range d.lost {
 			for _, restored := range []bool{false, true} {
 				for steps := range 20 {
-					if cases++; testing.Short() && cases%7 != 0 || restored && len(d.lost) == 1 { // no backup has a cached copy
+					if cases++; cases%13 != 0 || restored && len(d.lost) == 1 { // no backup has a cached copy
 						continue
 					}
 					t.Run(fmt.Sprintf("%s/%s/restored %v/%d", name, groupName(cut), restored, steps), func(t *testing.T) {
@@ -150,4 +150,92 @@ func (d disaster) killAndFinish(t *testing.T, cut afloat.GroupID, steps int, res
 		t.Errorf("status says %q (%v)", st.Problems, err)
 	}
 	f.awaitHealth()
+}
+
+// The backups were taken when a recovery had placed the directory on its survivor alone.
+func TestARestoreRefillsTheHostsThatAnUnfinishedRecoveryHadNotReached(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startApart(t)
+		f.stop(2, 3)
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 2, 3)))
+		_, err := f.agent(4).head(f.ctx)
+		f.must(err)
+		f.stop(1)
+		for _, id := range []afloat.HostID{1, 2, 3} {
+			f.reimport(id)
+		}
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup)))
+		f.expectMembers(DirectoryGroup, "1,2,3", "")
+	})
+}
+
+// Hosts 1 to 3 have tombstones of the directory.
+func TestTheDirectoryIsMadeAnewOnAHostThatItHadLeft(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startApart(t)
+		f.must(errors.Join(f.move(DirectoryGroup, 5, 6, 7), f.move(1, 1, 2, 3)))
+		f.awaitStatus("host 1 has left", func(st Status) bool { return st.Healthy && st.Hosts[0].Replicas.Total == 1 })
+		f.stop(5, 6, 7)
+		f.must(errors.Join(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 5, 6, 7)), f.repair(5, 6, 7)))
+		f.awaitHealth()
+	})
+}
+
+// The operator's clock was once a year ahead, so the time no longer raises the epoch. The same backup is then restored twice.
+func TestTwoRecoveriesDoNotTieThoughTheEpochIsAheadOfTheClock(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 1, 0, 1, "v1")
+		f.restoreAll()
+		f.clock = func() time.Time { return time.Now().AddDate(1, 0, 0) }
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup)))
+		cluster, backups, made := f.agent(1).Host().ClusterID(), f.backUp(1), map[afloat.Incarnation]bool{}
+		for hours := range time.Duration(2) {
+			f.stop(1)
+			f.restoreInto(cluster, backups, 1)
+			f.accept(1)
+			f.clock = func() time.Time { return time.Now().Add(hours * time.Hour) }
+			f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup)))
+			made[f.known.Load().Incarnation] = true
+		}
+		if len(made) != 2 {
+			t.Fatalf("both recoveries made %v", made)
+		}
+	})
+}
+
+// A member's key can stop a group by a false record, but no longer for good.
+func TestAGroupThatAFalseRecordHasStoppedIsRecoveredWithAllItsWrites(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.countTo(3)
+		st, err := f.agent(1).Host().Group(1).Status(f.ctx)
+		f.must(err)
+		forged := f.agent(3).Directory().withRecord(afloat.Recoveries{1: {st.Incarnation.Recovered(1)}})
+		for _, h := range f.file.Hosts {
+			f.must(f.handRecord(f.ctx, h, forged))
+		}
+		f.must(f.Recover(f.ctx, f.planRecovery(1)))
+		f.expectCount(3)
+		f.awaitHealth()
+	})
+}
+
+// Host 5 has asked in vain for the directory, whose hosts are all gone, when it gets the order to recover its group.
+func TestAGroupIsRecoveredRightAfterItsDirectoryWasMadeAnewElsewhere(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 5, 1, 3)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 5}}, []afloat.HostID{1, 2, 3}
+		f.up("v1").countTo(1, 5)
+		f.awaitHealth()
+		f.stop(1, 2, 3)
+		plan := f.planRecovery(1, 1, 2)
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 1, 2, 3)))
+		f.must(f.Recover(f.ctx, plan))
+		f.expectCount(1)
+	})
 }

@@ -72,10 +72,12 @@ func (r *Recovery) keep(c *candidate) {
 }
 
 // keepCopy chooses where the directory is made anew from the hosts' newest copy: on one of its own hosts if it can, and on an accepted store.
-// A host on an empty folder will not do, since it joins its cluster only once the directory has a quorum.
+// A host on an empty folder will not do, since it joins its cluster only once the directory has a quorum. Nor will one on 93481c62.
 func (r *Recovery) keepCopy() {
 	s := r.survey
-	hosts := slices.DeleteFunc(slices.Concat(s.dir.Own.Hosts, s.dir.hostIDs()), func(id afloat.HostID) bool { return s.reports[id] == nil || s.reports[id].Cluster == 0 })
+	hosts := slices.DeleteFunc(slices.Concat(s.dir.Own.Hosts, s.dir.hostIDs()), func(id afloat.HostID) bool {
+		return s.reports[id] == nil || s.reports[id].Cluster == 0 || s.reports[id].Self.ID == 0
+	})
 	if len(hosts) > 0 {
 		r.FromCopy, r.Survivor = true, hosts[max(0, slices.IndexFunc(hosts, s.accepted))]
 	}
@@ -111,12 +113,22 @@ func (r *Recovery) sortHosts(p Placement, best *candidate) {
 			r.Others = append(r.Others, id)
 		}
 	}
+	for _, id := range except(sortedKeys(r.views), append(slices.Clone(r.Others), r.Survivor)...) {
+		if st := r.views[id]; best != nil && len(r.Others)+1 < wanted && awaitsRefill(id, &st, best.history()) {
+			r.Others = append(r.Others, id)
+		}
+	}
 	r.Lost = except(members.Hosts, slices.Concat(answering, s.dir.Retired)...)
 	r.LeftOut = except(sortedKeys(r.views), append(slices.Clone(r.Others), r.Survivor)...)
 	r.Accept = s.toAccept(append(slices.Clone(r.Others), r.Survivor), []afloat.HostID{r.Survivor})
 	if r.Survivor != 0 && !r.Rebuilt && !s.accepted(r.Survivor) {
 		r.Accept = append(r.Accept, r.Survivor)
 	}
+}
+
+// awaitsRefill reports whether a host has a voter's backup from before a history, whose recovery was cut off before it had refilled that host.
+func awaitsRefill(id afloat.HostID, st *afloat.GroupStatus, history afloat.Incarnation) bool {
+	return st.Standing == standingStale && history.Replaces(st.Incarnation) && slices.Contains(briefly(st).Voters, id)
 }
 
 // checkUnheard stands in for the probe of a survivor that has been rebuilt, and so has no peers to ask.

@@ -10,6 +10,7 @@ No message passes between the two, so neither can act on what the other does.
 
 **What was tried against it,** by someone who had not written it. [Three ideas](../design/what-a-host-cannot-know.md) had failed already, and these fail too.
 - *Having the survivor wait until a lease of the majority has run out.* To be of use, that lease must need the survivor to renew it. Then a minority's death stops the group.
+- *A lease from the directory, which a recovery waits out.* In the test the given-up hosts are the directory's majority too, and renew it themselves. Elsewhere it would stop every group whenever the directory is down. This was reasoned, and not built.
 - *Having clients carry the news.* It helps only a client that has been on both sides, and stock clients carry nothing.
 - *Having the recovery ask from the operator's machine too.* It does, and is refused if the group serves within its reach. A cut can hide the majority from both.
 - *Merging the histories afterwards.* Both have given answers that exclude each other, such as two successes of one compare-and-swap.

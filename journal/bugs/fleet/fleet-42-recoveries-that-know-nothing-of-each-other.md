@@ -11,4 +11,10 @@ Only a record that both reach tells them apart. `RecoverAs` and the fleet's rese
 
 **The tie** needs the same host, or logs with different members, within the same few seconds. All 64 bits of an incarnation are taken, on disk and in both dialects, so a tie-breaker needs a new level, and would not help a group below it.
 
+**A tie that needed no coincidence is mended.** If the last epoch was ahead of the clock, as after a recovery by f88932a2 or under a wrong clock, every recovery took the next one. So two restores of one backup always tied, however far apart.
+Package `fleet` now adds the time of day in that case (`TestTwoRecoveriesDoNotTieThoughTheEpochIsAheadOfTheClock` failed without it). They then tie only within the same seconds of any day.
+That uses up to 86,400 epochs for each such recovery. `Group.Recover` is unchanged, as are epochs beyond the year 2097.
+
+**No rule removes every tie.** Two copies of one backup, with equal clocks and no contact, can differ only by what they draw at random, and two draws from 32 bits can be equal.
+
 **The test.** `TestTheLaterOfTwoRecoveriesThatKnowNothingOfEachOtherCounts` is expected to fail.

@@ -10,3 +10,9 @@ The hosts that the recovery had meant to refill kept their old replicas, and sta
 **The fix.** Within a zone, a repair prefers a host that holds a replica of the group which was given up. That can be seen after any interruption, and in any backup. The replica is set aside, as always.
 
 **The test.** Five cases of `TestARecoveryIsFinishedWhereverItWasKilled` failed without the fix. The fix costs nothing.
+
+## The same after a restore
+
+We then restored backups of different moments of two recoveries of the directory that were cut off, 90 times at random. Every recovery succeeded, so the failure that was once seen after such a restore did not repeat.
+But 20 left the directory on too few hosts, with status reporting two histories until a repair. A recovery now also refills the hosts that have a voter's backup from before its survivor's history, up to the wanted number of replicas
+(`TestARestoreRefillsTheHostsThatAnUnfinishedRecoveryHadNotReached` failed without that). Three of the 90 still need the repair; we did not trace why.

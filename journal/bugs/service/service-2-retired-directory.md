@@ -18,3 +18,10 @@ What is left cannot be mended without signatures: a host that has never heard of
 **Attack.** With certificates, a new host whose two join addresses showed two clusters never joined either, though only one had a quorum. The old test passed only because, without certificates, one answer counted twice.
 A quorum now breaks such a tie (`TestANewHostWithCertificatesThatIsPointedAtAStrayStoreTooJoinsTheClusterThatHasAQuorum`, which passes at ea7e7c7, and failed after the fix).
 [What stays open](../../design/what-a-host-cannot-know.md) has a test. Read, and not tried: a host with no copy that hears only an earlier cluster as it starts bans that cluster's retired ids until it is restarted.
+
+**An attempt at the rest, which failed.** We had a host believe a directory or a dismissal only if a majority of the hosts that it knows had answered. `TestAHostThatHasMissedARetirementIsNotMisledByThatKey` then passed.
+Four other tests failed, among them `TestRetiredHostsThatReturnTogetherDoNotStart` and `TestRetiredHostsThatServeStopWhenAPeerRefusesThem`. The run also had the attempt of [fleet-65](../fleet/fleet-65-a-false-record.md).
+After a recovery the hosts that know are a minority of those that a returning host remembers, so it must stop on a minority's word.
+
+No rule about copies can close it. In the logs of a host that has missed the retirement, the key is a voter's. It can claim a later term, and append and commit what it likes, in the directory's group and in any other that they share.
+The host sees just what it would see if that voter had been elected while the others were out of its reach. Only votes that are signed would tell the two apart, and that is another protocol than Raft.

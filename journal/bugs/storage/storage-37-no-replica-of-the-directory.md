@@ -16,3 +16,6 @@ A host offers a disowned copy if it names the host's own cluster: it is then as 
 **The cost.** One new order, which 93481c62 does not know, so the survivor must run this build. No format changes.
 
 **What is left.** A backup has no cached copy, so a restore from backups that all lack the directory is still refused.
+
+**Two mends of the fix.** A host that the directory had once left refused, for its tombstone (`TestTheDirectoryIsMadeAnewOnAHostThatItHadLeft`). And on real processes, the next group's survivor
+looked for the directory only on its lost hosts, and the command had to be repeated. A host now asks again as soon as it has found where the directory went (`TestAGroupIsRecoveredRightAfterItsDirectoryWasMadeAnewElsewhere`). Both tests failed first.
