@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -65,13 +64,6 @@ Either way, accept the new store with ` + "`afloat host accept`.",
 	require(cmd, "with")
 	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
 		err := op.ReplaceHost(ctx, id, fleet.Host{ID: afloat.HostID(*with)}, op.printEvent)
-		var dir *fleet.Directory
-		if err == nil {
-			dir, err = op.Directory(ctx)
-		}
-		if err == nil && len(dir.HeldBy(afloat.HostID(*with))) == 0 {
-			return fmt.Errorf("host %d is retired, but it held nothing that host %d could take over; give that its share with `afloat host add`", id, *with)
-		}
 		return op.conclude(err, "Host %d has taken over, and host %d is retired.", *with, id)
 	})
 }
