@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,9 @@ func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) 
 			return err
 		}
 		if err := notAccepted(s.toAcceptForFounding(slices.Concat(s.dir.Pending, planned))); err != nil {
+			return fmt.Errorf("no group was added: %w", err)
+		}
+		if err := d.checkNeverUsed(ctx, s, planned); err != nil {
 			return fmt.Errorf("no group was added: %w", err)
 		}
 		if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned}); err != nil {
@@ -107,6 +111,31 @@ func (s *survey) checkUnused(last afloat.GroupID) error {
 		}
 	}
 	return nil
+}
+
+// checkNeverUsed is checkUnused for the application's groups that no report shows: those that were dissolved, and those whose hosts are silent.
+// A pending group cannot be withdrawn, so it comes before they are recorded.
+func (c *Client) checkNeverUsed(ctx context.Context, s *survey, planned []Placement) error {
+	if len(planned) == 0 {
+		return nil
+	}
+	if unseen := s.silentWithUnlisted(); len(unseen) > 0 {
+		return fmt.Errorf("%w: no answer from %s, where a group that the directory does not list may have one of the new numbers; start or retire them", ErrRefused, listed("host", unseen))
+	}
+	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Self.ID == 0 }) // 93481c62 cannot be asked
+	errs := make([]error, len(hosts))
+	fanOut(len(hosts), func(i int) {
+		errs[i] = c.order(ctx, hosts[i], "group/unused", order{Group: planned[0].Group, Last: planned[len(planned)-1].Group})
+	})
+	return cmp.Or(errs...)
+}
+
+func (a *Agent) refuseUsed(ctx context.Context, o order) error {
+	used, err := a.host.FirstUsed(ctx, o.Group, min(o.Last, DirectoryGroup-1))
+	if used != 0 {
+		return fmt.Errorf("%w: a group %d has been founded before, so the fleet's groups cannot go beyond %d", ErrRefused, used, used-1)
+	}
+	return err
 }
 
 // amend submits a command about some placements, unless there are none, and reads the directory again.

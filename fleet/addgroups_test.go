@@ -117,3 +117,25 @@ func TestAFollowerAloneKeepsItsGroupsNumberFromBeingUsedAgain(t *testing.T) {
 		f.mustFail(s.checkUnused(2), ErrRefused, "host 3 holds a group 2")
 	})
 }
+
+func TestNoGroupIsAddedUnderANumberThatTheApplicationHasUsed(t *testing.T) {
+	for name, hide := range map[string]func(*testFleet, *afloat.Group){
+		"it is dissolved":  func(f *testFleet, g *afloat.Group) { f.must(g.Dissolve(f.ctx)) },
+		"its host is down": func(f *testFleet, _ *afloat.Group) { f.stop(4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := newFleet(t, 4, 1, 3)
+				f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+				g, err := f.up("v1").agent(4).Host().Create(f.ctx, 3, "counter", 4)
+				f.must(err)
+				hide(f, g)
+				f.mustFail(f.AddGroups(f.ctx, 4, nil), ErrRefused)
+				if dir, err := f.Directory(f.ctx); err != nil || len(dir.Groups)+len(dir.Pending) != 1 {
+					t.Fatalf("the directory is %+v (%v)", dir, err)
+				}
+			})
+		})
+	}
+}

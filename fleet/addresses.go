@@ -85,5 +85,5 @@ func (s *survey) moveNotices() []string {
 
 // takesNoAnnouncement reports whether a goal is one of the two builds that can share a fleet with this one, and go by the addresses in the directory's log.
 func (g Goal) takesNoAnnouncement() bool {
-	return strings.HasPrefix(g.build(), "93481c6") || strings.HasPrefix(g.build(), "f88932a")
+	return strings.Contains(g.build(), "93481c6") || strings.Contains(g.build(), "f88932a")
 }

@@ -33,6 +33,8 @@ type order struct {
 	Dir     string         `json:"dir,omitzero"`
 	Group   afloat.GroupID `json:"group,omitzero"`
 	To      afloat.HostID  `json:"to,omitzero"`
+	// Last ends a range of groups that begins with Group.
+	Last afloat.GroupID `json:"last,omitzero"`
 	// Incarnation is the one that a recovery is to make. The commands of f88932a2 leave that to the survivor.
 	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
 
@@ -78,6 +80,7 @@ func (a *Agent) mountOrders() {
 		"init/propose":   a.proposed.add,
 		"init/join":      a.joinNew,
 		"group/create":   a.createPending,
+		"group/unused":   a.refuseUsed,
 		"upgrade":        a.upgrade,
 		"snapshot":       func(ctx context.Context, _ order) error { return a.host.SnapshotLongLogs(ctx) },
 		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },

@@ -45,10 +45,15 @@ func (d *Directory) lacks(group afloat.GroupID) bool {
 	return group > afloat.GroupID(len(d.Groups)+len(d.Pending)) && group != DirectoryGroup
 }
 
+// silentWithUnlisted returns the silent hosts that have announced that they hold unlisted groups.
+func (s *survey) silentWithUnlisted() []afloat.HostID {
+	return slices.DeleteFunc(sortedKeys(s.down), func(id afloat.HostID) bool { return !s.dir.Announced[id].HoldsUnlisted })
+}
+
 // checkUnseen refuses to retire a silent host that may share an unlisted group with other silent hosts, so that no report shows
 // the group. It goes by what they have announced. The hosts that leave together have been given up together.
 func (s *survey) checkUnseen(host afloat.HostID, leaving []afloat.HostID) error {
-	unseen := slices.DeleteFunc(sortedKeys(s.down), func(id afloat.HostID) bool { return !s.dir.Announced[id].HoldsUnlisted })
+	unseen := s.silentWithUnlisted()
 	if others := except(unseen, leaving...); len(others) > 0 && slices.Contains(unseen, host) {
 		return fmt.Errorf("host %d is not retired, since it may share a group which the directory does not list with %s, and none of them answers. "+
 			"Start one of them. If all are gone for good, name them together in `afloat repair --dead`", host, listed("host", others))

@@ -29,7 +29,8 @@ If it succeeds, the backup has every write that was acknowledged before it began
 in every group that the directory places on the host. Otherwise it saves what it
 can, says what that may lack, and exits with status 1. Such a backup replaces no
 file: if FILE exists it goes to FILE.incomplete, FILE.incomplete-2, and so on.
-If FILE is not a backup of this cluster, it is kept as FILE.earlier.`,
+If FILE is not a backup of this cluster, or has a group that the host has lost,
+it is kept as FILE.earlier.`,
 		Example: "  afloat storage backup --cluster cluster.json --host 3 --out host-3.backup",
 	}
 	out := outFlag(cmd)
@@ -196,7 +197,7 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 	}
 	if lacking != nil {
 		path = unusedName(path, ".incomplete")
-	} else if !ofOneCluster(path, f.Name()) { // a cluster that was founded anew has nothing of the old one
+	} else if !ofOneCluster(path, f.Name()) || !accountsFor(f.Name(), path) { // a cluster that was founded anew has nothing of the old one
 		if err := keepEarlier(cmd, path); err != nil {
 			return err
 		}
@@ -225,6 +226,25 @@ func ofOneCluster(a, b string) bool {
 	}
 	id := clusterOf(a)
 	return id != 0 && id == clusterOf(b)
+}
+
+// accountsFor reports whether a backup is known to have a replica or a tombstone for each replica of an earlier one.
+// No directory says which of the application's own groups a host should hold, so only the earlier backup may show that one is lost.
+func accountsFor(later, earlier string) bool {
+	groupsOf := func(path string) (groups map[afloat.GroupID]bool) {
+		if f, err := os.Open(path); err == nil {
+			defer f.Close()
+			groups, _ = afloat.BackupGroups(f)
+		}
+		return groups
+	}
+	had, has := groupsOf(earlier), groupsOf(later)
+	for group, held := range had {
+		if _, known := has[group]; held && !known {
+			return false
+		}
+	}
+	return had != nil
 }
 
 // unusedName returns path, or if a file has that name, path with a suffix and perhaps a number.

@@ -1,0 +1,22 @@
+package afloat
+
+import (
+	"context"
+
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+// FirstUsed returns the lowest id from first to last of which this host keeps a trace, or 0. That is the tombstone of a group
+// which it has left or which was dissolved, or the note of another host's founding.
+func (h *Host) FirstUsed(ctx context.Context, first, last GroupID) (GroupID, error) {
+	for id := first; id <= last && id != 0; id++ {
+		removed, err := ask(ctx, h.loopOf(id), func(s *replica.Shard) (bool, error) { return s.WasRemoved(id), nil })
+		if err != nil {
+			return 0, err
+		}
+		if removed || h.store.KnowsFounding(id) {
+			return id, nil
+		}
+	}
+	return 0, nil
+}
