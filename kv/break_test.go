@@ -170,6 +170,11 @@ func TestAClaimWhoseEndOneHostHasMissedRefusesNobody(t *testing.T) {
 		gone.Store(true)
 		time.Sleep(2 * time.Second)
 		s.network.terminal(t, s.doorThrough(wrap(new(atomic.Bool)))).sendArrays("incr a").expect(":2")
+		time.Sleep(time.Second)
+		for _, host := range []afloat.HostID{2, 3} { // Now nobody knows of its end.
+			_ = s.servers[host].Shutdown(t.Context())
+		}
+		s.atNewDoor().sendArrays("incr a").expect(":3")
 		lag.Store(0)
 		time.Sleep(time.Second)
 	})
@@ -225,5 +230,36 @@ func TestTwoSlowPipelinesThatBeginAlikeBothRun(t *testing.T) {
 			time.Sleep(800 * time.Millisecond)
 		}
 		jobs.Wait()
+	})
+}
+
+func TestTheWritesOfIORedisAreHandedOverWithItsConnection(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		d := s.doors(DoorOptions{})
+		c := d.terminal().named("ioredis").send("INCR a").expect(":1")
+		d.handOver()
+		_ = c.sendSlowly([]string{"IN"}).Close()
+		d.terminal().named("ioredis").sendSlowly([]string{""}).send("INCR a").expect("-UNKNOWN")
+	})
+}
+
+func TestAnIORedisThatCrashesAtEachRefusalIsNotRefusedForEver(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for run, want := range []string{":1", "-UNKNOWN", ":2"} {
+			_ = s.terminal(1).named("ioredis").send(fmt.Sprint("INCR c", run), "INCR a").expect(":1", want).sendSlowly([]string{"IN"}).Close()
+			time.Sleep(11 * time.Second)
+		}
+	})
+}
+
+func TestAnIORedisThatHasSaidQuitIsNotExpectedBack(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		_ = s.terminal(1).named("ioredis").send("INCR a", "QUIT").Close()
+		s.next().answer(":1\r\n")
+		s.automatic.Store(true)
+		time.Sleep(time.Second)
+		s.terminal(1).named("ioredis").send("INCR a").expect(":")
 	})
 }

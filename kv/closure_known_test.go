@@ -19,3 +19,14 @@ func TestNothingRunsBehindAFailureThoughItsPipelineStallsTwice(t *testing.T) {
 		c.send("SET b 1").expect("-ERR value", behindFailure, behindFailure, behindFailure)
 	})
 }
+
+// This client's bytes are those of TestNothingRunsBehindAFailureThoughItsPipelineStallsForAMinute, so only one of the two can pass.
+func TestASlotIsOpenAMinuteAfterAFailureInALargePipeline(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		c := s.terminal(1).send("INCRBY b x", "SET b "+strings.Repeat("x", 8000)).expect("-ERR value", behindFailure)
+		time.Sleep(time.Minute)
+		_ = c.SetDeadline(time.Now().Add(giveUpTime))
+		c.send("SET b 1").expect("+OK")
+	})
+}

@@ -53,3 +53,13 @@ func TestNothingRunsOfAnUnfinishedPipelineWhoseFirstPacketEndsWithACommand(t *te
 		s.terminal(1).send("GET b").expect("$-1")
 	})
 }
+
+// A process that is killed leaves its connection as a break does.
+func TestTheSuccessorOfAKilledIORedisMayRepeatItsWrites(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		_ = s.terminal(1).named("ioredis").send("INCR a").expect(":1").sendSlowly([]string{"IN"}).Close()
+		time.Sleep(time.Second)
+		s.terminal(1).named("ioredis").send("INCR a").expect(":2")
+	})
+}

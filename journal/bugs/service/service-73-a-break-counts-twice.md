@@ -43,7 +43,10 @@ An independent attack on the first version found these.
 | A door that froze for a second had other doors' clients refused. | Connections that have written are not. |
 | Of two slow uploads that began alike, the second was refused. | Only one that has stalled counts. |
 | redis-py's pipeline was held for as long as it took to arrive, so the client timed out. | Nobody is held for over 0.5 s. |
-| An ioredis that was handed over passed for a new connection. | Its state says that it has written. |
+| An ioredis that was handed over passed for a new connection, and its writes were forgotten. | Its state has them. |
+| A host that thawed told of a claim that had long ended, or made all doors seem silent. | A silent door's claim counts only if two hosts have it. |
+| An ioredis that said `QUIT` could leave a notice. | It leaves none. |
+| A worker that crashed at its refusal had its successor refused, without end. | Refused writes are not named. Such a worker still crashes for 20 s. |
 
 **The tests.** `kv/break_test.go`, `kv/break_linux_test.go`, `TestAPipelineThatOutlastsAStopIsNotRunAgain`.
 

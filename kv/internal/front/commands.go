@@ -210,6 +210,7 @@ func runHello(c *conn, args [][]byte) []byte {
 
 func runQuit(c *conn, _ [][]byte) []byte {
 	c.quitting = true
+	c.queue.forgetWrites()
 	return resp.OK
 }
 

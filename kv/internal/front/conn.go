@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/internal/rawtcp"
+	"github.com/afloat-raft/afloat/kv/internal/resend"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 	"github.com/afloat-raft/afloat/lobby"
 )
@@ -38,11 +39,12 @@ type session struct {
 	InMulti       bool // between MULTI and its EXEC or DISCARD
 	OtherDatabase bool `json:",omitempty"` // its last SELECT was refused, so it may neither read nor write
 	Library       library
-	Patient       bool   `json:",omitempty"` // it is a go-redis with the longer timeout
-	ChecksReady   bool   `json:",omitempty"` // it gave no name, and began with "info", in lower case
-	Password      []byte `json:",omitempty"` // on the way to the next door, a digest of this one's password
-	Guard         *guard `json:",omitempty"` // set only on the way to the next door
-	Judged        bool   `json:",omitempty"` // on the way to the next door: it is an ioredis that has written, so it replaces no lost connection
+	Patient       bool          `json:",omitempty"` // it is a go-redis with the longer timeout
+	ChecksReady   bool          `json:",omitempty"` // it gave no name, and began with "info", in lower case
+	Password      []byte        `json:",omitempty"` // on the way to the next door, a digest of this one's password
+	Guard         *guard        `json:",omitempty"` // set only on the way to the next door
+	Judged        bool          `json:",omitempty"` // on the way to the next door: it is an ioredis that has written, so it replaces no lost connection
+	Recent        []resend.Head `json:",omitempty"` // and those writes
 	// Closed has the closed slots, on the way to the next door. ClosedInDoubt says that their commands may have run before.
 	Closed        []int  `json:",omitempty"`
 	ClosedInDoubt bool   `json:",omitempty"`
@@ -113,6 +115,9 @@ func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
 	c.opened, c.machine = c.arrived, machineOf(socket.RemoteAddr())
 	c.queue.init(c)
 	c.queue.recent.judged = s.Judged
+	for _, head := range s.Recent {
+		c.queue.noteWrite(head)
+	}
 	c.commands = resp.Reader{In: bufio.NewReaderSize(c, resp.SmallBytes), Reserve: c.reserve}
 	return c
 }

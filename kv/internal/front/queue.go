@@ -252,9 +252,12 @@ func (q *queue) add(r *request) {
 	}
 	if q.enter(r); r.reply != nil {
 		q.settle(r, r.reply)
-	} else {
-		q.lanes.join(r)
+		return
 	}
+	if q.recent.judged && !r.Reads() && r.ID.Seq == 0 {
+		q.noteWrite(q.conn.headOf(r))
+	}
+	q.lanes.join(r)
 }
 
 func (q *queue) hasRoomFor(r *request) bool {

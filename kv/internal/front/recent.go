@@ -33,10 +33,14 @@ func (c *conn) anyIORedis() resend.Head { return resend.Head(c.machine) &^ 1 }
 // anyWrite is the head that stands for all writes of ioredis on that machine.
 func (c *conn) anyWrite() resend.Head { return c.anyIORedis() + 2 }
 
-// mayBeResent is mayBeRepeat for ioredis. At the connection's first write it unlocks the mutex for a while.
-func (q *queue) mayBeResent(r *request) bool {
-	c, w := q.conn, &q.recent
-	if len(w.came) == maxRecent {
+func (c *conn) headOf(r *request) resend.Head {
+	return resend.Head(c.machine^xxhash.Sum64(r.Entry)) &^ 1
+}
+
+// noteWrite is only for writes that may run. Otherwise a client that crashes at a refusal would earn its successor the next.
+func (q *queue) noteWrite(head resend.Head) {
+	w := &q.recent
+	if len(w.came) >= maxRecent {
 		if q.forgetOldWrites(); len(w.came) > maxRecent/2 {
 			w.came, w.unnamed = nil, time.Now()
 		}
@@ -44,14 +48,36 @@ func (q *queue) mayBeResent(r *request) bool {
 	if w.came == nil {
 		w.came = map[resend.Head]time.Time{}
 	}
-	head := resend.Head(c.machine^xxhash.Sum64(r.Entry)) &^ 1
-	w.came[head] = r.arrived
+	w.came[head] = q.conn.arrived
+}
+
+// recentForSuccessor returns what the next door must know of the writes.
+func (q *queue) recentForSuccessor() (judged bool, heads []resend.Head) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w := &q.recent
+	if q.forgetOldWrites(); !w.unnamed.IsZero() || len(w.came) > maxRecent/4 { // A connection's state is bounded.
+		return true, []resend.Head{q.conn.anyWrite()}
+	}
+	return w.judged, slices.Collect(maps.Keys(w.came))
+}
+
+// forgetWrites is for a client that has said QUIT, and so will not come back.
+func (q *queue) forgetWrites() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.recent.came = nil
+}
+
+// mayBeResent is mayBeRepeat for ioredis. At the connection's first write it unlocks the mutex for a while.
+func (q *queue) mayBeResent(r *request) bool {
+	c, w := q.conn, &q.recent
 	if q.claim(); !w.judged {
 		w.judged = true
 		q.whileJudging(func() { c.front.awaitRivals(c.anyIORedis()) })
 		w.expected, w.expectedUntil = c.front.Notices.LostWith(c.anyIORedis())
 	}
-	_, named := slices.BinarySearch(w.expected, head)
+	_, named := slices.BinarySearch(w.expected, c.headOf(r))
 	_, all := slices.BinarySearch(w.expected, c.anyWrite())
 	if !named && !all {
 		return false
@@ -75,9 +101,8 @@ func (q *queue) forgetOldWrites() {
 // resentHeads returns what ioredis may send again, if its connection has ended so.
 func (q *queue) resentHeads(end ending) []resend.Head {
 	c, w := q.conn, &q.recent
-	ran := q.wrote || len(q.lanes.bySlot) > 0
 	// At a reset Node drops the replies that it has not read, though its machine has acknowledged them.
-	if !w.judged || !ran || end == stillOpen || end == halfClosed && q.untaken == 0 && !q.stuck && !c.hasUnsent() {
+	if len(w.came) == 0 || end == stillOpen || end == halfClosed && q.untaken == 0 && !q.stuck && !c.hasUnsent() {
 		return nil
 	}
 	switch q.forgetOldWrites(); {

@@ -238,7 +238,7 @@ func (b *Board) Hear(news News) {
 		b.Post(n)
 	}
 	for _, c := range news.Claims {
-		b.hearClaim(c)
+		b.hearClaim(c, news.Board)
 	}
 }
 

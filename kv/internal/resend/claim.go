@@ -24,6 +24,8 @@ type Claim struct {
 	Age   time.Duration `json:"age_ns,omitempty"`
 
 	made, heard time.Time
+	from        uint64    // the board that last told of it
+	seconded    time.Time // when a second board last did
 }
 
 func (c *Claim) weight() int { return 5 + len(c.Heads) }
@@ -51,7 +53,7 @@ func (b *Board) Claim(heads []Head) (own Claim, rivals []uint64) {
 	return own, rivals
 }
 
-func (b *Board) hearClaim(c Claim) {
+func (b *Board) hearClaim(c Claim, from uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.sweep()
@@ -61,9 +63,11 @@ func (b *Board) hearClaim(c Claim) {
 	}
 	switch now := time.Now(); {
 	case old != nil && old.Round == c.Round:
-		old.heard = now
+		if old.heard = now; old.from != from {
+			old.from, old.seconded = from, now
+		}
 	case (old == nil || old.Round < c.Round) && weight <= maxClaimWeight:
-		c.made, c.heard = now.Add(-max(c.Age, 0)), now
+		c.made, c.heard, c.from = now.Add(-max(c.Age, 0)), now, from
 		b.claims[c.Door], b.claimWeight = &c, weight
 	}
 }
@@ -89,6 +93,7 @@ func (b *Board) claimsFor(news News) (claims []Claim) {
 type Rivalry struct {
 	board  *Board
 	head   Head
+	since  time.Time
 	rounds map[uint64]uint64 // by door, the round that it had reached
 }
 
@@ -96,7 +101,7 @@ type Rivalry struct {
 func (b *Board) Rivals(h Head, since time.Time) Rivalry {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := Rivalry{b, h, map[uint64]uint64{}}
+	r := Rivalry{b, h, since, map[uint64]uint64{}}
 	for door, c := range b.claims {
 		if c.has(h) && !c.heard.Before(since) {
 			r.rounds[door] = c.Round
@@ -116,6 +121,7 @@ func (r Rivalry) Settle(silence time.Duration) (settled bool, unsaid []Notice) {
 			delete(r.rounds, door)
 		case time.Since(c.made) < silence:
 			return false, nil
+		case c.seconded.Before(r.since): // It may be the one host that was frozen, and not the door.
 		default: // All doors name it alike, so that it is used up once.
 			unsaid = append(unsaid, Notice{(door ^ uint64(r.head) + 2*c.Round) | 1, 1, Lost, []Head{r.head}, Life - time.Since(c.made)})
 		}
