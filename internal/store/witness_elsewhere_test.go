@@ -193,3 +193,23 @@ func TestNoFileStaysOpenOnAVolumeWhoseBackendWasDropped(t *testing.T) {
 		}
 	}
 }
+
+// Its volume is unmounted, and a failed write is the first sign of that.
+func TestAMirrorIsNotMadeAfreshInWhatHasTakenItsVolumesPlace(t *testing.T) {
+	r := newRig(t, 1)
+	mirror := r.spyOn("twin")
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.must(r.Migrate("twin", "/second"))
+	r.idle()
+	r.migrate("flat")
+	r.idle()
+	lost := r.current().mirror
+	r.must(r.disk.Rename(lost.dir("/data"), "/elsewhere"))
+	mirror.before = func(string) error { return disk.ErrReplaced }
+	r.write(r.extend(1, 1, 10))
+	mirror.before = nil
+	if r.workFor(2 * lasting); r.current().mirror != lost || r.Status().Stage != Failed {
+		t.Fatalf("the mirror is %+v, and was %+v: %+v", r.current().mirror, lost, r.Status())
+	}
+}

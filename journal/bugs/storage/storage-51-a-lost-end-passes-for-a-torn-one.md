@@ -20,3 +20,4 @@ An independent test of the core found the same in the way back: after a reboot, 
 **The cost.** Two syncs in a row for each such batch, which the host's other groups in that batch wait for too. Earlier builds ignore the file.
 
 **What is left.** A replica with other voters still drops such a batch without a word. It is unproven after a power loss, and catches up. Under `TrustDisk`, or a vouching without the other holder of that write, the write can be lost; an anchor shows the loss there too.
+The same goes for its way back. To have the new program reconcile first was not built: an ordinary power loss looks the same, and a reconciling that then failed on a full disk would leave the mirror incomplete.
