@@ -15,13 +15,22 @@ import (
 // None of those may stop the authority, since one cause can strike the mirrors of all hosts at once.
 
 const (
-	// hangPatience is how long a way back may do nothing for a writer that waits, before it is taken to hang.
-	hangPatience = 5 * time.Second
+	// hangPatience is how long a way back may do nothing for a writer that waits, before it is taken to hang. On the authority's
+	// disk only load slows it alone. Another disk can stall by itself, which must cost less than an election: apartPatience.
+	hangPatience, apartPatience = 5 * time.Second, 500 * time.Millisecond
 	// oldestBackend is the one that all releases have, so a store on it has no need of a way back.
 	oldestBackend = "flat"
 )
 
-func (s *Store) hangPatience() time.Duration { return cmp.Or(s.options.hangPatience, hangPatience) }
+func (s *Store) hangPatience() time.Duration {
+	if s.current().liesApart() {
+		return cmp.Or(s.options.hangPatience, apartPatience)
+	}
+	return cmp.Or(s.options.hangPatience, hangPatience)
+}
+
+// liesApart reports whether the two backends may be on different disks.
+func (r *record) liesApart() bool { return r.mirror.parent != r.authority.parent }
 
 // needsWayBack reports whether an earlier release may be able to read the mirror, and not the authority.
 func (r *record) needsWayBack() bool {
@@ -117,8 +126,11 @@ func (s *Store) awaitCatchingUp(h *hold) {
 }
 
 // supplyWayBack gives the way back the snapshots that a batch names, if it was not there to take them as they were finished.
-// It needs mu, and lets go of it meanwhile.
+// A copy to another disk would take too long. It needs mu, and lets go of it meanwhile.
 func (s *Store) supplyWayBack(updates []backend.Update) {
+	if s.current().liesApart() {
+		return
+	}
 	for i := range updates {
 		state, a := updates[i].State, s.attached
 		id := extent{state: state}.blob()

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -53,6 +55,16 @@ func TestASlowWayBackHasEveryWriteThatIsAcknowledged(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTheWriterWaitsLessThanAnElectionForAWayBackWhoseOwnDiskHangs(t *testing.T) {
+	r, _ := switchedToSecond(t)
+	synctest.Test(t, func(t *testing.T) {
+		hung, began := &delivery{to: r.attached, done: make(chan error)}, time.Now()
+		if _, err := hung.await(time.Millisecond); !errors.Is(err, errSlow) || time.Since(began) >= time.Second {
+			t.Fatalf("after %v: %v", time.Since(began), err)
+		}
+	})
 }
 
 // The store has gone back to flat, perhaps because the other backend was slow.
@@ -167,7 +179,7 @@ func TestWritesThatOutrunADetachedWayBackWaitUntilItHasCaughtUp(t *testing.T) {
 		defer r.mirrorMu.Unlock()
 		attached <- r.mirror.tryAttach() == nil && r.Status().MirrorAttached
 	}()
-	r.workUntil("a hold", func() bool { return !r.holds(nil) || len(attached) > 0 })
+	r.workUntil("a hold", func() bool { return !r.Store.holds(nil) || len(attached) > 0 })
 	if r.write(r.extend(1, 8, 10)); !<-attached {
 		t.Fatal("the write has left the way back behind")
 	}

@@ -18,4 +18,5 @@ A leader passes that word on with each offer of a snapshot, so a store that is n
 A store still does not know if it was imported (`TestAnImportedStoreKnowsOfTheBuildThatKeptItsKindInMemory`, expected to fail), or filled by a build from before this word. That matters only if none of the group's stores knows.
 A kind of ea7e7c7 that was on disk is presumed wrongly if it had no `Sync`, or if the host stopped within five election timeouts of a backup or a refill of all its groups of that kind (read). It then keeps its copy until a level is raised, as do the stores that it fills, and each start warns.
 Real hosts went from ea7e7c7 to this build, back and forward again, with the new file in their stores, and served each time.
+To presume it of every imported store was rejected: after any restore, a kind that was always on disk would keep a second copy, on every store that it filled, until a level was raised.
 A later reader found that no earlier build reads or sets the index of an offer.

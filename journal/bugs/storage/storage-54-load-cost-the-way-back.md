@@ -23,6 +23,9 @@ The dropping of long logs for a way back that is far behind stays too, since it 
 **The tests.** `way_back_under_load_test.go`. Those about the way back fail without the fix.
 
 **The cost.** A host runs at the pace of its slower backend. The first run above got 107,000 writes done before and 89,000 after; on four cores, with values of 32 KiB and against 93481c62, it was 31,000 and 25,000. Those are single runs on a busy machine.
-A way back that hangs stalls its host once for 5 s, where it was 250 ms, also while a switch to it is pending. `storage verify` pauses writes while the mirror is reopened. On a short disk `DISKFULL` can come before the mirror is deleted.
+A way back that hangs stalls its host once for 5 s, or 0.5 s on another disk, where it was 250 ms, also while a switch to it is pending. `storage verify` pauses writes while the mirror is reopened. On a short disk `DISKFULL` can come before the mirror is deleted.
 
-**What is left.** A host so starved that one batch, or the opening of the mirror, takes 5 s counts as hanging. A disk that is too small for both copies still loses the mirror. The simulator drives stores step by step, where nothing waits, so it does not cover these waits.
+**Attack.** At first the 5 s applied on any disk. A tester froze only the mirror's disk, with one host of three down: writes paused for 5.1 s and ended as unknown, against 0.3 s at 93481c62.
+A way back on another disk now gets 0.5 s (`TestTheWriterWaitsLessThanAnElectionForAWayBackWhoseOwnDiskHangs`).
+
+**What is left.** A host so starved that one batch, or the opening of the mirror, takes that long counts as hanging. A disk that is too small for both copies still loses the mirror. The simulator drives stores step by step, where nothing waits, so it does not cover these waits.
