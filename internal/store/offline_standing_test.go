@@ -29,7 +29,7 @@ func TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk(t *testing.T) {
 				r.idle()
 				fate.happen(r)
 				for range 2 {
-					if err := tool(r); fate.want != backend.Stale || !errors.Is(err, errLostEnd) { // verify and export say what a start will find
+					if err := tool(r); name != "verify" && name != "export" || fate.want != backend.Stale || !errors.Is(err, errLostEnd) { // those say what a start will find
 						r.must(err)
 					}
 				}

@@ -10,4 +10,4 @@
 | `TestASalvageNamesEveryGroupThatItLeavesOut` | Its damaged batch has only the states, and no entries. The demands are the same. | With entries, flat now salvages 32 of its 40 groups. |
 | `TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne` | It passes a new argument. | The function has one. |
 | the rig's stage `failed-sync` | Its migrations have `--yes`. | One to a third backend now asks. |
-| `TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk` | On a disk that the start must find stale, a tool may say that it is an old copy. The standings that it demands are the same. | [storage-56](../bugs/storage/storage-56-tools-passed-a-cut-log.md) |
+| `TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk` | On a disk that the start must find stale, verify and export may say that it is an old copy. The standings that it demands are the same. | [storage-56](../bugs/storage/storage-56-tools-passed-a-cut-log.md) |

@@ -29,3 +29,4 @@ A way back that hangs stalls its host once for 5 s, or 0.5 s on another disk, wh
 A way back on another disk now gets 0.5 s (`TestTheWriterWaitsLessThanAnElectionForAWayBackWhoseOwnDiskHangs`).
 
 **What is left.** A host so starved that one batch, or the opening of the mirror, takes that long counts as hanging. A disk that is too small for both copies still loses the mirror. The simulator drives stores step by step, where nothing waits, so it does not cover these waits.
+A way back in an `--into` folder is opened only after the start, so the old program refuses it if the host dies in between: in 3 of a tester's 7 power cuts, and 4 of 7 at 93481c62.
