@@ -17,7 +17,7 @@ import (
 type Checksums struct {
 	Group afloat.GroupID `json:"group"`
 	Index uint64         `json:"index"`
-	// Equal means that every voter gave a checksum, and all the same one.
+	// Equal means that every voter and learner gave a checksum, and all the same one.
 	Equal    bool              `json:"equal"`
 	Replicas []ReplicaChecksum `json:"replicas"`
 }
@@ -39,7 +39,7 @@ func (c Checksums) Differ() bool {
 // errMissed means that a replica was busy with a snapshot at the index of a checksum.
 var errMissed = errors.New("it missed the checksum")
 
-// Checksum has each voter of a group hash its state at one index, while the group serves. See [afloat.Group.Checksum] for what
+// Checksum has each voter and learner of a group hash its state at one index, while the group serves. See [afloat.Group.Checksum] for what
 // is hashed. It fails only if the group has no leader: a replica that gives no checksum has its reason in the result.
 // If the replicas differ, the fleet is not healthy until another call has found them equal.
 func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums, error) {
@@ -61,7 +61,7 @@ func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums,
 	return sums, err
 }
 
-// compare gets a group's checksums, and tells its voters the outcome. With needsAll, a voter that gives none is an error, unless the others differ.
+// compare gets a group's checksums, and tells its voters the outcome. With needsAll, a replica that gives none is an error, unless the others differ.
 //
 // A replica gives up only a few snapshots in a row for checksums, and then misses every one until it has finished a snapshot. Quick tries
 // would keep some replica of a busy group in that state. So the pause after a miss doubles, until it is long enough for all to finish.
@@ -130,12 +130,12 @@ func (c *Client) checksumOnce(ctx context.Context, lead *Replica) (Checksums, er
 	if err != nil {
 		return sums, err
 	}
-	voters := slices.Sorted(slices.Values(lead.Voters))
-	sums.Index, sums.Replicas = started.Index, make([]ReplicaChecksum, len(voters))
-	errs := make([]error, len(voters))
-	fanOut(len(voters), func(i int) {
-		if sums.Replicas[i], errs[i] = ask(voters[i], sums.Index); errs[i] != nil {
-			sums.Replicas[i] = ReplicaChecksum{Host: voters[i], Index: sums.Index, Error: errs[i].Error()}
+	members := slices.Sorted(slices.Values(lead.members()))
+	sums.Index, sums.Replicas = started.Index, make([]ReplicaChecksum, len(members))
+	errs := make([]error, len(members))
+	fanOut(len(members), func(i int) {
+		if sums.Replicas[i], errs[i] = ask(members[i], sums.Index); errs[i] != nil {
+			sums.Replicas[i] = ReplicaChecksum{Host: members[i], Index: sums.Index, Error: errs[i].Error()}
 		}
 	})
 	err = errors.Join(errs...)

@@ -112,14 +112,17 @@ func (s *survey) commonLevels() map[string]afloat.Level {
 	return levels
 }
 
-// outgrewCommit reports whether every host is at the last commit's goal, and all support a higher level than that commit raised.
-// That is so once the program behind a release's name has been replaced.
+// outgrewCommit reports whether the hosts have gone on from the last commit without a rollout: all are at one other place,
+// or all support a higher level than it raised. That is so after an upgrade by hand, or once the program behind a release's name has been replaced.
 func (s *survey) outgrewCommit() bool {
 	last := s.dir.Commit
 	for _, h := range s.dir.Hosts {
-		if r := s.reports[h.ID]; r == nil || !r.at(last.Goal.anyBuild()) || !last.admits(r.Supports) {
+		if r := s.reports[h.ID]; r == nil || s.dir.leftBehind(r) {
 			return false
 		}
+	}
+	if place := s.common(); place.Release != "" && place.Backend != "" && place != last.Goal.anyBuild() {
+		return true
 	}
 	for kind, level := range s.commonLevels() {
 		if !last.level(kind).Covers(level) {

@@ -118,7 +118,8 @@ func divergedAdvice(groups []afloat.GroupID) string {
 
 // compareAll compares the replicas of every group that has a leader, and returns what stands in the way of a commit. The directory is
 // compared only if it is known to differ. Hashing is not paced, so each host has few groups in hand at a time.
-func (c *Client) compareAll(ctx context.Context, s *survey) (reasons []string, err error) {
+// It begins no further group once paused returns an error.
+func (c *Client) compareAll(ctx context.Context, s *survey, paused func() error) (reasons []string, err error) {
 	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
 		return p.Group == DirectoryGroup && s.diverged()[p.Group] == nil || s.snapshotsVary(p)
 	})
@@ -126,7 +127,7 @@ func (c *Client) compareAll(ctx context.Context, s *survey) (reasons []string, e
 	work, going := errgroup.WithContext(ctx)
 	work.SetLimit(min(max(4, len(s.reports)/2), 64))
 	for i, p := range groups {
-		if going.Err() != nil {
+		if going.Err() != nil || paused() != nil {
 			break
 		}
 		c.waiting(s.began, fmt.Errorf("the replicas of %d groups of %d are still to be compared", len(groups)-i, len(groups)))
@@ -152,5 +153,5 @@ func (c *Client) compareAll(ctx context.Context, s *survey) (reasons []string, e
 	if failure != nil {
 		reasons = append(reasons, failure.Error())
 	}
-	return reasons, context.Cause(ctx)
+	return reasons, cmp.Or(context.Cause(ctx), paused())
 }

@@ -16,7 +16,7 @@ func checksumCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "checksum --group G",
 		Short: "Compare the states of a group's replicas, at one index",
-		Long: `Each voter hashes what its state machine would write as a snapshot, while the group
+		Long: `Each replica hashes what its state machine would write as a snapshot, while the group
 serves. The command fails if they differ, or if one of them gives no checksum.
 If they differ, the fleet is not healthy until they have been found equal.`,
 		Example: "  afloat group checksum --cluster cluster.json --group 7 --json",

@@ -115,6 +115,7 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	f.StringVar(&r.RestartCommand, "restart-command", "",
 		"restart hosts with this shell `template` on this machine, not through afloat supervise; it may use {{.ID}}, {{.Zone}}, {{.Admin}}, {{.Release}} and {{.Build}}")
 	return operate(cmd, func(ctx context.Context, op operator) error {
+		r.CompareLater = *yes && !*dryRun
 		plan, err := s.plan(op.Client, ctx, r)
 		if err != nil {
 			return err
