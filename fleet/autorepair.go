@@ -89,7 +89,7 @@ func (w *repairWatch) due(s *survey, now time.Time) (Relocation, error) {
 		if len(down) > 0 {
 			return Relocation{}, fmt.Errorf("down, but not yet for %v: %s", w.After, listed("host", down))
 		}
-		return Relocation{}, nil
+		return Relocation{}, s.checkNoneLeftBehind()
 	}
 	plan := s.planRepair(overdue, nil)
 	return plan, plan.Blocked()

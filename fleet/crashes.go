@@ -189,7 +189,7 @@ func (c *Claim) culprits() []afloat.HostID {
 	if c == nil {
 		return nil
 	}
-	return slices.DeleteFunc(sortedKeys(c.Working), func(id afloat.HostID) bool { return c.Working[id] != PhaseHalted })
+	return slices.DeleteFunc(sortedKeys(c.Working), func(id afloat.HostID) bool { return c.phase(id) != PhaseHalted })
 }
 
 // failedFirst makes a wave of its own, ahead of the others, of each host that has failed on the goal.

@@ -73,6 +73,20 @@ func (a *Agent) reportDiverged(r *Report, held []afloat.GroupStatus) {
 	}
 }
 
+// checkNotDiverged makes a backup partial if the host holds a group whose replicas differ. A restore cannot tell which of them is right.
+func (a *Agent) checkNotDiverged(ctx context.Context) error {
+	if len(*a.diverged.groups.Load()) == 0 {
+		return nil
+	}
+	var r Report
+	held, err := a.host.Groups(ctx)
+	if a.reportDiverged(&r, held); len(r.Diverged) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: the replicas' states differ in %s, and this host's may be the wrong one; see `afloat group checksum`",
+		afloat.ErrPartialBackup, listed("group", r.Diverged))
+}
+
 // diverged returns the groups whose replicas are known to differ, each with the hosts that say so.
 func (s *survey) diverged() map[afloat.GroupID][]afloat.HostID {
 	groups := map[afloat.GroupID][]afloat.HostID{}

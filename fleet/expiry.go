@@ -29,6 +29,14 @@ func (c Certificate) endsSoon() bool { return !c.Ends.IsZero() && time.Until(c.E
 
 func (c Certificate) end() string { return c.Ends.UTC().Format(time.DateTime + " MST") }
 
+// refusal returns the reason not to restart a host that has this certificate, or nil.
+func (c Certificate) refusal(host afloat.HostID) error {
+	if c.Error == "" {
+		return nil
+	}
+	return fmt.Errorf("%w: host %d could not start again, so mend its certificate's files first: %s", ErrRefused, host, c.Error)
+}
+
 func (c *Client) certificate() (own Certificate) {
 	if c.credential == nil {
 		return own

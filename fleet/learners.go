@@ -18,7 +18,8 @@ import (
 // unless the operator names its host. A record that is lost can therefore leave a learner behind, but never deletes one.
 // See journal/design/whose-learner.md.
 
-// joiningPrefix begins the phase of a host on which a move has added learners. Their groups follow, separated by commas.
+// joiningPrefix begins the phase of a host on which a move has added learners. Their groups follow, separated by commas,
+// and then the phase that the host has besides, if any. Earlier builds read that as a group which does not exist.
 // The record is kept in [Claim.Working] because directory replicas of f88932a2 would drop a new field.
 const joiningPrefix = "joining groups "
 
@@ -31,12 +32,18 @@ func (c *Claim) joining() replicaSet {
 	for host, phase := range cmp.Or(c, &Claim{}).Working {
 		if groups, ok := strings.CutPrefix(string(phase), joiningPrefix); ok {
 			for word := range strings.SplitSeq(groups, ",") {
-				group, _ := strconv.ParseUint(word, 10, 64) // no group has the number 0
-				joining[replicaID{host, afloat.GroupID(group)}] = true
+				if group, _ := strconv.ParseUint(word, 10, 64); group != 0 {
+					joining[replicaID{host, afloat.GroupID(group)}] = true
+				}
 			}
 		}
 	}
 	return joining
+}
+
+// phase returns what is being done to a host, without the record of its learners.
+func (c *Claim) phase(host afloat.HostID) Phase {
+	return Phase(strings.TrimLeft(strings.TrimPrefix(string(c.Working[host]), joiningPrefix), "0123456789,"))
 }
 
 // byHost returns each host's groups, in order.
@@ -51,13 +58,13 @@ func (set replicaSet) byHost() map[afloat.HostID][]afloat.GroupID {
 	return groups
 }
 
-// withJoining returns a copy of a claim's phases that also records some learners. A host that a rollout has in hand keeps its phase.
+// withJoining returns a copy of a claim's phases that also records some learners.
 func withJoining(working map[afloat.HostID]Phase, joining replicaSet) map[afloat.HostID]Phase {
 	all := map[afloat.HostID]Phase{}
-	for host, groups := range joining.byHost() {
-		all[host] = Phase(joiningPrefix + commaList(groups))
-	}
 	maps.Copy(all, working)
+	for host, groups := range joining.byHost() {
+		all[host] = Phase(strings.TrimSuffix(joiningPrefix+commaList(groups)+","+string(working[host]), ","))
+	}
 	return all
 }
 

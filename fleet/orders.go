@@ -193,6 +193,9 @@ func (a *Agent) restart(ctx context.Context, o order) error {
 	if a.options.Restart == nil || !slices.Contains(a.options.Releases, o.Release) {
 		return notInstalled(a.self.ID, o.Release)
 	}
+	if err := a.client.certificate().refusal(a.self.ID); err != nil {
+		return err
+	}
 	if err := a.checkBoot(ctx, o); err != nil {
 		return err
 	}

@@ -30,13 +30,16 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 	}
 	plan := s.planRepair(s.lost(), dead)
 	plan.whole, plan.Blockers = true, append(c.rivals(ctx), plan.Blockers...)
+	if err := s.checkNoneLeftBehind(); err != nil {
+		plan.Blockers = append(plan.Blockers, err.Error())
+	}
 	return plan, nil
 }
 
 // Repair carries out a plan, but spares the hosts that have returned since it was made. It changes no other group, gives replicas to
 // no other host, and leaves the application's learners alone, except on a host that it retires. If some groups
 // cannot be repaired it repairs the others, and then returns an error that says why. It retires no host while a group of which anything is left lacks a leader.
-// It fails unless every host that was declared dead is retired, and if another host with replicas was lost meanwhile.
+// It fails unless every host that was declared dead is retired, and if another host with replicas was lost meanwhile, or cannot read the committed levels.
 func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
 	err := c.drive(ctx, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)
@@ -69,7 +72,18 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 	if since := slices.DeleteFunc(s.lost(), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 }); len(since) > 0 {
 		return fmt.Errorf("the plan was carried out, but replicas are on %s, which went down meanwhile; run this again", listed("host", since))
 	}
-	return nil
+	return s.checkNoneLeftBehind()
+}
+
+// checkNoneLeftBehind returns an error if replicas are placed on a host that cannot read the committed levels. Such a host answers, so no repair moves them.
+func (s *survey) checkNoneLeftBehind() error {
+	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		return s.dir.Commit.admits(s.reports[id].Supports) || len(s.dir.HeldBy(id)) == 0
+	})
+	if len(hosts) == 0 {
+		return nil
+	}
+	return fmt.Errorf("replicas cannot serve on a release that the commit left behind: %s; upgrade it as `afloat status` says, or stop it and repair again", listed("host", hosts))
 }
 
 // surveySettled gives the groups of a host that has only just died a moment to miss it, and to elect new leaders.
@@ -165,7 +179,7 @@ func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID)
 	return r
 }
 
-// underReplicated reports whether fewer of a group's voters are up than it should have.
+// underReplicated reports whether fewer of a group's voters are up than it should have. A stale one that its release cannot refill does not count.
 func (s *survey) underReplicated(p Placement) bool {
 	voters := p.Hosts
 	if lead := s.leads[p.Group]; lead != nil {
@@ -173,7 +187,8 @@ func (s *survey) underReplicated(p Placement) bool {
 	}
 	up := 0
 	for _, id := range voters {
-		if s.reports[id] != nil {
+		r, view := s.reports[id], s.adrift(id, p.Group)
+		if r != nil && (view == nil || view.Standing != standingStale || s.dir.Commit.admits(r.Supports)) {
 			up++
 		}
 	}

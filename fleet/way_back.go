@@ -52,12 +52,16 @@ var (
 	hostCutOff     = hindrance{WayBackNarrowed, "no leader is heard on %s: a host that cannot reach the directory obeys no order to go back"}
 	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
 	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
+	badCertificate = hindrance{WayBackNarrowed, "going back would pass over %s, until the certificate's files there are mended"}
+	unknownFlag    = hindrance{WayBackNarrowed, "the old build lacks --cluster-id: going back would pass over %s, until you start it without that flag"}
+	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s: going back starts whatever build that is now"}
 	hostMoved      = hindrance{WayBackBlocked, "the old build would look for %s at the addresses that they have left: start them there again, or replace them"}
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostNeeded, hostStandsIn, notEquipped, otherFile,
+		badCertificate, unknownFlag, oldHasFailed,
 	}
 )
 
@@ -159,6 +163,9 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		note(r.revived(), hostCrashes)
 		note(r.Directory > 0 && back.standIn(s.dir, r) != nil, hostStandsIn)
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
+		note(restarted[id] && r.Certificate.Error != "", badCertificate)
+		note(restarted[id] && r.NamesCluster && start.takesNoAnnouncement(), unknownFlag)
+		note(r.fellBack(start), oldHasFailed)
 		note(r.mayStray(start), otherFile)
 	}
 	if own := s.dir.Own; away && len(own.Hosts) > 0 && s.leads[DirectoryGroup] == nil && !s.followed(own) {

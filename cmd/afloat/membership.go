@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -63,7 +64,13 @@ Either way, accept the new store with ` + "`afloat host accept`.",
 	with := cmd.Flags().Uint64("with", 0, "the new host's `id`")
 	require(cmd, "with")
 	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
-		err := op.ReplaceHost(ctx, id, fleet.Host{ID: afloat.HostID(*with)}, op.printEvent)
+		if err := op.ReplaceHost(ctx, id, fleet.Host{ID: afloat.HostID(*with)}, op.printEvent); err != nil {
+			return err
+		}
+		dir, err := op.Directory(ctx)
+		if err == nil && len(dir.HeldBy(afloat.HostID(*with))) == 0 {
+			return fmt.Errorf("host %d is retired, but it had no replica to hand over, so host %d holds none; `afloat rebalance` gives it a share", id, *with)
+		}
 		return op.conclude(err, "Host %d has taken over, and host %d is retired.", *with, id)
 	})
 }

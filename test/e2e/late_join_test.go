@@ -24,10 +24,12 @@ func TestALocalHostJoinsThoughEveryFounderIsRetired(t *testing.T) {
 		dir, err := r.Fleet().Directory(r.ctx)
 		r.check(err)
 		if _, joined := dir.Host(last); joined {
-			return
+			break
 		}
 		if time.Since(began) > 15*time.Second {
 			t.Fatalf("host %d has not joined", last)
 		}
 	}
+	// A retired host has nothing to hand over.
+	r.refuses("holds none", newProgram, r.operatorArgs("host replace", "--host", 1, "--with", last)...)
 }

@@ -1,0 +1,104 @@
+package fleet
+
+import (
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+func (f *testFleet) awaitNarrowed(words string) {
+	f.t.Helper()
+	f.awaitStatus("the way back is narrowed", func(st Status) bool {
+		return st.WayBack.State == WayBackNarrowed && strings.Contains(strings.Join(st.WayBack.Needs, "\n"), words)
+	})
+}
+
+func TestAHostWhoseCertificateFilesAreUnusableIsNotRestarted(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.secure()
+		f.must(f.up("v1").Forward(f.ctx, Rollout{To: Goal{"v1.1", "flat"}}))
+		f.must(os.WriteFile(filepath.Join(HostCerts(f.file.Certs, 1), "tls.key"), nil, 0o600))
+		const words = "certificate's files"
+		f.awaitNarrowed(words)
+		plan, err := f.PlanRestart(f.ctx, Rollout{})
+		f.must(err)
+		f.mustFail(plan.Blocked(), nil, words)
+		f.mustFail(f.Back(f.ctx, Rollout{}), nil, words)
+		if h := f.awaitHealth().Hosts; h[0].Release != "v1.1" || h[1].Release != "v1" || h[2].Release != "v1" {
+			t.Errorf("the hosts run %s, %s and %s", h[0].Release, h[1].Release, h[2].Release)
+		}
+	})
+}
+
+func TestTheWayBackIsNotOpenToAProgramThatCannotStart(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.programs = map[string]installed{"v1": {release: "v1", build: "93481c6"}, "v1.1": {release: "v1.1"}}
+		f.must(f.up("v1").Forward(f.ctx, Rollout{To: Goal{"v1.1", "flat"}}))
+		f.stop(1)
+		f.must(f.startInstead(1, "v1.1", "v1"))
+		f.awaitNarrowed("the old release has failed on host 1")
+
+		f.stop(1)
+		config := f.config(1, "v1.1")
+		config.ClusterID = f.agent(2).Directory().ClusterID
+		named, err := Start(config, Options{Cluster: f.file, Releases: sortedKeys(f.programs), Restart: func(string) error { return nil }})
+		f.must(err)
+		defer named.Close()
+		f.awaitNarrowed("--cluster-id")
+		plan, err := f.PlanBack(f.ctx, Rollout{})
+		if f.must(err); !strings.Contains(plan.String(), "--cluster-id") {
+			t.Errorf("the plan is\n%s", plan)
+		}
+	})
+}
+
+func TestAClaimKeepsAHostsLearnersBesideItsPhase(t *testing.T) {
+	t.Parallel()
+	learners := replicaSet{{4, 1}: true, {4, 7}: true, {5, 1}: true}
+	c := &Claim{Working: withJoining(map[afloat.HostID]Phase{3: PhaseRestarting, 4: PhaseHalted}, learners)}
+	if !maps.Equal(c.joining(), learners) || !slices.Equal(c.culprits(), []afloat.HostID{4}) {
+		t.Errorf("the claim has the phases %v, the learners %v and the culprits %v", c.Working, c.joining(), c.culprits())
+	}
+}
+
+func TestARepairFailsBesideAVoterThatCanHoldNothing(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.must(f.Commit(f.ctx, Rollout{}))
+		f.stop(3)
+		f.wipe(3)
+		f.must(f.start(3, "v1"))
+		f.awaitStatus("the others serve", func(st Status) bool { return st.Groups.Leaderless == 0 && st.DirectoryLeader != 0 })
+		const words = "left behind: host 3"
+		_, err := f.repairAsPlanned()
+		f.mustFail(err, nil, words)
+		watch := repairWatch{AutoRepair: AutoRepair{After: time.Hour, MaxHosts: 2}}
+		f.mustFail(watch.look(f.ctx, f.Client), nil, words)
+		f.awaitStatus("the group counts as short", func(st Status) bool { return st.Groups.UnderReplicated == 1 })
+	})
+}
+
+func TestABackupOfAGroupWhoseReplicasDifferIsPartial(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.skewed = 2
+		_, err := f.up("v1").Checksum(f.ctx, 1)
+		f.must(err)
+		f.mustFail(f.Backup(f.ctx, 2, io.Discard), afloat.ErrPartialBackup, "differ in group 1")
+	})
+}
