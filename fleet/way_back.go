@@ -57,9 +57,10 @@ var (
 	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s: going back starts whatever build that is now"}
 	hostMoved      = hindrance{WayBackBlocked, "the old build would look for %s at the addresses that they have left: start them there again, or replace them"}
+	hostAnchored   = hindrance{WayBackBlocked, "the old build refuses the anchored store on %s: first restart there without --anchor-dir"}
 
 	hindrances = []hindrance{
-		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved,
+		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved, hostAnchored,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostNeeded, hostStandsIn, notEquipped, otherFile,
 		badCertificate, unknownFlag, oldHasFailed,
 	}
@@ -161,7 +162,8 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
 		note(restarted[id] && s.dir.hasMoved(id) && start.takesNoAnnouncement(), hostMoved)
 		note(r.revived(), hostCrashes)
-		note(r.Directory > 0 && back.standIn(s.dir, r) != nil, hostStandsIn)
+		note(r.Directory > 0 && errors.Is(back.standIn(s.dir, r), errStandIn), hostStandsIn)
+		note(back.barredByAnchor(r), hostAnchored)
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
 		note(restarted[id] && r.Certificate.Error != "", badCertificate)
 		note(restarted[id] && r.NamesCluster && start.takesNoAnnouncement(), unknownFlag)

@@ -65,6 +65,9 @@ func (s *Store) admitMirror(r *record, p place) error {
 		if err := s.fs.MkdirAll(p.parent); err != nil {
 			return err
 		}
+		if err := s.checkApart(r.anchorDir, p.parent); err != nil {
+			return err
+		}
 	}
 	authority, err := s.borrowAuthority()
 	if err != nil {

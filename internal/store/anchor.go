@@ -70,9 +70,16 @@ func (s *Store) admitAnchorDir() (err error) {
 	if err != nil {
 		return fmt.Errorf("the anchor's folder: %w; mount it, or make it", err)
 	}
-	if sameFileSystem(o.AnchorDir, o.Dir) {
-		return fmt.Errorf("the anchor's folder %s is on the store's own file system, so one restore would put both back; "+
-			"check that both volumes are mounted, or choose a folder on another device", o.AnchorDir)
+	return s.checkApart(o.AnchorDir, o.Dir, s.current().authority.parent, s.current().mirror.parent)
+}
+
+// checkApart refuses folders of the store that share a real file system with the anchor. "" names no folder.
+func (s *Store) checkApart(anchorDir string, folders ...string) error {
+	for _, folder := range folders {
+		if s.options.AnchorFS == nil && anchorDir != "" && folder != "" && sameFileSystem(anchorDir, folder) {
+			return fmt.Errorf("the anchor's folder %s would be on the store's own file system, that of %s, so one restore would put both back; "+
+				"check that both volumes are mounted, or choose a folder on another device", anchorDir, folder)
+		}
 	}
 	return nil
 }
@@ -93,7 +100,7 @@ func (s *Store) withAnchor(found *mark) (*mark, error) {
 			return nil, fmt.Errorf("%w: %w; mount its volume. Only if that is lost for good, make the empty files %s: "+
 				"the host then starts as it would without an anchor", ErrNoAnchor, err, strings.Join(named, " and "))
 		} else if ignoreAbsent(err) != nil {
-			return nil, fmt.Errorf("read the anchor: %v", err) //nolint:errorlint // an EIO here must not pass for damage to the authority
+			return nil, fmt.Errorf("read the anchor: %v", err) // an EIO here must not pass for damage to the authority
 		}
 		s.anchor.seen[path] = b
 		if m := decodeAnchor(b); m != (mark{}) {

@@ -64,7 +64,7 @@ The peak was not measured. A host now needs two devices, and stops if either fai
 ## What is left
 
 - Without an anchor, all four bugs stand.
-- An anchor that is put back with its disk proves that disk, as `TrustDisk` would. The host can refuse only a folder on the store's own file system.
+- An anchor that is put back with its disk proves that disk, as `TrustDisk` would. The host can refuse only a folder on a file system that its store uses.
 - A client of a network file system that holds a delegation or a lease may answer a look from its cache, which was put back too. The restored process is then caught only once the client has lost that.
 - A leader sends entries before it has synced them. If its machine is put back, and finished no batch after the snapshot, the anchor has not moved. Only the peers can tell then.
-- `afloat status` does not show which hosts have an anchor.
+- `afloat status` names the hosts that have an anchor only where that [bars a way back](../bugs/core/core-71-two-holes-in-the-anchor.md).

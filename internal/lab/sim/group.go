@@ -186,7 +186,7 @@ func (p *process) watchCommits() {
 	p.leads = p.leads[:kept]
 }
 
-// noteLastCommit is for a sole voter that has committed a dissolve and removed its replica within one round,
+// noteLastCommit is for a leader that has committed a dissolve and removed its replica within one round,
 // so that no status or message shows that commit. It gets the same checks as any other.
 func (p *process) noteLastCommit(l *lead) {
 	g, last := l.group, p.stored[l.group.id]
@@ -196,7 +196,10 @@ func (p *process) noteLastCommit(l *lead) {
 	dissolves := false
 	for index := max(g.commit(), last.Base.Index) + 1; index <= last.Last; index++ {
 		e := g.entries[positionIn(&last, index)]
-		if dissolves = dissolves || e.Kind == backend.EntryDissolve; dissolves && e.Term == l.term && majority(e.members, []backend.HostID{p.id}) {
+		if dissolves = dissolves || e.Kind == backend.EntryDissolve; !dissolves || e.Term != l.term {
+			continue
+		}
+		if _, seated := g.holders(e); majority(e.members, []backend.HostID{p.id}) || majority(e.members, seated) {
 			g.advance(backend.Position{Index: index, Term: l.term}, nil)
 			return
 		}

@@ -225,6 +225,7 @@ func (h *host) importFrom(source *disk.Sim) bool {
 	w := h.world
 	o := h.storeOptions(w.newest())
 	o.Drivers, o.FS, o.RuntimeFS = w.newest().Backends, source.Clone(), disk.NewSim(0)
+	o.AnchorDir, o.AnchorFS = "", disk.NewSim(0) // the copy is exported on another machine, which has neither its mark nor its anchor
 	var stream bytes.Buffer
 	if err := store.Export(o, &stream); errors.Is(err, store.ErrThin) || errors.Is(err, store.ErrNotStore) {
 		return false

@@ -1,0 +1,32 @@
+package store
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestNoBackendIsOnTheFileSystemOfTheAnchor(t *testing.T) {
+	r := newRig(t, 1)
+	other, err := os.MkdirTemp("/dev/shm", "anchor")
+	if err != nil {
+		t.Skip("there is no second file system:", err)
+	}
+	t.Cleanup(func() { r.must(os.RemoveAll(other)) })
+	wantRefusal := func(what string, err error) {
+		if err == nil || !strings.Contains(err.Error(), "one restore would put both back") {
+			t.Fatalf("%s ended with %v", what, err)
+		}
+	}
+	r.options.FS, r.options.Dir, r.options.AnchorDir = nil, t.TempDir(), other
+	r.open()
+	wantRefusal("the migration", r.Migrate("twin", other))
+
+	r.must(r.amend(func(next *record) error { // as by a migration from before the store had its anchor
+		next.mirror = place{backend: "twin", instance: 1, parent: other}
+		return nil
+	}))
+	r.stopCleanly()
+	_, err = Open(r.options)
+	wantRefusal("the start", err)
+}
