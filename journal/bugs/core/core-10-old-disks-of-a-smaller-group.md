@@ -69,6 +69,7 @@ Its answer passed for that of a learner that was never invited, so the silent ho
 | Count every empty learner as silent. | Not kept. Seeds 72108669 and 72109397 of those 5,000 never healed, and `TestAGroupHealsAfterABlackoutThoughItsLearnersAreEmpty` failed, though every host was up. |
 
 So the loss stands if every learner that host 3 knows answers, and none has a newer log (`TestOldDisksLoseNoWriteThoughEveryLearnerThatTheyKnowWasReplacedAndErased`). Real hosts read 1 there too.
+Once [peers kept notes](../../design/notes-of-peers.md), the same run waited and read 2. That needs host 3 to have a note from after the snapshots, which is not certain.
 
 **[Anchors](../../design/anchor.md) close all of these cases,** since an old disk is then stale whatever it knows. Those real hosts waited and read 2, and `TestAnchoredDisksFromBeforeAGroupGrewElectNobody` has three old disks of seven.
 

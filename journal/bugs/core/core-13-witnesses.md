@@ -40,3 +40,11 @@ The two cases look alike, so a fix needs a second, stronger word from the operat
 No rule on logs can do the same. Of five voters, let host 2 alone have an entry, show it after a blackout, and die. In one run the leader sent it only to host 2, and lost its power before its own sync. In the other, hosts 1 and 3 had it too, and were put back.
 Every log and every vote request is the same in both, since no commit index is stored, and to store one would not help if the power fails before host 2 hears of the commit. A true vouching must revive the first.
 So only a record of the *disks'* progress can tell them apart.
+
+[The peers' notes](../../design/notes-of-peers.md) are such a record, but lag by seconds. That second run, on five real hosts:
+
+| | the vouching for the old disks | a read |
+|---|---|---|
+| the power fails 7 s after the write | is refused | waits |
+| it fails at once, within a second of the snapshots | is taken | **gives 1 after 2 was acknowledged** |
+| the same, with anchors | is refused | waits |
