@@ -36,6 +36,11 @@ func (h History) Begin(run, generation, sequence uint64) History {
 	return h
 }
 
+// Has reports whether a run is listed.
+func (h History) Has(run uint64) bool {
+	return run == h.last || slices.ContainsFunc(h.ends, func(end Point) bool { return end.Run == run })
+}
+
 // Covers reports whether the disk may hold all that its store had at some point.
 func (h History) Covers(p Point) bool {
 	if i := slices.IndexFunc(h.ends, func(end Point) bool { return end.Run == p.Run }); i >= 0 {

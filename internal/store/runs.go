@@ -56,6 +56,13 @@ func (s *Store) beginRun(boot uint64) error {
 	if r := s.current(); r.accepted && past.oldID != r.id { // a build that does not know RUNS has accepted it
 		past.oldID = 0
 	}
+	// A build that keeps no notes has run here. A peer may have been restored meanwhile, and have caught up long ago.
+	if !past.Has(s.current().boot) {
+		if err := ignoreAbsent(s.fs.Remove(filepath.Join(s.options.Dir, peersName))); err != nil {
+			return err
+		}
+	}
+	s.loadPeerNotes()
 	past.History = past.Begin(boot, s.found.generation, s.sequence)
 	return s.saveRuns(past)
 }
@@ -98,6 +105,14 @@ func (s *Store) noteStanding(state *backend.State) {
 	if state != nil && state.Standing == backend.Proven {
 		s.hasCounted.Store(true)
 	}
+}
+
+// noteFirstStandings follows the lowering of standings at a start.
+func (s *Store) noteFirstStandings(v verdict) {
+	for i := range s.opened {
+		s.noteStanding(&s.opened[i].State)
+	}
+	s.takenOnTrust = v == unmarked && s.hasCounted.Load()
 }
 
 // IsBehind reports whether a peer's notes show that this store is an old copy.

@@ -120,3 +120,24 @@ func TestARenewedStoreKeepsAnAnchor(t *testing.T) {
 	r.open()
 	r.wantStanding(backend.Proven)
 }
+
+// The peer's disk may have been restored, and have healed, while this host kept no notes.
+func TestNotesDoNotOutlastARunOfABuildThatKeepsNone(t *testing.T) {
+	r := started(t, "flat")
+	r.NotePeer(2, runs.Point{Store: 1, Run: 1}, nil)
+	r.must(r.SavePeerNotes())
+	r.reboot()
+	if r.open(); len(r.NotesOf(2)) != 1 {
+		t.Fatal("a reboot has lost the note")
+	}
+	r.must(r.amend(func(next *record) error { // as that build's start does
+		next.boot++
+		return nil
+	}))
+	for range 2 {
+		r.reboot()
+		if r.open(); len(r.NotesOf(2)) != 0 {
+			t.Fatal("the note is still shown")
+		}
+	}
+}

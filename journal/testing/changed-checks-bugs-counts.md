@@ -2,9 +2,9 @@
 
 | check | change | why it is as strict |
 |---|---|---|
-| The three expected failures in `raft/unnoticed_original_test.go` | Replaced by the three cases of `TestAnOriginalThatAPeerKnowsToBeOldCatchesUpAndIsNotAccepted`. | The core's test world has neither stores nor handshakes. The same schedules run on whole hosts, with the same assertion on the seat. |
-| `TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale`, an expected failure | Replaced by `TestAPeerShowsThatSTOREWasPutBackToBeforeAMigration`. | It is not: the store is now given a peer's note. A store alone still cannot tell, and is unproven. |
 | `TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` | Host 1 is restarted without its notes. | Otherwise the original is found old at once, and the test would not reach the rule that it is about. No assertion has changed. |
 | The meter in `scenario/overload_test.go` | Its lock lets the fake clock move. | A second goroutine now writes to the metered disk, and waiting for a plain mutex stopped that clock. |
 | The operators of the torture, the simulator and the rig | They accept a restored disk with `--old`. | They do so at the same moments as before, and only on the real volume. |
 | The simulator | A third of the seeds, and the scripts, run without notes. | So old disks still go unnoticed as often as the other rules need. Every seed is another run, since a start writes one more file. |
+
+Four expected failures of storage-1 and storage-2 were at first replaced by tests with a peer that knows. A second reader objected that their case without such a peer is still open, so they are back, unchanged.
