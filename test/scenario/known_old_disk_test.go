@@ -176,32 +176,38 @@ func TestTheOriginalOfASoleVoterDoesNotServeOnceItsCopyHasMetAnotherHost(t *test
 	})
 }
 
+// goneOnFromOldDisks returns a group whose hosts 1 and 2 have taken three writes on old disks. Only host 3, which is stopped, knows better.
+func goneOnFromOldDisks(t *testing.T) (*afloattest.Cluster, afloattest.Build) {
+	build := with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout = time.Second })
+	c := startGroup(t, 3, 3, build)
+	c.WaitHealthy(1, c.IDs()...)
+	old := map[afloat.HostID]string{1: t.TempDir(), 2: t.TempDir()}
+	c.Stop(1)
+	c.Stop(2)
+	for id, dir := range old {
+		check(t, os.CopyFS(dir, os.DirFS(c.Dir(id))))
+	}
+	check(t, errors.Join(c.Start(1, build), c.Start(2, build)))
+	check(t, transfer(c, 3))
+	c.WaitHealthy(1, c.IDs()...)
+	for _, id := range c.IDs() {
+		c.Kill(id)
+	}
+	for id, dir := range old {
+		restoreDisk(t, c, id, dir)
+		check(t, c.Start(id, build))
+		check(t, c.Host(id).Vouch(c.Context()))
+	}
+	c.WaitHealthy(1, 1, 2)
+	write(t, c.Leader(1), 3)
+	return c, build
+}
+
 // The operator has vouched for two old disks while the only host that knew better was away. The writes since must keep their quorum.
 func TestLateNewsOfOldDisksDoesNotStopAGroupThatHasGoneOn(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		build := with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout = time.Second })
-		c := startGroup(t, 3, 3, build)
-		c.WaitHealthy(1, c.IDs()...)
-		old := map[afloat.HostID]string{1: t.TempDir(), 2: t.TempDir()}
-		c.Stop(1)
-		c.Stop(2)
-		for id, dir := range old {
-			check(t, os.CopyFS(dir, os.DirFS(c.Dir(id))))
-		}
-		check(t, errors.Join(c.Start(1, build), c.Start(2, build)))
-		check(t, transfer(c, 3))
-		c.WaitHealthy(1, c.IDs()...)
-		for _, id := range c.IDs() {
-			c.Kill(id)
-		}
-		for id, dir := range old {
-			restoreDisk(t, c, id, dir)
-			check(t, c.Start(id, build))
-			check(t, c.Host(id).Vouch(c.Context()))
-		}
-		c.WaitHealthy(1, 1, 2)
-		write(t, c.Leader(1), 3)
+		c, build := goneOnFromOldDisks(t)
 		check(t, c.Start(3, build))
 		waitFoundOld(t, c, 1)
 		waitFoundOld(t, c, 2)
