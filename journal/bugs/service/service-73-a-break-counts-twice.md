@@ -11,6 +11,8 @@
 | ioredis 6.2, plain and cluster | 222 | 289 |
 
 With the fix none did, in some 1,300 breaks of those clients: at level 4 without TLS, and at level 1 with it.
+**After the later mends two did,** in some 950 breaks on an overloaded machine: go-redis in cluster mode under TLS, at a close. They were not traced, and the last 537 of those breaks repeated that case in vain.
+The proxy was seen to close up to 14 ms late, so it may have swallowed the reply first, which no door can see. But a reply that the writer has taken and not yet written also counts as delivered.
 
 **The causes.**
 
