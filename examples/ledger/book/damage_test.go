@@ -153,3 +153,21 @@ func TestSettingABookAsideOverwritesNothing(t *testing.T) {
 		t.Errorf("the folder holds %s", got)
 	}
 }
+
+func TestAnOpenBookWithOneHarmedHeadPageDoesNotGoBack(t *testing.T) {
+	for page := range 2 {
+		for _, writes := range []bool{false, true} {
+			b := filled(t)
+			want := accounts(t, b)
+			harm(t, b.path, func(f []byte) []byte { f[page*pageBytes+40] ^= 1; return f })
+			var syncErr error
+			if writes {
+				_, syncErr = b.Sync(afloat.Point{})
+			}
+			got, err := b.Query(t.Context(), nil)
+			if err = errors.Join(syncErr, err); !errors.Is(err, afloat.ErrStateDamaged) && !bytes.Equal(got, want) {
+				t.Errorf("with page %d harmed, the book answers %s, %v and not %s", page, got, err, want)
+			}
+		}
+	}
+}

@@ -38,13 +38,33 @@ func (b *Book) update(f func(*records)) error {
 	if f(r); r.err != nil {
 		return r.err
 	}
-	return b.locked(r.tx.Commit)
+	return b.locked(func() error {
+		id := r.tx.ID()
+		err := r.tx.Commit()
+		if err == nil {
+			b.committed = id
+		}
+		return err
+	})
 }
 
 // begin starts a transaction. If it cannot, the records have an error, and every call on them does nothing.
 func (b *Book) begin(writable bool) *records {
 	r := &records{}
-	r.err = b.locked(func() (err error) { r.tx, err = b.db.Begin(writable); return err })
+	r.err = b.locked(func() (err error) {
+		if r.tx, err = b.db.Begin(writable); err != nil {
+			return err
+		}
+		seen := r.tx.ID()
+		if writable {
+			seen--
+		}
+		// If the newer of its two head pages is harmed, bbolt silently uses the older, whose tree is sound but lacks the last batch.
+		if seen < b.committed {
+			return damaged("its last transaction is gone")
+		}
+		return nil
+	})
 	return r
 }
 

@@ -63,6 +63,9 @@ func (b *Book) Restore(at afloat.Point, from io.Reader) error {
 	if err := errors.Join(err, staged.Close()); err != nil {
 		return err
 	}
+	if err := b.checkName(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := errors.Join(b.Close(), os.Rename(path, b.path)); err != nil {
 		return err
 	}
