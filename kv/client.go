@@ -79,6 +79,8 @@ type Client struct {
 	mu      sync.Mutex
 	links   map[string]*link
 	running sync.WaitGroup
+
+	topologyAsks atomic.Uint64
 }
 
 // Dial returns a client, once one of the hosts has told it the topology.
@@ -293,8 +295,10 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 		}
 	}
 	last := errSilent
-	for i, first := 0, rand.IntN(len(addrs)); ; i++ {
-		if err := c.linkTo(addrs[(first+i)%len(addrs)]).send(&ask, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
+	for i := 0; ; i++ {
+		// A call goes on where the last one gave up, or a silent host could use up the time of each.
+		next := (c.id + c.topologyAsks.Add(1)) % uint64(len(addrs))
+		if err := c.linkTo(addrs[next]).send(&ask, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
 			deliver(answer{lost: err})
 		}
 		select {
