@@ -35,7 +35,7 @@ var (
 func (r *run) openDoors() (leaveHosts func()) {
 	line := fmt.Sprintf("door --listen %s:%d --metrics %s --pidfile %s/door.pid", sideDoor, sidePort, sideMetrics, r.scratch())
 	if r.tls {
-		line += fmt.Sprintf(" --tls-cert %[1]s/tls.crt --tls-key %[1]s/tls.key", r.certs()+"/host-1")
+		line += fmt.Sprintf(" --insecure --tls-cert %[1]s/tls.crt --tls-key %[1]s/tls.key", r.certs()+"/host-1") // its clients show no credential
 	}
 	log, err := os.Create(r.out + "/door.log")
 	must(err)
