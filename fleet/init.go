@@ -121,13 +121,13 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 		if r.Directory > 0 {
 			return 0, fmt.Errorf("host %d belongs to cluster %s already", id, r.Cluster)
 		}
-		leaderless := slices.DeleteFunc(slices.Clone(r.Adrift), func(replica Replica) bool { return replica.Leader != 0 })
-		if !r.Accepted && r.Replicas.Total > len(leaderless) { // its copy of the directory may come after its replicas
-			return 0, fmt.Errorf("host %d is being refilled by cluster %s", id, r.Cluster)
-		}
 		// Only a founder of the directory holds a replica before that has been written, and only of the directory.
 		other := func(replica Replica) bool { return replica.Group != DirectoryGroup && replica.Kind != "" }
 		if n := r.Replicas.Total; n > 1 || (n == 1 && !s.dir.Own.Has(id)) || slices.ContainsFunc(slices.Concat(r.Led, r.Adrift), other) {
+			leaderless := slices.DeleteFunc(slices.Clone(r.Adrift), func(replica Replica) bool { return replica.Leader != 0 })
+			if !r.Accepted && r.Replicas.Total > len(leaderless) { // its copy of the directory may come after its replicas
+				return 0, fmt.Errorf("host %d is being refilled by cluster %s", id, r.Cluster)
+			}
 			return 0, fmt.Errorf("%w: host %d holds replicas of cluster %s; nothing was founded. "+
 				"Start that cluster's other hosts with their volumes, or if it is meant to be gone, empty the folders of all hosts", ErrRefused, id, r.Cluster)
 		}

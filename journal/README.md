@@ -252,6 +252,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [flakes-55](bugs/flakes/flakes-55-an-operator-that-never-vouched.md) | The torture's operator never vouched beside an empty host. |
 | [flakes-56](bugs/flakes/flakes-56-files-that-pebble-removes-later.md) | a test looked for Pebble's removals before Pebble had made them |
 | [flakes-57](bugs/flakes/flakes-57-a-silent-host-asked-each-time.md) | a new door could ask the same silent host in each of its tries |
+| [flakes-58](bugs/flakes/flakes-58-init-waited-for-a-directory-that-only-it-could-write.md) | `init` waited for a directory that only it could write |
 | [fleet-30](bugs/fleet/fleet-30-a-rerun-undoes-later-writes.md) | The rerun of a recovery that was cut off discarded writes that the group had acknowledged since. |
 | [fleet-31](bugs/fleet/fleet-31-a-silent-learner.md) | A recovery gave up a silent learner that had the newest log, and never named it. |
 | [fleet-32](bugs/fleet/fleet-32-files-ahead-of-every-log.md) | A recovery passed over a state machine's files that had every write. |
