@@ -9,9 +9,7 @@ import (
 func TestNoBackendIsOnTheFileSystemOfTheAnchor(t *testing.T) {
 	r := newRig(t, 1)
 	other, err := os.MkdirTemp("/dev/shm", "anchor")
-	if err != nil {
-		t.Skip("there is no second file system:", err)
-	}
+	r.must(err)
 	t.Cleanup(func() { r.must(os.RemoveAll(other)) })
 	wantRefusal := func(what string, err error) {
 		if err == nil || !strings.Contains(err.Error(), "one restore would put both back") {

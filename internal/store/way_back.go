@@ -15,19 +15,16 @@ import (
 // None of those may stop the authority, since one cause can strike the mirrors of all hosts at once.
 
 const (
-	// hangPatience is how long a way back may do nothing for a writer that waits, before it is taken to hang. On the authority's
-	// disk only load slows it alone. Another disk can stall by itself, which must cost less than an election: apartPatience.
-	hangPatience, apartPatience = 5 * time.Second, 500 * time.Millisecond
+	// hangPatience is how long a way back may do nothing for a writer that waits, before it is taken to hang.
+	// That must cost less than an election, since the host's groups may have no replica to spare.
+	hangPatience = 500 * time.Millisecond
+	// Load slows both backends. So for a batch, the way back also gets loadSyncs times what the authority took.
+	loadSyncs = 6
 	// oldestBackend is the one that all releases have, so a store on it has no need of a way back.
 	oldestBackend = "flat"
 )
 
-func (s *Store) hangPatience() time.Duration {
-	if s.current().liesApart() {
-		return cmp.Or(s.options.hangPatience, apartPatience)
-	}
-	return cmp.Or(s.options.hangPatience, hangPatience)
-}
+func (s *Store) hangPatience() time.Duration { return cmp.Or(s.options.hangPatience, hangPatience) }
 
 // liesApart reports whether the two backends may be on different disks.
 func (r *record) liesApart() bool { return r.mirror.parent != r.authority.parent }
@@ -88,7 +85,7 @@ func newWatch(limit time.Duration) watch { return watch{time.Tick(tick), limit} 
 // awaitWayBack returns the outcome of a delivery to the way back, or errSlow if that hangs or has no room.
 func (d *delivery) awaitWayBack(syncTime time.Duration) error {
 	s := d.to.mirror.store
-	for wait := newWatch(s.hangPatience() + d.to.witnessSyncs()*syncTime); wait.left > 0; wait.left -= tick {
+	for wait := newWatch(s.hangPatience() + loadSyncs*syncTime); wait.left > 0; wait.left -= tick {
 		select {
 		case err := <-d.done:
 			return err

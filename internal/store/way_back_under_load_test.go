@@ -34,12 +34,14 @@ func delay(slow *atomic.Bool, call string, by time.Duration) func(string) error 
 	}
 }
 
+var waysBack = map[string]func(*testing.T) (*rig, *hooks){
+	"beside the authority": func(t *testing.T) (*rig, *hooks) { return wayBackSpied(t, nil) },
+	"on another disk":      switchedToSecond,
+}
+
 func TestASlowWayBackHasEveryWriteThatIsAcknowledged(t *testing.T) {
 	t.Parallel()
-	for name, switched := range map[string]func(*testing.T) (*rig, *hooks){
-		"beside the authority": func(t *testing.T) (*rig, *hooks) { return wayBackSpied(t, nil) },
-		"on another disk":      switchedToSecond,
-	} {
+	for name, switched := range waysBack {
 		for _, call := range []string{"Apply", "Sync"} {
 			t.Run(name+", "+call, func(t *testing.T) {
 				t.Parallel()
@@ -57,14 +59,57 @@ func TestASlowWayBackHasEveryWriteThatIsAcknowledged(t *testing.T) {
 	}
 }
 
-func TestTheWriterWaitsLessThanAnElectionForAWayBackWhoseOwnDiskHangs(t *testing.T) {
-	r, _ := switchedToSecond(t)
-	synctest.Test(t, func(t *testing.T) {
-		hung, began := &delivery{to: r.attached, done: make(chan error)}, time.Now()
-		if _, err := hung.await(time.Millisecond); !errors.Is(err, errSlow) || time.Since(began) >= time.Second {
-			t.Fatalf("after %v: %v", time.Since(began), err)
+func TestTheWriterWaitsLessThanAnElectionForAWayBackThatHangs(t *testing.T) {
+	for where, switched := range waysBack {
+		for when, await := range map[string]func(*testing.T, *rig){
+			"in a batch": func(t *testing.T, r *rig) {
+				hung := &delivery{to: r.attached, done: make(chan error)}
+				if _, err := hung.await(time.Millisecond); !errors.Is(err, errSlow) {
+					t.Fatalf("the wait ended with %v", err)
+				}
+			},
+			"as it is opened": func(_ *testing.T, r *rig) {
+				r.Store.mu.Lock()
+				defer r.Store.mu.Unlock()
+				r.running, r.attached, r.wayBackWake = true, nil, nil
+				r.awaitWayBack()
+				r.running = false
+			},
+			"as it catches up": func(_ *testing.T, r *rig) {
+				r.setOutrun(true)
+				r.beginHold(lastPatience)
+				r.Store.mu.Lock()
+				defer r.Store.mu.Unlock()
+				r.awaitSwitch()
+			},
+		} {
+			t.Run(where+", "+when, func(t *testing.T) {
+				r, _ := switched(t)
+				synctest.Test(t, func(t *testing.T) {
+					began := time.Now()
+					if await(t, r); time.Since(began) == 0 || time.Since(began) >= time.Second {
+						t.Fatalf("it waited for %v", time.Since(began))
+					}
+				})
+			})
 		}
-	})
+	}
+}
+
+// Load slows the authority too.
+func TestTheWriterWaitsLongerForAWayBackWhenTheAuthorityIsSlow(t *testing.T) {
+	for where, switched := range waysBack {
+		t.Run(where, func(t *testing.T) {
+			r, _ := switched(t)
+			synctest.Test(t, func(t *testing.T) {
+				slow := &delivery{to: r.attached, done: make(chan error, 1)}
+				time.AfterFunc(5*time.Second, func() { slow.done <- nil })
+				if _, err := slow.await(time.Second); err != nil {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
 }
 
 // The store has gone back to flat, perhaps because the other backend was slow.

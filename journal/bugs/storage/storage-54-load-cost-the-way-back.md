@@ -26,7 +26,7 @@ The dropping of long logs for a way back that is far behind stays too, since it 
 A way back that hangs stalls its host once for 5 s, or 0.5 s on another disk, where it was 250 ms, also while a switch to it is pending. `storage verify` pauses writes while the mirror is reopened. On a short disk `DISKFULL` can come before the mirror is deleted.
 
 **Attack.** At first the 5 s applied on any disk. A tester froze only the mirror's disk, with one host of three down: writes paused for 5.1 s and ended as unknown, against 0.3 s at 93481c62.
-A way back on another disk now gets 0.5 s (`TestTheWriterWaitsLessThanAnElectionForAWayBackWhoseOwnDiskHangs`).
+A way back on another disk now gets 0.5 s. [Later, every one did](storage-80-a-hung-way-back-stalled-its-host.md).
 
 **What is left.** A host so starved that one batch, or the opening of the mirror, takes that long counts as hanging. A disk that is too small for both copies still loses the mirror. The simulator drives stores step by step, where nothing waits, so it does not cover these waits.
 A way back in an `--into` folder is opened only after the start, so the old program refuses it if the host dies in between: in 3 of a tester's 7 power cuts, and 4 of 7 at 93481c62.
