@@ -3,6 +3,7 @@ package afloat
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -54,10 +55,14 @@ func (h *Host) onBehind(peer HostID, notes []runs.Point) {
 	h.oldID.Lock()
 	defer h.oldID.Unlock()
 	id := h.store.ID()
-	if h.oldID.handled == id || !h.store.IsBehind(notes) {
+	if !h.store.IsBehind(notes) {
 		return
 	}
-	h.oldID.handled = id
+	if h.oldID.handled == id {
+		h.oldID.notes[peer] = notes // the disk may have been put back twice, and the peers may know of different times
+		return
+	}
+	h.oldID.handled, h.oldID.notes = id, map[HostID][]runs.Point{peer: notes}
 	h.config.Logger.Warn("this store is an old copy, since a peer has seen a later state of it. Its replicas are stale until they have caught up, "+
 		"and it is no longer accepted; check that the right volume is mounted", "peer", peer)
 	if h.store.RecordOld() != nil {
@@ -66,11 +71,17 @@ func (h *Host) onBehind(peer HostID, notes []runs.Point) {
 	var saved atomic.Int64
 	for _, l := range h.loops {
 		l.post(func() {
-			l.shard.MakeStale(func() {
+			l.shard.MakeStale(h.notesShown(), func() {
 				if saved.Add(1) == int64(len(h.loops)) {
 					l.jobs.Go(func() { _ = h.store.Renew() })
 				}
 			})
 		})
 	}
+}
+
+func (h *Host) notesShown() []runs.Point {
+	h.oldID.Lock()
+	defer h.oldID.Unlock()
+	return slices.Concat(slices.Collect(maps.Values(h.oldID.notes))...)
 }

@@ -4,15 +4,26 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/afloat-raft/afloat/internal/runs"
 )
 
 var errOldDisk = errors.New("the host's store has turned out to be an old copy")
 
-// MakeStale follows the news that the store is an old copy. It makes each replica stale that has not caught up yet, and calls saved once that is durable.
-func (s *Shard) MakeStale(saved func()) {
+// noteCatchUp tells the store when the replica first catches up in this run.
+func (r *replica) noteCatchUp() {
+	if !r.hasCaughtUp && r.node.HasCaughtUp() {
+		r.hasCaughtUp = true
+		r.shard.store.NoteCaughtUp(r.group)
+	}
+}
+
+// MakeStale follows the notes which show that the store is an old copy. It makes each replica stale that has not caught up since
+// the copy was made, and calls saved once that is durable.
+func (s *Shard) MakeStale(notes []runs.Point, saved func()) {
 	s.host.Accepted = s.store.Accepted() // this round may have begun before the store lost that
 	for _, r := range s.ordered {
-		if r.alive() && r.node.HasCaughtUp() {
+		if r.alive() && (r.node.HasCaughtUp() || r.node.HasOtherVoters() && s.store.HasHealed(r.group, notes)) {
 			continue
 		}
 		if r.node.Withdrawn() {

@@ -65,3 +65,18 @@ func ReadNotes(in *field.Reader) Notes {
 	}
 	return n
 }
+
+// AppendDetails encodes what Append has left out.
+func (n Notes) AppendDetails(b []byte) []byte {
+	for _, host := range slices.Sorted(maps.Keys(n)) {
+		b = AppendDetails(b, n[host])
+	}
+	return b
+}
+
+// ReadDetails decodes what AppendDetails wrote.
+func (n Notes) ReadDetails(in *field.Reader) {
+	for _, host := range slices.Sorted(maps.Keys(n)) {
+		ReadDetails(in, n[host])
+	}
+}

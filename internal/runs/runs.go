@@ -22,6 +22,10 @@ type Point struct {
 	Run uint64
 	// Generation counts the writes of STORE, such as starts and switches. Sequence counts the batches that were synced.
 	Generation, Sequence uint64
+	// Ancestry is the same for all points of a run.
+	Ancestry Ancestry
+	// WentBack, in a note, means that the host has since been met on a build that tells no points.
+	WentBack bool
 }
 
 // Reaches compares two points of one run. The generation decides, since an offline rollback raises that and may lower the sequence.
@@ -29,7 +33,7 @@ func (p Point) Reaches(other Point) bool {
 	return cmp.Or(cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Sequence, other.Sequence)) >= 0
 }
 
-// AppendPoints encodes a list of points.
+// AppendPoints encodes the four numbers of each of some points.
 func AppendPoints(b []byte, points []Point) []byte {
 	b = field.AppendUint(b, len(points))
 	for _, p := range points {
@@ -46,4 +50,19 @@ func ReadPoints(in *field.Reader) (points []Point) {
 		points = append(points, Point{Store: in.Uint(), Run: in.Uint(), Generation: in.Uint(), Sequence: in.Uint()})
 	}
 	return points
+}
+
+// AppendDetails encodes the rest of some points.
+func AppendDetails(b []byte, points []Point) []byte {
+	for _, p := range points {
+		b = field.AppendBool(p.Ancestry.Append(b), p.WentBack)
+	}
+	return b
+}
+
+// ReadDetails adds to some points what AppendDetails wrote of them.
+func ReadDetails(in *field.Reader, points []Point) {
+	for i := range points {
+		points[i].Ancestry, points[i].WentBack = ReadAncestry(in), in.Bool()
+	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestNoNumberOfStartsCoversWritesThatADiskHasMissed(t *testing.T) {
-	own, missed, fork := Point{1, 1, 2, 10}, Point{1, 1, 2, 11}, Point{1, 1 << 40, 3, 11}
+	own, missed, fork := Point{Store: 1, Run: 1, Generation: 2, Sequence: 10}, Point{Store: 1, Run: 1, Generation: 2, Sequence: 11}, Point{Store: 1, Run: 1 << 40, Generation: 3, Sequence: 11}
 	h := History{}.Begin(1, 0, 0)
 	for run := uint64(2); run < maxRuns+100; run++ {
 		if h = h.Begin(run, run, 10); run%100 == 0 {
@@ -23,25 +23,25 @@ func TestNoNumberOfStartsCoversWritesThatADiskHasMissed(t *testing.T) {
 
 func TestOnlyOneOfTwoCopiesThatPassedTheSameNoteTakesIt(t *testing.T) {
 	n := Notes{}
-	n.Take(2, Point{1, 1, 2, 10}, nil)
+	n.Take(2, Point{Store: 1, Run: 1, Generation: 2, Sequence: 10}, nil)
 	shown := slices.Clone(n[2])
 	for _, step := range []struct {
 		Point
 		want Change
 	}{
-		{Point{1, 2, 3, 10}, NewRun},
-		{Point{1, 3, 3, 99}, Contested},
-		{Point{1, 1, 2, 11}, Contested},
-		{Point{1, 2, 3, 12}, Advanced},
-		{Point{1, 2, 3, 11}, Unchanged},
-		{Point{9, 4, 1, 1}, NewRun},
+		{Point{Store: 1, Run: 2, Generation: 3, Sequence: 10}, NewRun},
+		{Point{Store: 1, Run: 3, Generation: 3, Sequence: 99}, Contested},
+		{Point{Store: 1, Run: 1, Generation: 2, Sequence: 11}, Contested},
+		{Point{Store: 1, Run: 2, Generation: 3, Sequence: 12}, Advanced},
+		{Point{Store: 1, Run: 2, Generation: 3, Sequence: 11}, Unchanged},
+		{Point{Store: 9, Run: 4, Generation: 1, Sequence: 1}, NewRun},
 	} {
 		if got := n.Take(2, step.Point, shown); got != step.want {
 			t.Errorf("%v makes the change %d, want %d", step.Point, got, step.want)
 		}
 	}
 	in := field.NewReader(n.Append(nil))
-	if got, want := ReadNotes(&in)[2], []Point{{1, 2, 3, 12}, {9, 4, 1, 1}}; !slices.Equal(got, want) {
+	if got, want := ReadNotes(&in)[2], []Point{{Store: 1, Run: 2, Generation: 3, Sequence: 12}, {Store: 9, Run: 4, Generation: 1, Sequence: 1}}; !slices.Equal(got, want) {
 		t.Errorf("the notes are %v, want %v", got, want)
 	}
 }

@@ -16,18 +16,25 @@ const peersName, peersMagic = "PEERS", "AFLOATP1"
 
 // peerNotes says how far the stores of other hosts have come: see package runs.
 type peerNotes struct {
-	mu    sync.Mutex
-	notes runs.Notes
-	// changes counts the changes to notes, and saved is how many of those PEERS has.
+	mu       sync.Mutex
+	notes    runs.Notes
+	catchUps catchUps
+	// changes counts the changes to both, and saved is how many of those PEERS has.
 	changes, saved uint64
 }
 
 // loadPeerNotes does without a file that it cannot read, since the peers soon tell their points again.
 func (s *Store) loadPeerNotes() {
 	s.peers.notes = runs.Notes{}
-	if err := s.readSealed(peersName, peersMagic, func(in *field.Reader) { s.peers.notes = runs.ReadNotes(in) }); err != nil {
+	err := s.readSealed(peersName, peersMagic, func(in *field.Reader) {
+		if s.peers.notes = runs.ReadNotes(in); in.Len() > 0 {
+			s.peers.notes.ReadDetails(in)
+			s.peers.catchUps = readCatchUps(in)
+		}
+	})
+	if err != nil {
 		s.log.Error("this host has lost its notes of the other hosts' stores; check the disk", "file", peersName, "err", err)
-		s.peers.notes = runs.Notes{}
+		s.peers.notes, s.peers.catchUps = runs.Notes{}, catchUps{}
 	}
 }
 
@@ -49,12 +56,24 @@ func (s *Store) NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) 
 	return change
 }
 
+// NoteWentBack says that a peer runs a build that tells no points. It does no I/O.
+func (s *Store) NoteWentBack(peer backend.HostID) {
+	s.peers.mu.Lock()
+	defer s.peers.mu.Unlock()
+	for i := range s.peers.notes[peer] {
+		if note := &s.peers.notes[peer][i]; !note.WentBack {
+			note.WentBack = true
+			s.peers.changes++
+		}
+	}
+}
+
 // SavePeerNotes makes the notes durable, if they have changed. Only one call may run at a time.
 // It is repeated for as long as the host runs, so it does not draw on the reserve.
 func (s *Store) SavePeerNotes() error {
 	n := &s.peers
 	n.mu.Lock()
-	changes, content := n.changes, n.notes.Append([]byte(peersMagic))
+	changes, content := n.changes, n.catchUps.append(n.notes.AppendDetails(n.notes.Append([]byte(peersMagic))))
 	n.mu.Unlock()
 	if changes == n.saved || s.Err() != nil {
 		return nil

@@ -57,12 +57,14 @@ func (s *Store) beginRun(boot uint64) error {
 		past.oldID = 0
 	}
 	// A build that keeps no notes has run here. A peer may have been restored meanwhile, and have caught up long ago.
-	if !past.Has(s.current().boot) {
+	s.loadPeerNotes()
+	if s.cameForward = !past.Has(s.current().boot); s.cameForward {
+		clear(s.peers.notes)
 		if err := ignoreAbsent(s.fs.Remove(filepath.Join(s.options.Dir, peersName))); err != nil {
 			return err
 		}
 	}
-	s.loadPeerNotes()
+	s.peers.catchUps = s.peers.catchUps.begin(boot, s.opened)
 	past.History = past.Begin(boot, s.found.generation, s.sequence)
 	return s.saveRuns(past)
 }
@@ -100,6 +102,9 @@ func (s *Store) Reached() (runs.Point, bool) {
 	return runs.Point{Store: r.id, Run: r.boot, Generation: r.generation, Sequence: s.sequence}, s.past.Load().oldID != r.id
 }
 
+// Ancestry returns that of this run's points, which Reached leaves out.
+func (s *Store) Ancestry() runs.Ancestry { return s.past.Load().Ancestry() }
+
 // noteStanding must be given each state before its replica can show it.
 func (s *Store) noteStanding(state *backend.State) {
 	if state != nil && state.Standing == backend.Proven {
@@ -113,12 +118,17 @@ func (s *Store) noteFirstStandings(v verdict) {
 		s.noteStanding(&s.opened[i].State)
 	}
 	s.takenOnTrust = v == unmarked && s.hasCounted.Load()
+	unproven := slices.ContainsFunc(s.opened, func(r backend.Replica) bool { return r.Standing == backend.Unproven })
+	s.cameForward = s.cameForward && v == reached && s.hasCounted.Load() && !unproven
 }
 
 // IsBehind reports whether a peer's notes show that this store is an old copy.
+//
+// A host may have gone back to a build that tells no points, been restored there, and have healed. So a note from before that is void
+// for the very disk that such a build has just run on, if it has left the replicas proven.
 func (s *Store) IsBehind(notes []runs.Point) bool {
 	id, past := s.ID(), s.past.Load()
-	return slices.ContainsFunc(notes, func(p runs.Point) bool { return p.Store == id && !past.Covers(p) })
+	return slices.ContainsFunc(notes, func(p runs.Point) bool { return p.Store == id && !past.Covers(p) && (!p.WentBack || !s.cameForward) })
 }
 
 // FoundOld reports whether a peer has shown this store to be an old copy, and nobody has accepted it since. It never blocks.

@@ -141,3 +141,70 @@ func TestNotesDoNotOutlastARunOfABuildThatKeepsNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaHasHealedOnlyIfItHasCaughtUpSinceTheDisksParted(t *testing.T) {
+	for starts, known := range map[int]bool{0: true, 3: true, 70: false} { // of the newer disk
+		r := started(t, "flat")
+		r.write(r.create(1, 5, 10), r.create(2, 5, 10))
+		restart := func() {
+			r.must(r.SavePeerNotes())
+			r.crash(false)
+			r.open()
+		}
+		restart()
+		r.NoteCaughtUp(1)
+		r.NoteCaughtUp(2)
+		r.must(r.SavePeerNotes())
+		copied := r.disk.Clone()
+		for range starts {
+			restart()
+		}
+		r.write(r.extend(1, 1, 10))
+		notes := r.told()
+		notes[0].Ancestry = r.Ancestry()
+		r.reboot()
+		r.use(copied)
+		r.open()
+		r.wantBehind(notes, true)
+		if r.HasHealed(1, notes) {
+			t.Fatalf("after %d starts, a copy has healed by what it did before it was made", starts)
+		}
+		r.NoteCaughtUp(1)
+		restart()
+		restart()
+		if first, second := r.HasHealed(1, notes), r.HasHealed(2, notes); first != known || second {
+			t.Fatalf("after %d starts, the replica that has caught up has healed: %v, and the other: %v", starts, first, second)
+		}
+	}
+}
+
+// The host has gone back to a build that keeps no history, and its disk was restored and has healed there.
+func TestANoteFromBeforeAHostWentBackIsVoidOnlyForTheDiskThatComesForward(t *testing.T) {
+	for name, test := range map[string]struct{ peerMetIt, wentBack, reboots, behind bool }{
+		"it comes forward":           {peerMetIt: true, wentBack: true},
+		"the peer has not met it":    {wentBack: true, behind: true},
+		"another disk has gone back": {peerMetIt: true, behind: true},
+		"it may have been put back":  {peerMetIt: true, wentBack: true, reboots: true, behind: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, peer := started(t, "flat"), started(t, "flat")
+			r.write(r.create(1, 5, 10))
+			if peer.NotePeer(2, runs.Point{Store: r.ID(), Run: 1, Generation: 100}, nil); test.peerMetIt {
+				peer.NoteWentBack(2)
+			}
+			r.must(peer.SavePeerNotes())
+			peer.reboot()
+			peer.open()
+			if test.wentBack {
+				r.must(r.saveRuns(pastRuns{}))
+			}
+			if test.reboots {
+				r.reboot()
+			} else {
+				r.stopCleanly()
+			}
+			r.open()
+			r.wantBehind(peer.NotesOf(2), test.behind)
+		})
+	}
+}

@@ -18,10 +18,12 @@ import (
 type Notebook interface {
 	// Reached returns the point to tell the peers, if there is one.
 	Reached() (runs.Point, bool)
+	Ancestry() runs.Ancestry
 	// IsBehind reports whether a peer's notes show that this host's store is an old copy.
 	IsBehind(notes []runs.Point) bool
 	NotesOf(peer backend.HostID) []runs.Point
 	NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) runs.Change
+	NoteWentBack(peer backend.HostID)
 	// SavePeerNotes is the only one that waits for the disk.
 	SavePeerNotes() error
 }
@@ -35,6 +37,7 @@ var (
 func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 	if book := t.opts.Notebook; book != nil {
 		ours.KeepsNotes, ours.Notes = true, book.NotesOf(to)
+		ours.Ancestry = book.Ancestry()
 	}
 }
 
@@ -43,7 +46,11 @@ func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 // Only a peer that this host has dialled is believed. A caller may be a copy of a peer, from a drill on copies of all the disks, and its
 // notes would make every real store stale. So a caller is dialled back.
 func (t *Transport) checkNotes(c *conn, from backend.HostID) error {
-	if book := t.opts.Notebook; book == nil || !book.IsBehind(c.hello.Notes) {
+	book := t.opts.Notebook
+	if book != nil && !c.hello.KeepsNotes && c.hello.Refusal == "" {
+		book.NoteWentBack(from)
+	}
+	if book == nil || !book.IsBehind(c.hello.Notes) {
 		return nil
 	}
 	if c.origin == dialled {
@@ -97,6 +104,7 @@ func (r *reader) takePoint(frames []byte) error {
 	if !ok || t.opts.Notebook == nil {
 		return nil
 	}
+	point.Ancestry = r.hello.Ancestry
 	saved, err := t.saver.note(t.opts.Notebook, r.from.host, point, r.shown)
 	if saved != nil {
 		select {

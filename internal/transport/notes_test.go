@@ -62,6 +62,9 @@ func (n *notebook) NotePeer(peer backend.HostID, p runs.Point, shown []runs.Poin
 	return n.notes.Take(peer, p, shown)
 }
 
+func (*notebook) Ancestry() runs.Ancestry     { return runs.Ancestry{} }
+func (*notebook) NoteWentBack(backend.HostID) {}
+
 func (n *notebook) SavePeerNotes() error {
 	time.Sleep(20 * time.Millisecond)
 	n.mu.Lock()

@@ -60,6 +60,8 @@ type Hello struct {
 	// KeepsNotes says that the sender can read points. Notes has the last that it knows of each of the reader's stores.
 	KeepsNotes bool
 	Notes      []runs.Point
+	// Ancestry is that of the points which the sender will tell.
+	Ancestry runs.Ancestry
 }
 
 // Echo says that a host has claimed, under one of its lineages, to have read some number of bytes.
@@ -127,6 +129,9 @@ func AppendHello(b []byte, h *Hello) []byte {
 	if h.KeepsNotes {
 		b = runs.AppendPoints(b, h.Notes)
 	}
+	if h.KeepsNotes && h.Ancestry != (runs.Ancestry{}) {
+		b = runs.AppendDetails(h.Ancestry.Append(b), h.Notes)
+	}
 	SealFrame(b[start:])
 	return b
 }
@@ -186,7 +191,10 @@ func decodeHello(body []byte) (*Hello, error) {
 		}
 	}
 	if h.KeepsNotes = flags&flagNotes != 0; h.KeepsNotes {
-		h.Notes = runs.ReadPoints(&r)
+		if h.Notes = runs.ReadPoints(&r); r.Len() > 0 {
+			h.Ancestry = runs.ReadAncestry(&r)
+			runs.ReadDetails(&r, h.Notes)
+		}
 	}
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)

@@ -136,3 +136,13 @@ func FuzzReadHello(f *testing.F) {
 		}
 	})
 }
+
+func TestTheDetailsOfNotesAreFrozen(t *testing.T) {
+	ancestry := runs.Forgotten(runs.Point{Generation: 9}).Begin(0x10102, 9, 0).Ancestry()
+	hello := &Hello{KeepsNotes: true, Ancestry: ancestry, Notes: []runs.Point{{Store: 1, Ancestry: ancestry, WentBack: true}}}
+	encoded := AppendHello(nil, hello)
+	got, err := ReadHello(bytes.NewReader(encoded))
+	if err != nil || got.Ancestry != ancestry || got.Notes[0] != hello.Notes[0] || !bytes.HasSuffix(encoded, []byte{2, 2, 1, 9, 2, 2, 1, 9, 1}) {
+		t.Errorf("%x came back as %+v, %v", encoded, got, err)
+	}
+}

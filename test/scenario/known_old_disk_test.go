@@ -215,3 +215,34 @@ func TestLateNewsOfOldDisksDoesNotStopAGroupThatHasGoneOn(t *testing.T) {
 		wantCount(t, c.Host(2).Group(1), 6)
 	})
 }
+
+func TestLateNewsOfOldDisksDoesNotStopAGroupThatIsBetweenLeaders(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c, build := goneOnFromOldDisks(t)
+		c.Stop(1)
+		c.Stop(2)
+		check(t, errors.Join(c.Start(3, build), c.Start(1, build), c.Start(2, build)))
+		waitFoundOld(t, c, 1)
+		waitFoundOld(t, c, 2)
+		time.Sleep(5 * time.Second)
+		_, err := c.Host(1).Group(1).Read(within(t, 5*time.Second), nil)
+		check(t, err)
+	})
+}
+
+func TestAHealedDiskThatIsFoundOldAfterARebootCountsAsAnyOtherButIsNotVouchedFor(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, build := goneOnFromOldDisks(t)
+		for _, id := range ids(1, 2) {
+			c.Stop(id)
+			c.Reboot(id)
+		}
+		check(t, errors.Join(c.Start(3, build), c.Start(1, build)))
+		waitFoundOld(t, c, 1)
+		wantErr(t, c.Host(1).Vouch(c.Context()), afloat.ErrOldDisk)
+		if got := statusOf(t, c.Host(1).Group(1)).Standing; got != status.Unproven {
+			t.Fatalf("the replica is %s", got)
+		}
+	})
+}

@@ -71,7 +71,7 @@ func (p *process) accept(far *socket, hello *wire.Hello) {
 		refusal := &wire.Hello{From: p.id, Notes: p.store.NotesOf(dialler.id)}
 		dialler.after(w.transit(p.host, dialler.host), func() {
 			if behind && dialler.isBehind(refusal) {
-				dialler.becomeStale()
+				dialler.becomeStale(refusal.Notes)
 			}
 			if far.close(unexplained); empty {
 				dialler.enqueue(func() { dialler.shard.PeerEmpty(p.id) })
@@ -91,7 +91,7 @@ func (s *socket) finishDial(hello *wire.Hello) {
 	case s.closed || !p.meet(hello):
 		s.close(unexplained)
 	case p.isBehind(hello):
-		p.becomeStale()
+		p.becomeStale(hello.Notes)
 		s.close(unexplained)
 	default:
 		s.dialling = nil

@@ -29,6 +29,7 @@ func (s *socket) duePoint() *runs.Point {
 		return nil
 	}
 	s.nextPointAt = s.owner.ticks + 1
+	point.Ancestry = s.owner.store.Ancestry()
 	return &point
 }
 
@@ -62,7 +63,7 @@ func (p *process) isBehind(hello *wire.Hello) bool {
 }
 
 // becomeStale stands for Host.onBehind.
-func (p *process) becomeStale() {
+func (p *process) becomeStale(notes []runs.Point) {
 	if p.oldID == p.store.ID() {
 		return
 	}
@@ -73,7 +74,7 @@ func (p *process) becomeStale() {
 			return
 		}
 		p.enqueue(func() {
-			p.shard.MakeStale(func() {
+			p.shard.MakeStale(notes, func() {
 				p.lost = true // until its replicas have caught up
 				p.onDisk(0, func() { _ = p.store.Renew() })
 			})

@@ -12,5 +12,4 @@
 
 **The cost.** After a way back and forward, a host knows nothing of a peer until it has heard it again.
 
-**What is left.** If only the restored host went back, its peers keep their notes, and it is made stale once more at its upgrade. It heals, unless another voter of three is down.
-Likewise a replica that has long caught up is made stale if late news reaches it while it has no leader (`TestLateNewsOfOldDisksDoesNotStopAGroupThatIsBetweenLeaders`, an expected failure). Untried: sparing a replica whose `Rejoin` names a run after the fork.
+**What was left** is [core-100](../core/core-100-late-news-of-a-healed-disk.md).
