@@ -122,7 +122,7 @@ func (r *replica) feedMachine() {
 func (r *replica) putOffApplying() bool {
 	now := r.shard.host.Now
 	if r.applyBy == 0 {
-		r.applyBy = r.shard.host.In(raft.PutOffTime)
+		r.applyBy = r.node.PutOffUntil()
 	}
 	if now < r.applyBy && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(r.shard.host.Limits.PutOffBytes) {
 		return true

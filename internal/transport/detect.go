@@ -17,14 +17,19 @@ func (t *Transport) detect() {
 			return
 		case <-timer.C:
 		}
-		ownLateness, wanted := int(time.Since(last)/pace.Beat())-1, 0
+		late, wanted := time.Since(last)-pace.Beat(), 0
 		t.saveTallies()
 		for _, p := range t.contacts() {
-			signs := p.signs()
-			if signs.OwnLateness = ownLateness; signs.Wanted {
+			pair := p.pace()
+			if p.sinceBeat += pace.Beat(); p.sinceBeat >= pair.Beat() {
+				signs := p.signs()
+				pair.Peers, signs.OwnLateness = pace.Peers, int(late/pair.Beat())
+				p.sinceBeat, p.wantedAtBeat = p.sinceBeat%pair.Beat(), signs.Wanted
+				p.obey(p.detector.Beat(pair, signs))
+			}
+			if p.wantedAtBeat {
 				wanted++
 			}
-			p.obey(p.detector.Beat(pace, signs))
 			if p.takeLoss() {
 				t.opts.Lost(p.host)
 			}

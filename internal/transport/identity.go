@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -69,7 +70,14 @@ func (t *Transport) checkIdentity(peer *wire.Hello) error {
 func (t *Transport) checkCaller(caller *wire.Hello) error {
 	id, p := t.opts.Identity, t.peer(caller.From)
 	if id != nil && id.ClusterID() == 0 && caller.ClusterID != 0 && !caller.Idle && !caller.Founding && p != nil && p.knownAddress() != "" {
-		if err := t.Greet(caller.From); id.ClusterID() == 0 {
+		ctx, cancel := context.WithTimeout(t.ctx, t.limits.dialTimeout)
+		defer cancel()
+		if err := t.Greet(ctx, caller.From); id.ClusterID() == 0 {
+			if ctx.Err() != nil { // a lane's dial can take longer, and holds up no caller
+				p.mu.Lock()
+				p.connect()
+				p.mu.Unlock()
+			}
 			t.metCluster.Store(caller.ClusterID)
 			return fmt.Errorf("this host joins the cluster of host %d only once that answers at %s: %w", caller.From, p.knownAddress(), err)
 		}
@@ -123,9 +131,17 @@ func (p *peer) knownAddress() string {
 
 // Greet makes one attempt to connect to a known host, and waits for the handshake.
 // If that succeeds, both hosts belong to the same cluster.
-func (t *Transport) Greet(host backend.HostID) error {
+func (t *Transport) Greet(ctx context.Context, host backend.HostID) error {
 	p := t.ensurePeer(host)
-	c, err := p.lanes[controlLane].connect(p.knownAddress())
+	addr := p.knownAddress()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	raw, err := t.open(ctx, addr, t.limits.patientDialTimeout)
+	if err != nil {
+		return err
+	}
+	c, err := t.call(raw, t.helloFor(host, controlLane), addr)
 	if err == nil {
 		p.attach(c)
 	}

@@ -43,7 +43,7 @@ func (i *identity) SetClusterID(id uint64, accepted bool) error {
 // Incarnations keep two groups apart. Only this keeps a leader from inviting a host of another cluster to its group.
 func TestHostsOfTwoClustersOfOneNameExchangeNothing(t *testing.T) {
 	a, b := pair(t, (&identity{id: 7}).use, (&identity{id: 8}).use)
-	if err := a.Greet(2); !errors.Is(err, ErrStranger) {
+	if err := a.Greet(t.Context(), 2); !errors.Is(err, ErrStranger) {
 		t.Fatalf("the handshake gave %v", err)
 	}
 	requireRefused(t, a, b, a, "belongs to another cluster")
@@ -108,7 +108,7 @@ func TestAStoreIsAcceptedOnlyIfItJoinsWhileTheClusterIsFoundedWithIt(t *testing.
 				a, b = b, a
 			}
 			a.SetPeer(b.opts.Host, b.addr)
-			err := a.Greet(b.opts.Host)
+			err := a.Greet(t.Context(), b.opts.Host)
 			if err == nil {
 				a.sendOne(b, raft.MsgHeartbeat) // once, since only a second handshake would mend a first that one end has refused
 				b.await(t, 1)
@@ -133,7 +133,7 @@ func TestAnEmptyHostJoinsTheClusterThatAnswersAtItsCallersAddress(t *testing.T) 
 			if want == 0 {
 				live.Ban(2)
 			}
-			if err := rehearsed.Greet(2); err == nil || joined.ClusterID() != want {
+			if err := rehearsed.Greet(t.Context(), 2); err == nil || joined.ClusterID() != want {
 				t.Errorf("the handshake gave %v, and the host is of cluster %d", err, joined.ClusterID())
 			}
 		})

@@ -13,10 +13,11 @@ type limits struct {
 	crowdedTicks   int64 // a lane that was given much at once may still be sending it for this long
 	idleTicks      int64 // a connection that carries no messages for this long is closed
 
-	dialTimeout   time.Duration // for connecting, and again for the dialler's handshake
-	acceptTimeout time.Duration // for the handshake of an accepted connection
-	minBackoff    time.Duration
-	maxBackoff    time.Duration
+	dialTimeout        time.Duration // for connecting, and again for the dialler's handshake
+	patientDialTimeout time.Duration // for the dial that goes on after that; it outlasts a resolver's usual retries
+	acceptTimeout      time.Duration // for the handshake of an accepted connection
+	minBackoff         time.Duration
+	maxBackoff         time.Duration
 
 	noteInterval time.Duration // between two saves of how far the peers have come
 	noteTimeout  time.Duration // a reader waits this long for the save of a new run
@@ -33,10 +34,19 @@ type limits struct {
 
 var defaultLimits = limits{
 	tick: 250 * time.Millisecond, keepaliveTicks: 2, silenceTicks: 8, frameTicks: 240, crowdedTicks: 40, idleTicks: 1200,
-	dialTimeout: 2 * time.Second, acceptTimeout: 5 * time.Second,
+	dialTimeout: 2 * time.Second, patientDialTimeout: 30 * time.Second, acceptTimeout: 5 * time.Second,
 	minBackoff: 10 * time.Millisecond, maxBackoff: 250 * time.Millisecond,
 	noteInterval: 5 * time.Second, noteTimeout: time.Second,
 	handshakes: 512, peers: 4096,
 	queueBytes:  [laneCount]int{controlLane: 8 << 20, dataLane: 32 << 20, bulkLane: 16 << 20},
 	directBytes: 256 << 10,
+}
+
+// stretched returns the limits that a watchdog which ticks at its own pace applies to a link with a slower one.
+func (l *limits) stretched(own, link Pace) limits {
+	stretched := *l
+	for _, ticks := range []*int64{&stretched.keepaliveTicks, &stretched.silenceTicks, &stretched.frameTicks} {
+		*ticks = *ticks * int64(link.WatchdogTick()) / int64(own.WatchdogTick())
+	}
+	return stretched
 }

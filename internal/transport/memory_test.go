@@ -43,11 +43,11 @@ func TestAProcessThatHasForgottenAFrameIsToldBeforeAnyMessagePasses(t *testing.T
 			from, to = back, b
 		}
 		from.SetPeer(to.opts.Host, to.addr)
-		if err := from.Greet(to.opts.Host); err == nil || told.Load() != 1 {
+		if err := from.Greet(t.Context(), to.opts.Host); err == nil || told.Load() != 1 {
 			t.Fatalf("the handshake ended with %v, and the process was told %d times", err, told.Load())
 		}
 		other.SetPeer(1, back.addr)
-		if err := other.Greet(1); err == nil || told.Load() != 1 {
+		if err := other.Greet(t.Context(), 1); err == nil || told.Load() != 1 {
 			t.Fatalf("the handshake with a host that knows nothing ended with %v, and the process was told %d times", err, told.Load())
 		}
 	}
@@ -61,7 +61,7 @@ func TestAHostOfAnotherClusterCannotSayThatAProcessWasPutBack(t *testing.T) {
 	stranger := newHost(t, 1, process(7, &told), in(2))
 	stranger.SetPeer(2, b.addr)
 	b.SetPeer(1, stranger.addr)
-	if stranger.Greet(2) == nil || b.Greet(1) == nil || told.Load() != 0 {
+	if stranger.Greet(t.Context(), 2) == nil || b.Greet(t.Context(), 1) == nil || told.Load() != 0 {
 		t.Fatalf("a handshake succeeded, or the process was told so %d times", told.Load())
 	}
 }
@@ -80,7 +80,7 @@ func TestNoProcessIsTakenForOneThatWasPutBackThoughItsConnectionsComeAndGo(t *te
 			peer := 3 - h.opts.Host
 			running.Go(func() {
 				for range 200 {
-					_ = h.Greet(peer) // another connection may replace this one at once
+					_ = h.Greet(t.Context(), peer) // another connection may replace this one at once
 					for range 10 {
 						h.Send(peer, []raft.Message{{Type: raft.MsgVote}, {Type: raft.MsgVote}, {Type: raft.MsgAppend}, {Type: raft.MsgChunk}})
 					}
@@ -108,7 +108,7 @@ func TestAProcessThatHasForgottenAFrameIsToldThoughItHasWrittenAsManyInVain(t *t
 	}
 	must(t, nowhere.Close())
 	b.SetPeer(1, back.addr)
-	if err := b.Greet(1); err == nil || told.Load() != 1 {
+	if err := b.Greet(t.Context(), 1); err == nil || told.Load() != 1 {
 		t.Fatalf("the handshake ended with %v, and the process was told %d times", err, told.Load())
 	}
 }
@@ -176,7 +176,7 @@ func TestAMachineThatIsPutBackIsToldThoughBothProcessesHaveRestarted(t *testing.
 			must(t, errors.Join(a.Close(), b.Close()))
 
 			back, b := pair(t, both(machine(snapshot, &told), release), machine(fileB, &told))
-			if err := back.Greet(b.opts.Host); err == nil || told.Load() != 1 {
+			if err := back.Greet(t.Context(), b.opts.Host); err == nil || told.Load() != 1 {
 				t.Fatalf("type %d: the handshake ended with %v, and the process was told %d times", typ, err, told.Load())
 			}
 		}
@@ -217,7 +217,7 @@ func TestAHostThatHasDroppedTheTallyOfALineageIsNotTakenForOneThatWasPutBack(t *
 		twin.SetPeer(1, a.addr)
 		twin.reach(t, a, raft.MsgVote)
 	}
-	if a.SetPeer(2, b.addr); a.Greet(2) != nil || told.Load() != 0 {
+	if a.SetPeer(2, b.addr); a.Greet(t.Context(), 2) != nil || told.Load() != 0 {
 		t.Fatalf("the handshake failed, or the process was told so %d times", told.Load())
 	}
 }

@@ -184,12 +184,14 @@ func (t *Transport) AskForNotes(host backend.HostID) {
 	if p.status().Connected {
 		return
 	}
-	hello := func() *wire.Hello {
-		ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made
-		ours.Idle = true
-		return ours
+	addr := p.knownAddress()
+	raw, err := t.open(t.ctx, addr, t.limits.dialTimeout)
+	if err != nil {
+		return
 	}
-	if c, err := t.connect(p.knownAddress(), hello); err == nil {
+	ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made
+	ours.Idle = true
+	if c, err := t.call(raw, ours, addr); err == nil {
 		c.close(errIdle)
 	}
 }

@@ -105,10 +105,10 @@ func TestOnlyAPeerThatWasDialledShowsAStoreToBeOld(t *testing.T) {
 	a, b := pair(t, book.use, newNotebook(22, runs.Notes{}).use)
 	drill := newHost(t, 2, newNotebook(22, runs.Notes{1: {{Store: 11, Run: 2}}}).use)
 	drill.SetPeer(1, a.addr)
-	if drill.Greet(1) == nil {
+	if drill.Greet(t.Context(), 1) == nil {
 		t.Error("the copy is not refused")
 	}
-	eventually(t, "host 1 asks the real host 2", func() bool { return drill.Greet(1) == nil || b.link().Connected })
+	eventually(t, "host 1 asks the real host 2", func() bool { return drill.Greet(t.Context(), 1) == nil || b.link().Connected })
 	if book.foundOld() {
 		t.Error("the copy is believed")
 	}
@@ -126,7 +126,7 @@ func TestAPeerThatHasRebootedCatchesRestoredMemoryByItsNotes(t *testing.T) {
 	var caught atomic.Bool
 	a, _ := pair(t, both(newNotebook(11, runs.Notes{}).use, func(o *Options, _ *limits) { o.PutBack = func(error) { caught.Store(true) } }),
 		newNotebook(22, runs.Notes{1: {{Store: 11, Run: 1, Generation: 1, Sequence: 1}}}).use)
-	if err := a.Greet(2); err == nil || !caught.Load() {
+	if err := a.Greet(t.Context(), 2); err == nil || !caught.Load() {
 		t.Errorf("the handshake ends with %v; caught: %v", err, caught.Load())
 	}
 }

@@ -22,9 +22,12 @@ type peer struct {
 
 	bytesSent, bytesReceived atomic.Uint64
 	sent, received, dropped  atomic.Uint64
-	// reported is from the last MsgSilence. detector belongs to the goroutine that beats.
-	reported atomic.Int64
-	detector Detector
+	// reported is from the last MsgSilence. electionTimeout is from the last handshake.
+	reported, electionTimeout atomic.Int64
+	// These belong to the goroutine that beats. The last two are of the detector's last beat.
+	detector     Detector
+	sinceBeat    time.Duration
+	wantedAtBeat bool
 
 	// mu guards the rest, lanes included. It is never held over I/O or a callback.
 	// Goroutines are started only under it and while closed is false, or by one that
@@ -115,6 +118,11 @@ func (p *peer) isWanted(now int64) bool {
 	return p.wantedAt != 0 && now-p.wantedAt < p.t.limits.idleTicks
 }
 
+// pace is that of the longer election timeout, the peer's or ours. Each end then expects the other to speak only as often as it does.
+func (p *peer) pace() Pace {
+	return Pace{ElectionTimeout: max(p.t.opts.ElectionTimeout, time.Duration(p.electionTimeout.Load()))}
+}
+
 func (p *peer) setAddress(addr string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -148,6 +156,7 @@ func (p *peer) attachLocked(c *conn) {
 		p.closeAll(errReplaced)
 	}
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
+	p.electionTimeout.Store(int64(c.hello.ElectionTimeout))
 	p.forgetFailures()
 	p.contact()
 	p.readers++

@@ -48,7 +48,7 @@ func (t *Transport) watch() {
 func (p *peer) inspect(now int64) (quiet []*conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	limits := &p.t.limits
+	limits := p.t.limits.stretched(Pace{ElectionTimeout: p.t.opts.ElectionTimeout}, p.pace())
 	for id := range p.lanes {
 		for _, c := range p.lanes[id].conns {
 			if c == nil {

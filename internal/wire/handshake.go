@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
@@ -17,6 +18,8 @@ const (
 	magic = "AFLOAT\r\n"
 	// MaxHelloBytes bounds an encoded Hello, which is read before its sender is known.
 	MaxHelloBytes = 16 << 10
+	// MaxElectionTimeout is the longest that a Hello can name.
+	MaxElectionTimeout = 24 * time.Hour
 )
 
 // ErrNotAfloat reports a connection that does not open with a handshake.
@@ -60,6 +63,8 @@ type Hello struct {
 	// KeepsNotes says that the sender can read points. Notes has the last that it knows of each of the reader's stores.
 	KeepsNotes bool
 	Notes      []runs.Point
+	// ElectionTimeout is the sender's, or 0 if it does not say.
+	ElectionTimeout time.Duration
 	// Ancestry is that of the points which the sender will tell.
 	Ancestry runs.Ancestry
 }
@@ -77,6 +82,7 @@ const (
 	_           // f88932a2 sets this flag, and adds fields that are skipped here
 	flagLineage // Lineage and Echoes follow Boot
 	flagNotes   // Notes come next
+	flagTimeout // ElectionTimeout comes next
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -119,6 +125,9 @@ func AppendHello(b []byte, h *Hello) []byte {
 	if h.KeepsNotes {
 		flags |= flagNotes
 	}
+	if h.ElectionTimeout != 0 {
+		flags |= flagTimeout
+	}
 	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), flags), h.Boot)
 	if h.Lineage != 0 {
 		b = field.AppendUint(field.AppendUint(b, h.Lineage), len(h.Echoes))
@@ -128,6 +137,9 @@ func AppendHello(b []byte, h *Hello) []byte {
 	}
 	if h.KeepsNotes {
 		b = runs.AppendPoints(b, h.Notes)
+	}
+	if h.ElectionTimeout != 0 {
+		b = field.AppendUint(b, uint64(h.ElectionTimeout))
 	}
 	if h.KeepsNotes && h.Ancestry != (runs.Ancestry{}) {
 		b = runs.AppendDetails(h.Ancestry.Append(b), h.Notes)
@@ -191,10 +203,14 @@ func decodeHello(body []byte) (*Hello, error) {
 		}
 	}
 	if h.KeepsNotes = flags&flagNotes != 0; h.KeepsNotes {
-		if h.Notes = runs.ReadPoints(&r); r.Len() > 0 {
-			h.Ancestry = runs.ReadAncestry(&r)
-			runs.ReadDetails(&r, h.Notes)
-		}
+		h.Notes = runs.ReadPoints(&r)
+	}
+	if flags&flagTimeout != 0 {
+		h.ElectionTimeout = time.Duration(r.UpTo(uint64(MaxElectionTimeout)))
+	}
+	if h.KeepsNotes && r.Len() > 0 {
+		h.Ancestry = runs.ReadAncestry(&r)
+		runs.ReadDetails(&r, h.Notes)
 	}
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)

@@ -81,6 +81,16 @@ func TestNotesAndPointsAreFrozen(t *testing.T) {
 	}
 }
 
+func TestTheElectionTimeoutFollowsTheNotes(t *testing.T) {
+	h := sampleHello
+	h.KeepsNotes, h.ElectionTimeout = true, 1_000_000
+	b := AppendHello(nil, &h)
+	const tail = "09" + "61" + "05" + "00" + "c0843d" // cluster id, flags, boot, no note, and the nanoseconds
+	if got, err := ReadHello(bytes.NewReader(b)); err != nil || got.ElectionTimeout != h.ElectionTimeout || !strings.HasSuffix(hex.EncodeToString(b), tail) {
+		t.Errorf("%x came back as %+v, %v", b, got, err)
+	}
+}
+
 func TestHandshakeSkipsALaterReleasesFieldsAndReadsNoFurther(t *testing.T) {
 	b := append(AppendHello(nil, &sampleHello), "a field from the future"...)
 	SealFrame(b[len(magic):])
