@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,8 +14,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A follower whose groups are quiet has all of the log, so its leaders call it healthy whatever has become of its disk. Before a host is
-// stopped, its peers therefore show that they can write. One that cannot says so in its report, and keeps trying until it can.
+// A follower whose groups are quiet has all of the log, so its leaders call it healthy whatever has become of its disk, or of its links to the other
+// followers. Before a host is stopped, its peers therefore show that they can write, and can send each other large packets.
+// One that cannot says so in its report, and keeps trying until it can.
 
 const (
 	probeNote = "probe"
@@ -27,22 +29,46 @@ type diskProbe struct {
 	failure atomic.Pointer[string]
 }
 
-// answeringPeers returns the other hosts of a host's groups that have reported.
-func (s *survey) answeringPeers(host afloat.HostID) []afloat.HostID {
-	peers := map[afloat.HostID]bool{}
-	for _, p := range append(s.groups(), s.unlistedWithLeaders()...) {
-		if p.Has(host) {
-			mark(peers, p.Hosts)
-		}
-	}
-	return slices.DeleteFunc(sortedKeys(peers), func(id afloat.HostID) bool { return id == host || s.reports[id] == nil })
+// probeOrder has a host try its disk, and its links to some peers.
+type probeOrder struct {
+	Links []afloat.HostID `json:"links,omitzero"`
 }
 
-// probeDisks has some hosts write to their disks. The outcome is in their next reports. Hosts of 93481c62 take no such order.
-func (c *Client) probeDisks(ctx context.Context, hosts []afloat.HostID) {
+// probesFor returns the orders for the other hosts of a host's groups that have reported, and are not given up for dead.
+func (s *survey) probesFor(host afloat.HostID) map[afloat.HostID]probeOrder {
+	orders := map[afloat.HostID]probeOrder{}
+	for _, p := range append(s.groups(), s.unlistedWithLeaders()...) {
+		if !p.Has(host) {
+			continue
+		}
+		others := slices.DeleteFunc(except(p.Hosts, s.dead...), func(id afloat.HostID) bool { return id == host || s.reports[id] == nil })
+		for _, id := range others {
+			links := orders[id].Links
+			orders[id] = probeOrder{append(links, except(except(others, id), links...)...)}
+		}
+	}
+	return orders
+}
+
+// probePeers gives such orders. The outcome is in the hosts' next reports. Hosts of 93481c62 take none, but they answer a trial of a link.
+func (c *Client) probePeers(ctx context.Context, orders map[afloat.HostID]probeOrder) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+c.timeout)
 	defer cancel()
-	fanOut(len(hosts), func(i int) { _ = c.order(ctx, hosts[i], "storage/probe", order{}) })
+	hosts := sortedKeys(orders)
+	fanOut(len(hosts), func(i int) {
+		if h, err := c.find(ctx, hosts[i]); err == nil {
+			_ = c.call(ctx, h, callTimeout+c.timeout, "/v1/storage/probe", orders[hosts[i]], nil)
+		}
+	})
+}
+
+func (a *Agent) probeDiskAndLinks(o probeOrder) {
+	ctx, cancel := context.WithTimeout(a.ctx, callTimeout)
+	defer cancel()
+	var disk sync.WaitGroup
+	disk.Go(a.probeDisk)
+	a.host.TryLinks(ctx, o.Links...)
+	disk.Wait()
 }
 
 func (a *Agent) probeDisk() {

@@ -24,7 +24,7 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.snapshotFirst(ctx); err != nil {
 		return err
 	}
-	j.probeDisks(ctx, except(j.spared.answeringPeers(j.id), j.spared.dead...)) // the look after the drain has the outcome
+	j.probePeers(ctx, j.spared.probesFor(j.id)) // the look after the drain has the outcome
 	err := j.restartOn(ctx, j.goal)
 	if err == nil && (j.course.action == actionForward || j.course.action == actionRestart) {
 		if j.watch(j.report); j.report.revived() { // sooner than the driver could see its first start

@@ -515,6 +515,12 @@ func (m *Message) PathProbe() PathProbe {
 // IsPadding reports whether a message is a PathProbe, and so is for [Host.TakePadding].
 func (m *Message) IsPadding() bool { return m.Type == MsgForward && m.Token == 0 && len(m.Entries) > 0 }
 
+// LinkTrial is the Timing of a PathProbe that a transport has sent, and no shard's policy.
+const LinkTrial = math.MaxUint64
+
+// IsLinkTrial reports whether a message is such a probe, on its way out or back.
+func (m *Message) IsLinkTrial() bool { return m.IsPadding() && m.Index == LinkTrial }
+
 // ChangeRequest asks the leader to take one step of a change of members or level.
 type ChangeRequest struct {
 	// Attempt is from the same sequence as that of a Forward.

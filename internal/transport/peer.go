@@ -46,6 +46,7 @@ type peer struct {
 	restarted     bool   // since the last beat
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
+	trial         trial
 }
 
 func newPeer(t *Transport, host backend.HostID) *peer {
@@ -221,7 +222,7 @@ func (p *peer) status() PeerStatus {
 	defer p.mu.Unlock()
 	return PeerStatus{
 		Host: p.host, Connected: p.readers > 0, Release: p.release, Dialect: p.dialect,
-		Unreachable: p.readers == 0 && p.lanes[controlLane].failures > 0,
+		Unreachable: p.readers == 0 && p.lanes[controlLane].failures > 0 || p.trial.failed,
 		BytesSent:   p.bytesSent.Load(), BytesReceived: p.bytesReceived.Load(),
 		MessagesSent: p.sent.Load(), MessagesReceived: p.received.Load(), MessagesDropped: p.dropped.Load(),
 	}

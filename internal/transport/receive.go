@@ -98,11 +98,14 @@ func (r *reader) deliver(src []byte) (rest []byte, err error) {
 	return src, nil
 }
 
-// takeReports removes the messages that are for the detector.
+// takeReports removes the messages that are for the detector, or end a trial.
 func (r *reader) takeReports(msgs []raft.Message) []raft.Message {
 	for i := len(msgs) - 1; i >= 0; i-- {
 		if msgs[i].Type == raft.MsgSilence {
 			r.from.reported.Store(max(r.from.reported.Load(), int64(msgs[i].Silence().Length)))
+			msgs = slices.Delete(msgs, i, i+1)
+		} else if msgs[i].IsLinkTrial() && !msgs[i].PathProbe().Outbound {
+			r.from.passTrial()
 			msgs = slices.Delete(msgs, i, i+1)
 		}
 	}

@@ -35,6 +35,7 @@ func (t *Transport) watch() {
 		}
 		now := t.ticks.Add(1)
 		for _, p := range t.contacts() {
+			p.repeatTrial(now)
 			for _, c := range p.inspect(now) {
 				c.tryWriteKeepalive(p)
 				p.lanes[c.lane].endWrite(c)

@@ -13,5 +13,10 @@
 
 **The cost.** Each sync of the log reads the clock once more. `safe-to-stop` surveys twice, and waits 5 s for a disk that hangs.
 
-**Open.** The third case: `TestSafeToStopDoesNotCountOnAnIdleLinkThatLosesLargePackets` is expected to fail. Padded keepalives would only stall the connection, and the small handshake of the next would succeed. It takes a large message with an answer, which hosts of 93481c62 do not know. That was not built.
-A host with over 64 peers keeps no rhythm, so its idle links are not watched. The probe writes to the store's own folder, and not to a backend's other disk.
+**The third case,** and a cut between hosts with over 64 peers, which keep no rhythm. Padded keepalives would only stall the connection, and the small handshake of the next would succeed. It takes a large message with an answer.
+We had thought that hosts of 93481c62 know none, but they return the leadership policy's path probes. So the order that tries a peer's disk now also names the other voters that it would need, and it sends each a probe (`transport/trial.go`).
+One that is not back in 5 s, the disk's limit, makes that peer unreachable in the report until a later one is. Probes on a timer were not built: they leave a time in which the report is false, and cost every idle link bytes.
+`TestSafeToStopDoesNotCountOnAnIdleLinkThatLosesLargePackets` was an expected failure, and passes unchanged. `TestAnIdleLinkThatIsCutFailsATrialUntilItHeals` has hosts without a rhythm.
+It costs a connection of the bulk lane and 64 KiB for each such pair of voters, and `safe-to-stop` takes 5 s when it first meets a bad link. A link that snapshots fill for that long is refused until the probe is through.
+
+**Open.** Status by itself tries nothing. A link between two hosts of 93481c62 is not tried. The disk's probe writes to the store's own folder, and not to a backend's other disk.
