@@ -63,3 +63,42 @@ func TestAFullDiskCostsNoWriteThoughPebblesLogIsDamaged(t *testing.T) {
 	}
 	r.restart()
 }
+
+// Otherwise the writer uses up the reserve and then waits, with deletes behind it, while the host reports no trouble.
+func TestAQuotaThatIsUsedUpCountsAsAFullDisk(t *testing.T) {
+	eachBackend(t, func(r *rig) {
+		r.options.FS = underQuota{r.disk}
+		r.open()
+		r.write(r.create(1, 100, 5000))
+		r.stopCleanly() // so that no flush of Pebble is under way, which only a running store could have wait for room
+		r.open()
+		r.workFor(spaceInterval)
+		r.leave(5000)
+		for !r.Space().Full {
+			r.write(r.extend(1, 1, 1000))
+			r.drain()
+		}
+		if r.write(r.extend(1, 10, 100)); r.Space().Exhausted {
+			r.t.Fatalf("want room for deletes, and no more: %+v", r.Space())
+		}
+		r.makeRoom()
+		if r.workFor(spaceInterval); r.Space().Full {
+			r.t.Fatalf("the quota was raised: %+v", r.Status())
+		}
+		r.check()
+	})
+}
+
+func TestAQuotaWithNoRoomForALargerReserveLeavesThePresentOneUsable(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.FS, r.options.ReserveBytes = underQuota{r.disk}, 16<<20
+	r.open()
+	r.workFor(spaceInterval)
+	r.leave(300_000)
+	r.write(r.create(1, 20, 10_000))
+	if r.workFor(2 * spaceInterval); r.Space().Exhausted {
+		t.Fatalf("%+v", r.Space())
+	}
+	r.fill()
+	r.write(r.extend(1, 5, 10_000))
+}

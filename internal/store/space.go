@@ -55,7 +55,7 @@ type space struct {
 	returns          int
 	// shortBytes were saved since the disk last had room for the mirror.
 	shortBytes int64
-	// refusedUntil is a moment after the mirror last found no space. Nothing else shows a quota.
+	// refusedUntil is a moment after the mirror last found no space. Nothing else shows a quota on its disk.
 	refusedUntil time.Duration
 	// expected has the size of the largest snapshot that each caller of ExpectSnapshot may take.
 	expected map[any]int64
@@ -221,7 +221,9 @@ func (s *Store) refill(r *reserve, dir string, storedBytes int64) (freeBytes int
 		wanted = before // or a store near a power of two would resize it again and again
 	}
 	held := r.heldBytes.Load()
-	if err := r.refill(wanted, freeBytes); err != nil && !disk.OutOfSpace(err) {
+	if err := r.refill(wanted, freeBytes); disk.OutOfSpace(err) {
+		return 0, nil // whatever the file system says, since that does not show a quota
+	} else if err != nil {
 		s.log.Debug("could not refill the reserve; will try again", "err", err)
 	}
 	return max(0, freeBytes+held-r.heldBytes.Load()), nil
