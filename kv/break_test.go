@@ -263,3 +263,40 @@ func TestAnIORedisThatHasSaidQuitIsNotExpectedBack(t *testing.T) {
 		s.terminal(1).named("ioredis").send("INCR a").expect(":")
 	})
 }
+
+// The door's writer has taken the reply, and does not get to run until the client has gone.
+func TestAWriteWhoseConnectionClosesWhileItsReplyIsBeingWrittenIsNotRunAgain(t *testing.T) {
+	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		door, _ := s.door()
+		l := s.network.mustListen(t, "127.0.0.1:0")
+		defer l.Close()
+		first := s.network.terminal(t, l.Addr().String())
+		socket, _ := l.Accept()
+		var lag atomic.Int64
+		door.ServeConn(laggingConn{socket, &lag})
+		first.goRedis(version)
+		pooled := s.atNewDoor().goRedis(version).sendArrays("incr c").expect(":1")
+		lag.Store(int64(100 * time.Millisecond))
+		first.sendArrays("incr a")
+		time.Sleep(50 * time.Millisecond)
+		_ = first.Close()
+		pooled.sendArrays("incr a").expect("-UNKNOWN")
+	})
+}
+
+// go-redis opens more connections while its calls are held up.
+func TestANewConnectionWaitsForADoorThatIsFrozenForASecondWithAnEqualWrite(t *testing.T) {
+	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
+		var lag atomic.Int64
+		first := s.network.terminal(t, s.doorThrough(func(c net.Conn) net.Conn { return laggingConn{c, &lag} })).goRedis(version).sendArrays("incr a")
+		slow := s.next()
+		s.automatic.Store(true)
+		lag.Store(int64(time.Second))
+		time.Sleep(50 * time.Millisecond)
+		lag.Store(0)
+		s.atNewDoor().goRedis(version).sendArrays("incr a").expect(":1")
+		slow.answer(":2\r\n")
+		first.expect(":2")
+	})
+}

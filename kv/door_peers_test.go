@@ -183,10 +183,23 @@ func TestADoorBesideAnApplicationDoesNotMoveItsMachinesMaster(t *testing.T) {
 }
 
 func TestAHealthCheckOfIORedisBesideAClusterClientHearsThatAGroupIsDown(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		s.loseSecondGroup()
-		_, door := s.door()
-		s.masterAt(door)
-		s.network.terminal(t, door).named("ioredis").send("CLUSTER INFO").expect("$", "cluster_state:fail")
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.infoBesideAClusterClient().expect("$", "cluster_state:fail")
 	})
+}
+
+func TestAHealthCheckOfIORedisBesideAClusterClientFindsTheExactLineOfAFailure(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		if info := s.infoBesideAClusterClient().bulk(); !strings.Contains(info, "cluster_state:fail\r\ncluster_slots") {
+			t.Errorf("it got %q", info)
+		}
+	})
+}
+
+// infoBesideAClusterClient has ioredis ask for the state while a group is down.
+func (s *stage) infoBesideAClusterClient() *terminal {
+	s.loseSecondGroup()
+	_, door := s.door()
+	s.masterAt(door)
+	return s.network.terminal(s.t, door).named("ioredis").send("CLUSTER INFO")
 }

@@ -67,3 +67,10 @@ func TestAFailureWithKeysInSeveralSlotsClosesOnlyThose(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingRunsBehindAWrongTagThatArrivedByItself(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).sendSlowly([]string{"TAG x INCR b\r\n", "INCR b\r\n"}).expect("-ERR a tag", behindFailure)
+	})
+}

@@ -26,12 +26,16 @@ func (c *terminal) goRedis(version string) *terminal {
 
 // sendArrays sends commands as libraries do.
 func (c *terminal) sendArrays(lines ...string) *terminal {
+	return c.sendSlowly([]string{asArrays(lines...)})
+}
+
+func asArrays(lines ...string) string {
 	var out []byte
 	for _, line := range lines {
 		words := strings.Fields(line)
 		out = resp.AppendStrings(redcon.AppendArray(out, len(words)), words...)
 	}
-	return c.sendSlowly([]string{string(out)})
+	return string(out)
 }
 
 var timeoutOfGoRedis = map[string]time.Duration{"8.11.5": 3 * time.Second, "9.21.0": 3 * time.Second, "9.22.0": 5 * time.Second}

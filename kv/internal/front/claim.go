@@ -93,14 +93,14 @@ func (q *queue) claimed() []resend.Head {
 	return g.heads()
 }
 
-// awaitRivals claims a head, and waits until the other doors that claim it have reported on their connections. It returns the notices of those that are gone.
-func (f *Front) awaitRivals(head resend.Head) []resend.Notice {
+// awaitRivals claims a head, and waits until the other doors that claim it have reported on their connections. It returns the notices of those that are silent for so long.
+func (f *Front) awaitRivals(head resend.Head, silence time.Duration) []resend.Notice {
 	began := time.Now()
 	f.Backend.ShareNotices(began)
 	rivals := f.Notices.Rivals(head, began)
 	// One host may have missed the end of a claim. The others tell of that only once they are asked about its door.
 	for asked := false; ; asked = true {
-		if settled, unsaid := rivals.Settle(goneAfter); settled && (asked || len(unsaid) == 0) {
+		if settled, unsaid := rivals.Settle(silence); settled && (asked || len(unsaid) == 0) {
 			return unsaid
 		}
 		time.Sleep(min(renewEvery, time.Microsecond+time.Since(began)/4))

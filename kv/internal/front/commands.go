@@ -73,12 +73,13 @@ func (c *conn) take(args [][]byte, refusal resp.Refusal) {
 		r, args = newTaggedRequest(), args[2:]
 		r.tagged, r.tag = true, tag
 	} else {
-		c.queue.add(&request{Command: command.Command{Slot: command.AnySlot}, keyed: true, reply: resp.Error("ERR a tag must be an unsigned integer")})
-		return
+		r, args = &request{reply: resp.Error("ERR a tag must be an unsigned integer")}, nil
 	}
 	r.resp3, r.library, r.arrived, r.followed = c.RESP3, c.Library, c.arrived, c.commands.In.Buffered() > 0
 	r.mayShare = c.Library.shared() || c.ChecksReady
-	if r.reply = refusals[refusal]; r.reply == nil {
+	if refusal != 0 {
+		r.reply = refusals[refusal]
+	} else if r.reply == nil {
 		r.reply = c.run(r, args)
 	}
 	// Some clients go on after a refused SELECT, and would then use another application's keys.

@@ -79,6 +79,7 @@ type conn struct {
 	guessed       bool // it has given a wrong password
 	midCommand    bool
 	stayUntil     time.Time // no handover is tried before this
+	headDue       time.Time // set while awaitHead waits
 	arrived       time.Time // when input last came
 	deadline      time.Time // the socket's, for reading; or zero
 }
@@ -204,6 +205,9 @@ func (c *conn) readCommands() error {
 		}
 		c.midCommand = true
 		err := c.commands.Read()
+		if err == nil {
+			err = c.awaitHead()
+		}
 		c.front.Limits.heldBytes.Add(int64(-c.reservedBytes))
 		if c.reservedBytes = 0; err != nil {
 			return err
@@ -251,7 +255,7 @@ func (c *conn) readThroughInterrupts(p []byte) (int, error) {
 		if n > 0 {
 			return n, nil
 		}
-		if !c.midCommand || c.expired.Load() {
+		if !c.midCommand || c.expired.Load() || !c.headDue.IsZero() && time.Until(c.headDue) <= 0 {
 			return 0, errInterrupted
 		}
 	}

@@ -95,6 +95,8 @@ func (q *queue) risk(end ending) resend.Risk {
 	missing = missing || recent && g.trickles(g.warnAfter())
 	hidden := unfinished || recent && g.repliesMayOutlast(g.warnAfter())
 	switch {
+	case !missing && !hidden && g.claims() && end != stillOpen && q.owed > 0: // Only the end of that write shows whether it came in time.
+		return resend.Overdue
 	case !missing && !hidden:
 		return resend.None
 	case end != stillOpen:
@@ -109,7 +111,11 @@ func (q *queue) risk(end ending) resend.Risk {
 func (q *queue) startedHeads() []resend.Head {
 	p := q.guard.pipeline
 	if q.gathering.holds && q.abandoned && len(p.Pieces) > 0 {
-		p.Pieces = p.Pieces[:len(p.Pieces)-1]
+		held := 1
+		if p.latest().split {
+			held++
+		}
+		p.Pieces = p.Pieces[:len(p.Pieces)-held]
 	}
 	return p.heads()
 }
@@ -197,6 +203,10 @@ func (q *queue) resumeGuard() {
 // endGuard posts the connection's last notice. It is given stillOpen if another door has the connection now.
 func (q *queue) endGuard(end ending) {
 	q.mu.Lock()
+	for end == halfClosed && q.untaken == 0 && q.owed > 0 && !q.stuck { // The last replies are being written.
+		q.guard.ending = max(q.guard.ending, end)
+		q.room.Wait()
+	}
 	g := &q.guard
 	posted := !g.stopped && (max(end, g.ending) != stillOpen && q.announce(end) || g.claimed) // The door may be about to exit, and must leave no claim.
 	q.dropClaim()
@@ -228,18 +238,25 @@ func (q *queue) mayBeRepeat(r *request) bool {
 	}
 	c := q.conn
 	repeat, claims := c.mayBeIORedis() && q.mayBeResent(r), g.claims() && !c.mayBeIORedis()
-	for i := len(g.Pieces) - 1; i >= 0 && !g.Pieces[i].Judged; i-- {
-		g.Pieces[i].Judged = true
-		head, own := g.Pieces[i].Head, g.connection()
+	reached := len(g.Pieces) - 1
+	if reached > 0 && g.latest().split && c.commands.In.Buffered() >= g.latest().Bytes {
+		reached--
+	}
+	for i := reached; i >= 0 && !g.Pieces[i].Judged; i-- {
+		if i < reached && g.Pieces[i].Bytes < fullPacketBytes { // It has no write, and the large command behind it has a head of its own.
+			continue
+		}
+		head, own := g.Pieces[i].judge(r.Entry), g.connection()
 		if q.scheduleReview(); claims {
 			q.claim()
 		}
 		q.gather(!repeat)
 		var unsaid []resend.Notice
-		q.whileJudging(func() { unsaid = c.hearNotices(head, claims) })
-		// A silent door may only be frozen, which must not trouble those who were writing here already.
-		if q.wrote {
-			unsaid = nil
+		// A silent door may only be frozen. Those who were writing here already go on, and the others wait for it as long as they can.
+		if silence := g.Timeout / 2; q.wrote {
+			q.whileJudging(func() { c.hearNotices(head, claims, goneAfter) })
+		} else {
+			q.whileJudging(func() { unsaid = c.hearNotices(head, claims, silence) })
 		}
 		if repeat || q.abandoned || len(unsaid) == 0 && !c.front.Notices.Mentions(head) {
 			continue
@@ -261,10 +278,10 @@ func (q *queue) whileJudging(judge func()) {
 }
 
 // hearNotices returns when the board has what the other doors can say of a head. It returns the notices of those that are silent.
-func (c *conn) hearNotices(head resend.Head, claimed bool) []resend.Notice {
+func (c *conn) hearNotices(head resend.Head, claimed bool, silence time.Duration) []resend.Notice {
 	switch f, trusted := c.front, time.Now().Add(-reviewEvery); {
 	case claimed:
-		return f.awaitRivals(head)
+		return f.awaitRivals(head, silence)
 	case c.opened.After(trusted): // It may replace a connection that has just broken.
 		f.Backend.ShareNotices(c.opened)
 	default:

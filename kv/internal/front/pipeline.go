@@ -37,6 +37,7 @@ type piece struct {
 	// Paused says that the client was silent behind it while its last reply was kept back, for longer than the link would explain.
 	Paused bool `json:",omitempty"`
 
+	split      bool          // it came together with the piece that leads it
 	open       bool          // its head is not complete
 	longestGap time.Duration // between two of its inputs
 }
@@ -46,9 +47,11 @@ type pipeline struct {
 	Pieces               []piece // the latest last
 	LastInput, LastReply time.Time
 
-	digest  xxhash.Digest // of the latest head
-	idle    time.Time     // when the reader began to wait for the next input; or zero
-	waiting time.Time     // since when the reader has waited in the middle of a command; or zero
+	first     []byte    // the beginning of the latest piece
+	lacksHead bool      // that ends within a command, and its head depends on what follows
+	dropped   piece     // the one ahead of the latest, if it was short
+	idle      time.Time // when the reader began to wait for the next input; or zero
+	waiting   time.Time // since when the reader has waited in the middle of a command; or zero
 }
 
 func (p *pipeline) latest() *piece   { return &p.Pieces[len(p.Pieces)-1] }
@@ -57,11 +60,14 @@ func (p *pipeline) midCommand() bool { return !p.waiting.IsZero() }
 // begin starts a piece.
 func (p *pipeline) begin(now time.Time) {
 	// A client gives a pipeline one timeout to be written, and one for its replies.
-	p.Pieces = slices.DeleteFunc(p.Pieces, func(old piece) bool { return old.Bytes < fullPacketBytes || now.Sub(old.Began) > 2*longTimeout })
-	if len(p.Pieces) == maxPieces {
+	p.Pieces = slices.DeleteFunc(p.Pieces, func(old piece) bool { return now.Sub(old.Began) > 2*longTimeout })
+	if p.dropped = (piece{}); len(p.Pieces) > 0 && p.latest().Bytes < fullPacketBytes {
+		p.dropped, p.Pieces = *p.latest(), p.Pieces[:len(p.Pieces)-1]
+	}
+	for len(p.Pieces) >= maxPieces {
 		p.Pieces = slices.Delete(p.Pieces, maxPieces/2, maxPieces/2+1)
 	}
-	p.digest.Reset()
+	p.first = p.first[:0]
 	p.Pieces = append(p.Pieces, piece{Began: now, open: true})
 }
 
@@ -91,16 +97,8 @@ func (p *pipeline) awaitInput(midCommand bool) {
 	}
 }
 
-// noteInput also extends the head, so that a resend has the same however its first write is cut into packets.
-func (p *pipeline) noteInput(input []byte, machine uint64, now time.Time) {
-	last, bytes := p.latest(), len(input)
-	if last.open && !last.Judged {
-		_, _ = p.digest.Write(input[:min(bytes, fullPacketBytes-last.Bytes)]) // It cannot fail.
-		last.Head = resend.Head(machine^p.digest.Sum64()) &^ 1
-		if last.open = last.Bytes+bytes < fullPacketBytes; last.open {
-			last.Head++
-		}
-	}
+func (p *pipeline) noteInput(bytes int, now time.Time) {
+	last := p.latest()
 	if last.Bytes > 0 && !p.idle.IsZero() {
 		last.longestGap = max(last.longestGap, now.Sub(p.idle))
 	}

@@ -183,7 +183,7 @@ func (q *queue) inputArrived(input []byte) {
 func (q *queue) followPipeline(input []byte) {
 	c, g := q.conn, &q.guard
 	if q.shared || q.lastTagged || !c.Authenticated {
-		g.Pieces = nil
+		g.Pieces, g.lacksHead = nil, false
 		return
 	}
 	if len(g.Pieces) == 0 || q.resting && !q.gathering.holds && (!q.bulk || q.untaken == 0 && !q.stuck) {
@@ -197,7 +197,8 @@ func (q *queue) followPipeline(input []byte) {
 			g.Timeout = longTimeout
 		}
 	}
-	g.noteInput(input, c.machine, c.arrived)
+	g.noteInput(len(input), c.arrived)
+	g.extendHead(input, c.machine, q.gathers() && !g.GoRedis)
 }
 
 // allowTime says how long an untagged request may take, and from when.

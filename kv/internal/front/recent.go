@@ -74,7 +74,7 @@ func (q *queue) mayBeResent(r *request) bool {
 	c, w := q.conn, &q.recent
 	if q.claim(); !w.judged {
 		w.judged = true
-		q.whileJudging(func() { c.front.awaitRivals(c.anyIORedis()) })
+		q.whileJudging(func() { c.front.awaitRivals(c.anyIORedis(), goneAfter) })
 		w.expected, w.expectedUntil = c.front.Notices.LostWith(c.anyIORedis())
 	}
 	_, named := slices.BinarySearch(w.expected, c.headOf(r))

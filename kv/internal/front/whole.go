@@ -24,8 +24,13 @@ type gathering struct {
 
 // gather is called at the first write of a pipeline.
 func (q *queue) gather(runs bool) {
+	q.gathering.holds = runs && q.gathers() && (q.gathering.holds || len(q.lanes.bySlot) == 0)
+}
+
+// gathers reports whether the client may be one that sends whole pipelines again.
+func (q *queue) gathers() bool {
 	g := &q.guard
-	q.gathering.holds = runs && (g.claims() || g.arrays && q.conn.Library == unnamed) && !q.conn.mayBeIORedis() && len(q.lanes.bySlot) == 0
+	return (g.claims() || g.arrays && q.conn.Library == unnamed) && !q.conn.mayBeIORedis()
 }
 
 // awaitEnd is called when the reader begins to wait, and again whenever that wait may have become long enough.

@@ -136,3 +136,30 @@ func (r *Reader) skip(length int) error {
 	}
 	return ReadBody(r.In, nil)
 }
+
+// WholeCommands returns how many bytes the whole commands at the beginning of input take. A malformed one takes all the rest.
+func WholeCommands(input []byte) (size int) {
+	for arguments, rest := uint64(0), input; ; {
+		line, behind, ended := bytes.Cut(rest, []byte{'\n'})
+		if !ended {
+			return size
+		}
+		var skip uint64
+		var err error
+		if line = bytes.TrimSuffix(line, []byte{'\r'}); arguments > 0 {
+			skip, err = ParseHeader(line, '$', maxSkipBytes)
+			arguments, skip = arguments-1, skip+uint64(len("\r\n"))
+		} else if len(line) > 0 && line[0] == '*' {
+			arguments, err = ParseHeader(line, '*', maxSkipBytes)
+		}
+		switch {
+		case err != nil:
+			return len(input)
+		case skip > uint64(len(behind)):
+			return size
+		}
+		if rest = behind[skip:]; arguments == 0 {
+			size = len(input) - len(rest)
+		}
+	}
+}
