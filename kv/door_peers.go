@@ -57,13 +57,13 @@ func (d doorBackend) doorsFor(from front.Asker, own string) []string {
 		if !slices.Contains(doors, own) && len(doors) < shownDoors {
 			doors = append(doors, own)
 		}
-		defer d.client.spawn(func() { d.ShareNotices(time.Now()) })
 	}
 	named := doorID(doors[0])
 	if !d.options.AtHosts { // It only notes that the machine has asked. Its other clients keep their master.
 		named = cmp.Or(board.Master(from.Machine), named)
 	}
 	board.SetMaster(from.Machine, named)
+	d.client.spawn(func() { d.ShareNotices(time.Now()) })
 	return doors
 }
 

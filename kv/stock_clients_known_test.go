@@ -63,3 +63,6 @@ func TestTheSuccessorOfAKilledIORedisMayRepeatItsWrites(t *testing.T) {
 		s.terminal(1).named("ioredis").send("INCR a").expect(":2")
 	})
 }
+
+// Its pauses between two commands add up to a second, which opens its slots.
+func TestNothingRunsOfAResendOfIORedisThatTricklesIn(t *testing.T) { checkLongResend(t, 11) }

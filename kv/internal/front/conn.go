@@ -45,6 +45,7 @@ type session struct {
 	Guard         *guard        `json:",omitempty"` // set only on the way to the next door
 	Judged        bool          `json:",omitempty"` // on the way to the next door: it is an ioredis that has written, so it replaces no lost connection
 	Recent        []resend.Head `json:",omitempty"` // and those writes
+	Overtaken     bool          `json:",omitempty"` // see recentWrites
 	// Closed has the closed slots, on the way to the next door. ClosedInDoubt says that their commands may have run before.
 	Closed        []int  `json:",omitempty"`
 	ClosedInDoubt bool   `json:",omitempty"`
@@ -115,9 +116,13 @@ func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
 	}
 	c.opened, c.machine = c.arrived, machineOf(socket.RemoteAddr())
 	c.queue.init(c)
-	c.queue.recent.judged = s.Judged
+	c.queue.recent.judged, c.queue.recent.overtaken = s.Judged, s.Overtaken || c.mayBeClusterClient()
 	for _, head := range s.Recent {
-		c.queue.noteWrite(head)
+		if head == c.anyWrite() {
+			c.queue.recent.unnamed = c.arrived
+		} else {
+			c.queue.noteWrite(head)
+		}
 	}
 	c.commands = resp.Reader{In: bufio.NewReaderSize(c, resp.SmallBytes), Reserve: c.reserve}
 	return c

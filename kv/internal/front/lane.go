@@ -75,7 +75,7 @@ func (ls *lanes) list(l *lane) {
 // nextLane returns a lane that may start a flight now, or nil. The command whose reply is the next to be written
 // always may. So a client never waits longer than one flight takes for its next reply, and there is always a way to free memory.
 func (q *queue) nextLane() *lane {
-	if q.gathering.holds && !q.abandoned {
+	if (q.gathering.holds || q.probation.holds) && !q.abandoned {
 		return nil
 	}
 	if q.first != nil && q.first.lane != nil && !q.first.lane.flying {
@@ -147,6 +147,10 @@ func (q *queue) plan(l *lane) *Flight {
 	switch {
 	case q.abandoned || q.conn.front.outOfTime.Load():
 		q.conclude(l, replyStopping)
+		return nil
+	case !f.head.arrived.After(q.probation.failedAt):
+		f.head.Slot = command.AnySlot
+		q.conclude(l, replyRepeated)
 		return nil
 	case f.Deadline.Sub(now) < f.head.patience/4: // It might not end in time, and would then end in doubt.
 		q.conclude(l, replyLate)

@@ -67,7 +67,7 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		buffered, _ := c.commands.In.Peek(c.commands.In.Buffered())
 		s.Unread = slices.Concat(buffered, s.Unread)
 		s.Guard, s.Password = c.queue.guardForSuccessor(), c.front.passwordDigest()
-		s.Judged, s.Recent = c.queue.recentForSuccessor()
+		s.Judged, s.Overtaken, s.Recent = c.queue.recentForSuccessor()
 		s.Closed, s.ClosedInDoubt = c.queue.closedSlots()
 		state, _ := json.Marshal(s) // Its fields cannot fail.
 		if d.give(c.socket, state) == nil {

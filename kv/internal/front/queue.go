@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -92,9 +93,12 @@ type queue struct {
 	closures  closures
 	guard     guard
 	recent    recentWrites
+	probation probation
 	gathering gathering
 	backlog   backlog
 	large     largeValues
+
+	lastInput time.Time
 
 	resting    bool // the reader waits for the first byte of a command
 	midRecord  bool // and a part of the TLS record that brings it has come
@@ -157,6 +161,7 @@ func (q *queue) awaitBytes(reserved, bytes int) bool {
 func (q *queue) awaitInput(midCommand bool) {
 	q.mu.Lock()
 	q.resting, q.midRecord = !midCommand, false
+	q.probation.pressed = q.probation.pressed || q.bulk || midCommand
 	q.guard.awaitInput(midCommand)
 	q.awaitEnd()
 	q.startReady()
@@ -168,7 +173,7 @@ func (q *queue) inputArrived(input []byte) {
 	defer q.mu.Unlock()
 	q.endWait()
 	if n := len(input); n > 0 {
-		q.shared = q.conn.Library.shared()
+		q.shared, q.lastInput = q.conn.Library.shared(), q.conn.arrived
 		q.followPipeline(input)
 		q.endPause()
 		q.backlog.read(n)
@@ -252,6 +257,8 @@ func (q *queue) add(r *request) {
 		}
 	}
 	if q.enter(r); r.reply != nil {
+		// It is not named, but may run if it comes again.
+		q.recent.overtaken = q.recent.overtaken || r.Entry != nil && !r.Reads() || bytes.Equal(r.reply, ReplyBusy)
 		q.settle(r, r.reply)
 		return
 	}

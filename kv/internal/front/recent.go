@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,25 +14,41 @@ import (
 // When its connection breaks, ioredis opens another, and sends again from the first command whose reply it has not read. A door cannot
 // know which that is. So the notice names each of the connection's recent writes, and a new connection is refused from the first of them on.
 
-// maxRecent bounds the writes that a notice names. If there are more, it stands for any write.
-const maxRecent = 1024
+// A notice names a connection's latest maxRecent writes at least, and twice as many at most; or on a crowded board, fewRecent.
+const maxRecent, fewRecent = 1024, 32
 
 // recentWrites are the writes without a request id that a connection of ioredis has sent.
 type recentWrites struct {
-	came    map[resend.Head]time.Time
-	unnamed time.Time // when writes last had to give way
+	came    map[resend.Head]arrival
+	count   uint64
+	unnamed time.Time // when the latest of those came that had to give way
+	// overtaken says that another write may run ahead of its resend, which otherwise is the first thing on its connection.
+	overtaken bool
 
 	judged bool
 	// expected has the writes of the connections that were lost before this one's first, until one of them has come.
-	expected      []resend.Head
-	expectedUntil time.Time
+	// Once a write has run, only those of expectedLater count.
+	expected, expectedLater []resend.Head
+	expectedUntil           time.Time
 }
+
+// arrival is the last time that a write came, and how many came before it.
+type arrival struct {
+	at     time.Time
+	number uint64
+}
+
+// mayBeClusterClient reports whether the client's machine has lately asked for the slots. In cluster mode, new commands overtake those that are sent again.
+func (c *conn) mayBeClusterClient() bool { return c.front.Notices.Master(c.machine) != 0 }
 
 // anyIORedis is the head that all claims and notices of ioredis on the client's machine have.
 func (c *conn) anyIORedis() resend.Head { return resend.Head(c.machine) &^ 1 }
 
-// anyWrite is the head that stands for all writes of ioredis on that machine.
+// anyWrite is the head that stands for the writes that a notice does not name.
 func (c *conn) anyWrite() resend.Head { return c.anyIORedis() + 2 }
+
+// anyOrder is the head by which a notice says that its resend may be overtaken.
+func (c *conn) anyOrder() resend.Head { return c.anyIORedis() + 4 }
 
 func (c *conn) headOf(r *request) resend.Head {
 	return resend.Head(c.machine^xxhash.Sum64(r.Entry)) &^ 1
@@ -40,50 +57,90 @@ func (c *conn) headOf(r *request) resend.Head {
 // noteWrite is only for writes that may run. Otherwise a client that crashes at a refusal would earn its successor the next.
 func (q *queue) noteWrite(head resend.Head) {
 	w := &q.recent
-	if len(w.came) >= maxRecent {
-		if q.forgetOldWrites(); len(w.came) > maxRecent/2 {
-			w.came, w.unnamed = nil, time.Now()
+	if len(w.came) >= 2*maxRecent {
+		for _, old := range w.inOrder()[:maxRecent] {
+			w.unnamed = w.came[old].at
+			delete(w.came, old)
 		}
 	}
 	if w.came == nil {
-		w.came = map[resend.Head]time.Time{}
+		w.came = map[resend.Head]arrival{}
 	}
-	w.came[head] = q.conn.arrived
+	w.came[head] = arrival{q.conn.arrived, w.count}
+	w.count++
+}
+
+func (w *recentWrites) inOrder() []resend.Head {
+	type write struct {
+		head   resend.Head
+		number uint64
+	}
+	writes := make([]write, 0, len(w.came))
+	for head, came := range w.came {
+		writes = append(writes, write{head, came.number})
+	}
+	slices.SortFunc(writes, func(a, b write) int { return cmp.Compare(a.number, b.number) })
+	heads := make([]resend.Head, len(writes))
+	for i := range writes {
+		heads[i] = writes[i].head
+	}
+	return heads
+}
+
+// latestWrites returns so many of the recent writes at most, the latest last, and anyWrite if there are more.
+func (q *queue) latestWrites(most int) []resend.Head {
+	q.forgetOldWrites()
+	heads := q.recent.inOrder()
+	if len(heads) > most || !q.recent.unnamed.IsZero() {
+		heads = append(heads[max(0, len(heads)-most):], q.conn.anyWrite())
+	}
+	return heads
 }
 
 // recentForSuccessor returns what the next door must know of the writes.
-func (q *queue) recentForSuccessor() (judged bool, heads []resend.Head) {
+func (q *queue) recentForSuccessor() (judged, overtaken bool, heads []resend.Head) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	w := &q.recent
-	if q.forgetOldWrites(); !w.unnamed.IsZero() || len(w.came) > maxRecent/4 { // A connection's state is bounded.
-		return true, []resend.Head{q.conn.anyWrite()}
-	}
-	return w.judged, slices.Collect(maps.Keys(w.came))
+	return w.judged, w.overtaken && q.conn.mayBeIORedis(), q.latestWrites(maxRecent / 4) // A connection's state is bounded.
 }
 
-// forgetWrites is for a client that has said QUIT, and so will not come back.
+// forgetWrites is for a client that has said QUIT, and so has sent all, and will not come back.
 func (q *queue) forgetWrites() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.recent.came = nil
+	q.recent.came, q.probation.holds = nil, false
 }
 
-// mayBeResent is mayBeRepeat for ioredis. At the connection's first write it unlocks the mutex for a while.
+// mayBeResent is mayBeRepeat for ioredis. It may unlock the mutex for a while.
 func (q *queue) mayBeResent(r *request) bool {
 	c, w := q.conn, &q.recent
 	if q.claim(); !w.judged {
 		w.judged = true
 		q.whileJudging(func() { c.front.awaitRivals(c.anyIORedis(), goneAfter) })
 		w.expected, w.expectedUntil = c.front.Notices.LostWith(c.anyIORedis())
+		w.expectedLater, _ = c.front.Notices.LostWith(c.anyOrder())
+		if w.overtaken = w.overtaken || c.mayBeClusterClient(); slices.Contains(w.expected, c.anyWrite()) {
+			q.awaitNamedWrite(time.Now())
+		}
 	}
-	_, named := slices.BinarySearch(w.expected, c.headOf(r))
-	_, all := slices.BinarySearch(w.expected, c.anyWrite())
-	if !named && !all {
+	if len(w.expected) == 0 || !r.arrived.Before(w.expectedUntil) {
+		w.expected, w.expectedLater = nil, nil
 		return false
 	}
-	w.expected = nil
-	return r.arrived.Before(w.expectedUntil)
+	head := c.headOf(r)
+	_, named := slices.BinarySearch(w.expected, head)
+	if named && q.wrote {
+		if q.whileJudging(func() { c.front.Backend.ShareNotices(time.Now()) }); !c.mayBeClusterClient() {
+			w.expected = w.expectedLater
+			_, named = slices.BinarySearch(w.expected, head)
+		}
+	}
+	if named {
+		w.expected = nil
+		q.failProbation()
+	}
+	return named
 }
 
 // forgetOldWrites drops those whose replies the client must have read by now.
@@ -92,7 +149,7 @@ func (q *queue) forgetOldWrites() {
 	if q.first != nil && q.first.arrived.Before(since) {
 		return
 	}
-	maps.DeleteFunc(w.came, func(_ resend.Head, came time.Time) bool { return came.Before(since) })
+	maps.DeleteFunc(w.came, func(_ resend.Head, came arrival) bool { return came.at.Before(since) })
 	if w.unnamed.Before(since) {
 		w.unnamed = time.Time{}
 	}
@@ -105,11 +162,16 @@ func (q *queue) resentHeads(end ending) []resend.Head {
 	if len(w.came) == 0 || end == stillOpen || end == halfClosed && q.untaken == 0 && !q.stuck && !c.hasUnsent() {
 		return nil
 	}
-	switch q.forgetOldWrites(); {
-	case len(w.came) == 0:
-		return nil
-	case !w.unnamed.IsZero() || c.front.Notices.IsCrowded():
-		return []resend.Head{c.anyIORedis(), c.anyWrite()}
+	most := 2 * maxRecent
+	if c.front.Notices.IsCrowded() {
+		most = fewRecent
 	}
-	return append(slices.Collect(maps.Keys(w.came)), c.anyIORedis())
+	heads := q.latestWrites(most)
+	if len(heads) == 0 {
+		return nil
+	}
+	if w.overtaken {
+		heads = append(heads, c.anyOrder())
+	}
+	return append(heads, c.anyIORedis())
 }

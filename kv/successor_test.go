@@ -1,0 +1,91 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// vanish ends a connection as a kill of its process does, or a reset.
+func (c *terminal) vanish() { _ = c.sendSlowly([]string{"IN"}).Close() }
+
+// killBusyIORedis leaves more writes than a notice names, and returns them.
+func (s *stage) killBusyIORedis() (adds []string) {
+	s.automatic.Store(true)
+	for i := range 2500 {
+		adds = append(adds, fmt.Sprint("INCR k", i))
+	}
+	s.terminal(1).named("ioredis").send(adds...).expect(slices.Repeat([]string{":1"}, len(adds))...).vanish()
+	return adds
+}
+
+func TestTheEndOfABusyIORedisRefusesNoOtherWritesOfItsMachine(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.killBusyIORedis()
+		for _, writes := range []int{1, 3000} {
+			s.terminal(1).named("ioredis").send(slices.Repeat([]string{"INCR own"}, writes)...).expect(slices.Repeat([]string{":"}, writes)...)
+		}
+		s.terminal(1).named("ioredis").sendSlowly(slices.Repeat([]string{"INCR own\r\n"}, 300)).expect(slices.Repeat([]string{":"}, 300)...)
+		s.terminal(1).named("ioredis").send("INCR own", "QUIT").expect(":3302", "+OK")
+	})
+}
+
+func TestTheSuccessorOfAKilledIORedisMayRepeatItsWritesAfterOneOfItsOwn(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for run := range 3 {
+			s.atNewDoor().named("ioredis").send(fmt.Sprint("SET worker ", run)).expect("+OK").send("INCR done").expect(fmt.Sprint(":", run+1)).vanish()
+		}
+	})
+}
+
+func TestAResendOfAClusterClientIsRefusedThoughANewWriteHasOvertakenIt(t *testing.T) {
+	t.Parallel()
+	for _, refreshes := range []bool{false, true} {
+		t.Run(fmt.Sprint("the doors hear its refresh: ", refreshes), func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				s.automatic.Store(true)
+				_, door := s.door()
+				if !refreshes {
+					s.masterAt(door)
+				}
+				first := s.network.terminal(t, door).named("ioredis")
+				time.Sleep(25 * time.Second)
+				first.send("INCR a").expect(":1").vanish()
+				again := s.atNewDoor().named("ioredis").send("INCR new").expect(":1")
+				if time.Sleep(100 * time.Millisecond); refreshes {
+					s.masterAt(door)
+				}
+				again.sendSlowly([]string{""}).send("INCR a").expect("-UNKNOWN")
+			})
+		})
+	}
+}
+
+func TestAResendOfIORedisIsRefusedThoughItBeginsWithAWriteThatHadNotRun(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).named("ioredis").send("EXPIRE b 1", "INCR b", "INCR a").expect("-ERR", behindFailure, ":1").vanish()
+		s.terminal(1).named("ioredis").send("INCR b").expect(":1").send("INCR a").expect("-UNKNOWN")
+	})
+}
+
+func TestNothingRunsOfAResendThatBeginsAheadOfTheWritesThatItsNoticeNames(t *testing.T) {
+	t.Parallel()
+	for _, packetBytes := range []int{1 << 20, 100} {
+		t.Run(fmt.Sprint(packetBytes), func(t *testing.T) { checkLongResend(t, packetBytes) })
+	}
+}
+
+func checkLongResend(t *testing.T, packetBytes int) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := s.killBusyIORedis()
+		again := s.terminal(1).named("ioredis")
+		for packet := range slices.Chunk([]byte(strings.Join(adds, "\r\n")+"\r\n"), packetBytes) {
+			again.sendSlowly([]string{string(packet)})
+		}
+		again.expect(slices.Repeat([]string{"-UNKNOWN"}, len(adds))...)
+	})
+}
