@@ -287,16 +287,19 @@ func TestAWriteWhoseConnectionClosesWhileItsReplyIsBeingWrittenIsNotRunAgain(t *
 
 // go-redis opens more connections while its calls are held up.
 func TestANewConnectionWaitsForADoorThatIsFrozenForASecondWithAnEqualWrite(t *testing.T) {
+	checkFrozenRival(t, time.Second)
+}
+
+func checkFrozenRival(t *testing.T, freeze time.Duration) {
 	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
 		var lag atomic.Int64
-		first := s.network.terminal(t, s.doorThrough(func(c net.Conn) net.Conn { return laggingConn{c, &lag} })).goRedis(version).sendArrays("incr a")
-		slow := s.next()
+		s.network.terminal(t, s.doorThrough(func(c net.Conn) net.Conn { return laggingConn{c, &lag} })).goRedis(version).sendArrays("incr a")
+		defer s.next().fail(afloat.ErrDiskFull)
 		s.automatic.Store(true)
-		lag.Store(int64(time.Second))
+		lag.Store(int64(freeze))
+		defer time.Sleep(freeze)
 		time.Sleep(50 * time.Millisecond)
 		lag.Store(0)
 		s.atNewDoor().goRedis(version).sendArrays("incr a").expect(":1")
-		slow.answer(":2\r\n")
-		first.expect(":2")
 	})
 }

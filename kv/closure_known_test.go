@@ -30,3 +30,12 @@ func TestASlotIsOpenAMinuteAfterAFailureInALargePipeline(t *testing.T) {
 		c.send("SET b 1").expect("+OK")
 	})
 }
+
+// Until the error comes, its bytes are those of TestNothingRunsBehindAFailedFirstCommandThatArrivedByItself.
+func TestAMistakeThatCameAloneIsAnsweredAtOnce(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		c := s.terminal(1)
+		_ = c.SetDeadline(time.Now().Add(100 * time.Millisecond))
+		c.send("SETEX b 60 1").expect("-ERR unknown")
+	})
+}

@@ -66,3 +66,15 @@ func TestTheSuccessorOfAKilledIORedisMayRepeatItsWrites(t *testing.T) {
 
 // Its pauses between two commands add up to a second, which opens its slots.
 func TestNothingRunsOfAResendOfIORedisThatTricklesIn(t *testing.T) { checkLongResend(t, 11) }
+
+// Such a check is the very program that must not stop: see TestTheReadyCheckOfIORedisPassesWhileOneGroupIsDownThoughNobodyIsToldOK.
+func TestAHealthCheckThatIsWrittenLikeTheReadyCheckOfIORedisFindsAFailure(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.infoBesideAClusterClient().expect("$", "cluster_state:fail\r")
+	})
+}
+
+// To the second door the first may as well have lost its machine, and this be the resend.
+func TestANewConnectionIsServedThoughADoorIsFrozenForLongWithAnEqualWrite(t *testing.T) {
+	checkFrozenRival(t, 3*time.Second)
+}

@@ -8,4 +8,4 @@
 
 **The fix.** A try goes on with the host after the one at which the last gave up. The test is unchanged.
 
-**What is left.** The same search saw `TestNothingRunsBehindAFailureWhoseKeysAreUnknown` fail once in 300 runs at ce4cc002: an `INCR` ran behind a failure. That is not traced.
+**What is left.** The same search saw `TestNothingRunsBehindAFailureWhoseKeysAreUnknown` fail once in 300 runs at ce4cc002: an `INCR` ran behind a failure. That is [service-112](../service/service-112-behind-a-wrong-tag.md).

@@ -11,3 +11,6 @@
 **The tests.** `TestAHealthCheckOfIORedisBesideAClusterClientHearsThatAGroupIsDown`, `TestTheReadyCheckOfIORedisPassesWhileOneGroupIsDownThoughNobodyIsToldOK`.
 
 **What is left.** A health check that is written just like the ready check, comparing with `fail` and not trimming, misses it. No reply can stop one of two equal programs and not the other.
+
+**Later.** The ready check stops at the first `cluster_state` line, so the exact line now follows it. A check that searches for that line, or reads the lines into a map, sees `fail` (`TestAHealthCheckOfIORedisBesideAClusterClientFindsTheExactLineOfAFailure`).
+The ready check also passes a reply that is no string. That was not built, since it would make most health checks throw. The rest has an expected failure.

@@ -38,6 +38,8 @@ type closure struct {
 	toldAt   time.Time     // when the last was taken
 	paused   time.Duration // since then
 	signed   bool          // there has been one sign that the pipeline has ended
+	// readable says that the client has since been silent for a second. Reads have no effect, so they need no second sign.
+	readable bool
 }
 
 // closures are a connection's.
@@ -65,8 +67,8 @@ func (cs *closures) refusal(r *request) []byte {
 		return nil
 	}
 	for _, slot := range [...]int{command.AnySlot, r.Slot} {
-		if c := cs.bySlot[slot]; c != nil {
-			if c.untold == 0 && !r.mayShare && time.Since(c.toldAt) < prolongFor {
+		if c := cs.bySlot[slot]; c != nil && (!c.readable || !r.Reads()) {
+			if c.readable = false; c.untold == 0 && !r.mayShare && time.Since(c.toldAt) < prolongFor {
 				c.paused = 0
 			}
 			if c.untold == 0 {
@@ -111,7 +113,7 @@ func (q *queue) closeSlots(r *request) {
 		if bytes.Equal(reply, replyRepeated) {
 			c.reply = reply
 		}
-		c.failures, c.untold, c.signed = c.failures+1, c.untold+1, false
+		c.failures, c.untold, c.signed, c.readable = c.failures+1, c.untold+1, false, false
 	}
 	switch {
 	case q.bulk, r.alone && r.library != goRedis && !q.invitesRetry(r): // Some libraries write each command of a pipeline by itself.
@@ -187,6 +189,7 @@ func (q *queue) countPause() {
 	}
 	maps.DeleteFunc(cs.bySlot, func(_ int, c *closure) bool {
 		c.paused += passed
+		c.readable = c.readable || c.untold == 0 && cs.silence >= closedFor
 		return c.untold == 0 && (c.paused >= closedFor || c.signed && cs.silence >= closedFor)
 	})
 	q.work.Signal() // A reply may have been withheld.
