@@ -107,7 +107,7 @@ func (a *Agent) announce() error {
 		return nil //nolint:nilerr // the host is stopping
 	}
 	last, self := dir.Announced[listed.ID], listed.movedTo(a.self)
-	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, st.Replicas.Total)}
+	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, &st)}
 	if said.HoldsUnlisted == last.HoldsUnlisted && self == listed {
 		return nil
 	}

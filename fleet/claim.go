@@ -18,7 +18,7 @@ import (
 // Claim is the right to change the fleet, and what its holder is doing. The
 // directory has one. It stays there after its driver has ended.
 type Claim struct {
-	// Epoch grows whenever the claim changes hands. Every order names it, and Driver too:
+	// Epoch grows whenever the claim changes hands, and with each pause. Every order names it, and Driver too:
 	// a directory that was recovered from a lagging survivor gives the same epochs out again.
 	Epoch  uint64 `json:"epoch"`
 	Driver string `json:"driver"`
@@ -96,7 +96,14 @@ type driver struct {
 func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent func(Event),
 	work func(context.Context, *driver) error,
 ) error {
-	claim, err := c.takeClaim(ctx, Claim{Driver: driverName(), Held: true, Action: action, Goal: goal})
+	return c.driveSince(ctx, nil, action, goal, onEvent, work)
+}
+
+// driveSince is drive for a command that began when the claim was outset, which may be nil. A pause since then stops it.
+func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, goal Goal, onEvent func(Event),
+	work func(context.Context, *driver) error,
+) error {
+	claim, err := c.takeClaim(ctx, outset, Claim{Driver: driverName(), Held: true, Action: action, Goal: goal})
 	if err != nil {
 		return err
 	}
@@ -126,15 +133,39 @@ func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent fu
 
 // takeClaim swaps in a claim, once the last is let go or has been silent for a
 // lease. The lease is only manners: taking over from a live driver is safe.
-func (c *Client) takeClaim(ctx context.Context, next Claim) (Claim, error) {
+func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Claim, error) {
 	last, held, err := c.watchClaim(ctx)
 	switch {
 	case err != nil:
 		return Claim{}, err
+	case last.pausedSince(outset):
+		return Claim{}, errPausedEarly
 	case held:
 		return Claim{}, last.taken()
 	}
-	return c.swapClaim(ctx, last, next)
+	claim, err := c.swapClaim(ctx, last, next)
+	if errors.Is(err, ErrClaimed) && c.outset(ctx, nil).pausedSince(&last) {
+		err = errPausedEarly
+	}
+	return claim, err
+}
+
+var errPausedEarly = fmt.Errorf("%w since this command began; nothing was changed. Run it again to go on", ErrPaused)
+
+// outset returns the claim as it was when a plan was begun, or without a plan, as it is now. It is nil if the directory does not answer.
+func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
+	if p != nil && p.outset != nil {
+		return p.outset
+	}
+	if h, err := c.headOnce(ctx); err == nil {
+		return &h.Claim
+	}
+	return nil
+}
+
+// pausedSince reports whether a pause has been asked for since the claim was earlier. It is false if either is nil.
+func (c *Claim) pausedSince(earlier *Claim) bool {
+	return c != nil && earlier != nil && c.Paused && (!earlier.Paused || c.holder() != earlier.holder())
 }
 
 // rivals returns a blocker for a plan if a live driver holds the claim. A directory that does not answer is a blocker of its own.
@@ -297,14 +328,30 @@ func (d *driver) emit(e Event) {
 // PauseRollout asks the driver to stop, and waits until it has. A host that is
 // restarting is seen through, and copies are paused. Any later run goes on.
 // It stops a repair, or any other change of hosts, too. If the driver is still at work after ten times the patience, it fails, and the request stands.
+// A rollout or a commit that has been planned or begun, and holds no claim yet, ends with [ErrPaused].
 func (c *Client) PauseRollout(ctx context.Context) error {
-	if _, err := c.submit(ctx, command{Op: opPause}); err != nil {
+	before, err := c.head(ctx)
+	if err != nil {
 		return err
 	}
 	return c.insist(ctx, restlessFactor*c.patience, func() error {
+		if _, err := c.submit(ctx, command{Op: opPause}); err != nil { // at each try, since a driver that takes the claim clears the mark
+			return final(err)
+		}
 		claim, held, err := c.watchClaim(ctx)
-		if held && claim.Paused {
+		if err != nil {
+			return err
+		}
+		if held {
 			return fmt.Errorf("%s has been asked to pause, and is still running %q", claim.Driver, claim.Action)
+		}
+		if claim.Held && claim.pausedSince(&before.Claim) { // its driver may only be held up, and must keep the claim to see a restart through
+			return nil
+		}
+		// The mark is one bit, which an earlier pause may have left. A new epoch tells this pause from that, and defeats a swap that is on its way.
+		claim.Paused = true
+		if _, err = c.submit(ctx, command{Op: opTake, holder: holder{Epoch: claim.Epoch}, Claim: claim}); errors.Is(err, ErrClaimed) {
+			return errors.New("a driver has just taken the claim")
 		}
 		return err
 	})

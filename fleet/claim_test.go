@@ -29,7 +29,7 @@ func TestTheLateBeatOfAKilledDriverDoesNotKeepItsClaim(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 1, 3, "v1")
-		claim, err := f.takeClaim(f.ctx, Claim{Driver: "killed", Held: true, Action: actionForward})
+		claim, err := f.takeClaim(f.ctx, nil, Claim{Driver: "killed", Held: true, Action: actionForward})
 		f.must(err)
 		successor := f.newClient(ClientOptions{Lease: 300 * time.Millisecond})
 		_, err = successor.Directory(f.ctx)
@@ -39,7 +39,7 @@ func TestTheLateBeatOfAKilledDriverDoesNotKeepItsClaim(t *testing.T) {
 			_, err := f.submit(f.ctx, command{Op: opBeat, holder: claim.holder(), Claim: claim})
 			f.must(err)
 		}}
-		_, err = successor.takeClaim(f.ctx, Claim{Driver: "successor", Held: true, Action: actionForward})
+		_, err = successor.takeClaim(f.ctx, nil, Claim{Driver: "successor", Held: true, Action: actionForward})
 		f.must(err)
 	})
 }

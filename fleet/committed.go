@@ -132,6 +132,37 @@ func (s *survey) outgrewCommit() bool {
 	return false
 }
 
+// uncommitted returns the hosts that have gone on from the last commit without a rollout: to another place, or to a build with higher levels.
+func (s *survey) uncommitted() (hosts []afloat.HostID) {
+	last := s.dir.Commit
+	for _, id := range sortedKeys(s.reports) {
+		r := s.reports[id]
+		beyond := r.place() != last.Goal.anyBuild()
+		for kind, level := range r.Supports {
+			beyond = beyond || !last.level(kind).Covers(level)
+		}
+		if beyond && !s.dir.leftBehind(r) {
+			hosts = append(hosts, id)
+		}
+	}
+	return hosts
+}
+
+func uncommittedAdvice(hosts []afloat.HostID) string {
+	return fmt.Sprintf("the fleet is mixed, and what runs on %s is not committed; give every host the same program and backend, and then commit", listed("host", hosts))
+}
+
+// couldRaise reports whether some group is below a level that all hosts support.
+func (s *survey) couldRaise() bool {
+	levels := s.commonLevels()
+	for _, lead := range s.leads {
+		if !lead.Level.Covers(levels[lead.Kind]) {
+			return true
+		}
+	}
+	return false
+}
+
 // pinned returns the hosts whose floor is above what the fleet has committed to. They cannot go back.
 func (s *survey) pinned() []afloat.HostID {
 	var hosts []afloat.HostID

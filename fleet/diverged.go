@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
 )
 
 // No replica can tell by itself that it differs from the others. So whoever has compared them tells every voter, and each repeats
@@ -41,7 +42,9 @@ func (a *Agent) loadDiverged() {
 
 // noteComparison returns the action by which a host is told whether a group's replicas differ.
 func (a *Agent) noteComparison(differ bool) action {
-	return func(_ context.Context, o order) error {
+	return func(ctx context.Context, o order) error {
+		g, _ := a.host.Group(o.Group).Status(ctx) // if this fails, the difference counts
+		differ := differ && !slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == g.Kind && k.SnapshotsVary })
 		a.diverged.saving.Lock()
 		defer a.diverged.saving.Unlock()
 		groups := slices.DeleteFunc(slices.Clone(*a.diverged.groups.Load()), func(g afloat.GroupID) bool { return g == o.Group })
@@ -83,8 +86,31 @@ func (a *Agent) checkNotDiverged(ctx context.Context) error {
 	if a.reportDiverged(&r, held); len(r.Diverged) == 0 {
 		return err
 	}
+	return partialForDivergence(r.Diverged)
+}
+
+func partialForDivergence(groups []afloat.GroupID) error {
 	return fmt.Errorf("%w: the replicas' states differ in %s, and this host's may be the wrong one; see `afloat group checksum`",
-		afloat.ErrPartialBackup, listed("group", r.Diverged))
+		afloat.ErrPartialBackup, listed("group", groups))
+}
+
+// CheckExport says what [afloat.ExportStore] cannot know of a fleet's stopped store. Its error matches
+// [afloat.ErrPartialBackup] if the store holds a group whose replicas differed when they were last compared.
+func CheckExport(c afloat.Config) error {
+	var groups []afloat.GroupID
+	data, err := afloat.ReadNote(c, divergedNote)
+	if err != nil || json.Unmarshal(data, &groups) != nil || len(groups) == 0 {
+		return nil //nolint:nilerr // as for a running host, a note that cannot be read says nothing
+	}
+	if store, err := afloat.InspectStore(c); err == nil {
+		groups = slices.DeleteFunc(groups, func(group afloat.GroupID) bool {
+			return !slices.ContainsFunc(store.Replicas, func(r backend.Replica) bool { return r.Group == group && r.Removed == 0 })
+		})
+	}
+	if len(groups) == 0 {
+		return nil
+	}
+	return partialForDivergence(groups)
 }
 
 // diverged returns the groups whose replicas are known to differ, each with the hosts that say so.

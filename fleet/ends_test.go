@@ -210,7 +210,7 @@ func TestNeitherAPlainForwardNorACommitDowngradesAHost(t *testing.T) {
 		f.must(f.Commit(f.ctx, Rollout{}))
 		f.reboot(2, "v3")
 		f.mustFail(f.Forward(f.ctx, Rollout{}), ErrRefused, "host 2 runs v3")
-		f.must(f.Commit(f.ctx, Rollout{}))
+		f.mustFail(f.Commit(f.ctx, Rollout{}), nil, "is finished", "what runs on host 2 is not committed")
 		f.expectReleases("v2", "v3", "v2")
 	})
 }

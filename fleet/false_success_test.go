@@ -102,3 +102,28 @@ func TestABackupOfAGroupWhoseReplicasDifferIsPartial(t *testing.T) {
 		f.mustFail(f.Backup(f.ctx, 2, io.Discard), afloat.ErrPartialBackup, "differ in group 1")
 	})
 }
+
+func TestAnExportOfAGroupWhoseReplicasDifferIsPartial(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.skewed = 2
+		f.up("v1").stop(3) // so it is told nothing
+		_, err := f.Checksum(f.ctx, 1)
+		f.must(err)
+		f.stop(2)
+		f.mustFail(CheckExport(f.config(2, "v1")), afloat.ErrPartialBackup, "differ in group 1")
+		f.must(CheckExport(f.config(3, "v1")))
+	})
+}
+
+func TestAReplacementFailsIfTheNewHostGetsNothing(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.enrol(4, "c")
+		f.enrol(5, "c")
+		f.mustFail(f.ReplaceHost(f.ctx, 4, Host{ID: 5}, nil), nil, "host 5 holds none")
+		f.expectRetired("4")
+	})
+}

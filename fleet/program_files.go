@@ -2,13 +2,15 @@ package fleet
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
 )
 
 // SupervisorFilesEnv has a JSON object with the [ProgramFile] of each of the supervisor's releases, as it was when
-// that release was last started, or else when the supervisor was.
+// that release was last started, by this supervisor or an earlier one, or else when this supervisor was.
 const SupervisorFilesEnv = "AFLOAT_RELEASE_FILES"
 
 // ProgramFile is a program's file as it was at one time.
@@ -61,3 +63,21 @@ func (r *Report) canStart(name string) bool {
 func (r *Report) mayStray(former Goal) bool {
 	return !r.runs(former) && r.canStart(former.name()) && slices.Contains(r.Replaced, former.name()) != (r.name() == former.name())
 }
+
+// wouldStrayToo keeps a rollback from taking the whole fleet to a build that nobody has chosen. A changed file may still be the
+// right build, so it is tried. But once one host has come up as another, no further host is restarted on such a file.
+func (j *hostJob) wouldStrayToo() error {
+	if j.course.action != actionBack || j.command != nil || !j.report.mayStray(j.goal) || !slices.Contains(j.report.Replaced, j.goal.name()) {
+		return nil
+	}
+	j.absent.Lock()
+	defer j.absent.Unlock()
+	for _, id := range sortedKeys(j.absent.passedOver) {
+		if err := j.absent.passedOver[id]; errors.Is(err, errOtherBuild) && !errors.Is(err, errLeftRunning) {
+			return final(fmt.Errorf("host %d %w, and %w", j.id, errLeftRunning, err))
+		}
+	}
+	return nil
+}
+
+var errLeftRunning = errors.New("is not restarted, since its old program's file has changed too")

@@ -18,6 +18,9 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if j.report.runs(j.goal) && !j.course.restart.awaits(j.report) {
 		return nil
 	}
+	if err := j.wouldStrayToo(); err != nil {
+		return err
+	}
 	if err := j.untilSpare(ctx, j.objection); err != nil {
 		return err
 	}

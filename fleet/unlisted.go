@@ -29,9 +29,13 @@ func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
 	return holders
 }
 
-// holdsUnlisted reports whether this host has a replica of a group that a directory lacks. It has so many replicas in all.
-func (a *Agent) holdsUnlisted(dir *Directory, replicas int) bool {
-	if replicas == len(dir.HeldBy(a.self.ID)) && !dir.Announced[a.self.ID].HoldsUnlisted { // as is usual, so it spares the shards a list
+// holdsUnlisted reports whether this host has a replica of a group that a directory lacks. A store
+// that is not accepted may have replaced one that had such a replica, so it withdraws no announcement.
+func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
+	if dir.Announced[a.self.ID].HoldsUnlisted && !st.Accepted {
+		return true
+	}
+	if st.Replicas.Total == len(dir.HeldBy(a.self.ID)) && !dir.Announced[a.self.ID].HoldsUnlisted { // as is usual, so it spares the shards a list
 		return false
 	}
 	groups, err := a.host.Groups(a.ctx)
@@ -39,6 +43,39 @@ func (a *Agent) holdsUnlisted(dir *Directory, replicas int) bool {
 		return dir.Announced[a.self.ID].HoldsUnlisted
 	}
 	return slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return dir.lacks(g.Group) })
+}
+
+// unlistedMemberships returns the unlisted groups that other hosts report this one to be a member of. A host that has lost its disk cannot know them.
+func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) (groups []afloat.GroupID) {
+	holders := slices.DeleteFunc(dir.hostIDs(), func(id afloat.HostID) bool { return !dir.Announced[id].HoldsUnlisted })
+	if len(holders) == 0 {
+		return nil
+	}
+	s := a.client.surveyOf(ctx, holders)
+	names := func(view *Replica) bool { return view != nil && slices.Contains(view.members(), a.self.ID) }
+	for group, hosts := range s.unlistedGroups() {
+		member := names(s.leads[group])
+		if s.leads[group] == nil && slices.ContainsFunc(hosts, func(id afloat.HostID) bool { return names(s.adrift(id, group)) }) {
+			left, _ := a.host.FirstUsed(ctx, group, group) // a replica without a leader may have missed that
+			member = left == 0
+		}
+		if member {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// checkUnlistedKept makes a backup partial if the host's store may have replaced one with unlisted groups. No other host need know of those.
+func (a *Agent) checkUnlistedKept(ctx context.Context, dir *Directory) error {
+	if !dir.Announced[a.self.ID].HoldsUnlisted {
+		return nil
+	}
+	if st, err := a.host.Status(ctx); err != nil || st.Accepted {
+		return err
+	}
+	return fmt.Errorf("%w: this host has held some of the application's own groups, and its store is not accepted, so it may lack them. "+
+		"Mount its volume, or restore any group that is lost, and then run `afloat host accept`", afloat.ErrPartialBackup)
 }
 
 func (d *Directory) lacks(group afloat.GroupID) bool {

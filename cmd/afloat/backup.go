@@ -9,11 +9,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet"
 )
 
 // This file has the commands that write or read the canonical form:
@@ -30,13 +32,31 @@ in every group that the directory places on the host. Otherwise it saves what it
 can, says what that may lack, and exits with status 1. Such a backup replaces no
 file: if FILE exists it goes to FILE.incomplete, FILE.incomplete-2, and so on.
 If FILE is not a backup of this cluster, or has a group that the host has lost,
-it is kept as FILE.earlier.`,
+it is kept as FILE.earlier. If that group is the application's own, the status is 1.`,
 		Example: "  afloat storage backup --cluster cluster.json --host 3 --out host-3.backup",
 	}
 	out := outFlag(cmd)
 	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
-		return writeWhole(cmd, *out, func(w io.Writer) error { return op.Backup(ctx, id, w) })
+		err := writeWhole(cmd, *out, func(w io.Writer) error { return op.Backup(ctx, id, w) })
+		lost, ok := errors.AsType[lostGroups](err)
+		if !ok {
+			return err
+		}
+		if dir, err := op.Directory(ctx); err == nil { // a whole backup lacks a listed group only if that has moved elsewhere
+			lost = slices.DeleteFunc(lost, func(g afloat.GroupID) bool { return g <= afloat.GroupID(len(dir.Groups)) || g == fleet.DirectoryGroup })
+		}
+		if len(lost) == 0 {
+			return nil
+		}
+		return lost
 	})
+}
+
+// lostGroups is the error of a backup that was written, and lacks these groups of the one before it.
+type lostGroups []afloat.GroupID
+
+func (l lostGroups) Error() string {
+	return fmt.Sprintf("the host has lost the groups %d, which only its earlier backup has. Keep that file, unless they have been dissolved or live on other hosts", []afloat.GroupID(l))
 }
 
 func exportCommand() *cobra.Command {
@@ -54,7 +74,11 @@ func exportCommand() *cobra.Command {
 			export = func(c afloat.Config, w io.Writer) error { return afloat.ExportKept(c, *which, w) }
 		}
 		return writeWhole(cmd, *out, func(w io.Writer) error {
-			if err := export(c, w); err != nil {
+			err := export(c, w)
+			if err == nil || errors.Is(err, afloat.ErrPartialBackup) {
+				err = errors.Join(err, fleet.CheckExport(c))
+			}
+			if err != nil {
 				return err
 			}
 			return keepEarlier(cmd, *out)
@@ -195,9 +219,10 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 	if err := errors.Join(f.Sync(), f.Close()); err != nil {
 		return err
 	}
+	var lost lostGroups
 	if lacking != nil {
 		path = unusedName(path, ".incomplete")
-	} else if !ofOneCluster(path, f.Name()) || !accountsFor(f.Name(), path) { // a cluster that was founded anew has nothing of the old one
+	} else if lost, err = lostSince(path, f.Name()); err != nil || len(lost) > 0 {
 		if err := keepEarlier(cmd, path); err != nil {
 			return err
 		}
@@ -212,6 +237,9 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 		return fmt.Errorf("%w\nWhat the host has is in %s. Keep your earlier backups. Take those groups from another host, or mend them and run this again", lacking, path)
 	}
 	cmd.Printf("Wrote %s.\n", path)
+	if len(lost) > 0 {
+		return lost
+	}
 	return nil
 }
 
@@ -228,23 +256,35 @@ func ofOneCluster(a, b string) bool {
 	return id != 0 && id == clusterOf(b)
 }
 
-// accountsFor reports whether a backup is known to have a replica or a tombstone for each replica of an earlier one.
+// lostSince returns the replicas of an earlier backup for which a later one has neither a replica nor a tombstone. It fails if the two cannot be compared.
 // No directory says which of the application's own groups a host should hold, so only the earlier backup may show that one is lost.
-func accountsFor(later, earlier string) bool {
-	groupsOf := func(path string) (groups map[afloat.GroupID]bool) {
-		if f, err := os.Open(path); err == nil {
-			defer f.Close()
-			groups, _ = afloat.BackupGroups(f)
-		}
-		return groups
+func lostSince(earlier, later string) (lost lostGroups, err error) {
+	if !ofOneCluster(earlier, later) { // a cluster that was founded anew has nothing of the old one
+		return nil, errors.New("the backups are not of one cluster")
 	}
-	had, has := groupsOf(earlier), groupsOf(later)
+	groupsOf := func(path string) (map[afloat.GroupID]bool, error) {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		return afloat.BackupGroups(f)
+	}
+	had, err := groupsOf(earlier)
+	if err != nil {
+		return nil, err
+	}
+	has, err := groupsOf(later)
+	if err != nil {
+		return nil, err
+	}
 	for group, held := range had {
 		if _, known := has[group]; held && !known {
-			return false
+			lost = append(lost, group)
 		}
 	}
-	return had != nil
+	slices.Sort(lost)
+	return lost, nil
 }
 
 // unusedName returns path, or if a file has that name, path with a suffix and perhaps a number.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -64,13 +63,7 @@ Either way, accept the new store with ` + "`afloat host accept`.",
 	with := cmd.Flags().Uint64("with", 0, "the new host's `id`")
 	require(cmd, "with")
 	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
-		if err := op.ReplaceHost(ctx, id, fleet.Host{ID: afloat.HostID(*with)}, op.printEvent); err != nil {
-			return err
-		}
-		dir, err := op.Directory(ctx)
-		if err == nil && len(dir.HeldBy(afloat.HostID(*with))) == 0 {
-			return fmt.Errorf("host %d is retired, but it had no replica to hand over, so host %d holds none; `afloat rebalance` gives it a share", id, *with)
-		}
+		err := op.ReplaceHost(ctx, id, fleet.Host{ID: afloat.HostID(*with)}, op.printEvent)
 		return op.conclude(err, "Host %d has taken over, and host %d is retired.", *with, id)
 	})
 }

@@ -30,7 +30,7 @@ func TestABackupKeepsAnEarlierOneThatHasAGroupWhichItLacks(t *testing.T) {
 	for _, group := range []int{1000000, 1} {
 		r.operate("group recover", "--group", group, "--yes")
 	}
-	r.operate("storage backup", "--host", 1, "--out", last)
+	r.refuses("has lost the groups [2]", newProgram, r.operatorArgs("storage backup", "--host", 1, "--out", last)...)
 	_, err = os.Stat(last + ".earlier")
 	r.check(err)
 }

@@ -16,7 +16,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -52,7 +51,7 @@ type Options struct {
 	Logger      *slog.Logger
 
 	retired bool                         // kept by Run, for Prepare
-	files   map[string]fleet.ProgramFile // each release's, as it was when that was last started
+	files   map[string]fleet.ProgramFile // each release's, as it was when that was last started; see programs.go
 }
 
 // Additions go behind a host's arguments, and into its environment.
@@ -66,13 +65,7 @@ func Run(ctx context.Context, o Options) error {
 	o.UpTimeout = cmp.Or(o.UpTimeout, 2*time.Minute)
 	o.StopTimeout = cmp.Or(o.StopTimeout, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	o.files = map[string]fleet.ProgramFile{}
-	for _, r := range o.Releases {
-		if whole, err := filepath.Abs(r.Path); err == nil && strings.ContainsRune(r.Path, filepath.Separator) { // the host may change its working folder
-			r.Path = whole
-		}
-		o.files[r.Name] = fleet.ProgramFile{Path: r.Path}.Now()
-	}
+	o.noteFiles()
 	release, err := o.first()
 	if err != nil {
 		return err
@@ -192,7 +185,7 @@ func Remembered(stateFile string) (string, error) {
 // the store is never tried again by itself.
 func (o *Options) remember(r Release) error {
 	if last, err := Remembered(o.StateFile); err == nil && last == r.Name {
-		return nil
+		return o.rememberFile(r)
 	}
-	return writeLine(o.StateFile, r.Name)
+	return errors.Join(writeLine(o.StateFile, r.Name), o.rememberFile(r))
 }

@@ -2,12 +2,16 @@ package supervise
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/fleet"
 )
 
 // stage runs shell scripts as releases. Each notes its name when it starts, and
@@ -170,5 +174,18 @@ func TestAHostIsToldOfTheFilesOfReleasesThatThisSupervisorHasNotStarted(t *testi
 	s := newStage(t, `echo "$AFLOAT_RELEASE_FILES" >told; echo up >&3`, "")
 	if err := Run(t.Context(), s.Options); err != nil || strings.Count(s.read("told"), `"size"`) != 2 {
 		t.Errorf("the host was told %s (%v)", s.read("told"), err)
+	}
+}
+
+func TestAHostIsToldOfAReleasesFileAsItWasUnderAnEarlierSupervisor(t *testing.T) {
+	s := newStage(t, "echo up >&3", `echo "$AFLOAT_RELEASE_FILES" >told; echo up >&3`)
+	then := fleet.ProgramFile{Path: s.Releases[0].Path}.Now()
+	err := errors.Join(Run(t.Context(), s.Options), os.WriteFile(then.Path, []byte("another build"), 0o700))
+	s.Start = "v2"
+	var told map[string]fleet.ProgramFile
+	for range 2 {
+		if err = errors.Join(err, Run(t.Context(), s.Options), json.Unmarshal([]byte(s.read("told")), &told)); err != nil || told["v1"] != then {
+			t.Fatalf("v1 ran as %+v, and the host was told %+v (%v)", then, told, err)
+		}
 	}
 }

@@ -164,6 +164,9 @@ func prepareReplacement(r *round) func() {
 	r.clients.visit(id)
 	return func() {
 		r.command(Heals, "the replacement", func(ctx context.Context, f *fleet.Client) error {
+			if dir, err := f.Directory(ctx); err == nil && len(dir.HeldBy(old))+len(dir.HeldBy(id)) == 0 { // moves have left it nothing to hand over
+				return f.RemoveHost(ctx, old, nil)
+			}
 			return f.ReplaceHost(ctx, old, fleet.Host{ID: id}, nil)
 		})
 	}

@@ -1,0 +1,52 @@
+package fleet
+
+import (
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+// loseUnlisted returns a fleet whose spares 4 and 5 have shared an unlisted group with some hosts, and have both come back on empty disks.
+func loseUnlisted(t *testing.T, others ...afloat.HostID) *testFleet {
+	t.Helper()
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.enrol(4, "a")
+	f.enrol(5, "b")
+	members := append([]afloat.HostID{4, 5}, others...)
+	f.awaitStatus("the founders know one another", func(Status) bool {
+		return !slices.ContainsFunc(members, func(id afloat.HostID) bool { return len(f.agent(id).edition.Load().dir.Hosts) < 5 })
+	})
+	_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", members...)
+	f.must(err)
+	for id := range afloat.HostID(3) {
+		f.awaitStatus("the members have announced the group", func(Status) bool { return len(f.agent(id+1).Directory().Announced) == len(members) })
+	}
+	f.stop(5)
+	f.renew(4)
+	f.renew(5)
+	f.awaitStatus("both have the directory", func(Status) bool { return f.agent(4).Directory() != nil && f.agent(5).Directory() != nil })
+	return f
+}
+
+func TestABackupIsPartialIfItLacksAnUnlistedGroupThatCountsOnItsHost(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := loseUnlisted(t, 1)
+		f.accept(4)
+		f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup, "group 5000")
+	})
+}
+
+func TestABackupIsPartialUntilTheStoreThatReplacesOneWithUnlistedGroupsIsAccepted(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := loseUnlisted(t)
+		f.must(f.agent(4).announce())
+		f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup, "the application's own groups")
+		f.accept(4)
+		f.must(f.Backup(f.ctx, 4, io.Discard))
+	})
+}

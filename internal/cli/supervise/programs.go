@@ -1,0 +1,52 @@
+package supervise
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet"
+)
+
+// A host reports each release whose file has changed since it last ran, because the way back then leads to another build.
+// That may have been under an earlier supervisor, so a record beside the state file has each release's file as it last came up.
+
+func (o *Options) recordOfFiles() string { return o.StateFile + ".programs" }
+
+// recordedFiles is empty if the record cannot be read. That must not keep a host from starting.
+func (o *Options) recordedFiles() map[string]fleet.ProgramFile {
+	var files map[string]fleet.ProgramFile
+	if data, err := os.ReadFile(o.recordOfFiles()); err != nil || json.Unmarshal(data, &files) != nil || files == nil {
+		return map[string]fleet.ProgramFile{}
+	}
+	return files
+}
+
+// noteFiles takes each release's file from the record, or else as it is now.
+func (o *Options) noteFiles() {
+	recorded := o.recordedFiles()
+	o.files = map[string]fleet.ProgramFile{}
+	for _, r := range o.Releases {
+		if whole, err := filepath.Abs(r.Path); err == nil && strings.ContainsRune(r.Path, filepath.Separator) { // the host may change its working folder
+			r.Path = whole
+		}
+		file, hasRun := recorded[r.Name]
+		if file.Path = r.Path; !hasRun {
+			file = file.Now()
+		}
+		o.files[r.Name] = file
+	}
+}
+
+// rememberFile records the file of a release that has come up.
+func (o *Options) rememberFile(r Release) error {
+	files := o.recordedFiles()
+	if files[r.Name] == o.files[r.Name] {
+		return nil
+	}
+	files[r.Name] = o.files[r.Name]
+	data, _ := json.Marshal(files) //nolint:errchkjson // plain values
+	return disk.ReplaceFile(disk.OS(), o.recordOfFiles(), data)
+}
