@@ -124,6 +124,14 @@ func TestTheWayBackTo93481c62IsBlockedWhileAHostIsAtNewAddresses(t *testing.T) {
 			f.options[3] = Options{Cluster: f.file, Self: step.at}
 			f.must(f.start(3, "v2"))
 			f.awaitStatus("the way back is "+string(step.want), func(st Status) bool { return st.Healthy && st.WayBack.State == step.want })
+			if step.want == WayBackBlocked {
+				plan, err := f.PlanBack(f.ctx, Rollout{})
+				if f.must(err); len(plan.PassedOver) == 0 {
+					t.Errorf("the plan is\n%s", plan)
+				}
+				f.mustFail(f.Back(f.ctx, Rollout{}), ErrRefused, "but host 3", "addresses that it has left")
+			}
 		}
+		f.must(f.Back(f.ctx, Rollout{}))
 	})
 }
