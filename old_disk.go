@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat/internal/runs"
 )
@@ -14,7 +15,7 @@ import (
 var ErrOldDisk = fmt.Errorf("%w: the store is an old copy, since another host has seen a later state of it", ErrInvalid)
 
 // askPeers gives each known host that can be reached the chance to show that this store is an old copy.
-// If one does, every shard has that news ahead of any later call.
+// If one does, every shard has that news ahead of any later call. The questions outlast ctx.
 func (h *Host) askPeers(ctx context.Context) error {
 	if h.startedEmpty { // or the founding of a cluster would have every host dial every other
 		return nil
@@ -37,15 +38,25 @@ func (h *Host) askPeers(ctx context.Context) error {
 	return nil
 }
 
-// askPeersAtStart comes before the first round, if a replica could otherwise serve from an old disk before a peer that knows better is heard.
+// askPeersAtStart asks whenever a replica could come to serve from an old disk. The hosts that know better may be in none of its logs,
+// and may not know where it now is. The first round waits for the answers only if a replica could serve at once.
+// One that is unproven listens for longer than a host within reach takes to answer.
 func (h *Host) askPeersAtStart() {
-	if !h.store.TakenOnTrust() && !slices.ContainsFunc(h.loops, func(l *loop) bool { return l.shard.HasSoleVoter() }) {
+	servesAtOnce, unproven := h.store.TakenOnTrust(), false
+	for _, l := range h.loops {
+		servesAtOnce, unproven = servesAtOnce || l.shard.HasSoleVoter(), unproven || l.shard.HasUnproven()
+	}
+	if !servesAtOnce && !unproven {
 		return
 	}
 	for _, l := range h.loops {
 		l.shard.AnnounceAddresses()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*h.config.ElectionTimeout)
+	var patience time.Duration
+	if servesAtOnce {
+		patience = 2 * h.config.ElectionTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	_ = h.askPeers(ctx) // a host that is down must not keep this one from serving
 }

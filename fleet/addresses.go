@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -16,6 +17,17 @@ import (
 func (h Host) movedTo(given Host) Host {
 	h.Raft, h.Client, h.Admin = newAddress(h.Raft, given.Raft), newAddress(h.Client, given.Client), newAddress(h.Admin, given.Admin)
 	return h
+}
+
+// withPeers adds a directory's other hosts to some addresses. A host needs them as it starts, to ask whether its store is an old copy.
+func withPeers(given map[afloat.HostID]string, dir *Directory, self afloat.HostID) map[afloat.HostID]string {
+	peers := maps.Collect(maps.All(given))
+	for _, h := range dir.Hosts {
+		if h.ID != self {
+			peers[h.ID] = h.Raft
+		}
+	}
+	return peers
 }
 
 // newAddress keeps the listed address if the given one only says where to listen, and would lead no other machine to the host.

@@ -3,12 +3,14 @@ package fleet
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // Host 3 is down throughout, so no group can spare host 2, and no log records its second run.
@@ -38,5 +40,38 @@ func TestStatusSuggestsNeitherVouchingForNorAcceptingADiskThatIsKnownToBeOld(t *
 		f.awaitStatus("the host catches up by itself", func(st Status) bool { return st.Healthy })
 		f.must(f.AcceptOld(f.ctx, hosts, nil))
 		f.awaitStatus("the store is accepted", func(st Status) bool { return len(st.Unaccepted)+len(st.OldDisks) == 0 })
+	})
+}
+
+// Its mark is put back too, as on a machine that a host has left. Only the directory names the host that knows better.
+func TestASoleVoterAsksTheHostsOfItsFleetBeforeItServes(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 4, 4, 1, "v1")
+		config := f.config(4, "v1")
+		f.awaitHealth()
+		f.stop(4)
+		for _, dir := range []string{config.Dir, config.RuntimeDir} {
+			f.must(os.CopyFS(dir+".old", os.DirFS(dir)))
+		}
+		f.must(errors.Join(os.RemoveAll(config.RuntimeDir), f.start(4, "v1"), f.Vouch(f.ctx, 4)))
+		f.awaitStatus("host 4 leads again", func(st Status) bool { return st.Groups.Leaderless == 0 })
+		f.addLearner(4, 1)
+		f.awaitStatus("host 1 has heard host 4", func(Status) bool {
+			st, err := f.agent(1).Host().Group(4).Status(f.ctx)
+			return err == nil && st.Leader == 4
+		})
+		f.stop(4)
+		for _, dir := range []string{config.Dir, config.RuntimeDir} {
+			files, err := filepath.Glob(dir + "/*")
+			for _, file := range files {
+				err = errors.Join(err, os.RemoveAll(file))
+			}
+			f.must(errors.Join(err, os.CopyFS(dir, os.DirFS(dir+".old"))))
+		}
+		f.must(f.start(4, "v1"))
+		if st, err := f.agent(4).Host().Group(4).Status(f.ctx); err != nil || st.Standing != status.Stale {
+			t.Fatalf("the old disk starts %s: %v", st.Standing, err)
+		}
 	})
 }

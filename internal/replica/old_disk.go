@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/runs"
 )
 
@@ -42,6 +43,11 @@ func (s *Shard) MakeStale(notes []runs.Point, saved func()) {
 // HasSoleVoter reports whether some replica may serve without hearing any other host.
 func (s *Shard) HasSoleVoter() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.ServesAlone() })
+}
+
+// HasUnproven reports whether some replica is unproven.
+func (s *Shard) HasUnproven() bool {
+	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Standing() == backend.Unproven })
 }
 
 // AnnounceAddresses tells [Config.OnAddress] of every member before the first round, which would do so too.

@@ -1,10 +1,13 @@
 package scenario
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,10 +19,20 @@ import (
 
 // copyDisk restarts a host, and returns a copy of its store from the moment between the two runs.
 func copyDisk(t *testing.T, c *afloattest.Cluster, id afloat.HostID, build afloattest.Build) (old string) {
-	old = t.TempDir()
-	c.Stop(id)
-	check(t, os.CopyFS(old, os.DirFS(c.Dir(id))))
-	check(t, c.Start(id, build))
+	return copyDisks(t, c, build, id)[id]
+}
+
+// copyDisks does so for some hosts at one moment, so that no copy knows of another's later run.
+func copyDisks(t *testing.T, c *afloattest.Cluster, build afloattest.Build, hosts ...afloat.HostID) map[afloat.HostID]string {
+	old := map[afloat.HostID]string{}
+	for _, id := range hosts {
+		old[id] = t.TempDir()
+		c.Stop(id)
+		check(t, os.CopyFS(old[id], os.DirFS(c.Dir(id))))
+	}
+	for _, id := range hosts {
+		check(t, c.Start(id, build))
+	}
 	return old
 }
 
@@ -181,13 +194,7 @@ func goneOnFromOldDisks(t *testing.T) (*afloattest.Cluster, afloattest.Build) {
 	build := with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout = time.Second })
 	c := startGroup(t, 3, 3, build)
 	c.WaitHealthy(1, c.IDs()...)
-	old := map[afloat.HostID]string{1: t.TempDir(), 2: t.TempDir()}
-	c.Stop(1)
-	c.Stop(2)
-	for id, dir := range old {
-		check(t, os.CopyFS(dir, os.DirFS(c.Dir(id))))
-	}
-	check(t, errors.Join(c.Start(1, build), c.Start(2, build)))
+	old := copyDisks(t, c, build, 1, 2)
 	check(t, transfer(c, 3))
 	c.WaitHealthy(1, c.IDs()...)
 	for _, id := range c.IDs() {
@@ -244,5 +251,40 @@ func TestAHealedDiskThatIsFoundOldAfterARebootCountsAsAnyOtherButIsNotVouchedFor
 		if got := statusOf(t, c.Host(1).Group(1)).Standing; got != status.Unproven {
 			t.Fatalf("the replica is %s", got)
 		}
+	})
+}
+
+// The old disks return at other addresses, so the four newer voters cannot call them. No log on those disks names the four.
+func TestOldDisksAskTheHostsThatTheirLogsDoNotName(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		build := with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout = time.Second })
+		c := startGroup(t, 7, 3, build)
+		c.WaitHealthy(1, 1, 2, 3)
+		old := copyDisks(t, c, build, 1, 2, 3)
+		c.WaitHealthy(1, 1, 2, 3)
+		for _, id := range ids(4, 5, 6, 7) {
+			check(t, change(c, afloat.Change{Add: ids(id), Promote: ids(id)}))
+		}
+		write(t, c.Leader(1), 5)
+		c.WaitHealthy(1, c.IDs()...)
+		for id, dir := range old {
+			c.Kill(id)
+			restoreDisk(t, c, id, dir)
+		}
+		for _, id := range ids(4, 5, 6, 7) {
+			c.Restart(id, with(build, func(c *afloat.Config) {
+				dial := c.Dial
+				c.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+					if address == c.Peers[1] || address == c.Peers[2] || address == c.Peers[3] {
+						return nil, syscall.EHOSTUNREACH
+					}
+					return dial(ctx, address)
+				}
+			}))
+		}
+		check(t, errors.Join(c.Start(1, build), c.Start(2, build), c.Start(3, build)))
+		wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
+		wantCount(t, c.Host(7).Group(1), 5)
 	})
 }

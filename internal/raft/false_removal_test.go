@@ -1,0 +1,29 @@
+package raft
+
+import "testing"
+
+// Old disks that have elected a leader of their own tell each newer voter that it is no member.
+// Such a voter may have the last copy of a write.
+func TestAReplicaIsNotRemovedOnTheWordOfAnotherHistory(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasLeader, believed bool
+		indexes, terms      int
+	}{
+		"while it has a leader":                  {hasLeader: true, indexes: 9, terms: 9},
+		"at an index that it has committed":      {terms: 1},
+		"at a later index, with an earlier term": {indexes: 9, terms: -1},
+		"but a true removal is believed":         {believed: true, indexes: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := threeOf(t, 4)
+			n := w.at(2)
+			m := Message{Type: MsgRemoved, From: 4, To: 2, Group: n.group, Incarnation: n.incarnation,
+				Index: n.commit + uint64(test.indexes), LogTerm: n.log.term(n.commit) + uint64(test.terms)}
+			if !test.hasLeader {
+				n.becomeFollower(Timeout)
+			}
+			w.deliver(m)
+			w.expect((n.Removed() != 0) == test.believed, "only a removal that fits its own history counts")
+		})
+	}
+}
