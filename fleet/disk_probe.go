@@ -90,6 +90,8 @@ func (a *Agent) writeProbe() <-chan singleflight.Result {
 		var failure *string
 		if err := a.host.Storage().SaveNote(probeNote, nil); err != nil && !errors.Is(err, syscall.ENOSPC) { // the store has a reserve, and says when it is full
 			failure = new(err.Error())
+		} else if err := a.host.Storage().Probe(); err != nil {
+			failure = new(err.Error())
 		}
 		a.probe.failure.Store(failure)
 		return struct{}{}, nil

@@ -204,3 +204,23 @@ func TestAnAnchorOnTheStoresOwnFileSystemIsRefused(t *testing.T) {
 		t.Fatalf("the start ended with %v", err)
 	}
 }
+
+func TestAProbeNeedsEachVolumeThatAnAcknowledgementDoes(t *testing.T) {
+	for _, volume := range []string{"the authority's", "the anchor's"} {
+		r := anchored(t)
+		r.must(r.try(Write{Probe: true}))
+		failing := r.device
+		if volume == "the authority's" {
+			failing = r.disk
+		}
+		failing.SetFault(func(op disk.Op) error {
+			if op.Kind == disk.OpSync {
+				return syscall.EIO
+			}
+			return nil
+		})
+		if r.try(Write{Probe: true}) == nil {
+			t.Errorf("a probe passed, though %s volume syncs nothing", volume)
+		}
+	}
+}

@@ -247,3 +247,14 @@ func TestWritesThatOutrunTheSnapshotsAreRefusedBeforeTheyCostTheWayBack(t *testi
 	}
 	r.wantOldProgramGoesBack()
 }
+
+func TestTheOldProgramGoesBackAfterProbes(t *testing.T) {
+	for _, switched := range waysBack {
+		r, _ := switched(t)
+		r.idle()
+		for range 3 {
+			r.must(r.try(Write{Probe: true}))
+		}
+		r.wantOldProgramGoesBack()
+	}
+}
