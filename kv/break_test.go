@@ -291,15 +291,23 @@ func TestANewConnectionWaitsForADoorThatIsFrozenForASecondWithAnEqualWrite(t *te
 }
 
 func checkFrozenRival(t *testing.T, freeze time.Duration) {
-	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
-		var lag atomic.Int64
-		s.network.terminal(t, s.doorThrough(func(c net.Conn) net.Conn { return laggingConn{c, &lag} })).goRedis(version).sendArrays("incr a")
-		defer s.next().fail(afloat.ErrDiskFull)
-		s.automatic.Store(true)
-		lag.Store(int64(freeze))
-		defer time.Sleep(freeze)
-		time.Sleep(50 * time.Millisecond)
-		lag.Store(0)
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		defer s.freezeDoorWithWrite(version, freeze)()
 		s.atNewDoor().goRedis(version).sendArrays("incr a").expect(":1")
 	})
+}
+
+// freezeDoorWithWrite has a door fall silent while "incr a" is under way there, and lets all later commands run.
+func (s *stage) freezeDoorWithWrite(version string, freeze time.Duration) (end func()) {
+	var lag atomic.Int64
+	s.network.terminal(s.t, s.doorThrough(func(c net.Conn) net.Conn { return laggingConn{c, &lag} })).goRedis(version).sendArrays("incr a")
+	write := s.next()
+	s.automatic.Store(true)
+	lag.Store(int64(freeze))
+	time.Sleep(50 * time.Millisecond)
+	lag.Store(0)
+	return func() {
+		time.Sleep(freeze)
+		write.fail(afloat.ErrDiskFull)
+	}
 }

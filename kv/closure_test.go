@@ -327,3 +327,23 @@ func TestASlotMayBeReadAfterAPauseBehindAFailureInALargePipeline(t *testing.T) {
 		})
 	}
 }
+
+// The old process would go on with its old password.
+func TestAConnectionThatKeepsFailingIsHandedOverWithItsClosedSlots(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const mistakes = 2000
+		s.automatic.Store(true)
+		d := s.doors(DoorOptions{})
+		c, sent := d.terminal().named("ioredis").send("EXPIRE b 1").expect("-ERR"), make(chan struct{})
+		go func() {
+			defer close(sent)
+			c.sendSlowly(slices.Repeat([]string{"INCR b\r\nEXPIRE b 1\r\n"}, mistakes))
+		}()
+		defer func() { <-sent }()
+		d.handOver()
+		c.expect(slices.Repeat([]string{behindFailure, "-ERR unknown"}, mistakes)...)
+		if d.current.Stats().Errors["ERR"] == 0 {
+			t.Error("it was handed over only when it had stopped")
+		}
+	})
+}

@@ -106,8 +106,8 @@ func NewDoor(o DoorOptions) (*Door, error) {
 
 // connect tries until it succeeds, with pauses unless somebody is waiting. A fleet may stand unfounded for long.
 func (d *Door) connect() {
-	const tryFor, pause = 250 * time.Millisecond, 2 * time.Second
-	life := d.client.life
+	const pause = 2 * time.Second
+	life, tryFor := d.client.life, 250*time.Millisecond
 	for warned := false; life.Err() == nil; {
 		ctx, cancel := context.WithTimeout(life, tryFor)
 		err := d.client.connect(ctx)
@@ -115,6 +115,7 @@ func (d *Door) connect() {
 			close(d.connected)
 			return
 		}
+		tryFor = min(2*tryFor, pause) // The hosts may be far away.
 		if d.lastFailure.Store(&err); errors.Is(err, ErrAuth) && !warned {
 			warned = true
 			d.front.Logger.Warn("the hosts refuse the door's password")

@@ -57,3 +57,5 @@ func (d doorBackend) CanBatch(slot int) bool {
 	}
 	return false
 }
+
+func (d doorBackend) GroupOf(slot int) int { return d.client.Topology().groupOf(slot) }

@@ -20,8 +20,10 @@ const (
 	keepers = 3
 	// maxAsked bounds the hosts that one round tries, in place of those that are down or too old.
 	maxAsked = 16
-	// askAgainAfter is how long a host is left alone that does not know the command.
+	// askAgainAfter is how long a host is left alone that does not know the command, or is down.
 	askAgainAfter = 2 * time.Second
+	// maxDistance bounds how much longer a host is waited for because its last answer was slow.
+	maxDistance = 500 * time.Millisecond
 )
 
 // keeper is what a door knows of one host's board.
@@ -30,6 +32,8 @@ type keeper struct {
 	told      resend.Position // on the door's
 	silent    bool            // it has not answered in time, nor since
 	refusedAt time.Time
+	lostAt    time.Time     // when a connection last failed with an exchange on it
+	took      time.Duration // its last answer
 }
 
 // round is one exchange with the keepers.
@@ -37,8 +41,9 @@ type round struct {
 	began          time.Time
 	claim          resend.Claim
 	rivals         []uint64
+	told           resend.Position // how far the door's board has been sent
 	owing, answers int
-	next           []*link // the hosts that have not been asked
+	asked, next    []*link // the hosts that have been asked, and those that have not
 	over           chan struct{}
 }
 
@@ -76,18 +81,43 @@ func (d doorBackend) ShareNotices(since time.Time) {
 	}
 }
 
+// SendNotices leaves it to the next round to hear the hosts, and to repeat what they have missed.
+func (d doorBackend) SendNotices() {
+	x := &d.notices
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	r := x.current
+	if r == nil {
+		return
+	}
+	own := d.front.Notices.Since(r.told)
+	if r.told = own.Position; len(own.Notices) == 0 {
+		return
+	}
+	for _, host := range r.asked {
+		_ = host.send(noticesOp(resend.News{Notices: own.Notices, Deaf: true}), afloat.RequestID{}, waiterFunc(func(answer) {}))
+	}
+}
+
+func noticesOp(news resend.News) *Op {
+	text, _ := json.Marshal(news) // Its fields cannot fail.
+	return &Op{words: []string{"CLUSTER", "NOTICES", string(text)}}
+}
+
 // beginRound is called with the mutex locked.
 func (d *Door) beginRound() *round {
 	x, t := &d.notices, d.client.Topology()
 	r := &round{began: time.Now(), over: make(chan struct{})}
 	x.current = r
 	r.claim, r.rivals = d.front.Claim()
+	r.told = d.front.Notices.Position()
 	for _, id := range slices.Sorted(maps.Keys(t.Hosts)) {
 		host := d.client.linkTo(t.Hosts[id])
 		if x.byLink[host] == nil {
 			x.byLink[host] = new(keeper)
 		}
-		if k := x.byLink[host]; !k.silent && time.Since(k.refusedAt) > askAgainAfter && host.usable() {
+		// A host that has restarted is suspect until it is next asked, and has what the other doors have posted since.
+		if k := x.byLink[host]; !k.silent && time.Since(k.refusedAt) > askAgainAfter && (host.usable() || time.Since(k.lostAt) > askAgainAfter) {
 			r.next = append(r.next, host)
 		}
 		if len(r.next) == maxAsked {
@@ -114,7 +144,7 @@ func (d *Door) askNext(r *round) {
 func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 	x, board := &d.notices, d.front.Notices
 	own := board.Since(k.told)
-	text, _ := json.Marshal(resend.News{Position: k.heard, Notices: own.Notices, Claims: []resend.Claim{r.claim}, Rivals: r.rivals}) // Its fields cannot fail.
+	op := noticesOp(resend.News{Position: k.heard, Notices: own.Notices, Claims: []resend.Claim{r.claim}, Rivals: r.rivals})
 	toldTo, counted := k.heard.Board, false
 	count := func() {
 		if !counted {
@@ -124,7 +154,8 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 			x.finish(r)
 		}
 	}
-	slow := time.AfterFunc(d.client.options.Patience, func() {
+	sent := time.Now()
+	slow := time.AfterFunc(d.client.options.Patience+min(k.took, maxDistance), func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
 		if !counted {
@@ -132,7 +163,7 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 			count()
 		}
 	})
-	err := host.send(&Op{words: []string{"CLUSTER", "NOTICES", string(text)}}, afloat.RequestID{}, waiterFunc(func(a answer) {
+	err := host.send(op, afloat.RequestID{}, waiterFunc(func(a answer) {
 		slow.Stop()
 		var news resend.News
 		answered := a.err() == nil && json.Unmarshal(a.reply.Value, &news) == nil
@@ -144,12 +175,14 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 		switch k.silent = false; {
 		case answered:
 			board.Hear(news)
-			r.answers++
+			r.answers, k.took = r.answers+1, time.Since(sent)
 			if k.heard, k.told = news.Position, own.Position; toldTo != 0 && toldTo != news.Board { // The host has restarted.
 				k.told = resend.Position{}
 			}
 		case a.lost == nil:
 			k.refusedAt = time.Now()
+		default:
+			k.lostAt = time.Now()
 		}
 		if !answered && !counted {
 			d.askNext(r)
@@ -157,7 +190,7 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 		count()
 	}))
 	if counted = err != nil; !counted {
-		r.owing++
+		r.owing, r.asked = r.owing+1, append(r.asked, host)
 	}
 }
 

@@ -58,6 +58,9 @@ func (d doorBackend) doorsFor(from front.Asker, own string) []string {
 			doors = append(doors, own)
 		}
 	}
+	if from.IORedis { // Once it has lost its master, version 5 picks among the others for each command until it is redirected, and so keeps no order.
+		doors = doors[:min(len(doors), 2)]
+	}
 	named := doorID(doors[0])
 	if !d.options.AtHosts { // It only notes that the machine has asked. Its other clients keep their master.
 		named = cmp.Or(board.Master(from.Machine), named)

@@ -203,3 +203,13 @@ func (s *stage) infoBesideAClusterClient() *terminal {
 	s.masterAt(door)
 	return s.network.terminal(s.t, door).named("ioredis").send("CLUSTER INFO")
 }
+
+// Once it has lost its master, ioredis 5 picks among the other doors for each command.
+func TestIORedisIsToldOfOnlyOneDoorToFallBackOn(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		door := s.changingFleet(3).doorOf(1, nil)
+		for greeting, doors := range map[string]int{"SETINFO LIB-NAME ioredis": 2, "SETNAME ioredis-cluster(refresher)": 2, "SETNAME other": 3} {
+			s.network.terminal(t, door).send("CLIENT "+greeting, "CLUSTER SLOTS").expect("+OK", "*1", fmt.Sprint("*", 2+doors))
+		}
+	})
+}

@@ -2,6 +2,8 @@ package kv
 
 import (
 	"slices"
+	"strings"
+
 	"testing"
 	"time"
 
@@ -21,5 +23,18 @@ func TestReadsOfALargeValueThatHaveNoRoomForTheirRepliesDoNotReachTheGroup(t *te
 		for len(s.asked) > 0 {
 			s.next().answer("$-1\r\n")
 		}
+	})
+}
+
+func TestAGroupThatAnswersNothingLeavesRoomForOthersOnItsConnection(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const writes = 40
+		c := s.terminal(1).sendArrays(slices.Repeat([]string{"TAG 1 SET " + keyOne + " " + strings.Repeat("x", MaxValueBytes)}, writes)...)
+		for range writes - len(s.asked) {
+			c.expect("*4", ":1", ":", ":", "-TRYAGAIN")
+		}
+		defer s.breakUnanswered(c)
+		s.automatic.Store(true)
+		c.send("TAG 2 INCR "+keyTwo).expect("*4", ":2", ":", ":", ":1")
 	})
 }

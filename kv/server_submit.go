@@ -53,6 +53,18 @@ func (s serverBackend) Start(f *front.Flight) {
 // ShareNotices only looks at the server's own connections, since the doors come to a host's board.
 func (s serverBackend) ShareNotices(time.Time) { s.front.Claim() }
 
+func (serverBackend) SendNotices() {}
+
+func (s serverBackend) GroupOf(slot int) int { return s.options.Topology().groupOf(slot) }
+
+// groupOf is IndexOf for a topology that may not be known yet.
+func (t *Topology) groupOf(slot int) int {
+	if !t.usable() {
+		return 0
+	}
+	return t.IndexOf(slot)
+}
+
 func (s serverBackend) CanBatch(slot int) bool {
 	t := s.options.Topology()
 	return t.usable() && s.replica(t.Groups[t.IndexOf(slot)].ID).Level().App >= LevelBatch

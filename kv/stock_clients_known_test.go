@@ -78,3 +78,16 @@ func TestAHealthCheckThatIsWrittenLikeTheReadyCheckOfIORedisFindsAFailure(t *tes
 func TestANewConnectionIsServedThoughADoorIsFrozenForLongWithAnEqualWrite(t *testing.T) {
 	checkFrozenRival(t, 3*time.Second)
 }
+
+func TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) {
+	checkResendOneByOne(t, 9000)
+}
+
+// At its defaults it tries for over a minute.
+func TestAWriteOfIORedisRunsOnceThoughItComesAgainAfterHalfAMinute(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := s.killBusyIORedis()
+		time.Sleep(30 * time.Second)
+		s.terminal(1).named("ioredis").send(adds[len(adds)-1]).expect("-UNKNOWN")
+	})
+}

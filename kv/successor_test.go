@@ -89,3 +89,26 @@ func checkLongResend(t *testing.T, packetBytes int) {
 		again.expect(slices.Repeat([]string{"-UNKNOWN"}, len(adds))...)
 	})
 }
+
+func TestTheResendsOfSixtyBusyIORedisConnectionsAreAllRefused(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		// Other doors have told the hosts of theirs.
+		heads := strings.Repeat("2,", 900) + "2"
+		for host := range s.servers {
+			c := s.terminal(host)
+			for i := range 60 {
+				c.sendArrays(fmt.Sprintf(`CLUSTER NOTICES {"notices":[{"connection":%d,"version":1,"risk":3,"heads":[%s],"rest":4,"life_ns":20000000000}]}`, 2*i+1, heads)).bulk()
+			}
+		}
+		var adds []string
+		for i := range 900 {
+			adds = append(adds, fmt.Sprint("INCR k", i))
+		}
+		s.atNewDoor().named("ioredis").send(adds...).expect(slices.Repeat([]string{":1"}, len(adds))...).vanish()
+		s.atNewDoor().named("ioredis").send(adds[800:]...).expect(slices.Repeat([]string{"-UNKNOWN"}, 100)...)
+		if kept := strings.Count(s.terminal(1).sendArrays("CLUSTER NOTICES {}").bulk(), `"risk":3`); kept != 61 {
+			t.Errorf("a host has kept %d notices", kept)
+		}
+	})
+}

@@ -203,6 +203,8 @@ func (p *process) handOver(ctx context.Context, inherited <-chan struct{}) {
 		go p.stopOnceOutdated(ctx)
 		<-inherited
 		_ = p.successor.Close()
+	} else { // A connection that reads no replies cannot move either.
+		defer time.AfterFunc(StopTime, func() { p.stopOnceOutdated(ctx) }).Stop()
 	}
 	_ = p.door.HandOver(ctx, func(conn net.Conn, state []byte) error { return p.passOn(giveClient, state, conn.(socket)) })
 	<-inherited

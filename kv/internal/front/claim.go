@@ -93,11 +93,11 @@ func (q *queue) claimed() []resend.Head {
 	return g.heads()
 }
 
-// awaitRivals claims a head, and waits until the other doors that claim it have reported on their connections. It returns the notices of those that are silent for so long.
-func (f *Front) awaitRivals(head resend.Head, silence time.Duration) []resend.Notice {
+// awaitRivals claims some heads, and waits until the other doors that claim one have reported on their connections. It returns the notices of those that are silent for so long.
+func (f *Front) awaitRivals(silence time.Duration, heads ...resend.Head) []resend.Notice {
 	began := time.Now()
 	f.Backend.ShareNotices(began)
-	rivals := f.Notices.Rivals(head, began)
+	rivals := f.Notices.Rivals(heads, began)
 	// One host may have missed the end of a claim. The others tell of that only once they are asked about its door.
 	for asked := false; ; asked = true {
 		if settled, unsaid := rivals.Settle(silence); settled && (asked || len(unsaid) == 0) {

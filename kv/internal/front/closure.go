@@ -24,6 +24,9 @@ const (
 	linkDoubt, sharedDoubt = 30, 4
 	// prolongFor is how long each use of a closed slot begins that sum again. A client that goes on for longer must be sharing.
 	prolongFor = 10 * time.Second
+	// So many refusals in one tick begin it again for any client, since Node writes a long pipeline with gaps that would add up.
+	// They may come from as many callers. Those fall silent without their replies, so up to maxCallers are then kept back.
+	denseRefusals, maxCallers = 100, 16 << 10
 	// maxClosedSlots is how many slots a connection closes one by one, before it closes all.
 	maxClosedSlots = 1024
 )
@@ -50,6 +53,9 @@ type closures struct {
 	// holdUntil is the latest time until which the connection's last reply is kept back: see withholds.
 	holdUntil time.Time
 	silence   time.Duration // the present pause, as far as it has come since a failure was last told
+	refusals  int           // in this tick
+	// holdAllUntil is as holdUntil, for all replies.
+	holdAllUntil time.Time
 }
 
 // behind returns the reply to the commands behind a failure.
@@ -68,8 +74,12 @@ func (cs *closures) refusal(r *request) []byte {
 	}
 	for _, slot := range [...]int{command.AnySlot, r.Slot} {
 		if c := cs.bySlot[slot]; c != nil && (!c.readable || !r.Reads()) {
-			if c.readable = false; c.untold == 0 && !r.mayShare && time.Since(c.toldAt) < prolongFor {
-				c.paused = 0
+			cs.refusals++
+			dense := r.mayShare && cs.refusals >= denseRefusals
+			if c.readable = false; c.untold == 0 && (dense || !r.mayShare) && time.Since(c.toldAt) < prolongFor {
+				if c.paused = 0; dense {
+					cs.holdAllUntil = r.arrived.Add(2 * closedFor)
+				}
 			}
 			if c.untold == 0 {
 				cs.hold(r, 2*closedFor)
@@ -91,7 +101,10 @@ func (cs *closures) hold(r *request, longest time.Duration) {
 // silent while it lacks its last reply, which is a sign. So only one more of its pipelines fails.
 func (q *queue) withholds(r *request) bool {
 	cs := &q.closures
-	return cs.ticker != nil && r == q.last && !q.ended && cs.silence < closedFor && time.Now().Before(cs.holdUntil)
+	if cs.ticker == nil || q.ended || cs.silence >= closedFor {
+		return false
+	}
+	return r == q.last && time.Now().Before(cs.holdUntil) || q.untaken < maxCallers && !q.full() && time.Now().Before(cs.holdAllUntil)
 }
 
 // closeSlots notes that r has failed.
@@ -175,7 +188,7 @@ func (q *queue) countPause() {
 	defer q.mu.Unlock()
 	cs := &q.closures
 	passed := min(time.Since(cs.lastTick), 8*tick)
-	if !q.resting || q.midRecord {
+	if cs.refusals = 0; !q.resting || q.midRecord {
 		passed = 0
 	}
 	stalled := false // Only input can change anything more.

@@ -239,6 +239,9 @@ func runClient(c *conn, args [][]byte) []byte {
 	if len(args) == 4 && resp.Is(args[2], "LIB-NAME") {
 		c.Library = libraryNamed(args[3])
 	}
+	if len(args) == 3 && bytes.HasPrefix(args[2], []byte("ioredis-cluster(")) { // Up to 5.3 it says no more.
+		c.Library = ioRedis
+	}
 	if len(args) == 4 && resp.Is(args[2], "LIB-VER") {
 		c.Patient = c.Library == goRedis && hasLongTimeout(args[3])
 	}

@@ -30,18 +30,22 @@ type Backend interface {
 	Start(*Flight)
 	// CanBatch reports whether a slot's group is known to take batches. It must not block.
 	CanBatch(slot int) bool
+	// GroupOf returns a number that all slots of one group have.
+	GroupOf(slot int) int
 	// Cluster answers a subcommand of CLUSTER, which is in upper case. It may take a few seconds.
 	Cluster(subcommand string, from Asker) (reply []byte)
 	// ShareNotices returns when an exchange of the front's notices with the other doors, begun after the time given, has ended or been given up.
 	ShareNotices(since time.Time)
+	// SendNotices has the new notices sent at once, though an exchange is under way. It must not block.
+	SendNotices()
 }
 
 // Asker describes the connection that a CLUSTER command came on.
 type Asker struct {
 	Local, Remote net.Addr
 	// Machine is a digest of the client's machine, which is the same at every door.
-	Machine uint64
-	RESP3   bool
+	Machine        uint64
+	RESP3, IORedis bool
 	// MayBeReadyCheck says that ioredis asks, on a connection that has not read, written or asked about the cluster yet.
 	MayBeReadyCheck bool
 }

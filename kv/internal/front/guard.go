@@ -39,6 +39,7 @@ type guard struct {
 	library  library
 	cutShort bool          // the reader has stopped, perhaps within the pipeline
 	arrays   bool          // its commands are not inline
+	oneByOne bool          // its last write was a member of a lost pipeline
 	judging  bool          // the reader is looking a head up
 	claimed  bool          // it is among the claimants
 	lost     []resend.Head // those of its last notice, if that said Lost
@@ -83,8 +84,9 @@ func (q *queue) risk(end ending) resend.Risk {
 		return resend.Lost
 	}
 	late := time.Since(g.latest().Began) >= g.warnAfter()
-	unanswered := q.untaken > 0 || q.stuck || q.abandoned || g.midCommand() || end == truncated
+	unanswered := q.untaken > 0 || g.judging || q.stuck || q.abandoned || g.midCommand() || end == truncated
 	missing := unanswered && end >= broken || (late || g.claims() && end != stillOpen) && (unanswered || q.conn.hasUnsent())
+	missing = missing || end >= broken && time.Since(g.LastReply) > closeTime && q.conn.hasUnsent() // No acknowledgement is delayed so long.
 	// Some libraries end every connection with a reset. go-redis and redis-py do not, so a proxy may have taken their replies and failed.
 	missing = missing || g.claims() && end >= broken && time.Since(g.LastInput) < lastTimeout
 	// The rest of a pipeline that has begun to run may be missing because of a break, which only its client has seen.
@@ -125,8 +127,12 @@ func (q *queue) announce(end ending) bool {
 	g := &q.guard
 	g.ending = max(g.ending, end)
 	risk, heads := q.risk(g.ending), q.resentHeads(g.ending)
+	var rest resend.Head
+	if len(heads) > 0 {
+		rest = q.conn.anyWrite()
+	}
 	if risk != resend.None {
-		heads = append(heads, q.startedHeads()...)
+		heads = append(q.startedHeads(), heads...)
 	} else if len(heads) > 0 {
 		risk = resend.Lost
 	}
@@ -144,8 +150,9 @@ func (q *queue) announce(end ending) bool {
 	g.Notice.Version++
 	g.Notice.Risk, g.Notice.Life, g.Posted = risk, resend.Life, time.Now()
 	n := g.Notice
-	if n.Heads = heads; risk == resend.Lost {
+	if n.Heads, n.Rest = heads, rest; risk == resend.Lost {
 		g.lost = heads
+		q.postMembers()
 	}
 	q.conn.front.Notices.Post(n)
 	return true
@@ -214,6 +221,7 @@ func (q *queue) endGuard(end ending) {
 		g.review.Stop()
 	}
 	if q.mu.Unlock(); posted {
+		q.conn.front.Backend.SendNotices()
 		q.conn.front.Backend.ShareNotices(time.Now())
 	}
 }
@@ -242,28 +250,35 @@ func (q *queue) mayBeRepeat(r *request) bool {
 	if reached > 0 && g.latest().split && c.commands.In.Buffered() >= g.latest().Bytes {
 		reached--
 	}
+	var heads []resend.Head
 	for i := reached; i >= 0 && !g.Pieces[i].Judged; i-- {
-		if i < reached && g.Pieces[i].Bytes < fullPacketBytes { // It has no write, and the large command behind it has a head of its own.
-			continue
+		if i == reached || g.Pieces[i].Bytes >= fullPacketBytes { // Behind a short one comes a large command, which has a head of its own.
+			heads = append(heads, g.Pieces[i].judge(r.Entry))
 		}
-		head, own := g.Pieces[i].judge(r.Entry), g.connection()
-		if q.scheduleReview(); claims {
-			q.claim()
-		}
-		q.gather(!repeat)
-		var unsaid []resend.Notice
-		// A silent door may only be frozen. Those who were writing here already go on, and the others wait for it as long as they can.
-		if silence := g.Timeout / 2; q.wrote {
-			q.whileJudging(func() { c.hearNotices(head, claims, goneAfter) })
-		} else {
-			q.whileJudging(func() { unsaid = c.hearNotices(head, claims, silence) })
-		}
-		if repeat || q.abandoned || len(unsaid) == 0 && !c.front.Notices.Mentions(head) {
-			continue
-		}
+	}
+	if len(heads) == 0 {
+		return repeat
+	}
+	if q.scheduleReview(); claims {
+		q.claim()
+	}
+	q.gather(!repeat)
+	began := time.Now()
+	var unsaid []resend.Notice
+	// A silent door may only be frozen. Those who were writing here already go on, and the others wait for it as long as they can.
+	if silence := g.Timeout / 2; q.wrote {
+		q.whileJudging(func() { c.hearNotices(heads, claims, goneAfter) })
+	} else {
+		q.whileJudging(func() { unsaid = c.hearNotices(heads, claims, silence) })
+	}
+	if !repeat && !q.abandoned && (len(unsaid) > 0 || slices.ContainsFunc(heads, c.front.Notices.Mentions)) {
+		own := g.connection()
 		q.gather(false) // It may use a notice up, so a break must leave another.
-		q.whileJudging(func() { repeat = c.front.Notices.Assume(unsaid) || c.isNoticed(head, own) })
+		q.whileJudging(func() { repeat = c.front.Notices.Assume(unsaid) || c.isNoticed(heads, own) })
 		q.gather(!repeat)
+	}
+	if r.library != goRedis { // Its time began with its pipeline.
+		r.spent = time.Since(began)
 	}
 	return repeat
 }
@@ -277,11 +292,11 @@ func (q *queue) whileJudging(judge func()) {
 	q.guard.judging = false
 }
 
-// hearNotices returns when the board has what the other doors can say of a head. It returns the notices of those that are silent.
-func (c *conn) hearNotices(head resend.Head, claimed bool, silence time.Duration) []resend.Notice {
+// hearNotices returns when the board has what the other doors can say of some heads. It returns the notices of those that are silent.
+func (c *conn) hearNotices(heads []resend.Head, claimed bool, silence time.Duration) []resend.Notice {
 	switch f, trusted := c.front, time.Now().Add(-reviewEvery); {
 	case claimed:
-		return f.awaitRivals(head, silence)
+		return f.awaitRivals(silence, heads...)
 	case c.opened.After(trusted): // It may replace a connection that has just broken.
 		f.Backend.ShareNotices(c.opened)
 	default:
@@ -291,10 +306,14 @@ func (c *conn) hearNotices(head resend.Head, claimed bool, silence time.Duration
 }
 
 // isNoticed reports whether a pipeline must be refused. While the other connection is open, it waits a moment for that to end, or to get its replies.
-func (c *conn) isNoticed(head resend.Head, own uint64) bool {
+func (c *conn) isNoticed(heads []resend.Head, own uint64) bool {
 	for f, began := c.front, time.Now(); ; f.Backend.ShareNotices(time.Now()) {
 		waited := time.Since(began) >= closeTime
-		switch risk := f.Notices.Judge(head, own, waited); {
+		risk := resend.None
+		for _, head := range heads {
+			risk = max(risk, f.Notices.Judge(head, own, waited))
+		}
+		switch {
 		case risk == resend.Lost:
 			f.Backend.ShareNotices(time.Now()) // The notice may be used up.
 			return true

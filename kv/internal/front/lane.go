@@ -207,6 +207,11 @@ func (f *Flight) Land(reply []byte, index uint64, leader afloat.HostID) {
 	q, l := f.queue, f.lane
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if r := f.head; l == nil {
+		if q.groupBytes[r.group] -= r.heldBytes; q.groupBytes[r.group] == 0 {
+			delete(q.groupBytes, r.group)
+		}
+	}
 	if l == nil && f.Reads() {
 		if q.charge(f.head, -f.head.expected); reply[0] != '-' {
 			q.large.note(f.Entry, len(reply))

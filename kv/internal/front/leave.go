@@ -62,7 +62,8 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 	if c.Library == goRedis {
 		patience = wakeEvery
 	}
-	if c.queue.awaitIdle(patience) {
+	// A door of 93481c62 would forget the closed slots, so they get the time to open. But a client may keep failing.
+	if c.queue.awaitIdle(patience, time.Since(d.began) > 2*closedFor) {
 		s := c.session
 		buffered, _ := c.commands.In.Peek(c.commands.In.Buffered())
 		s.Unread = slices.Concat(buffered, s.Unread)

@@ -63,7 +63,7 @@ func (r *request) deadline(now time.Time) time.Time {
 	case r.library == goRedis: // Its timeout is for all of a pipeline's replies. Those of other clients are for each reply.
 		return r.arrived.Add(r.patience)
 	}
-	return now.Add(r.patience)
+	return now.Add(r.patience - r.spent)
 }
 
 // backlog follows a client that is read only as fast as its commands are served. redis-py 8 also sends a pipeline again if it cannot write for 5 s.

@@ -32,6 +32,7 @@ type request struct {
 	library       library
 	arrived       time.Time     // for go-redis, when its pipeline began to arrive
 	patience      time.Duration // how long it may take, unless it is tagged or its library is shared
+	spent         time.Duration // of that, on hearing the other doors
 	mayShare      bool          // its connection may have other callers
 	followed      bool          // more input had come when it was read
 
@@ -50,6 +51,7 @@ type request struct {
 	repeats   int // how many more commands get its reply
 	heldBytes int
 	expected  int // of those, the bytes for a reply that has not come yet
+	group     int // if it is tagged
 	lane      *lane
 	next      *request
 	flight    *Flight // the space for its flight, if it is tagged
@@ -82,12 +84,13 @@ type queue struct {
 	mu         sync.Mutex
 	room, work sync.Cond // for the reader, and for the writer
 
-	first, last  *request   // untagged, and not yet taken by the writer
-	answeredTags []*request // not yet taken by the writer
-	owed         int        // requests whose replies have not been written
-	untaken      int        // of those, the ones that the writer has not taken
-	heldBytes    int        // by all of those
-	replyBytes   int        // by the ones that have their replies
+	first, last  *request    // untagged, and not yet taken by the writer
+	answeredTags []*request  // not yet taken by the writer
+	owed         int         // requests whose replies have not been written
+	untaken      int         // of those, the ones that the writer has not taken
+	heldBytes    int         // by all of those
+	replyBytes   int         // by the ones that have their replies
+	groupBytes   map[int]int // by the tagged ones that each group has not answered
 
 	lanes     lanes
 	closures  closures
@@ -203,7 +206,7 @@ func (q *queue) followPipeline(input []byte) {
 		}
 	}
 	g.noteInput(len(input), c.arrived)
-	g.extendHead(input, c.machine, q.gathers() && !g.GoRedis)
+	g.extendHead(input, c.machine, q.mayBeRedisPy())
 }
 
 // allowTime says how long an untagged request may take, and from when.
@@ -255,6 +258,11 @@ func (q *queue) add(r *request) {
 		} else if r.reply = q.closures.refusal(r); r.reply != nil {
 			r.keyed = false
 		}
+		if bytes.Equal(r.reply, replyRepeated) && !r.alone {
+			q.useUpMember(r)
+		} else if r.reply == nil && q.isLostMember(r) {
+			r.Slot, r.reply = command.AnySlot, replyRepeated
+		}
 	}
 	if q.enter(r); r.reply != nil {
 		// It is not named, but may run if it comes again.
@@ -262,15 +270,26 @@ func (q *queue) add(r *request) {
 		q.settle(r, r.reply)
 		return
 	}
-	if q.recent.judged && !r.Reads() && r.ID.Seq == 0 {
+	switch {
+	case r.Reads(), r.ID.Seq != 0:
+	case q.recent.judged:
 		q.noteWrite(q.conn.headOf(r))
+	case q.mayBeRedisPy():
+		q.noteMember(r)
 	}
 	q.lanes.join(r)
 }
 
 func (q *queue) hasRoomFor(r *request) bool {
 	// If the reader waited for room for a tagged command, one stuck group would stop all the others.
-	return q.awaitBytes(0, requestBytes+len(r.Entry)) && (!r.tagged || q.heldBytes < q.limits.connectionBytes()/2)
+	return q.awaitBytes(0, requestBytes+len(r.Entry)) && (!r.tagged || q.hasRoomForTagged(r))
+}
+
+// hasRoomForTagged keeps half of the connection's memory for the groups that hold little of it, since a group without a quorum holds all that it gets.
+func (q *queue) hasRoomForTagged(r *request) bool {
+	r.group = q.conn.front.Backend.GroupOf(r.Slot)
+	limit := q.limits.connectionBytes()
+	return q.heldBytes < limit/2 || 4*q.groupBytes[r.group] < limit-q.heldBytes-2*resp.MaxCommandBytes
 }
 
 // addTagged returns the flight that the caller must start, if there is one.
@@ -283,6 +302,10 @@ func (q *queue) addTagged(r *request) *Flight {
 		r.expected = q.large.expect(r.Entry)
 		q.charge(r, r.expected)
 	}
+	if q.groupBytes == nil {
+		q.groupBytes = map[int]int{}
+	}
+	q.groupBytes[r.group] += r.heldBytes
 	*r.flight = q.flightOf(nil, r, r.arrived)
 	return r.flight
 }
@@ -325,7 +348,7 @@ func (q *queue) ask(r *request, subcommand string) {
 	}
 	q.asking, r.aboutCluster = true, true
 	c := q.conn
-	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis() && !q.used}
+	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis(), c.mayBeIORedis() && !q.used}
 	q.enter(r)
 	go func() {
 		reply := c.front.Backend.Cluster(subcommand, from)
@@ -381,8 +404,8 @@ func (q *queue) abandon() {
 	q.startLater()
 }
 
-// awaitIdle reports whether the connection came to be owed no reply, and to have no slot that time alone would open, within the time given.
-func (q *queue) awaitIdle(patience time.Duration) bool {
+// awaitIdle reports whether the connection came to be owed no reply within the time given. Unless closedSlotsToo is set, it must have no slot that time alone would open.
+func (q *queue) awaitIdle(patience time.Duration, closedSlotsToo bool) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	late := patience <= 0
@@ -395,5 +418,5 @@ func (q *queue) awaitIdle(patience time.Duration) bool {
 	for q.owed > 0 && !late {
 		q.awaitRoom()
 	}
-	return q.owed == 0 && (len(q.closures.bySlot) == 0 || q.closures.ticker == nil)
+	return q.owed == 0 && (closedSlotsToo || len(q.closures.bySlot) == 0 || q.closures.ticker == nil)
 }

@@ -14,8 +14,8 @@ import (
 // When its connection breaks, ioredis opens another, and sends again from the first command whose reply it has not read. A door cannot
 // know which that is. So the notice names each of the connection's recent writes, and a new connection is refused from the first of them on.
 
-// A notice names a connection's latest maxRecent writes at least, and twice as many at most; or on a crowded board, fewRecent.
-const maxRecent, fewRecent = 1024, 32
+// A notice names a connection's latest maxRecent writes at least, and twice as many at most. A crowded board keeps fewer.
+const maxRecent = 1024
 
 // recentWrites are the writes without a request id that a connection of ioredis has sent.
 type recentWrites struct {
@@ -117,7 +117,7 @@ func (q *queue) mayBeResent(r *request) bool {
 	c, w := q.conn, &q.recent
 	if q.claim(); !w.judged {
 		w.judged = true
-		q.whileJudging(func() { c.front.awaitRivals(c.anyIORedis(), goneAfter) })
+		q.whileJudging(func() { c.front.awaitRivals(goneAfter, c.anyIORedis()) })
 		w.expected, w.expectedUntil = c.front.Notices.LostWith(c.anyIORedis())
 		w.expectedLater, _ = c.front.Notices.LostWith(c.anyOrder())
 		if w.overtaken = w.overtaken || c.mayBeClusterClient(); slices.Contains(w.expected, c.anyWrite()) {
@@ -146,6 +146,9 @@ func (q *queue) mayBeResent(r *request) bool {
 // forgetOldWrites drops those whose replies the client must have read by now.
 func (q *queue) forgetOldWrites() {
 	w, since := &q.recent, time.Now().Add(-longPatience)
+	if len(w.came) > 0 && q.conn.hasUnsent() { // The link may have been cut since its last input.
+		since = q.lastInput.Add(-longPatience)
+	}
 	if q.first != nil && q.first.arrived.Before(since) {
 		return
 	}
@@ -162,11 +165,7 @@ func (q *queue) resentHeads(end ending) []resend.Head {
 	if len(w.came) == 0 || end == stillOpen || end == halfClosed && q.untaken == 0 && !q.stuck && !c.hasUnsent() {
 		return nil
 	}
-	most := 2 * maxRecent
-	if c.front.Notices.IsCrowded() {
-		most = fewRecent
-	}
-	heads := q.latestWrites(most)
+	heads := q.latestWrites(2 * maxRecent)
 	if len(heads) == 0 {
 		return nil
 	}

@@ -18,6 +18,8 @@ const (
 	Life = 20 * time.Second
 	// maxWeight bounds a board, so that all of it fits in one argument of a command.
 	maxWeight = 32 << 10
+	// A notice that is shortened keeps one head for every crowdedShare of the room that is left, and leastHeads more.
+	crowdedShare, leastHeads = 512, 4
 )
 
 // Risk says what is known of the replies to a pipeline. The numbers pass between builds.
@@ -44,9 +46,11 @@ type Notice struct {
 	Risk       Risk          `json:"risk"`
 	Heads      []Head        `json:"heads,omitempty"`
 	Life       time.Duration `json:"life_ns"`
+	// Rest, unless 0, lets a crowded board keep only the last heads, and stands for the others.
+	Rest Head `json:"rest,omitempty"`
 }
 
-func (n *Notice) weight() int { return 5 + len(n.Heads) }
+func (n *Notice) weight() int { return 6 + len(n.Heads) }
 
 type entry struct {
 	Notice
@@ -89,6 +93,9 @@ func (b *Board) post(n Notice) {
 	old, room := b.byConnection[n.Connection], maxWeight-b.weight
 	if old != nil {
 		room += old.weight()
+	}
+	if keep := leastHeads + room/crowdedShare; n.Rest != 0 && room-n.weight() < maxWeight/2 && len(n.Heads) > keep+1 {
+		n.Heads = append([]Head{n.Rest}, n.Heads[len(n.Heads)-keep:]...)
 	}
 	if n.weight() > room || old != nil && old.Version >= n.Version {
 		return
@@ -181,8 +188,8 @@ func (b *Board) Judge(h Head, connection uint64, waited bool) Risk {
 		switch {
 		case e.Connection == connection || e.dismissed || !slices.Contains(e.Heads, h) || time.Now().After(e.until):
 		case e.Risk == Lost && h%2 == 1:
-			rest := slices.DeleteFunc(slices.Clone(e.Heads), func(other Head) bool { return other == h })
-			b.post(Notice{e.Connection, e.Version + 1, Lost, rest, time.Until(e.until)})
+			at := slices.Index(e.Heads, h)
+			b.post(Notice{Connection: e.Connection, Version: e.Version + 1, Risk: Lost, Heads: slices.Concat(e.Heads[:at], e.Heads[at+1:]), Life: time.Until(e.until)})
 			return Lost
 		case e.Risk == Possible && waited:
 			e.dismissed = true
@@ -207,6 +214,8 @@ type News struct {
 	// Claims has the door's own, and in the answer those of the doors that claim one of its heads, or that it has named as Rivals.
 	Claims []Claim  `json:"claims,omitempty"`
 	Rivals []uint64 `json:"rivals,omitempty"`
+	// Deaf says that the door wants no news in return.
+	Deaf bool `json:"deaf,omitempty"`
 }
 
 // ParseNews refuses more than a board holds before it decodes any, since that would take many times the text's memory.
@@ -214,6 +223,13 @@ func ParseNews(text []byte) (news News, ok bool) {
 	const ownCommas = 2
 	ok = bytes.Count(text, []byte(",")) <= maxWeight+maxClaimWeight+ownCommas && json.Unmarshal(text, &news) == nil
 	return news, ok
+}
+
+// Position returns how far the board goes.
+func (b *Board) Position() Position {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return Position{b.id, b.changes}
 }
 
 // Since returns what has changed since a position, or everything if that is another board's.
@@ -244,7 +260,9 @@ func (b *Board) Hear(news News) {
 
 // Answer hears a door's news, and returns the host's.
 func (b *Board) Answer(news News) News {
-	b.Hear(news)
+	if b.Hear(news); news.Deaf {
+		return News{}
+	}
 	claims := b.claimsFor(news) // first, for the reason that Hear takes them last
 	answer := b.Since(news.Position)
 	answer.Claims = claims

@@ -89,21 +89,21 @@ func (b *Board) claimsFor(news News) (claims []Claim) {
 	return claims
 }
 
-// Rivalry follows the other doors that claimed a head when a pipeline came.
+// Rivalry follows the other doors that claimed one of a pipeline's heads when it came.
 type Rivalry struct {
 	board  *Board
-	head   Head
+	heads  []Head
 	since  time.Time
 	rounds map[uint64]uint64 // by door, the round that it had reached
 }
 
-// Rivals returns the claims to a head that the hosts have confirmed since a time.
-func (b *Board) Rivals(h Head, since time.Time) Rivalry {
+// Rivals returns the claims to some heads that the hosts have confirmed since a time.
+func (b *Board) Rivals(heads []Head, since time.Time) Rivalry {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := Rivalry{b, h, since, map[uint64]uint64{}}
+	r := Rivalry{b, heads, since, map[uint64]uint64{}}
 	for door, c := range b.claims {
-		if c.has(h) && !c.heard.Before(since) {
+		if slices.ContainsFunc(heads, c.has) && !c.heard.Before(since) {
 			r.rounds[door] = c.Round
 		}
 	}
@@ -117,13 +117,14 @@ func (r Rivalry) Settle(silence time.Duration) (settled bool, unsaid []Notice) {
 	defer r.board.mu.Unlock()
 	for door, round := range r.rounds {
 		switch c := r.board.claims[door]; {
-		case c == nil || !c.has(r.head) || c.Round >= round+2:
+		case c == nil || !slices.ContainsFunc(r.heads, c.has) || c.Round >= round+2:
 			delete(r.rounds, door)
 		case time.Since(c.made) < silence:
 			return false, nil
 		case c.seconded.Before(r.since): // It may be the one host that was frozen, and not the door.
 		default: // All doors name it alike, so that it is used up once.
-			unsaid = append(unsaid, Notice{(door ^ uint64(r.head) + 2*c.Round) | 1, 1, Lost, []Head{r.head}, Life - time.Since(c.made)})
+			head := r.heads[slices.IndexFunc(r.heads, c.has)]
+			unsaid = append(unsaid, Notice{Connection: (door ^ uint64(head) + 2*c.Round) | 1, Version: 1, Risk: Lost, Heads: []Head{head}, Life: Life - time.Since(c.made)})
 		}
 	}
 	return true, unsaid

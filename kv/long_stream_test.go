@@ -1,0 +1,58 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// Node writes more slowly than a door refuses, so its pipeline is mostly gaps.
+func TestNothingRunsOfALongPipelineOfNodeBehindAFailure(t *testing.T) {
+	t.Parallel()
+	for library, refusal := range map[string]string{"node-redis": behindFailure, "ioredis": "-UNKNOWN"} {
+		t.Run(library, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				const pieces, each = 600, 40
+				s.automatic.Store(true)
+				s.terminal(1).named(library).send("INCR b").expect(":1").vanish()
+				c := s.terminal(1).named(library).send("EXPIRE b 1").sendSlowly(slices.Repeat([]string{strings.Repeat("INCR b\r\n", each)}, pieces))
+				c.expect("-ERR unknown").expect(slices.Repeat([]string{refusal}, pieces*each)...)
+			})
+		})
+	}
+}
+
+func TestManyCallersThatEachWaitForTheirReplyDoNotKeepASlotClosed(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		const callers = 600
+		s.automatic.Store(true)
+		c := s.terminal(1).named("ioredis").send("EXPIRE b 1").expect("-ERR unknown")
+		_ = c.SetDeadline(time.Now().Add(5 * time.Second))
+		for line := ""; !strings.HasPrefix(line, ":"); {
+			line, _ = c.send(slices.Repeat([]string{"INCR b"}, callers)...).expect(slices.Repeat([]string{""}, callers-1)...).in.ReadString('\n')
+			if line == "" {
+				t.Fatal("the slot is still closed")
+			}
+		}
+	})
+}
+
+// The cluster client of redis-py 4 does that.
+func TestAPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) { checkResendOneByOne(t, 1000) }
+
+func checkResendOneByOne(t *testing.T, writes int) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := []string{"INCR a", "INCR a", "SET b " + strings.Repeat("x", 600)}
+		for i := range writes {
+			adds = append(adds, fmt.Sprint("INCR k", i))
+		}
+		s.breakUnanswered(s.atNewDoor().sendArrays(adds...).sendSlowly([]string{"*2"}))
+		again := s.atNewDoor()
+		for _, add := range adds {
+			again.sendArrays(add).expect("-UNKNOWN")
+		}
+		again.sendArrays("INCR a").expect(":1")
+	})
+}
