@@ -24,7 +24,7 @@ func TestAResendOfRedisPyIsKnownHoweverEitherAttemptIsRead(t *testing.T) {
 						first := s.terminal(1).named("redis-py").sendSlowly([]string{all[:firstCut], all[firstCut:]})
 						s.breakUnanswered(first)
 						s.terminal(1).named("redis-py").sendSlowly([]string{all[:secondCut], all[secondCut:]}).expect(replies...).expect("-UNKNOWN", "-UNKNOWN")
-						s.terminal(1).named("redis-py").sendArrays("INCR a").expect(":1")
+						s.terminal(1).named("redis-py").sendArrays("INCR a", large+"y").expect(":1", "+OK")
 					})
 				})
 			}

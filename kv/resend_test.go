@@ -272,3 +272,17 @@ func TestPipelinesThatFillALinkMayBeRunAgainByTheNextJob(t *testing.T) {
 		}
 	})
 }
+
+// Each look costs a system call for every connection that is writing.
+func TestWritesThatCameTogetherShareOneLookAtAServersConnections(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		came := time.Now()
+		for range 100 {
+			time.Sleep(time.Microsecond)
+			serverBackend{s.servers[1]}.ShareNotices(came)
+		}
+		if next, _ := s.servers[1].front.Claim(); next.Round != 2 {
+			t.Errorf("it has looked %d times", next.Round-1)
+		}
+	})
+}

@@ -19,3 +19,9 @@
 | the rig's `behind-doors*` and `calm` | Their exceptions are gone. | Stricter. |
 | the rig's `stock-pipelines` | Any error breaks promise 114. | Stricter. It reports 114 as broken. |
 | `TestNothingRunsOfAPipelineThatItsClientCouldNotSendWhole`, `TestAPipelineThatOutlastsAStopIsNotRunAgain`, `TestValuesThatHoldUpAStopGiveWay` | They stand for tests of f88932a2 that had been deleted. **They ask less:** in the first, pieces end within commands; the second demands that the resend is refused, and not that the head had no effect; in the third the client reads slowly, where it read nothing. | The case of a packet that ends with a command is back as an expected failure. |
+
+## With service-110 and later
+
+| test | change | why |
+|---|---|---|
+| `TestAResendOfRedisPyIsKnownHoweverEitherAttemptIsRead`, which is new | Its last step sends the small write ahead of another large value, and at first sent it alone. | Since service-119 each write of a lost pipeline may be refused once if it comes alone. |

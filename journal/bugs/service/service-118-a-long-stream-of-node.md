@@ -1,0 +1,16 @@
+# service-118: the end of a long pipeline of Node ran behind a failure, or twice
+
+**Found by** an independent test of stock clients, on real processes.
+
+**How it showed.** Of 500,000 `INCR`s behind a failed command of their slot, some 200,000 ran. Of a resend of 700,000, some 40,000 counted twice.
+
+**The cause.** Node writes more slowly than a door refuses. The gaps added up to the second that opens a slot of a shared connection.
+
+**The fix** (`kv/internal/front/closure.go`). A hundred refusals in 25 ms begin that sum again. Callers that each wait for a reply can be refused as fast, and would keep the slot closed. So the replies are then kept back, which silences those and not a pipeline.
+To begin again at every refusal was not built: one caller in a loop would keep all the others out for 10 s.
+
+**The tests.** The first two in `kv/long_stream_test.go`.
+
+**The cost.** All callers of such a connection wait for up to two seconds. One that sends over 4,000 commands a second to a closed slot without waiting is refused for 10 s.
+
+**What is left.** A pipeline that takes longer than that, or is thinner, still opens its slot. That is the expected failure of [service-113](service-113-successors-of-ioredis.md).
