@@ -92,11 +92,7 @@ func TestACutLinkIsAProblemAndTheHostThatBridgesItIsNotSafeToStop(t *testing.T) 
 func TestSafeToStopCountsTheApplicationsOwnGroups(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		f := newFleet(t, 6, 1, 3)
-		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
-		f.up("v1")
-		_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", 4, 5, 6)
-		f.must(err)
+		f := withUnlistedOn456(t, 6)
 		f.must(retry(f.ctx, forever, func() error { return f.SafeToStop(f.ctx, 5) }))
 		f.stop(6)
 		f.mustFail(f.SafeToStop(f.ctx, 5), nil, "group 5000")

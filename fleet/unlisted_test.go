@@ -62,11 +62,7 @@ func TestNoHostIsRetiredWhileAGroupCountsOnIt(t *testing.T) {
 func TestNoHostIsRetiredThatAnUnlistedGroupWithoutALeaderMayNeed(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		f := newFleet(t, 6, 1, 3)
-		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
-		f.up("v1")
-		_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", 4, 5, 6)
-		f.must(err)
+		f := withUnlistedOn456(t, 6)
 		f.stop(5, 6)
 		hasty := f.newClient(ClientOptions{Patience: 3 * time.Second})
 		f.mustFail(hasty.RemoveHost(f.ctx, 5, nil), nil, "group 5000")
@@ -140,20 +136,26 @@ func TestTheApplicationsOwnRecoveryOfAnUnlistedGroupCanBeFinished(t *testing.T) 
 func TestNoHostIsRetiredWhileAllHostsOfItsUnlistedGroupAreSilent(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		f := newFleet(t, 7, 1, 3)
-		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
-		f.up("v1")
-		_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", 4, 5, 6)
-		f.must(err)
+		f := withUnlistedOn456(t, 7)
 		f.awaitStatus("the hosts have announced the group", func(Status) bool { return len(f.agent(1).Directory().Announced) == 3 })
 		f.stop(4, 5, 6, 7)
 		hasty := f.newClient(ClientOptions{Patience: 3 * time.Second})
 		f.mustFail(hasty.RemoveHost(f.ctx, 5, nil), nil, "with hosts 4, 6")
-		_, err = f.repairAsPlanned(5, 6)
+		_, err := f.repairAsPlanned(5, 6)
 		f.mustFail(err, nil, "with host 4")
 		f.must(f.RemoveHost(f.ctx, 7, nil))
 		f.expectRetired("7")
 		f.must(f.repair(4, 5, 6))
 		f.expectRetired("7,4,5,6")
 	})
+}
+
+// withUnlistedOn456 starts a fleet whose hosts 4 to 6 hold only a group that the directory does not list.
+func withUnlistedOn456(t *testing.T, hosts int) *testFleet {
+	f := newFleet(t, hosts, 1, 3)
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+	f.up("v1")
+	_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", 4, 5, 6)
+	f.must(err)
+	return f
 }

@@ -14,7 +14,7 @@ import (
 // A minority of the hosts moves at random between old, empty and copied disks, and the originals keep their marks.
 // Meanwhile the others reboot and are vouched for, links fail, disks stall, logs are compacted and the voters change.
 func TestAnyMinorityOfOldEmptyOrCopiedDisksLosesNoWrite(t *testing.T) {
-	seeds := uint64(5)
+	seeds := uint64(30)
 	if os.Getenv("AFLOAT_LONG") != "" {
 		seeds = 2000
 	}

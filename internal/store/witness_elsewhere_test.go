@@ -112,9 +112,7 @@ func TestAWitnessDoesNotVouchForAMirrorThatLacksWhatItsAuthorityIsKnownToHaveRea
 	}
 }
 
-// A start never attaches a mirror on a volume of its own, so it lowers the standings in the authority alone.
-func TestAStartThatDiesDoesNotMakeTheFormerAuthorityOnAnotherVolumeLookNewer(t *testing.T) {
-	r := newRig(t, 1)
+func (r *rig) openWithWayBackOnSecond() {
 	r.open()
 	r.write(r.create(1, 5, 10))
 	r.migrate("twin")
@@ -123,6 +121,12 @@ func TestAStartThatDiesDoesNotMakeTheFormerAuthorityOnAnotherVolumeLookNewer(t *
 	r.idle()
 	r.migrate("twin")
 	r.idle()
+}
+
+// A start never attaches a mirror on a volume of its own, so it lowers the standings in the authority alone.
+func TestAStartThatDiesDoesNotMakeTheFormerAuthorityOnAnotherVolumeLookNewer(t *testing.T) {
+	r := newRig(t, 1)
+	r.openWithWayBackOnSecond()
 	w := wreckAt(r, 1, 0)
 	for range 4 {
 		r.write(r.extend(1, 1, 10))

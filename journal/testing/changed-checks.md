@@ -492,7 +492,7 @@ A second reader, who wrote none of these, found:
 | The set-up of [fleet-1's](../bugs/fleet/fleet-1-retired-a-voter.md) tests fails, where it skipped, if the replacement was not cut off. | Yes. A skip would hide that the tests no longer reach their fault. | Stricter, and the cut does not depend on timing. **Second reader:** agreed. |
 | The torture's operator vouches for the sound disks if an aftershock reboots hosts while a wiped one is still stale, and status asks for it. | Yes. It demanded that four unproven voters of five elect a leader. | The same faults and draws. Nobody is vouched for in any other case, and the lost disk never. A second reader agrees: it acts only after reboots beside a stale disk, and when status asks. It vouches for every sound host, so it does not check which ones status names. `e2e` does. |
 | The simulator's operator gives the last vouching two election timeouts after no vote has waited for a dial. | Yes: see [the trace](../design/vouching-before-a-dial.md). | Still at most two vouchings, and the same 40 s. A second reader replayed the seed, and agrees that the engine was right. But the wait had no end while a wiped host refused dials, so it is now only for dials that began during the faults, which is stricter. A third reader checked that change (e0a0b93) by reading: it only shortens the wait, which now ends two seconds after the faults at the latest, and no draw or limit has changed. |
-| `TestAnyMinorityOfOldEmptyOrCopiedDisksLosesNoWrite` takes 5 seeds, and not 30, unless tests are long (d5dd784). | No: this is for time. | Checked by someone else: **weaker in `make test`**, and the same 2,000 seeds when tests are long. It hides no failure, since all 30 pass. Of five planted bugs, 30 seeds caught two and 5 seeds one. Each has checks of its own. Left. |
+| `TestAnyMinorityOfOldEmptyOrCopiedDisksLosesNoWrite` takes 5 seeds, and not 30, unless tests are long (d5dd784). | No: this is for time. | Checked by someone else: **weaker in `make test`**, and the same 2,000 seeds when tests are long. It hides no failure, since all 30 pass. Of five planted bugs, 30 seeds caught two and 5 seeds one. Each has checks of its own. It now takes 30 again. |
 | `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` and `TestLeadershipDoesNotGoRoundWhileAllReplayAfterABlackout` expect the term to which the first election [leaps](../bugs/library/library-4-same-terms-again.md), and not term 2. | They were right until then. | Yes: the exact term, so still one election, and then one handover. A second reader agrees: the terms are still exact. |
 
 ## A second authority

@@ -3,7 +3,6 @@ package scenario
 import (
 	"encoding/binary"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,12 +16,9 @@ func TestOldDisksFromBeforeAGroupGrewLoseNoSavedWrite(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 5, 3, oldBuild)
-		snapshots := t.TempDir()
-		snapshotOf := func(dir string) string { return filepath.Join(snapshots, filepath.Base(dir)) }
+		snapshots := map[afloat.HostID]string{}
 		for _, id := range ids(1, 2) {
-			c.Stop(id)
-			check(t, os.CopyFS(snapshotOf(c.Dir(id)), os.DirFS(c.Dir(id))))
-			check(t, c.Start(id, oldBuild))
+			snapshots[id] = copyDisk(t, c, id, oldBuild)
 			c.WaitHealthy(1, 1, 2, 3)
 		}
 		check(t, change(c, afloat.Change{Add: ids(4, 5)}))
@@ -38,7 +34,7 @@ func TestOldDisksFromBeforeAGroupGrewLoseNoSavedWrite(t *testing.T) {
 			c.Kill(id)
 			c.Wipe(id)
 			c.Reboot(id)
-			check(t, os.CopyFS(c.Dir(id), os.DirFS(snapshotOf(c.Dir(id)))))
+			check(t, os.CopyFS(c.Dir(id), os.DirFS(snapshots[id])))
 		}
 		for _, id := range ids(1, 2, 3) {
 			check(t, c.Start(id, oldBuild))

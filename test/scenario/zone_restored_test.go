@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -17,12 +17,9 @@ func TestAZoneThatIsPutBackToOldDisksLosesNoSavedWrite(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 5, 5, oldBuild)
-		snapshots := t.TempDir()
-		snapshotOf := func(dir string) string { return filepath.Join(snapshots, filepath.Base(dir)) }
+		snapshots := map[afloat.HostID]string{}
 		for _, id := range ids(1, 2) {
-			c.Stop(id)
-			check(t, os.CopyFS(snapshotOf(c.Dir(id)), os.DirFS(c.Dir(id))))
-			check(t, c.Start(id, oldBuild))
+			snapshots[id] = copyDisk(t, c, id, oldBuild)
 			c.WaitHealthy(1, c.IDs()...)
 		}
 		c.Stop(4)
@@ -34,7 +31,7 @@ func TestAZoneThatIsPutBackToOldDisksLosesNoSavedWrite(t *testing.T) {
 		for _, id := range ids(1, 2) {
 			c.Wipe(id)
 			c.Reboot(id)
-			check(t, os.CopyFS(c.Dir(id), os.DirFS(snapshotOf(c.Dir(id)))))
+			check(t, os.CopyFS(c.Dir(id), os.DirFS(snapshots[id])))
 		}
 		for _, id := range ids(1, 2, 4, 5) {
 			check(t, c.Start(id, oldBuild))
