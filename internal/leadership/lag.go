@@ -46,10 +46,15 @@ func (v *View) furthestVoters() (r reach) {
 
 // lags reports whether the leader has not synced and applied what a follower had half a timeout ago.
 // Replicas that are all slow take turns at being ahead. So the leader gets three times as long
-// while no voter keeps up, or while its disk is slow and so is that of every other voter.
+// while no voter keeps up, or while its disk is slow and so is that of every other voter. Among such disks it also gets twice
+// its longest recent stall: this one will probably end too, and a successor would meet a stall of its own.
 func (p *Policy) lags(v *View) bool {
 	pace, patience := &v.Group.pace, ticks.Patience
-	if p.clock.Now < pace.allSlowUntil || v.HostFitness == Stalled && !v.hasQuickVoter() {
+	slowDisks := v.HostFitness == Stalled && !v.hasQuickVoter()
+	if slowDisks && p.clock.Now-pace.targetAt < 2*p.longestStall() {
+		return false
+	}
+	if p.clock.Now < pace.allSlowUntil || slowDisks {
 		patience = ticks.Timeout + ticks.Patience
 	}
 	return !v.ownReach().covers(pace.target) && p.clock.Elapsed(patience, pace.targetAt)

@@ -38,6 +38,7 @@ type Policy struct {
 	paths   map[backend.HostID]*path
 	traffic traffic
 	blame   blame
+	stalls  stalls
 }
 
 // New returns the policy of a shard on host self.

@@ -281,3 +281,20 @@ func TestAVerdictAllocatesNothing(t *testing.T) {
 		t.Errorf("a verdict allocates %v times", n)
 	}
 }
+
+func TestOnlyRepeatedStallsCountAgainstADiskForLong(t *testing.T) {
+	s := newScene()
+	for _, c := range []struct{ calm, stall, want time.Duration }{
+		{0, 10 * timeout, 5 * timeout}, {timeout, timeout / 2, 10 * timeout}, {timeout, 10 * timeout, 30 * timeout}, {30 * timeout, timeout, 5 * timeout},
+	} {
+		s.clock.Now += c.calm
+		s.NoteSlowSync(c.stall)
+		ended := s.clock.Now
+		for s.DiskIsSlow() {
+			s.clock.Now += beat
+		}
+		if got := s.clock.Now - ended; got != c.want {
+			t.Errorf("after %v of calm, a stall of %v counts for %v, want %v", c.calm, c.stall, got, c.want)
+		}
+	}
+}

@@ -50,3 +50,20 @@ func TestAnEmptyHostWithSlowDialsJoinsItsCaller(t *testing.T) {
 	b.SetPeer(1, a.addr)
 	a.reach(t, b, raft.MsgVote)
 }
+
+func TestANewAddressEndsTheDialOfTheOld(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t, func(o *Options, l *limits) {
+		l.dialTimeout, l.patientDialTimeout = time.Hour, time.Hour
+		o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "old" {
+				<-ctx.Done()
+			}
+			return dialTCP(ctx, addr)
+		}
+	}, plain)
+	a.SetPeer(2, "old")
+	a.sendOne(b, raft.MsgVote)
+	a.SetPeer(2, b.addr)
+	a.reach(t, b, raft.MsgVote)
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,9 @@ type peer struct {
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
 	trial         trial
+	// dials, unless nil, is the context of the dials that were begun since an address last changed.
+	dials    context.Context
+	endDials context.CancelFunc
 }
 
 func newPeer(t *Transport, host backend.HostID) *peer {
@@ -129,7 +133,7 @@ func (p *peer) setAddress(addr string) {
 	defer p.mu.Unlock()
 	if p.address != addr {
 		p.address = addr
-		p.forgetFailures()
+		p.noteNewAddress()
 	}
 }
 

@@ -22,3 +22,6 @@ The Go client already allowed 10 s, and net/http keeps a dial whose request has 
 **The cost.** One more socket for each lane to a peer that does not answer.
 
 **What is left.** Each new connection still waits for the resolver. A sole voter asks its peers about its disk for 2 s only, so behind such a resolver it serves without their answers, as if they were down.
+
+**Beside it.** An independent test of the operator's tools saw a host that had moved wait over 2 s for its peers' dials of its old address. `SetPeer` with another address now ends those (`TestANewAddressEndsTheDialOfTheOld`).
+A second-hand address does not: groups can suggest different ones in turn, and a slow dial would never end.
