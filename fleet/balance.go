@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -15,8 +16,18 @@ const (
 	returnsPerRound = 16
 	// steadyRounds is for how many rounds a host must have been fit. It keeps
 	// leadership from a host in the moment between its restart and its copy.
-	steadyRounds = 4
+	// That doubles each time that it fails within longestSteadyRounds of getting a group back, since each of its crashes would cost an election.
+	steadyRounds, longestSteadyRounds = 4, 120
 )
+
+// homecoming is what a host remembers of returning one group to its preferred leader.
+type homecoming struct {
+	// steady counts the rounds in a row in which this host has led and that one was fit. wait is how many it takes.
+	steady, wait int
+	// round, unless 0, is that of the last return, and this host has not led since. failovers is how many it had begun by then.
+	round     int
+	failovers uint64
+}
 
 // returnLeaders hands each group that this host leads to its preferred leader, when that is fit.
 func (a *Agent) returnLeaders() {
@@ -24,31 +35,55 @@ func (a *Agent) returnLeaders() {
 	var (
 		dir    *Directory
 		held   []Placement
-		steady map[afloat.GroupID]int
+		groups map[afloat.GroupID]homecoming
 	)
-	for sleep(a.ctx, timeout/4) == nil {
+	for round := 1; sleep(a.ctx, timeout/4) == nil; round++ {
 		if newest := a.edition.Load().dir; newest != dir {
 			dir, held = newest, newest.HeldBy(a.self.ID)
 		}
-		last, returned := steady, 0
-		steady = map[afloat.GroupID]int{}
+		last, returned, failovers := groups, 0, sync.OnceValue(a.failovers)
+		groups = map[afloat.GroupID]homecoming{}
 		for _, p := range held {
-			g := a.host.Group(p.Group)
-			if p.Hosts[0] == a.self.ID || g.Leader() != a.self.ID || !a.fitToLead(g, p.Hosts[0]) {
+			g, h := a.host.Group(p.Group), last[p.Group]
+			if p.Hosts[0] == a.self.ID || g.Leader() != a.self.ID {
+				if h.round != 0 && round-h.round < longestSteadyRounds {
+					groups[p.Group] = h
+				}
 				continue
 			}
-			if steady[p.Group] = last[p.Group] + 1; steady[p.Group] < steadyRounds || returned == returnsPerRound {
-				continue
+			if h.round != 0 && failovers() > h.failovers {
+				h.wait = min(2*h.wait, longestSteadyRounds)
 			}
-			ctx, cancel := context.WithTimeout(a.ctx, timeout)
-			if err := g.Transfer(ctx, p.Hosts[0]); err != nil {
-				a.log.Debug("leadership could not be returned", "group", p.Group, "to", p.Hosts[0], "err", err)
+			h.round, h.wait = 0, cmp.Or(h.wait, steadyRounds)
+			if h.steady++; !a.fitToLead(g, p.Hosts[0]) {
+				h.steady = 0
+			} else if h.steady >= h.wait && returned < returnsPerRound {
+				h = homecoming{wait: h.wait, round: round, failovers: failovers()}
+				a.returnLeader(p, timeout)
+				returned++
 			}
-			cancel()
-			delete(steady, p.Group)
-			returned++
+			groups[p.Group] = h
 		}
 	}
+}
+
+func (a *Agent) returnLeader(p Placement, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(a.ctx, limit)
+	defer cancel()
+	if err := a.host.Group(p.Group).Transfer(ctx, p.Hosts[0]); err != nil {
+		a.log.Debug("leadership could not be returned", "group", p.Group, "to", p.Hosts[0], "err", err)
+	}
+}
+
+// failovers counts this host's elections that no leader has asked for.
+func (a *Agent) failovers() (n uint64) {
+	st, _ := a.host.Status(a.ctx) // it fails only if the host is stopping
+	for cause, count := range st.Replicas.Elections {
+		if cause != "handover" {
+			n += count
+		}
+	}
+	return n
 }
 
 // yieldWithoutDirectory drains a host that has come to lead a group before it has any directory, until it gets one.

@@ -40,13 +40,13 @@ func (b *ballot) announce() (candidate backend.HostID, boot uint64) {
 type deference struct {
 	// backed is the last candidate that this replica stood back or voted for.
 	backed backend.HostID
-	// rival, unless 0, is a candidate with a newer log or a better rank, to which this replica has granted a pre-vote.
+	// rival, unless 0, is a candidate with a newer log or a better rank, whose pre-vote has come since this replica last heard a leader that it trusts.
 	rival backend.HostID
 	// yieldedIn and deferredIn are the coming terms for which it has stood back in those two ways, since it last knew a leader.
 	yieldedIn, deferredIn uint64
 }
 
-func (d *deference) enterTerm()                         { d.rival = 0 }
+func (d *deference) forgetRival()                       { d.rival = 0 }
 func (d *deference) leaderFound()                       { *d = deference{backed: d.backed} }
 func (d *deference) back(candidate backend.HostID)      { d.backed = candidate }
 func (d *deference) noteRival(candidate backend.HostID) { d.rival = candidate }

@@ -312,3 +312,28 @@ func TestALeaderThatHasJustRestartedLetsTheOthersGoFirst(t *testing.T) {
 	w.pass(time.Second)
 	w.expect(w.leader() == 1, "it is elected once nobody else has been")
 }
+
+// The second in rank refuses the first an instant before it gives up the leader itself.
+func TestFourVotersThatMissTheirLeaderTogetherNeedOneElection(t *testing.T) {
+	w := founded(t, 5)
+	four, term := []id{2, 3, 4, 5}, w.at(2).term
+	slices.SortFunc(four, func(a, b id) int { return w.at(2).rank(a) - w.at(2).rank(b) })
+	w.only(four...)
+	w.alsoHold(MsgPreVoteReply)
+	w.alsoHold(MsgVote)
+	for _, host := range four[2:] {
+		w.at(host).becomeFollower(0)
+	}
+	for _, host := range four[:2] {
+		w.at(host).becomeFollower(0)
+		w.at(host).startPreVote()
+		w.settle()
+	}
+	w.deliver(w.heldOf(MsgPreVoteReply)...)
+	votes := w.heldOf(MsgVote)
+	isFarther := func(m Message) bool { return slices.Index(four, m.To) != slices.Index(four, m.From)+2 }
+	w.deliver(slices.Concat(slices.DeleteFunc(slices.Clone(votes), isFarther), votes)...)
+	w.only(four...)
+	w.pass(3 * time.Second)
+	w.expect(w.leader() > 1 && w.at(w.leader()).term == term+1, "one election is enough")
+}

@@ -3,7 +3,6 @@
 package raft
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -89,31 +88,6 @@ func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSil
 		w.at(host).Vouch()
 	}
 	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
-}
-
-// The second in rank refuses the first an instant before it gives up the leader itself, and so knows of no rival.
-func TestFourVotersThatMissTheirLeaderTogetherNeedOneElection(t *testing.T) {
-	w := founded(t, 5)
-	four, term := []id{2, 3, 4, 5}, w.at(2).term
-	slices.SortFunc(four, func(a, b id) int { return w.at(2).rank(a) - w.at(2).rank(b) })
-	w.only(four...)
-	w.alsoHold(MsgPreVoteReply)
-	w.alsoHold(MsgVote)
-	for _, host := range four[2:] {
-		w.at(host).becomeFollower(0)
-	}
-	for _, host := range four[:2] {
-		w.at(host).becomeFollower(0)
-		w.at(host).startPreVote()
-		w.settle()
-	}
-	w.deliver(w.heldOf(MsgPreVoteReply)...)
-	votes := w.heldOf(MsgVote)
-	isFarther := func(m Message) bool { return slices.Index(four, m.To) != slices.Index(four, m.From)+2 }
-	w.deliver(slices.Concat(slices.DeleteFunc(slices.Clone(votes), isFarther), votes)...)
-	w.only(four...)
-	w.pass(3 * time.Second)
-	w.expect(w.leader() > 1 && w.at(w.leader()).term == term+1, "one election is enough")
 }
 
 // The founder's first entry rots before another founder has it, so no message can carry it.

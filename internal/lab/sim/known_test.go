@@ -17,23 +17,6 @@ func TestGroupsHealAfterMovesAmidRejoins(t *testing.T) {
 	}
 }
 
-// withstand puts one group through an ordeal, once for each of some seeds, so that no change of the engine loses the case.
-func withstand(t *testing.T, seeds uint64, p plan, i impairment) {
-	p.voters, p.groupCount = p.hostCount, 1
-	for seed := range seeds {
-		w := newWorld(seed, options)
-		if err := w.judge(func() {
-			w.populate(p)
-			w.await(healingTime, w.amiss)
-			w.probeAll()
-			o := w.newOrdeal(i)
-			o.judge(o.undergo(12*w.electionTimeout, w.electionTimeout/10))
-		}).Err; err != nil {
-			t.Errorf("%v", err)
-		}
-	}
-}
-
 // The follower's snapshot takes many chunks.
 func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
 	p := quietPlan(3)
@@ -53,13 +36,6 @@ func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 		if err := Run(seed, options).Err; err != nil {
 			t.Error(err)
 		}
-	}
-}
-
-// See journal/bugs/pauses/pauses-17-a-connection-to-a-vanished-machine.md. The seed is now another run.
-func TestAConnectionToAVanishedSecondMachineDoesNotDelayAnElection(t *testing.T) {
-	if err := Run(133226170, options).Err; err != nil {
-		t.Error(err)
 	}
 }
 

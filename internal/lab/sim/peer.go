@@ -218,6 +218,12 @@ func (pe *peer) beat(pace transport.Pace, missed int) {
 		p.note("peer is suspected", "%d", pe.id)
 		p.enqueue(func() { p.shard.PeerDown(pe.id) })
 	}
+	if v.Redial {
+		p.note("silent peer's connections are closed", "to host %d", pe.id)
+		for _, s := range pe.sockets() {
+			s.close(unexplained)
+		}
+	}
 	if v.Failing {
 		p.note("path is failing", "to host %d", pe.id)
 		p.enqueue(func() { p.shard.PathFailing(pe.id) })
