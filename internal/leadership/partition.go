@@ -65,7 +65,7 @@ func (p *Policy) Report(g *Group) Report {
 // this host is not overloaded. On a full link a sound connection can stall for seconds, again and again.
 func (p *Policy) NoteHelper(helper *Record, r Report, stillHeard, overloaded bool) {
 	host := r.PartitionedHost
-	if !stillHeard || p.doubts(host) && !p.clock.Elapsed(ticks.Timeout, p.path(host).failedAt) && !overloaded {
+	if !stillHeard || p.doubts(host) && p.FailedLately(host) && !overloaded {
 		helper.helpsUntil, helper.stays = p.clock.In(ticks.Patience), r.WouldStay
 	}
 }

@@ -61,6 +61,12 @@ func (p *Policy) NoteAcknowledgement(from backend.HostID) { p.path(from).carried
 // The caller then calls [Policy.LeaderPathFailing] or [Policy.MemberPathFailing] for each replica that this concerns.
 func (p *Policy) PathFailing(to backend.HostID) { p.path(to).failedAt = max(p.clock.Now, 1) }
 
+// FailedLately reports whether the transport has found the path to a host failing within a timeout.
+func (p *Policy) FailedLately(to backend.HostID) bool {
+	at := p.path(to).failedAt
+	return at != 0 && !p.clock.Elapsed(ticks.Timeout, at)
+}
+
 // MemberPathFailing says that the transport finds the path from a leader to a member failing. If the leader still hears that member, the fault
 // may be its own, and the other voters may defend it only because their paths carry no large packet. So it probes those paths.
 func (p *Policy) MemberPathFailing(v *View, host backend.HostID) {

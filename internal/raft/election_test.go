@@ -337,3 +337,33 @@ func TestFourVotersThatMissTheirLeaderTogetherNeedOneElection(t *testing.T) {
 	w.pass(3 * time.Second)
 	w.expect(w.leader() > 1 && w.at(w.leader()).term == term+1, "one election is enough")
 }
+
+// The followers take most of a timeout to give host 1 up. Its links then open for an instant, and its last entry reaches two of them,
+// so their first candidate loses. Host 1 campaigns, but hears them only in the next such instant.
+func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing.T) {
+	const cut = 700 * time.Millisecond
+	w, four := founded(t, 5), []id{2, 3, 4, 5}
+	slices.SortFunc(four, func(a, b id) int { return w.at(2).rank(a) - w.at(2).rank(b) })
+	w.only(four...)
+	w.at(1).Propose(backend.EntryNoop, backend.FirstLevel, nil)
+	w.pass(cut)
+	late := slices.DeleteFunc(w.heldOf(MsgAppend), func(m Message) bool { return slices.Index(four, m.To) < 2 })
+	w.alsoHold(MsgVote)
+	for _, host := range four {
+		w.at(host).host.Policy.PathFailing(1)
+		w.at(host).PathFailing(1)
+	}
+	w.at(four[0]).startPreVote()
+	w.settle()
+	votes := w.heldOf(MsgVote)
+	w.hold = func(m *Message) bool { return m.To == 1 }
+	w.deliver(slices.Concat(late, votes)...)
+	w.expect(w.leader() == 0, "the first election fails")
+	yield := w.at(1).host.Span(yieldTime + 2*Tick)
+	w.pass(yield)
+	w.at(1).startPreVote()
+	w.pass(cut - yield)
+	w.deliver(w.heldOf(MsgPreVoteReply)...)
+	w.pass(2*time.Second - 2*cut)
+	w.expect(w.leader() > 1, "a sound host leads")
+}

@@ -38,10 +38,3 @@ func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 		}
 	}
 }
-
-// The leader's links are cut afresh every 0.8 timeouts, and each cut costs its own verdict. The seed is now another run.
-func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing.T) {
-	if err := Run(133101652, options).Err; err != nil {
-		t.Error(err)
-	}
-}
