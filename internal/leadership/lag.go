@@ -51,13 +51,18 @@ func (v *View) furthestVoters() (r reach) {
 func (p *Policy) lags(v *View) bool {
 	pace, patience := &v.Group.pace, ticks.Patience
 	slowDisks := v.HostFitness == Stalled && !v.hasQuickVoter()
-	if slowDisks && p.clock.Now-pace.targetAt < 2*p.longestStall() {
+	if slowDisks && p.isUsualStall(v) {
 		return false
 	}
 	if p.clock.Now < pace.allSlowUntil || slowDisks {
 		patience = ticks.Timeout + ticks.Patience
 	}
 	return !v.ownReach().covers(pace.target) && p.clock.Elapsed(patience, pace.targetAt)
+}
+
+// isUsualStall reports whether the leader has been behind for less than twice its disk's longest recent stall.
+func (p *Policy) isUsualStall(v *View) bool {
+	return p.clock.Now-v.Group.pace.targetAt < 2*p.longestStall()
 }
 
 // hasQuickVoter reports whether another voter answers and has a quick disk. A voter that is behind

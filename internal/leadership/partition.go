@@ -54,7 +54,7 @@ func (p *Policy) Report(g *Group) Report {
 	r := Report{BytesInFlight: uint64(g.strain.current(p.clock))}
 	s := &g.partitioned
 	if s.host != 0 && !p.clock.Elapsed(ticks.Timeout, s.at) && s.at-s.since >= p.clock.Span(partitionTime) && p.reaches(s) {
-		r.PartitionedHost, r.WouldStay = s.host, p.clock.Now >= p.leftUntil && !p.Blamed()
+		r.PartitionedHost, r.WouldStay = s.host, !p.Blamed()
 	}
 	return r
 }

@@ -29,9 +29,8 @@ type Policy struct {
 	clock  *ticks.Clock
 	prober Prober
 
-	// leaving means that this host wants to be rid of its leaderships. leftUntil is a while after it last did.
-	leaving   bool
-	leftUntil time.Duration
+	// leaving means that this host wants to be rid of its leaderships.
+	leaving bool
 	// late is the total by which the shard's rounds have begun late.
 	late time.Duration
 
@@ -47,11 +46,7 @@ func New(self backend.HostID, clock *ticks.Clock, prober Prober) *Policy {
 }
 
 // SetLeaving says whether this host's leaders should pass their leaderships to followers on fitter hosts.
-func (p *Policy) SetLeaving(leaving bool) {
-	if p.leaving = leaving; leaving {
-		p.leftUntil = p.clock.In(ticks.LongestBackOff)
-	}
-}
+func (p *Policy) SetLeaving(leaving bool) { p.leaving = leaving }
 
 // Beat runs once on each beat of the shard, before any group is judged.
 //
@@ -117,8 +112,12 @@ func (p *Policy) Judge(v *View) Verdict {
 
 // considerTransfer applies the rules that can begin a transfer on any tick, the most pressing first.
 func (p *Policy) considerTransfer(v *View) Verdict {
-	lags := p.lags(v)
-	if v.Terms.Contacts != AnyQuorum && (!v.Votes || lags || p.leaving || v.Fitness == Damaged) {
+	// A leader that only copies, or is in a stall like its last ones, can go on. So it leaves no member cut off by giving way.
+	lags, terms := p.lags(v), Terms{Contacts: AsMany}
+	if !v.Votes || lags && !p.isUsualStall(v) || p.leaving && v.Fitness >= Full || v.Fitness == Damaged {
+		terms = Terms{}
+	}
+	if v.Terms.Contacts != AnyQuorum && terms.Contacts == AnyQuorum {
 		return Verdict{Action: Transfer, Reason: Urgent, To: v.Successor, Terms: Terms{QuickBytes: v.Terms.QuickBytes}}
 	}
 	if !p.mayBeginTransfer(v) {
@@ -129,11 +128,11 @@ func (p *Policy) considerTransfer(v *View) Verdict {
 	}
 	if lags {
 		if next := v.successor(Draining); next != nil {
-			return v.transferTo(next, Lags, Terms{})
+			return v.transferTo(next, Lags, terms)
 		}
 	}
 	if p.leaving || v.Fitness == Damaged {
-		return v.transferTo(v.successor(v.Fitness), Unfit, Terms{})
+		return v.transferTo(v.successor(v.Fitness), Unfit, terms)
 	}
 	if v.RejoinOverdue {
 		if next := v.laterVouching(); next != nil {

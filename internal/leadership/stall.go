@@ -16,7 +16,7 @@ const stallMemory = 20
 type stalls struct {
 	// slowUntil, unless 0, is when its disk ceases, or ceased, to count as slow.
 	slowUntil time.Duration
-	// longest is the longest of late, and ended at longestAt.
+	// longest is the longest of late. One of at least half its length last ended at longestAt.
 	longest, longestAt time.Duration
 }
 
@@ -28,8 +28,8 @@ func (p *Policy) NoteSlowSync(took time.Duration) {
 	} else {
 		s.slowUntil = min(max(s.slowUntil, clock.Now)+stallMemory*took, clock.In(ticks.LongestBackOff))
 	}
-	if took >= p.longestStall() {
-		s.longest, s.longestAt = took, clock.Now
+	if longest := p.longestStall(); 2*took >= longest {
+		s.longest, s.longestAt = max(longest, took), clock.Now
 	}
 }
 

@@ -338,8 +338,8 @@ func TestFourVotersThatMissTheirLeaderTogetherNeedOneElection(t *testing.T) {
 	w.expect(w.leader() > 1 && w.at(w.leader()).term == term+1, "one election is enough")
 }
 
-// The followers take most of a timeout to give host 1 up. Its links then open for an instant, and its last entry reaches two of them,
-// so their first candidate loses. Host 1 campaigns, but hears them only in the next such instant.
+// The followers take most of a timeout to give host 1 up. Its links then open for an instant, and an entry reaches two of them,
+// so their first candidate loses. Host 1 campaigns with the newest log, but hears them only in the next such instant.
 func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing.T) {
 	const cut = 700 * time.Millisecond
 	w, four := founded(t, 5), []id{2, 3, 4, 5}
@@ -348,6 +348,7 @@ func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing
 	w.at(1).Propose(backend.EntryNoop, backend.FirstLevel, nil)
 	w.pass(cut)
 	late := slices.DeleteFunc(w.heldOf(MsgAppend), func(m Message) bool { return slices.Index(four, m.To) < 2 })
+	w.at(1).Propose(backend.EntryNoop, backend.FirstLevel, nil)
 	w.alsoHold(MsgVote)
 	for _, host := range four {
 		w.at(host).host.Policy.PathFailing(1)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // Some cases of these tests fail, and docs/known-failures.md says why.
@@ -34,17 +33,6 @@ func TestALeaderWhoseSlowLinksStillCarryMegabytesDoesNotSetItsGroupsPace(t *test
 	g.done = 0
 	if g.pass(5*timeout, stream); g.done < 4500 {
 		t.Errorf("%d of 5,000 writes were done, and host %d leads", g.done, g.node(2).Leader())
-	}
-}
-
-// Host 2 reaches both of the others, but each of its syncs takes so long that it would give its leaderships away.
-func TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyAVoterThatCannotLeadReachesIt(t *testing.T) {
-	g := newLoaded(t, load{groups: 1, leaders: 1})
-	g.hosts[1].syncTime = timeout * 3 / 5
-	g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
-	w, other := &writer{group: 1, through: 3, bytes: 100}, &writer{group: 1, through: 1, bytes: 100}
-	if g.pass(60*timeout, w.run(g), other.run(g)); w.done == 0 {
-		t.Errorf("in 60 election timeouts no write through host 3 was done, and %d through host 1", other.done)
 	}
 }
 

@@ -184,14 +184,27 @@ func TestCutsThatChangeTheirShapePauseNoGroupForTwoElectionTimeouts(t *testing.T
 	}
 }
 
-// Host 2 would hand back each time that its disk hangs.
-func TestAVoterWhoseDiskKeepsHangingDoesNotTakeOverForAStrandedHost(t *testing.T) {
-	for _, sync := range []time.Duration{timeout * 3 / 5, timeout} {
+// Host 2 reaches both of the others, but each of its syncs takes so long that it would give its leaderships away.
+func TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyAVoterThatCannotLeadReachesIt(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.hosts[1].syncTime = timeout * 3 / 5
+	g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
+	w, other := &writer{group: 1, through: 3, bytes: 100}, &writer{group: 1, through: 1, bytes: 100}
+	if g.pass(60*timeout, w.run(g), other.run(g)); w.done == 0 {
+		t.Errorf("in 60 election timeouts no write through host 3 was done, and %d through host 1", other.done)
+	}
+}
+
+// Host 2 must not hand back each time that its disk hangs. Writes through host 1 wait for that disk whoever leads.
+func TestAVoterWhoseDiskKeepsHangingTakesOverForAStrandedHostAtMostOnce(t *testing.T) {
+	for _, sync := range []time.Duration{timeout * 3 / 5, timeout, 2 * timeout} {
 		g := newLoaded(t, load{groups: 1, leaders: 1})
 		g.hosts[1].syncTime = sync
 		g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
 		w := &writer{group: 1, through: 1, bytes: 100}
-		g.pass(30*timeout, w.run(g))
-		g.wantLeader(1, 1)
+		g.pass(100*timeout, w.run(g), g.prefer(1))
+		if elections := g.allElections(); elections > 1 || w.failed > 0 || w.longest > max(2*timeout, 2*sync) {
+			t.Errorf("with syncs of %v there were %d elections; %d writes failed, and the longest took %v", sync, elections, w.failed, w.longest)
+		}
 	}
 }

@@ -27,9 +27,6 @@ func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
 	}})
 }
 
-// The single seeds below fail at f88932a2. A seed becomes another run when the engine or the bytes on disk change,
-// and these have. So they pass, which shows nothing: their bugs are open.
-
 // The faults are the observer's: see journal/bugs/core/core-64-the-observer-and-earlier-take-ups.md. The first seed is now another run, and the second still fails.
 func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 	for _, seed := range []uint64{133045776, 133054051} {

@@ -6,7 +6,7 @@
 
 **The cause.** The transport's watchdog does not listen on a connection that carries no messages, so a dead one stayed open. And nothing wrote to the disk.
 
-**The fix.** A peer that has kept the failure detector's rhythm, and is then silent for three election timeouts, has its connections closed once. The next dial fails, and the host reports that as before. To report the silence itself would be wrong for good if the peer had merely stopped its rhythm.
+**The fix.** A peer that has kept the failure detector's rhythm, and is then silent for three election timeouts ([now one and a half](../pauses/pauses-17-a-connection-to-a-vanished-machine.md)), has its connections closed once. The next dial fails, and the host reports that as before. To report the silence itself would be wrong for good if the peer had merely stopped its rhythm.
 `safe-to-stop` and the driver first have a host's peers write a small file, unless they have just synced their logs (`fleet/disk_probe.go`). One that fails says so in its report until a write works, and no group counts on it.
 
 **The tests.** `TestALinkBetweenFollowersThatDropsEverythingInSilenceIsAProblem` and `TestSafeToStopDoesNotCountOnAQuietVoterThatCannotWrite` failed without the fixes. The finder's scripts for these two pass.

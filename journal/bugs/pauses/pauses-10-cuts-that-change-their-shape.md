@@ -18,5 +18,9 @@ That is a search and no proof: two cuts in a row still each cost their own verdi
 **Attack.** Someone else paused the leader, a follower, both followers, the leader and then a follower, and all three, for 0.7 to 3 timeouts, with idle groups. There were exactly as many elections as without the fix.
 A new leader counts from its election, so its first heartbeats carry no flag, and a learner that distrusts does not campaign. Those two were only read.
 
-**Seen again.** Seed 133101652 paused a group of five for 2.9 timeouts, with cuts that changed every 0.8 (`TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts`, expected to fail). No further fix was tried.
-That seed is lost. 1,000 seeds of a quiet group of five under such cuts did not show it again.
+**Seen again.** Seed 133101652 paused a group of five for 2.9 timeouts, with cuts that changed every 0.8. We blamed the verdicts again, wrongly. Its trace at f88932a2 shows that one verdict was enough, after 0.8 timeouts.
+The links then opened for 10 ms, and the leader's entries reached two followers, so the first candidate lost. A quarter of a timeout later the old leader campaigned with the newest log. All stood back for it, voted for it in the next such instant, and waited a timeout for a winner that could not hear them.
+
+**Second fix.** The last leader was already refused for a quarter of a timeout. If the path to it has just failed, that is now a whole timeout. With that wait during its ordeal, the seed pauses for 1.32 timeouts at f88932a2.
+`TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts` is now a script of those steps, in `internal/raft`, and failed without the fix.
+It costs up to three quarters of a timeout where the old leader's path heals at once, and no other voter can win.

@@ -1,4 +1,4 @@
-# pauses-15: four voters that miss their leader together can split the vote (open)
+# pauses-15: four voters that miss their leader together can split the vote
 
 **How it showed.** At 329d2b68, in seed 122018172, one of 40,000: with two hosts silent, a group of five took two elections.
 
@@ -17,4 +17,10 @@ With two of its own five silent, a candidate needs the pre-vote of every other v
 
 It was not kept. It saves about one failover in 800 some tens of milliseconds. But a rival is remembered until the next term, so any pre-vote that was ever refused could hold up a later failover for a quarter of a timeout, unless one more timer forgot it.
 
-**Test.** `TestTwoSilentHostsOfFiveCostOneElection` is expected to fail.
+**The fix** is that attempt, and needs no timer: a voter forgets the rival when it next hears a leader that it trusts, since its refusal was then right.
+
+**The test.** `TestFourVotersThatMissTheirLeaderTogetherNeedOneElection` was an expected failure, and passes unchanged.
+
+**The cost.** If the refused candidate cannot hear anyone, the next one stands back for a quarter of a timeout, as it would have after granting that pre-vote.
+
+**What is left.** Two candidates can still split the vote if neither's request reaches the other before its own quorum has answered.

@@ -21,8 +21,13 @@ After a network fault it can fail for up to 20 timeouts, until padding is tried 
 **A less fit voter.** At first nothing moved if every follower that reached the stranded host was less fit than the leader. One with a slow disk now takes over, if it says that it has had no reason to give leaderships away for 30 timeouts.
 `TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyALessFitVoterReachesIt` had no write done without that.
 
-**Left.** Nothing moves if each such follower is full, draining or copying, or its syncs take over half a timeout. That is a second fault. Letting one with such syncs lead was tried: it handed back, 14 to 16 elections in 60 timeouts, and other hosts' writes failed too.
-Passing requests on through a third host would be a new feature. `TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyAVoterThatCannotLeadReachesIt` shows it.
+**A voter that copies, or whose disk keeps hanging.** Letting one with syncs of over half a timeout lead was tried at first: it handed back, 14 to 16 elections in 60 timeouts, and other hosts' writes failed too.
+The mistake was the handing back. Such a leader can go on, so its transfers now ask for as many contacts as it has. It takes any successor only if it drains, is full or damaged, or lags for over twice its longest recent stall.
+That made the 30 timeouts needless, and they are gone. `TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyAVoterThatCannotLeadReachesIt` was an expected failure, and passes unchanged.
+The other hosts gain too, since the quorum no longer needs the slow disk: a lone writer did 15,968 writes in 100 timeouts, where it had done 165. One test forbade the takeover, and [was replaced](../../testing/changed-checks-bugs-leaders.md).
+It costs a copying leader's transfer the wait for every member that it hears, and such a leader keeps rehearsing while the cut lasts.
+
+**Left.** Nothing moves if each such follower is full or draining. Passing requests on through a third host would be a new feature.
 
 **Attack.** Someone else timed a named transfer beside a dead, drained, slow or hung third member, beside learners that lack the log, and after passing cuts. None took longer than before.
 It fails for as long as the successor cannot reach a learner that the leader does, as intended. Real fleets with two or three of five hosts of ea7e7c7, both releases among them, had no crash and no wrong answer
