@@ -311,3 +311,14 @@ func (s *stage) freezeDoorWithWrite(version string, freeze time.Duration) (end f
 		write.fail(afloat.ErrDiskFull)
 	}
 }
+
+func TestNothingRunsOfAPipelineThatGoRedisCouldNotSendWhole(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for _, adds := range []int{1, 100} {
+			_ = s.terminal(1).named("go-redis").sendSlowly([]string{strings.Repeat("INCR b\r\n", adds) + "INCR a\r\nIN", "CR b\r\nIN", "CR b\r\nIN"}).Close()
+		}
+		eventually(t, "the connections have ended", func() bool { return s.servers[1].Stats().Connections == 0 })
+		s.terminal(1).send("GET b", "GET a").expect("$-1", "$-1")
+	})
+}

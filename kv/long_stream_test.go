@@ -25,8 +25,14 @@ func TestNothingRunsOfALongPipelineOfNodeBehindAFailure(t *testing.T) {
 }
 
 func TestManyCallersThatEachWaitForTheirReplyDoNotKeepASlotClosed(t *testing.T) {
+	t.Parallel()
+	for _, callers := range []int{1, 600} {
+		t.Run(fmt.Sprint(callers), func(t *testing.T) { checkWaitingCallers(t, callers) })
+	}
+}
+
+func checkWaitingCallers(t *testing.T, callers int) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		const callers = 600
 		s.automatic.Store(true)
 		c := s.terminal(1).named("ioredis").send("EXPIRE b 1").expect("-ERR unknown")
 		_ = c.SetDeadline(time.Now().Add(5 * time.Second))
@@ -54,5 +60,20 @@ func checkResendOneByOne(t *testing.T, writes int) {
 			again.sendArrays(add).expect("-UNKNOWN")
 		}
 		again.sendArrays("INCR a").expect(":1")
+	})
+}
+
+// Node writes each command of a burst by itself.
+func TestASlotDoesNotOpenWithinABurstWhoseHeadItHasRefused(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const burst = 100
+		s.automatic.Store(true)
+		c := s.terminal(1).named("ioredis").send("EXPIRE b 1").expect("-ERR unknown")
+		time.Sleep(920 * time.Millisecond)
+		for range burst {
+			c.send("INCR b")
+			time.Sleep(time.Millisecond)
+		}
+		c.expect(slices.Repeat([]string{behindFailure}, burst)...).sendSlowly([]string{""}).send("INCR b").expect(":1")
 	})
 }

@@ -204,3 +204,44 @@ func TestAPipelineThatOutlastsAStopIsNotRunAgain(t *testing.T) {
 		_ = s.atNewDoor().named("redis-py").sendSlowly([]string{piece}).expect("-UNKNOWN").Close()
 	})
 }
+
+func TestAPipelineThatOutlastsAStopHasNoEffect(t *testing.T) {
+	checkPipelineThatOutlastsAStop(t, "IN", "CR b\r\n"+strings.Repeat("INCR b\r\n", 100)+"IN")
+}
+
+func checkPipelineThatOutlastsAStop(t *testing.T, first, piece string) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		c := s.terminal(1).named("redis-py").sendSlowly([]string{first, piece})
+		ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
+		defer cancel()
+		stopped := stopInBackground(ctx, s.servers[1])
+		for _, err := io.WriteString(c, piece); err == nil; _, err = io.WriteString(c, piece) {
+			time.Sleep(50 * time.Millisecond)
+		}
+		_ = receive(t, stopped)
+		s.terminal(2).send("GET b").expect("$-1")
+	})
+}
+
+// The client reads nothing of 20 MiB until its server has stopped. If a reply were missing, it would send its write again.
+func TestAPipelineWhoseRepliesOutlastAStopIsAnswered(t *testing.T) {
+	t.Parallel()
+	for _, valueBytes := range []int{MaxValueBytes, 16 << 10} {
+		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				reads := 20 * MaxValueBytes / valueBytes
+				s.automatic.Store(true)
+				s.machine.table.set([]byte(keyOne), []byte(strings.Repeat("x", valueBytes)))
+				c := s.terminal(1).send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...).expect(":1")
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_ = s.servers[1].Shutdown(ctx)
+				replies, _ := io.ReadAll(c.in)
+				if answers := strings.Count(string(replies), "x\r\n") + strings.Count(string(replies), "\n-"); answers != reads {
+					t.Errorf("%d reads got %d answers", reads, answers)
+				}
+			})
+		})
+	}
+}

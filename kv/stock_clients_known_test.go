@@ -4,6 +4,7 @@ package kv
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -90,4 +91,8 @@ func TestAWriteOfIORedisRunsOnceThoughItComesAgainAfterHalfAMinute(t *testing.T)
 		time.Sleep(30 * time.Second)
 		s.terminal(1).named("ioredis").send(adds[len(adds)-1]).expect("-UNKNOWN")
 	})
+}
+
+func TestAPipelineThatOutlastsAStopHasNoEffectThoughItsPacketsEndWithCommands(t *testing.T) {
+	checkPipelineThatOutlastsAStop(t, "", strings.Repeat("INCR b\r\n", 100))
 }

@@ -76,7 +76,7 @@ loopback.`,
 	// Saves certificates; its gain in speed was not measured. Off because whoever reaches the port can then read and write
 	// every key. For a network that nobody else can reach. See journal/testing/lab-program.md.
 	f.BoolVar(&s.Door.Insecure, "insecure", false, "allow listening beyond loopback without TLS and a credential, and lending the door's to anyone")
-	f.StringVar(&s.Metrics, "metrics", "", "`address` on which to serve /metrics, to anyone who reaches it")
+	f.StringVar(&s.Metrics, "metrics", "", "`address` on which to serve /metrics, to those who show what clients must")
 	f.StringVar(&s.PIDFile, "pidfile", "", "`file` for the process id, which changes at each SIGHUP")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")

@@ -27,7 +27,7 @@ type stream struct {
 	mu                          sync.Mutex
 	changed                     sync.Cond
 	segments                    []segment
-	unreadBytes                 int
+	unreadBytes, extraBytes     int
 	readerClosed, writerClosed  bool
 	readDeadline, writeDeadline time.Time
 }
@@ -119,7 +119,7 @@ func (c *conn) Write(p []byte) (int, error) {
 			return 0, c.failed("write", os.ErrDeadlineExceeded)
 		case len(p) == 0:
 			return 0, nil
-		case s.unreadBytes >= bufferBytes:
+		case s.unreadBytes >= bufferBytes+s.extraBytes:
 			s.wait(s.writeDeadline)
 		default:
 			s.segments = append(s.segments, segment{bytes.Clone(p), time.Now().Add(latency)})
@@ -128,6 +128,12 @@ func (c *conn) Write(p []byte) (int, error) {
 			return len(p), nil
 		}
 	}
+}
+
+// SetWriteBuffer lets so many bytes more than bufferBytes be unread.
+func (c *conn) SetWriteBuffer(bytes int) error {
+	c.out.change(func() { c.out.extraBytes = bytes })
+	return nil
 }
 
 func (c *conn) CloseWrite() error {

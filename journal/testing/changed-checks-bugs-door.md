@@ -25,3 +25,7 @@
 | test | change | why |
 |---|---|---|
 | `TestAResendOfRedisPyIsKnownHoweverEitherAttemptIsRead`, which is new | Its last step sends the small write ahead of another large value, and at first sent it alone. | Since service-119 each write of a lost pipeline may be refused once if it comes alone. |
+| `TestADoorBesideAnApplication` | It fetches the metrics under TLS and with the password, and tries a wrong one. | service-124 |
+| `TestAPipelineThatOutlastsAStopHasNoEffect` | It is back, with the same steps. | A door that is stopping now holds an unfinished pipeline without the limit of 0.5 s. |
+| `TestNothingRunsOfAPipelineThatGoRedisCouldNotSendWhole`, `TestAPipelineWhoseRepliesOutlastAStopIsAnswered` | Those of f88932a2 are back, on the fake clock. The first has a long pipeline too. The second demands every answer, and its socket is in memory. | Their stand-ins asked less. |
+| f88932a2's test of a pipeline that outlasts a stop, whose packets end with commands | It is back as an expected failure. That of a pipeline beyond the memory is not back. | The first needs a wait behind every large pipeline of redis-py. The second would refuse bulk loads. |

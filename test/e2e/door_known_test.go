@@ -3,14 +3,10 @@
 package e2e
 
 import (
-	"net/http"
-	"os"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/afloat-raft/afloat/afloattest"
-	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
 func TestAClientOfADoorInsideAHostOutlastsThatHostsRestart(t *testing.T) {
@@ -26,15 +22,4 @@ func TestAClientOfADoorInsideAHostOutlastsThatHostsRestart(t *testing.T) {
 	installed.start(args...)
 	s.connect(cluster.Hosts[0].Client, nil).expect("PING", "+PONG")
 	client.expect("PING", "+PONG")
-}
-
-func TestADoorWithAPasswordShowsItsMetricsToNoStranger(t *testing.T) {
-	r := newRig(t, local.Options{Hosts: 1, Groups: 1})
-	spare, password := r.spareHost(), t.TempDir()+"/password"
-	r.check(os.WriteFile(password, []byte("barley"), 0o600))
-	r.install(newProgram).start("door", "--cluster", r.File(), "--listen", spare.Client, "--metrics", spare.Admin, "--password-file", password)
-	r.connect(spare.Client, nil).expect("PING", "-NOAUTH")
-	if _, page := fetch(http.DefaultClient, "http://"+spare.Admin+"/metrics", ""); strings.Contains(page, "afloat_door_") {
-		t.Error("the metrics were served without a credential")
-	}
 }

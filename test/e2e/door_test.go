@@ -348,10 +348,14 @@ func TestADoorBesideAnApplication(t *testing.T) {
 	client, err := kv.Dial(r.ctx, kv.ClientOptions{Addrs: []string{spare.Client}, TLS: config, Password: "barley"})
 	r.check(err)
 	r.check(client.Close())
+	scraper := &http.Client{Transport: &http.Transport{TLSClientConfig: config}}
 	r.eventually("the metrics are served", func() bool {
-		_, page := fetch(http.DefaultClient, "http://"+spare.Admin+"/metrics", "")
+		_, page := fetch(scraper, "https://default:barley@"+spare.Admin+"/metrics", "")
 		return strings.Contains(page, "\nafloat_door_connections")
 	})
+	if status, _ := fetch(scraper, "https://default:wheat@"+spare.Admin+"/metrics", ""); status != http.StatusUnauthorized {
+		t.Errorf("a wrong password got the status %d", status)
+	}
 	r.check(syscall.Kill(second, syscall.SIGTERM))
 	r.eventually("both processes have ended", func() bool { return !isAlive(first) && !isAlive(second) })
 	if _, err := os.Stat(pidfile); err == nil {
@@ -493,5 +497,16 @@ func TestStoppingALocalDoorLetsItAnswer(t *testing.T) {
 	r.check(r.StopDoor(r.ctx, 1))
 	if reply, err := client.in.ReadString('\n'); !strings.HasPrefix(reply, "-") {
 		t.Errorf("the write that waited for the host got %q, %v", reply, err)
+	}
+}
+
+func TestADoorWithAPasswordShowsItsMetricsToNoStranger(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 1, Groups: 1})
+	spare, password := r.spareHost(), t.TempDir()+"/password"
+	r.check(os.WriteFile(password, []byte("barley"), 0o600))
+	r.install(newProgram).start("door", "--cluster", r.File(), "--listen", spare.Client, "--metrics", spare.Admin, "--password-file", password)
+	r.connect(spare.Client, nil).expect("PING", "-NOAUTH")
+	if _, page := fetch(http.DefaultClient, "http://"+spare.Admin+"/metrics", ""); strings.Contains(page, "afloat_door_") {
+		t.Error("the metrics were served without a credential")
 	}
 }

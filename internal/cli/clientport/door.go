@@ -174,7 +174,9 @@ func (p *process) serve(ctx context.Context) {
 	p.accepting.Go(func() { accept(p.listeners[forClients], p.log, p.split.add) })
 	p.accepting.Go(func() { accept(p.listeners[forCalls], p.log, p.answer) })
 	if l := p.listeners[forMetrics]; l != nil {
-		server := http.Server{Handler: p.MetricsOf(p.door), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+		l, handler := guardMetrics(p.Door, l, p.MetricsOf(p.door))
+		server := http.Server{Handler: handler, ErrorLog: slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),
+			ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
 		server.SetKeepAlivesEnabled(false) // so that each scrape reaches the newest process
 		p.accepting.Go(func() { _ = server.Serve(l) })
 	}

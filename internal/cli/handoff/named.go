@@ -1,15 +1,30 @@
 package handoff
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"syscall"
 )
 
-// Listen opens a Unix socket that processes of the same user find by name.
+// Listen opens a Unix socket that processes of the same user find by name. If a stranger holds the name, it adds a suffix that nobody can guess.
 func Listen(name string) (*net.UnixListener, error) {
-	addr := address(name)
+	l, err := listenAt(address(name))
+	if !errors.Is(err, syscall.EADDRINUSE) {
+		return l, err
+	}
+	if own, dialErr := Dial(name); dialErr == nil {
+		return nil, errors.Join(err, own.Close())
+	}
+	if l, err = listenAt(address(name)); err == nil { // Its holder has just ended.
+		return l, nil
+	}
+	return listenAt(address(name + "-" + rand.Text()))
+}
+
+func listenAt(addr string) (*net.UnixListener, error) {
 	if err := removeStale(addr); err != nil {
 		return nil, err
 	}
@@ -23,7 +38,19 @@ func Listen(name string) (*net.UnixListener, error) {
 
 // Dial connects to the socket that [Listen] opened under a name.
 func Dial(name string) (*Line, error) {
-	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: address(name)})
+	line, err := dialAt(address(name))
+	if err != nil {
+		for _, addr := range addressesThatBegin(address(name + "-")) {
+			if line, err := dialAt(addr); err == nil {
+				return line, nil
+			}
+		}
+	}
+	return line, err
+}
+
+func dialAt(addr string) (*Line, error) {
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: addr})
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,9 @@ func address(name string) string { return filepath.Join(os.TempDir(), name) }
 // removeStale is safe because the caller holds the TCP port that the name stands for.
 func removeStale(addr string) error { return os.RemoveAll(addr) }
 
+// addressesThatBegin finds none, since the folder is the user's own, and no stranger can hold a name.
+func addressesThatBegin(string) []string { return nil }
+
 func userOf(conn *net.UnixConn) (int, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {

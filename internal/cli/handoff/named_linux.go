@@ -3,6 +3,8 @@ package handoff
 import (
 	"errors"
 	"net"
+	"os"
+	"strings"
 	"syscall"
 )
 
@@ -10,6 +12,17 @@ import (
 func address(name string) string { return "@" + name }
 
 func removeStale(string) error { return nil }
+
+// addressesThatBegin searches the kernel's list of sockets.
+func addressesThatBegin(prefix string) (addrs []string) {
+	list, _ := os.ReadFile("/proc/self/net/unix") // Without it, only the plain name is tried.
+	for word := range strings.FieldsSeq(string(list)) {
+		if strings.HasPrefix(word, prefix) {
+			addrs = append(addrs, word)
+		}
+	}
+	return addrs
+}
 
 func userOf(conn *net.UnixConn) (int, error) {
 	raw, err := conn.SyscallConn()

@@ -9,7 +9,9 @@
 **The fix** (`kv/internal/front/closure.go`). A hundred refusals in 25 ms begin that sum again. Callers that each wait for a reply can be refused as fast, and would keep the slot closed. So the replies are then kept back, which silences those and not a pipeline.
 To begin again at every refusal was not built: one caller in a loop would keep all the others out for 10 s.
 
-**The tests.** The first two in `kv/long_stream_test.go`.
+The same test saw a slot open within a burst of ten commands, whose tail then ran behind its refused head. A slot now opens only in a gap of 4 ms. If none comes, the replies are kept back for a tick to make one.
+
+**The tests.** `kv/long_stream_test.go`.
 
 **The cost.** All callers of such a connection wait for up to two seconds. One that sends over 4,000 commands a second to a closed slot without waiting is refused for 10 s.
 

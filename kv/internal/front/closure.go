@@ -27,6 +27,8 @@ const (
 	// So many refusals in one tick begin it again for any client, since Node writes a long pipeline with gaps that would add up.
 	// They may come from as many callers. Those fall silent without their replies, so up to maxCallers are then kept back.
 	denseRefusals, maxCallers = 100, 16 << 10
+	// burstGap is longer than Node takes between two writes. No slot opens between commands that come closer together.
+	burstGap = 4 * time.Millisecond
 	// maxClosedSlots is how many slots a connection closes one by one, before it closes all.
 	maxClosedSlots = 1024
 )
@@ -42,8 +44,16 @@ type closure struct {
 	paused   time.Duration // since then
 	signed   bool          // there has been one sign that the pipeline has ended
 	// readable says that the client has since been silent for a second. Reads have no effect, so they need no second sign.
-	readable bool
+	readable  bool
+	refusedAt time.Time // when the last command came that it has refused
 }
+
+// opensAt reports whether the pauses have added up, and a command that comes then follows none that was refused.
+func (c *closure) opensAt(then time.Time) bool {
+	return c.isDue() && (then.Sub(c.refusedAt) >= burstGap || then.Sub(c.toldAt) >= prolongFor)
+}
+
+func (c *closure) isDue() bool { return c.untold == 0 && c.paused >= closedFor }
 
 // closures are a connection's.
 type closures struct {
@@ -73,8 +83,10 @@ func (cs *closures) refusal(r *request) []byte {
 		return nil
 	}
 	for _, slot := range [...]int{command.AnySlot, r.Slot} {
-		if c := cs.bySlot[slot]; c != nil && (!c.readable || !r.Reads()) {
-			cs.refusals++
+		if c := cs.bySlot[slot]; c != nil && c.opensAt(r.arrived) {
+			delete(cs.bySlot, slot)
+		} else if c != nil && (!c.readable || !r.Reads()) {
+			cs.refusals, c.refusedAt = cs.refusals+1, r.arrived
 			dense := r.mayShare && cs.refusals >= denseRefusals
 			if c.readable = false; c.untold == 0 && (dense || !r.mayShare) && time.Since(c.toldAt) < prolongFor {
 				if c.paused = 0; dense {
@@ -203,7 +215,11 @@ func (q *queue) countPause() {
 	maps.DeleteFunc(cs.bySlot, func(_ int, c *closure) bool {
 		c.paused += passed
 		c.readable = c.readable || c.untold == 0 && cs.silence >= closedFor
-		return c.untold == 0 && (c.paused >= closedFor || c.signed && cs.silence >= closedFor)
+		now := time.Now()
+		if c.isDue() && !c.opensAt(now) { // A caller in a loop pauses only if it lacks its reply.
+			cs.holdAllUntil = now.Add(tick)
+		}
+		return c.opensAt(now) || c.untold == 0 && c.signed && cs.silence >= closedFor
 	})
 	q.work.Signal() // A reply may have been withheld.
 	if cs.lastTick = time.Now(); len(cs.bySlot) == 0 || q.ended || stalled {

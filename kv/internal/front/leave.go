@@ -148,7 +148,7 @@ func (f *Front) Shutdown(ctx context.Context) error {
 
 // widen gives the socket room for the last replies, as far as the system allows. The kernel goes on sending them when the process has ended.
 func (c *conn) widen() {
-	if tcp, ok := c.socket.(*net.TCPConn); ok {
+	if tcp, ok := c.socket.(interface{ SetWriteBuffer(int) error }); ok {
 		_ = tcp.SetWriteBuffer(lastBufferBytes)
 	}
 }

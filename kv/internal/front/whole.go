@@ -47,6 +47,9 @@ func (q *queue) awaitEnd() {
 	}
 	between, silent, age := q.resting && !q.midRecord, time.Since(g.idle), time.Since(p.Began)
 	hold := gatherTime - age
+	if d := q.conn.front.departure.Load(); d != nil && d.give == nil { // Its end may never be read.
+		hold = gatherTime
+	}
 	switch {
 	case g.library == redisPy && between: // It ends each write to its socket with a command.
 		hold = min(hold, silence-silent)

@@ -1,0 +1,32 @@
+package clientport
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"github.com/afloat-raft/afloat/kv"
+	"github.com/afloat-raft/afloat/lobby"
+)
+
+// guardMetrics has a door's metrics ask for what its clients must show, under the same TLS. A door that admits anyone shows them to anyone.
+func guardMetrics(door kv.DoorOptions, l net.Listener, metrics http.Handler) (net.Listener, http.Handler) {
+	if door.TLS != nil && (door.Password != "" || door.TLS.ClientAuth != tls.NoClientCert) {
+		l = tls.NewListener(l, lobby.Paced(door.TLS))
+	}
+	if door.Password == "" {
+		return l, metrics
+	}
+	want := sha256.Sum256([]byte(door.Password))
+	return l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, password, _ := r.BasicAuth()
+		if got := sha256.Sum256([]byte(password)); subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
+			metrics.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("WWW-Authenticate", `Basic realm="afloat door"`)
+		http.Error(w, "give the door's password, by HTTP basic authentication with any user name", http.StatusUnauthorized)
+	})
+}
