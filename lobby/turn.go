@@ -18,7 +18,7 @@ var errNoGuest = errors.New("lobby: the connection does not lead to a guest, so 
 func Paced(config *tls.Config) *tls.Config {
 	paced := config.Clone()
 	paced.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		g := guestOf(hello.Conn)
+		g := GuestOf(hello.Conn)
 		if g == nil {
 			return nil, errNoGuest
 		}
@@ -31,12 +31,13 @@ func Paced(config *tls.Config) *tls.Config {
 	return paced
 }
 
-func guestOf(conn net.Conn) *Guest {
+// GuestOf returns the guest of a connection that [Paced] would take, or nil.
+func GuestOf(conn net.Conn) *Guest {
 	switch c := conn.(type) {
 	case metered:
 		return c.guest
 	case interface{ NetConn() net.Conn }:
-		return guestOf(c.NetConn())
+		return GuestOf(c.NetConn())
 	}
 	return nil
 }

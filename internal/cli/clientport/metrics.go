@@ -13,6 +13,8 @@ import (
 
 // guardMetrics has a door's metrics ask for what its clients must show, under the same TLS. A door that admits anyone shows them to anyone.
 func guardMetrics(door kv.DoorOptions, l net.Listener, metrics http.Handler) (net.Listener, http.Handler) {
+	const scrapers, descriptorShare = 64, 16
+	l = lobby.New(scrapers, descriptorShare).Listener(l)
 	if door.TLS != nil && (door.Password != "" || door.TLS.ClientAuth != tls.NoClientCert) {
 		l = tls.NewListener(l, lobby.Paced(door.TLS))
 	}
