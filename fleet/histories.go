@@ -32,6 +32,7 @@ func (s *survey) dropOutcasts() {
 	}
 	clear(s.leads)
 	clear(s.stoppedLeads)
+	clear(s.twoLeaders)
 	for _, id := range sortedKeys(s.reports) {
 		s.add(s.reports[id])
 	}
@@ -93,6 +94,9 @@ func (s *survey) splits() (problems []string) {
 		problems = append(problems, fmt.Sprintf("two histories of %s: look at %s. If a recovery gave those replicas up, add their hosts again with `afloat group add-replica`, "+
 			"or retire them; otherwise stop the hosts that hold the wrong history, move their folders away, and start them again",
 			listed("group", sortedKeys(groups)), listed("host", sortedKeys(hosts))))
+	}
+	if err := s.checkNotForked(); err != nil {
+		problems = append(problems, err.Error())
 	}
 	problems = append(problems, cutOff...)
 	if len(s.retired) > 0 {

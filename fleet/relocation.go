@@ -62,7 +62,7 @@ func (s *survey) relocation(wanted []Placement, leaving []afloat.HostID) Relocat
 	r, removals := s.dir.relocation(wanted), replicaSet{}
 	for i, placed := range s.dir.all() {
 		lead := s.leads[placed.Group]
-		if lead == nil || s.isAt(lead, placed, leaving) {
+		if lead == nil || s.isForked(placed) || s.isAt(lead, placed, leaving) {
 			continue
 		}
 		if wanted[i].equal(placed) {
@@ -73,6 +73,9 @@ func (s *survey) relocation(wanted []Placement, leaving []afloat.HostID) Relocat
 		}
 	}
 	r.Removals = removals.byHost()
+	if err := s.checkNotForked(); err != nil {
+		r.Blockers = append(r.Blockers, err.Error())
+	}
 	return r
 }
 

@@ -132,11 +132,12 @@ func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID)
 	held, accept := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}
 	for i, p := range groups {
 		covered := shown.covers(p)
-		if s.leads[p.Group] != nil && covered {
+		if s.leads[p.Group] != nil && covered && !s.isForked(p) {
 			groups[i] = heirs.topUp(heirs.replace(p))
 		}
 		unaccepted := s.toAcceptForMoves(groups[i])
 		switch lacking := len(groups[i].without(lost...).Hosts) < p.wanted(); {
+		case s.isForked(p): // the relocation names it
 		case len(unaccepted) > 0:
 			groups[i] = p
 			mark(accept, unaccepted)
@@ -161,7 +162,7 @@ func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID)
 		}
 	}
 	r := s.relocation(groups, except(dead, sortedKeys(held)...))
-	r.Blockers = blockers
+	r.Blockers = append(r.Blockers, blockers...)
 	r.Lost = slices.DeleteFunc(slices.Clone(lost), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 && !slices.Contains(dead, id) })
 	r.Dead, r.Accept = except(dead, sortedKeys(held)...), sortedKeys(accept)
 	r.DeadInUse = except(dead, r.Dead...)
