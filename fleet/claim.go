@@ -152,7 +152,8 @@ func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Clai
 
 var errPausedEarly = fmt.Errorf("%w since this command began; nothing was changed. Run it again to go on", ErrPaused)
 
-// outset returns the claim as it was when a plan was begun, or without a plan, as it is now. It is nil if the directory does not answer.
+// outset returns the claim as it was when a plan was begun, or without a plan, as it is now.
+// If the directory does not answer, it goes by what its replicas report. That may lag or be missing, so an earlier pause may then count as a later one.
 func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 	if p != nil && p.outset != nil {
 		return p.outset
@@ -160,12 +161,15 @@ func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 	if h, err := c.headOnce(ctx); err == nil {
 		return &h.Claim
 	}
-	return nil
+	if s, err := c.surveyToShow(ctx); err == nil && s.claim() != nil {
+		return s.claim()
+	}
+	return &Claim{}
 }
 
-// pausedSince reports whether a pause has been asked for since the claim was earlier. It is false if either is nil.
+// pausedSince reports whether a pause has been asked for since the claim was earlier. It is false if that is nil.
 func (c *Claim) pausedSince(earlier *Claim) bool {
-	return c != nil && earlier != nil && c.Paused && (!earlier.Paused || c.holder() != earlier.holder())
+	return earlier != nil && c.Paused && (!earlier.Paused || c.holder() != earlier.holder())
 }
 
 // rivals returns a blocker for a plan if a live driver holds the claim. A directory that does not answer is a blocker of its own.

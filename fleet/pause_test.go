@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,5 +46,24 @@ func TestAPauseStopsARunThatHasNotTakenTheClaimYet(t *testing.T) {
 			t.Fatalf("after %d restarts, the directory is %+v (%v)", f.restartCount(), dir, err)
 		}
 		f.must(f.Commit(f.ctx, Rollout{}))
+	})
+}
+
+func TestAPauseStopsACommitThatBeganWhileTheDirectoryDidNotAnswer(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
+		var answers atomic.Bool
+		c := f.clientBehind(30*time.Second, func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
+			if r.URL.Path == "/v1/directory/head" && !answers.Load() {
+				return nil, errors.New("no quorum")
+			}
+			return next.RoundTrip(r)
+		})
+		plan, err := c.PlanCommit(f.ctx, Rollout{CompareLater: true})
+		f.must(errors.Join(err, f.PauseRollout(f.ctx)))
+		answers.Store(true)
+		f.mustFail(c.Commit(f.ctx, Rollout{Planned: &plan}), ErrPaused)
 	})
 }
