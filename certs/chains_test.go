@@ -27,6 +27,11 @@ func issueThroughIntermediate(t *testing.T, amend func(*x509.Certificate)) *cert
 }
 
 func writeChain(t *testing.T, dir string, amend func(*x509.Certificate)) string {
+	return writeChainUnder(t, dir, nil, amend)
+}
+
+// writeChainUnder gives the root a certain key, unless that is nil.
+func writeChainUnder(t *testing.T, dir string, rootKey ed25519.PrivateKey, amend func(*x509.Certificate)) string {
 	var parent *x509.Certificate
 	var signer ed25519.PrivateKey
 	texts := map[string][]byte{}
@@ -41,6 +46,9 @@ func writeChain(t *testing.T, dir string, amend func(*x509.Certificate)) string 
 		amend(cert)
 		public, private, err := ed25519.GenerateKey(nil)
 		must(t, err)
+		if parent == nil && rootKey != nil {
+			public, private = rootKey.Public().(ed25519.PublicKey), rootKey
+		}
 		if parent == nil {
 			parent, signer = cert, private
 		}

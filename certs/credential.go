@@ -31,6 +31,8 @@ type material struct {
 	pair  tls.Certificate
 	roots *x509.CertPool
 	id    Identity
+	// installed are the certificates of ca.crt and tls.crt.
+	installed []*x509.Certificate
 }
 
 // Load reads a folder that [Authority.Issue] wrote, or one laid out like it.
@@ -68,8 +70,11 @@ func readMaterial(dir string, previous *material) (_ *material, err error) {
 	if previous != nil && m.unreadable() > previous.unreadable() {
 		return nil, errors.New(authorityFile + " has a certificate that cannot be read")
 	}
+	m.installed = append(parseAll(m.files[0]), parseAll(m.files[1])...)
 	if previous != nil {
-		if err := m.verifyOwn(); err != nil && previous.verifyOwn() == nil {
+		unrenewed := *m // a peer that has the new authorities, and still the former intermediates
+		unrenewed.installed = append(parseAll(m.files[0]), parseAll(previous.files[1])...)
+		if err := unrenewed.verifyOwn(); err != nil && previous.verifyOwn() == nil {
 			return nil, fmt.Errorf("peers with this %s would refuse this %s: %w", authorityFile, certificateFile, err)
 		}
 	}
@@ -104,7 +109,26 @@ func (m *material) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage
 		opts.Intermediates.AddCert(cert)
 	}
 	_, err := chain[0].Verify(opts)
+	if err != nil && verifiesWithoutURIs(chain[0], opts, m.installed) {
+		return nil
+	}
 	return err
+}
+
+// verifiesWithoutURIs is for authorities with name constraints, under any of which Go refuses a URI without a host. A root may have limited
+// an intermediate because somebody else holds it. So every authority on the path must be among the installed ones, and none may limit URIs.
+func verifiesWithoutURIs(leaf *x509.Certificate, opts x509.VerifyOptions, installed []*x509.Certificate) bool {
+	bare := *leaf
+	bare.URIs = nil
+	paths, _ := bare.Verify(opts) // there are none after an error
+	return slices.ContainsFunc(paths, func(path []*x509.Certificate) bool {
+		return !slices.ContainsFunc(path[1:], func(ca *x509.Certificate) bool {
+			sameKey := func(own *x509.Certificate) bool {
+				return bytes.Equal(own.RawSubjectPublicKeyInfo, ca.RawSubjectPublicKeyInfo)
+			}
+			return len(ca.PermittedURIDomains)+len(ca.ExcludedURIDomains) > 0 || !slices.ContainsFunc(installed, sameKey)
+		})
+	})
 }
 
 // Identity returns who the credential stands for. A renewal cannot change that.

@@ -10,8 +10,9 @@
 //	afloat:///CLUSTER/operator/NAME
 //	afloat:///CLUSTER/client/NAME
 //
-// so any other authority that can issue such names will do as well, unless it has
-// name constraints, under which Go refuses a URI without a host. Parties check
+// so any other authority that can issue such names will do as well. If it has name
+// constraints, none may be on URIs, and each party must have all of that chain in its own
+// ca.crt or tls.crt. So list a new intermediate in ca.crt before it issues. Parties check
 // that identity and not a DNS name, since addresses change. A certificate can
 // carry DNS names and IP addresses too, for stock Redis and HTTP clients.
 package certs

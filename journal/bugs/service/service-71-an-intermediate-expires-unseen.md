@@ -10,5 +10,4 @@
 
 **The test.** `TestACredentialExpiresWithWhicheverOfItsChainEndsFirst`.
 
-**What is left.** The same review found that an authority with name constraints cannot be used: Go refuses a URI without a host under any constraint. `TestAnAuthorityThatIsLimitedToADomainWillDo` is expected to fail.
-To hide the URI from that check would let every intermediate that was limited to some domain issue hosts' identities, which today it cannot.
+The same review found [service-140](service-140-name-constraints.md).
