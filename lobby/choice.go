@@ -11,13 +11,17 @@ const handshakeTime = 2 * time.Second
 // In a flood from more than manySources, the one with the most places may well be a true client's.
 const manySources = 64
 
+// fewStrangers from one source are no flood.
+const fewStrangers = 4
+
 // source is an IPv4 address, or the first half of an IPv6 one, since one machine may have all of the rest.
 type source [16]byte
 
 // crowd counts the strangers from one source. The lobby's mutex guards it.
 type crowd struct {
-	source source
-	size   int
+	source  source
+	size    int
+	greeted int // the TLS greetings that they have sent, since the source last had no stranger
 }
 
 func sourceOf(conn net.Conn) (s source) {
@@ -27,6 +31,18 @@ func sourceOf(conn net.Conn) (s source) {
 		}
 	}
 	return s
+}
+
+// hasMany reports whether a source has more than a few strangers, and at least half as many as the average one. The lobby's mutex must be held.
+func (l *Lobby) hasMany(s source) bool {
+	c := l.crowds[s]
+	return c != nil && c.size > fewStrangers && 2*c.size*len(l.crowds) >= len(l.strangers)
+}
+
+// floods reports whether a source has many strangers, has greeted more often than a crowd of true clients could before the first
+// of them is admitted, and has never shown a credential. The lobby's mutex must be held.
+func (l *Lobby) floods(s source) bool {
+	return l.hasMany(s) && l.crowds[s].greeted > 2*l.room && !l.proven[s]
 }
 
 // leastPromising chooses the stranger to close. That is the oldest, if it has had its time. Otherwise there is

@@ -21,6 +21,8 @@ const (
 	maxStrangerBytes = 32 << 10
 	// maxLeaving bounds the strangers that were closed, and whose servers still hold their memory.
 	maxLeaving = 64
+	// maxProven bounds the sources that are remembered to have shown a credential.
+	maxProven = 16 << 10
 
 	// A crowd of true clients must not push one another out. So at a full lobby a newcomer first waits for a
 	// place, while the kernel queues those behind it. If strangers could cause that wait, they would keep the kernel's
@@ -36,11 +38,13 @@ type Lobby struct {
 	changed     chan struct{}
 	door        sync.Mutex    // held throughout Enter
 	turns       chan struct{} // see awaitTurn
+	turnsOfFew  chan struct{} // the same for the sources that have few of the places
 	greetings   atomic.Int64  // that wait for a turn
 
 	mu                sync.Mutex
 	strangers         []*Guest // oldest first
 	crowds            map[source]*crowd
+	proven            map[source]bool // those from which a caller has been admitted
 	admitted, leaving int
 	patience          time.Duration
 }
@@ -53,8 +57,8 @@ func newLobby(connections, descriptors int) *Lobby {
 	limit := min(connections, max(descriptors, 1))
 	room := min(limit, maxStrangers, max(descriptors/2, 1))
 	return &Lobby{
-		limit: limit, room: room, crowds: map[source]*crowd{}, patience: maxPatience,
-		changed: make(chan struct{}, 1), turns: make(chan struct{}, maxTurns),
+		limit: limit, room: room, crowds: map[source]*crowd{}, proven: map[source]bool{}, patience: maxPatience,
+		changed: make(chan struct{}, 1), turns: make(chan struct{}, maxTurns), turnsOfFew: make(chan struct{}, maxTurns),
 	}
 }
 
@@ -62,12 +66,14 @@ func newLobby(connections, descriptors int) *Lobby {
 func (l *Lobby) Limit() int { return l.limit }
 
 // Enter takes a connection that was just accepted. It may wait a moment for a place, and may close a stranger's
-// connection. It returns nil if admitted connections have every place. Otherwise the caller must see to [Guest.Leave].
+// connection. It returns nil if admitted connections have every place, or if the connection is part of a flood of TLS greetings.
+// Otherwise the caller must see to [Guest.Leave].
 func (l *Lobby) Enter(conn net.Conn) *Guest {
 	l.door.Lock()
 	defer l.door.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	from := sourceOf(conn)
 	for len(l.strangers) >= l.room || len(l.strangers)+l.admitted >= l.limit {
 		switch {
 		case len(l.strangers) == 0:
@@ -75,6 +81,8 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 		case l.patience > 0:
 			waited := l.await(l.patience)
 			l.patience -= waited
+		case l.greetings.Load() > 0 && l.floods(from):
+			return nil // to wait for a place would keep every other source waiting behind it, in the kernel's queue
 		case l.leaving >= maxLeaving, l.greetings.Load() > 0:
 			// To close strangers faster than greetings are answered would leave a true client's to chance.
 			l.await(maxPatience)
@@ -86,7 +94,6 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 			l.mu.Lock()
 		}
 	}
-	from := sourceOf(conn)
 	if l.crowds[from] == nil {
 		l.crowds[from] = &crowd{source: from}
 	}
@@ -140,6 +147,10 @@ func (g *Guest) Admit() {
 	defer l.mu.Unlock()
 	if g.state == stranger {
 		g.become(admitted)
+		if len(l.proven) >= maxProven {
+			clear(l.proven)
+		}
+		l.proven[g.crowd.source] = true
 		l.patience = min(l.patience+patiencePerAdmission, maxPatience)
 	}
 }

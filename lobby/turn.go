@@ -22,7 +22,7 @@ func Paced(config *tls.Config) *tls.Config {
 		if g == nil {
 			return nil, errNoGuest
 		}
-		g.lobby.awaitTurn()
+		g.lobby.awaitTurn(g.greet())
 		if config.GetConfigForClient == nil {
 			return nil, nil //nolint:nilnil // which tells TLS to keep its settings
 		}
@@ -42,13 +42,24 @@ func GuestOf(conn net.Conn) *Guest {
 	return nil
 }
 
-// awaitTurn lets only maxTurns callers pass while the scheduler goes once round all that is ready to run. So greetings
+// greet counts a guest's greeting, and returns its queue. A source with few strangers does not wait behind one with many.
+func (g *Guest) greet() chan struct{} {
+	l := g.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if g.crowd.greeted++; l.hasMany(g.crowd.source) {
+		return l.turns
+	}
+	return l.turnsOfFew
+}
+
+// awaitTurn lets only maxTurns callers of a queue pass while the scheduler goes once round all that is ready to run. So greetings
 // may still use every processor that is free. A turn is over before its greeting begins, so no caller can keep one.
-func (l *Lobby) awaitTurn() {
+func (l *Lobby) awaitTurn(turns chan struct{}) {
 	l.greetings.Add(1)
-	l.turns <- struct{}{}
+	turns <- struct{}{}
 	runtime.Gosched()
-	<-l.turns
+	<-turns
 	l.greetings.Add(-1)
 	l.signal()
 }

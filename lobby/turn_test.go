@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 func TestAFloodOfGreetingsKeepsOtherGoroutinesWaitingOnlyForAFew(t *testing.T) {
@@ -41,7 +42,7 @@ func TestNoStrangerIsClosedWhileGreetingsWaitForTheirTurn(t *testing.T) {
 		l.turns <- struct{}{}
 	}
 	first := enter(l, "10.0.0.1")
-	go l.awaitTurn()
+	go l.awaitTurn(l.turns)
 	for l.greetings.Load() == 0 {
 		runtime.Gosched()
 	}
@@ -85,4 +86,53 @@ func TestEveryPortOfAHostIsPaced(t *testing.T) {
 			}
 		}
 	}
+}
+
+// flooded returns a lobby that strangers from 10.0.0.1 fill, and in which greetings wait for turns that do not come until the test ends.
+func flooded(t *testing.T) (*Lobby, []*caller) {
+	l := impatient(100, 1000)
+	var flood []*caller
+	for range 100 {
+		flood = append(flood, enter(l, "10.0.0.1"))
+	}
+	for range 300 {
+		flood[0].greet()
+	}
+	for range maxTurns {
+		l.turns <- struct{}{}
+	}
+	go l.awaitTurn(l.turns)
+	t.Cleanup(func() { <-l.turns })
+	synctest.Wait()
+	return l, flood
+}
+
+func TestAFloodOfGreetingsDoesNotHoldUpACallerAtAnotherAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, flood := flooded(t)
+		var answered atomic.Bool
+		go func() { // as a port does, it takes connections in the order of the kernel's queue
+			enter(l, "10.0.0.1")
+			flood[0].Close()
+			c := enter(l, "10.0.0.2")
+			_, err := Paced(new(tls.Config)).GetConfigForClient(&tls.ClientHelloInfo{Conn: c.Meter(c)})
+			answered.Store(err == nil)
+		}()
+		if synctest.Wait(); !answered.Load() {
+			t.Error("it waits for the flood")
+		}
+	})
+}
+
+func TestACallerAtAFloodsAddressWaitsForItsTurnIfAnotherHasBeenAdmittedFromThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, flood := flooded(t)
+		flood[0].Admit()
+		l.patience = 0
+		var refused atomic.Bool
+		go func() { refused.Store(enter(l, "10.0.0.1").Guest == nil) }()
+		if synctest.Wait(); refused.Load() {
+			t.Error("it was turned away")
+		}
+	})
 }

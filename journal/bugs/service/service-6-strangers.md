@@ -45,3 +45,23 @@ The strangers of that test share the host's one processor, so what a greeting co
 
 **Attack on the turns.** A stranger cannot hold a turn, or the door: a greeting counts only while it waits for the scheduler, and a connection has one. In two rollouts under four stock clients, on overloaded cores, the longest turn took 57 ms.
 The errors that redis-py saw there were [another bug](service-20-slow-greetings.md). A greeting that leads to no guest is now refused, and `TestEveryPortOfAHostIsPaced` sees that no port goes without.
+
+## A flood of greetings from another address
+
+The earlier attempts all had the operator share the strangers' address. On real processes an operator at *another* address was shut out too, since it waited in the same two queues: the kernel's, and that for a turn.
+
+**The fix.** While greetings wait and the lobby is full, a newcomer is closed at once if its source floods: it has many places, has greeted twice as often as the lobby has places, and has never shown a credential. That keeps the kernel's queue moving. Sources with few places take their turns in a queue of their own.
+
+One host on one core, the flood on two more, both ports flooded, one run each:
+
+| the flood | `afloat status` before | after | a new connection before | after |
+|---|---|---|---|---|
+| 4,000 at another address | 0 of 8 | 8 of 8 | 1.9 s | 0.4 to 0.5 s |
+| 14,000 before, 8,000 after | 0 of 8 | 8 of 8 | over 4 s | 0.5 to 0.7 s |
+| 4,000 at the operator's address | 0 of 8 | 0 of 8 | 2.3 s | 3.0 s |
+
+A first version did not count greetings, and turned away a true crowd that came amid silent strangers. `TestAThousandClientsThatConnectAtOnceAllGetIn` caught that.
+
+**The tests.** `TestAFloodOfGreetingsDoesNotHoldUpACallerAtAnotherAddress` fails without the fix.
+
+**The cost.** Refused strangers come back sooner, so a caller at their address waits longer. If no caller from there has ever been admitted on that port, it is mostly refused. **That case stays open**, and so does a flood from hundreds of addresses.
