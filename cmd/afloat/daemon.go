@@ -31,6 +31,9 @@ func runAsDaemon(cmd *cobra.Command, level slog.Level) *slog.Logger {
 	if !signal.Ignored(syscall.SIGHUP) { // under nohup its children must go on ignoring it
 		signal.Notify(caught, syscall.SIGHUP)
 	}
+	if cmd.ErrOrStderr() == runtimeStderr {
+		_ = unblockCrashReports() // where that cannot be done, a crash waits for the log's reader
+	}
 	log := &impatientLog{out: cmd.ErrOrStderr()}
 	cmd.Root().SetErr(log)
 	return slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level}))
