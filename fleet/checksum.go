@@ -66,10 +66,7 @@ func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums,
 // A replica gives up only a few snapshots in a row for checksums, and then misses every one until it has finished a snapshot. Quick tries
 // would keep some replica of a busy group in that state. So the pause after a miss doubles, until it is long enough for all to finish.
 func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll bool) (Checksums, error) {
-	limit := c.patience
-	if needsAll {
-		limit *= restlessFactor
-	}
+	limit := c.checksumPatience(needsAll)
 	start := time.Now()
 	sums, err := c.checksumFromLeader(ctx, s.leads[p.Group], p, needsAll)
 	for pause := 50 * time.Millisecond; errors.Is(err, errMissed) && time.Since(start) < limit; pause *= 2 {
@@ -86,6 +83,14 @@ func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll b
 	return sums, err
 }
 
+// checksumPatience is how long a replica is waited for that says that it is busy, or still at work. A commit cannot do without it.
+func (c *Client) checksumPatience(needsAll bool) time.Duration {
+	if needsAll {
+		return restlessFactor * c.patience
+	}
+	return c.patience
+}
+
 // checksumFromLeader tries for the patience, but not again after errMissed. lead may be nil.
 func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placement, needsAll bool) (sums Checksums, err error) {
 	var missed error
@@ -99,7 +104,7 @@ func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placem
 		for _, id := range lead.Voters {
 			p = p.with(id)
 		}
-		if sums, err = c.checksumOnce(ctx, lead); errors.Is(err, errMissed) {
+		if sums, err = c.checksumOnce(ctx, lead, c.checksumPatience(needsAll)); errors.Is(err, errMissed) {
 			missed = err
 			return nil
 		}
@@ -112,7 +117,7 @@ func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placem
 	return sums, cmp.Or(err, missed)
 }
 
-func (c *Client) checksumOnce(ctx context.Context, lead *Replica) (Checksums, error) {
+func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.Duration) (Checksums, error) {
 	sums := Checksums{Group: lead.Group}
 	ask := func(id afloat.HostID, index uint64) (answer ReplicaChecksum, err error) {
 		h, err := c.find(ctx, id)
@@ -121,9 +126,10 @@ func (c *Client) checksumOnce(ctx context.Context, lead *Replica) (Checksums, er
 		}
 		for start := time.Now(); ; { // a large state takes longer to hash than one request may last
 			err = c.call(ctx, h, orderTimeout+callTimeout, "/v1/group/checksum", checksumRequest{Group: lead.Group, Index: index}, &answer)
-			if !errors.Is(err, errSlow) || time.Since(start) >= c.patience {
+			if !errors.Is(err, errSlow) || time.Since(start) >= patience {
 				return answer, err
 			}
+			c.waiting(start, fmt.Errorf("host %d has no checksum of %s yet", id, groupName(lead.Group)))
 		}
 	}
 	started, err := ask(lead.Leader, 0)

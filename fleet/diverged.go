@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -158,13 +159,25 @@ func divergedAdvice(groups []afloat.GroupID) string {
 
 // compareAll compares the replicas of every group that has a leader, and returns what stands in the way of a commit. The directory is
 // compared only if it is known to differ. Hashing is not paced, so each host has few groups in hand at a time.
-// It begins no further group once paused returns an error.
+// It ends once paused returns an error.
 func (c *Client) compareAll(ctx context.Context, s *survey, paused func() error) (reasons []string, err error) {
 	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
 		return p.Group == DirectoryGroup && s.diverged()[p.Group] == nil || s.snapshotsVary(p)
 	})
 	results := make([]Checksums, len(groups))
-	work, going := errgroup.WithContext(ctx)
+	unpaused, stop := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop()
+	watching.Go(func() {
+		defer stop()
+		for paused() == nil {
+			if sleep(unpaused, watchGap) != nil {
+				return
+			}
+		}
+	})
+	work, going := errgroup.WithContext(unpaused)
 	work.SetLimit(min(max(4, len(s.reports)/2), 64))
 	for i, p := range groups {
 		if going.Err() != nil || paused() != nil {
