@@ -170,7 +170,7 @@ func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID)
 		r.Blockers = append(r.Blockers, unplannedChange(unplanned))
 	}
 	if len(short) > 0 {
-		r.Blockers = append(r.Blockers, fmt.Sprintf("no running host is left that has room for a replica of %s; start one with --join, and repair again",
+		r.Blockers = append(r.Blockers, fmt.Sprintf("no running host is left that has room for a replica of %s, on its disk and in its memory; start one with --join, and repair again",
 			listed("group", short)))
 	}
 	if len(leaderless) > 0 {

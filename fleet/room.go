@@ -30,10 +30,10 @@ func (s *survey) sizeOf(group afloat.GroupID) size {
 // room has what a plan has promised each host so far.
 type room struct {
 	*survey
-	promised map[afloat.HostID]int64
+	promised, promisedMemory map[afloat.HostID]int64
 }
 
-func (s *survey) room() room { return room{s, map[afloat.HostID]int64{}} }
+func (s *survey) room() room { return room{s, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}} }
 
 // needs returns what a new replica may come to on a host. A host's groups share the files of its log, so it writes
 // the snapshots of all before it can drop much of that. A mirror has a copy of the log, and shares the snapshots.
@@ -58,8 +58,28 @@ func (r room) copied(host afloat.HostID, group afloat.GroupID) int64 {
 	return size.snapshot + size.log
 }
 
+// needsMemory estimates what a new replica's state adds to a host's heap. That is its snapshot, and whatever its log has added
+// since. Most of a log may only overwrite, so it counts for no more than a replica takes on the leader's host, on average.
+func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
+	lead := r.leads[group]
+	if lead == nil || !slices.Contains(r.reports[host].Memory.Kinds, lead.Kind) {
+		return 0
+	}
+	if slices.Contains(lead.members(), host) && r.adrift(host, group) == nil { // an earlier run has put it there
+		return 0
+	}
+	added := lead.LogBytes
+	if leader := r.reports[lead.Leader]; leader != nil && leader.Memory.MostBytes > 0 {
+		added = min(added, leader.Memory.LiveBytes/int64(max(1, leader.Replicas.Total-1))) // one may be the directory's
+	}
+	return lead.SnapshotBytes + added
+}
+
 // fits reports whether a host that answers can take one more replica, and still write that one's next snapshot.
 func (r room) fits(host afloat.HostID, group afloat.GroupID) bool {
+	if m, more := r.reports[host].Memory, r.needsMemory(host, group); more > 0 && m.LiveBytes+r.promisedMemory[host]+more > m.MostBytes {
+		return false
+	}
 	return r.reports[host].holds(r.promised[host] + r.needs(host, group) + r.sizeOf(group).snapshot + spareBytes)
 }
 
@@ -70,6 +90,7 @@ func (r *Report) holds(bytes int64) bool {
 
 func (r room) take(host afloat.HostID, group afloat.GroupID) {
 	r.promised[host] += r.needs(host, group)
+	r.promisedMemory[host] += r.needsMemory(host, group)
 }
 
 // checkRoom refuses a batch whose new members could not even hold what they would be sent. That is less than a repair asks

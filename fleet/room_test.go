@@ -12,21 +12,26 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// Hosts 1 to 3 hold four groups of 100 MiB, and host 3 is lost. Host 4, in its zone, has room for two of them and for compacting one.
-func TestARepairPlacesOnlyWhatFits(t *testing.T) {
+// lostHostOfFourGroups has hosts 1 to 3 hold four groups of 100 MiB. Host 3 is lost, and host 4 is in its zone.
+func lostHostOfFourGroups(freeBytes int64) *survey {
 	file := Cluster{Hosts: hostsIn(4, 3), Groups: 4, Replicas: 3}
 	file.Hosts[3].Zone = file.Hosts[2].Zone
 	file.Placement.Groups, file.Placement.Directory = slices.Repeat([][]afloat.HostID{{1, 2, 3}}, 4), []afloat.HostID{1, 2, 4}
 	s := newSurvey(file.draft().next())
 	for _, id := range []afloat.HostID{1, 2, 4} {
 		r := new(Report)
-		r.ID, r.Accepted, r.Storage.FreeBytes = id, true, 300<<20+spareBytes
+		r.ID, r.Accepted, r.Storage.FreeBytes = id, true, freeBytes
 		s.add(r)
 	}
 	for _, p := range s.dir.all() {
-		s.leads[p.Group] = &Replica{Group: p.Group, Leader: 1, Voters: p.Hosts, SnapshotBytes: 100 << 20}
+		s.leads[p.Group] = &Replica{Group: p.Group, Kind: "counter", Leader: 1, Voters: p.Hosts, SnapshotBytes: 100 << 20}
 	}
-	plan := s.planRepair([]afloat.HostID{3}, nil)
+	return s
+}
+
+// Host 4 has room for two of the groups, and for compacting one.
+func TestARepairPlacesOnlyWhatFits(t *testing.T) {
+	plan := lostHostOfFourGroups(300<<20+spareBytes).planRepair([]afloat.HostID{3}, nil)
 	if mustFail(t, plan.Blocked(), nil, "room", "groups 3, 4"); plan.Copies != 2 {
 		t.Fatalf("the plan is: %v", plan)
 	}
@@ -141,4 +146,15 @@ func TestTheDirectorysCommandsPassAFullDisk(t *testing.T) {
 		})
 		f.must(f.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil))
 	})
+}
+
+// Host 4 has room on its disk for all four groups, and memory for one.
+func TestARepairPlacesOnlyWhatFitsInMemory(t *testing.T) {
+	for copies, kinds := range map[int][]string{1: {"counter"}, 4: nil} {
+		s := lostHostOfFourGroups(1 << 40)
+		s.reports[4].Memory = Memory{LiveBytes: 50 << 20, MostBytes: 200 << 20, Kinds: kinds}
+		if plan := s.planRepair([]afloat.HostID{3}, nil); plan.Copies != copies {
+			t.Errorf("with %q in memory, the plan is: %v", kinds, plan)
+		}
+	}
 }

@@ -1,0 +1,53 @@
+package fleet
+
+import (
+	"math"
+	"runtime/metrics"
+	"sync"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// Memory is what a host's process holds on its heap, and could hold. It is zero for a host of 93481c62.
+type Memory struct {
+	// LiveBytes were in use at the last garbage collection.
+	LiveBytes int64 `json:"live_bytes"`
+	// MostBytes may be in use before the process risks being ended for want of memory.
+	MostBytes int64 `json:"most_bytes"`
+	// Kinds are those whose states it keeps in memory.
+	Kinds []string `json:"kinds,omitempty"`
+}
+
+// memoryLimit is the least of the machine's memory, the limit of the process's cgroup, and its limit on data.
+var memoryLimit = sync.OnceValue(func() int64 {
+	least := uint64(math.MaxInt64)
+	for _, source := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup, dataLimit} {
+		if limit, err := source(); err == nil {
+			least = min(least, limit)
+		}
+	}
+	return int64(least)
+})
+
+func dataLimit() (uint64, error) {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_DATA, &limit)
+	return uint64(limit.Cur), err //nolint:unconvert // it is signed on some systems
+}
+
+func (a *Agent) memory() Memory {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(heap)
+	// Go lets a heap double between collections, unless GOMEMLIMIT keeps it lower.
+	m := Memory{LiveBytes: int64(heap[0].Value.Uint64()), MostBytes: memoryLimit() / 2}
+	if soft := int64(heap[1].Value.Uint64()); soft <= memoryLimit() {
+		m.MostBytes = max(m.MostBytes, soft)
+	}
+	for i := range a.config.Kinds {
+		if kind := &a.config.Kinds[i]; kind.Sync == nil && kind.Name != directoryKind { // the directory is small, and must find a place
+			m.Kinds = append(m.Kinds, kind.Name)
+		}
+	}
+	return m
+}
