@@ -17,7 +17,7 @@ case ${2:-peers} in
 esac
 sleep 4
 for _ in 1 2; do timeout 200 "$AFLOAT" rollout back --patience 4s > back.out 2>&1; done
-left=$("$AFLOAT" status --json 2> /dev/null | jq -c '[.hosts[] | select((.id < 6 or .id > 10) and .release != "v1") | .id]')
-[ "$left" = "[]" ] || bug "after two runs, hosts $left of the sound cells are still on v2. $(tail -n 1 back.out)"
-left=$("$AFLOAT" status --json 2> /dev/null | jq -c '[.hosts[] | select(.id != 6 and .release != "v1") | .id]')
-[ "$left" = "[]" ] || bug "after two runs, hosts $left are still on v2, though their groups could spare them. $(tail -n 1 back.out)"
+left=$("$AFLOAT" status --json 2> /dev/null | jq -c '[.hosts[] | select((.id < 6 or .id > 10) and .release != "v1") | {id, release, error}]')
+[ "$left" = "[]" ] || bug "after two runs, hosts $left of the sound cells are not seen on v1. $(tail -n 1 back.out)"
+left=$("$AFLOAT" status --json 2> /dev/null | jq -c '[.hosts[] | select(.id != 6 and .release != "v1") | {id, release, error}]')
+[ "$left" = "[]" ] || bug "after two runs, hosts $left are not seen on v1, though their groups could spare them. $(tail -n 1 back.out)"
