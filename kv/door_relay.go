@@ -14,6 +14,10 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
+// taggedTurn is how long an overload may keep a tagged command back, whose client sends it again by itself. Any other may wait for half
+// of its time. If it were sent later, it might not be answered in time, and its outcome would be unknown.
+const taggedTurn = time.Second
+
 // doorBackend runs a door's commands through its one Client. A group remembers only
 // so many clients, so all of a door's connections share that Client's id.
 type doorBackend struct{ *Door }
@@ -48,6 +52,10 @@ func (d doorBackend) Start(f *front.Flight) {
 	r := &relay{flight: f}
 	op := opOf(f.Slot, f.Entry)
 	op.own, op.heard = f.ID, &r.heard
+	now := time.Now()
+	if op.lastTurn = now.Add(f.Deadline.Sub(now) / 2); f.Tagged {
+		op.lastTurn = now.Add(taggedTurn)
+	}
 	d.client.start(r, op, r.ended)
 }
 
@@ -89,7 +97,7 @@ func (r *relay) explain(err error) []byte {
 		return resp.Error("ERR not run: the hosts refuse the door's password")
 	case word == "ERR", word == "FEATURE", word == "DISKFULL", word == "TOOOLD":
 		return resp.Error(r.heard.failure)
-	case word == "TRYAGAIN":
+	case word == "TRYAGAIN", errors.Is(err, afloat.ErrBusy):
 		return front.ReplyBusy
 	}
 	return resp.Error("CLUSTERDOWN no leader with a quorum answered in time")

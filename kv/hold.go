@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // A group refuses a write with TOOOLD if it cannot tell that the id is new. That is costly. The write needs a new
@@ -34,7 +36,11 @@ func (r *route) release() {
 		case c.overdue() != nil:
 			c.expire(c.overdue())
 		case r.first != nil && r.seq+1-r.first.seq >= writeWindow:
-			return
+			// A group that serves nothing is not overloaded. It may be about to have a leader again.
+			if !c.missedTurn() || !r.served.After(c.op.lastTurn) {
+				return
+			}
+			c.fail(afloat.ErrBusy)
 		case time.Since(r.indexAt) < r.indexLife:
 			c.start()
 		case r.indexRead == nil:

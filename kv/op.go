@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tidwall/redcon"
 
@@ -32,6 +33,8 @@ type Op struct {
 	own afloat.RequestID
 	// heard, if set, is given each answer as it comes.
 	heard *answer
+	// lastTurn, if set, is when an overload that still keeps the operation back ends it with afloat.ErrBusy.
+	lastTurn time.Time
 }
 
 // numbered reports whether the Client gives the operation a request id.

@@ -41,16 +41,19 @@ type Heartbeat struct {
 	ReadRound, SyncRound uint64
 	// Unheard means that the leader has not heard this follower for an election timeout.
 	Unheard bool
+	// Distance is the leader's round trip to a quorum, or 0 if it does not say.
+	Distance time.Duration
 }
 
 // Pack makes m a MsgHeartbeat.
 func (b Heartbeat) Pack(m *Message) {
 	m.Type, m.Commit, m.Token, m.LogTerm, m.Overdue = MsgHeartbeat, b.Commit, b.ReadRound, b.SyncRound, b.Unheard
+	m.Index = uint64(b.Distance)
 }
 
 // Heartbeat unpacks a MsgHeartbeat.
 func (m *Message) Heartbeat() Heartbeat {
-	return Heartbeat{Commit: m.Commit, ReadRound: m.Token, SyncRound: m.LogTerm, Unheard: m.Overdue}
+	return Heartbeat{Commit: m.Commit, ReadRound: m.Token, SyncRound: m.LogTerm, Unheard: m.Overdue, Distance: max(0, time.Duration(m.Index))}
 }
 
 // HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unasked, to show a new standing or term.
@@ -449,18 +452,22 @@ type Forward struct {
 	// Proposal numbers the write, and Attempt this sending of it, within the follower's boot. Attempt is never 0.
 	Proposal uint64
 	Attempt  uint64
-	// Overdue means that the write has been sent before, or is part of a backlog, and must not be put off.
-	Overdue bool
+	// Overdue means that the write has been sent before, or is part of a backlog, and must not be put off. Repeated means the former.
+	Overdue, Repeated bool
+	// TimeLeft, unless 0, is how long the leader has to answer. It should refuse the write if that is not enough. It is rounded up to milliseconds.
+	TimeLeft time.Duration
 }
 
 // Pack makes m a MsgForward.
 func (b Forward) Pack(m *Message) {
 	m.Type, m.Entries, m.Index, m.Token, m.Overdue = MsgForward, b.Entries, b.Proposal, b.Attempt, b.Overdue
+	m.Reject, m.LogTerm = b.Repeated, uint64((b.TimeLeft + time.Millisecond - 1).Milliseconds())
 }
 
 // Forward unpacks a MsgForward.
 func (m *Message) Forward() Forward {
-	return Forward{Entries: m.Entries, Proposal: m.Index, Attempt: m.Token, Overdue: m.Overdue}
+	left := time.Duration(min(m.LogTerm, math.MaxUint32)) * time.Millisecond
+	return Forward{Entries: m.Entries, Proposal: m.Index, Attempt: m.Token, Overdue: m.Overdue, Repeated: m.Reject, TimeLeft: left}
 }
 
 // ForwardReply ends one proposal of one boot.
@@ -561,6 +568,28 @@ func (b ChangeReply) Pack(m *Message) {
 func (m *Message) ChangeReply() ChangeReply {
 	return ChangeReply{Attempt: m.Token, AskerBoot: m.LogTerm, Progress: Progress(min(m.Index, math.MaxUint8)), Refusal: m.Commit, Reason: m.Data}
 }
+
+// Echo times the round trip between two hosts. It is a MsgChangeReply for attempt 0, which a release that knows no echoes ignores.
+type Echo struct {
+	// SentAt is by the asker's clock, and Queued is how long the asker's own writes may have delayed the echo.
+	SentAt, Queued time.Duration
+	AskerBoot      uint64
+	// Outbound means that the receiver is to return the echo.
+	Outbound bool
+}
+
+// Pack makes m a MsgChangeReply.
+func (b Echo) Pack(m *Message) {
+	m.Type, m.Index, m.Commit, m.LogTerm, m.Overdue = MsgChangeReply, uint64(b.SentAt), uint64(b.Queued), b.AskerBoot, b.Outbound
+}
+
+// Echo unpacks a MsgChangeReply.
+func (m *Message) Echo() Echo {
+	return Echo{SentAt: time.Duration(m.Index), Queued: time.Duration(m.Commit), AskerBoot: m.LogTerm, Outbound: m.Overdue}
+}
+
+// IsEcho reports whether a message is an Echo, and so is for [Node.TakeEcho].
+func (m *Message) IsEcho() bool { return m.Type == MsgChangeReply && m.Token == 0 }
 
 // Pull asks for one chunk of a snapshot.
 type Pull struct {

@@ -26,7 +26,7 @@ func TestEachBodyLiesWhereReleasedBuildsExpectIt(t *testing.T) {
 	ticket, entries := backend.Ticket{Began: at, Proof: at}, []backend.Entry{{Data: data}}
 
 	checkLayout(t, AppendReply{Index: 1, Applied: 2, Rejected: true, Hint: at}, (*m).AppendReply, m{Type: MsgAppendReply, Index: 1, Token: 2, Reject: true, Commit: 7, LogTerm: 8})
-	checkLayout(t, Heartbeat{Commit: 1, ReadRound: 2, SyncRound: 3, Unheard: true}, (*m).Heartbeat, m{Type: MsgHeartbeat, Commit: 1, Token: 2, LogTerm: 3, Overdue: true})
+	checkLayout(t, Heartbeat{Commit: 1, ReadRound: 2, SyncRound: 3, Unheard: true, Distance: 4}, (*m).Heartbeat, m{Type: MsgHeartbeat, Index: 4, Commit: 1, Token: 2, LogTerm: 3, Overdue: true})
 	checkLayout(t, HeartbeatReply{ReadRound: 1, Applied: 2, Syncing: true}, (*m).HeartbeatReply, m{Type: MsgHeartbeatReply, Token: 1, Index: 2, Reject: true})
 	checkLayout(t, HeartbeatReply{Report: leadership.Report{PartitionedHost: 1, WouldStay: true, BytesInFlight: 2}}, (*m).HeartbeatReply,
 		m{Type: MsgHeartbeatReply, Commit: 1, Overdue: true, LogTerm: 2})
@@ -53,10 +53,12 @@ func TestEachBodyLiesWhereReleasedBuildsExpectIt(t *testing.T) {
 		checkLayout(t, FoundReply{Accepted: true, Blank: BlankReplica{Boot: 3, Incarnation: 4, Standing: standing, FirstOpenTerm: 5, Members: data}}, (*m).FoundReply,
 			m{Type: MsgFoundReply, Accepted: true, Token: 3, Index: 4, Commit: number, LogTerm: 5, Data: data})
 	}
-	checkLayout(t, Forward{Entries: entries, Proposal: 1, Attempt: 2, Overdue: true}, (*m).Forward, m{Type: MsgForward, Entries: entries, Index: 1, Token: 2, Overdue: true})
+	checkLayout(t, Forward{Entries: entries, Proposal: 1, Attempt: 2, Overdue: true, Repeated: true, TimeLeft: 3e6}, (*m).Forward,
+		m{Type: MsgForward, Reject: true, LogTerm: 3, Entries: entries, Index: 1, Token: 2, Overdue: true})
 	checkLayout(t, ForwardReply{Proposal: 1, AskerBoot: 2, Outcome: 3, Index: 4, Result: data}, (*m).ForwardReply, m{Type: MsgForwardReply, Token: 1, LogTerm: 2, Commit: 3, Index: 4, Data: data})
 	checkLayout(t, PathProbe{Timing: 1, Outbound: true}, (*m).PathProbe, m{Type: MsgForward, Entries: padding, Index: 1, Overdue: true})
 	checkLayout(t, ChangeRequest{Attempt: 2, Change: data, Begun: true, Commit: 3}, (*m).ChangeRequest, m{Type: MsgChange, Token: 2, Data: data, Index: 1, Commit: 3})
+	checkLayout(t, Echo{SentAt: 1, Queued: 2, AskerBoot: 3, Outbound: true}, (*m).Echo, m{Type: MsgChangeReply, Index: 1, Commit: 2, LogTerm: 3, Overdue: true})
 	checkLayout(t, ChangeReply{Attempt: 1, AskerBoot: 3, Progress: Done, Refusal: 4, Reason: data}, (*m).ChangeReply, m{Type: MsgChangeReply, Token: 1, LogTerm: 3, Index: 2, Commit: 4, Data: data})
 	checkLayout(t, Pull{Blob: 1, Chunk: 2, Request: 3, Urgent: true}, (*m).Pull, m{Type: MsgPull, Token: 1, Index: 2, Commit: 3, Overdue: true})
 	checkLayout(t, Pull{Inquiry: true}, (*m).Pull, m{Type: MsgPull, Reject: true})

@@ -10,14 +10,21 @@ import (
 // Writes that do not fit the windows (window.go) are held, where they can still be refused. A burst, such as the
 // backlog of a failover, is worked off. But once a write has queued for so long that it might not finish
 // in time, the group is overloaded. Until its queue is empty, it then holds no more than half of what it has in flight.
+// No backlog excuses a write that could no longer end in time, at its follower or at the leader.
 
 // admission bounds a replica's requests.
 type admission struct {
 	window window
 	logged logged
+	// distance is the node's, as of the last time that writes were dispatched.
+	distance time.Duration
+	// timedAt is the last beat in which it has sent echoes.
+	timedAt uint64
 	// queues means that the first held write waits for a window. waitsFor is that window, if it is a shared one.
 	queues   bool
 	waitsFor *sharedWindow
+	// lastTurn is the shard's count of turns as of the last write that this replica sent.
+	lastTurn int
 	// backlog is how old the oldest write was when it began to wait for nothing but a window. While a group keeps up, none gets older.
 	backlog time.Duration
 
@@ -35,13 +42,16 @@ func (r *replica) admit(p *Proposal) {
 		p.fail(ErrBusy)
 		return
 	}
-	p.startedAt, p.bytes = r.shard.host.Now, p.Bytes()
+	p.startedAt, p.arrivedAt, p.bytes = r.shard.host.Now, r.shard.wall.Now, p.Bytes()
 	r.charge(p.bytes)
 	r.held = append(r.held, p)
 }
 
 // insists reports whether a write is refused only for want of memory.
 func (p *Proposal) insists() bool { return p.ambiguous || p.overdue }
+
+// isOverloaded reports whether the shard has lately refused a write as overload.
+func (s *Shard) isOverloaded() bool { return s.host.Now < s.host.OverloadedUntil }
 
 func (r *replica) refuses() bool {
 	return !r.hasRoom() || r.overloaded && len(r.held) > 0 && 2*r.pendingBytes >= 3*r.window.inFlight()
@@ -64,13 +74,13 @@ func (r *replica) shed() {
 	if r.overloaded {
 		h.OverloadedUntil = h.In(raft.Memory)
 		r.node.Strained(r.onTheirWay())
+	} else if r.held[0].overdue { // the others wait behind a follower's backlog
+		r.excuse(r.held[0])
 	}
-	limit := r.backlog + s.pace(raft.QueueTime)
-	if len(r.held) == 1 && r.window.inFlight() == 0 { // a lone writer waits for a window that is still opening
-		limit *= 2
-	}
+	limit := r.backlog + r.distance + s.pace(raft.QueueTime)
 	r.held = slices.DeleteFunc(r.held, func(p *Proposal) bool {
-		if p.insists() || s.movedAt <= p.startedAt || h.Now-p.startedAt < limit {
+		waits := p.overdue || s.wall.Now-p.arrivedAt < limit
+		if p.ambiguous || s.movedAt <= p.arrivedAt || waits && r.hasTimeFor(p) {
 			return false
 		}
 		r.overloaded, r.backlog, h.OverloadedUntil = true, 0, h.In(raft.Memory)
@@ -79,6 +89,18 @@ func (r *replica) shed() {
 		p.fail(ErrBusy)
 		return true
 	})
+}
+
+// hasTimeFor reports whether a write that was sent now would end before its caller gives it up.
+func (r *replica) hasTimeFor(p *Proposal) bool {
+	s := r.shard
+	need := r.flightTime() + s.pace(raft.ApplyTime)
+	return p.allowed == 0 || s.wall.Now+need < p.arrivedAt+p.allowed
+}
+
+// flightTime is how long a write is expected to take once it is sent, under overload. Large ones can take longer than the windows aim at.
+func (r *replica) flightTime() time.Duration {
+	return min(max(r.aim(), r.window.shown.took), r.shard.config.RequestTimeout/2)
 }
 
 // shedBehindLeader runs on each beat, and refuses the reads, and the writes at a barrier, that wait for entries which are queued
@@ -107,7 +129,7 @@ func (r *replica) startQueueing() {
 
 // excuse counts a write's age so far as a backlog.
 func (r *replica) excuse(p *Proposal) {
-	r.backlog = max(r.backlog, min(r.shard.host.Now-p.startedAt, r.shard.config.RequestTimeout/2))
+	r.backlog = max(r.backlog, min(r.shard.wall.Now-p.arrivedAt, r.shard.config.RequestTimeout/2))
 }
 
 // setFull tells the shard's owner, which can then refuse writes before they cost anything.

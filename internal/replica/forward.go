@@ -80,7 +80,11 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	p.forward.flight = flight
 
 	m := r.node.Envelope(r.leader)
-	raft.Forward{Entries: []backend.Entry{p.entry}, Proposal: p.forward.number, Attempt: r.lastAttempt, Overdue: p.insists() || r.backlog > 0}.Pack(m)
+	write := raft.Forward{Entries: []backend.Entry{p.entry}, Proposal: p.forward.number, Attempt: r.lastAttempt, Overdue: p.insists() || r.backlog > 0}
+	if write.Repeated = p.ambiguous; !p.ambiguous {
+		write.TimeLeft = max(p.arrivedAt+p.allowed-r.shard.wall.Now-r.flightTime()/2, 1)
+	}
+	write.Pack(m)
 	m.Require(r.kind, p.entry.Level)
 	return true
 }
@@ -161,7 +165,7 @@ func (r *replica) onForward(m *raft.Message) {
 	taken[id] = true
 	r.admit(&Proposal{
 		group: r.group, entry: backend.Entry{Kind: e.Kind, Level: e.Level, Data: e.Data},
-		forward: &forwarding{term: m.Term}, overdue: write.Overdue,
+		forward: &forwarding{term: m.Term}, overdue: write.Overdue, repeated: write.Repeated, allowed: write.TimeLeft,
 		done: func(result Result, err error) {
 			outcome := slices.IndexFunc(outcomes, func(o error) bool { return errors.Is(err, o) })
 			r.shard.env.Post(func() {

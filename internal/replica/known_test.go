@@ -36,20 +36,6 @@ func TestALeaderWhoseSlowLinksStillCarryMegabytesDoesNotSetItsGroupsPace(t *test
 	}
 }
 
-// As TestALeadershipTransferWorksUnderOverload, but the drain begins at other moments.
-func TestADrainUnderOverloadLeavesNoWriteInDoubtWheneverItBegins(t *testing.T) {
-	for later := range time.Duration(7) {
-		underTripleLoad(t, tripleLoads[2:3], func(g *strained, l load) {
-			offer := g.offer(l)
-			g.pass(5*timeout+later*timeout/7, offer)
-			g.hosts[0].shard.Drain()
-			if g.pass(12*timeout, offer); g.notRefused() > 0 {
-				g.t.Errorf("%d writes were neither done nor refused", g.notRefused())
-			}
-		})
-	}
-}
-
 // Each group has up to three writers, who try again at once. The links carry a write for each group in about three timeouts.
 func TestNoGroupStarvesUnderOverloadByLargeWrites(t *testing.T) {
 	g := newLoaded(t, load{groups: 8, leaders: 3})
@@ -72,12 +58,4 @@ func TestNoGroupStarvesUnderOverloadByLargeWrites(t *testing.T) {
 			t.Errorf("in the 20 timeouts from %d on, the groups did so many writes: %v", 20*period, done)
 		}
 	}
-}
-
-func TestAJumpInLoadBelowTheCapacityIsNotRefused(t *testing.T) {
-	jumpInLoad(t, timeout/20, timeout/10, timeout/5, timeout*2/5)
-}
-
-func TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone(t *testing.T) {
-	writeAndWait(t, timeout/10, timeout/5, timeout*2/5)
 }

@@ -105,3 +105,17 @@ func TestALeadershipTransferWorksUnderOverload(t *testing.T) {
 		}
 	})
 }
+
+// As TestALeadershipTransferWorksUnderOverload, but the drain begins at other moments.
+func TestADrainUnderOverloadLeavesNoWriteInDoubtWheneverItBegins(t *testing.T) {
+	for later := range time.Duration(7) {
+		underTripleLoad(t, tripleLoads[2:3], func(g *strained, l load) {
+			offer := g.offer(l)
+			g.pass(5*timeout+later*timeout/7, offer)
+			g.hosts[0].shard.Drain()
+			if g.pass(12*timeout, offer); g.notRefused() > 0 {
+				g.t.Errorf("%d writes were neither done nor refused", g.notRefused())
+			}
+		})
+	}
+}

@@ -26,8 +26,6 @@ func TestOverloadOfFiveHostsIsOrderlyUnlessOneWriteTakesMuchOfATimeout(t *testin
 		"disk, 3 replicas, {groups:10 leaders:5 bytes:262144",
 		"disk, 3 replicas, {groups:10 leaders:5 bytes:921600",
 		"disk, 5 replicas, {groups:10 leaders:5 bytes:921600",
-		"processor, 3 replicas, {groups:10 leaders:5 bytes:262144",
-		"processor, 5 replicas, {groups:10 leaders:5 bytes:262144",
 		"processor, 5 replicas, {groups:10 leaders:5 bytes:921600",
 	})
 }

@@ -9,9 +9,42 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-func TestLatencyOfATenthOfATimeoutIsNotTakenForOverload(t *testing.T) {
-	jumpInLoad(t, timeout/20, timeout/10)
-	writeAndWait(t, timeout/10)
+func TestAJumpInLoadBelowTheCapacityIsNotRefused(t *testing.T) {
+	jumpInLoad(t, timeout/20, timeout/10, timeout/5, timeout*2/5)
+}
+
+func TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone(t *testing.T) {
+	writeAndWait(t, timeout/10, timeout/5, timeout*2/5)
+}
+
+// The round trip grows so slowly that no single echo shows it, under a light load that never pauses.
+func TestAJumpFromALightLoadIsNotRefusedAfterTheRoundTripHasGrown(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.pass(6*timeout, g.every(timeout/20, func() {
+		g.latency = min(g.latency+2*time.Millisecond, timeout/5)
+		g.write(2, 10)
+	}))
+	g.pass(3*timeout, func() {
+		for range 5 {
+			g.write(2, 10)
+		}
+	})
+	if g.pass(3 * timeout); len(g.failed) > 0 {
+		t.Errorf("%d writes were done, and %d failed", g.done, len(g.failed))
+	}
+}
+
+// Every message comes to wait while the links are full, as it would in a router's queue.
+func TestAQueueOnAFullLinkIsNotTakenForDistance(t *testing.T) {
+	l := tripleLoads[0]
+	g := newLoaded(t, l)
+	g.byteTime = time.Microsecond
+	offer := g.offer(l)
+	g.pass(timeout/2, offer)
+	g.pass(5*timeout, offer, func() { g.latency = min(g.latency+time.Millisecond/10, timeout/5) })
+	if distance := g.node(1).Distance(); distance != 0 {
+		t.Errorf("the leader takes its distance for %v", distance)
+	}
 }
 
 // The load is far below every limit but the processor's, of which there is none here.

@@ -1,13 +1,17 @@
-# check-8: latency alone is refused as overload (open; a fix was undone)
+# check-8: latency alone was refused as overload
 
 **How it shows.** At a round trip of 400 ms, over half of a jump to 1,000 writes a second is refused, though nothing has a limit of throughput. So, now and then, is a writer who waits for each answer.
 
 **Cause.** [A window](../../design/windows.md) takes all of a write's time for work. A forwarded write travels for 0.8 of the timeout that its window aims at, so the window grows by a quarter in each trip, if at all.
 
-**Tests.** `TestAJumpInLoadBelowTheCapacityIsNotRefused` and `TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone` are expected to fail, and the rig's stage `long-trips` is broken.
-Their cases up to a tenth of a timeout pass, and run in `make test`.
+**Fix.** Echoes measure the distance, and windows leave it out of their rates. [The design](../../design/distance-and-deadlines.md) has the options, the figures and what is left.
 
-**The attempt** (e601617 and 538b447). A group whose writes filled a window timed a question for a read index, which goes the way of a write without its bytes. If that took a tenth of a timeout or more, the windows allowed for it.
+**Tests.** `TestAJumpInLoadBelowTheCapacityIsNotRefused` and `TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone` were expected failures, and are unchanged. They replace the test that ran only their short trips.
+`trip_test.go` also has a slow rise, and a queue that is no distance. The rig's stage `long-trips` holds.
+
+**Cost.** Ten echoes a second to each host that a shard's writes go to. 93481c62 ignores them, so towards such a host the bug stays.
+
+**An earlier attempt** (e601617 and 538b447). A group whose writes filled a window timed a question for a read index, which goes the way of a write without its bytes. If that took a tenth of a timeout or more, the windows allowed for it.
 Both tests and the stage passed. But other delays passed for distance, and each needed a rule of its own: a busy processor, which caused elections in 30 cases, and then a stall as an overload began, which did in 17 of 360.
 
 **Why it was undone.** With those rules it still harmed plain overload, which matters more. A question queues on a full link too, probably before its host counts as overloaded.

@@ -10,6 +10,7 @@
 
 **Cost.** None seen.
 
-**Left.** `TestADrainUnderOverloadLeavesNoWriteInDoubtWheneverItBegins` has one unknown outcome in 2 of its 28 cases.
+**The rest.** `TestADrainUnderOverloadLeavesNoWriteInDoubtWheneverItBegins` still had unknown outcomes in 5 of its 28 cases. A trace of each showed writes that were first sent when nearly 4 s old, and writes that the old leader had held and dropped, which then queued twice more.
+Now the first are refused, the old leader refuses the second, and a repeat passes the shared window: see [the design](../../design/distance-and-deadlines.md). That test is unchanged, and passes.
 
 **Attack.** Someone else only read it. It changes the order of a queue, and nothing else. The search for a place takes as long as there are such groups in line.
