@@ -97,6 +97,9 @@ func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	}
 }
 
+// ListenAgain has the replica listen for as long as it would if it had just started.
+func (n *Node) ListenAgain() { n.hearsay.listensUntil = n.host.In(listenTime) }
+
 // hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than its sender's boot has already shown. Within a
 // term, a log that ends in that term is cut only to take back a Rejoin. So either the message is late, and may be refused at no cost,
 // or the sender's machine was put back together with its memory.

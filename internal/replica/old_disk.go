@@ -50,6 +50,13 @@ func (s *Shard) HasUnproven() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Standing() == backend.Unproven })
 }
 
+// ListenAgain calls [raft.Node.ListenAgain] for each replica.
+func (s *Shard) ListenAgain() {
+	for _, r := range s.ordered {
+		r.node.ListenAgain()
+	}
+}
+
 // AnnounceAddresses tells [Config.OnAddress] of every member before the first round, which would do so too.
 func (s *Shard) AnnounceAddresses() {
 	for _, r := range s.ordered {

@@ -179,19 +179,28 @@ func (t *Transport) saveNotes() {
 
 // AskForNotes makes one attempt at a handshake with a known host, unless the two are connected.
 // If that host knows this store to be old, [Options.Behind] has returned by the end of it. A host that belongs to no cluster does not join.
-func (t *Transport) AskForNotes(host backend.HostID) {
+func (t *Transport) AskForNotes(host backend.HostID) { t.askForNotes(host, t.limits.dialTimeout) }
+
+// AskForNotesPatiently does so with a dial that outlasts a slow resolver, and reports whether the host's notes have been seen.
+func (t *Transport) AskForNotesPatiently(host backend.HostID) bool {
+	return t.askForNotes(host, t.limits.patientDialTimeout)
+}
+
+func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) (seen bool) {
 	p := t.ensurePeer(host)
 	if p.status().Connected {
-		return
+		return true
 	}
 	addr := p.knownAddress()
-	raw, err := t.open(t.ctx, addr, t.limits.dialTimeout)
+	raw, err := t.open(t.ctx, addr, dialTimeout)
 	if err != nil {
-		return
+		return false
 	}
 	ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made
 	ours.Idle = true
-	if c, err := t.call(raw, ours, addr); err == nil {
+	c, err := t.call(raw, ours, addr)
+	if err == nil {
 		c.close(errIdle)
 	}
+	return err == nil || errors.Is(err, errBehind)
 }

@@ -3,10 +3,12 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -256,35 +258,52 @@ func TestAHealedDiskThatIsFoundOldAfterARebootCountsAsAnyOtherButIsNotVouchedFor
 
 // The old disks return at other addresses, so the four newer voters cannot call them. No log on those disks names the four.
 func TestOldDisksAskTheHostsThatTheirLogsDoNotName(t *testing.T) {
-	t.Parallel()
-	testenv.Run(t, func(t *testing.T) {
-		build := with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout = time.Second })
-		c := startGroup(t, 7, 3, build)
-		c.WaitHealthy(1, 1, 2, 3)
-		old := copyDisks(t, c, build, 1, 2, 3)
-		c.WaitHealthy(1, 1, 2, 3)
-		for _, id := range ids(4, 5, 6, 7) {
-			check(t, change(c, afloat.Change{Add: ids(id), Promote: ids(id)}))
-		}
-		write(t, c.Leader(1), 5)
-		c.WaitHealthy(1, c.IDs()...)
-		for id, dir := range old {
-			c.Kill(id)
-			restoreDisk(t, c, id, dir)
-		}
-		for _, id := range ids(4, 5, 6, 7) {
-			c.Restart(id, with(build, func(c *afloat.Config) {
-				dial := c.Dial
-				c.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-					if address == c.Peers[1] || address == c.Peers[2] || address == c.Peers[3] {
-						return nil, syscall.EHOSTUNREACH
-					}
-					return dial(ctx, address)
+	for _, late := range []time.Duration{0, 4 * time.Second} {
+		t.Run(fmt.Sprint("their network comes after ", late), func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				build := with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout = time.Second })
+				c := startGroup(t, 7, 3, build)
+				c.WaitHealthy(1, 1, 2, 3)
+				old := copyDisks(t, c, build, 1, 2, 3)
+				c.WaitHealthy(1, 1, 2, 3)
+				for _, id := range ids(4, 5, 6, 7) {
+					check(t, change(c, afloat.Change{Add: ids(id), Promote: ids(id)}))
 				}
-			}))
+				write(t, c.Leader(1), 5)
+				c.WaitHealthy(1, c.IDs()...)
+				for id, dir := range old {
+					c.Kill(id)
+					restoreDisk(t, c, id, dir)
+				}
+				for _, id := range ids(4, 5, 6, 7) {
+					c.Restart(id, reaching(build, func(peer afloat.HostID) bool { return peer > 3 }))
+				}
+				var online atomic.Bool
+				online.Store(late == 0)
+				for id := range old {
+					check(t, c.Start(id, reaching(build, func(afloat.HostID) bool { return online.Load() })))
+				}
+				time.Sleep(late)
+				online.Store(true)
+				wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
+				wantCount(t, c.Host(7).Group(1), 5)
+			})
+		})
+	}
+}
+
+// reaching returns a build whose dials of all other hosts find no route.
+func reaching(build afloattest.Build, reaches func(afloat.HostID) bool) afloattest.Build {
+	return with(build, func(c *afloat.Config) {
+		dial := c.Dial
+		c.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			for id, listed := range c.Peers {
+				if address == listed && !reaches(id) {
+					return nil, syscall.EHOSTUNREACH
+				}
+			}
+			return dial(ctx, address)
 		}
-		check(t, errors.Join(c.Start(1, build), c.Start(2, build), c.Start(3, build)))
-		wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
-		wantCount(t, c.Host(7).Group(1), 5)
 	})
 }

@@ -28,4 +28,7 @@ The simulator runs the third rule, but its hosts do not ask at a start. The ques
 
 **The cost.** One short connection to each known host, at a start after a reboot. A removed replica that still has a leader deletes itself a little later.
 
+**Attack.** The question was at first asked once, with a dial of 2 s. A tester started the old hosts 4 s before their network, and they served a second history in three runs of three. A slow resolver did as much.
+A silent host is now asked again until it answers, with a patient dial. The first message from any peer repeats the questions at once, and begins the listening again. After a blackout with a host missing, that can add 1.5 timeouts.
+
 **What is left.** A knowing host that is out of reach for those 1.5 timeouts is not waited for. A newer voter without a leader still believes a second history that has passed it in both index and term.
