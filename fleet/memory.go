@@ -4,7 +4,6 @@ import (
 	"math"
 	"runtime/metrics"
 	"sync"
-	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -29,12 +28,6 @@ var memoryLimit = sync.OnceValue(func() int64 {
 	}
 	return int64(least)
 })
-
-func dataLimit() (uint64, error) {
-	var limit syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_DATA, &limit)
-	return uint64(limit.Cur), err //nolint:unconvert // it is signed on some systems
-}
 
 func (a *Agent) memory() Memory {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
