@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -238,4 +239,44 @@ func TestAGroupIsRecoveredRightAfterItsDirectoryWasMadeAnewElsewhere(t *testing.
 		f.must(f.Recover(f.ctx, plan))
 		f.expectCount(1)
 	})
+}
+
+func TestAGroupIsRecoveredWhicheverEpochAFalseRecordNames(t *testing.T) {
+	for _, group := range []afloat.GroupID{1, DirectoryGroup} {
+		for _, epochs := range [][]uint32{{math.MaxUint32}, {0xf7ff_ffff, math.MaxUint32 - 1}} {
+			t.Run(fmt.Sprintf("%d %x", group, epochs), func(t *testing.T) {
+				t.Parallel()
+				testenv.Run(t, func(t *testing.T) {
+					f := startFleet(t, 3, 1, 3, "v1")
+					f.countTo(3)
+					st, err := f.agent(1).Host().Group(group).Status(f.ctx)
+					f.must(err)
+					for _, epoch := range epochs {
+						lie := []afloat.Incarnation{st.Incarnation.Recovered(epoch)}
+						forged := f.agent(3).Directory().withRecord(afloat.Recoveries{group: lie, reservations: lie})
+						for _, h := range f.file.Hosts {
+							f.must(f.handRecord(f.ctx, h, forged))
+						}
+						f.must(f.Recover(f.ctx, f.planRecovery(group)))
+						f.expectCount(3)
+						f.awaitHealth()
+					}
+				})
+			})
+		}
+	}
+}
+
+// Host 2's backup was taken while a first recovery was refilling it, and the survivor's after a second.
+func TestARestoreRefillsAHostWhoseBackupIsOfALearnerOfTheDirectory(t *testing.T) {
+	first := afloat.Incarnation(7).Recovered(1)
+	for group, want := range map[afloat.GroupID]bool{DirectoryGroup: true, 1: false} {
+		backup := &afloat.GroupStatus{
+			Group: group, Incarnation: first, Standing: standingStale,
+			Members: []afloat.MemberStatus{{Host: 1, Role: "voter"}, {Host: 2, Role: "learner"}},
+		}
+		if got := awaitsRefill(2, backup, first.Recovered(2)); got != want {
+			t.Errorf("the learner of %s is refilled: %v", groupName(group), got)
+		}
+	}
 }

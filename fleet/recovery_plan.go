@@ -127,8 +127,9 @@ func (r *Recovery) sortHosts(p Placement, best *candidate) {
 }
 
 // awaitsRefill reports whether a host has a voter's backup from before a history, whose recovery was cut off before it had refilled that host.
+// A learner of the directory was about to be a voter. That of another group may be the application's.
 func awaitsRefill(id afloat.HostID, st *afloat.GroupStatus, history afloat.Incarnation) bool {
-	return st.Standing == standingStale && history.Replaces(st.Incarnation) && slices.Contains(briefly(st).Voters, id)
+	return st.Standing == standingStale && (st.Group == DirectoryGroup || history.Replaces(st.Incarnation) && slices.Contains(briefly(st).Voters, id))
 }
 
 // checkUnheard stands in for the probe of a survivor that has been rebuilt, and so has no peers to ask.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -22,15 +23,32 @@ type Recoveries map[backend.GroupID][]backend.Incarnation
 
 // GaveUp reports whether one of a group's recoveries has left an incarnation behind.
 func (rs Recoveries) GaveUp(group backend.GroupID, old backend.Incarnation) bool {
-	return old != rs.Last(group) && slices.ContainsFunc(rs[group], func(i backend.Incarnation) bool { return i == old || i.Replaces(old) })
+	return old != rs.Last(group) && slices.ContainsFunc(rs[group], func(i backend.Incarnation) bool { return i == old || i.Replaces(old) && !rs.IsStruck(i) })
 }
 
 // Last returns the incarnation of a group's last recovery, or 0.
 func (rs Recoveries) Last(group backend.GroupID) backend.Incarnation {
-	if made := rs[group]; len(made) > 0 {
-		return made[len(made)-1]
+	for _, made := range slices.Backward(rs[group]) {
+		if !rs.IsStruck(made) {
+			return made
+		}
 	}
 	return 0
+}
+
+// A false record could name the last epoch, and so leave none for a recovery. So one of the last epochs, which no clock gives out,
+// can be struck out. It then counts as given up itself, and gives up no other. The mark for that is listed under the group id 0.
+const firstStrikableEpoch = 0xf800_0000
+
+// StrikeOf returns the mark that strikes an incarnation out, if there is one.
+func StrikeOf(i backend.Incarnation) (mark backend.Incarnation, ok bool) {
+	return i ^ math.MaxUint32, i.Epoch() >= firstStrikableEpoch
+}
+
+// IsStruck reports whether an incarnation has been struck out.
+func (rs Recoveries) IsStruck(i backend.Incarnation) bool {
+	mark, ok := StrikeOf(i)
+	return ok && slices.Contains(rs[0], mark)
 }
 
 // Replaces is [backend.Incarnation.Replaces], but no history that was given up replaces one that was not.

@@ -15,4 +15,7 @@ The hosts that the recovery had meant to refill kept their old replicas, and sta
 
 We then restored backups of different moments of two recoveries of the directory that were cut off, 90 times at random. Every recovery succeeded, so the failure that was once seen after such a restore did not repeat.
 But 20 left the directory on too few hosts, with status reporting two histories until a repair. A recovery now also refills the hosts that have a voter's backup from before its survivor's history, up to the wanted number of replicas
-(`TestARestoreRefillsTheHostsThatAnUnfinishedRecoveryHadNotReached` failed without that). Three of the 90 still need the repair; we did not trace why.
+(`TestARestoreRefillsTheHostsThatAnUnfinishedRecoveryHadNotReached` failed without that). Three of the 90 still needed the repair.
+
+So did 3 of 200 in a later sweep, and each of those had the backup of a host that the cut-off recovery had made a learner, and not yet a voter. The directory has no other learners, so any stale replica of it is now refilled
+(`TestARestoreRefillsAHostWhoseBackupIsOfALearnerOfTheDirectory`), and those three pass. No write was lost, and no recovery failed, so known-65 did not repeat there either. Another group's learner may be the application's, and is left to the repair.
