@@ -2,7 +2,24 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
-// HasCaughtUp reports whether this replica is proven, is not its group's only voter, and holds all that it has heard a present leader commit.
+// renewal says whether something in this boot has made up for what an old disk would have forgotten.
+type renewal uint8
+
+const (
+	notRenewed renewal = iota
+	// votedUnproven means that its leader may rest on the replica's own old disk, and on others. That leader's Rejoin shows nothing.
+	votedUnproven
+	// renewed means that it has taken a Rejoin from a leader that has not needed its vote, or was vouched for.
+	renewed
+)
+
+func (n *Node) noteVote() {
+	if n.renewal == notRenewed && n.Standing() == backend.Unproven {
+		n.renewal = votedUnproven
+	}
+}
+
+// HasCaughtUp reports whether this replica was proven anew in this boot, is not its group's only voter, and holds all that it has heard a present leader commit.
 //
 // The news that its disk was an old copy may come late, from a host that has been away. Such a replica has by then caught up, or was
 // vouched for and has gone on. To make it stale would bring no write back, and could leave the writes since without a quorum.
@@ -11,7 +28,8 @@ func (n *Node) HasCaughtUp() bool {
 	if n.role == leader {
 		held = n.log.last
 	}
-	return n.Standing() == backend.Proven && n.HasOtherVoters() && n.leader != 0 && held >= n.HeardCommit() && n.log.term(held) == n.term
+	return n.renewal == renewed && n.Standing() == backend.Proven && n.HasOtherVoters() &&
+		n.leader != 0 && held >= n.HeardCommit() && n.log.term(held) == n.term
 }
 
 // ServesAlone reports whether this replica may elect itself without hearing any other host.

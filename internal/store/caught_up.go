@@ -14,53 +14,67 @@ import (
 
 // catchUps is saved with the notes of the peers. If it lags or is lost, fewer replicas are spared.
 type catchUps struct {
-	// run is the one in which each replica has caught up or was made, unless it is in earlier.
-	run uint64
-	// earlier has 0 for a replica that is not known to have caught up.
-	earlier map[backend.GroupID]uint64
+	// runs has 0 for a replica that is not known to have caught up. One that it lacks has caught up in otherwise, or was made in or after that.
+	runs      map[backend.GroupID]uint64
+	otherwise uint64
+	// encoded, unless nil, is up to date.
+	encoded []byte
 }
 
-func (c catchUps) runOf(group backend.GroupID) uint64 {
-	if run, ok := c.earlier[group]; ok {
+func (c *catchUps) runOf(group backend.GroupID) uint64 {
+	if run, ok := c.runs[group]; ok {
 		return run
 	}
-	return c.run
+	return c.otherwise
 }
 
 // begin returns the record for a new run, in which none of the replicas has caught up yet.
-func (c catchUps) begin(run uint64, replicas []backend.Replica) catchUps {
-	next := catchUps{run, map[backend.GroupID]uint64{}}
+func (c *catchUps) begin(run uint64, replicas []backend.Replica) catchUps {
+	next := catchUps{runs: map[backend.GroupID]uint64{}, otherwise: run}
 	for i := range replicas {
 		if r := &replicas[i]; r.Removed == 0 {
-			next.earlier[r.Group] = c.runOf(r.Group)
+			next.runs[r.Group] = c.runOf(r.Group)
 		}
 	}
 	return next
 }
 
-func (c catchUps) append(b []byte) []byte {
-	b = field.AppendUint(field.AppendUint(b, c.run), len(c.earlier))
-	for _, group := range slices.Sorted(maps.Keys(c.earlier)) {
-		b = field.AppendUint(field.AppendUint(b, group), c.earlier[group])
+// encode lists only the replicas whose run is not the commonest.
+func (c *catchUps) encode() []byte {
+	if c.encoded != nil {
+		return c.encoded
 	}
-	return b
+	groups, counts, commonest := slices.Sorted(maps.Keys(c.runs)), map[uint64]int{}, c.otherwise
+	for _, group := range groups {
+		run := c.runs[group]
+		if counts[run]++; counts[run] > counts[commonest] {
+			commonest = run
+		}
+	}
+	c.encoded = field.AppendUint(field.AppendUint(nil, commonest), len(groups)-counts[commonest])
+	for _, group := range groups {
+		if run := c.runs[group]; run != commonest {
+			c.encoded = field.AppendUint(field.AppendUint(c.encoded, group), run)
+		}
+	}
+	return c.encoded
 }
 
 func readCatchUps(in *field.Reader) catchUps {
-	c := catchUps{in.Uint(), map[backend.GroupID]uint64{}}
+	c := catchUps{runs: map[backend.GroupID]uint64{}, otherwise: in.Uint()}
 	for range in.Count(2) {
 		group := backend.GroupID(in.Uint())
-		c.earlier[group] = in.Uint()
+		c.runs[group] = in.Uint()
 	}
 	return c
 }
 
-// NoteCaughtUp says that a replica is proven, and holds all that it has heard a present leader commit. It does no I/O.
+// NoteCaughtUp says that a replica was proven anew in this run, and holds all that it has heard a present leader commit. It does no I/O.
 func (s *Store) NoteCaughtUp(group backend.GroupID) {
 	s.peers.mu.Lock()
 	defer s.peers.mu.Unlock()
-	if _, ok := s.peers.catchUps.earlier[group]; ok {
-		delete(s.peers.catchUps.earlier, group)
+	if c := &s.peers.catchUps; c.runOf(group) != c.otherwise {
+		c.runs[group], c.encoded = c.otherwise, nil
 		s.peers.changes++
 	}
 }

@@ -73,7 +73,7 @@ func (s *Store) NoteWentBack(peer backend.HostID) {
 func (s *Store) SavePeerNotes() error {
 	n := &s.peers
 	n.mu.Lock()
-	changes, content := n.changes, n.catchUps.append(n.notes.AppendDetails(n.notes.Append([]byte(peersMagic))))
+	changes, content := n.changes, append(n.notes.AppendDetails(n.notes.Append([]byte(peersMagic))), n.catchUps.encode()...)
 	n.mu.Unlock()
 	if changes == n.saved || s.Err() != nil {
 		return nil

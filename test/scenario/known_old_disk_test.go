@@ -307,3 +307,41 @@ func reaching(build afloattest.Build, reaches func(afloat.HostID) bool) afloatte
 		}
 	})
 }
+
+// Hosts 1 to 3 come back on old disks, and elect each other while the only host that knows better is away. Nobody has vouched for them.
+func TestOldDisksThatHaveOnlyElectedEachOtherAreMadeStaleByLateNews(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("they restart: ", restarts), func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				c := startGroup(t, 4, 3, oldBuild)
+				old := map[afloat.HostID]string{}
+				for _, id := range ids(1, 2, 3) {
+					c.WaitHealthy(1, 1, 2, 3)
+					old[id] = copyDisk(t, c, id, oldBuild)
+				}
+				check(t, transfer(c, 1))
+				check(t, change(c, afloat.Change{Add: ids(4)}))
+				c.Restart(1, oldBuild)
+				check(t, transfer(c, 1))
+				c.WaitHealthy(1, c.IDs()...)
+				write(t, c.Host(4).Group(1), 3)
+				for _, id := range c.IDs() {
+					c.Kill(id)
+				}
+				for id, dir := range old {
+					restoreDisk(t, c, id, dir)
+					check(t, os.RemoveAll(filepath.Join(c.Dir(id), "PEERS"))) // as if the three were copied at one moment
+				}
+				check(t, errors.Join(c.Start(1, oldBuild), c.Start(2, oldBuild), c.Start(3, oldBuild)))
+				if c.WaitHealthy(1, 1, 2, 3); restarts {
+					c.Restart(1, oldBuild)
+					c.WaitHealthy(1, 1, 2, 3)
+				}
+				seat := statusOf(t, c.Host(1).Group(1)).Seat
+				check(t, c.Start(4, oldBuild))
+				c.Eventually("host 1 gives up its seat", func() bool { return statusOf(t, c.Host(1).Group(1)).Seat != seat })
+			})
+		})
+	}
+}

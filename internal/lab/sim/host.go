@@ -41,6 +41,8 @@ type host struct {
 	backups []backup // of its own volume
 	// attachedOn is the volume of the last process, if that ended with its way back attached, and neither the power nor the disk has failed since.
 	attachedOn *volume
+	// foundOldAs, unless 0, is the id of a store that a peer has shown to be old, and that has yet to draw another.
+	foundOldAs uint64
 	// greeted is set once the call that founds the cluster has reached the host, or if it never will.
 	greeted bool
 	// everPinned has the highest floors that any store has had under this id.

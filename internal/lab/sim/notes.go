@@ -70,13 +70,17 @@ func (p *process) becomeStale(notes []runs.Point) {
 	p.oldID = p.store.ID()
 	p.note("peer shows a disk to be old", "")
 	p.onDisk(0, func() {
-		if p.store.RecordOld() != nil {
+		if p.foundOldAs = p.oldID; p.store.RecordOld() != nil {
 			return
 		}
 		p.enqueue(func() {
 			p.shard.MakeStale(notes, func() {
 				p.lost = true // until its replicas have caught up
-				p.onDisk(0, func() { _ = p.store.Renew() })
+				p.onDisk(0, func() {
+					if p.store.Renew() == nil {
+						p.foundOldAs = 0
+					}
+				})
 			})
 		})
 	})

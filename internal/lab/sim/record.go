@@ -343,7 +343,10 @@ func (h *host) checkRecovery(st *store.Store) {
 	for _, r := range st.Replicas() {
 		h.checkIncarnation(&r, h.stored[r.Group].Last)
 	}
-	h.checkStandingsKept(found, withDoubtful)
+	if h.foundOldAs == 0 || h.foundOldAs == st.ID() { // otherwise this start has finished what becomeStale began
+		h.checkStandingsKept(found, withDoubtful)
+	}
+	h.foundOldAs = 0
 	h.checkStillAttached(st)
 	h.judgeLoss(found, whole, best)
 	h.noteFloors(st)

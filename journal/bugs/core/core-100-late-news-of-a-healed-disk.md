@@ -21,8 +21,18 @@ A host that had gone back to 93481c62 alone, and was restored and healed there, 
 **The tests.** `TestLateNewsOfOldDisksDoesNotStopAGroupThatIsBetweenLeaders`, which was expected to fail, `TestAReplicaHasHealedOnlyIfItHasCaughtUpSinceTheDisksParted`, `TestAHealedDiskThatIsFoundOldAfterARebootCountsAsAnyOtherButIsNotVouchedFor`,
 and `TestANoteFromBeforeAHostWentBackIsVoidOnlyForTheDiskThatComesForward`. The seed passes. `runs.pml` has the ancestry. Neither it nor the simulator has the void note.
 
-**The cost.** Up to 1.2 KB in a handshake, and up to 20 bytes in `PEERS` for each replica that has not caught up. There is no further sync on a busy host.
+**The cost.** Up to 1.2 KB in a handshake, and up to 20 bytes in `PEERS` for each replica whose run differs from that of most. There is no further sync on a busy host.
 An original that has its mark, and last ran 93481c62, is not caught by a peer that has since met its copy on that build too.
 
 **What is left.** A healed replica without a leader is still made stale if its host was killed within 5 s of its healing, or within the second after the news, or if the newer disk was started 64 times. So is one that comes forward across a reboot.
 If a disk was put back twice, and a peer that knows only of the first time is heard well before any other, the replica is judged as in 93481c62.
+
+## Old disks that had elected each other were spared
+
+**Found by** an independent test of restores, on real processes, as one step of a loss. Three old disks of a group that had grown to seven elected a leader before they heard the others. Each had then "caught up", so the news spared it.
+
+**The fix.** A run counts only if the replica was proven anew in it: by a vouching, or by a `Rejoin` before which it had cast no vote while unproven. A mere restart no longer counts, or it would clear that doubt.
+`TestOldDisksThatHaveOnlyElectedEachOtherAreMadeStaleByLateNews` failed without it. This only makes more replicas stale, which the models allow at any moment.
+
+**The cost.** Late news also makes a replica stale that has gone on under `TrustDisk`, or with its mark, or has happened to vote in an election that did not need it. The limits above now hold after any restart, with a leader or without.
+It heals by itself if its group can spare it.
