@@ -57,6 +57,8 @@ type Write struct {
 	Update backend.Update
 	// Supplanted means that the store must lose its acceptance before Update is durable: see folder.go.
 	Supplanted bool
+	// Ticketless means that the replica cannot tell whether the store that supplants it came before its own.
+	Ticketless bool
 	// Receipt must be passed to Synced once Pin and Update are durable. Receipts must come back in order.
 	Receipt Receipt
 }
@@ -92,6 +94,7 @@ func (n *Node) TakeWrite(w *Write) bool {
 		w.Pin = n.floor.wanted
 	}
 	w.Supplanted = n.host.Accepted && n.isSupplanted()
+	w.Ticketless = n.saveTicket == backend.Ticket{}
 	if n.versions.unsaved() {
 		w.Update.State = &backend.State{
 			Group: n.group, Incarnation: n.incarnation, Kind: n.kind, Since: n.since,

@@ -212,3 +212,35 @@ func TestAReplicaThatIsSetAsideCanBeImportedAndIsNeverOverwritten(t *testing.T) 
 		}
 	}
 }
+
+func TestAnAcceptanceOutlastsARestartOnlyAgainstAStoreThatMayHaveComeFirst(t *testing.T) {
+	anotherStore := func(r *rig) {
+		r.crash(false)
+		o := r.options
+		o.Dir += "-other"
+		other, err := Open(o)
+		r.must(err)
+		r.must(other.Close())
+	}
+	restart := func(r *rig) { r.crash(false) }
+	for name, test := range map[string]struct {
+		stop               func(*rig)
+		predecessor, keeps bool
+	}{
+		"a restart":                    {restart, true, true},
+		"the other store is the later": {restart, false, false},
+		"a reboot":                     {(*rig).reboot, true, false},
+		"a start on another store":     {anotherStore, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := started(t, "flat")
+			r.must(r.Accept())
+			test.stop(r)
+			r.open()
+			r.must(r.save(r.authority, []Write{{Supplanted: true, MayBePredecessor: test.predecessor}}))
+			if r.Accepted() != test.keeps {
+				t.Fatalf("the store is accepted: %v", r.Accepted())
+			}
+		})
+	}
+}

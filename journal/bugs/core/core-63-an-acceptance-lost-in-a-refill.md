@@ -6,8 +6,13 @@
 
 **The cause.** A replica that is being refilled sees its predecessor's accepted seat, in another folder, and has no ticket to tell which came first. Only the process that was given the operator's word overrules that.
 
-**Open.** No fix was tried. To store that word would let an original keep its acceptance after its host has gone on with a copy, which [loses writes](../storage/storage-1-originals-beneath-volumes.md). To keep it in the mark might work, but changes a rule of safety and a format. Run `host accept` again.
+**The fix.** The word is also kept in the runtime folder. It holds for a start of the same store, in the same folder, that finds its mark, and only for replicas that have no ticket. A start of another store there deletes it.
+So a restart is as good as a pause, which kept the word before too. An original beneath a volume has no mark, and one that had caught up has tickets, so both still lose their acceptance.
 
-**The test.** `TestANewDiskStaysAcceptedThoughItsHostRestartsBeforeItHasCaughtUp` is expected to fail.
+**Rejected.** To keep the word in the store would let an original keep its acceptance after its host has gone on with a copy, which [loses writes](../storage/storage-1-originals-beneath-volumes.md).
 
-**The cost.** None.
+**The tests.** `TestANewDiskStaysAcceptedThoughItsHostRestartsBeforeItHasCaughtUp`, which was expected to fail, and `TestAnAcceptanceOutlastsARestartOnlyAgainstAStoreThatMayHaveComeFirst`. The model of seats has the rule, and the simulator runs the code.
+
+**The cost.** A small file. If a host is moved to another machine before its new disk has one ticket, and back before the first machine reboots, that disk stays accepted.
+
+**What is left.** After a reboot in that time, run `host accept` again.

@@ -17,6 +17,7 @@ func (m *model) moveToVolume(s *state, i uint8) {
 	s.stores[s.nStores] = original
 	s.nStores++
 	s.restart(i, proven)
+	s.stores[i].acceptedLast = false
 }
 
 // moveIsCommitted is the assumption about an original: it stays beneath its volume until the group has an accepted seat for the copy.
@@ -33,7 +34,7 @@ func (m *model) wasLeft(s *state, r record, p *peer) bool {
 // noteSupplanted takes a store's acceptance, if its log has a later accepted store of its host in another folder.
 // One without a ticket judges only once it has caught up with a leader, or has its own Rejoin.
 func (m *model) noteSupplanted(s *state, t *store, c *campaign) {
-	if !m.folders || m.leftStaysAccepted || t.acceptedAfresh || m.ownStanding(s, t) != stale {
+	if !m.folders || m.leftStaysAccepted || t.acceptedAfresh || t.acceptedLast && t.seat == noSeat || m.ownStanding(s, t) != stale {
 		return
 	}
 	l, r := t.log, m.record(s, t.log, t.host)

@@ -125,6 +125,7 @@ func (s *state) restart(i, atMost uint8) {
 	s.resign(i)
 	s.boots++
 	t := &s.stores[i]
+	t.acceptedLast = (t.acceptedLast || t.acceptedAfresh) && atMost == proven
 	t.boot, t.standing, t.acceptedAfresh = s.boots, min(t.standing, atMost), false
 }
 

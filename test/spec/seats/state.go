@@ -88,6 +88,7 @@ type store struct {
 	folder          uint8
 	beneath         bool // an original that a volume has hidden, and that no operator has accepted since
 	acceptedAfresh  bool // since it started
+	acceptedLast    bool // before that, and each start since has found the mark, in the same folder
 	barred          bool // the group has not been whole since then
 }
 
