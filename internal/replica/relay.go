@@ -124,7 +124,7 @@ func decodeTask(data []byte, from backend.HostID) (Task, error) {
 	r := field.NewReader(data)
 	switch r.UpTo(math.MaxInt8) {
 	case changeOfLevel:
-		to := backend.FirstLevel.Join(backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))})
+		to := backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))}
 		task = raiseLevel(to, func(leader *replica) backend.Level { return leader.node.PeerSupports(from) }) // earlier builds do not check for themselves
 	case changeOfMembers:
 		c := raft.Change{Addresses: map[backend.HostID]string{}}
