@@ -45,6 +45,8 @@ type Machine struct {
 	dissolved bool
 	// isOrigin means that the group's first snapshot was made from the state machine's present files.
 	isOrigin bool
+	// removedAt, unless 0, is what ResumeDeletion was given.
+	removedAt uint64
 }
 
 // New returns a closed machine that has applied nothing. If kind is nil, the machine may only be closed.
@@ -137,6 +139,10 @@ func (m *Machine) point() statemachine.Point {
 // ErrNotDeleted means that a removed replica's files are still there, and that another Close may delete them.
 var ErrNotDeleted = errors.New("the state machine's files are not deleted")
 
+// ResumeDeletion says that the replica had files when it was removed at an index, in an earlier run. Close then spares files that have
+// come further, which are a later replica's beside a restored store.
+func (m *Machine) ResumeDeletion(index uint64) { m.removedAt = index }
+
 // Close closes the state machine. If the replica was removed, the state machine deletes its files.
 // Apart from ErrNotDeleted, Close returns an error only if the application panics.
 func (m *Machine) Close(removed bool) error {
@@ -147,6 +153,7 @@ func (m *Machine) Close(removed bool) error {
 			return fmt.Errorf("%w: %w", ErrNotDeleted, err)
 		}
 		removed = err == nil && !m.isUnstamped()
+		removed = removed && (m.removedAt == 0 || m.kept.Index <= m.removedAt)
 	}
 	sm := m.sm
 	if m.sm = nil; sm == nil || m.kind.Close == nil {

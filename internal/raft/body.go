@@ -403,12 +403,17 @@ type BlankReplica struct {
 // These stand on the wire for the standing of a blank replica that is not proven.
 const saysStale, saysUnproven = 1, 2
 
+// saysFull takes their place if there is no replica.
+const saysFull = 3
+
 // FoundReply answers a Found.
 type FoundReply struct {
 	// Exists means that the group is not new to the sender.
 	Exists bool
 	// Noted means that the sender was once told that the group had been founded.
 	Noted bool
+	// Full means that the sender has no replica, and as many other groups as it can carry.
+	Full bool
 	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
 	NextBoot uint64
 	Accepted bool
@@ -423,6 +428,8 @@ func (b FoundReply) Pack(m *Message) {
 	m.Token, m.Index, m.LogTerm, m.Data = b.Blank.Boot, uint64(b.Blank.Incarnation), b.Blank.FirstOpenTerm, b.Blank.Members
 	m.Overdue = b.Noted
 	switch {
+	case b.Full:
+		m.Commit = saysFull
 	case b.Blank.Boot == 0:
 	case b.Blank.Standing == backend.Stale:
 		m.Commit = saysStale
@@ -442,7 +449,10 @@ func (m *Message) FoundReply() FoundReply {
 	default:
 		blank.Standing = backend.Proven
 	}
-	return FoundReply{Exists: m.Reject, Noted: m.Overdue, NextBoot: m.Boot, Accepted: m.Accepted, Supports: m.Supports, Blank: blank}
+	return FoundReply{
+		Exists: m.Reject, Noted: m.Overdue, Full: m.Commit == saysFull,
+		NextBoot: m.Boot, Accepted: m.Accepted, Supports: m.Supports, Blank: blank,
+	}
 }
 
 // Forward passes a write from a follower to its leader.

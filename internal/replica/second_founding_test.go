@@ -2,6 +2,7 @@ package replica
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,4 +120,38 @@ func rebootProposer(t *testing.T, held raft.Type) *call {
 // The others have no ticket only because they are still fetching the first snapshot.
 func TestAFoundingIsRepeatedAfterItsProposerRebootsWhileTheOthersPull(t *testing.T) {
 	rebootProposer(t, raft.MsgChunk).want(t, nil)
+}
+
+// The others have never stopped, and only their boots tell them from hosts that have lost their disks.
+func TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone(t *testing.T) {
+	rebootProposer(t, raft.MsgInvite).want(t, nil)
+}
+
+// Their replicas may have had entries, as when a recovery has replaced them.
+func TestFoundersThatHaveHadTheirSeatsDoNotShowThatTheGroupNeverServed(t *testing.T) {
+	c := emptyTrio(t)
+	c.hold = func(m *raft.Message) bool { return m.Standing == backend.Proven }
+	c.create(1, 2, 3)
+	c.await(t, "both have tickets", func() bool {
+		return !slices.ContainsFunc([]int{2, 3}, func(h int) bool { return c.replica(h) == nil || c.replica(h).node.Standing() != backend.Proven })
+	})
+	c.crash(t, 1)
+	c.replica(1).node.Doubt()
+	c.replica(2).remove(0)
+	c.replica(3).remove(0)
+	c.hold, c.held = nil, nil
+	c.settle()
+	c.finish(t, c.create(1, 2, 3)).want(t, ErrMayHaveServed)
+}
+
+func TestWhatIsLeftOfAnEarlierAttemptIsNotReportedAsAnotherHistory(t *testing.T) {
+	c := newTrio(t)
+	s, earlier := c.hosts[0].shard, c.replica(1).node.Incarnation()+1
+	for _, leftover := range []raft.Type{raft.MsgHello, raft.MsgHeartbeatReply, raft.MsgHeartbeat, raft.MsgInvite, raft.MsgPull} {
+		s.Receive(&raft.Message{Type: leftover, From: 2, To: 1, Group: 1, Incarnation: earlier, Term: 1, Commit: 1})
+	}
+	s.Receive(&raft.Message{Type: raft.MsgPreVote, From: 3, To: 1, Group: 1, Incarnation: earlier, Term: 2})
+	if got := c.replica(1).status().OtherHistory; !slices.Equal(got, []backend.HostID{3}) {
+		t.Fatalf("hosts %v are reported, and only host 3 has an entry", got)
+	}
 }

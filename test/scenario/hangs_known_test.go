@@ -3,7 +3,6 @@
 package scenario
 
 import (
-	"errors"
 	"runtime"
 	"sync"
 	"testing"
@@ -34,24 +33,4 @@ func TestThousandsOfGroupsOnOneCoreElectLeadersAfterARestart(t *testing.T) {
 			t.Fatalf("group %d, after 100 election timeouts: %v", group, err)
 		}
 	}
-}
-
-func TestADissolvedGroupLeavesAHostWhoseReplicaHasStopped(t *testing.T) {
-	c := afloattest.Start(t, 3, oldBuild)
-	c.Create(1, "tally")
-	write(t, c.Leader(1), 1)
-	c.Stop(3)
-	check(t, c.Start(3, with(newBuild, func(c *afloat.Config) {
-		kind := c.Kinds[0]
-		kind.MinLevel = 2
-		c.Kinds = []afloat.Kind{kind}
-	})))
-	c.Eventually("the replica has stopped", func() bool { return statusOf(t, c.Host(3).Group(1)).Stopped != "" })
-	check(t, c.Leader(1).Dissolve(c.Context()))
-	ctx := within(t, 5*time.Second)
-	c.Eventually("the replica is gone", func() bool {
-		check(t, ctx.Err())
-		_, err := c.Host(3).Group(1).Status(ctx)
-		return errors.Is(err, afloat.ErrNoReplica)
-	})
 }

@@ -12,8 +12,13 @@
 
 **The cost.** A refusal can come that much later.
 
-**What is left.** Founders that were never invited answer just as empty disks do, and a first snapshot can take longer than that wait (`TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone`, expected to fail). A founder could say that it has run without a break since it offered its seat, but that changes a rule of safety and a message, and was not tried. Call again with `NeverServed`. The hidden loss that core-9 mends is the worse bug, so that fix stays.
-
 **Attack.** Another tester rebooted a real proposer in 24 foundings, and none was refused, against 3 of 27 before. By reading, nothing is deleted during the wait.
 
-The rig's own case is of that open kind: `foundings` with seed 401 is still broken.
+## Founders that were never invited
+
+They seemed to answer just as empty disks do. But the answer has the boot that the founder offers, and each offer and each replica uses one up.
+So if it is just one past that of its seat in the proposer's blank replica, the same process has never had a replica. Such a founder now counts as a proven blank one does. No message has changed, and founders on 93481c62 count too.
+
+`TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone` was expected to fail. `TestFoundersThatHaveHadTheirSeatsDoNotShowThatTheGroupNeverServed` has the other side, and the model of founding has the rule.
+
+**What is left.** `NeverServed` is still needed if most founders have restarted too, if the proposer dies again in the repeated call, or if a first snapshot takes longer than the wait.

@@ -6,8 +6,13 @@
 
 **The cause.** The files are deleted only after the tombstone is synced, and a start does nothing for a tombstone, which names no kind. By reading, a removal has the same gap.
 
-**Open.** No fix was tried. It needs the kind in the tombstone, which is a new format, and a new path at the start that deletes an application's files. Delete them by hand.
+**The fix.** The tombstone names the kind, in a field that every build reads already, and a start then has the files deleted. The kind is cleared 5 s after a deletion, or when the host is drained and closed.
+Files that have come beyond the tombstone's index are spared, since the store may be a restored one.
 
-**The test.** `TestTheFilesOfADissolvedGroupGoThoughItsHostIsKilledAtOnce` is expected to fail.
+**An attempt that failed.** A start that finds the files gone has `Open` make empty ones, so we had it delete files without a stamp too. One simulator seed in 12,000 (73105139) then deleted an application's own data. Such files are never deleted.
 
-**The cost.** None.
+**The tests.** `TestTheFilesOfADissolvedGroupGoThoughItsHostIsKilledAtOnce`, which was expected to fail, and `TestARestoredTombstoneDeletesNoLaterFiles`.
+
+**The cost.** One more small write for each replica with files that leaves. A kill, or a close without a drain, within 5 s after a deletion can leave the empty files that `Open` makes.
+
+**What is left.** The files stay if the host is killed, and its state machine had not been opened in that run; or if a power loss takes back a deletion that was not synced within those 5 s.

@@ -107,6 +107,7 @@ type answer struct {
 	sighting
 	accepted bool
 	ticket   uint8 // the incarnation of a blank replica that is proven, or 0
+	unseated uint8 // the incarnation whose seat it has just taken back unused, or 0; only if the model is synced
 }
 
 // sighting is what a round records of a blank replica.
@@ -119,6 +120,7 @@ type attempt struct {
 	answers  [maxHosts]answer   // of this round
 	blanks   [maxHosts]sighting // of the last complete round
 	unserved set                // the incarnations that it has found to have committed nothing
+	unseated [maxHosts]uint8    // what any answer so far has said of that
 	doomed   [maxHosts]uint8    // the boots that it has told to delete themselves
 
 	// The incarnation.
@@ -193,6 +195,7 @@ func (s *founding) abandon(d uint8) {
 	for k := range s.nAttempts {
 		if a := &s.attempts[k]; a.disk == d {
 			a.running, a.answers, a.blanks, a.shown, a.unserved = false, [maxHosts]answer{}, [maxHosts]sighting{}, 0, 0
+			a.unseated = [maxHosts]uint8{}
 		}
 	}
 }
@@ -338,20 +341,21 @@ func (s *founding) hasLeader(k uint8) bool {
 func (m *foundingModel) answer(s *founding, k uint8, t *disk) answer {
 	switch {
 	case t.incarnation == 0:
+		unseated := uint8(1 + slices.IndexFunc(s.attempts[:k], func(a attempt) bool { return m.synced && a.seats[t.host] == t.boot }))
 		if own, late := s.attempts[k], s.late; !m.keepsBoot {
 			s.renew(t)
 			if s.attempts[k] = own; late.attempt == k {
 				s.late = late
 			}
 		}
-		return answer{absent, sighting{boot: t.boot}, t.accepted, 0}
+		return answer{absent, sighting{boot: t.boot}, t.accepted, 0, unseated}
 	case t.full:
-		return answer{exists, sighting{boot: t.boot}, t.accepted, 0}
+		return answer{exists, sighting{boot: t.boot}, t.accepted, 0, 0}
 	}
 	if !m.noFence {
 		t.enter(s.attempts[k].fence)
 	}
-	return answer{blank, sighting{t.boot, t.term + bit(t.voted && !m.hidesVote)}, t.accepted, t.incarnation * bit(t.proven)}
+	return answer{blank, sighting{t.boot, t.term + bit(t.voted && !m.hidesVote)}, t.accepted, t.incarnation * bit(t.proven), 0}
 }
 
 // hear has an attempt act on an answer. After two equal rounds it deletes the blank replicas, and once all are absent it founds.
@@ -367,6 +371,7 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 		m.startRound(s, k)
 		return
 	}
+	a.unseated[host], said.unseated = max(a.unseated[host], said.unseated), 0
 	a.answers[host] = said
 	var answered, blanks, accepted set
 	var round [maxHosts]sighting
@@ -413,6 +418,7 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 			a.seats[h] = a.answers[h].boot
 		}
 		a.founded, a.shown, a.answers, a.blanks, a.unserved = true, only(0), [maxHosts]answer{}, [maxHosts]sighting{}, 0
+		a.unseated = [maxHosts]uint8{}
 		own.replica = replica{incarnation: k + 1, proven: true, term: 1}
 	}
 }
@@ -425,7 +431,7 @@ func (m *foundingModel) mayHaveServed(a *attempt) bool {
 		}
 		var lacking set
 		for h := range m.founders {
-			if a.answers[h].ticket != witness.ticket {
+			if a.answers[h].ticket != witness.ticket && a.unseated[h] != witness.ticket {
 				lacking |= only(h)
 			}
 		}
