@@ -89,13 +89,3 @@ func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSil
 	}
 	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
 }
-
-// The founder's first entry rots before another founder has it, so no message can carry it.
-func TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent(t *testing.T) {
-	w, _ := blank(t)
-	w.restart(1)
-	w.at(1).SetDamaged(true)
-	w.hold = func(m *Message) bool { return m.Type == MsgAppend && m.From == 1 && w.at(1).log.term(2) == 1 }
-	w.pass(time.Minute)
-	w.expect(w.at(2).commit > 1, "the group commits an entry")
-}

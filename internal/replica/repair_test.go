@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
@@ -38,5 +42,28 @@ func TestAFailedReadDoesNotDelayTheSnapshotThatMendsDamage(t *testing.T) {
 	r.retryLater(syscall.EIO)
 	if r.feedMachine(); r.taking == nil {
 		t.Error("no snapshot is being taken")
+	}
+}
+
+// The founder's first entry rots before another founder has it, so no message can carry it.
+func TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent(t *testing.T) {
+	c := emptyTrio(t)
+	c.hold = func(m *raft.Message) bool { return len(m.Entries) > 0 }
+	c.create(1, 2, 3)
+	c.await(t, "the founder has synced the first entry", func() bool { return c.replica(1) != nil && !c.replica(1).node.BlankOnDisk() })
+	c.crash(t, 1)
+	c.hold, c.held = nil, nil
+	c.hosts[0].disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRead && strings.HasSuffix(op.Path, ".log") {
+			return backend.ErrDamaged
+		}
+		return nil
+	})
+	for range 300 {
+		c.pass(200 * time.Millisecond)
+		c.hosts[0].shard.store.Work()
+	}
+	if c.replica(2).node.Commit() <= 1 {
+		t.Fatalf("the group has committed no entry: %+v", c.replica(1).status())
 	}
 }

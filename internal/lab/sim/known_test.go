@@ -26,12 +26,3 @@ func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
 		o.comeBack()
 	}})
 }
-
-// The faults are the observer's: see journal/bugs/core/core-64-the-observer-and-earlier-take-ups.md. The first seed is now another run, and the second still fails.
-func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
-	for _, seed := range []uint64{133045776, 133054051} {
-		if err := Run(seed, options).Err; err != nil {
-			t.Error(err)
-		}
-	}
-}

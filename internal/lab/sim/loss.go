@@ -29,6 +29,8 @@ type loss struct {
 	undone, undoneAtOnce bool
 	// keptAnew says that a rollback has kept a backend since the disk was last put back or wiped. One that finds its mirror complete keeps nothing.
 	keptAnew bool
+	// keptUnseen says that a take-up may have kept a backend of a disk that was put back, before any start had shown what that held.
+	keptUnseen bool
 	// imported means that the store has been made from a backup, and has not run since.
 	imported bool
 	// copied means that a byte copy of the disk has run on another machine.

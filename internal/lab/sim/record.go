@@ -421,11 +421,14 @@ func (h *host) readBack(st *store.Store, r *backend.Replica) {
 func unreadable(st *store.Status) bool { return strings.HasSuffix(st.Mismatch, syscall.EIO.Error()) }
 
 // noteKeptMirror allows for a mirror that has failed, and is not replaced since it may have what the authority cannot read.
-// On a sound disk that takes three injected errors in one life: one for the mirror, and two that pass for damage.
+// On a sound disk that takes three injected errors in one life: one for the mirror, unless that has run out of room, and two that pass for damage.
 func (p *process) noteKeptMirror(st *store.Status) {
 	given := 0
 	for _, n := range p.errorsGiven {
 		given += n
+	}
+	if p.wasFull = p.wasFull || p.full; p.wasFull {
+		given++
 	}
 	p.keptForDamage = strings.Contains(st.Mismatch, "while the authority had damage") && (p.keptForDamage || given >= 3 && len(p.store.Damage()) > 0)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -47,6 +48,49 @@ func TestAnUndoGivesAReplicaItsStandingFromBeforeAnEarlierTakeUp(t *testing.T) {
 // another run, with no undo. In the second, the last rollback keeps nothing, and the undo rightly refuses what an earlier one has kept.
 func TestAnUndoIsJudgedByAllThatEarlierTakeUpsHaveKept(t *testing.T) {
 	for _, seed := range []uint64{132096173, 132010527} {
+		if err := Run(seed, options).Err; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// The first take-up keeps a disk that has just been restored, and whose content the observer has therefore never seen.
+func TestAnUndoMayBringBackWhatARestoredDiskHeld(t *testing.T) {
+	script(t, func(w *world) {
+		m, h := newServingGroup(w), w.host(5)
+		switchAndDetach := func() {
+			w.migrateWave([]*host{h}, newBackend)
+			h.running.command("pause", h.running.store.Pause)
+			w.pass(time.Second)
+		}
+		takeUp := func() {
+			o := h.toolOptions(w.oldest())
+			o.AllowStale = true
+			h.rollBack(w.oldest(), o)
+			h.start()
+		}
+		switchAndDetach()
+		w.probe(m.g)
+		h.backUp()
+		m.transfer(w.host(2))
+		h.crash(rebooted)
+		h.putBack(h.backups[0])
+		for _, other := range w.hosts {
+			w.cut(other, h, time.Hour)
+		}
+		takeUp()
+		switchAndDetach()
+		h.crash(rebooted)
+		takeUp()
+		h.undoTakeUp()
+		h.start()
+		m.expect(h.stored[m.g.id].Standing == backend.Unproven, "the restored replica is back")
+	})
+}
+
+// At f88932a2 these failed by faults that were the observer's: see journal/bugs/core/core-64-the-observer-and-earlier-take-ups.md. Both are now other runs.
+func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
+	for _, seed := range []uint64{133045776, 133054051} {
 		if err := Run(seed, options).Err; err != nil {
 			t.Error(err)
 		}

@@ -86,11 +86,18 @@ func (h *host) goBackOrForward() {
 	if h.hasWayBack() {
 		flagRate = 0.1
 	}
-	if o.AllowStale = (tool == w.oldest() || h.full) && w.chance(flagRate) && h.mayLose(false); o.AllowStale {
+	o.AllowStale = (tool == w.oldest() || h.full) && w.chance(flagRate) && h.mayLose(false)
+	h.rollBack(tool, o)
+}
+
+func (h *host) rollBack(tool *release, o store.Options) {
+	w := h.world
+	if o.AllowStale {
 		restorable := h.restorable()
 		if h.former, h.undone = nil, false; !h.replaced && !h.flipped {
 			h.takenUp, h.former = true, &holdings{restorable, h.withDoubtful(), nil}
 		}
+		h.keptUnseen = h.keptUnseen || h.replaced && !h.takenUp
 		h.lost, h.replaced = true, true
 	}
 	h.synced = 0 // a mirror is complete if it has all that was acknowledged, so it may lack a batch in doubt
@@ -195,6 +202,7 @@ func (h *host) isUndone(found, withDoubtful replicas) bool {
 		case r.Standing == backend.Stale:
 		case wasFormer:
 			h.world.reach("replica that was stale counts again after an undo")
+		case h.keptUnseen && r.Standing == backend.Unproven: // as a start on the restored disk would have found it
 		default:
 			return false
 		}

@@ -13,6 +13,10 @@ In the second, the last rollback found its mirror complete and kept nothing. The
 
 **The cost.** None. The engine and the draws have not changed.
 
-**What is left.** The next sweep found two more false alarms, which are traced by reading and not mended (`TestTheObserverRaisesNoFalseAlarm`, expected to fail).
+## Two more
+
+The next sweep found two more false alarms, whose seeds are now other runs (`TestTheObserverRaisesNoFalseAlarm`).
 In seed 133045776 the earlier take-up was of a disk that had just been restored, so the observer had no record of what it kept. The undo brought that old replica back as unproven, as a start on the restored disk would have.
-In 133054051 a mirror was [kept beside damage](core-52-a-mirror-kept-beside-damage.md) after it ran out of room, and the observer excuses that only after a third injected error.
+In 133054051 a mirror was [kept beside damage](core-52-a-mirror-kept-beside-damage.md) after it ran out of room, and the observer excused that only after a third injected error.
+
+Both are mended. `TestAnUndoMayBringBackWhatARestoredDiskHeld` scripts the first, and failed with the same alarm. The second was mended by reading, and has no scripted case.

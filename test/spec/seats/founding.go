@@ -291,7 +291,9 @@ func (m *foundingModel) try(s *founding, x step) bool {
 
 func (m *foundingModel) mayCampaign(s *founding, k, d uint8) bool {
 	t := &s.disks[d]
-	return t.incarnation == k+1 && t.proven && (t.full || m.blankCampaigns) && s.campaigns < m.campaigns
+	led := s.attempts[k].led
+	heardLeader := led != 0 && (t.term == led || !m.losesDisks())
+	return t.incarnation == k+1 && t.proven && (t.full || m.blankCampaigns || heardLeader) && s.campaigns < m.campaigns
 }
 
 // electorate returns the disks whose blank replicas could vote in incarnation k, and the highest term that it has reached.
