@@ -112,3 +112,15 @@ func TestADisownedStoreIsUnprovenAfterARebootThoughItsDiskIsTrusted(t *testing.T
 	reboot()
 	r.wantStanding(backend.Proven)
 }
+
+// They may be those of an original that is running, whose peers would then echo more than it has read.
+func TestAStartWithoutItsMarkDoesNotTakeOverTheTallies(t *testing.T) {
+	r := started(t, "flat")
+	r.must(r.SaveTallies([]byte("counts")))
+	mark := r.companionName(markSuffix)
+	r.crash(false)
+	r.must(r.options.RuntimeFS.Remove(r.options.RuntimeDir + "/" + mark))
+	if r.open(); len(r.LoadTallies()) > 0 {
+		t.Fatal("it goes on with the same lineage")
+	}
+}
