@@ -28,6 +28,8 @@ func TestAReplicaThatHasCommittedWhatItsGroupGaveUpAnswersNoRead(t *testing.T) {
 			for id, copied := range copies {
 				c.Kill(id)
 				check(t, os.CopyFS(copied, os.DirFS(c.Dir(id))))
+			}
+			for id := range copies { // only now, or one copy would know that the other is old
 				check(t, c.Start(id, files.build()))
 			}
 			write(t, c, 1, "x", 50)
