@@ -106,3 +106,18 @@ func TestTheNoticeOfABreakDoesNotWaitForTheRoundThatIsUnderWay(t *testing.T) {
 		pooled.sendArrays(adds...).expect("-UNKNOWN")
 	})
 }
+
+// After a second ioredis says "Failed to refresh slots cache".
+func TestTheSlotsAreNamedWithinASecondThoughTheKeepersAreSlow(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		door := s.distantDoor(700 * time.Millisecond)
+		for range 3 {
+			time.Sleep(10 * time.Second)
+			s.network.terminal(t, door).sendArrays("CLUSTER SLOTS")
+			c := s.network.terminal(t, door)
+			_ = c.SetDeadline(time.Now().Add(time.Second))
+			c.send("CLUSTER SLOTS").expect("*1")
+		}
+	})
+}

@@ -26,6 +26,8 @@ const (
 	shownDoors, triedDoors = 3, 8
 	// doorWait is how long a client waits for other doors to be checked. ioredis gives the whole question a second.
 	doorWait = 600 * time.Millisecond
+	// masterWait is how much of that the keepers may take, to tell which master the machine has.
+	masterWait = 500 * time.Millisecond
 	// doorCheckTime is how long another door may take to answer, and doorCheckLife how long that finding is used.
 	doorCheckTime, doorCheckLife = 3 * time.Second, time.Second
 )
@@ -37,7 +39,13 @@ func (d doorBackend) doorsFor(from front.Asker, own string) []string {
 	doors, board := []string{own}, d.front.Notices
 	ctx, cancel := context.WithTimeout(d.client.life, doorWait)
 	defer cancel()
-	if d.ShareNotices(time.Now()); d.options.AtHosts {
+	hearing, heard := context.WithTimeout(ctx, masterWait)
+	defer heard()
+	d.client.spawn(func() {
+		d.ShareNotices(time.Now())
+		heard()
+	})
+	if <-hearing.Done(); d.options.AtHosts {
 		machine, _ := splitAddress(from.Remote.String())
 		master := board.Master(from.Machine)
 		rank := func(door string) uint64 {

@@ -14,7 +14,7 @@ func TestNothingRunsOfALongPipelineOfNodeBehindAFailure(t *testing.T) {
 	for library, refusal := range map[string]string{"node-redis": behindFailure, "ioredis": "-UNKNOWN"} {
 		t.Run(library, func(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-				const pieces, each = 600, 40
+				const pieces, each = 600, 125
 				s.automatic.Store(true)
 				s.terminal(1).named(library).send("INCR b").expect(":1").vanish()
 				c := s.terminal(1).named(library).send("EXPIRE b 1").sendSlowly(slices.Repeat([]string{strings.Repeat("INCR b\r\n", each)}, pieces))
@@ -75,5 +75,29 @@ func TestASlotDoesNotOpenWithinABurstWhoseHeadItHasRefused(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		c.expect(slices.Repeat([]string{behindFailure}, burst)...).sendSlowly([]string{""}).send("INCR b").expect(":1")
+	})
+}
+
+func TestBatchesForAClosedSlotNeitherKeepItClosedNorHoldUpOtherCallers(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const batch = 1000
+		s.automatic.Store(true)
+		c := s.terminal(1).named("ioredis").send("EXPIRE b 1").expect("-ERR unknown")
+		for range 4 {
+			_ = c.SetDeadline(time.Now().Add(600 * time.Millisecond))
+			c.send(slices.Repeat([]string{"INCR b"}, batch)...).sendSlowly(slices.Repeat([]string{"GET a\r\n"}, 100))
+			c.expect(slices.Repeat([]string{""}, batch)...).expect(slices.Repeat([]string{"$-1"}, 100)...)
+		}
+		c.send("INCR b").expect(":")
+	})
+}
+
+func TestTheWritesOfAKilledJobsPipelineAreNotRefusedToItsNeighbours(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		job := s.atNewDoor().named("redis-py").sendArrays("SET b "+strings.Repeat("x", 600), "INCR a").expect("+OK", ":1")
+		s.automatic.Store(false)
+		s.breakUnanswered(job.sendArrays("SET b 2", "INCR a"))
+		s.atNewDoor().named("redis-py").sendArrays("INCR a").expect(":2")
 	})
 }

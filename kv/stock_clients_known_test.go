@@ -3,10 +3,13 @@
 package kv
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/kv/internal/command"
 )
 
 func TestAPipelineThatOnlyBeginsLikeABrokenOneRuns(t *testing.T) {
@@ -95,4 +98,27 @@ func TestAWriteOfIORedisRunsOnceThoughItComesAgainAfterHalfAMinute(t *testing.T)
 
 func TestAPipelineThatOutlastsAStopHasNoEffectThoughItsPacketsEndWithCommands(t *testing.T) {
 	checkPipelineThatOutlastsAStop(t, "", strings.Repeat("INCR b\r\n", 100))
+}
+
+func TestAWriteWhoseDoorHasDiedRunsOnceThoughItComesAgainOnAConnectionInUse(t *testing.T) {
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		defer s.freezeDoorWithWrite(version, 10*time.Second)()
+		s.atNewDoor().goRedis(version).sendArrays("incr c").expect(":1").sendArrays("incr a").expect("-UNKNOWN")
+	})
+}
+
+// Each client does what a busy door may: it leaves 1 MiB of results, which it would ask for again if its host died.
+func TestAGroupKeepsTheResultsOfTenBusyDoors(t *testing.T) {
+	s := newService(t, ServerOptions{})
+	s.raise()
+	s.must(s.dial(ClientOptions{}).Set(s.context(), "k", []byte(strings.Repeat("x", 240))))
+	c := dialTerminal(t, s.topology.Hosts[s.topology.Groups[s.topology.IndexOf(Slot("k"))].Members[0]])
+	reads := slices.Repeat([]string{string(command.Entry(command.Get, []byte("k")))}, 120)
+	batch := func(door, seq int) {
+		c.sendArrays(fmt.Sprint("ONCE ", door, " ", seq, " 0 0 BATCH k ", strings.Join(reads, " "))).bulk()
+	}
+	for i := range 10 * 32 {
+		batch(1+i/32, 1+i%32)
+	}
+	batch(1, 1)
 }

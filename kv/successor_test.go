@@ -112,3 +112,21 @@ func TestTheResendsOfSixtyBusyIORedisConnectionsAreAllRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAResendOfIORedisIsRefusedThoughWritesWithARequestIDLeadIt(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for _, want := range []string{":1", "-UNKNOWN"} {
+			s.terminal(1).named("ioredis").send("ONCE 1 1 0 0 SET b 1").expect("+OK").send("INCR a").expect(want).vanish()
+		}
+	})
+}
+
+func TestTheSuccessorOfABusyIORedisIsServedThoughItsRequestsComeRegardlessOfReplies(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const pieces, each = 1000, 25
+		s.killBusyIORedis()
+		c := s.terminal(1).named("ioredis").sendSlowly(slices.Repeat([]string{strings.Repeat("SET own "+strings.Repeat("x", 40)+"\r\n", each)}, pieces))
+		c.expect(slices.Repeat([]string{"+OK"}, pieces*each)...)
+	})
+}

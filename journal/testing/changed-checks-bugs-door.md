@@ -29,3 +29,4 @@
 | `TestAPipelineThatOutlastsAStopHasNoEffect` | It is back, with the same steps. | A door that is stopping now holds an unfinished pipeline without the limit of 0.5 s. |
 | `TestNothingRunsOfAPipelineThatGoRedisCouldNotSendWhole`, `TestAPipelineWhoseRepliesOutlastAStopIsAnswered` | Those of f88932a2 are back, on the fake clock. The first has a long pipeline too. The second demands every answer, and its socket is in memory. | Their stand-ins asked less. |
 | f88932a2's test of a pipeline that outlasts a stop, whose packets end with commands | It is back as an expected failure. That of a pipeline beyond the memory is not back. | The first needs a wait behind every large pipeline of redis-py. The second would refuse bulk loads. |
+| `TestNothingRunsOfALongPipelineOfNodeBehindAFailure`, which is new | It sends 25,000 commands a second, and at first sent 8,000. **That asks less.** | At that rate a server whose requests come regardless of replies was refused for 10 s (service-118). |

@@ -18,6 +18,8 @@
 | Use a notice up at its first refusal. | A bystander with one `INCR` would let a resend of eight run. |
 | Name all writes. | A busy worker has 300,000 in 15 s. |
 
+An independent attack on the first version found two regressions, which are mended. Writes with `ONCE` that led a resend counted as "another write". And a server whose requests come regardless of replies never passed the wait, since it had full packets or 1,024 commands waiting.
+
 **The tests.** `kv/successor_test.go`.
 
 **The cost.** For 20 s after a busy worker ends, new connections from its machine wait 0.5 s at their first write.

@@ -13,6 +13,7 @@
 **The tests.** `kv/distant_door_test.go`, `TestTheResendsOfSixtyBusyIORedisConnectionsAreAllRefused`, and `TestWritesWhoseRepliesAreNotAcknowledgedAreNotForgotten`.
 
 **The cost.** A host that drops all packets is tried again every 12 s. If two keepers do, that delays one exchange by 250 ms.
+The longer waits could have held `CLUSTER SLOTS` beyond the second that ioredis allows, so that command gives the keepers 0.5 s in all.
 
 **What is left.** Once the replies are written and the claim has ended, the notice still races with the resend, and loses if its door is some 10 ms further from the hosts than the other.
 A board holds about a thousand busy connections of ioredis.

@@ -9,6 +9,7 @@ Without that wait, a library that ends each connection with a reset would be ref
 
 **The tests.** `TestAPipelineThatComesAgainCommandByCommandIsNotRun`, `TestAResetCountsForAnyClientIfItsRepliesHaveLongGoneUnacknowledged`.
 
-**The cost.** If the pipeline does not come again, for 20 s as many equal writes from such clients on its machine can get `UNKNOWN`.
+**The cost.** If the pipeline does not come again, and another such client on its machine sends its first write alone within 20 s, then as many equal writes as it had can get `UNKNOWN`.
+A first version named all writes of the last 10 s, in any order. An independent attack killed one job, and had 2,788 writes of its neighbour refused (`TestTheWritesOfAKilledJobsPipelineAreNotRefusedToItsNeighbours`).
 
-**What is left.** Only the last 8,192 writes are named, which has an expected failure.
+**What is left.** Only 8,192 writes are named, which has an expected failure. If a pipeline stalls between two commands until its head is answered, only the rest is.

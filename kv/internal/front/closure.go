@@ -24,9 +24,9 @@ const (
 	linkDoubt, sharedDoubt = 30, 4
 	// prolongFor is how long each use of a closed slot begins that sum again. A client that goes on for longer must be sharing.
 	prolongFor = 10 * time.Second
-	// So many refusals in one tick begin it again for any client, since Node writes a long pipeline with gaps that would add up.
-	// They may come from as many callers. Those fall silent without their replies, so up to maxCallers are then kept back.
-	denseRefusals, maxCallers = 100, 16 << 10
+	// Node writes a long pipeline with gaps that would add up, but with denseCommands in a tick at least. After so many refusals, up to maxCallers
+	// replies are kept back for a moment. Callers that wait for them fall silent. If more come, they are a pipeline, and its gaps are no pauses.
+	denseCommands, maxCallers = 500, 4096
 	// burstGap is longer than Node takes between two writes. No slot opens between commands that come closer together.
 	burstGap = 4 * time.Millisecond
 	// maxClosedSlots is how many slots a connection closes one by one, before it closes all.
@@ -87,11 +87,12 @@ func (cs *closures) refusal(r *request) []byte {
 			delete(cs.bySlot, slot)
 		} else if c != nil && (!c.readable || !r.Reads()) {
 			cs.refusals, c.refusedAt = cs.refusals+1, r.arrived
-			dense := r.mayShare && cs.refusals >= denseRefusals
-			if c.readable = false; c.untold == 0 && (dense || !r.mayShare) && time.Since(c.toldAt) < prolongFor {
-				if c.paused = 0; dense {
-					cs.holdAllUntil = r.arrived.Add(2 * closedFor)
-				}
+			switch c.readable = false; {
+			case c.untold > 0 || time.Since(c.toldAt) >= prolongFor:
+			case !r.mayShare:
+				c.paused = 0
+			case cs.refusals >= denseCommands:
+				cs.holdAllUntil = time.Now().Add(closeTime)
 			}
 			if c.untold == 0 {
 				cs.hold(r, 2*closedFor)
@@ -116,7 +117,7 @@ func (q *queue) withholds(r *request) bool {
 	if cs.ticker == nil || q.ended || cs.silence >= closedFor {
 		return false
 	}
-	return r == q.last && time.Now().Before(cs.holdUntil) || q.untaken < maxCallers && !q.full() && time.Now().Before(cs.holdAllUntil)
+	return r == q.last && time.Now().Before(cs.holdUntil) || q.untaken <= maxCallers && !q.full() && time.Now().Before(cs.holdAllUntil)
 }
 
 // closeSlots notes that r has failed.
@@ -200,7 +201,7 @@ func (q *queue) countPause() {
 	defer q.mu.Unlock()
 	cs := &q.closures
 	passed := min(time.Since(cs.lastTick), 8*tick)
-	if cs.refusals = 0; !q.resting || q.midRecord {
+	if cs.refusals = 0; !q.resting || q.midRecord || q.untaken >= maxCallers && time.Now().Before(cs.holdAllUntil) {
 		passed = 0
 	}
 	stalled := false // Only input can change anything more.

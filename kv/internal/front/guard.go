@@ -39,6 +39,7 @@ type guard struct {
 	library  library
 	cutShort bool          // the reader has stopped, perhaps within the pipeline
 	arrays   bool          // its commands are not inline
+	members  []resend.Head // see noteMember
 	oneByOne bool          // its last write was a member of a lost pipeline
 	judging  bool          // the reader is looking a head up
 	claimed  bool          // it is among the claimants
@@ -88,7 +89,7 @@ func (q *queue) risk(end ending) resend.Risk {
 	missing := unanswered && end >= broken || (late || g.claims() && end != stillOpen) && (unanswered || q.conn.hasUnsent())
 	missing = missing || end >= broken && time.Since(g.LastReply) > closeTime && q.conn.hasUnsent() // No acknowledgement is delayed so long.
 	// Some libraries end every connection with a reset. go-redis and redis-py do not, so a proxy may have taken their replies and failed.
-	missing = missing || g.claims() && end >= broken && time.Since(g.LastInput) < lastTimeout
+	missing = missing || g.claims() && end >= broken && (q.owed > 0 || time.Since(g.LastInput) < lastTimeout)
 	// The rest of a pipeline that has begun to run may be missing because of a break, which only its client has seen.
 	unfinished := g.GoRedis && g.midCommand() && g.latest().Judged && g.latest().Head%2 == 0 && !g.judging && !q.gathering.holds
 	missing = missing || unfinished && time.Since(g.LastInput) >= closeTime-2*tick
@@ -97,7 +98,7 @@ func (q *queue) risk(end ending) resend.Risk {
 	missing = missing || recent && g.trickles(g.warnAfter())
 	hidden := unfinished || recent && g.repliesMayOutlast(g.warnAfter())
 	switch {
-	case !missing && !hidden && g.claims() && end != stillOpen && q.owed > 0: // Only the end of that write shows whether it came in time.
+	case !missing && !hidden && g.claims() && end == halfClosed && q.owed > 0: // Only the end of that write shows whether it came in time.
 		return resend.Overdue
 	case !missing && !hidden:
 		return resend.None
@@ -241,7 +242,7 @@ func (q *queue) cutShort() {
 // mayBeRepeat reports whether a command may have run before. At a pipeline's first write it unlocks the mutex for a while.
 func (q *queue) mayBeRepeat(r *request) bool {
 	g := &q.guard
-	if r.Reads() || r.ID.Seq != 0 { // These may come again.
+	if !r.mayCountTwice() {
 		return false
 	}
 	c := q.conn

@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -167,6 +168,7 @@ func (q *queue) plan(l *lane) *Flight {
 		counts.batchedCommands.Add(uint64(n))
 	}
 	l.flying, l.single, l.putOff, q.wrote = true, false, false, q.wrote || !f.Reads()
+	q.recent.started = q.recent.started || slices.ContainsFunc(l.requests[:f.carries], (*request).mayCountTwice)
 	if f.bytes = len(f.Entry); f.Reads() {
 		f.bytes += cmp.Or(q.lanes.readBytes, firstReadBytes)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // The cluster client of redis-py 4 sends the commands of a broken pipeline again one by one. So each write of a lost pipeline is
-// named too, and is refused once if it comes alone.
+// named too, and is refused once if it comes alone. The later ones count only once the first has come, since a killed job sends none.
 
 const (
 	// maxMembers bounds the writes that are named so.
@@ -26,33 +26,43 @@ func (q *queue) mayBeRedisPy() bool {
 
 // noteMember is called for a write that may run.
 func (q *queue) noteMember(r *request) {
-	if p := q.guard.latest(); len(p.members) < maxMembers && !r.alone {
-		p.members = append(p.members, q.conn.headOfMember(r))
+	if g := &q.guard; len(g.members) < maxMembers && !r.alone {
+		g.members = append(g.members, q.conn.headOfMember(r))
 	}
 }
 
 // postMembers is called when the connection's pipeline is lost.
 func (q *queue) postMembers() {
-	var members []resend.Head
-	for i := range q.guard.Pieces {
-		p := &q.guard.Pieces[i]
-		members, p.members = append(members, p.members...), nil
+	members, board := q.guard.members, q.conn.front.Notices
+	if q.guard.members = nil; len(members) == 0 {
+		return
 	}
-	for heads := range slices.Chunk(members[max(0, len(members)-maxMembers):], membersPerNotice) {
-		if board := q.conn.front.Notices; !board.IsCrowded() {
-			board.Post(resend.Notice{Connection: rand.Uint64() | 1, Version: 1, Risk: resend.Lost, Heads: heads, Life: resend.Life})
+	post := func(behind resend.Head, heads ...resend.Head) {
+		if !board.IsCrowded() {
+			board.Post(resend.Notice{Connection: rand.Uint64() | 1, Version: 1, Risk: resend.Lost, Heads: heads, Life: resend.Life, Behind: behind})
 		}
+	}
+	post(0, asFirst(members[0]))
+	for heads := range slices.Chunk(members[1:], membersPerNotice) {
+		post(asFirst(members[0]), heads...)
 	}
 }
 
+// asFirst returns the head that a write has as the first of a pipeline.
+func asFirst(member resend.Head) resend.Head { return member + 2 }
+
 // useUpMember reports whether a write is one of those. It is for one that then gets UNKNOWN, and so stands for the run that the write may have had.
 func (q *queue) useUpMember(r *request) bool {
-	return q.mayBeRedisPy() && q.conn.front.Notices.Judge(q.conn.headOfMember(r), 0, false) == resend.Lost
+	if !q.mayBeRedisPy() {
+		return false
+	}
+	board, head := q.conn.front.Notices, q.conn.headOfMember(r)
+	return board.Judge(asFirst(head), 0, false) == resend.Lost || board.Judge(head, 0, false) == resend.Lost
 }
 
 // isLostMember is mayBeRepeat for a write that has come alone. It may unlock the mutex for a while.
 func (q *queue) isLostMember(r *request) bool {
-	if !r.alone || r.Reads() || r.ID.Seq != 0 {
+	if !r.alone || !r.mayCountTwice() {
 		return false
 	}
 	lost := !q.abandoned && q.useUpMember(r)

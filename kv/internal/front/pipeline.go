@@ -37,7 +37,6 @@ type piece struct {
 	// Paused says that the client was silent behind it while its last reply was kept back, for longer than the link would explain.
 	Paused bool `json:",omitempty"`
 
-	members    []resend.Head // see noteMember
 	split      bool          // it came together with the piece that leads it
 	open       bool          // its head is not complete
 	longestGap time.Duration // between two of its inputs

@@ -2,35 +2,46 @@ package front
 
 import "time"
 
-// A notice of ioredis names only its latest writes, and a resend may begin ahead of those. But it goes on to them without waiting for a reply.
-// So while such a notice holds, a new connection's writes are kept back until one that is named comes, which refuses all, or the client has had the time to send one.
+// A notice of ioredis names only its latest writes, and a resend may begin ahead of those. But it goes on to them as fast as Node or the link can.
+// So while such a notice holds, a new connection's writes are kept back until one that is named comes, which refuses all, or the client has shown that it has no backlog.
 
 // probation is that wait.
 type probation struct {
 	holds bool
-	// pressed says that since the last look a packet was full, or ended within a command, so that more may be waiting for the link.
-	pressed bool
+	began time.Time
+	// calm is for how much longer the client has been between two commands than not, since its commands were last dense.
+	calm time.Duration
+	owed int // at the last tick
 	// Commands that came until failedAt are refused.
 	failedAt time.Time
 }
 
-// awaitNamedWrite is called at the connection's first write.
-func (q *queue) awaitNamedWrite(first time.Time) {
-	q.probation.holds, q.probation.pressed = true, q.bulk
-	time.AfterFunc(gatherTime, func() {
-		q.mu.Lock()
-		calm := !q.probation.pressed && q.untaken < maxRecent
-		switch {
-		case !q.probation.holds:
-		case q.resting && !q.midRecord && (calm || time.Since(q.lastInput) >= closedFor):
-			q.probation.holds = false
-		case q.ended || time.Since(first) >= answerWithin:
-			q.failProbation()
-		default:
-			q.awaitNamedWrite(first)
-		}
-		q.startReady()
-	})
+// beginProbation is called at the connection's first write.
+func (q *queue) beginProbation() {
+	q.probation = probation{holds: true, began: time.Now()}
+	time.AfterFunc(tick, q.watchProbation)
+}
+
+func (q *queue) watchProbation() {
+	q.mu.Lock()
+	p := &q.probation
+	switch {
+	case q.owed-p.owed >= denseCommands:
+		p.calm = 0
+	case q.resting && !q.midRecord:
+		p.calm += tick
+	default:
+		p.calm = max(0, p.calm-tick)
+	}
+	switch p.owed = q.owed; {
+	case !p.holds, p.calm >= gatherTime:
+		p.holds = false
+	case q.ended || time.Since(p.began) >= answerWithin:
+		q.failProbation()
+	default:
+		time.AfterFunc(tick, q.watchProbation)
+	}
+	q.startReady()
 }
 
 // failProbation refuses the writes that are kept back, if there are any. They are all that the connection has had, so none is left to name.

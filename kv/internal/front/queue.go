@@ -57,6 +57,9 @@ type request struct {
 	flight    *Flight // the space for its flight, if it is tagged
 }
 
+// mayCountTwice reports whether it is a write without a request id.
+func (r *request) mayCountTwice() bool { return !r.Reads() && r.ID.Seq == 0 }
+
 // taggedRequests spares the collector the requests of the Go client and of doors, which are nearly all that a host gets.
 // An untagged request is not used again, since its group may still have its flight when that has timed out.
 var taggedRequests = sync.Pool{New: func() any { return &request{flight: new(Flight)} }}
@@ -164,7 +167,6 @@ func (q *queue) awaitBytes(reserved, bytes int) bool {
 func (q *queue) awaitInput(midCommand bool) {
 	q.mu.Lock()
 	q.resting, q.midRecord = !midCommand, false
-	q.probation.pressed = q.probation.pressed || q.bulk || midCommand
 	q.guard.awaitInput(midCommand)
 	q.awaitEnd()
 	q.startReady()
@@ -198,7 +200,9 @@ func (q *queue) followPipeline(input []byte) {
 		if g.GoRedis {
 			g.markIfWhole()
 		}
-		g.begin(c.arrived)
+		if g.begin(c.arrived); q.untaken == 0 {
+			g.members = nil
+		}
 		g.library, g.arrays = c.Library, input[0] == '*'
 		g.GoRedis = c.Library == goRedis || c.Library == unnamed && (g.GoRedis || writesLikeGoRedis(input))
 		if g.Timeout = shortTimeout; c.Patient {
@@ -271,7 +275,7 @@ func (q *queue) add(r *request) {
 		return
 	}
 	switch {
-	case r.Reads(), r.ID.Seq != 0:
+	case !r.mayCountTwice():
 	case q.recent.judged:
 		q.noteWrite(q.conn.headOf(r))
 	case q.mayBeRedisPy():

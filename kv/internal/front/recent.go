@@ -25,7 +25,8 @@ type recentWrites struct {
 	// overtaken says that another write may run ahead of its resend, which otherwise is the first thing on its connection.
 	overtaken bool
 
-	judged bool
+	judged  bool
+	started bool // one of them has
 	// expected has the writes of the connections that were lost before this one's first, until one of them has come.
 	// Once a write has run, only those of expectedLater count.
 	expected, expectedLater []resend.Head
@@ -121,7 +122,7 @@ func (q *queue) mayBeResent(r *request) bool {
 		w.expected, w.expectedUntil = c.front.Notices.LostWith(c.anyIORedis())
 		w.expectedLater, _ = c.front.Notices.LostWith(c.anyOrder())
 		if w.overtaken = w.overtaken || c.mayBeClusterClient(); slices.Contains(w.expected, c.anyWrite()) {
-			q.awaitNamedWrite(time.Now())
+			q.beginProbation()
 		}
 	}
 	if len(w.expected) == 0 || !r.arrived.Before(w.expectedUntil) {
@@ -130,7 +131,7 @@ func (q *queue) mayBeResent(r *request) bool {
 	}
 	head := c.headOf(r)
 	_, named := slices.BinarySearch(w.expected, head)
-	if named && q.wrote {
+	if named && w.started {
 		if q.whileJudging(func() { c.front.Backend.ShareNotices(time.Now()) }); !c.mayBeClusterClient() {
 			w.expected = w.expectedLater
 			_, named = slices.BinarySearch(w.expected, head)

@@ -48,6 +48,8 @@ type Notice struct {
 	Life       time.Duration `json:"life_ns"`
 	// Rest, unless 0, lets a crowded board keep only the last heads, and stands for the others.
 	Rest Head `json:"rest,omitempty"`
+	// Behind, unless 0, is a head that must be used up before this notice counts.
+	Behind Head `json:"behind,omitempty"`
 }
 
 func (n *Notice) weight() int { return 6 + len(n.Heads) }
@@ -186,7 +188,7 @@ func (b *Board) Judge(h Head, connection uint64, waited bool) Risk {
 	b.sweep()
 	for _, e := range b.byConnection {
 		switch {
-		case e.Connection == connection || e.dismissed || !slices.Contains(e.Heads, h) || time.Now().After(e.until):
+		case e.Connection == connection || e.dismissed || e.Behind != 0 && b.mentions[e.Behind] > 0 || !slices.Contains(e.Heads, h) || time.Now().After(e.until):
 		case e.Risk == Lost && h%2 == 1:
 			at := slices.Index(e.Heads, h)
 			b.post(Notice{Connection: e.Connection, Version: e.Version + 1, Risk: Lost, Heads: slices.Concat(e.Heads[:at], e.Heads[at+1:]), Life: time.Until(e.until)})
