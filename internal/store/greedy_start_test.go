@@ -88,3 +88,20 @@ func TestAReserveOfLessThanAPageIsNotGivenUpAllAtOnce(t *testing.T) {
 		t.Fatal("could not set up: the start did not need the reserve")
 	}
 }
+
+// Deletes need room too, and what the other program has taken does not come back when the snapshot is done.
+func TestRoomThatASnapshotLosesToAnotherProgramDoesNotComeOutOfTheEntriesShare(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.ReserveBytes = 32 << 20
+	r.open()
+	r.write(r.create(1, 100, 5000))
+	r.drain()
+	for r.fill(); r.reserve.release(bulkAllowance, 1); {
+		r.fill()
+	}
+	if r.watchSpace(); !r.Space().Full || r.Space().Exhausted {
+		t.Fatalf("the verdict is %+v", r.Space())
+	}
+	r.write(r.extend(1, 10, 100))
+	r.check()
+}

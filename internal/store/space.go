@@ -265,12 +265,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	dropping := slices.ContainsFunc(r.dropping, func(p place) bool {
 		return p.parent == r.authority.parent && s.space.undeletable[p] == 0
 	})
-	// A snapshot gives back what it borrows from the reserve, once the one before it is deleted.
-	borrowed := s.space.unfinishedBytes
-	if dead {
-		borrowed += s.space.largestSnapshot()
-	}
-	forEntries := freeBytes + min(reserve.left(appendAllowance)+borrowed, reserve.left(logAllowance-2))
+	forEntries := freeBytes + reserve.leftForEntries()
 
 	margin := reserve.pieces(reservePieces / 8)
 	mirrorNeeds, writesNeed := headroom+2*margin, headroom+margin
