@@ -132,7 +132,11 @@ func (p *Policy) considerTransfer(v *View) Verdict {
 		}
 	}
 	if p.leaving || v.Fitness == Damaged {
-		return v.transferTo(v.successor(v.Fitness), Unfit, terms)
+		limit := v.Fitness
+		if limit == Stalled {
+			limit = Copying // A host that copies will stall in its turn.
+		}
+		return v.transferTo(v.successor(limit), Unfit, terms)
 	}
 	if v.RejoinOverdue {
 		if next := v.laterVouching(); next != nil {

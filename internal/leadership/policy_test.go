@@ -118,6 +118,12 @@ func TestVerdictsOnALeader(t *testing.T) {
 			s.SetLeaving(true)
 			s.Fitness, s.member(2).Fitness, s.member(3).Fitness = Copying, Copying, Full
 		}},
+		"its host copies and has stalled once, and the others copy too": {given: func(s *scene) {
+			s.SetLeaving(true)
+			s.Fitness, s.member(2).Fitness, s.member(3).Fitness = Stalled, Copying, Copying
+		}},
+		"its host copies": {
+			func(s *scene) { s.SetLeaving(true); s.Fitness = Copying }, transfer(2, Unfit, Terms{Contacts: AsMany}), beat},
 		"its host is leaving, but it has not committed in its term": {given: func(s *scene) { s.SetLeaving(true); s.Fitness, s.TermStart = Draining, 11 }},
 		"its host is leaving, and a third transfer has just failed": {func(s *scene) {
 			s.SetLeaving(true)
