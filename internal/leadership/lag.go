@@ -46,29 +46,22 @@ func (v *View) furthestVoters() (r reach) {
 
 // lags reports whether the leader has not synced and applied what a follower had half a timeout ago.
 // Replicas that are all slow take turns at being ahead. So the leader gets three times as long
-// while no voter keeps up, or while its disk is slow and so is that of every other voter. Among such disks it also gets twice
-// its longest recent stall: this one will probably end too, and a successor would meet a stall of its own.
+// while no voter keeps up, or while its disk is slow and so is that of every other voter. While all copy, it sits out a usual stall.
 func (p *Policy) lags(v *View) bool {
 	pace, patience := &v.Group.pace, ticks.Patience
-	slowDisks := v.HostFitness == Stalled && !v.hasQuickVoter()
-	if slowDisks && p.isUsualStall(v) {
+	if p.allCopy(v) && p.isUsualStall(v, ticks.LongestBackOff) {
 		return false
 	}
-	if p.clock.Now < pace.allSlowUntil || slowDisks {
+	if p.clock.Now < pace.allSlowUntil || v.HostFitness == Stalled && !v.hasVoterFitterThan(Stalled) {
 		patience = ticks.Timeout + ticks.Patience
 	}
 	return !v.ownReach().covers(pace.target) && p.clock.Elapsed(patience, pace.targetAt)
 }
 
-// isUsualStall reports whether the leader has been behind for less than twice its disk's longest recent stall.
-func (p *Policy) isUsualStall(v *View) bool {
-	return p.clock.Now-v.Group.pace.targetAt < 2*p.longestStall()
-}
-
-// hasQuickVoter reports whether another voter answers and has a quick disk. A voter that is behind
+// hasVoterFitterThan reports whether another such voter answers. A voter that is behind
 // counts too, since it may be waiting for entries that the leader's disk is slow to read.
-func (v *View) hasQuickVoter() bool {
-	return v.those(func(m *Member) bool { return !m.Self && m.Role == backend.Voter && m.Answers && m.Fitness < Stalled }) != 0
+func (v *View) hasVoterFitterThan(limit Fitness) bool {
+	return v.those(func(m *Member) bool { return !m.Self && m.Role == backend.Voter && m.Answers && m.Fitness < limit }) != 0
 }
 
 // watchProgress updates the leader's pace on each beat.

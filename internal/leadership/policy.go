@@ -114,7 +114,7 @@ func (p *Policy) Judge(v *View) Verdict {
 func (p *Policy) considerTransfer(v *View) Verdict {
 	// A leader that only copies, or is in a stall like its last ones, can go on. So it leaves no member cut off by giving way.
 	lags, terms := p.lags(v), Terms{Contacts: AsMany}
-	if !v.Votes || lags && !p.isUsualStall(v) || p.leaving && v.Fitness >= Full || v.Fitness == Damaged {
+	if !v.Votes || lags && !p.isUsualStall(v, ticks.Memory) || p.leaving && v.Fitness >= Full || v.Fitness == Damaged {
 		terms = Terms{}
 	}
 	if v.Terms.Contacts != AnyQuorum && terms.Contacts == AnyQuorum {

@@ -84,6 +84,15 @@ func (s *scene) stick() {
 	s.WriteGivenUp(s.Group)
 }
 
+// stallInCopy has the leader's disk stall, as it has once done for four timeouts. Hosts 1 and 2 are copying.
+func (s *scene) stallInCopy(third Fitness) {
+	s.SetCopying(true)
+	s.SetLeaving(true)
+	s.NoteSlowSync(4 * timeout)
+	s.HostFitness, s.Fitness, s.member(2).Fitness, s.member(3).Fitness = Stalled, Stalled, Copying, third
+	s.advance(20, 2, 3)
+}
+
 func (s *scene) strain() { s.eachBeat = func() { s.Strained(s.Group, 1) } }
 
 // cutOff has host 2 say that it reaches host 3, which the leader does not hear.
@@ -143,6 +152,9 @@ func TestVerdictsOnALeader(t *testing.T) {
 			s.advance(20, 2, 3)
 			s.HostFitness, s.member(2).Fitness, s.member(3).Fitness = Stalled, Stalled, Stalled
 		}, transfer(2, Lags), beat + timeout*3/2},
+		"it is behind in a usual stall, and all copy": {func(s *scene) { s.stallInCopy(Copying) }, transfer(2, Lags), beat + 8*timeout},
+		"it is behind in a usual stall, and a voter is fit": {
+			func(s *scene) { s.stallInCopy(Fit) }, transfer(3, Unfit, Terms{Contacts: AsMany}), beat},
 		"it is always one beat behind": {given: func(s *scene) {
 			s.eachBeat = func() { s.advance(s.Last, 1); s.advance(s.Last+1, 2, 3) }
 		}},
@@ -285,22 +297,5 @@ func TestAVerdictAllocatesNothing(t *testing.T) {
 	s.run(3 * timeout)
 	if n := testing.AllocsPerRun(100, func() { s.Judge(&s.View) }); n != 0 {
 		t.Errorf("a verdict allocates %v times", n)
-	}
-}
-
-func TestOnlyRepeatedStallsCountAgainstADiskForLong(t *testing.T) {
-	s := newScene()
-	for _, c := range []struct{ calm, stall, want time.Duration }{
-		{0, 10 * timeout, 5 * timeout}, {timeout, timeout / 2, 10 * timeout}, {timeout, 10 * timeout, 30 * timeout}, {30 * timeout, timeout, 5 * timeout},
-	} {
-		s.clock.Now += c.calm
-		s.NoteSlowSync(c.stall)
-		ended := s.clock.Now
-		for s.DiskIsSlow() {
-			s.clock.Now += beat
-		}
-		if got := s.clock.Now - ended; got != c.want {
-			t.Errorf("after %v of calm, a stall of %v counts for %v, want %v", c.calm, c.stall, got, c.want)
-		}
 	}
 }

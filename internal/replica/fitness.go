@@ -44,6 +44,7 @@ func (s *Shard) judgeFitness() {
 	default:
 		h.Fitness = raft.Fit
 	}
+	h.Policy.SetCopying(copying)
 	h.Policy.SetLeaving(s.draining || s.space.Full || copying || s.syncHasWaited(raft.Patience))
 }
 

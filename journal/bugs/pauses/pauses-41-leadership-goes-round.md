@@ -6,6 +6,8 @@
 
 **The cause.** The disks stalled by turns, and a stall was forgotten after five timeouts. So some host always looked fitter than the leader, or was ahead of it.
 
-**The fix.** Repeated stalls count against a host for longer, and among slow disks a leader sits out a stall like its last ones. [The design](../../design/disks-that-stall-by-turns.md) has the options, the figures, the costs and what is left.
+**The fix.** A stalled host no longer gives way to one that copies, and while all copy a leader sits out a stall like its last ones. [The design](../../design/disks-that-stall-by-turns.md) has the options, the figures and the costs, and a wider fix that was undone.
 
-**The tests.** `TestLeadershipDoesNotGoRoundAmongDisksThatStallByTurns` had 16 to 19 elections without the fix, and has 1 or 2. `TestALeaderWhoseDiskHangsIsReplacedThoughEveryDiskKeepsStalling` guards the other side.
+**The tests** are the rows of `TestVerdictsOnALeader` in which all copy. The benchmark's `storm` shows it on real processes.
+
+**Open.** Disks that stall by turns for another reason still pass leadership on. `TestLeadershipDoesNotGoRoundAmongDisksThatStallByTurns` is expected to fail.
