@@ -208,7 +208,29 @@ func (j *hostJob) obeyed(before, after *Report) bool {
 		return after.identity() != dir.Rollout.start(j.id).build()
 	}
 	// Every program that hosts ran when the goal was set is on record. So this one came up for an earlier driver, which was killed before it could record it.
-	return dir.Rollout.start(j.id).build() != "" && !slices.ContainsFunc(dir.programs(), func(g Goal) bool { return g.build() == after.identity() })
+	start := dir.Rollout.start(j.id).build()
+	_, marked := dir.Releases[forerunner(j.goal, start)] // 93481c62 marks none, so any program on record may then be one
+	if _, ranBefore := dir.Releases[forerunner(j.goal, after.identity())]; marked && !ranBefore {
+		return true
+	}
+	return start != "" && !slices.ContainsFunc(dir.programs(), func(g Goal) bool { return g.build() == after.identity() })
+}
+
+// forerunner is the key in [Directory.Releases] which says that hosts may have run an identity when a goal was set. Earlier builds would drop a field of its own.
+func forerunner(goal Goal, identity string) string { return goal.name() + " after " + identity }
+
+// markForerunners adds those keys for the hosts that say no name. A host that is silent may run any program on record.
+func (s *survey) markForerunners(releases map[string]Abilities, goal Goal) {
+	for _, r := range s.reports {
+		if r.Program == "" {
+			releases[forerunner(goal, r.identity())] = Abilities{}
+		}
+	}
+	if len(s.down) > 0 {
+		for _, g := range s.dir.programs() {
+			releases[forerunner(goal, g.build())] = Abilities{}
+		}
+	}
 }
 
 // recordProgram adds a host's program to the directory. Only an open rollout can do that.

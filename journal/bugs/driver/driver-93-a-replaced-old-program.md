@@ -13,4 +13,4 @@ Once one host has come up as another build, hosts whose files have changed too s
 
 **The cost.** One more small file. The same build that is installed again with another date narrows the way back in status, though `back` works.
 
-**What is left.** If the old program last ran under an earlier supervisor, there is no record, and both go on as they did.
+**What is left.** If the old program last ran under an earlier supervisor, there is no record, and both go on as they did. `TestAReplacedOldProgramIsNoticedThoughNoSupervisorHasRecordedIt` is expected to fail.

@@ -13,4 +13,4 @@ It does so only once it belongs to a cluster, as after its first refill, since i
 
 **The cost.** One small request a host every 3 s, to a new endpoint, which 93481c62 answers with 404. Until it has a copy, such a host cannot know that a caller is retired.
 
-**What is left.** An emptied spare, which no group refills, must still be started with the address of a host that runs. So must a host that is given no addresses of its own.
+**What is left.** An emptied spare, which no group refills, must still be started with the address of a host that runs. So must a host that is given no addresses of its own. `TestAnEmptiedSpareGetsTheDirectoryThoughItsJoinHostIsRetired` is expected to fail.

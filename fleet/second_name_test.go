@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package fleet
 
 import (
@@ -35,5 +33,18 @@ func TestAKilledRolloutGoesOnToABuildThatOnceRanUnderAnotherName(t *testing.T) {
 		f.awaitStatus("the canary has restarted", func(st Status) bool { return st.Hosts[0].Build == "aaaaaaa" })
 		f.must(f.newClient(ClientOptions{Patience: 3 * time.Second}).Forward(f.ctx, Rollout{}))
 		f.expectPrograms("next/aaaaaaa")
+	})
+}
+
+// A failed rollback has left the hosts on build ccccccc. A host that returns as that has crashed back, and is not at the goal.
+func TestABuildThatRanWhenTheGoalWasSetIsNotTakenForTheGoal(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startBuilds(t, "v2", false)
+		f.must(f.Forward(f.ctx, toRelease("next")))
+		f.install("v2", installed{"v2", "ccccccc"})
+		f.mustFail(f.Back(f.ctx, Rollout{}), errOtherBuild)
+		f.install("next", installed{"v2", "ccccccc"}) // which looks like a crash at each restart
+		f.mustFail(f.Forward(f.ctx, Rollout{}), errRelapsed)
 	})
 }
