@@ -6,11 +6,14 @@
 
 **The cause.** Go's runtime writes the report of a crash straight to standard error, and waits for that.
 
-**The fix.** A host, door or supervisor makes descriptor 2 non-blocking, and logs through another descriptor, which waits as before. A pipe is opened again for that, so no other process is affected.
-A socket, as under systemd, cannot be, and becomes non-blocking for all who share it. A supervisor could have read the pipe itself, but a host of 93481c62 would then die with its supervisor.
+**The fix.** A host, door or supervisor logs through another descriptor, and looks ten times a second whether that takes writes. While it stays full, descriptor 2 leads to `/dev/null`.
+A supervisor could have read the pipe itself, but a host of 93481c62 would then die with its supervisor.
 
-**The test.** `TestAHostThatCrashesEndsThoughItsLogIsNotRead`. On a full socket a real host was revived within 3 s, and one of 93481c62 was not. With a reader, the report arrived to its end.
+**An attempt that was undone.** Descriptor 2 was made non-blocking. That ended every hang, but an independent attack showed that a socket with a live reader then got only 23 to 27 of 43 goroutines.
+The runtime writes each word by itself, and a few hundred writes fill a socket. My own check had looked only for the report's end.
 
-**The cost.** What does not fit of a crash's report is dropped from the log. A host has all of it in `notes/crash.txt`, but only until its next start. Another program that shares the socket gets `EAGAIN` where it would have waited.
+**The test.** `TestAHostThatCrashesEndsThoughItsLogIsNotRead`, and the attack's script. On a full socket a real host was revived within 3 s, and one of 93481c62 was not.
 
-**What is left.** A terminal that is stopped, a pipe that belongs to another user, and pipes on other systems than Linux. An application's own program must do the same for itself.
+**The cost.** The report of a crash is dropped from a log that is full. A host has it in `notes/crash.txt`, but only until its next start.
+
+**What is left.** A process still hangs if its log's reader has stalled, and it is the report that fills the log. `TestAHostEndsThoughTheReportOfItsCrashIsWhatFillsAnUnreadLog` is expected to fail. No Go code runs by then, so that takes a second process. An application's own program has no such guard.
