@@ -76,6 +76,9 @@ func (p *peer) send(msgs []raft.Message) {
 			p.connect() // if this host is elected, it will need both lanes at once
 		}
 		id := laneOf(&msgs[i], together)
+		if bulk := &p.lanes[bulkLane]; id == bulkLane && bulk.current == nil && bulk.failures > 0 && msgs[i].IsLinkTrial() {
+			id = dataLane // perhaps only the peer can dial, which is enough for writes
+		}
 		if p.lanes[id].enqueue(&msgs[i]) {
 			touched[id] = true
 		} else {

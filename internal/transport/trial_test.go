@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"math"
+	"net"
 	"testing"
 	"time"
 
@@ -24,8 +26,33 @@ func TestAnIdleLinkThatIsCutFailsATrialUntilItHeals(t *testing.T) {
 		t.Fatalf("after the trial, the link is %+v", a.link())
 	}
 	network.deadUpTo.Store(0)
-	returned := 0
+	awaitPassedTrial(t, a, b)
+}
+
+// Nothing but a trial needs the bulk lane, so the end that can dial has not opened it.
+func TestALinkThatOnlyTheOtherEndCanDialPassesATrial(t *testing.T) {
+	peers := []backend.HostID{2}
+	a, b := pair(t, both(brisk, func(o *Options, _ *limits) {
+		o.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("no route") }
+	}), brisk)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	b.SetPeer(1, a.addr)
+	eventually(t, "a trial has begun", func() bool {
+		b.KeepConnected([]backend.HostID{1})
+		a.KeepConnected(peers)
+		a.TryLinks(ctx, peers)
+		link := a.link()
+		return link.Connected && link.Unreachable
+	})
+	awaitPassedTrial(t, a, b)
+}
+
+// awaitPassedTrial returns probes for b, as its shard would.
+func awaitPassedTrial(t *testing.T, a, b *host) {
+	peers, returned := []backend.HostID{2}, 0
 	eventually(t, "the link passes", func() bool {
+		b.KeepConnected([]backend.HostID{1})
 		for a.KeepConnected(peers); returned < len(b.messages()); returned++ {
 			var m [1]raft.Message
 			raft.PathProbe{Timing: b.messages()[returned].PathProbe().Timing}.Pack(&m[0])

@@ -19,4 +19,6 @@ One that is not back in 5 s, the disk's limit, makes that peer unreachable in th
 `TestSafeToStopDoesNotCountOnAnIdleLinkThatLosesLargePackets` was an expected failure, and passes unchanged. `TestAnIdleLinkThatIsCutFailsATrialUntilItHeals` has hosts without a rhythm.
 It costs a connection of the bulk lane and 64 KiB for each such pair of voters, and `safe-to-stop` takes 5 s when it first meets a bad link. A link that snapshots fill for that long is refused until the probe is through.
 
+**A regression, found by CI.** A host that could not dial its peer, though the peer could dial it, never opened the bulk lane, and so reported the link as cut for good. A probe now takes the data lane once that dial has failed (`TestALinkThatOnlyTheOtherEndCanDialPassesATrial`).
+
 **Open.** Status by itself tries nothing. A link between two hosts of 93481c62 is not tried. The disk's probe writes to the store's own folder, and not to a backend's other disk.
