@@ -23,6 +23,21 @@ func TestALargeWriteIsSeldomSentToAHostThatStaysBusy(t *testing.T) {
 	})
 }
 
+// It costs the host next to nothing, and must find a gap among the writes that overload its group.
+func TestASmallWriteStaysQuickToTryAHostThatIsBusy(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		call := background(t.Context(), s.dial(ClientOptions{Dial: s.network.dial}), Del(keyOne))
+		began := time.Now()
+		for range 20 {
+			s.next().fail(afloat.ErrBusy)
+		}
+		s.next().answer(":1\r\n")
+		if s.succeeds(call); time.Since(began) > time.Second {
+			t.Errorf("21 attempts took %v", time.Since(began))
+		}
+	})
+}
+
 // An attempt that is under way when the door must answer leaves the outcome unknown.
 func TestADoorPassesOnARefusalAsOverloadOnceAnotherAttemptMightNotEndInTime(t *testing.T) {
 	for _, c := range []struct {
