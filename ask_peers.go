@@ -53,7 +53,6 @@ func (h *Host) askEach(ctx context.Context, ask func(HostID)) error {
 // askPeersAtStart asks whenever a replica could come to serve from an old disk. The first round waits for the answers only if
 // a replica could serve at once. One that is unproven listens for longer than a host within reach takes to answer.
 func (h *Host) askPeersAtStart() {
-	h.inquiry.contact = make(chan struct{})
 	servesAtOnce, unproven := h.store.TakenOnTrust(), false
 	for _, l := range h.loops {
 		servesAtOnce, unproven = servesAtOnce || l.shard.HasSoleVoter(), unproven || l.shard.HasUnproven()

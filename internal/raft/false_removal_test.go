@@ -1,15 +1,20 @@
 package raft
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // Old disks that have elected a leader of their own tell each newer voter that it is no member.
 // Such a voter may have the last copy of a write.
 func TestAReplicaIsNotRemovedOnTheWordOfAnotherHistory(t *testing.T) {
 	for name, test := range map[string]struct {
-		hasLeader, believed bool
-		indexes, terms      int
+		hasLeader, justLost, believed bool
+		indexes, terms                int
 	}{
 		"while it has a leader":                  {hasLeader: true, indexes: 9, terms: 9},
+		"just after it has lost its leader":      {justLost: true, indexes: 9, terms: 9},
 		"at an index that it has committed":      {terms: 1},
 		"at a later index, with an earlier term": {indexes: 9, terms: -1},
 		"but a true removal is believed":         {believed: true, indexes: 1},
@@ -22,8 +27,24 @@ func TestAReplicaIsNotRemovedOnTheWordOfAnotherHistory(t *testing.T) {
 			if !test.hasLeader {
 				n.becomeFollower(Timeout)
 			}
+			if !test.justLost {
+				n.host.Now = n.host.In(LostLeaderTime + Timeout)
+			}
 			w.deliver(m)
 			w.expect((n.Removed() != 0) == test.believed, "only a removal that fits its own history counts")
 		})
+	}
+}
+
+func TestAStaleReplicaTellsNoHostThatItWasRemoved(t *testing.T) {
+	for _, stale := range []bool{false, true} {
+		w := threeOf(t, 4)
+		w.alsoHold(MsgRemoved)
+		n := w.at(2)
+		if stale {
+			n.standing = backend.Stale
+		}
+		w.deliver(Message{Type: MsgHello, From: 4, To: 2, Group: n.group, Incarnation: n.incarnation})
+		w.expect(len(w.heldOf(MsgRemoved)) == 0 == stale, "only a replica that is not stale tells")
 	}
 }
