@@ -24,7 +24,7 @@ type Claim struct {
 	Driver string `json:"driver"`
 	// Held is false once the driver has let go. A driver that was killed never does.
 	Held bool `json:"held"`
-	// Beat grows while the driver lives. Seen is its clock at the last beat, for display only.
+	// Beat grows while the driver lives. Seen is its clock at the last beat, or the operator's at a later pause.
 	Beat uint64    `json:"beat"`
 	Seen time.Time `json:"seen"`
 
@@ -163,6 +163,18 @@ func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 	}
 	if s, err := c.surveyToShow(ctx); err == nil && s.claim() != nil {
 		return s.claim()
+	}
+	return &Claim{}
+}
+
+// clockSlack is how far the clocks of two operators are taken to differ.
+const clockSlack = 5 * time.Second
+
+// outsetOfCommit is outset for the step that cannot be undone. A look that was slow may show a pause which came after the command began, so a recent one then counts.
+func (c *Client) outsetOfCommit(ctx context.Context, p *Plan) *Claim {
+	began := time.Now()
+	if seen := c.outset(ctx, p); time.Since(began) < c.timeout || seen.Seen.Before(began.Add(-clockSlack)) {
+		return seen
 	}
 	return &Claim{}
 }
@@ -353,7 +365,7 @@ func (c *Client) PauseRollout(ctx context.Context) error {
 			return nil
 		}
 		// The mark is one bit, which an earlier pause may have left. A new epoch tells this pause from that, and defeats a swap that is on its way.
-		claim.Paused = true
+		claim.Paused, claim.Seen = true, time.Now().UTC()
 		if _, err = c.submit(ctx, command{Op: opTake, holder: holder{Epoch: claim.Epoch}, Claim: claim}); errors.Is(err, ErrClaimed) {
 			return errors.New("a driver has just taken the claim")
 		}

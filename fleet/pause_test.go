@@ -67,3 +67,19 @@ func TestAPauseStopsACommitThatBeganWhileTheDirectoryDidNotAnswer(t *testing.T) 
 		f.mustFail(c.Commit(f.ctx, Rollout{Planned: &plan}), ErrPaused)
 	})
 }
+
+func TestAPauseThatOvertakesACommitsFirstLookStopsIt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
+		overtake := sync.OnceValue(func() error { return errors.Join(sleep(f.ctx, time.Second), f.PauseRollout(f.ctx)) })
+		slow := f.clientBehind(30*time.Second, func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
+			if r.URL.Path == "/v1/directory/head" && overtake() != nil {
+				t.Error(overtake())
+			}
+			return next.RoundTrip(r)
+		})
+		f.mustFail(slow.Commit(f.ctx, Rollout{}), ErrPaused)
+	})
+}

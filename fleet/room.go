@@ -59,7 +59,7 @@ func (r room) copied(host afloat.HostID, group afloat.GroupID) int64 {
 }
 
 // needsMemory estimates what a new replica's state adds to a host's heap. That is its snapshot, and whatever its log has added
-// since. Most of a log may only overwrite, so it counts for no more than a replica takes on the leader's host, on average.
+// since. Most of a log may only overwrite, so it raises the estimate to no more than a replica takes on the leader's host, on average.
 func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 	lead := r.leads[group]
 	if lead == nil || !slices.Contains(r.reports[host].Memory.Kinds, lead.Kind) {
@@ -68,11 +68,11 @@ func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 	if slices.Contains(lead.members(), host) && r.adrift(host, group) == nil { // an earlier run has put it there
 		return 0
 	}
-	added := lead.LogBytes
+	most := lead.SnapshotBytes + lead.LogBytes
 	if leader := r.reports[lead.Leader]; leader != nil && leader.Memory.MostBytes > 0 {
-		added = min(added, leader.Memory.LiveBytes/int64(max(1, leader.Replicas.Total-1))) // one may be the directory's
+		most = min(most, leader.Memory.LiveBytes/int64(max(1, leader.Replicas.Total-1))) // one may be the directory's
 	}
-	return lead.SnapshotBytes + added
+	return max(lead.SnapshotBytes, most)
 }
 
 // fits reports whether a host that answers can take one more replica, and still write that one's next snapshot.

@@ -158,3 +158,16 @@ func TestARepairPlacesOnlyWhatFitsInMemory(t *testing.T) {
 		}
 	}
 }
+
+// Each group's log only overwrites, and is as large as its snapshot.
+func TestARepairFitsADeadHostsReplicasIntoTheMemoryOfAnEqualSpare(t *testing.T) {
+	s := lostHostOfFourGroups(1 << 40)
+	for _, lead := range s.leads {
+		lead.LogBytes = lead.SnapshotBytes
+	}
+	s.reports[1].Replicas.Total, s.reports[1].Memory = 5, Memory{LiveBytes: 420 << 20, MostBytes: 500 << 20}
+	s.reports[4].Memory = Memory{LiveBytes: 20 << 20, MostBytes: 500 << 20, Kinds: []string{"counter"}}
+	if plan := s.planRepair([]afloat.HostID{3}, nil); plan.Copies != 4 {
+		t.Errorf("the plan is: %v", plan)
+	}
+}

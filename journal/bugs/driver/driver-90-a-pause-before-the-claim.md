@@ -19,3 +19,5 @@ A first version always took a new epoch. That superseded a driver whose output w
 
 **Attack.** A commit that began while the directory had no quorum noted no claim, and so took a later pause for an earlier one. It now goes by the claim that the directory's replicas report,
 and without one, any mark stops it (`TestAPauseStopsACommitThatBeganWhileTheDirectoryDidNotAnswer`).
+A pause could also overtake that first look, which takes seconds beside silent hosts. After a look of over a second, a commit now stops for a pause that is dated no more than 5 s before it began
+(`TestAPauseThatOvertakesACommitsFirstLookStopsIt`). To stop for any mark would refuse every commit over a slow link. That rests on the operators' clocks, and the first pause of a killed driver's claim has no date.

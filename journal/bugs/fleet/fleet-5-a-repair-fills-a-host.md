@@ -14,7 +14,7 @@ Every move checks before each batch that what will be sent fits at all. If a hos
 
 **Memory.** A host that may use 160 MiB was given a group of that size, and its process ended, so the directory lost a replica too.
 Each host now reports its live heap, and the most that it can hold: half of the least of its machine's memory, its cgroup's limit and its limit on data, or `GOMEMLIMIT` if that lies between. For a kind that lives in memory, a replica counts as its snapshot and its log.
-A log may only overwrite, so it counts for no more than a replica's average share of the leader's heap. `TestARepairDoesNotUseUpAHostsMemory` failed without that; see also `TestARepairPlacesOnlyWhatFitsInMemory`.
+A log may only overwrite, so it raises that to no more than a replica's average share of the leader's heap. A first version added that share to the snapshot, and an attack showed that it refused a spare of the dead host's size. `TestARepairDoesNotUseUpAHostsMemory` failed without that; see also `TestARepairPlacesOnlyWhatFitsInMemory`.
 It costs a dependency, which reads the cgroup's limit. It is an estimate: a state may be several times its snapshot, memory outside Go's heap and other processes are not counted, and hosts of 93481c62 report none.
 `host replace`, `host add`, `rebalance` and `group add-replica` do not ask, so a wrong estimate cannot keep an operator from mending a group.
 
