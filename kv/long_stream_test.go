@@ -46,11 +46,16 @@ func checkWaitingCallers(t *testing.T, callers int) {
 }
 
 // The cluster client of redis-py 4 does that.
-func TestAPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) { checkResendOneByOne(t, 1000) }
+func TestAPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) {
+	t.Parallel()
+	for name, ahead := range map[string][]string{"small first": nil, "large first": {"SET c " + strings.Repeat("x", 600)}} {
+		t.Run(name, func(t *testing.T) { checkResendOneByOne(t, 1000, ahead...) })
+	}
+}
 
-func checkResendOneByOne(t *testing.T, writes int) {
+func checkResendOneByOne(t *testing.T, writes int, ahead ...string) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		adds := []string{"INCR a", "INCR a", "SET b " + strings.Repeat("x", 600)}
+		adds := slices.Concat(ahead, []string{"INCR a", "INCR a", "SET b " + strings.Repeat("x", 600)})
 		for i := range writes {
 			adds = append(adds, fmt.Sprint("INCR k", i))
 		}
@@ -99,5 +104,15 @@ func TestTheWritesOfAKilledJobsPipelineAreNotRefusedToItsNeighbours(t *testing.T
 		s.automatic.Store(false)
 		s.breakUnanswered(job.sendArrays("SET b 2", "INCR a"))
 		s.atNewDoor().named("redis-py").sendArrays("INCR a").expect(":2")
+	})
+}
+
+func TestNothingRunsOfALongPipelineOfNodeWithLargeValuesBehindAFailure(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const pieces, each = 900, 20
+		s.automatic.Store(true)
+		piece := strings.Repeat(asArrays("SET b "+strings.Repeat("x", 2000)), each)
+		c := s.terminal(1).named("node-redis").send("EXPIRE b 1").sendSlowly(slices.Repeat([]string{piece}, pieces))
+		c.expect("-ERR unknown").expect(slices.Repeat([]string{behindFailure}, pieces*each)...)
 	})
 }

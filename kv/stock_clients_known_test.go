@@ -122,3 +122,12 @@ func TestAGroupKeepsTheResultsOfTenBusyDoors(t *testing.T) {
 	}
 	batch(1, 1)
 }
+
+func TestNothingRunsOfALongResendOfIORedisThatStallsAheadOfItsNamedWrites(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := s.killBusyIORedis()
+		c := s.terminal(1).named("ioredis").send(adds[0])
+		time.Sleep(time.Second)
+		c.send(adds[1:]...).expect("-UNKNOWN")
+	})
+}

@@ -130,3 +130,30 @@ func TestTheSuccessorOfABusyIORedisIsServedThoughItsRequestsComeRegardlessOfRepl
 		c.expect(slices.Repeat([]string{"+OK"}, pieces*each)...)
 	})
 }
+
+func TestNothingRunsOfAResendThatBeginsWithAWriteWhichWasTooOldToBeNamed(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		first := s.terminal(1).named("ioredis").send("INCR a").expect(":1")
+		time.Sleep(17 * time.Second)
+		first.send("INCR b").expect(":1").vanish()
+		s.terminal(1).named("ioredis").sendArrays("INCR a").send("INCR b").expect("-UNKNOWN", "-UNKNOWN")
+	})
+}
+
+func TestNothingRunsOfAResendWhoseUnnamedWritesAreFewButLarge(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const sets = 150
+		adds := s.killBusyIORedis()
+		c := s.terminal(1).named("ioredis").sendSlowly(slices.Repeat([]string{asArrays("SET b " + strings.Repeat("x", 50_000))}, sets))
+		c.send(adds[len(adds)-1]).expect(slices.Repeat([]string{"-UNKNOWN"}, sets+1)...)
+	})
+}
+
+func TestAResendThatHasPassedForANewClientIsStoppedSoonAfterItsFirstNamedWrite(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := s.killBusyIORedis()
+		c := s.terminal(1).named("ioredis").send(adds[0]).expect(":").send(adds[len(adds)-100:]...)
+		c.expect(slices.Repeat([]string{""}, 20)...).expect(slices.Repeat([]string{"-UNKNOWN"}, 80)...)
+	})
+}

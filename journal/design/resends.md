@@ -69,6 +69,7 @@ An attack on the first version found more.
 
 ## What is left
 
+A head has since come to [wait for a command that is cut](../bugs/service/service-110-a-resend-that-is-read-differently.md), and to [include the first write](../bugs/service/service-114-beside-a-frozen-door.md).
 Breaks, ioredis and dead doors were taken up in [service-73](../bugs/service/service-73-a-break-counts-twice.md). A proxy that takes a small reply and then closes looks like a client that is done.
 These are [resends without an id](../limits/impossible-resend-without-an-id.md).
 

@@ -19,10 +19,11 @@
 | Name all writes. | A busy worker has 300,000 in 15 s. |
 
 An independent attack on the first version found two regressions, which are mended. Writes with `ONCE` that led a resend counted as "another write". And a server whose requests come regardless of replies never passed the wait, since it had full packets or 1,024 commands waiting.
+An attack on the second found two resends that ran whole. One was led by writes over 15 s old, which were forgotten without a trace; those now cause the wait too. The other had few but large values; the wait now counts bytes. And sixteen named writes in a row are refused in any case.
 
 **The tests.** `kv/successor_test.go`.
 
-**The cost.** For 20 s after a busy worker ends, new connections from its machine wait 0.5 s at their first write.
+**The cost.** For 20 s after a worker ends amid its writes, new connections from its machine wait 0.5 s at their first write.
 Two resends that were refused are now missed. Both have more unread replies than a notice names: one stalls between two commands before it reaches a named write, and the other comes from a cluster client over 0.5 s behind a new write.
 
 **What is left,** each with an expected failure. A successor that begins with one of those writes has the bytes of a resend. And a resend that trickles in opens its slots by its pauses, as before.

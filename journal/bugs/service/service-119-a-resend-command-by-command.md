@@ -11,5 +11,6 @@ Without that wait, a library that ends each connection with a reset would be ref
 
 **The cost.** If the pipeline does not come again, and another such client on its machine sends its first write alone within 20 s, then as many equal writes as it had can get `UNKNOWN`.
 A first version named all writes of the last 10 s, in any order. An independent attack killed one job, and had 2,788 writes of its neighbour refused (`TestTheWritesOfAKilledJobsPipelineAreNotRefusedToItsNeighbours`).
+In a second, a large first write was refused by its own head, and so never made the others count.
 
 **What is left.** Only 8,192 writes are named, which has an expected failure. If a pipeline stalls between two commands until its head is answered, only the rest is.

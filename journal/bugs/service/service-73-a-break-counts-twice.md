@@ -66,3 +66,6 @@ After a break, all callers of an ioredis connection get `UNKNOWN` for about a se
 
 **What is left.** [A break that the door does not see](../../limits/impossible-for-stock-clients.md). A dead door's claim refuses one of several equal short pipelines, and none of ioredis.
 Over 2,048 different pipelines at one door are not all claimed. Outside Linux the kernel is not asked. redis-py 8 could not be installed, so only its name was tested.
+
+**The cost, looked at again.** No timer lies on the path of a small write that has no rival. It waits for the round under way and then for its own, one and a half round trips on average, which on loopback is about as long as its commit.
+With 32 callers on one key and a crowded machine, the median was 2.3 ms at a door of 93481c62 and 4.4 ms at this one. Overlapping rounds would save a third of that wait, and are not built.

@@ -24,9 +24,9 @@ const (
 	linkDoubt, sharedDoubt = 30, 4
 	// prolongFor is how long each use of a closed slot begins that sum again. A client that goes on for longer must be sharing.
 	prolongFor = 10 * time.Second
-	// Node writes a long pipeline with gaps that would add up, but with denseCommands in a tick at least. After so many refusals, up to maxCallers
+	// Node writes a long pipeline with gaps that would add up, but with denseBytes in a tick at least. Once so much is refused, up to maxCallers
 	// replies are kept back for a moment. Callers that wait for them fall silent. If more come, they are a pipeline, and its gaps are no pauses.
-	denseCommands, maxCallers = 500, 4096
+	denseBytes, maxCallers = 500 * requestBytes, 4096
 	// burstGap is longer than Node takes between two writes. No slot opens between commands that come closer together.
 	burstGap = 4 * time.Millisecond
 	// maxClosedSlots is how many slots a connection closes one by one, before it closes all.
@@ -61,9 +61,9 @@ type closures struct {
 	ticker   *time.Timer // set while it runs
 	lastTick time.Time
 	// holdUntil is the latest time until which the connection's last reply is kept back: see withholds.
-	holdUntil time.Time
-	silence   time.Duration // the present pause, as far as it has come since a failure was last told
-	refusals  int           // in this tick
+	holdUntil    time.Time
+	silence      time.Duration // the present pause, as far as it has come since a failure was last told
+	refusedBytes int           // in this tick
 	// holdAllUntil is as holdUntil, for all replies.
 	holdAllUntil time.Time
 }
@@ -86,12 +86,12 @@ func (cs *closures) refusal(r *request) []byte {
 		if c := cs.bySlot[slot]; c != nil && c.opensAt(r.arrived) {
 			delete(cs.bySlot, slot)
 		} else if c != nil && (!c.readable || !r.Reads()) {
-			cs.refusals, c.refusedAt = cs.refusals+1, r.arrived
+			cs.refusedBytes, c.refusedAt = cs.refusedBytes+requestBytes+len(r.Entry), r.arrived
 			switch c.readable = false; {
 			case c.untold > 0 || time.Since(c.toldAt) >= prolongFor:
 			case !r.mayShare:
 				c.paused = 0
-			case cs.refusals >= denseCommands:
+			case cs.refusedBytes >= denseBytes:
 				cs.holdAllUntil = time.Now().Add(closeTime)
 			}
 			if c.untold == 0 {
@@ -201,7 +201,7 @@ func (q *queue) countPause() {
 	defer q.mu.Unlock()
 	cs := &q.closures
 	passed := min(time.Since(cs.lastTick), 8*tick)
-	if cs.refusals = 0; !q.resting || q.midRecord || q.untaken >= maxCallers && time.Now().Before(cs.holdAllUntil) {
+	if cs.refusedBytes = 0; !q.resting || q.midRecord || q.untaken >= maxCallers && time.Now().Before(cs.holdAllUntil) {
 		passed = 0
 	}
 	stalled := false // Only input can change anything more.

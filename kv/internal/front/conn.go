@@ -119,7 +119,7 @@ func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
 	c.queue.recent.judged, c.queue.recent.overtaken = s.Judged, s.Overtaken || c.mayBeClusterClient()
 	for _, head := range s.Recent {
 		if head == c.anyWrite() {
-			c.queue.recent.unnamed = c.arrived
+			c.queue.recent.unnamed = true
 		} else {
 			c.queue.noteWrite(head)
 		}

@@ -10,8 +10,8 @@ type probation struct {
 	holds bool
 	began time.Time
 	// calm is for how much longer the client has been between two commands than not, since its commands were last dense.
-	calm time.Duration
-	owed int // at the last tick
+	calm      time.Duration
+	heldBytes int // at the last tick
 	// Commands that came until failedAt are refused.
 	failedAt time.Time
 }
@@ -26,14 +26,14 @@ func (q *queue) watchProbation() {
 	q.mu.Lock()
 	p := &q.probation
 	switch {
-	case q.owed-p.owed >= denseCommands:
+	case q.heldBytes-p.heldBytes >= denseBytes:
 		p.calm = 0
 	case q.resting && !q.midRecord:
 		p.calm += tick
 	default:
 		p.calm = max(0, p.calm-tick)
 	}
-	switch p.owed = q.owed; {
+	switch p.heldBytes = q.heldBytes; {
 	case !p.holds, p.calm >= gatherTime:
 		p.holds = false
 	case q.ended || time.Since(p.began) >= answerWithin:
@@ -48,6 +48,6 @@ func (q *queue) watchProbation() {
 func (q *queue) failProbation() {
 	if q.probation.holds {
 		q.probation = probation{failedAt: time.Now()}
-		q.recent.came, q.recent.unnamed = nil, time.Time{}
+		q.recent.came, q.recent.unnamed = nil, false
 	}
 }

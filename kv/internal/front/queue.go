@@ -262,7 +262,7 @@ func (q *queue) add(r *request) {
 		} else if r.reply = q.closures.refusal(r); r.reply != nil {
 			r.keyed = false
 		}
-		if bytes.Equal(r.reply, replyRepeated) && !r.alone {
+		if bytes.Equal(r.reply, replyRepeated) && q.mayBeRedisPy() && (!r.alone || q.guard.latest().Bytes >= fullPacketBytes) { // A small one that came alone has used up its own head.
 			q.useUpMember(r)
 		} else if r.reply == nil && q.isLostMember(r) {
 			r.Slot, r.reply = command.AnySlot, replyRepeated

@@ -17,19 +17,23 @@ import (
 // A notice names a connection's latest maxRecent writes at least, and twice as many at most. A crowded board keeps fewer.
 const maxRecent = 1024
 
+// longRun is more different writes than a successor is likely to repeat with none of its own between them.
+const longRun = 16
+
 // recentWrites are the writes without a request id that a connection of ioredis has sent.
 type recentWrites struct {
 	came    map[resend.Head]arrival
 	count   uint64
-	unnamed time.Time // when the latest of those came that had to give way
+	unnamed bool // earlier ones have had to give way, or are too old
 	// overtaken says that another write may run ahead of its resend, which otherwise is the first thing on its connection.
 	overtaken bool
 
 	judged  bool
 	started bool // one of them has
 	// expected has the writes of the connections that were lost before this one's first, until one of them has come.
-	// Once a write has run, only those of expectedLater count.
+	// Once a write has run, only those of expectedLater count, or a longRun of them.
 	expected, expectedLater []resend.Head
+	run                     []resend.Head // the different ones that have come since the last that was not expected
 	expectedUntil           time.Time
 }
 
@@ -59,8 +63,8 @@ func (c *conn) headOf(r *request) resend.Head {
 func (q *queue) noteWrite(head resend.Head) {
 	w := &q.recent
 	if len(w.came) >= 2*maxRecent {
+		w.unnamed = true
 		for _, old := range w.inOrder()[:maxRecent] {
-			w.unnamed = w.came[old].at
 			delete(w.came, old)
 		}
 	}
@@ -92,7 +96,7 @@ func (w *recentWrites) inOrder() []resend.Head {
 func (q *queue) latestWrites(most int) []resend.Head {
 	q.forgetOldWrites()
 	heads := q.recent.inOrder()
-	if len(heads) > most || !q.recent.unnamed.IsZero() {
+	if len(heads) > most || q.recent.unnamed {
 		heads = append(heads[max(0, len(heads)-most):], q.conn.anyWrite())
 	}
 	return heads
@@ -131,11 +135,16 @@ func (q *queue) mayBeResent(r *request) bool {
 	}
 	head := c.headOf(r)
 	_, named := slices.BinarySearch(w.expected, head)
-	if named && w.started {
-		if q.whileJudging(func() { c.front.Backend.ShareNotices(time.Now()) }); !c.mayBeClusterClient() {
-			w.expected = w.expectedLater
-			_, named = slices.BinarySearch(w.expected, head)
-		}
+	switch {
+	case !named:
+		w.run = nil
+	case w.started && slices.Contains(w.run, head):
+		named = c.mayBeClusterClient()
+	case w.started:
+		w.run = append(w.run, head)
+		q.whileJudging(func() { c.front.Backend.ShareNotices(time.Now().Add(-renewEvery)) })
+		_, later := slices.BinarySearch(w.expectedLater, head)
+		named = later || len(w.run) >= longRun || c.mayBeClusterClient()
 	}
 	if named {
 		w.expected = nil
@@ -153,10 +162,9 @@ func (q *queue) forgetOldWrites() {
 	if q.first != nil && q.first.arrived.Before(since) {
 		return
 	}
+	had := len(w.came)
 	maps.DeleteFunc(w.came, func(_ resend.Head, came arrival) bool { return came.at.Before(since) })
-	if w.unnamed.Before(since) {
-		w.unnamed = time.Time{}
-	}
+	w.unnamed = w.unnamed || len(w.came) < had
 }
 
 // resentHeads returns what ioredis may send again, if its connection has ended so.
@@ -167,7 +175,7 @@ func (q *queue) resentHeads(end ending) []resend.Head {
 		return nil
 	}
 	heads := q.latestWrites(2 * maxRecent)
-	if len(heads) == 0 {
+	if len(w.came) == 0 {
 		return nil
 	}
 	if w.overtaken {
