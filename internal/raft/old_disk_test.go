@@ -2,6 +2,7 @@ package raft
 
 import (
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -26,4 +27,15 @@ func TestALeaderThatIsMadeStaleCountsAgainOnlyInANewSeat(t *testing.T) {
 	w.expect(!old.Leads(), "a stale replica does not lead")
 	w.wantCounting(3, "once it has caught up")
 	w.expect(old.ticket.Began != seat, "it has a new seat")
+}
+
+// Old disks have committed an entry of a term of their own. The real group has one of an earlier term in its place.
+func TestAReplicaThatHasCommittedInASecondHistorySaysSoAndDoesNotRefuseInSilence(t *testing.T) {
+	w := founded(t, 3)
+	w.restart(1)
+	w.pass(5 * time.Second)
+	n := w.at(w.leader()%3 + 1)
+	w.expect(n.log.term(n.commit) > 1, "it has committed an entry of a later term")
+	n.Step(&Message{Type: MsgAppend, From: 4, To: n.host.ID, Term: n.term + 1, Index: n.commit, LogTerm: 1})
+	w.expect(n.Err() != nil, "it stops")
 }

@@ -19,6 +19,6 @@
 They seemed to answer just as empty disks do. But the answer has the boot that the founder offers, and each offer and each replica uses one up.
 So if it is just one past that of its seat in the proposer's blank replica, the same process has never had a replica. Such a founder now counts as a proven blank one does. No message has changed, and founders on 93481c62 count too.
 
-`TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone` was expected to fail. `TestFoundersThatHaveHadTheirSeatsDoNotShowThatTheGroupNeverServed` has the other side, and the model of founding has the rule.
+`TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone` was expected to fail. `TestFoundersThatHaveHadTheirSeatsDoNotShowThatTheGroupNeverServed` has the other side, and the model of founding has the rule. The rig's stage now passes with seed 401.
 
 **What is left.** `NeverServed` is still needed if most founders have restarted too, if the proposer dies again in the repeated call, or if a first snapshot takes longer than the wait.
