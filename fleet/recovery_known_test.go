@@ -19,3 +19,12 @@ func TestARecoveredGroupServesAfterItsSecondVoterHasRebooted(t *testing.T) {
 		f.countTo(2)
 	})
 }
+
+func TestTheDirectoryServesThoughItsRecoveryWasKilledAsItToldTheHosts(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		f := killAsItIsRecorded(t)
+		time.Sleep(5 * time.Second)
+		_, err := f.agent(2).Host().Group(DirectoryGroup).Read(f.ctx, nil)
+		f.must(err)
+	})
+}

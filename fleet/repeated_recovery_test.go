@@ -447,25 +447,31 @@ func TestAnInterruptDoesNotLeaveTheRecordOfTheDirectorysRecoveryHalfTold(t *test
 	})
 }
 
+// killAsItIsRecorded returns a fleet whose directory has stopped in both of its histories.
 // The command is killed when the other hosts have the record, and the survivor has not. They are down while the lost hosts return.
+func killAsItIsRecorded(t *testing.T) *testFleet {
+	f := startApart(t)
+	var stop testenv.Once
+	f.recordDirectoryUntil(f.ctx, func(r *http.Request) error {
+		if f.isFor(r, 1) {
+			return final(errors.New("killed"))
+		}
+		stop.Do(func() { f.stop(1) })
+		return nil
+	})
+	f.stop(4, 5, 6, 7)
+	f.startOld(2, 3, 1)
+	f.must(retry(f.ctx, forever, func() error { _, err := f.agent(1).Host().Group(DirectoryGroup).Read(f.ctx, nil); return err }))
+	f.startOld(4, 5, 6, 7)
+	f.awaitStatus("the old history has stopped", func(st Status) bool {
+		return !slices.ContainsFunc(st.Hosts[:3], func(h HostStatus) bool { return h.Replicas.Stopped == 0 })
+	})
+	return f
+}
+
 func TestTheDirectoryCanBeRecoveredAfterARecoveryThatWasKilledAsItToldTheHosts(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
-		f := startApart(t)
-		var stop testenv.Once
-		f.recordDirectoryUntil(f.ctx, func(r *http.Request) error {
-			if f.isFor(r, 1) {
-				return final(errors.New("killed"))
-			}
-			stop.Do(func() { f.stop(1) })
-			return nil
-		})
-		f.stop(4, 5, 6, 7)
-		f.startOld(2, 3, 1)
-		f.must(retry(f.ctx, forever, func() error { _, err := f.agent(1).Host().Group(DirectoryGroup).Read(f.ctx, nil); return err }))
-		f.startOld(4, 5, 6, 7)
-		f.awaitStatus("the old history has stopped", func(st Status) bool {
-			return !slices.ContainsFunc(st.Hosts[:3], func(h HostStatus) bool { return h.Replicas.Stopped == 0 })
-		})
+		f := killAsItIsRecorded(t)
 		plan, err := f.PlanRecovery(f.ctx, DirectoryGroup, nil)
 		f.must(err)
 		f.must(f.Recover(f.ctx, plan))
