@@ -52,4 +52,4 @@ At 20 MiB/s p99 was 7 ms with every guard, as at rest, 403 ms without pacing, an
 - **Pacing protects latency, not leadership.** It does so even at 5 MiB/s, which is below its floor.
 - **Compacting first is the harsher load when it is not paced.** Without it the copy takes nearly twice as long, and stalls the log less.
 - **A short timeout on a starved disk is not safe with every guard on.** At 200 ms there were also 520 to 590 handovers in a run, against 10 to 35 at 1 s, and a p99 of 10 s.
-  The likely cause is that a sync of 50 ms then makes a host unfit to lead, so that leadership goes round among hosts that are all as slow. That [was so, and is mended](disks-that-stall-by-turns.md), but it was not the cause of the p99.
+  The likely cause is that a sync of 50 ms then makes a host unfit to lead, so that leadership goes round among hosts that are all as slow. That [was so, and is mostly mended](disks-that-stall-by-turns.md), but it was not the cause of the p99.

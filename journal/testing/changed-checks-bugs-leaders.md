@@ -6,3 +6,4 @@
 | `TestAConnectionToAVanishedSecondMachineDoesNotDelayAnElection`, `TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts` | Scripts in place of lost seeds. | The seeds passed, and showed nothing. The scripts keep the bound of two timeouts, and fail without their fixes. |
 | `TestAGroupServesThoughEachDialTakesThreeSeconds` | It runs on either clock. | The delay and the limit are the same. |
 | The simulator | It closes a silent peer's connections when the detector says so. | The transport does. |
+| `TestLeadershipDoesNotGoRoundAmongDisksThatStallByTurns` | It came with a fix [that was undone](../design/disks-that-stall-by-turns.md#what-was-undone), and is now an expected failure. Two tests of that fix's own rules went with it. | It is unchanged. A hung leader is now held to two timeouts, where one of those allowed 15. |

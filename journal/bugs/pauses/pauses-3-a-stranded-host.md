@@ -22,7 +22,7 @@ After a network fault it can fail for up to 20 timeouts, until padding is tried 
 `TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyALessFitVoterReachesIt` had no write done without that.
 
 **A voter that copies, or whose disk keeps hanging.** Letting one with syncs of over half a timeout lead was tried at first: it handed back, 14 to 16 elections in 60 timeouts, and other hosts' writes failed too.
-The mistake was the handing back. Such a leader can go on, so its transfers now ask for as many contacts as it has. It takes any successor only if it drains, is full or damaged, or lags for over twice its longest recent stall.
+The mistake was the handing back. Such a leader can go on, so its transfers now ask for as many contacts as it has. It takes any successor only if it drains, is full or damaged, or lags for over twice its longest recent stall or five timeouts.
 That made the 30 timeouts needless, and they are gone. `TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyAVoterThatCannotLeadReachesIt` was an expected failure, and passes unchanged.
 The other hosts gain too, since the quorum no longer needs the slow disk: a lone writer did 15,968 writes in 100 timeouts, where it had done 165. One test forbade the takeover, and [was replaced](../../testing/changed-checks-bugs-leaders.md).
 It costs a copying leader's transfer the wait for every member that it hears, and such a leader keeps rehearsing while the cut lasts.
