@@ -62,25 +62,47 @@ func TestADoorPassesOnARefusalAsOverloadOnceAnotherAttemptMightNotEndInTime(t *t
 	}
 }
 
-// The group answers a write, but not the oldest, so the door's window of writes stays full.
+// fillWindow fills a door's window of writes, and sends one more on a connection that it returns. The rest are answered when finish is called.
+func (s *stage) fillWindow() (late *terminal, answerNewest, finish func()) {
+	_, addr := s.door()
+	s.network.terminal(s.t, addr).send(slices.Repeat([]string{"TAG 1 INCR b"}, writeWindow)...)
+	var writes []asked
+	for range writeWindow {
+		writes = append(writes, s.nextWrite())
+	}
+	answerNewest = func() {
+		writes[len(writes)-1].answer(":1\r\n")
+		writes = writes[:len(writes)-1]
+	}
+	return s.network.terminal(s.t, addr).send("TAG 2 INCR b"), answerNewest, func() {
+		for s.automatic.Store(true); len(writes) > 0; {
+			answerNewest()
+		}
+	}
+}
+
+// The group answers writes, but not the oldest, so the door's window stays full.
 func TestADoorRefusesAWriteThatHasQueuedForLongWhileItsGroupServesOthers(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		_, addr := s.door()
 		defer s.refuseTheRest()
-		s.network.terminal(t, addr).send(slices.Repeat([]string{"TAG 1 INCR b"}, writeWindow)...)
-		var unanswered []asked
-		for range writeWindow - 1 {
-			unanswered = append(unanswered, s.nextWrite())
+		late, answerNewest, finish := s.fillWindow()
+		defer finish()
+		for range 20 {
+			time.Sleep(100 * time.Millisecond)
+			answerNewest()
 		}
-		defer func() {
-			for _, write := range unanswered {
-				write.answer(":1\r\n")
-			}
-		}()
-		last := s.nextWrite()
-		late := s.network.terminal(t, addr).send("TAG 2 INCR b")
-		time.Sleep(2 * time.Second)
-		last.answer(":1\r\n")
 		late.expect("*4", ":2", ":", ":", "-TRYAGAIN")
+	})
+}
+
+func TestADoorDoesNotTakeTheBacklogOfAnElectionForOverload(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		defer s.refuseTheRest()
+		late, answerNewest, finish := s.fillWindow()
+		time.Sleep(2 * time.Second)
+		answerNewest()
+		time.Sleep(200 * time.Millisecond)
+		finish()
+		late.expect("*4", ":2", ":", ":", ":")
 	})
 }

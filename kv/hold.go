@@ -36,8 +36,7 @@ func (r *route) release() {
 		case c.overdue() != nil:
 			c.expire(c.overdue())
 		case r.first != nil && r.seq+1-r.first.seq >= writeWindow:
-			// A group that serves nothing is not overloaded. It may be about to have a leader again.
-			if !c.missedTurn() || !r.served.After(c.op.lastTurn) {
+			if !c.missedTurn() || !r.servedOthersPast(c.op.lastTurn) {
 				return
 			}
 			c.fail(afloat.ErrBusy)
@@ -59,6 +58,26 @@ func (r *route) release() {
 	if r.indexRead != nil {
 		r.indexRead.end(Reply{}, nil) // no write waits for it
 	}
+}
+
+// servedOthersPast reports whether a held write has missed its last turn because the group was busy. A pause, as for an
+// election, is no overload. So it does not count against the backlog that it leaves, for as long again as it lasted.
+func (r *route) servedOthersPast(lastTurn time.Time) bool {
+	if r.served.Before(r.backlogUntil) {
+		lastTurn = lastTurn.Add(r.pause)
+	}
+	return r.served.After(lastTurn)
+}
+
+// noteServed says that the group has just run a request.
+func (r *route) noteServed() {
+	now := time.Now()
+	if r.first != nil {
+		if pause := min(now.Sub(r.served), now.Sub(r.first.began)); now.Add(pause).After(r.backlogUntil) {
+			r.pause, r.backlogUntil = pause, now.Add(pause)
+		}
+	}
+	r.served = now
 }
 
 // readIndex starts a call like any other, which so finds its way round hosts that are down or silent.
