@@ -38,12 +38,12 @@ Each row is one change, with what it mended when it was added.
 |---|---|---|
 | A write that could no longer end in time is refused, and a forward says how long is left. | "A lone writer may queue twice as long", which could come to 6.5 s of a request's 5. | Unknown outcomes at 400 ms under triple load: from 4 to 0. |
 | A write that was sent before passes the shared window, and an overloaded leader that is handing over refuses what it has not logged. | Such writes went first in line. | Drains with unknown outcomes: 5 of 28 before, 4 with the refusal alone, 0 with both. |
-| Groups stand in line by when they last sent. | First come. | The two next-weakest groups of the starving test went from 4 and 4 writes to 7 and 7. |
+| Groups stand in line by when they last sent. | First come. | The two next-weakest groups of the starving test went from 4 and 4 writes to 7 and 7, and to 3 and 7 with the later changes. |
 | Windows and queues go by the owner's clock. | The shard's clock, which moves by a fifth of a timeout at most in a round. It lost 2.5 s in 8 on real hosts. | Not measured alone. |
 | One round sends a beat's worth on all routes together. | A beat's worth on each. | Of the 8 cases of five hosts with slow processors, 3 failed before and 1 after. |
 | A beat that comes late sends every heartbeat. | Every third beat, however long beats take. | Another case, which had come to fail, passed. |
 | A door refuses what an overload has kept back for half its time, and retries back off to 600 ms. | Holding to the deadline, and retries every 50 ms. | [known-45](../bugs/pauses/pauses-20-a-door-fed-the-overload.md): from 1,545,338 unknown outcomes to 62. All the rows above had changed nothing there. |
 
 **Tried, and dropped.**
-- A group's first write keeps its turn until its deadline, and a window rests after a write that took longer than its aim. The starving test went from two starved groups to one, but 14 of the 32 cases of five hosts failed in place of 6.
+- A group's first write keeps its turn until its deadline, and a window rests after a write that took longer than its aim. The starving test went from two starved groups to one, but 14 of the 32 cases of five hosts failed in place of 6. It is on the branch `overload-rest`.
 - One count for a round's small and large writes. Large ones then used up every round, and 38 of 150 small writes were done.

@@ -11,6 +11,9 @@
 
 **Cost.** Ten echoes a second to each host that a shard's writes go to. 93481c62 ignores them, so towards such a host the bug stays.
 
+**Left.** If the round trip jumps from nothing to 400 ms just as 5,000 writers begin, some are still refused: 174 to 3,428 in three runs on four cores, where an earlier test had about 40,000. And 617 to 2,140 had no answer in 4 s.
+In the run that was traced, nothing was committed for over 2 s after the jump, and leaders changed. TCP's reaction to the jump is the likely cause, which was not shown.
+
 **An earlier attempt** (e601617 and 538b447). A group whose writes filled a window timed a question for a read index, which goes the way of a write without its bytes. If that took a tenth of a timeout or more, the windows allowed for it.
 Both tests and the stage passed. But other delays passed for distance, and each needed a rule of its own: a busy processor, which caused elections in 30 cases, and then a stall as an overload began, which did in 17 of 360.
 

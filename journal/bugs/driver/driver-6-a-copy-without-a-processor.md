@@ -42,3 +42,7 @@ Only what exceeds twice the writes counts now (`TestReadingAgainWhatWasJustLogge
 | three compactions, each with such a hold, before any sprint (not kept) | 73 s; one was cut off at 120 s; one halted as above |
 
 So it stays: without it a host under such load switches in neither direction. No command failed going forward. `rollout back` took 81 and 93 s, and 8 and 2,669 of some five million commands failed, which was not traced.
+
+**The commands that fail (known-62).** The test's load was run with its errors printed, three times on a busy machine. Up to 55,520 commands failed in one direction, and in one none did.
+Each was `ERR not run: its turn did not come before the client would time out`, or was refused behind a failure in its slot. None had an unknown outcome.
+So a pipeline of up to 16,000 commands takes over the 3 s that a door gives go-redis (service-7), once a migration takes its share of two cores. It happens going forward too, and before admission had deadlines as well as after. Not mended.

@@ -10,3 +10,6 @@
 | With that, no large write is sent while the host's own disk has over 512 KiB waiting, which shows the writes of other leaders too. | One of the three cases of disks passed, and so did the impaired leader's. Another case of that test broke, and five replicas had 35 unknown outcomes in place of 29. |
 
 Neither was run against the case of several shards, for which nothing was written.
+
+**Since [one round sends a beat's worth on all routes together](../../design/distance-and-deadlines.md),** and with the later leadership policy, three of the 32 cases fail. All have writes of 900 KiB: disks with three and five replicas, and processors with five.
+The case of several shards fails as before. A token for the whole host would mend only its steady state, and was not built.
