@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/replica"
 )
 
 // The hosts that know a store to be an old copy may be in none of its logs, and may not know where it now is. So its host asks all that it knows.
@@ -107,9 +109,8 @@ func (h *Host) noteContact() {
 	h.inquiry.contactOnce.Do(func() {
 		silent := h.inquiry.unanswered.Load()
 		if close(h.inquiry.contact); silent > 0 {
-			for _, l := range h.loops {
-				l.post(l.shard.ListenAgain)
-			}
+			// This waits, since a round takes its messages before its calls. It fails only if the host is stopping.
+			_ = h.eachShard(context.Background(), (*replica.Shard).ListenAgain)
 		}
 	})
 }

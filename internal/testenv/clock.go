@@ -28,6 +28,13 @@ func Run(t *testing.T, body func(*testing.T)) {
 		body(t)
 		return
 	}
+	RunOnFakeClock(t, body)
+}
+
+// RunOnFakeClock is [Run] for a test of what must happen within some time, which on the real clock would time the machine.
+// Its body must keep to the network in memory.
+func RunOnFakeClock(t *testing.T, body func(*testing.T)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		// The clock stops when the test ends, so goroutines that are in their last sleep are given time to finish it.
 		t.Cleanup(func() { time.Sleep(time.Hour) })

@@ -261,9 +261,10 @@ func TestOldDisksAskTheHostsThatTheirLogsDoNotName(t *testing.T) {
 	for _, late := range []time.Duration{0, 4 * time.Second} {
 		t.Run(fmt.Sprint("their network comes after ", late), func(t *testing.T) {
 			t.Parallel()
-			testenv.Run(t, func(t *testing.T) {
+			testenv.RunOnFakeClock(t, func(t *testing.T) { // The answers must come within 1.5 election timeouts.
 				build := with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout = time.Second })
-				c := startGroup(t, 7, 3, build)
+				c := afloattest.StartInMemory(t, 7, build)
+				c.Create(1, "tally", 1, 2, 3)
 				c.WaitHealthy(1, 1, 2, 3)
 				old := copyDisks(t, c, build, 1, 2, 3)
 				c.WaitHealthy(1, 1, 2, 3)

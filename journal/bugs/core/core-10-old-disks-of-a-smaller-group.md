@@ -53,7 +53,7 @@ Otherwise it adds an election timeout. A group without learners asks nobody, and
 - The first claim for mixed builds was false. A voter of 93481c62 that alone knows the learners calls no roll.
 
 **What is left.** Every voter of the smaller group is on an old disk, or was removed while it was down and returns, and no newer voter reaches them. They then have the bytes of a group that never grew, after a blackout.
-If they know no other host, a rule that stops them stops that group too, or forbids growth. If they do know one, asking it would help, at a cost that a bounded roll call has yet to show bearable.
+If they know no other host, a rule that stops them stops that group too, or forbids growth. If they do know one, [they ask it](core-130-old-disks-asked-nobody.md).
 `TestOldDisksAndARemovedVoterThatKnowNoOtherHostLoseNoWrite` and `TestThreeOldDisksOfSevenThatKnowNoOtherHostLoseNoWrite` are expected to fail.
 
 ## A second pass: removals in the model
