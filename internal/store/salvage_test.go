@@ -256,29 +256,38 @@ func TestNoDamageToAnyFileGivesAGroupALogThatItNeverHad(t *testing.T) {
 }
 
 // The damaged batch has all the states, and each group has an entry far behind it.
+// With entries, that batch is large enough for flat to write it in parts, and to lose only the first.
 func TestASalvageNamesEveryGroupThatItLeavesOut(t *testing.T) {
 	const groups = 40
-	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver()} {
-		t.Run(driver.Name, func(t *testing.T) {
-			c, log := newChronicle(t, 1, driver), &bytes.Buffer{}
+	for _, tc := range []struct {
+		driver           backend.Driver
+		entries, leftOut int
+	}{{flat.Driver(), 0, groups}, {pebble.Driver(), 0, groups}, {flat.Driver(), 1, 8}, {pebble.Driver(), 1, groups}} {
+		t.Run(fmt.Sprint(tc.driver.Name, "/entries=", tc.entries), func(t *testing.T) {
+			c, log := newChronicle(t, 1, tc.driver), &bytes.Buffer{}
 			var creations []backend.Update
 			for g := range backend.GroupID(groups) {
-				creations = append(creations, c.create(1+g, 0, 0))
+				creations = append(creations, c.create(1+g, tc.entries, 60))
 			}
 			c.write(creations...)
 			for g := range backend.GroupID(groups) {
 				c.write(c.extend(1+g, 1, 60))
 			}
-			path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[driver.Name]))
+			path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[tc.driver.Name]))
 			c.crash(false)
 			c.must(garbleSector(c.disk, path, 512))
 			exported := fmt.Sprint(Export(c.options, io.Discard))
 			c.options.Logger = slog.New(slog.NewTextHandler(log, nil))
 			c.open()
 			c.stopCleanly()
-			for g := range groups {
-				if want := fmt.Sprintf("group %d is left out", 1+g); !strings.Contains(log.String(), want) || !strings.Contains(exported, want) {
-					t.Fatalf("%d replicas are left, and nothing says that %s. The export: %s. The log: %s", len(c.Replicas()), want, exported, log)
+			kept := c.Replicas()
+			if len(kept) != groups-tc.leftOut {
+				t.Errorf("%d replicas are left, want %d", len(kept), groups-tc.leftOut)
+			}
+			for g := range backend.GroupID(groups) {
+				lost := !slices.ContainsFunc(kept, func(r backend.Replica) bool { return r.Group == 1+g })
+				if says := fmt.Sprintf("group %d is left out", 1+g); strings.Contains(log.String(), says) != lost || strings.Contains(exported, says) != lost {
+					t.Fatalf("that %s is %v. The export: %s. The log: %s", says, lost, exported, log)
 				}
 			}
 		})

@@ -7,7 +7,7 @@
 | the planted bug `switch-reopens-from-the-cache` | It has a new line of context. | The code beside it has changed. |
 | `TestAMirrorThatIsSlowOrHangsIsDetachedWhileWritesGoOnAndIsAttachedAgain` | Its three hangs are now `TestAWayBackThatHangsIsDetached…`. Its slow case runs on a mirror that no release needs, in `TestASlowMirrorThatNoReleaseNeeds…`. | It demanded the bug [storage-54](../bugs/storage/storage-54-load-cost-the-way-back.md). |
 | `TestAMirrorOnADiskWithSlowSyncsDoesWithoutAWitnessAndStaysAttached` | `TestASlowWayBackHasEveryWriteThatIsAcknowledged` replaces it, and demands a rollback after a power loss. | Likewise. |
-| `TestASalvageNamesEveryGroupThatItLeavesOut` | Its damaged batch has only the states, and no entries. The demands are the same. | With entries, flat now salvages 32 of its 40 groups. |
+| `TestASalvageNamesEveryGroupThatItLeavesOut` | Its damaged batch is tried with entries and without. Each case says how many groups are left out, and exactly those must be named. | With entries, flat now salvages 32 of its 40 groups. |
 | `TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne` | It passes a new argument. | The function has one. |
 | the rig's stage `failed-sync` | Its migrations have `--yes`. | One to a third backend now asks. |
 | `TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk` | On a disk that the start must find stale, verify and export may say that it is an old copy. The standings that it demands are the same. | [storage-56](../bugs/storage/storage-56-tools-passed-a-cut-log.md) |
