@@ -19,6 +19,27 @@ var tools = map[string]func(*rig) error{
 	"copy afresh": func(r *rig) error { return Rollback(r.tool(), "fresh") },
 }
 
+// offlineVerdicts has what verify and export say after each of the fates that leave a disk stale. After the others they succeed.
+// They fail if the log lacks a batch that STORE, or the mark of the disk's last run, shows to have been saved.
+var offlineVerdicts = map[string]error{
+	"a copy that missed a write":           errLostEnd,
+	"an old copy with TrustDisk":           errLostEnd,
+	"an old authority alone, with no mark": errLostEnd,
+
+	// Both have missed a pin, which takes a sync number.
+	"a copy that missed a pin":                       errLostEnd,
+	"an old copy that an offline tool has worked on": errLostEnd,
+
+	// These lack no batch.
+	"a copy that missed a switch":            nil,
+	"a copy from before an offline rollback": nil,
+	"an old STORE alone":                     nil,
+
+	// Here the mark is of another run.
+	"a copy from the last boot":                          nil,
+	"a copy from another line of boots that got further": nil,
+}
+
 func TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk(t *testing.T) {
 	t.Parallel()
 	for name, tool := range tools {
@@ -28,9 +49,13 @@ func TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk(t *testing.T) {
 				r.migrate("flat")
 				r.idle()
 				fate.happen(r)
+				var want error
+				if name == "verify" || name == "export" {
+					want = offlineVerdicts[fate.name]
+				}
 				for range 2 {
-					if err := tool(r); name != "verify" && name != "export" || fate.want != backend.Stale || !errors.Is(err, errLostEnd) { // those say what a start will find
-						r.must(err)
+					if err := tool(r); !errors.Is(err, want) {
+						t.Fatalf("got %v, want %v", err, want)
 					}
 				}
 				r.open()

@@ -10,6 +10,6 @@
 | `TestASalvageNamesEveryGroupThatItLeavesOut` | Its damaged batch is tried with entries and without. Each case says how many groups are left out, and exactly those must be named. | With entries, flat now salvages 32 of its 40 groups. |
 | `TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne` | It passes a new argument. | The function has one. |
 | the rig's stage `failed-sync` | Its migrations have `--yes`. | One to a third backend now asks. |
-| `TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk` | On a disk that the start must find stale, verify and export may say that it is an old copy. The standings that it demands are the same. | [storage-56](../bugs/storage/storage-56-tools-passed-a-cut-log.md) |
+| `TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk` | After five named fates, verify and export must say that the disk is an old copy. After every other they must succeed. The standings that it demands are the same. | [storage-56](../bugs/storage/storage-56-tools-passed-a-cut-log.md) |
 | `TestTheWriterWaitsLessThanAnElectionForAWayBackWhoseOwnDiskHangs` | It is one of the six cases of `…ForAWayBackThatHangs`, with the same limit. | [storage-80](../bugs/storage/storage-80-a-hung-way-back-stalled-its-host.md) |
 | `TestNoBackendIsOnTheFileSystemOfTheAnchor` | Without `/dev/shm` it fails, where it skipped. | |
