@@ -26,7 +26,7 @@ func TestAnIdleLinkThatIsCutFailsATrialUntilItHeals(t *testing.T) {
 		t.Fatalf("after the trial, the link is %+v", a.link())
 	}
 	network.deadUpTo.Store(0)
-	awaitPassedTrial(t, a, b)
+	awaitPassedTrial(t, a, b, func() {})
 }
 
 // Nothing but a trial needs the bulk lane, so the end that can dial has not opened it.
@@ -45,14 +45,14 @@ func TestALinkThatOnlyTheOtherEndCanDialPassesATrial(t *testing.T) {
 		link := a.link()
 		return link.Connected && link.Unreachable
 	})
-	awaitPassedTrial(t, a, b)
+	awaitPassedTrial(t, a, b, func() { b.KeepConnected([]backend.HostID{1}) })
 }
 
-// awaitPassedTrial returns probes for b, as its shard would.
-func awaitPassedTrial(t *testing.T, a, b *host) {
+// awaitPassedTrial returns probes for b, as its shard would. It calls meanwhile before each look at the link.
+func awaitPassedTrial(t *testing.T, a, b *host, meanwhile func()) {
 	peers, returned := []backend.HostID{2}, 0
 	eventually(t, "the link passes", func() bool {
-		b.KeepConnected([]backend.HostID{1})
+		meanwhile()
 		for a.KeepConnected(peers); returned < len(b.messages()); returned++ {
 			var m [1]raft.Message
 			raft.PathProbe{Timing: b.messages()[returned].PathProbe().Timing}.Pack(&m[0])

@@ -7,3 +7,4 @@
 | `TestAGroupServesThoughEachDialTakesThreeSeconds` | It runs on either clock. | The delay and the limit are the same. |
 | The simulator | It closes a silent peer's connections when the detector says so. | The transport does. |
 | `TestLeadershipDoesNotGoRoundAmongDisksThatStallByTurns` | It came with a fix [that was undone](../design/disks-that-stall-by-turns.md#what-was-undone), and is now an expected failure. Two tests of that fix's own rules went with it. | It is unchanged. A hung leader is now held to two timeouts, where one of those allowed 15. |
+| `TestAnIdleLinkThatIsCutFailsATrialUntilItHeals` | It shares its last wait with `TestALinkThatOnlyTheOtherEndCanDialPassesATrial`. | Only in that test does the other end keep the link connected. Here the first must dial again by itself. |
