@@ -66,7 +66,7 @@ func (d doorBackend) doorsFor(from front.Asker, own string) []string {
 			doors = append(doors, own)
 		}
 	}
-	if from.IORedis { // Once it has lost its master, version 5 picks among the others for each command until it is redirected, and so keeps no order.
+	if from.IORedisBefore6 { // Once it has lost its master, version 5 picks among the others for each command until it is redirected, and so keeps no order.
 		doors = doors[:min(len(doors), 2)]
 	}
 	named := doorID(doors[0])

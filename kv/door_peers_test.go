@@ -211,5 +211,6 @@ func TestIORedisIsToldOfOnlyOneDoorToFallBackOn(t *testing.T) {
 		for greeting, doors := range map[string]int{"SETINFO LIB-NAME ioredis": 2, "SETNAME ioredis-cluster(refresher)": 2, "SETNAME other": 3} {
 			s.network.terminal(t, door).send("CLIENT "+greeting, "CLUSTER SLOTS").expect("+OK", "*1", fmt.Sprint("*", 2+doors))
 		}
+		s.network.terminal(t, door).send("CLIENT SETINFO LIB-VER 6.2.0").expect("+OK").named("ioredis").send("CLUSTER SLOTS").expect("*1", "*5")
 	})
 }

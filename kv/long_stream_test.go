@@ -109,7 +109,7 @@ func TestTheWritesOfAKilledJobsPipelineAreNotRefusedToItsNeighbours(t *testing.T
 
 func TestNothingRunsOfALongPipelineOfNodeWithLargeValuesBehindAFailure(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		const pieces, each = 900, 20
+		const pieces, each = 1600, 20
 		s.automatic.Store(true)
 		piece := strings.Repeat(asArrays("SET b "+strings.Repeat("x", 2000)), each)
 		c := s.terminal(1).named("node-redis").send("EXPIRE b 1").sendSlowly(slices.Repeat([]string{piece}, pieces))

@@ -77,6 +77,7 @@ type conn struct {
 	commands      resp.Reader
 	reservedBytes int // for the command being read
 	quitting      bool
+	sinceSix      bool // its library has given a version from 6 on
 	guessed       bool // it has given a wrong password
 	midCommand    bool
 	stayUntil     time.Time // no handover is tried before this

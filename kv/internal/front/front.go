@@ -44,8 +44,8 @@ type Backend interface {
 type Asker struct {
 	Local, Remote net.Addr
 	// Machine is a digest of the client's machine, which is the same at every door.
-	Machine        uint64
-	RESP3, IORedis bool
+	Machine               uint64
+	RESP3, IORedisBefore6 bool
 	// MayBeReadyCheck says that ioredis asks, on a connection that has not read, written or asked about the cluster yet.
 	MayBeReadyCheck bool
 }

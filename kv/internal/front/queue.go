@@ -352,7 +352,7 @@ func (q *queue) ask(r *request, subcommand string) {
 	}
 	q.asking, r.aboutCluster = true, true
 	c := q.conn
-	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis(), c.mayBeIORedis() && !q.used}
+	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis() && !c.sinceSix, c.mayBeIORedis() && !q.used}
 	q.enter(r)
 	go func() {
 		reply := c.front.Backend.Cluster(subcommand, from)
