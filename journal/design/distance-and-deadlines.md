@@ -47,3 +47,9 @@ Each row is one change, with what it mended when it was added.
 **Tried, and dropped.**
 - A group's first write keeps its turn until its deadline, and a window rests after a write that took longer than its aim. The starving test went from two starved groups to one, but 14 of the 32 cases of five hosts failed in place of 6. It is on the branch `overload-rest`.
 - One count for a round's small and large writes. Large ones then used up every round, and 38 of 150 small writes were done.
+
+## Cost, and mixed fleets
+The peak of small writes through doors, in alternating runs of 6 s on a busy machine, was 64,544 and 64,090 a second before, and 66,086 and 64,993 after. The later build has other changes too, and no change was timed alone.
+
+With hosts of 93481c62 among them, fleets went through narrow links, a round trip of 400 ms with 400 pipelining clients, and a rollout and its way back, with no broken promise.
+An earlier run of the second had pauses of 7 and 8 s, while the machine's load average was over 500.
