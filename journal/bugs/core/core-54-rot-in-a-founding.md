@@ -13,3 +13,8 @@ A repeated `Create` ends both in the same way, by moving the replica to a later 
 **The test.** `TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent` [has moved](../../testing/changed-checks-bugs-engine.md) to package `replica`, and fails there without the fix.
 
 **The cost.** None. Blank founders on 93481c62 still do not campaign. It was not run on real processes.
+
+**The model was narrower than the code,** as a second reader found: where disks are lost, it allowed the campaign only from the highest term that had a leader. It now allows any such term.
+Four searches of three founders hold: one lost disk (10.7 million states), the same with `synced` and 3 campaigns (16.7), an accepted spare (19.8), and two lost disks with `synced` and 1 campaign (14.2), which is too few to use the rule.
+So do 600,000 random schedules of three and five founders. Two lost disks with `synced` and 3 campaigns had found nothing when it was given up after 7 minutes. A blank winner that restarts before it syncs its entry is not modelled.
+The refutation `founders=3 attempts=2 disks=2` of `checks.txt` did not finish in 6 minutes on a busy machine. With `campaigns=1` it takes 14 seconds.

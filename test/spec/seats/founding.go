@@ -129,7 +129,24 @@ type attempt struct {
 	shown    set             // the founders that have shown themselves proven
 	appended bool            // index 2 exists
 	led      uint8           // the highest term after the first that has had a leader, or 0
+	ledTerms termSet         // all such terms
 	holders  set             // the founders that have held index 2 while proven
+}
+
+// termSet has a bit for each term. Terms that are 64 apart share one, which only allows more steps.
+type termSet [8]uint8
+
+func (ts *termSet) add(term uint8)      { ts[term/8%8] |= 1 << (term % 8) }
+func (ts *termSet) has(term uint8) bool { return ts[term/8%8]&(1<<(term%8)) != 0 }
+
+// nextLedTerm returns the first term after the given one that has had a leader, or 0.
+func (a *attempt) nextLedTerm(term uint8) uint8 {
+	for term < a.led {
+		if term++; a.ledTerms.has(term) {
+			return term
+		}
+	}
+	return 0
 }
 
 // founding is the whole state.
@@ -154,7 +171,7 @@ const (
 	invite         // d is invited, is sent the first snapshot, and replies
 	take           // d syncs index 2
 	elect          // d campaigns, and wins if the voters are enough
-	follow         // d enters the last leader's term
+	follow         // d enters the next term that has had a leader
 	crash          // d restarts
 	replace        // d's host starts on a new disk
 	admit          // d is accepted, and its host's other disks are lost
@@ -281,7 +298,7 @@ func (m *foundingModel) try(s *founding, x step) bool {
 			t.fill()
 		}
 	case x.kind == follow && m.losesDisks():
-		t.enter(a.led)
+		t.enter(a.nextLedTerm(t.term))
 	case x.kind == elect && !t.accepted && a.led == 0 && !m.committed(a) && !m.electsUnaccepted:
 	case x.kind == elect && m.mayCampaign(s, x.k, x.d):
 		m.campaign(s, x)
@@ -289,10 +306,10 @@ func (m *foundingModel) try(s *founding, x step) bool {
 	return *s != before
 }
 
+// mayCampaign takes a blank replica to have heard the leader of its term, if that term has had one.
 func (m *foundingModel) mayCampaign(s *founding, k, d uint8) bool {
-	t := &s.disks[d]
-	led := s.attempts[k].led
-	heardLeader := led != 0 && (t.term == led || !m.losesDisks())
+	a, t := &s.attempts[k], &s.disks[d]
+	heardLeader := a.led != 0 && (a.ledTerms.has(t.term) || !m.losesDisks())
 	return t.incarnation == k+1 && t.proven && (t.full || m.blankCampaigns || heardLeader) && s.campaigns < m.campaigns
 }
 
@@ -329,6 +346,7 @@ func (m *foundingModel) campaign(s *founding, x step) {
 	}
 	if votes.majorityOf(m.everyone()) {
 		a.led, a.appended, t.elected = max(a.led, x.term), true, m.losesDisks()
+		a.ledTerms.add(x.term)
 		t.fill()
 	}
 }

@@ -97,7 +97,7 @@ func (m *foundingModel) finishes(s *founding) bool {
 		s.reboot(d)
 	}
 	for k := range s.nAttempts {
-		s.attempts[k].led = 0
+		s.attempts[k].led, s.attempts[k].ledTerms = 0, termSet{}
 		if each(k, elect); s.attempts[k].led != 0 {
 			each(k, take, invite, invite, take)
 			return m.allHold(s, k)
@@ -255,7 +255,7 @@ func (m *foundingModel) narrate(trace []step) string {
 		fmt.Fprintf(&story, "    %c%d %s; it has %+v\n", 'A'+t.host, x.d, [...]string{
 			"calls Create", "answers attempt " + k, "answers attempt " + k + ", late", "waits as the late answer reaches attempt " + k,
 			"is deleted by attempt " + k, "hears from the leader of incarnation " + k, "takes index 2", fmt.Sprintf("campaigns for term %d, and asks the disks %b", x.term, x.voters),
-			"enters the leader's term", "restarts", "is replaced", "is accepted",
+			"enters a leader's term", "restarts", "is replaced", "is accepted",
 		}[x.kind], t.replica)
 	}
 	return story.String()
