@@ -80,6 +80,8 @@ type trouble struct {
 	// errorsGiven counts the single EIOs of this life by file name, which a snapshot has in both backends.
 	// Two on one file cannot be told from a bad sector.
 	errorsGiven map[string]int
+	// mirrorHadNoRoom means that a full disk has failed a mirror in this life.
+	mirrorHadNoRoom bool
 	// failedReads has the reads of entries that got one in this life. An entry may move to another file between two.
 	failedReads []failedRead
 	// spared is set while the observer reads.
@@ -261,7 +263,7 @@ func (h *host) end(how ending) {
 	h.life++
 	h.dying, h.hadError, h.pausedUntil = false, false, 0
 	clear(h.errorsGiven)
-	h.failedReads = nil
+	h.failedReads, h.mirrorHadNoRoom = nil, false
 	if p != nil {
 		p.abandonCalls()
 	}

@@ -52,7 +52,6 @@ type process struct {
 	captures   int // snapshots of state machines that are not written yet
 	switches   uint64
 	vouched    bool
-	wasFull    bool                         // at some step of its mirror's work
 	oldID      uint64                       // the last id of its store that a peer has shown to be old
 	givenUp    []heldTicket                 // those that it has replaced on its disk
 	syncsFiles bool                         // its kind has Sync

@@ -427,7 +427,7 @@ func (p *process) noteKeptMirror(st *store.Status) {
 	for _, n := range p.errorsGiven {
 		given += n
 	}
-	if p.wasFull = p.wasFull || p.full; p.wasFull {
+	if p.mirrorHadNoRoom {
 		given++
 	}
 	p.keptForDamage = strings.Contains(st.Mismatch, "while the authority had damage") && (p.keptForDamage || given >= 3 && len(p.store.Damage()) > 0)

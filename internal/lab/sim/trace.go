@@ -173,6 +173,9 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 	})
 	h.tracef("logs: %s %v", record.Message, attrs)
 	h.keptAnew = h.keptAnew || strings.HasPrefix(record.Message, "the mirror may lack saved writes")
+	if strings.HasPrefix(record.Message, "the mirror has failed") || record.Message == "the mirror did not close cleanly" {
+		h.mirrorHadNoRoom = h.mirrorHadNoRoom || errors.Is(cause, syscall.ENOSPC)
+	}
 	if record.Message == "the replica has stopped" && h.running.excusesStop(attrs, cause) {
 		return nil
 	}
