@@ -209,6 +209,15 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 |---|---|
 | [core-66](bugs/core/core-66-a-change-just-after-an-election.md) | Just after an election, a change left the group to voters that had no state. |
 | [core-67](bugs/core/core-67-leads-from-unreleased-work.md) | Two failures of the unreleased work are not bugs of 93481c62. |
+| [core-68](bugs/core/core-68-a-reboot-with-none-to-spare.md) | With one replica down, another's reboot stopped writes. |
+| [core-69](bugs/core/core-69-a-second-create.md) | A second `Create` on empty disks founded a second history. |
+| [core-70](bugs/core/core-70-elections-that-feed-themselves.md) | With tens of thousands of groups, a restart began elections that did not end. |
+| [core-71](bugs/core/core-71-two-holes-in-the-anchor.md) | An anchor could share a volume with the data, and status called a way back open that it barred. |
+| [core-100](bugs/core/core-100-late-news-of-a-healed-disk.md) | Late news of an old disk made a healed replica stale. |
+| [core-101](bugs/core/core-101-leftovers-pass-for-another-history.md) | Leftovers of a founding were reported as another history. |
+| [core-102](bugs/core/core-102-a-copy-shares-the-tallies.md) | A copy beside its original could stop that as restored memory. |
+| [core-103](bugs/core/core-103-a-second-history-never-catches-up.md) | Old disks that had gone on by themselves never caught up, and said nothing. |
+| [core-130](bugs/core/core-130-old-disks-asked-nobody.md) | Old disks did not ask the hosts that knew better, and sound voters deleted their replicas. |
 | [driver-35](bugs/driver/driver-35-a-crashed-canary.md) | A rollout went on past a host that had crashed on the new release. |
 | [driver-36](bugs/driver/driver-36-a-commit-beyond-its-plan.md) | A commit went further than its plan, without asking. |
 | [driver-37](bugs/driver/driver-37-a-dry-run-that-passes-a-blocked-plan.md) | The dry run of a blocked plan succeeded. |
@@ -237,22 +246,28 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [driver-61](bugs/driver/driver-61-a-fleet-without-groups.md) | A cluster file without `groups` founded a healthy fleet that never served. |
 | [driver-62](bugs/driver/driver-62-safe-to-stop-allowed-an-outage.md) | `safe-to-stop` allowed an outage, beside a cut link or a full disk. |
 | [driver-63](bugs/driver/driver-63-cut-links-held-up-the-way-back.md) | One host's cut links made `rollout back` pass over the others. |
-| [driver-70](bugs/driver/driver-70-a-pause-did-not-stop-a-commit.md) | a pause succeeded while a commit went on to close the way back |
-| [driver-71](bugs/driver/driver-71-own-groups-were-not-raised.md) | a commit succeeded without raising the application's own groups |
-| [driver-72](bugs/driver/driver-72-a-commit-that-did-nothing.md) | after an earlier commit, an upgrade by hand could not be committed |
-| [driver-73](bugs/driver/driver-73-learners-were-not-compared.md) | no comparison looked at learners |
-| [driver-74](bugs/driver/driver-74-a-restart-of-a-host-that-cannot-start.md) | a host that had said it could not start again was restarted |
-| [driver-75](bugs/driver/driver-75-a-flag-closed-the-way-back.md) | `--cluster-id` closed the way back to 93481c62, which status called open |
-| [driver-76](bugs/driver/driver-76-a-rollout-forgot-a-paused-move.md) | a killed rollout made a paused move's learners the application's |
-| [driver-77](bugs/driver/driver-77-a-replacement-that-got-nothing.md) | `host replace` said that a host had taken over, and gave it nothing |
-| [driver-78](bugs/driver/driver-78-a-repair-beside-an-empty-voter.md) | `repair` succeeded beside a voter that could hold nothing |
-| [driver-79](bugs/driver/driver-79-a-backup-of-a-replica-that-differs.md) | a replica that was known to differ was backed up as sound |
+| [driver-70](bugs/driver/driver-70-a-pause-did-not-stop-a-commit.md) | A pause succeeded while a commit went on to close the way back. |
+| [driver-71](bugs/driver/driver-71-own-groups-were-not-raised.md) | A commit succeeded without raising the application's own groups. |
+| [driver-72](bugs/driver/driver-72-a-commit-that-did-nothing.md) | After an earlier commit, an upgrade by hand could not be committed. |
+| [driver-73](bugs/driver/driver-73-learners-were-not-compared.md) | No comparison looked at learners. |
+| [driver-74](bugs/driver/driver-74-a-restart-of-a-host-that-cannot-start.md) | A host that had said it could not start again was restarted. |
+| [driver-75](bugs/driver/driver-75-a-flag-closed-the-way-back.md) | `--cluster-id` closed the way back to 93481c62, which status called open. |
+| [driver-76](bugs/driver/driver-76-a-rollout-forgot-a-paused-move.md) | A killed rollout made a paused move's learners the application's. |
+| [driver-77](bugs/driver/driver-77-a-replacement-that-got-nothing.md) | `host replace` said that a host had taken over, and gave it nothing. |
+| [driver-78](bugs/driver/driver-78-a-repair-beside-an-empty-voter.md) | `repair` succeeded beside a voter that could hold nothing. |
+| [driver-79](bugs/driver/driver-79-a-backup-of-a-replica-that-differs.md) | A replica that was known to differ was backed up as sound. |
+| [driver-90](bugs/driver/driver-90-a-pause-before-the-claim.md) | A pause missed a commit that had not taken its claim. |
+| [driver-91](bugs/driver/driver-91-upgraded-in-part.md) | A commit succeeded though only some hosts were upgraded, and status advised none. |
+| [driver-92](bugs/driver/driver-92-export-and-replace.md) | An export of a replica that differs, and a replacement that got nothing, succeeded. |
+| [driver-93](bugs/driver/driver-93-a-replaced-old-program.md) | The way back was called open after the old program was replaced. |
+| [driver-94](bugs/driver/driver-94-back-ignored-a-move.md) | A rollback took moved hosts to a build that cannot start at their addresses. |
+| [driver-95](bugs/driver/driver-95-a-slow-checksum.md) | A commit was refused for a replica that was still working on its checksum. |
 | [flakes-53](bugs/flakes/flakes-53-one-limit-for-thousands-of-round-trips.md) | One time limit for thousands of round trips. |
 | [flakes-54](bugs/flakes/flakes-54-four-tests-on-busy-cores.md) | Four more tests that timed the machine. |
 | [flakes-55](bugs/flakes/flakes-55-an-operator-that-never-vouched.md) | The torture's operator never vouched beside an empty host. |
-| [flakes-56](bugs/flakes/flakes-56-files-that-pebble-removes-later.md) | a test looked for Pebble's removals before Pebble had made them |
-| [flakes-57](bugs/flakes/flakes-57-a-silent-host-asked-each-time.md) | a new door could ask the same silent host in each of its tries |
-| [flakes-58](bugs/flakes/flakes-58-init-waited-for-a-directory-that-only-it-could-write.md) | `init` waited for a directory that only it could write |
+| [flakes-56](bugs/flakes/flakes-56-files-that-pebble-removes-later.md) | A test looked for Pebble's removals before Pebble had made them. |
+| [flakes-57](bugs/flakes/flakes-57-a-silent-host-asked-each-time.md) | A new door could ask the same silent host in each of its tries. |
+| [flakes-58](bugs/flakes/flakes-58-init-waited-for-a-directory-that-only-it-could-write.md) | `init` waited for a directory that only it could write. |
 | [fleet-30](bugs/fleet/fleet-30-a-rerun-undoes-later-writes.md) | The rerun of a recovery that was cut off discarded writes that the group had acknowledged since. |
 | [fleet-31](bugs/fleet/fleet-31-a-silent-learner.md) | A recovery gave up a silent learner that had the newest log, and never named it. |
 | [fleet-32](bugs/fleet/fleet-32-files-ahead-of-every-log.md) | A recovery passed over a state machine's files that had every write. |
@@ -273,13 +288,16 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [fleet-60](bugs/fleet/fleet-60-an-empty-host-joins-the-wrong-cluster.md) | An empty host joined a rehearsal, or a rehearsal's host the live cluster. |
 | [fleet-61](bugs/fleet/fleet-61-a-join-under-another-name.md) | The help's own `--join` never joined a named cluster. |
 | [fleet-62](bugs/fleet/fleet-62-no-host-answers.md) | A status that ran out of time said that no host answers. |
-| [fleet-63](bugs/fleet/fleet-63-a-repair-passes-over-what-a-recovery-left.md) | after a recovery that was killed as it refilled, the advised repair left two histories for good |
-| [fleet-64](bugs/fleet/fleet-64-a-group-that-no-report-shows.md) | a host was retired while a group outside the directory counted on it |
-| [fleet-65](bugs/fleet/fleet-65-a-false-record.md) | one member's key can stop any group, by a false record of a recovery |
-| [fleet-66](bugs/fleet/fleet-66-certificates-of-other-authorities.md) | four ways in which certificate files stopped a whole fleet, with no warning |
-| [fleet-67](bugs/fleet/fleet-67-a-blocked-dry-run-of-a-recovery.md) | the dry run of a recovery that was blocked succeeded |
-| [fleet-68](bugs/fleet/fleet-68-a-backup-replaces-the-last-copy.md) | a backup that lacked one of the application's own groups replaced its last copy |
-| [fleet-69](bugs/fleet/fleet-69-a-group-added-under-a-used-number.md) | `group add` took a number that the application had used |
+| [fleet-63](bugs/fleet/fleet-63-a-repair-passes-over-what-a-recovery-left.md) | After a recovery that was killed as it refilled, the advised repair left two histories for good. |
+| [fleet-64](bugs/fleet/fleet-64-a-group-that-no-report-shows.md) | A host was retired while a group outside the directory counted on it. |
+| [fleet-65](bugs/fleet/fleet-65-a-false-record.md) | One member's key can stop any group, by a false record of a recovery. |
+| [fleet-66](bugs/fleet/fleet-66-certificates-of-other-authorities.md) | Four ways in which certificate files stopped a whole fleet, with no warning. |
+| [fleet-67](bugs/fleet/fleet-67-a-blocked-dry-run-of-a-recovery.md) | The dry run of a recovery that was blocked succeeded. |
+| [fleet-68](bugs/fleet/fleet-68-a-backup-replaces-the-last-copy.md) | A backup that lacked one of the application's own groups replaced its last copy. |
+| [fleet-69](bugs/fleet/fleet-69-a-group-added-under-a-used-number.md) | `group add` took a number that the application had used. |
+| [fleet-96](bugs/fleet/fleet-96-a-backup-without-an-own-group.md) | A backup that lacked one of the application's own groups succeeded. |
+| [fleet-97](bugs/fleet/fleet-97-a-retired-join-host.md) | An emptied host never got the directory if its join host was retired. |
+| [fleet-98](bugs/fleet/fleet-98-a-repair-obeyed-old-copies.md) | A repair obeyed the leader that old copies of a moved group had elected. |
 | [library-24](bugs/library/library-24-a-snapshot-of-nothing.md) | Group.Snapshot returned nil and took no snapshot. |
 | [library-25](bugs/library/library-25-a-call-in-a-departed-machine.md) | A call was never answered if its replica left while the state machine hung. |
 | [library-26](bugs/library/library-26-a-leader-without-snapshots.md) | A leader that could not write a snapshot kept leading, and an empty member was never refilled. |
@@ -287,8 +305,15 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [library-28](bugs/library/library-28-a-second-upgrade.md) | A second Upgrade cancelled the first. |
 | [library-29](bugs/library/library-29-reads-ahead-of-writes.md) | Many cheap reads stopped a group's writes, and caused an election. |
 | [library-30](bugs/library/library-30-a-stopped-replica-is-not-dissolved.md) | Dissolve skips a replica that has stopped for good. |
-| [library-40](bugs/library/library-40-an-open-book-goes-back.md) | one bit made an open book of the ledger go back by a batch |
-| [library-41](bugs/library/library-41-a-book-deleted-by-its-name.md) | the ledger deleted a book that it had never opened |
+| [library-40](bugs/library/library-40-an-open-book-goes-back.md) | One bit made an open book of the ledger go back by a batch. |
+| [library-41](bugs/library/library-41-a-book-deleted-by-its-name.md) | The ledger deleted a book that it had never opened. |
+| [library-60](bugs/library/library-60-addresses-for-books.md) | A host of the ledger opened no more than about 2,000 books. |
+| [pauses-20](bugs/pauses/pauses-20-a-door-fed-the-overload.md) | At three times the peak, a door left most writes in doubt. |
+| [pauses-21](bugs/pauses/pauses-21-compaction-used-up-the-room-for-deletes.md) | On a disk that was kept full, a compaction used up the room for deletes. |
+| [pauses-40](bugs/pauses/pauses-40-a-slow-resolver.md) | Hosts never connected if a look-up and a dial took over 2 s. |
+| [pauses-41](bugs/pauses/pauses-41-leadership-goes-round.md) | Hosts that all copied onto slow disks passed leadership round. |
+| [pauses-42](bugs/pauses/pauses-42-a-crash-loop-keeps-leading.md) | A host in a crash loop kept becoming leader. |
+| [pauses-43](bugs/pauses/pauses-43-a-data-lane-that-flaps.md) | A data lane that flaps by itself is not found (open). |
 | [service-43](bugs/service/service-43-a-refused-select.md) | After a refused SELECT, a connection wrote to database 0. |
 | [service-44](bugs/service/service-44-behind-a-failure.md) | Commands ran behind a failed one. |
 | [service-45](bugs/service/service-45-pipelines-that-ran-twice.md) | A stock client's pipeline ran up to four times. |
@@ -299,16 +324,33 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [service-50](bugs/service/service-50-large-reads.md) | Many reads of one large value stopped its group's writes. |
 | [service-70](bugs/service/service-70-a-log-reader-or-a-hangup-ends-a-host.md) | A log's reader, or a hangup, ended or stalled a host. |
 | [service-71](bugs/service/service-71-an-intermediate-expires-unseen.md) | An intermediate certificate expired unseen. |
-| [service-72](bugs/service/service-72-a-forgotten-client.md) | a group with eight clients forgot one |
-| [service-73](bugs/service/service-73-a-break-counts-twice.md) | a write whose connection broke counted twice |
-| [service-74](bugs/service/service-74-stalls-behind-a-failure.md) | a command ran behind a failure after one stall |
-| [service-75](bugs/service/service-75-ok-while-a-group-is-down.md) | CLUSTER INFO said ok while a group was down |
-| [service-76](bugs/service/service-76-a-job-that-fills-its-link.md) | a job that filled its link had its next run refused |
-| [service-77](bugs/service/service-77-an-mset-in-doubt.md) | a door answered UNKNOWN to an MSET in a planned restart |
-| [service-78](bugs/service/service-78-values-that-outlast-a-stop.md) | a stop lost the replies that its link had not carried |
-| [service-79](bugs/service/service-79-an-expiry-counts-twice.md) | a pipeline counted twice when its client's certificate ended |
-| [service-80](bugs/service/service-80-a-doors-credentials.md) | a door showed a dead certificate, or lent its own to anyone |
-| [storage-37](bugs/storage/storage-37-no-replica-of-the-directory.md) | without a replica of the directory, no group could be recovered |
+| [service-72](bugs/service/service-72-a-forgotten-client.md) | A group with eight clients forgot one. |
+| [service-73](bugs/service/service-73-a-break-counts-twice.md) | A write whose connection broke counted twice. |
+| [service-74](bugs/service/service-74-stalls-behind-a-failure.md) | A command ran behind a failure after one stall. |
+| [service-75](bugs/service/service-75-ok-while-a-group-is-down.md) | CLUSTER INFO said ok while a group was down. |
+| [service-76](bugs/service/service-76-a-job-that-fills-its-link.md) | A job that filled its link had its next run refused. |
+| [service-77](bugs/service/service-77-an-mset-in-doubt.md) | A door answered UNKNOWN to an MSET in a planned restart. |
+| [service-78](bugs/service/service-78-values-that-outlast-a-stop.md) | A stop lost the replies that its link had not carried. |
+| [service-79](bugs/service/service-79-an-expiry-counts-twice.md) | A pipeline counted twice when its client's certificate ended. |
+| [service-80](bugs/service/service-80-a-doors-credentials.md) | A door showed a dead certificate, or lent its own to anyone. |
+| [service-110](bugs/service/service-110-a-resend-that-is-read-differently.md) | A pipeline of redis-py counted twice after a reset that its door saw. |
+| [service-111](bugs/service/service-111-a-reply-in-the-writers-hands.md) | A write counted twice if its connection closed while its reply was being written. |
+| [service-112](bugs/service/service-112-behind-a-wrong-tag.md) | A command ran behind a TAG that was no number. |
+| [service-113](bugs/service/service-113-successors-of-ioredis.md) | The successors of a killed ioredis were refused for 20 s. |
+| [service-114](bugs/service/service-114-beside-a-frozen-door.md) | A growing pool got UNKNOWN beside a frozen door. |
+| [service-115](bugs/service/service-115-a-slot-that-stays-closed.md) | A slot stayed closed however late its next use came. |
+| [service-116](bugs/service/service-116-a-write-behind-many-reads.md) | A write behind many pipelines of reads was refused, or counted twice. |
+| [service-117](bugs/service/service-117-notices-that-did-not-arrive.md) | Notices did not reach the door that got the resend. |
+| [service-118](bugs/service/service-118-a-long-stream-of-node.md) | The end of a long pipeline of Node ran behind a failure, or twice. |
+| [service-119](bugs/service/service-119-a-resend-command-by-command.md) | A pipeline of redis-py's cluster client counted twice after any reset. |
+| [service-120](bugs/service/service-120-a-client-that-kept-its-old-door.md) | A client that kept failing kept its old door, and its old password. |
+| [service-121](bugs/service/service-121-ioredis-picks-among-replicas.md) | After a door's restart, ioredis 5's cluster client lost its order for good. |
+| [service-122](bugs/service/service-122-one-connection-for-all-groups.md) | A group without a quorum took its connection's room from healthy ones. |
+| [service-123](bugs/service/service-123-a-look-for-each-write.md) | Thousands of direct connections cost a host quadratic time. |
+| [service-124](bugs/service/service-124-a-doors-name-and-metrics.md) | A stranger could take a door's socket name, and read its metrics. |
+| [service-125](bugs/service/service-125-pipelines-that-took-two-minutes.md) | Two pipelines of redis-py took over two minutes. |
+| [service-140](bugs/service/service-140-name-constraints.md) | An authority with name constraints could not be used. |
+| [storage-37](bugs/storage/storage-37-no-replica-of-the-directory.md) | Without a replica of the directory, no group could be recovered. |
 | [storage-38](bugs/storage/storage-38-a-lost-manifest.md) | The loss of Pebble's manifest cost every entry in its tables. |
 | [storage-40](bugs/storage/storage-40-a-switch-to-a-mirror-that-lacks-a-file.md) | A host switched to a mirror that lacked a file. |
 | [storage-41](bugs/storage/storage-41-the-sound-copy-was-dropped.md) | `storage verify` passed an authority that could not be opened, and `drop` deleted the sound copy. |
@@ -323,19 +365,18 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-50](bugs/storage/storage-50-a-reboot-cleared-a-caught-machine.md) | With `--trust-disk`, a reboot made a machine proven that had been caught with restored memory. |
 | [storage-51](bugs/storage/storage-51-a-lost-end-passes-for-a-torn-one.md) | After a power loss, a damaged end of the log passes for a torn write (open). |
 | [storage-52](bugs/storage/storage-52-a-disk-without-a-size.md) | A file system that reports no size counted as full. |
-| [storage-53](bugs/storage/storage-53-a-salvage-dropped-sound-entries.md) | a salvage dropped entries that could be read |
-| [storage-54](bugs/storage/storage-54-load-cost-the-way-back.md) | load alone cost a host its way back |
-| [storage-55](bugs/storage/storage-55-commands-that-delete-the-mirror.md) | three flaws in commands that delete the mirror |
-| [storage-56](bugs/storage/storage-56-tools-passed-a-cut-log.md) | verify and export passed a log that had lost its end |
-| [storage-57](bugs/storage/storage-57-two-small-leftovers.md) | notes of a dropped mirror, and a unit that forbade another disk |
-| [storage-58](bugs/storage/storage-58-a-mirror-beneath-its-volume.md) | a mirror was made afresh in what had taken its volume's place |
-| [storage-70](bugs/storage/storage-70-an-old-disk-that-a-peer-knows.md) | an old disk was believed though a peer had heard the newer one |
-| [storage-71](bugs/storage/storage-71-vouching-for-a-disk-known-to-be-old.md) | `host vouch` and `host accept` took a disk that a running host knew to be old |
-| [storage-72](bugs/storage/storage-72-notes-from-an-earlier-trial.md) | notes from an earlier trial of the build made healed disks stale |
-| [With one replica down, another's reboot stopped writes (core-68, known-75)](bugs/core/core-68-a-reboot-with-none-to-spare.md) |  |
-| [A second `Create` on empty disks founded a second history (core-69, known-77)](bugs/core/core-69-a-second-create.md) |  |
-| [With tens of thousands of groups, a restart began elections that did not end (core-70, known-17)](bugs/core/core-70-elections-that-feed-themselves.md) |  |
-| [An anchor could share a volume with the data, and status called a way back open that it barred (core-71)](bugs/core/core-71-two-holes-in-the-anchor.md) |  |
+| [storage-53](bugs/storage/storage-53-a-salvage-dropped-sound-entries.md) | A salvage dropped entries that could be read. |
+| [storage-54](bugs/storage/storage-54-load-cost-the-way-back.md) | Load alone cost a host its way back. |
+| [storage-55](bugs/storage/storage-55-commands-that-delete-the-mirror.md) | Three flaws in commands that delete the mirror. |
+| [storage-56](bugs/storage/storage-56-tools-passed-a-cut-log.md) | Verify and export passed a log that had lost its end. |
+| [storage-57](bugs/storage/storage-57-two-small-leftovers.md) | Notes of a dropped mirror, and a unit that forbade another disk. |
+| [storage-58](bugs/storage/storage-58-a-mirror-beneath-its-volume.md) | A mirror was made afresh in what had taken its volume's place. |
+| [storage-70](bugs/storage/storage-70-an-old-disk-that-a-peer-knows.md) | An old disk was believed though a peer had heard the newer one. |
+| [storage-71](bugs/storage/storage-71-vouching-for-a-disk-known-to-be-old.md) | `host vouch` and `host accept` took a disk that a running host knew to be old. |
+| [storage-72](bugs/storage/storage-72-notes-from-an-earlier-trial.md) | Notes from an earlier trial of the build made healed disks stale. |
+| [storage-80](bugs/storage/storage-80-a-hung-way-back-stalled-its-host.md) | A way back that hung stalled its host for 5 s. |
+| [storage-81](bugs/storage/storage-81-a-quota-hung-a-healthy-host.md) | A quota that was used up hung a host, which status called healthy. |
+| [storage-82](bugs/storage/storage-82-the-probe-missed-other-volumes.md) | `safe-to-stop` counted on a quiet host whose anchor or log took no writes. |
 
 ## Decisions
 
