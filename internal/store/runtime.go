@@ -89,6 +89,7 @@ func (s *Store) renewRuntime() {
 	}
 	err := s.replaceRuntime()
 	if err == nil {
+		s.writeAcceptance()
 		s.log.Warn("the mark was deleted, and has been made again; keep other programs from cleaning the runtime folder, "+
 			"such as systemd-logind with RemoveIPC", "folder", s.options.RuntimeDir)
 	} else if !s.mark.missing {

@@ -84,3 +84,17 @@ func TestAMarkThatCannotBeMadeAgainIsWarnedOfOnceAndMadeLater(t *testing.T) {
 	r.open()
 	r.wantStanding(backend.Proven)
 }
+
+func TestTheWordOfAnAcceptanceIsMadeAgainWithTheMark(t *testing.T) {
+	r := realRig(t)
+	r.restarted()
+	r.must(r.Accept())
+	for range 2 {
+		r.must(os.RemoveAll(r.options.RuntimeDir))
+		r.Work()
+		r.stopCleanly()
+		if r.open(); !r.acceptedLast {
+			t.Fatal("the store has forgotten that it was the last to be accepted")
+		}
+	}
+}

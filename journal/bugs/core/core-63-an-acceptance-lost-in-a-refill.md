@@ -16,3 +16,5 @@ So a restart is as good as a pause, which kept the word before too. An original 
 **The cost.** A small file. If a host is moved to another machine before its new disk has one ticket, and back before the first machine reboots, that disk stays accepted.
 
 **What is left.** After a reboot in that time, run `host accept` again.
+
+**The rig** then found that this file was not made again with the mark, when a running host's runtime folder was deleted (promise 126). It now is (`TestTheWordOfAnAcceptanceIsMadeAgainWithTheMark`).
