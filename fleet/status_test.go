@@ -155,12 +155,7 @@ func TestUnequalElectionTimeoutsAreAProblem(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 1, 3, "v2")
-		f.stop(3)
-		config := f.config(3, "v2")
-		config.ElectionTimeout = 10 * time.Second
-		a, err := Start(config, Options{Cluster: f.file})
-		f.must(err)
-		f.agents[3] = a
+		f.giveHost3ALongTimeout()
 		f.awaitStatus("status names the timeouts", func(st Status) bool {
 			return strings.Contains(strings.Join(st.Problems, ";"), "1s on hosts 1, 2, 10s on host 3")
 		})

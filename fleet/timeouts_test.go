@@ -11,12 +11,7 @@ func TestAHostWithALongerElectionTimeoutCausesNoElections(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 3, 3, "v2")
-		f.stop(3)
-		config := f.config(3, "v2")
-		config.ElectionTimeout = 10 * time.Second
-		a, err := Start(config, Options{Cluster: f.file})
-		f.must(err)
-		f.agents[3] = a
+		f.giveHost3ALongTimeout()
 		termsAfter := func(wait time.Duration) (sum uint64) {
 			f.must(sleep(f.ctx, wait))
 			groups, err := f.Groups(f.ctx, 1)
@@ -30,4 +25,13 @@ func TestAHostWithALongerElectionTimeoutCausesNoElections(t *testing.T) {
 			t.Errorf("the terms rose by %d", after-before)
 		}
 	})
+}
+
+func (f *testFleet) giveHost3ALongTimeout() {
+	f.stop(3)
+	config := f.config(3, "v2")
+	config.ElectionTimeout = 10 * time.Second
+	a, err := Start(config, Options{Cluster: f.file})
+	f.must(err)
+	f.agents[3] = a
 }

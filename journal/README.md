@@ -203,7 +203,7 @@ What was held to have no fix, and how much of that stood: [an operator's wrong w
 ### Since 93481c62
 
 By area. Each file says what is left of its bug. Beside them: [resends](design/resends.md), [notes of peers](design/notes-of-peers.md), [the anchor](design/anchor.md), [distance](design/distance-and-deadlines.md), [disks that stall by turns](design/disks-that-stall-by-turns.md), [hangs that were left](limits/hangs-that-were-left.md), [the limits of stock clients](limits/impossible-for-stock-clients.md), [three sightings](testing/three-sightings-traced.md), [the work that was set aside](design/work-that-was-set-aside.md), [where the documents promised less](testing/where-93481c62-promised-less.md),
-and the checks that changed: [core](testing/changed-checks-bugs-core.md), [counts](testing/changed-checks-bugs-counts.md), [quorum](testing/changed-checks-bugs-quorum.md), [door](testing/changed-checks-bugs-door.md), [fulldisk](testing/changed-checks-bugs-fulldisk.md), [engine](testing/changed-checks-bugs-engine.md), [leaders](testing/changed-checks-bugs-leaders.md), [operator](testing/changed-checks-bugs-operator.md), [overload](testing/changed-checks-bugs-overload.md), [ground](testing/changed-checks-bugs-ground.md), [recovery](testing/changed-checks-bugs-recovery.md), [rollout](testing/changed-checks-bugs-rollout.md), [storage](testing/changed-checks-bugs-storage.md), with second readings of [the first fixes](testing/second-reading-since-93481c62.md), [the engine and store](testing/second-reading-engine-and-store.md), and [the doors](testing/second-reading-doors.md).
+and the checks that changed: [core](testing/changed-checks-bugs-core.md), [counts](testing/changed-checks-bugs-counts.md), [quorum](testing/changed-checks-bugs-quorum.md), [door](testing/changed-checks-bugs-door.md), [fulldisk](testing/changed-checks-bugs-fulldisk.md), [engine](testing/changed-checks-bugs-engine.md), [leaders](testing/changed-checks-bugs-leaders.md), [operator](testing/changed-checks-bugs-operator.md), [overload](testing/changed-checks-bugs-overload.md), [ground](testing/changed-checks-bugs-ground.md), [recovery](testing/changed-checks-bugs-recovery.md), [rollout](testing/changed-checks-bugs-rollout.md), [storage](testing/changed-checks-bugs-storage.md), with second readings of [the first fixes](testing/second-reading-since-93481c62.md), [the engine and store](testing/second-reading-engine-and-store.md), [the doors](testing/second-reading-doors.md), and [later changes](testing/second-reading-late-changes.md).
 
 | bug | what happened |
 |---|---|

@@ -158,15 +158,14 @@ func TestAResendThatHasPassedForANewClientIsStoppedSoonAfterItsFirstNamedWrite(t
 	})
 }
 
-func TestTheSuccessorOfABusyIORedisIsServedThoughAFewOfItsValuesAreLarge(t *testing.T) {
+func TestNothingRunsOfAResendOfLargeValuesThatComesInBursts(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		const sets = 12
-		s.killBusyIORedis()
-		c := s.terminal(1).named("ioredis")
-		for range sets {
-			c.sendArrays("SET own " + strings.Repeat("x", 150_000))
-			time.Sleep(400 * time.Millisecond)
+		adds := s.killBusyIORedis()
+		c := s.terminal(1).named("ioredis").send(adds[0])
+		for range 15 {
+			c.sendSlowly([]string{strings.Repeat(asArrays("SET b "+strings.Repeat("x", 50_000)), 20)})
+			time.Sleep(95 * time.Millisecond)
 		}
-		c.expect(slices.Repeat([]string{"+OK"}, sets)...)
+		c.send(adds[len(adds)-1]).expect("-UNKNOWN")
 	})
 }

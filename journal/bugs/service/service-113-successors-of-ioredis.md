@@ -20,7 +20,7 @@
 
 An independent attack on the first version found two regressions, which are mended. Writes with `ONCE` that led a resend counted as "another write". And a server whose requests come regardless of replies never passed the wait, since it had full packets or 1,024 commands waiting.
 An attack on the second found two resends that ran whole. One was led by writes over 15 s old, which were forgotten without a trace; those now cause the wait too. The other had few but large values; the wait now counts bytes. And sixteen named writes in a row are refused in any case.
-At first one large value began the wait again, which refused a server with a few of them. It now only sets it back by a tick. A successor that sends over 5 MB a second without waiting for replies is still refused.
+One large value begins the wait again, so a restarted server that often sends one waits 4 s, and is then refused. To set the wait back by only a tick served it, and was undone: a second reader showed that a resend whose large values come in bursts then counted twice.
 
 **The tests.** `kv/successor_test.go`.
 

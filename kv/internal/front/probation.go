@@ -10,8 +10,8 @@ type probation struct {
 	holds bool
 	began time.Time
 	// calm is for how much longer the client has been between two commands than not, since its commands were last dense.
-	calm            time.Duration
-	owed, heldBytes int // at the last tick
+	calm      time.Duration
+	heldBytes int // at the last tick
 	// Commands that came until failedAt are refused.
 	failedAt time.Time
 }
@@ -26,14 +26,14 @@ func (q *queue) watchProbation() {
 	q.mu.Lock()
 	p := &q.probation
 	switch {
-	case (q.owed-p.owed)*requestBytes >= denseBytes:
+	case q.heldBytes-p.heldBytes >= denseBytes:
 		p.calm = 0
-	case q.resting && !q.midRecord && q.heldBytes-p.heldBytes < denseBytes:
+	case q.resting && !q.midRecord:
 		p.calm += tick
 	default:
 		p.calm = max(0, p.calm-tick)
 	}
-	switch p.owed, p.heldBytes = q.owed, q.heldBytes; {
+	switch p.heldBytes = q.heldBytes; {
 	case !p.holds, p.calm >= gatherTime:
 		p.holds = false
 	case q.ended || time.Since(p.began) >= answerWithin:
