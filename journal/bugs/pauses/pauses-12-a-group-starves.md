@@ -17,7 +17,7 @@ But leaders logged only 23 of about 80 forwards, and those took 2 to 4.7 s in al
 | A leader's window rests for the bytes that its host has forwarded. | fails | not run |
 | Once a forward is late, groups take turns at sending that host what it lacks, one message at a time. | **passes**, with six timeouts left | 0 and 0 |
 | A leader refuses a large forward only at its deadline. | not run alone | 2 and 0; 0 and 0 |
-| The last two together (branch `overload-turns`). | passes, but two other tests fail | 1 and 1; 1 and 0 |
+| The last two together (commit 9b01085a). | passes, but two other tests fail | 1 and 1; 1 and 0 |
 
 The second was left out because it adds a rule, and did nothing for real processes. A follower would have to get its turn from the leader before it sends the bytes.
 
