@@ -79,7 +79,8 @@ func (r *replica) shed() {
 	}
 	limit := r.backlog + r.distance + s.pace(raft.QueueTime)
 	r.held = slices.DeleteFunc(r.held, func(p *Proposal) bool {
-		waits := p.overdue || s.wall.Now-p.arrivedAt < limit
+		// A large write that has crossed a link keeps its turn. The leader's own callers are back at once, and would get every one.
+		waits := p.overdue || p.fromFollower() && p.allowed != 0 && p.bytes > h.Limits.WindowBytes || s.wall.Now-p.arrivedAt < limit
 		if p.ambiguous || s.movedAt <= p.arrivedAt || waits && r.hasTimeFor(p) {
 			return false
 		}

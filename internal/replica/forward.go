@@ -89,6 +89,13 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	return true
 }
 
+// watchForwarded runs on each beat. It finds a write that has been in flight for twice as long as its window aims at, during an overload.
+func (r *replica) watchForwarded() {
+	if s := r.shard; len(r.forwarded) > 0 && s.isOverloaded() && s.wall.Now-r.window.movedAt > 2*r.aim() {
+		r.node.ForwardIsLate()
+	}
+}
+
 // endAttempt gives back a proposal's place in the windows, if it is forwarded.
 func (r *replica) endAttempt(p *Proposal, gotThrough bool) {
 	if p.forward != nil {
