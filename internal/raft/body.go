@@ -41,16 +41,19 @@ type Heartbeat struct {
 	ReadRound, SyncRound uint64
 	// Unheard means that the leader has not heard this follower for an election timeout.
 	Unheard bool
+	// Distance is the leader's round trip to a quorum, or 0 if it does not say.
+	Distance time.Duration
 }
 
 // Pack makes m a MsgHeartbeat.
 func (b Heartbeat) Pack(m *Message) {
 	m.Type, m.Commit, m.Token, m.LogTerm, m.Overdue = MsgHeartbeat, b.Commit, b.ReadRound, b.SyncRound, b.Unheard
+	m.Index = uint64(b.Distance)
 }
 
 // Heartbeat unpacks a MsgHeartbeat.
 func (m *Message) Heartbeat() Heartbeat {
-	return Heartbeat{Commit: m.Commit, ReadRound: m.Token, SyncRound: m.LogTerm, Unheard: m.Overdue}
+	return Heartbeat{Commit: m.Commit, ReadRound: m.Token, SyncRound: m.LogTerm, Unheard: m.Overdue, Distance: max(0, time.Duration(m.Index))}
 }
 
 // HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unasked, to show a new standing or term.
@@ -555,6 +558,28 @@ func (b ChangeReply) Pack(m *Message) {
 func (m *Message) ChangeReply() ChangeReply {
 	return ChangeReply{Attempt: m.Token, AskerBoot: m.LogTerm, Progress: Progress(min(m.Index, math.MaxUint8)), Refusal: m.Commit, Reason: m.Data}
 }
+
+// Echo times the round trip between two hosts. It is a MsgChangeReply for attempt 0, which a release that knows no echoes ignores.
+type Echo struct {
+	// SentAt is by the asker's clock, and Queued is how long the asker's own writes may have delayed the echo.
+	SentAt, Queued time.Duration
+	AskerBoot      uint64
+	// Outbound means that the receiver is to return the echo.
+	Outbound bool
+}
+
+// Pack makes m a MsgChangeReply.
+func (b Echo) Pack(m *Message) {
+	m.Type, m.Index, m.Commit, m.LogTerm, m.Overdue = MsgChangeReply, uint64(b.SentAt), uint64(b.Queued), b.AskerBoot, b.Outbound
+}
+
+// Echo unpacks a MsgChangeReply.
+func (m *Message) Echo() Echo {
+	return Echo{SentAt: time.Duration(m.Index), Queued: time.Duration(m.Commit), AskerBoot: m.LogTerm, Outbound: m.Overdue}
+}
+
+// IsEcho reports whether a message is an Echo, and so is for [Node.TakeEcho].
+func (m *Message) IsEcho() bool { return m.Type == MsgChangeReply && m.Token == 0 }
 
 // Pull asks for one chunk of a snapshot.
 type Pull struct {

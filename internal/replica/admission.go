@@ -15,6 +15,8 @@ import (
 type admission struct {
 	window window
 	logged logged
+	// distance is the node's, as of the last time that writes were dispatched.
+	distance time.Duration
 	// queues means that the first held write waits for a window. waitsFor is that window, if it is a shared one.
 	queues   bool
 	waitsFor *sharedWindow
@@ -65,7 +67,7 @@ func (r *replica) shed() {
 		h.OverloadedUntil = h.In(raft.Memory)
 		r.node.Strained(r.onTheirWay())
 	}
-	limit := r.backlog + s.pace(raft.QueueTime)
+	limit := r.backlog + r.distance + s.pace(raft.QueueTime)
 	if len(r.held) == 1 && r.window.inFlight() == 0 { // a lone writer waits for a window that is still opening
 		limit *= 2
 	}
