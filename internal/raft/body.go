@@ -454,16 +454,20 @@ type Forward struct {
 	Attempt  uint64
 	// Overdue means that the write has been sent before, or is part of a backlog, and must not be put off.
 	Overdue bool
+	// TimeLeft, unless 0, is how long the leader has to answer. It should refuse the write if that is not enough. It is rounded up to milliseconds.
+	TimeLeft time.Duration
 }
 
 // Pack makes m a MsgForward.
 func (b Forward) Pack(m *Message) {
 	m.Type, m.Entries, m.Index, m.Token, m.Overdue = MsgForward, b.Entries, b.Proposal, b.Attempt, b.Overdue
+	m.LogTerm = uint64((b.TimeLeft + time.Millisecond - 1).Milliseconds())
 }
 
 // Forward unpacks a MsgForward.
 func (m *Message) Forward() Forward {
-	return Forward{Entries: m.Entries, Proposal: m.Index, Attempt: m.Token, Overdue: m.Overdue}
+	left := time.Duration(min(m.LogTerm, math.MaxUint32)) * time.Millisecond
+	return Forward{Entries: m.Entries, Proposal: m.Index, Attempt: m.Token, Overdue: m.Overdue, TimeLeft: left}
 }
 
 // ForwardReply ends one proposal of one boot.

@@ -20,6 +20,8 @@ type admission struct {
 	// queues means that the first held write waits for a window. waitsFor is that window, if it is a shared one.
 	queues   bool
 	waitsFor *sharedWindow
+	// lastTurn is the shard's count of turns as of the last write that this replica sent.
+	lastTurn int
 	// backlog is how old the oldest write was when it began to wait for nothing but a window. While a group keeps up, none gets older.
 	backlog time.Duration
 
@@ -38,6 +40,9 @@ func (r *replica) admit(p *Proposal) {
 		return
 	}
 	p.startedAt, p.bytes = r.shard.host.Now, p.Bytes()
+	if p.deadline == 0 && !p.overdue {
+		p.deadline = p.startedAt + r.shard.config.RequestTimeout
+	}
 	r.charge(p.bytes)
 	r.held = append(r.held, p)
 }
@@ -68,11 +73,11 @@ func (r *replica) shed() {
 		r.node.Strained(r.onTheirWay())
 	}
 	limit := r.backlog + r.distance + s.pace(raft.QueueTime)
-	if len(r.held) == 1 && r.window.inFlight() == 0 { // a lone writer waits for a window that is still opening
-		limit *= 2
-	}
+	first := r.held[0]
 	r.held = slices.DeleteFunc(r.held, func(p *Proposal) bool {
-		if p.insists() || s.movedAt <= p.startedAt || h.Now-p.startedAt < limit {
+		keepsTurn := p == first && r.window.inFlight() == 0
+		waits := p.overdue || keepsTurn || h.Now-p.startedAt < limit
+		if p.ambiguous || s.movedAt <= p.startedAt || waits && r.hasTimeFor(p) {
 			return false
 		}
 		r.overloaded, r.backlog, h.OverloadedUntil = true, 0, h.In(raft.Memory)
@@ -81,6 +86,16 @@ func (r *replica) shed() {
 		p.fail(ErrBusy)
 		return true
 	})
+}
+
+// hasTimeFor reports whether a write that was sent now would end before its caller gives it up.
+func (r *replica) hasTimeFor(p *Proposal) bool {
+	s := r.shard
+	need := r.aim() + s.pace(raft.ApplyTime)
+	if !r.node.Leads() {
+		need += s.pace(raft.ApplyTime)
+	}
+	return p.deadline == 0 || s.host.Now+need < p.deadline
 }
 
 // shedBehindLeader runs on each beat, and refuses the reads, and the writes at a barrier, that wait for entries which are queued

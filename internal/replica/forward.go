@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/machine"
@@ -80,7 +81,11 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	p.forward.flight = flight
 
 	m := r.node.Envelope(r.leader)
-	raft.Forward{Entries: []backend.Entry{p.entry}, Proposal: p.forward.number, Attempt: r.lastAttempt, Overdue: p.insists() || r.backlog > 0}.Pack(m)
+	write := raft.Forward{Entries: []backend.Entry{p.entry}, Proposal: p.forward.number, Attempt: r.lastAttempt, Overdue: p.insists() || r.backlog > 0}
+	if !p.ambiguous {
+		write.TimeLeft = max(p.deadline-r.shard.host.Now-r.distance/2, 1)
+	}
+	write.Pack(m)
 	m.Require(r.kind, p.entry.Level)
 	return true
 }
@@ -159,9 +164,13 @@ func (r *replica) onForward(m *raft.Message) {
 		return // an earlier attempt has arrived after all, and its answer will do
 	}
 	taken[id] = true
+	var deadline time.Duration
+	if write.TimeLeft > 0 {
+		deadline = r.shard.host.Now + min(write.TimeLeft, r.shard.config.RequestTimeout)
+	}
 	r.admit(&Proposal{
 		group: r.group, entry: backend.Entry{Kind: e.Kind, Level: e.Level, Data: e.Data},
-		forward: &forwarding{term: m.Term}, overdue: write.Overdue,
+		forward: &forwarding{term: m.Term}, overdue: write.Overdue, deadline: deadline,
 		done: func(result Result, err error) {
 			outcome := slices.IndexFunc(outcomes, func(o error) bool { return errors.Is(err, o) })
 			r.shard.env.Post(func() {
