@@ -45,7 +45,7 @@ Each row is one change, with what it mended when it was added.
 | A door refuses what an overload has kept back for half its time, and retries back off to 600 ms. | Holding to the deadline, and retries every 50 ms. | [known-45](../bugs/pauses/pauses-20-a-door-fed-the-overload.md): from 1,545,338 unknown outcomes to 62. All the rows above had changed nothing there. |
 
 **Tried, and dropped.**
-- A group's first write keeps its turn until its deadline, and a window rests after a write that took longer than its aim. The starving test went from two starved groups to one, but 14 of the 32 cases of five hosts failed in place of 6. It is on commit 6aec5380.
+- A group's first write keeps its turn until its deadline, and a window rests after a write that took longer than its aim. The starving test went from two starved groups to one, but 14 of the 32 cases of five hosts failed in place of 6. It is in commit 6aec5380.
 - One count for a round's small and large writes. Large ones then used up every round, and 38 of 150 small writes were done.
 
 ## Cost, and mixed fleets
