@@ -42,6 +42,10 @@ The same holds for an original that still has its mark, where the second run is 
 - A copy that ignorant peers have given a `Rejoin` before the news comes keeps its accepted seats in those groups. Its store loses the acceptance.
 - After 4,096 starts a history forgets. An old disk then passes if it has also synced more batches than the note says.
 
+**A second reading,** by a model that wrote none of this, could not refute the argument for a vouching, `TrustDisk`, an original with its mark, or a sole voter.
+It does not cover an election among unproven voters while a known host is silent or slow. Nothing forces that election: it could wait for more answers, or for a vouching.
+Waiting for *every* host [was tried](../bugs/core/core-10-old-disks-of-a-smaller-group.md). The reader proposed two cheaper rules: to wait until each first question has ended, and for a majority of the known hosts. Each narrows the loss, and neither closes it.
+
 ## What the change uncovered
 
 `TestAFoundingOutlastsAHostThatDiesOrIsWipedAtAnyPoint` failed 6 times in 40 runs, and never in 40 before. A wiped host had been given replicas ahead of its copy of the directory, and a repeated `init` took those for an earlier cluster's leftovers.

@@ -48,3 +48,7 @@ So only a record of the *disks'* progress can tell them apart.
 | the power fails 7 s after the write | is refused | waits |
 | it fails at once, within a second of the snapshots | is taken | **gives 1 after 2 was acknowledged** |
 | the same, with anchors | is refused | waits |
+
+**A second reading,** by a model that wrote none of this. The two runs are indeed alike, and the argument stands where the voter with the write is never heard.
+It does not stand for a voter that has shown its log. It assumes that the first vouching must revive the group, which is a cost in availability and no necessity.
+The stronger word that the failed attempt lacked exists: a restart forgets what a replica has heard, and status already advises one to give up a commit. A vouching could be refused until then. The reader wrote no code for that.

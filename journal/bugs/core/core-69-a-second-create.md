@@ -30,3 +30,7 @@ and `TestAnAnchorRemembersAFoundingThoughEveryHostHasLostItsDisk`. On real proce
 
 **Proof for the last.** Take a second run that is the same, but for the first `Create` and the write, which never happened. After the disks are replaced and the hosts restarted, every disk and every memory within reach is as in the first run,
 and the same calls follow. There `Create` is the group's first, and must succeed. So it succeeds in both. To refute this, name something that the first call changed and that is left. The anchor is one such thing, and the caller's own record is another.
+
+**A second reading,** by a model that wrote none of this. Nothing of the first call is left, so the two runs are alike. But the step "and must succeed" is a choice.
+In both runs no store that `Init` accepted remains, and no host has a replica or a note, and the hosts can see that. To refuse both would cost the good run one `NeverServed`.
+So the proof stands only where `Init` is called again too, which makes another cluster. The reader wrote no code for that.

@@ -41,3 +41,7 @@ Both tests, in the same file, failed first. Until the next move the checksum sti
 
 **Attack on the merging.** It held beside the real programs of ea7e7c7, on a host of the directory and on the survivor. Given-up hosts, and later the survivor of a rival recovery, were started while only those answered, and served their old histories.
 They stopped within 6 s of the others' return, with no new version. Moves and repairs worked in the mixed fleet, by either program.
+
+**A second reading of [what is left](../../limits/impossible-recovery-beside-a-majority.md),** by a model that wrote none of this, could not refute it. The run that must serve is the loss of a minority, which is promise 5 itself, so here a fix would break a promise and not only cost time.
+It tried two more ideas. A start could wait for every known host, which would pass the test, since its three hosts restart. But it would do nothing for hosts that were only cut off, and one dead host would then stop every restart.
+A recovery could strike out the anchors of the hosts that it gives up. But an anchor is a folder that only its own host need reach, and a host without one is as before.

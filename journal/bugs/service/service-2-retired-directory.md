@@ -25,3 +25,6 @@ After a recovery the hosts that know are a minority of those that a returning ho
 
 No rule about copies can close it. In the logs of a host that has missed the retirement, the key is a voter's. It can claim a later term, and append and commit what it likes, in the directory's group and in any other that they share.
 The host sees just what it would see if that voter had been elected while the others were out of its reach. Only votes that are signed would tell the two apart, and that is another protocol than Raft.
+
+**A second reading,** by a model that wrote none of this, could not refute that. A signed directory would pass the expected failure and leave the hole, since the key can still lead the host's groups.
+A list of revoked keys is one more thing that the host has missed. Only the end of the certificate reaches it with no message, so the certificate's lifetime bounds the harm, as the fault model advises.
