@@ -99,3 +99,7 @@ func (s *survey) moveNotices() []string {
 func (g Goal) takesNoAnnouncement() bool {
 	return strings.Contains(g.build(), "93481c6") || strings.Contains(g.build(), "f88932a")
 }
+
+func movedError(id afloat.HostID) error {
+	return fmt.Errorf("%w: the old build would start host %d at the addresses that it has left; start it there again, or replace it", ErrRefused, id)
+}

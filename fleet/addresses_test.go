@@ -135,3 +135,18 @@ func TestTheWayBackTo93481c62IsBlockedWhileAHostIsAtNewAddresses(t *testing.T) {
 		f.must(f.Back(f.ctx, Rollout{}))
 	})
 }
+
+func TestARolloutLeavesNoHostOn93481c62AtNewAddresses(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.programs, f.tellsNames = map[string]installed{"v1": {release: "v1", build: "abcdef0"}, "v2": {release: "v2", build: "93481c6"}}, true
+		f.up("v1").awaitHealth()
+		f.stop(3)
+		f.options[3] = Options{Cluster: f.file, Self: f.describe(3, "c")}
+		f.must(f.start(3, "v1"))
+		f.awaitStatus("the move is known", func(st Status) bool { return st.Healthy && f.known.Load().hasMoved(3) })
+		f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}, Hosts: []afloat.HostID{3}}), ErrRefused, "addresses that it has left", "back on v1")
+		f.expectAll("v1", "flat", "")
+	})
+}

@@ -142,6 +142,8 @@ func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Clai
 		return Claim{}, errPausedEarly
 	case held:
 		return Claim{}, last.taken()
+	case last.mayHidePause(outset):
+		return Claim{}, fmt.Errorf("%w: other commands have run since this one began, and one may have been a pause; nothing was changed. Run it again to go on", ErrRefused)
 	}
 	claim, err := c.swapClaim(ctx, last, next)
 	if errors.Is(err, ErrClaimed) && c.outset(ctx, nil).pausedSince(&last) {
@@ -182,6 +184,12 @@ func (c *Client) outsetOfCommit(ctx context.Context, p *Plan) *Claim {
 // pausedSince reports whether a pause has been asked for since the claim was earlier. It is false if that is nil.
 func (c *Claim) pausedSince(earlier *Claim) bool {
 	return earlier != nil && c.Paused && (!earlier.Paused || c.holder() != earlier.holder())
+}
+
+// mayHidePause reports whether there can have been a pause since the claim was earlier, and then another driver, whose swap clears the mark.
+// Each takes an epoch, but for the first pause of a claim that is held. It is false if earlier is nil or unknown.
+func (c *Claim) mayHidePause(earlier *Claim) bool {
+	return earlier != nil && earlier.Epoch > 0 && (c.Epoch > earlier.Epoch+1 || earlier.Held && c.Epoch > earlier.Epoch)
 }
 
 // rivals returns a blocker for a plan if a live driver holds the claim. A directory that does not answer is a blocker of its own.
@@ -262,7 +270,7 @@ func (d *driver) keepBeating(ctx context.Context) {
 func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	d.mu.Lock()
 	change(&d.claim)
-	d.claim.Beat++
+	d.claim.Beat += 2 // a pause may have used the number between
 	d.claim.Seen = time.Now().UTC()
 	claim := d.claim
 	claim.Working = withJoining(claim.Working, d.joining)
@@ -361,14 +369,21 @@ func (c *Client) PauseRollout(ctx context.Context) error {
 		if held {
 			return fmt.Errorf("%s has been asked to pause, and is still running %q", claim.Driver, claim.Action)
 		}
-		if claim.Held && claim.pausedSince(&before.Claim) { // its driver may only be held up, and must keep the claim to see a restart through
-			return nil
-		}
-		// The mark is one bit, which an earlier pause may have left. A new epoch tells this pause from that, and defeats a swap that is on its way.
-		claim.Paused, claim.Seen = true, time.Now().UTC()
-		if _, err = c.submit(ctx, command{Op: opTake, holder: holder{Epoch: claim.Epoch}, Claim: claim}); errors.Is(err, ErrClaimed) {
+		if _, err = c.submit(ctx, claim.sealOfPause(&before.Claim)); errors.Is(err, ErrClaimed) || errors.Is(err, ErrSuperseded) {
 			return errors.New("a driver has just taken the claim")
 		}
 		return err
 	})
+}
+
+// sealOfPause returns the command that ends a pause, once no live driver has the claim. It defeats a swap or a commit that is on its way.
+// The mark is one bit, which an earlier pause may have left, so a new epoch tells this pause from that.
+// A silent driver may only be held up, and needs the claim to see a restart through. Unless it could commit, its first pause only adds a beat.
+func (c Claim) sealOfPause(before *Claim) command {
+	keeps := c.Held && c.Action != actionCommit && c.pausedSince(before)
+	if c.Paused, c.Seen = true, time.Now().UTC(); keeps {
+		c.Beat++
+		return command{Op: opBeat, holder: c.holder(), Claim: c}
+	}
+	return command{Op: opTake, holder: holder{Epoch: c.Epoch}, Claim: c}
 }

@@ -34,3 +34,31 @@ func TestNoRepairOrRestartRestsOnALeaderThatOldCopiesHaveElected(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesTwoSetsOfVotersThatShareOne(t *testing.T) {
+	t.Parallel()
+	type ids = []afloat.HostID
+	for name, c := range map[string]struct {
+		old, sound Replica
+		adrift     bool
+		forked     bool
+	}{
+		"two were replaced":          {old: Replica{Voters: ids{1, 2, 3}}, sound: Replica{Voters: ids{3, 4, 5}}, forked: true},
+		"and the others elect":       {old: Replica{Voters: ids{1, 2, 3}}, sound: Replica{Voters: ids{3, 4, 5}}, adrift: true, forked: true},
+		"the group has grown":        {old: Replica{Voters: ids{1, 2, 3}, Unhealthy: ids{3}}, sound: Replica{Voters: ids{1, 2, 3, 4, 5}, Unhealthy: ids{1, 2}}, forked: true},
+		"a replaced leader wakes":    {old: Replica{Voters: ids{1, 2, 3}}, sound: Replica{Voters: ids{2, 3, 4}}},
+		"and finds that it is alone": {old: Replica{Voters: ids{1, 2, 3}, Unhealthy: ids{2, 3}}, sound: Replica{Voters: ids{2, 3, 4}}},
+	} {
+		dir := Cluster{Hosts: hostsIn(5, 3), Groups: 1, Replicas: 3}.draft().next()
+		dir.Groups[0].Hosts, c.old.Group, c.sound.Group, c.sound.Standing = c.sound.Voters, 1, 1, standingProven
+		s, old, sound := newSurvey(dir), Report{Led: []Replica{c.old}}, Report{Led: []Replica{c.sound}}
+		if old.ID, sound.ID = 1, 4; c.adrift {
+			sound.Led, sound.Adrift = nil, sound.Led
+		}
+		s.add(&old)
+		s.add(&sound)
+		if problems := s.splits(); strings.Contains(strings.Join(problems, "\n"), "two sets of voters run group 1") != c.forked {
+			t.Errorf("%s: status says %q", name, problems)
+		}
+	}
+}

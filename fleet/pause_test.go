@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -14,14 +15,21 @@ import (
 )
 
 // pausedAtItsSwap returns a client whose command to take the claim is held up until somebody else's pause has succeeded.
-func (f *testFleet) pausedAtItsSwap() *Client {
-	pause := sync.OnceValue(func() error { return f.PauseRollout(f.ctx) })
+func (f *testFleet) pausedAtItsSwap() *Client { return f.pausedAt(opTake) }
+
+// pausedAt returns a client that stands still from when it sends an op, until somebody else's pause has succeeded.
+func (f *testFleet) pausedAt(op string) *Client {
+	var reached atomic.Bool
+	var pause testenv.Once
 	return f.clientBehind(30*time.Second, func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
 		body, _ := r.GetBody()
-		if sent, _ := io.ReadAll(body); bytes.Contains(sent, []byte(`"op":"take"`)) {
-			if err := pause(); err != nil {
-				f.t.Error(err)
-			}
+		if sent, _ := io.ReadAll(body); bytes.Contains(sent, []byte(`"op":"`+op+`"`)) || reached.Load() {
+			reached.Store(true)
+			pause.Do(func() {
+				if err := f.PauseRollout(f.ctx); err != nil {
+					f.t.Error(err)
+				}
+			})
 		}
 		return next.RoundTrip(r)
 	})
@@ -81,5 +89,41 @@ func TestAPauseThatOvertakesACommitsFirstLookStopsIt(t *testing.T) {
 			return next.RoundTrip(r)
 		})
 		f.mustFail(slow.Commit(f.ctx, Rollout{}), ErrPaused)
+	})
+}
+
+func TestTheFirstPauseOfASilentDriversClaimStopsACommitThatIsHeldUp(t *testing.T) {
+	t.Parallel()
+	for _, op := range []string{opTake, opCommit} {
+		t.Run(op, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := startFleet(t, 3, 1, 3, "v1")
+				f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
+				_, err := f.takeClaim(f.ctx, nil, Claim{Driver: "killed", Held: true, Action: actionForward})
+				f.must(err)
+				outcome := f.pausedAt(op).Commit(f.ctx, Rollout{})
+				if dir, err := f.Directory(f.ctx); err != nil || dir.Commit != nil || outcome == nil {
+					t.Fatalf("the commit ended with %v, and the directory is %+v (%v)", outcome, dir, err)
+				}
+			})
+		})
+	}
+}
+
+func TestAnotherDriversClaimDoesNotEraseAPause(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
+		for _, killed := range []bool{false, true} {
+			_, err := f.takeClaim(f.ctx, nil, Claim{Driver: "earlier", Held: killed, Action: actionForward})
+			f.must(err)
+			plan, err := f.PlanCommit(f.ctx, Rollout{CompareLater: true})
+			f.must(errors.Join(err, f.PauseRollout(f.ctx)))
+			f.must(f.drive(f.ctx, "repair", Goal{}, nil, func(context.Context, *driver) error { return nil }))
+			f.mustFail(f.Commit(f.ctx, Rollout{Planned: &plan}), ErrRefused, "nothing was changed")
+		}
+		f.must(f.Commit(f.ctx, Rollout{}))
 	})
 }

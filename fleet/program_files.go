@@ -16,7 +16,7 @@ const SupervisorFilesEnv = "AFLOAT_RELEASE_FILES"
 // ProgramFile is a program's file as it was at one time.
 type ProgramFile struct {
 	Path string `json:"path"`
-	// Size and Modified are zero if there was nothing to run.
+	// Size and Modified are zero if there was nothing to run. Size is negative if the file is not known.
 	Size     int64 `json:"size,omitempty"`
 	Modified int64 `json:"modified_ns,omitempty"`
 }

@@ -37,6 +37,10 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err == nil {
 		err = j.awaitCaughtUp(ctx)
 	}
+	// Only a start shows which build a program's name stands for.
+	if now := j.report; err == nil && j.course.action == actionForward && j.known.Load().hasMoved(j.id) && now.exactPlace().takesNoAnnouncement() {
+		err = fmt.Errorf("host %d %w to stay on %s: %w", j.id, errNotUp, now.exactPlace().describeProgram(), movedError(j.id))
+	}
 	otherOldBuild := j.course.action == actionBack && errors.Is(err, errOtherBuild) // which is nearer to the start than the program that it has left
 	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) || otherOldBuild || former.name() == j.goal.name() {
 		return err

@@ -55,7 +55,7 @@ var (
 	badCertificate = hindrance{WayBackNarrowed, "going back would pass over %s, until the certificate's files there are mended"}
 	unknownFlag    = hindrance{WayBackNarrowed, "the old build lacks --cluster-id: going back would pass over %s, until you start it without that flag"}
 	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
-	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s: going back starts whatever build that is now"}
+	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s, or last ran under a supervisor that kept no record of it: going back starts whatever build that is now"}
 	hostMoved      = hindrance{WayBackBlocked, "the old build would look for %s at the addresses that they have left: start them there again, or replace them"}
 	hostAnchored   = hindrance{WayBackBlocked, "the old build refuses the anchored store on %s: first restart there without --anchor-dir"}
 

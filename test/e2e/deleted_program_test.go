@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -62,4 +63,14 @@ func TestAReplacedOldProgramIsKnownToALaterSupervisorAndTriedOnOneHostOnly(t *te
 	})
 	r.check(errors.Join(os.Remove(old), os.Symlink(oldProgram, old)))
 	r.operate("rollout", "back")
+}
+
+// A supervisor of 93481c62 leaves no record of the files. Here host 1's is deleted.
+func TestAReplacedOldProgramIsNoticedThoughNoSupervisorHasRecordedIt(t *testing.T) {
+	r, old := upWithALinkToTheOldProgram(t)
+	r.check(errors.Join(r.Stop(r.ctx, 1), os.Remove(filepath.Join(r.Dir, "host-1.release.programs"))))
+	r.check(errors.Join(os.Remove(old), os.Symlink(newProgram, old), r.Start(r.ctx, 1, "")))
+	if text := r.statusText(); !strings.Contains(text, "file has changed on hosts 1, 2, 3") {
+		t.Errorf("status says:\n%s", text)
+	}
 }

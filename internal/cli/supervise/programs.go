@@ -13,13 +13,22 @@ import (
 // A host reports each release whose file has changed since it last ran, because the way back then leads to another build.
 // That may have been under an earlier supervisor, so a record beside the state file has each release's file as it last came up.
 
+// unknownSize is that of no file.
+const unknownSize = -1
+
 func (o *Options) recordOfFiles() string { return o.StateFile + ".programs" }
 
-// recordedFiles is empty if the record cannot be read. That must not keep a host from starting.
+// recordedFiles does without a record that is missing or cannot be read, since that must not keep a host from starting.
+// If the host has run before, as under a supervisor of 93481c62, any release may then have had another file.
 func (o *Options) recordedFiles() map[string]fleet.ProgramFile {
 	var files map[string]fleet.ProgramFile
 	if data, err := os.ReadFile(o.recordOfFiles()); err != nil || json.Unmarshal(data, &files) != nil || files == nil {
-		return map[string]fleet.ProgramFile{}
+		files = map[string]fleet.ProgramFile{}
+		if last, _ := Remembered(o.StateFile); last != "" {
+			for _, r := range o.Releases {
+				files[r.Name] = fleet.ProgramFile{Size: unknownSize}
+			}
+		}
 	}
 	return files
 }

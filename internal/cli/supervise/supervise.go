@@ -187,5 +187,5 @@ func (o *Options) remember(r Release) error {
 	if last, err := Remembered(o.StateFile); err == nil && last == r.Name {
 		return o.rememberFile(r)
 	}
-	return errors.Join(writeLine(o.StateFile, r.Name), o.rememberFile(r))
+	return errors.Join(o.rememberFile(r), writeLine(o.StateFile, r.Name)) // in this order, or the first start would seem to have lost its record
 }
