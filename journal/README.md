@@ -262,6 +262,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [driver-93](bugs/driver/driver-93-a-replaced-old-program.md) | The way back was called open after the old program was replaced. |
 | [driver-94](bugs/driver/driver-94-back-ignored-a-move.md) | A rollback took moved hosts to a build that cannot start at their addresses. |
 | [driver-95](bugs/driver/driver-95-a-slow-checksum.md) | A commit was refused for a replica that was still working on its checksum. |
+| [driver-100](bugs/driver/driver-100-a-pause-that-a-commit-outlived.md) | A commit went through after a pause had succeeded, in three more ways. |
 | [flakes-53](bugs/flakes/flakes-53-one-limit-for-thousands-of-round-trips.md) | One time limit for thousands of round trips. |
 | [flakes-54](bugs/flakes/flakes-54-four-tests-on-busy-cores.md) | Four more tests that timed the machine. |
 | [flakes-55](bugs/flakes/flakes-55-an-operator-that-never-vouched.md) | The torture's operator never vouched beside an empty host. |

@@ -15,7 +15,7 @@ A first version always took a new epoch. That superseded a driver whose output w
 
 **The cost.** One more read of the directory in each plan, and one more read and write in a pause.
 
-**What is left.** The first pause of a killed driver's claim does not defeat a swap that is held up for the whole lease of 2 s, after its last look. That was seen only by reading. The pause of 93481c62 takes no epoch.
+**What was left** is [driver-100](driver-100-a-pause-that-a-commit-outlived.md).
 
 **Attack.** A commit that began while the directory had no quorum noted no claim, and so took a later pause for an earlier one. It now goes by the claim that the directory's replicas report,
 and without one, any mark stops it (`TestAPauseStopsACommitThatBeganWhileTheDirectoryDidNotAnswer`).

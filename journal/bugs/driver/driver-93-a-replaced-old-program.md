@@ -13,4 +13,6 @@ Once one host has come up as another build, hosts whose files have changed too s
 
 **The cost.** One more small file. The same build that is installed again with another date narrows the way back in status, though `back` works.
 
-**What is left.** If the old program last ran under an earlier supervisor, there is no record, and both go on as they did. `TestAReplacedOldProgramIsNoticedThoughNoSupervisorHasRecordedIt` is expected to fail.
+**Without a record,** as after a supervisor of 93481c62, both went on as they did. A supervisor that finds a state file and no record now takes every other release's file for unknown, until that has come up.
+Status then calls the way back narrowed, and says why, though the file may well be the right one. `TestAReplacedOldProgramIsNoticedThoughNoSupervisorHasRecordedIt` failed without that.
+By reasoning, the build cannot be read from the file, which may be a script, and its dates miss a folder that was swapped.

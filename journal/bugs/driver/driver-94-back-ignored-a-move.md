@@ -12,4 +12,5 @@
 
 **The cost.** None.
 
-**What is left.** A rollout *forward* to such a build is refused only if `--to-build` names it.
+**Going forward,** only a start shows which build a name stands for. A moved host that comes up as such a build is now returned to its former program, and the rollout halts.
+`TestARolloutLeavesNoHostOn93481c62AtNewAddresses` failed without that. A dry run foresees it only with `--to-build`.

@@ -12,4 +12,7 @@
 
 **The cost.** Such a group is not repaired until the old copies are stopped. A leader that wakes after its whole group has moved looks the same, until it steps down.
 
-**What is left.** This does not keep the old copies from electing, and does not notice two sets that share a voter.
+**Two sets that share a voter** were missed at first. Two views now fork if one has a majority that the other does not know as voters, or if each leader is followed by a majority of its own.
+`TestStatusNamesTwoSetsOfVotersThatShareOne` failed without that.
+
+**What is left.** This does not keep the old copies from electing.
