@@ -252,7 +252,6 @@ func stockPipelines(r *run) {
 
 	r.featuresFrom = now()
 	r.insist(pRunAgain, "rollout commit --yes")
-	all("at level 3, with that round trip", plan{12000, 1, 0})
-	r.in("core", "ip rule del pref 2") // packets no longer pass through the rig, which is too slow for large values
-	all("at level 3", plan{1000, 1, 32000}, plan{3000, 1, 32000}, plan{20000, 2000, 0})
+	all("at level 3, with that round trip", plan{12000, 1, 0}, plan{1000, 1, 32000}, plan{3000, 1, 32000}, plan{20000, 2000, 0})
+	setRoundTrip(0)
 }
