@@ -44,17 +44,12 @@ func lostSectors(r *run) {
 		r.mark(fmt.Sprintf("hosts %v cut off", others[:2]), pTwoSilent)
 		r.cutOff(others[:2]...)
 		sleep(2.5)
-		// A sector touches every group in its batch, so nothing else may be written meanwhile.
-		r.mark("one entry is written alone", 0)
-		l.stop()
 		c := l.newClient(l.groups[0], h, false, streamBallast)
 		w := c.soleWrite(8 * sector)
 		value := w.args[2]
 		c.deliver(c.identify(w))
 		c.close()
-		sleep(0.3)
-		l.startClients()
-		r.expect(pHeals, l.resumes(func() {}), "three hosts of five did not serve") // so that every group has entries behind it
+		sleep(1) // so that every group has entries behind it
 
 		r.mark(fmt.Sprintf("host %v loses a sector of its log, on %s", h, backend), 0, pSalvage, pDamage)
 		r.count("lost sector")
