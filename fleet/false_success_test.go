@@ -76,12 +76,7 @@ func TestAClaimKeepsAHostsLearnersBesideItsPhase(t *testing.T) {
 func TestARepairFailsBesideAVoterThatCanHoldNothing(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		f := startFleet(t, 3, 1, 3, "v1")
-		f.must(f.Forward(f.ctx, Rollout{}))
-		f.must(f.Commit(f.ctx, Rollout{}))
-		f.stop(3)
-		f.wipe(3)
-		f.must(f.start(3, "v1"))
+		f := startWithOneLeftBehind(t)
 		f.awaitStatus("the others serve", func(st Status) bool { return st.Groups.Leaderless == 0 && st.DirectoryLeader != 0 })
 		const words = "left behind: host 3"
 		_, err := f.repairAsPlanned()

@@ -176,20 +176,9 @@ func TestADriverThatIsKilledBeforeItHasRecordedTheNewBuildCanBeRunAgain(t *testi
 			want string
 		}{{(*Client).Forward, "next/bbbbbbb"}, {(*Client).Back, "v2/aaaaaaa"}} {
 			f := startBuilds(t, "v2", false)
-			killed := f.newClient(ClientOptions{})
-			ctx, kill := context.WithCancel(f.ctx)
-			line := attachCord(killed)
-			line.after = func(r *http.Request) {
-				if r.URL.Path == "/v1/restart" {
-					line.cut.Store(true)
-					kill()
-				}
-			}
-			f.mustFail(killed.Forward(ctx, toRelease("next")), nil)
-			f.awaitStatus("the canary has restarted", func(st Status) bool { return st.Hosts[0].Build == "bbbbbbb" })
+			f.killForwardAtCanary("bbbbbbb")
 			f.must(c.then(f.Client, f.ctx, Rollout{}))
 			f.expectPrograms(c.want)
-			kill()
 		}
 	})
 }
@@ -250,4 +239,20 @@ func TestTheEndsOfAPlainRolloutNameNoBuildWhereF88932a2ReadsThem(t *testing.T) {
 	if err != nil || !strings.HasPrefix(string(got), want) {
 		t.Fatalf("the directory would hold %s (%v)", got, err)
 	}
+}
+
+// killForwardAtCanary kills a rollout to "next" just after its first order to restart, and waits until the canary runs a build.
+func (f *testFleet) killForwardAtCanary(build string) {
+	killed := f.newClient(ClientOptions{})
+	ctx, kill := context.WithCancel(f.ctx)
+	defer kill()
+	line := attachCord(killed)
+	line.after = func(r *http.Request) {
+		if r.URL.Path == "/v1/restart" {
+			line.cut.Store(true)
+			kill()
+		}
+	}
+	f.mustFail(killed.Forward(ctx, toRelease("next")), nil)
+	f.awaitStatus("the canary has restarted", func(st Status) bool { return st.Hosts[0].Build == build })
 }

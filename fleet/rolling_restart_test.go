@@ -13,15 +13,6 @@ func TestARollingRestartThatIsCutOffRestartsEachHostOnce(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 2, 3, "v1")
 		verify := f.write()
-		cutOff := func() {
-			ctx, kill := context.WithCancel(f.ctx)
-			defer kill()
-			f.mustFail(f.Restart(ctx, Rollout{OnEvent: func(e Event) {
-				if e.Phase == PhaseDone {
-					kill()
-				}
-			}}), context.Canceled)
-		}
 		expectRestarts := func(r Rollout, want int) {
 			t.Helper()
 			f.must(f.Restart(f.ctx, r))
@@ -29,10 +20,10 @@ func TestARollingRestartThatIsCutOffRestartsEachHostOnce(t *testing.T) {
 				t.Fatalf("%d restarts, want %d; the open rollout is %v", f.restartCount(), want, st.Directory.Rollout)
 			}
 		}
-		cutOff()
+		f.cutOffRestart()
 		expectRestarts(Rollout{}, 3)
 		expectRestarts(Rollout{}, 6)
-		cutOff()
+		f.cutOffRestart()
 		expectRestarts(Rollout{Afresh: true}, 10)
 		expectRestarts(Rollout{Hosts: []afloat.HostID{2}}, 11)
 
@@ -72,13 +63,7 @@ func TestARestartThatWasGivenUpDoesNotStandForALaterOne(t *testing.T) {
 			t.Parallel()
 			testenv.Run(t, func(t *testing.T) {
 				f := startFleet(t, 3, 2, 3, "v1")
-				ctx, kill := context.WithCancel(f.ctx)
-				defer kill()
-				f.mustFail(f.Restart(ctx, Rollout{OnEvent: func(e Event) {
-					if e.Phase == PhaseDone {
-						kill()
-					}
-				}}), context.Canceled)
+				f.cutOffRestart()
 				meanwhile(f)
 				f.awaitHealth()
 				before := f.restartCount()
@@ -89,4 +74,15 @@ func TestARestartThatWasGivenUpDoesNotStandForALaterOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+// cutOffRestart kills a rolling restart once its first host is done.
+func (f *testFleet) cutOffRestart() {
+	ctx, kill := context.WithCancel(f.ctx)
+	defer kill()
+	f.mustFail(f.Restart(ctx, Rollout{OnEvent: func(e Event) {
+		if e.Phase == PhaseDone {
+			kill()
+		}
+	}}), context.Canceled)
 }

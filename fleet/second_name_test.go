@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"context"
-	"net/http"
 	"testing"
 	"time"
 
@@ -19,18 +17,7 @@ func TestAKilledRolloutGoesOnToABuildThatOnceRanUnderAnotherName(t *testing.T) {
 		f.must(f.Commit(f.ctx, Rollout{}))
 		f.install("next", installed{"v2", "aaaaaaa"})
 
-		killed := f.newClient(ClientOptions{})
-		ctx, kill := context.WithCancel(f.ctx)
-		defer kill()
-		line := attachCord(killed)
-		line.after = func(r *http.Request) {
-			if r.URL.Path == "/v1/restart" {
-				line.cut.Store(true)
-				kill()
-			}
-		}
-		f.mustFail(killed.Forward(ctx, toRelease("next")), nil)
-		f.awaitStatus("the canary has restarted", func(st Status) bool { return st.Hosts[0].Build == "aaaaaaa" })
+		f.killForwardAtCanary("aaaaaaa")
 		f.must(f.newClient(ClientOptions{Patience: 3 * time.Second}).Forward(f.ctx, Rollout{}))
 		f.expectPrograms("next/aaaaaaa")
 	})

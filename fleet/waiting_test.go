@@ -19,12 +19,7 @@ import (
 func TestAcceptingAHostThatTheCommitLeftBehindEnds(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		f := startFleet(t, 3, 1, 3, "v1")
-		f.must(f.Forward(f.ctx, Rollout{}))
-		f.must(f.Commit(f.ctx, Rollout{}))
-		f.stop(3)
-		f.wipe(3)
-		f.must(f.start(3, "v1"))
+		f := startWithOneLeftBehind(t)
 		f.awaitStatus("host 3 is to be accepted", func(st Status) bool { return len(st.Unaccepted) == 1 && st.Groups.Leaderless == 0 })
 
 		ctx, cancel := context.WithTimeout(f.ctx, 25*time.Second)
@@ -195,4 +190,15 @@ func TestACommitWhoseOldBackendIsNotDeletedEnds(t *testing.T) {
 		driver := f.hangMirror(`{"authority": "pebble", "stage": "dropping"}`)
 		f.mustFail(driver.Commit(f.bounded(), Rollout{}), nil, "the commit stands", "host 1", "nothing has moved")
 	})
+}
+
+// startWithOneLeftBehind returns a committed fleet whose host 3 runs the old release on an empty disk.
+func startWithOneLeftBehind(t *testing.T) *testFleet {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.must(f.Commit(f.ctx, Rollout{}))
+	f.stop(3)
+	f.wipe(3)
+	f.must(f.start(3, "v1"))
+	return f
 }

@@ -71,12 +71,7 @@ func TestALearnersEntryThatNoVoterHasDoesNotStopAGroupAfterABlackout(t *testing.
 		w := threeOf(t, 4)
 		_, _ = w.change(1, Change{Add: []id{4}})
 		w.pass(2 * time.Second)
-		w.only(1, 4)
-		w.at(1).stalled = true
-		w.propose(1, "never committed")
-		w.at(1).stalled = false
-		w.blackout(1, 2, 3, 4)
-		w.expect(w.at(4).log.last > w.at(1).log.last, "the learner has the longest log")
+		w.blackoutWithLearnerAhead()
 		w.hold = func(m *Message) bool {
 			if m.Type == MsgProbe && earlierBuild { // it knows no flags
 				RecoveryProbe{Number: m.RecoveryProbe().Number}.Pack(m)
@@ -144,12 +139,7 @@ func TestOneVotersRebootNeedsNoRollCall(t *testing.T) {
 func TestADemotedLearnersEntryThatNoVoterHasDoesNotStopAGroupAfterABlackout(t *testing.T) {
 	w := founded(t, 4)
 	_, _ = w.change(1, Change{Demote: []id{4}})
-	w.only(1, 4)
-	w.at(1).stalled = true
-	w.propose(1, "never committed")
-	w.at(1).stalled = false
-	w.blackout(1, 2, 3, 4)
-	w.expect(w.at(4).log.last > w.at(1).log.last, "the learner has the longest log")
+	w.blackoutWithLearnerAhead()
 	w.expect(w.serves(1, 2, 3, 4), "the group heals")
 }
 
@@ -178,4 +168,14 @@ func outgrownAndReplaced(t *testing.T, replaced ...id) *world {
 func TestALearnerThatWasReplacedAndErasedDoesNotExcuseASilentOne(t *testing.T) {
 	w := outgrownAndReplaced(t, 4)
 	w.expect(!w.serves(1, 2, 3, 4), "the three that lack the write make no quorum")
+}
+
+// blackoutWithLearnerAhead cuts the power when only the learner, host 4, has stored the last entry.
+func (w *world) blackoutWithLearnerAhead() {
+	w.only(1, 4)
+	w.at(1).stalled = true
+	w.propose(1, "never committed")
+	w.at(1).stalled = false
+	w.blackout(1, 2, 3, 4)
+	w.expect(w.at(4).log.last > w.at(1).log.last, "the learner has the longest log")
 }

@@ -288,14 +288,8 @@ func TestAnOfflineVerificationExcusesAMirrorItsUnsyncedBatches(t *testing.T) {
 
 func TestACommandThatWaitsForItsCheckOutlastsARestartUnlessAnotherFollows(t *testing.T) {
 	for _, followed := range []bool{false, true} {
-		r := newRig(t, 1, "flat", "twin", "third")
-		twin, reading := r.spyOn("twin"), make(chan struct{}, 1)
-		r.options.Budget.Off = true
-		r.open()
-		r.write(r.create(1, 10, 100), r.create(2, 10, 100))
-		r.migrate("twin")
-		r.must(r.Pause())
-		r.drain()
+		r, twin := switchedAndPaused(t)
+		reading := make(chan struct{}, 1)
 		first, outcome := r.Store, make(chan error)
 		twin.before = func(call string) error {
 			if call == "Entries" {

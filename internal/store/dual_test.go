@@ -281,11 +281,7 @@ func TestAWayBackThatHangsIsDetachedWhileWritesGoOnAndIsAttachedAgain(t *testing
 			})
 			r.run()
 			slow.Store(true)
-			for n := 0; r.Status().MirrorAttached; n++ {
-				if r.write(r.extend(1, 1, lazySyncBytes/8)); n == 100 {
-					t.Fatalf("writes still wait for the mirror: %+v", r.Status())
-				}
-			}
+			r.writeUntilDetached()
 			r.churn(20)
 			r.check()
 			close(release)
@@ -609,6 +605,15 @@ func TestAMirrorThatIsBeingDroppedIsShownAsAttachedOnlyWhileItCanBeTakenUp(t *te
 	for i, w := range wrecks {
 		if err := r.after(w).takeUpAlone(w.step, i); err != nil {
 			t.Errorf("status says attached, but after a kill before %s: %v", w.step, err)
+		}
+	}
+}
+
+func (r *rig) writeUntilDetached() {
+	r.t.Helper()
+	for n := 0; r.Status().MirrorAttached; n++ {
+		if r.write(r.extend(1, 1, lazySyncBytes/8)); n == 100 {
+			r.t.Fatalf("writes still wait for the mirror: %+v", r.Status())
 		}
 	}
 }

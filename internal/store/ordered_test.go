@@ -6,14 +6,7 @@ import (
 
 // orderedThird returns a killed store that was checking its authority, in order to migrate to a third backend.
 func orderedThird(t *testing.T) (*rig, *hooks) {
-	r := newRig(t, 1, "flat", "twin", "third")
-	twin := r.spyOn("twin")
-	r.options.Budget.Off = true
-	r.open()
-	r.write(r.create(1, 10, 100), r.create(2, 10, 100))
-	r.migrate("twin")
-	r.must(r.Pause())
-	r.drain()
+	r, twin := switchedAndPaused(t)
 	reading, outcome := r.stallReads(twin, r.quit), make(chan error)
 	r.run()
 	go func() { outcome <- r.Migrate("third", "") }()
@@ -73,4 +66,17 @@ func TestACheckThatEndsAmidALaterCommandDoesNotUndoThat(t *testing.T) {
 	close(resumed)
 	r.workUntil("the end of the order", func() bool { return r.ordered.Load() == nil })
 	r.wantMirror("flat")
+}
+
+// switchedAndPaused returns a store that knows a third backend, and the hooks of its authority.
+func switchedAndPaused(t *testing.T) (*rig, *hooks) {
+	r := newRig(t, 1, "flat", "twin", "third")
+	twin := r.spyOn("twin")
+	r.options.Budget.Off = true
+	r.open()
+	r.write(r.create(1, 10, 100), r.create(2, 10, 100))
+	r.migrate("twin")
+	r.must(r.Pause())
+	r.drain()
+	return r, twin
 }

@@ -125,11 +125,7 @@ func TestASlowMirrorThatNoReleaseNeedsIsDetachedWhileWritesGoOnAndIsAttachedAgai
 	r.drain()
 	r.run()
 	slow.Store(true)
-	for n := 0; r.Status().MirrorAttached; n++ {
-		if r.write(r.extend(1, 1, lazySyncBytes/8)); n == 100 {
-			t.Fatalf("writes still wait for the mirror: %+v", r.Status())
-		}
-	}
+	r.writeUntilDetached()
 	r.churn(20)
 	r.check()
 	slow.Store(false)
