@@ -313,3 +313,18 @@ func TestOneBitThatTurnsInPebblesINSTANCEWhileAHostIsDownDoesNotCostEveryReplica
 	}
 	r.check()
 }
+
+func TestAnyByteOfSTOREIsMendedButOnlyToWhatItsSumConfirms(t *testing.T) {
+	sound := started(t).current().encode()
+	sum, otherSum := sha256.Sum256(sound), sha256.Sum256(nil)
+	for at := range sound {
+		b := bytes.Clone(sound)
+		b[at] ^= byte(1 + 37*at%255)
+		if _, ok := mendRecord(b, otherSum[:]); ok {
+			t.Fatalf("byte %d was mended without its sum", at)
+		}
+		if mended, ok := mendRecord(b, sum[:]); !ok || !bytes.Equal(mended.encode(), sound) {
+			t.Fatalf("byte %d was not mended", at)
+		}
+	}
+}

@@ -16,7 +16,6 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/legacy"
-	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
 const (
@@ -26,6 +25,8 @@ const (
 	recordMagic   = "AFLOATS1"
 	// anchoredMagic begins a record that ends with the anchor's folder. A build that would not keep the anchor refuses it.
 	anchoredMagic = "AFLOATSA"
+	// maxMendedBytes bounds the search for a wrong byte, whose time grows with the square of the size. A record has a few hundred bytes.
+	maxMendedBytes = 4 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -249,19 +250,21 @@ func decodeRecord(b []byte) (*record, error) {
 	return r, nil
 }
 
-// mendRecord decodes a record in which one bit has turned, if it then has the SHA-256 that was noted beside it. Each start writes the record again.
+// mendRecord decodes a record in which one byte is wrong, if it then has the SHA-256 that was noted beside it. Each start writes the record again.
 func mendRecord(b, noted []byte) (*record, bool) {
-	end := len(b) - crc32.Size
-	if end < 0 {
+	if len(b) > maxMendedBytes {
 		return nil, false
 	}
-	_, ok := onebit.Mend(b[:end], crc32.Checksum(b[:end], castagnoli)^binary.BigEndian.Uint32(b[end:]))
-	b = seal(b[:end])
-	if sum := sha256.Sum256(b); !ok || !bytes.Equal(sum[:], noted) {
-		return nil, false
+	for i := range b {
+		for range 256 { // which leaves the byte as it was
+			b[i]++
+			if sum := sha256.Sum256(b); bytes.Equal(sum[:], noted) {
+				r, err := decodeRecord(b)
+				return r, err == nil
+			}
+		}
 	}
-	r, err := decodeRecord(b)
-	return r, err == nil
+	return nil, false
 }
 
 // noteRecordSum writes the second checksum that mendRecord needs. Without it nothing is mended, so it is not synced, and may fail.

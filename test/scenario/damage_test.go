@@ -525,3 +525,15 @@ func TestAHostRepairsASharedSnapshotFromItsPeersAndThenGoesBackOffline(t *testin
 		wantCount(t, c.Host(3).Group(1), 3)
 	})
 }
+
+func TestAHostStartsThoughOneByteOfItsStoresRecordIsWrong(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 3, oldBuild)
+		c.Stop(2)
+		record, err := os.ReadFile(c.Dir(2) + "/STORE")
+		check(t, err)
+		record[len(record)/2] ^= 0xff
+		check(t, os.WriteFile(c.Dir(2)+"/STORE", record, 0o600))
+		check(t, c.Start(2, oldBuild))
+	})
+}

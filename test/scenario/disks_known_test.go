@@ -44,13 +44,13 @@ func TestOneOldDiskLosesNoWriteThoughDisksAreTrusted(t *testing.T) {
 	})
 }
 
-func TestAHostStartsThoughOneByteOfItsStoresRecordIsWrong(t *testing.T) {
+func TestAHostStartsThoughItsStoresRecordIsLostWithItsSector(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 3, 3, oldBuild)
 		c.Stop(2)
 		record, err := os.ReadFile(c.Dir(2) + "/STORE")
 		check(t, err)
-		record[len(record)/2] ^= 0xff
+		clear(record)
 		check(t, os.WriteFile(c.Dir(2)+"/STORE", record, 0o600))
 		check(t, c.Start(2, oldBuild))
 	})
