@@ -48,16 +48,3 @@ func TestTheOldProgramGoesBackAfterAPowerLossWheneverTheMirrorWasAttached(t *tes
 		})
 	}
 }
-
-// A start does not open a mirror on a disk of its own, and so does not renew its witness.
-func TestTheOldProgramGoesBackToAnotherDiskAfterAPowerLossJustAfterAStart(t *testing.T) {
-	r, _ := wayBackSpied(t, nil)
-	r.must(r.DropMirror())
-	r.must(r.Migrate("flat", "/second"))
-	r.idle()
-	r.migrate("twin")
-	r.idle()
-	r.crash(false)
-	r.open()
-	r.wantOldProgramGoesBack()
-}

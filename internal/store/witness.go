@@ -136,8 +136,7 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	attached := s.attached == m.attachment && w.lapsed != m.attachment && m.fault == nil
 	s.mu.Unlock()
 	if err == nil && attached && w.syncing.Load() == m.instance {
-		w.stands[s.witnessPath()] = true
-		err = disk.ReplaceFile(s.options.FS, s.witnessPath(), appendNumbers(nil, witnessMagic, r.authority.instance, m.place.instance, r.boot, cmp.Or(nextBoot, r.boot)))
+		err = s.writeWitness(r, m.place, nextBoot)
 		w.written.Store(err == nil)
 	}
 	if err != nil || !attached {
@@ -148,6 +147,20 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 		s.log.Warn("after a power loss the old release could not take up the mirror; will try again", "err", err)
 	}
 	return failure
+}
+
+// writeWitness needs the witness's lock, unless the store is starting.
+func (s *Store) writeWitness(r *record, mirror place, nextBoot uint64) error {
+	s.witness.stands[s.witnessPath()] = true
+	return disk.ReplaceFile(s.options.FS, s.witnessPath(), appendNumbers(nil, witnessMagic, r.authority.instance, mirror.instance, r.boot, cmp.Or(nextBoot, r.boot)))
+}
+
+// carryWitness keeps the last run's witness in force through a start that does not open the mirror. That start must know that the mirror has
+// the authority's very last batch, since a host that serves can acknowledge what it has found without another write.
+func (s *Store) carryWitness(nextBoot uint64) {
+	if s.witnessStands() {
+		_ = s.writeWitness(s.current(), s.current().mirror, nextBoot) // bearWitness tries again once the mirror is attached, and warns
+	}
 }
 
 // syncNote overwrites a file in place. It needs the mirror's lock for writing.

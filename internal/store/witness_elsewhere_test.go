@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -215,5 +216,54 @@ func TestAMirrorIsNotMadeAfreshInWhatHasTakenItsVolumesPlace(t *testing.T) {
 	mirror.before = nil
 	if r.workFor(2 * lasting); r.current().mirror != lost || r.Status().Stage != Failed {
 		t.Fatalf("the mirror is %+v, and was %+v: %+v", r.current().mirror, lost, r.Status())
+	}
+}
+
+// A start does not open a mirror on a disk of its own, so it carries the witness over.
+func TestTheOldProgramGoesBackToAnotherDiskAfterAPowerLossJustAfterAStart(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.must(r.DropMirror())
+	r.must(r.Migrate("flat", "/second"))
+	r.idle()
+	r.migrate("twin")
+	r.idle()
+	r.crash(false)
+	r.open()
+	r.wantOldProgramGoesBack()
+}
+
+// The host is killed at each step of a write, starts again, and loses its power before it has opened the mirror. It has served what it found, or has written on.
+func TestAWitnessThatAStartCarriesOverVouchesForNothingThatTheMirrorLacks(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.must(r.DropMirror())
+	r.must(r.Migrate("flat", "/second"))
+	r.idle()
+	r.migrate("twin")
+	r.idle()
+	r.options.AllowStale, r.options.TrustDisk = false, true
+	kills := wreckAt(r, 1, 0)
+	r.write(r.extend(1, 1, 10))
+	r.write(r.extend(1, 1, 10)) // the backends take turns to go first
+	wentBack := 0
+	for _, w := range kills.stop() {
+		for _, writesOn := range []bool{false, true} {
+			again := r.after(w)
+			if again.open(); writesOn {
+				again.Submit(Write{Updates: []backend.Update{{Group: 1, Entries: r.entries(again.Replicas()[0].Last, 1, 1, 10)}}})
+				again.Flush()
+			}
+			served := again.ledger.extentOf(1).last
+			if again.reboot(); Rollback(again.oldRelease(), "flat") != nil {
+				continue
+			}
+			wentBack++
+			if again.openAs(again.oldRelease()); again.Replicas()[0].Last < served {
+				t.Fatalf("step %v: the old program has gone back without entry %d", w.step, served)
+			}
+			again.crash(false)
+		}
+	}
+	if wentBack == 0 {
+		t.Fatal("the old program never went back")
 	}
 }
