@@ -36,7 +36,7 @@ func salvageFolder(o backend.Options) (_ backend.Remains, err error) {
 	var v salvager
 	var remains backend.Remains
 	if err = v.collect(f); err == nil {
-		remains, err = v.found.Remains(blobs, v.readPage, f.Close)
+		remains, err = v.found.Remains(o, blobs, v.readPage, f.Close)
 	}
 	if err != nil {
 		_ = f.Close() // nothing was written

@@ -53,7 +53,7 @@ func (in *instance) collect() (backend.Remains, error) {
 		}
 		at = position{segment: next}
 	}
-	return found.Remains(blobs, in.readSpots, in.Close)
+	return found.Remains(in.options, blobs, in.readSpots, in.Close)
 }
 
 // collectFrames reads a segment from an offset on. It returns the segment in which the log goes on, or 0 if no frame names one.

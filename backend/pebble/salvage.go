@@ -101,7 +101,7 @@ func (v *salvager) collect(s settings) (backend.Remains, error) {
 		return nil, err
 	}
 	v.collectCommits(commits, whole)
-	return v.found.Remains(blobs, v.read, v.close)
+	return v.found.Remains(o, blobs, v.read, v.close)
 }
 
 func (v *salvager) inspectTable(path string) error {
@@ -251,7 +251,7 @@ func (v *salvager) collectCommits(commits []commit, whole bool) {
 		if c.number <= reached {
 			continue
 		}
-		if c.number > reached+1 {
+		if c.number > reached+1 || c.lacksFront {
 			whole = whole && reached >= v.looseCommits
 			v.found.Gap()
 		}

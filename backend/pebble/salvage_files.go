@@ -71,10 +71,12 @@ func (view *tablesOnly) List(dir string) ([]disk.Info, error) {
 	return slices.DeleteFunc(list, func(f disk.Info) bool { return filepath.Ext(f.Name) == ".log" || strings.HasPrefix(f.Name, "OPTIONS-") }), err
 }
 
-// commit is a whole batch that was found in a log.
+// commit is a batch that was found in a log.
 type commit struct {
 	number uint64
 	batch  []byte
+	// lacksFront says that the batch has only the parts behind some damage.
+	lacksFront bool
 	// next is the sound front of the record that follows, if that is damaged.
 	next []byte
 }
@@ -91,7 +93,8 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 	for _, m := range v.files.mended[path] {
 		log[m.offset] = m.value
 	}
-	var record []byte // nil unless its first chunk was read
+	var record []byte // nil unless its first chunk was read, or one that begins a block
+	lacksFront := false
 	earlier, believed, searched := len(commits), len(commits), false
 	for at := 0; at < len(log); {
 		nextBlock := at - at%logBlockBytes + logBlockBytes
@@ -100,16 +103,17 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 			if at++; len(rest) < longHeaderBytes { // padding
 				at = nextBlock
 			} else {
-				if !searched && len(commits) > earlier && record != nil {
+				if !searched && len(commits) > earlier && record != nil && !lacksFront {
 					commits[len(commits)-1].next = slices.Grow(record, binary.MaxVarintLen32) // Pebble's reader may look that far past the end
 				}
 				commits, record, searched = commits[:believed], nil, true
+				earlier = believed // no later record comes right behind one of those
 			}
 			continue
 		}
 		part := rest[chunkKindAt] % 4
-		if begins := part == 1 || part == 2; begins {
-			record = []byte{}
+		if begins := part == 1 || part == 2; begins || record == nil && at%logBlockBytes == 0 {
+			record, lacksFront = []byte{}, !begins
 		}
 		if at += chunkBytes(rest); record != nil {
 			record = append(record, rest[headerBytes(rest):chunkBytes(rest)]...)
@@ -117,8 +121,12 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 		if goesOn := part > 1; goesOn || record == nil {
 			continue
 		}
-		if n := commitNumber(record); n != 0 {
-			commits = append(commits, commit{number: n, batch: record})
+		batch := record
+		if lacksFront {
+			batch, record = wholeParts(record, v.options.Instance), nil
+		}
+		if n := commitNumber(batch); n != 0 {
+			commits = append(commits, commit{number: n, batch: batch, lacksFront: lacksFront})
 		} else if instance, _, ok := decodeWitness(record[max(0, len(record)-witnessBytes):]); ok && instance == v.options.Instance {
 			searched = false
 		}

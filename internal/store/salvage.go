@@ -90,7 +90,7 @@ func (s *Store) openRemains(p place) (backend.Remains, error) {
 	if driver.Salvage == nil {
 		return nil, fmt.Errorf("the backend %s has no way to", p.backend)
 	}
-	return driver.Salvage(backend.Options{Dir: p.dir(s.options.Dir), Instance: p.instance, FS: s.fs, Logger: s.log.With("backend", p.backend)})
+	return driver.Salvage(backend.Options{Dir: p.dir(s.options.Dir), Instance: p.instance, FS: s.fs, IsLastHistory: s.recallEpochs(), Logger: s.log.With("backend", p.backend)})
 }
 
 // copyRemains fills a new instance with stale replicas. STORE lists that as one to delete meanwhile, so a crash leaves nothing behind for good.

@@ -111,7 +111,7 @@ func TestOnlyASoleVotersBatchTakesASecondSync(t *testing.T) {
 	}
 }
 
-// Pebble's log has checksums by blocks of 32 KiB, and nothing shows where a write begins behind a lost one.
+// Pebble's log has checksums by blocks of 32 KiB, so it loses what lies in the damaged one.
 func TestADamagedSectorOfALargeBatchDoesNotCostAllOfItsGroups(t *testing.T) {
 	const groups, size = 40, 2000
 	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver()} {
@@ -133,11 +133,12 @@ func TestADamagedSectorOfALargeBatchDoesNotCostAllOfItsGroups(t *testing.T) {
 		log, err := disk.ReadFile(c.disk, path)
 		c.must(err)
 		sound, runtime := c.copyOf(), c.runtime
+		firstAt := bytes.Index(log, batch[0].Entries[0].Data[:16]) // the groups' states come before
 		for at := 12 << 10; at < groups*size; at += 17 * 512 {
 			whole, _ := c.startAfter(sound, runtime, fmt.Sprint("byte ", at), func(d *disk.Sim) error { return garbleSector(d, path, int64(at)) })
 			for _, u := range batch {
 				start := bytes.Index(log, u.Entries[0].Data[:16])
-				spared := start+size+100 < at&^(32<<10-1)
+				spared := start+size+100 < at&^(32<<10-1) || at > firstAt && start-100 > at|(32<<10-1)
 				if driver.Name == "flat" {
 					spared = start+size+100 < at || start > at+512+100
 				}
@@ -149,6 +150,7 @@ func TestADamagedSectorOfALargeBatchDoesNotCostAllOfItsGroups(t *testing.T) {
 	}
 }
 
+// The store has no EPOCHS, as after a run of an earlier build.
 func TestASalvageKeepsTheEntriesBesideAnUnfinishedSnapshotAndNamesThoseBesideAFinishedOne(t *testing.T) {
 	for finished, want := range map[bool]string{false: "none that can be named", true: "group 1 ends at entry 0 of 1"} {
 		c := newChronicle(t, 1, flat.Driver())
@@ -163,6 +165,7 @@ func TestASalvageKeepsTheEntriesBesideAnUnfinishedSnapshotAndNamesThoseBesideAFi
 			c.must(w.Finish(&backend.Snapshot{}))
 		}
 		c.crash(false)
+		c.must(c.disk.Remove("/data/" + epochsName))
 		c.garbleAround(others[0].Data[1000:])
 		if err := Export(c.options, io.Discard); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("want the losses %q, got %v", want, err)
@@ -229,5 +232,41 @@ func TestTheOfflineToolsNoticeALogThatHasLostItsEnd(t *testing.T) {
 				t.Fatalf("verify and export said: %v", err)
 			}
 		})
+	}
+}
+
+// The snapshot is finished, so only the file EPOCHS shows that the lost batch has not named it as that of another history.
+func TestASalvageKeepsTheEntriesOfAGroupThatWasWritingASnapshot(t *testing.T) {
+	c := newChronicle(t, 1, flat.Driver())
+	c.write(c.create(1, 0, 0), c.create(2, 0, 0))
+	others := c.entries(0, 0, 1, 2000)
+	c.write(backend.Update{Group: 2, Entries: others})
+	c.write(backend.Update{Group: 1, Entries: c.entries(0, 0, 1, 100)})
+	c.storeSnapshot(1, &backend.Snapshot{}, 100)
+	c.crash(false)
+	c.garbleAround(others[0].Data[1000:])
+	if c.open(); c.Replicas()[0].Last != 1 {
+		t.Fatal("group 1 has lost an entry, and had nothing in the damaged batch")
+	}
+}
+
+func TestEPOCHSVouchesOnlyForTheHistoryThatTheLastStartFound(t *testing.T) {
+	c := newChronicle(t, 1, flat.Driver())
+	c.step(1)
+	old := c.replica(1).State
+	recovered := old
+	recovered.Incarnation += 1 << 32
+	c.write(backend.Update{Group: 1, Erase: true, State: &recovered})
+	if c.recallEpochs() != nil {
+		t.Fatal("the file has outlasted a change of history")
+	}
+	c.crash(true)
+	c.open()
+	if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || !isLast(1, recovered.Incarnation) {
+		t.Fatal("a start has recorded the wrong history")
+	}
+	c.must(c.amend(func(r *record) error { r.boot++; return nil }))
+	if c.recallEpochs() != nil {
+		t.Fatal("the file has outlasted a start of an earlier build")
 	}
 }

@@ -106,14 +106,18 @@ func IsRecovered(state *backend.State) bool { return state.Incarnation>>32 != 0 
 type Reader[Place any] func(id backend.GroupID, first uint64, places []Place, maxBytes int) ([]backend.Entry, error)
 
 // Remains ends the collecting. Closing the result calls release.
-func (x *Index[Place]) Remains(blobs *blobdir.Dir, read Reader[Place], release func() error) (backend.Remains, error) {
+func (x *Index[Place]) Remains(o backend.Options, blobs *blobdir.Dir, read Reader[Place], release func() error) (backend.Remains, error) {
 	stored, err := blobs.Blobs()
 	if err != nil {
 		return nil, err
 	}
 	for _, blob := range stored {
 		// A recovered history arrives as a snapshot. If a gap has taken that snapshot's state, the entries after the gap are not this state's.
-		if g := x.group(blob.Group); g.state != nil && blob.Number > g.state.Snapshot.Blob && !isUnfinished(blobs, blob) {
+		g := x.group(blob.Group)
+		if g.state == nil || o.IsLastHistory != nil && o.IsLastHistory(blob.Group, g.state.Incarnation) {
+			continue
+		}
+		if blob.Number > g.state.Snapshot.Blob && !isUnfinished(blobs, blob) {
 			g.foundUpTo = max(g.foundUpTo, g.last())
 			g.runs = slices.DeleteFunc(g.runs, func(r run[Place]) bool { return r.gaps > g.stateGaps })
 		}
