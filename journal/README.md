@@ -378,6 +378,9 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-80](bugs/storage/storage-80-a-hung-way-back-stalled-its-host.md) | A way back that hung stalled its host for 5 s. |
 | [storage-81](bugs/storage/storage-81-a-quota-hung-a-healthy-host.md) | A quota that was used up hung a host, which status called healthy. |
 | [storage-82](bugs/storage/storage-82-the-probe-missed-other-volumes.md) | `safe-to-stop` counted on a quiet host whose anchor or log took no writes. |
+| [storage-83](bugs/storage/storage-83-the-rest-of-what-a-salvage-dropped.md) | A salvage dropped the entries beside a finished snapshot, and the back of a batch of Pebble. |
+| [storage-84](bugs/storage/storage-84-a-wrong-byte-in-store.md) | One wrong byte in `STORE` kept a host from starting. |
+| [storage-85](bugs/storage/storage-85-a-start-ended-the-witness.md) | A start ended the witness of a way back on another disk. |
 
 ## Decisions
 
