@@ -39,3 +39,18 @@ func TestAMistakeThatCameAloneIsAnsweredAtOnce(t *testing.T) {
 		c.send("SETEX b 60 1").expect("-ERR unknown")
 	})
 }
+
+// Its bytes are those of TestNoReadRunsBehindAFailureThoughItsPipelineStalls.
+func TestASlotMayBeReadAfterAPauseBehindAFailureInALargePipeline(t *testing.T) {
+	t.Parallel()
+	for _, library := range []string{"any", "redis-py", "go-redis", "ioredis"} {
+		t.Run(library, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				s.automatic.Store(true)
+				c := s.terminal(1).named(library).send("INCRBY b x", "SET a "+strings.Repeat("x", 8000)).expect("-ERR value", "+OK")
+				time.Sleep(time.Second)
+				c.send("GET b").expect("$-1").send("SET b 1", "GET b").expect(behindFailure, behindFailure)
+			})
+		})
+	}
+}

@@ -314,20 +314,6 @@ func TestASlotStaysClosedThroughAStallInWhichItsDoorIsReplaced(t *testing.T) {
 	})
 }
 
-func TestASlotMayBeReadAfterAPauseBehindAFailureInALargePipeline(t *testing.T) {
-	t.Parallel()
-	for _, library := range []string{"any", "redis-py", "go-redis", "ioredis"} {
-		t.Run(library, func(t *testing.T) {
-			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-				s.automatic.Store(true)
-				c := s.terminal(1).named(library).send("INCRBY b x", "SET a "+strings.Repeat("x", 8000)).expect("-ERR value", "+OK")
-				time.Sleep(time.Second)
-				c.send("GET b").expect("$-1").send("SET b 1", "GET b").expect(behindFailure, behindFailure)
-			})
-		})
-	}
-}
-
 // The old process would go on with its old password.
 func TestAConnectionThatKeepsFailingIsHandedOverWithItsClosedSlots(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
@@ -346,4 +332,18 @@ func TestAConnectionThatKeepsFailingIsHandedOverWithItsClosedSlots(t *testing.T)
 			t.Error("it was handed over only when it had stopped")
 		}
 	})
+}
+
+func TestNoReadRunsBehindAFailureThoughItsPipelineStalls(t *testing.T) {
+	t.Parallel()
+	for _, library := range []string{"any", "redis-py", "go-redis", "ioredis"} {
+		t.Run(library, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				s.automatic.Store(true)
+				c := s.terminal(1).named(library).send("INCRBY b x", "SET a "+strings.Repeat("x", 8000))
+				time.Sleep(4 * time.Second)
+				c.send("GET b").expect("-ERR value", "+OK", behindFailure)
+			})
+		})
+	}
 }

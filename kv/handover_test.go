@@ -230,3 +230,12 @@ func TestTheRestOfAPipelineIsAnsweredThoughThePasswordChangesWithinIt(t *testing
 		c.send(slices.Repeat([]string{"AUTH guess"}, 100)...).expect(slices.Repeat([]string{"-WRONGPASS"}, 16)...).expectEnd()
 	})
 }
+
+func TestIORedis6IsToldOfThreeDoorsAfterAHandover(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		d := s.doors(DoorOptions{AtHosts: true, Self: s.topology.Hosts[1]})
+		c := d.terminal().send("CLIENT SETINFO LIB-VER 6.2.0").expect("+OK").named("ioredis")
+		d.handOver()
+		c.send("CLUSTER SLOTS").expect("*1", "*5")
+	})
+}

@@ -68,9 +68,6 @@ func TestTheSuccessorOfAKilledIORedisMayRepeatItsWrites(t *testing.T) {
 	})
 }
 
-// Its pauses between two commands add up to a second, which opens its slots.
-func TestNothingRunsOfAResendOfIORedisThatTricklesIn(t *testing.T) { checkLongResend(t, 11) }
-
 // Such a check is the very program that must not stop: see TestTheReadyCheckOfIORedisPassesWhileOneGroupIsDownThoughNobodyIsToldOK.
 func TestAHealthCheckThatIsWrittenLikeTheReadyCheckOfIORedisFindsAFailure(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
@@ -85,15 +82,6 @@ func TestANewConnectionIsServedThoughADoorIsFrozenForLongWithAnEqualWrite(t *tes
 
 func TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) {
 	checkResendOneByOne(t, 9000)
-}
-
-// At its defaults it tries for over a minute.
-func TestAWriteOfIORedisRunsOnceThoughItComesAgainAfterHalfAMinute(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		adds := s.killBusyIORedis()
-		time.Sleep(30 * time.Second)
-		s.terminal(1).named("ioredis").send(adds[len(adds)-1]).expect("-UNKNOWN")
-	})
 }
 
 func TestAPipelineThatOutlastsAStopHasNoEffectThoughItsPacketsEndWithCommands(t *testing.T) {
@@ -121,13 +109,4 @@ func TestAGroupKeepsTheResultsOfTenBusyDoors(t *testing.T) {
 		batch(1+i/32, 1+i%32)
 	}
 	batch(1, 1)
-}
-
-func TestNothingRunsOfALongResendOfIORedisThatStallsAheadOfItsNamedWrites(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		adds := s.killBusyIORedis()
-		c := s.terminal(1).named("ioredis").send(adds[0])
-		time.Sleep(time.Second)
-		c.send(adds[1:]...).expect("-UNKNOWN")
-	})
 }

@@ -141,6 +141,13 @@ func TestNothingRunsOfAResendThatBeginsWithAWriteWhichWasTooOldToBeNamed(t *test
 	})
 }
 
+func TestNothingRunsOfALongResendAtADoorThatKnowsOnlyItsNotice(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := s.killBusyIORedis()
+		s.atNewDoor().named("ioredis").sendSlowly([]string{adds[0] + "\r\n"}).send(adds[1:]...).expect(slices.Repeat([]string{"-UNKNOWN"}, len(adds))...)
+	})
+}
+
 func TestNothingRunsOfAResendWhoseUnnamedWritesAreFewButLarge(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		const sets = 150
@@ -153,7 +160,7 @@ func TestNothingRunsOfAResendWhoseUnnamedWritesAreFewButLarge(t *testing.T) {
 func TestAResendThatHasPassedForANewClientIsStoppedSoonAfterItsFirstNamedWrite(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		adds := s.killBusyIORedis()
-		c := s.terminal(1).named("ioredis").send(adds[0]).expect(":").send(adds[len(adds)-100:]...)
+		c := s.atNewDoor().named("ioredis").send(adds[0]).expect(":").send(adds[len(adds)-100:]...)
 		c.expect(slices.Repeat([]string{""}, 20)...).expect(slices.Repeat([]string{"-UNKNOWN"}, 80)...)
 	})
 }
@@ -167,5 +174,53 @@ func TestNothingRunsOfAResendOfLargeValuesThatComesInBursts(t *testing.T) {
 			time.Sleep(95 * time.Millisecond)
 		}
 		c.send(adds[len(adds)-1]).expect("-UNKNOWN")
+	})
+}
+
+// Its pauses between two commands add up to a second, which opens its slots.
+func TestNothingRunsOfAResendOfIORedisThatTricklesIn(t *testing.T) { checkLongResend(t, 11) }
+
+// At its defaults it tries for over a minute.
+func TestAWriteOfIORedisRunsOnceThoughItComesAgainAfterHalfAMinute(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := s.killBusyIORedis()
+		time.Sleep(30 * time.Second)
+		s.terminal(1).named("ioredis").send(adds[len(adds)-1]).expect("-UNKNOWN")
+	})
+}
+
+func TestNothingRunsOfALongResendOfIORedisThatStallsAheadOfItsNamedWrites(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := s.killBusyIORedis()
+		c := s.terminal(1).named("ioredis").send(adds[0])
+		time.Sleep(time.Second)
+		c.send(adds[1:]...).expect("-UNKNOWN")
+	})
+}
+
+// It sends again only when it has learnt the slots, which takes over a second if it asks a frozen door first.
+func TestALateResendOfAClusterClientIsRefusedThoughACounterHasComeAheadOfIt(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		_, door := s.door()
+		s.masterAt(door)
+		s.network.terminal(t, door).named("ioredis").send("INCR hits", "INCR a").expect(":1", ":1").vanish()
+		again := s.atNewDoor().named("ioredis").send("INCR hits").expect("-UNKNOWN")
+		successor := s.atNewDoor().named("ioredis").send("CLUSTER INFO")
+		successor.bulk()
+		successor.send("INCR hits").expect("-UNKNOWN")
+		time.Sleep(2 * time.Second)
+		again.send("INCR hits").expect(":2").send("INCR a", "INCR hits").expect("-UNKNOWN", ":3")
+		successor.send("INCR hits").expect(":4").send("INCR a").expect(":2")
+	})
+}
+
+func TestALateSuccessorOfIORedisThatCrashesAtEachRefusalIsNotRefusedForMinutes(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for _, want := range []string{":1", "-UNKNOWN", ":2"} {
+			s.terminal(1).named("ioredis").send("INCR a").expect(want).vanish()
+			time.Sleep(21 * time.Second)
+		}
 	})
 }

@@ -37,15 +37,13 @@ var replyBehind = resp.Error("ERR an earlier command for this slot failed, so th
 
 // closure is the refusal of a slot's commands, or under command.AnySlot of all.
 type closure struct {
-	reply    []byte
-	failures int
-	untold   int           // the failures whose replies the writer has not taken
-	toldAt   time.Time     // when the last was taken
-	paused   time.Duration // since then
-	signed   bool          // there has been one sign that the pipeline has ended
-	// readable says that the client has since been silent for a second. Reads have no effect, so they need no second sign.
-	readable  bool
-	refusedAt time.Time // when the last command came that it has refused
+	reply     []byte
+	failures  int
+	untold    int           // the failures whose replies the writer has not taken
+	toldAt    time.Time     // when the last was taken
+	paused    time.Duration // since then
+	signed    bool          // there has been one sign that the pipeline has ended
+	refusedAt time.Time     // when the last command came that it has refused
 }
 
 // opensAt reports whether the pauses have added up, and a command that comes then follows none that was refused.
@@ -85,9 +83,9 @@ func (cs *closures) refusal(r *request) []byte {
 	for _, slot := range [...]int{command.AnySlot, r.Slot} {
 		if c := cs.bySlot[slot]; c != nil && c.opensAt(r.arrived) {
 			delete(cs.bySlot, slot)
-		} else if c != nil && (!c.readable || !r.Reads()) {
+		} else if c != nil {
 			cs.refusedBytes, c.refusedAt = cs.refusedBytes+requestBytes+len(r.Entry), r.arrived
-			switch c.readable = false; {
+			switch {
 			case c.untold > 0 || time.Since(c.toldAt) >= prolongFor:
 			case !r.mayShare:
 				c.paused = 0
@@ -139,7 +137,7 @@ func (q *queue) closeSlots(r *request) {
 		if bytes.Equal(reply, replyRepeated) {
 			c.reply = reply
 		}
-		c.failures, c.untold, c.signed, c.readable = c.failures+1, c.untold+1, false, false
+		c.failures, c.untold, c.signed = c.failures+1, c.untold+1, false
 	}
 	switch {
 	case q.bulk, r.alone && r.library != goRedis && !q.invitesRetry(r): // Some libraries write each command of a pipeline by itself.
@@ -215,7 +213,6 @@ func (q *queue) countPause() {
 	}
 	maps.DeleteFunc(cs.bySlot, func(_ int, c *closure) bool {
 		c.paused += passed
-		c.readable = c.readable || c.untold == 0 && cs.silence >= closedFor
 		now := time.Now()
 		if c.isDue() && !c.opensAt(now) { // A caller in a loop pauses only if it lacks its reply.
 			cs.holdAllUntil = now.Add(tick)

@@ -245,7 +245,7 @@ func runClient(c *conn, args [][]byte) []byte {
 	if len(args) == 4 && resp.Is(args[2], "LIB-VER") {
 		major, _, _ := bytes.Cut(args[3], []byte("."))
 		number, _ := resp.ParseUint(major)
-		c.sinceSix = number >= 6
+		c.SinceSix = number >= 6
 		c.Patient = c.Library == goRedis && hasLongTimeout(args[3])
 	}
 	return resp.OK

@@ -40,6 +40,7 @@ type session struct {
 	OtherDatabase bool `json:",omitempty"` // its last SELECT was refused, so it may neither read nor write
 	Library       library
 	Patient       bool          `json:",omitempty"` // it is a go-redis with the longer timeout
+	SinceSix      bool          `json:",omitempty"` // its library has given a version from 6 on
 	ChecksReady   bool          `json:",omitempty"` // it gave no name, and began with "info", in lower case
 	Password      []byte        `json:",omitempty"` // on the way to the next door, a digest of this one's password
 	Guard         *guard        `json:",omitempty"` // set only on the way to the next door
@@ -77,7 +78,6 @@ type conn struct {
 	commands      resp.Reader
 	reservedBytes int // for the command being read
 	quitting      bool
-	sinceSix      bool // its library has given a version from 6 on
 	guessed       bool // it has given a wrong password
 	midCommand    bool
 	stayUntil     time.Time // no handover is tried before this

@@ -75,6 +75,7 @@ type Front struct {
 	pacedTLS  *tls.Config
 	counts    counts
 	claimants claimants
+	losses    losses
 
 	// departure is nil until HandOver or Shutdown begins.
 	departure atomic.Pointer[departure]

@@ -155,6 +155,9 @@ func (q *queue) announce(end ending) bool {
 		g.lost = heads
 		q.postMembers()
 	}
+	if rest != 0 {
+		q.keepWrites()
+	}
 	q.conn.front.Notices.Post(n)
 	return true
 }

@@ -35,6 +35,7 @@ type request struct {
 	spent         time.Duration // of that, on hearing the other doors
 	mayShare      bool          // its connection may have other callers
 	followed      bool          // more input had come when it was read
+	resent        bool          // it may be a later write of a resend of ioredis
 
 	// keyed says that it reads or writes, or would if it had not been refused. Its failure closes its slot.
 	keyed bool
@@ -108,6 +109,7 @@ type queue struct {
 
 	resting    bool // the reader waits for the first byte of a command
 	midRecord  bool // and a part of the TLS record that brings it has come
+	midCommand bool // its last wait for input began within a command
 	bulk       bool // the last input was a full packet or more
 	shared     bool // the client's library shares the connection among its callers
 	lastTagged bool
@@ -166,7 +168,7 @@ func (q *queue) awaitBytes(reserved, bytes int) bool {
 // awaitInput is called when the reader has added all that it has read.
 func (q *queue) awaitInput(midCommand bool) {
 	q.mu.Lock()
-	q.resting, q.midRecord = !midCommand, false
+	q.resting, q.midCommand, q.midRecord = !midCommand, midCommand, false
 	q.guard.awaitInput(midCommand)
 	q.awaitEnd()
 	q.startReady()
@@ -262,6 +264,9 @@ func (q *queue) add(r *request) {
 		} else if r.reply = q.closures.refusal(r); r.reply != nil {
 			r.keyed = false
 		}
+		if r.resent {
+			r.reply = replyRepeated
+		}
 		if bytes.Equal(r.reply, replyRepeated) && q.mayBeRedisPy() && (!r.alone || q.guard.latest().Bytes >= fullPacketBytes) { // A small one that came alone has used up its own head.
 			q.useUpMember(r)
 		} else if r.reply == nil && q.isLostMember(r) {
@@ -352,7 +357,8 @@ func (q *queue) ask(r *request, subcommand string) {
 	}
 	q.asking, r.aboutCluster = true, true
 	c := q.conn
-	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis() && !c.sinceSix, c.mayBeIORedis() && !q.used}
+	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis() && !c.SinceSix, c.mayBeIORedis() && !q.used}
+	q.recent.checked = q.recent.checked || from.MayBeReadyCheck && subcommand == "INFO"
 	q.enter(r)
 	go func() {
 		reply := c.front.Backend.Cluster(subcommand, from)

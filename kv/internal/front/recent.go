@@ -25,16 +25,30 @@ type recentWrites struct {
 	came    map[resend.Head]arrival
 	count   uint64
 	unnamed bool // earlier ones have had to give way, or are too old
+	// earlier has those that have given way, oldest first, for the record that the door keeps if the connection is lost.
+	earlier []earlierWrites
+	record  *lostWrites
 	// overtaken says that another write may run ahead of its resend, which otherwise is the first thing on its connection.
 	overtaken bool
 
 	judged  bool
 	started bool // one of them has
-	// expected has the writes of the connections that were lost before this one's first, until one of them has come.
+	// expected has the writes of the connections that were lost before this one's first, and kept has this door's records of them.
 	// Once a write has run, only those of expectedLater count, or a longRun of them.
-	expected, expectedLater []resend.Head
-	run                     []resend.Head // the different ones that have come since the last that was not expected
-	expectedUntil           time.Time
+	expected, expectedLater  []resend.Head
+	run                      []resend.Head // the different ones that have come since the last that was not expected
+	kept                     []*lostWrites
+	expectedUntil, keptUntil time.Time
+	// refused has those that have come again, from the first that counted. Each is refused once, since a counter's next write looks the same.
+	refused map[resend.Head]bool
+	// checked says that the connection began with CLUSTER INFO, as that of a cluster client does which has just learnt the slots.
+	checked bool
+}
+
+// earlierWrites are maxRecent writes, and the time at which the last of them came.
+type earlierWrites struct {
+	heads []resend.Head
+	at    time.Time
 }
 
 // arrival is the last time that a write came, and how many came before it.
@@ -63,16 +77,52 @@ func (c *conn) headOf(r *request) resend.Head {
 func (q *queue) noteWrite(head resend.Head) {
 	w := &q.recent
 	if len(w.came) >= 2*maxRecent {
-		w.unnamed = true
-		for _, old := range w.inOrder()[:maxRecent] {
-			delete(w.came, old)
-		}
+		q.giveWay()
 	}
 	if w.came == nil {
 		w.came = map[resend.Head]arrival{}
 	}
 	w.came[head] = arrival{q.conn.arrived, w.count}
 	w.count++
+}
+
+// giveWay moves the older half of the writes to the earlier ones.
+func (q *queue) giveWay() {
+	w := &q.recent
+	heads := slices.Clone(w.inOrder()[:maxRecent])
+	if len(w.earlier) == 0 {
+		time.AfterFunc(longPatience, q.freeEarlierWrites)
+	} else if len(w.earlier) >= maxEarlier/maxRecent {
+		w.earlier = slices.Delete(w.earlier, 0, 1)
+	}
+	w.unnamed, w.earlier = true, append(w.earlier, earlierWrites{heads, w.came[heads[maxRecent-1]].at})
+	for _, old := range heads {
+		delete(w.came, old)
+	}
+}
+
+// freeEarlierWrites keeps a connection that was once busy from holding their memory.
+func (q *queue) freeEarlierWrites() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w, since := &q.recent, q.readUntil()
+	if w.earlier = slices.DeleteFunc(w.earlier, func(e earlierWrites) bool { return e.at.Before(since) }); len(w.earlier) > 0 && !q.guard.stopped {
+		time.AfterFunc(longPatience, q.freeEarlierWrites)
+	}
+}
+
+// keepWrites is called when the connection is lost.
+func (q *queue) keepWrites() {
+	w := &q.recent
+	parts := [][]resend.Head{slices.Collect(maps.Keys(w.came))}
+	for _, e := range w.earlier {
+		parts = append(parts, e.heads)
+	}
+	life := resend.Life // A proxy may end the connection of each run of a job with a reset.
+	if q.untaken > 0 || q.stuck || q.midCommand || q.conn.hasUnsent() {
+		life = comesBackWithin
+	}
+	w.record = q.conn.front.losses.keep(w.record, q.conn.machine, life, parts)
 }
 
 func (w *recentWrites) inOrder() []resend.Head {
@@ -117,7 +167,7 @@ func (q *queue) forgetWrites() {
 	q.recent.came, q.probation.holds = nil, false
 }
 
-// mayBeResent is mayBeRepeat for ioredis. It may unlock the mutex for a while.
+// mayBeResent is mayBeRepeat for ioredis. It reports only the first write that may have run, and marks the later ones. It may unlock the mutex for a while.
 func (q *queue) mayBeResent(r *request) bool {
 	c, w := q.conn, &q.recent
 	if q.claim(); !w.judged {
@@ -125,19 +175,23 @@ func (q *queue) mayBeResent(r *request) bool {
 		q.whileJudging(func() { c.front.awaitRivals(goneAfter, c.anyIORedis()) })
 		w.expected, w.expectedUntil = c.front.Notices.LostWith(c.anyIORedis())
 		w.expectedLater, _ = c.front.Notices.LostWith(c.anyOrder())
+		w.kept, w.keptUntil = c.front.losses.of(c.machine), time.Now().Add(resend.Life)
 		if w.overtaken = w.overtaken || c.mayBeClusterClient(); slices.Contains(w.expected, c.anyWrite()) {
 			q.beginProbation()
 		}
 	}
-	if len(w.expected) == 0 || !r.arrived.Before(w.expectedUntil) {
-		w.expected, w.expectedLater = nil, nil
+	if !q.expectsResend(r.arrived) {
 		return false
 	}
 	head := c.headOf(r)
 	_, named := slices.BinarySearch(w.expected, head)
+	named = named || slices.ContainsFunc(w.kept, func(l *lostWrites) bool { return l.has(head) })
 	switch {
 	case !named:
 		w.run = nil
+	case w.refused != nil:
+		r.resent, w.refused[head] = !w.refused[head], true
+		return false
 	case w.started && slices.Contains(w.run, head):
 		named = c.mayBeClusterClient()
 	case w.started:
@@ -147,21 +201,49 @@ func (q *queue) mayBeResent(r *request) bool {
 		named = later || len(w.run) >= longRun || c.mayBeClusterClient()
 	}
 	if named {
-		w.expected = nil
+		w.refused = map[resend.Head]bool{head: true}
+		for _, l := range w.kept {
+			if l.has(head) {
+				c.front.losses.cameBack(l)
+			}
+		}
 		q.failProbation()
 	}
 	return named
 }
 
-// forgetOldWrites drops those whose replies the client must have read by now.
-func (q *queue) forgetOldWrites() {
-	w, since := &q.recent, time.Now().Add(-longPatience)
-	if len(w.came) > 0 && q.conn.hasUnsent() { // The link may have been cut since its last input.
+// expectsResend drops the writes that can no longer come again, and reports whether any are left.
+func (q *queue) expectsResend(now time.Time) bool {
+	w := &q.recent
+	// A cluster client sends again only when it has learnt the slots, which may be long after a new write that equals an old one.
+	over := w.refused != nil && w.started
+	if !now.Before(w.expectedUntil) || over && (w.checked || len(w.expectedLater) == 0) {
+		w.expected, w.expectedLater = nil, nil
+	}
+	if !now.Before(w.keptUntil) || over || w.started && w.expected == nil {
+		w.kept = nil
+	}
+	if len(w.expected)+len(w.kept) == 0 {
+		w.refused = nil
+		return false
+	}
+	return true
+}
+
+// readUntil returns a time such that the client must have read the replies to all that came before it.
+func (q *queue) readUntil() time.Time {
+	since := time.Now().Add(-longPatience)
+	if len(q.recent.came) > 0 && q.conn.hasUnsent() { // The link may have been cut since its last input.
 		since = q.lastInput.Add(-longPatience)
 	}
 	if q.first != nil && q.first.arrived.Before(since) {
-		return
+		return time.Time{}
 	}
+	return since
+}
+
+func (q *queue) forgetOldWrites() {
+	w, since := &q.recent, q.readUntil()
 	had := len(w.came)
 	maps.DeleteFunc(w.came, func(_ resend.Head, came arrival) bool { return came.at.Before(since) })
 	w.unnamed = w.unnamed || len(w.came) < had

@@ -1,0 +1,82 @@
+package front
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat/kv/internal/resend"
+)
+
+// A notice has room for only the latest writes of ioredis, and ends before that library gives up. But ioredis mostly comes back
+// to the same door. So the door that has lost a connection keeps all of its recent writes, for as long as they may come again.
+
+const (
+	// comesBackWithin is how long ioredis 6 tries at its defaults: twenty times, with 10 s to connect and 5 s between.
+	comesBackWithin = 20 * (10 + 5) * time.Second
+	// maxEarlier bounds the writes that a connection keeps beyond those that its notice would name.
+	maxEarlier = 1 << 20
+	// maxLostWeight bounds the writes that a front keeps of lost connections. Each connection counts as maxRecent more.
+	maxLostWeight = 4 << 20
+)
+
+// lostWrites are the recent writes of one lost connection.
+type lostWrites struct {
+	machine   uint64
+	weight    int
+	sorted    func() []resend.Head
+	at, until time.Time
+}
+
+func (l *lostWrites) has(head resend.Head) bool {
+	_, found := slices.BinarySearch(l.sorted(), head)
+	return found
+}
+
+// losses are a front's lost connections of ioredis.
+type losses struct {
+	mu  sync.Mutex    // taken after a queue's
+	all []*lostWrites // the latest last
+}
+
+// keep records a connection's writes, in place of its earlier record. The oldest records give way.
+func (ls *losses) keep(earlier *lostWrites, machine uint64, life time.Duration, parts [][]resend.Head) *lostWrites {
+	heads, now := slices.Concat(parts...), time.Now()
+	l := &lostWrites{machine: machine, weight: maxRecent + len(heads), at: now, until: now.Add(life)}
+	l.sorted = sync.OnceValue(func() []resend.Head { // Sorting here would delay the notice.
+		slices.Sort(heads)
+		return heads
+	})
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.all = append(slices.DeleteFunc(ls.all, func(old *lostWrites) bool { return old == earlier || now.After(old.until) }), l)
+	weight := 0
+	for i, old := range slices.Backward(ls.all) {
+		if weight += old.weight; weight > maxLostWeight {
+			ls.all = slices.Delete(ls.all, 0, i+1)
+			break
+		}
+	}
+	return l
+}
+
+// of returns the records of a machine.
+func (ls *losses) of(machine uint64) []*lostWrites {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	now := time.Now()
+	ls.all = slices.DeleteFunc(ls.all, func(l *lostWrites) bool { return now.After(l.until) })
+	return slices.DeleteFunc(slices.Clone(ls.all), func(l *lostWrites) bool { return l.machine != machine })
+}
+
+// cameBack lets a record end with its notice, or if that has ended, after a notice's life.
+// Otherwise a client that crashes at each refusal would be refused for minutes.
+func (ls *losses) cameBack(l *lostWrites) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if now := time.Now(); now.Sub(l.at) < resend.Life {
+		l.until = l.at.Add(resend.Life)
+	} else if l.until.Sub(now) > resend.Life {
+		l.until = now.Add(resend.Life)
+	}
+}
