@@ -351,6 +351,11 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [service-124](bugs/service/service-124-a-doors-name-and-metrics.md) | A stranger could take a door's socket name, and read its metrics. |
 | [service-125](bugs/service/service-125-pipelines-that-took-two-minutes.md) | Two pipelines of redis-py took over two minutes. |
 | [service-140](bugs/service/service-140-name-constraints.md) | An authority with name constraints could not be used. |
+| [service-150](bugs/service/service-150-resends-of-ioredis-that-ran.md) | A resend of ioredis counted twice if it was long and stalled, trickled in, or came late. |
+| [service-151](bugs/service/service-151-a-read-behind-a-failure.md) | A read ran behind a failure after one stall. |
+| [service-152](bugs/service/service-152-pipelines-of-redis-py.md) | Pipelines of redis-py counted twice after one reset. |
+| [service-153](bugs/service/service-153-a-full-board.md) | A full board dropped notices, and pipelines counted twice. |
+| [service-154](bugs/service/service-154-a-late-mark.md) | A marked connection went to the door. Open. |
 | [storage-37](bugs/storage/storage-37-no-replica-of-the-directory.md) | Without a replica of the directory, no group could be recovered. |
 | [storage-38](bugs/storage/storage-38-a-lost-manifest.md) | The loss of Pebble's manifest cost every entry in its tables. |
 | [storage-40](bugs/storage/storage-40-a-switch-to-a-mirror-that-lacks-a-file.md) | A host switched to a mirror that lacked a file. |

@@ -2,7 +2,10 @@ package kv
 
 import (
 	"net"
+	"slices"
 	"testing"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // A proxy has taken the reply, and fails before it has passed that on.
@@ -17,4 +20,17 @@ func TestAWriteWhoseConnectionIsResetBehindItsReplyIsNotRunAgain(t *testing.T) {
 		eventually(t, "the connection has ended", func() bool { return s.servers[1].Stats().Connections == 0 })
 		_ = s.terminal(1).named(library).send("INCR a").expect("-UNKNOWN").Close()
 	}
+}
+
+// redis-py 4 gives no name. The reader of the first connection waits for room, and so does not meet the reset.
+func TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{MaxBufferedBytes: 16 << 20})
+	first := s.terminal(1).sendArrays(slices.Repeat([]string{"INCR a"}, 17_000)...)
+	defer s.next().fail(afloat.ErrDiskFull)
+	eventually(t, "the connection is full", func() bool { return s.servers[1].Stats().BufferedBytes > 4<<20 })
+	s.automatic.Store(true)
+	_ = first.Conn.(*net.TCPConn).SetLinger(0)
+	_ = first.Close()
+	_ = s.terminal(1).sendArrays("INCR a").expect("-UNKNOWN").Close()
 }

@@ -322,3 +322,20 @@ func TestNothingRunsOfAPipelineThatGoRedisCouldNotSendWhole(t *testing.T) {
 		s.terminal(1).send("GET b", "GET a").expect("$-1", "$-1")
 	})
 }
+
+func TestAResendIsRefusedThoughThousandsOfConnectionsWereLostBefore(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		for host := range s.servers {
+			c := s.terminal(host)
+			for i := range 5000 {
+				news := fmt.Sprintf(`{"deaf":true,"notices":[{"connection":%d,"version":1,"risk":3,"heads":[2],"life_ns":20000000000}]}`, 2*i+1)
+				c.send(asArrays("CLUSTER NOTICES " + news)).bulk()
+			}
+		}
+		_, door := s.door()
+		adds := slices.Repeat([]string{"incr a"}, 100)
+		s.breakUnanswered(s.network.terminal(t, door).goRedis("9.24.0").sendArrays(adds...))
+		s.atNewDoor().goRedis("9.24.0").sendArrays(adds...).expect("-UNKNOWN")
+		s.network.terminal(t, door).goRedis("9.24.0").sendArrays(adds...).expect("-UNKNOWN")
+	})
+}

@@ -43,6 +43,7 @@ type round struct {
 	rivals         []uint64
 	told           resend.Position // how far the door's board has been sent
 	owing, answers int
+	partial        bool    // some news did not fit, so it counts only together with the next
 	asked, next    []*link // the hosts that have been asked, and those that have not
 	over           chan struct{}
 }
@@ -75,7 +76,7 @@ func (d doorBackend) ShareNotices(since time.Time) {
 			r = d.beginRound()
 		}
 		x.mu.Unlock()
-		if <-r.over; own {
+		if <-r.over; own && !r.partial {
 			return
 		}
 	}
@@ -174,7 +175,9 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 		}
 		switch k.silent = false; {
 		case answered:
-			board.Hear(news)
+			if board.Hear(news); x.current == r && (news.More || own.More) {
+				r.partial = true
+			}
 			r.answers, k.took = r.answers+1, time.Since(sent)
 			if k.heard, k.told = news.Position, own.Position; toldTo != 0 && toldTo != news.Board { // The host has restarted.
 				k.told = resend.Position{}
@@ -196,7 +199,9 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 
 func (x *noticeExchange) finish(r *round) {
 	if x.current == r {
-		x.current, x.lastDone = nil, r.began
+		if x.current = nil; !r.partial {
+			x.lastDone = r.began
+		}
 		close(r.over)
 	}
 }

@@ -116,3 +116,63 @@ func TestNothingRunsOfALongPipelineOfNodeWithLargeValuesBehindAFailure(t *testin
 		c.expect("-ERR unknown").expect(slices.Repeat([]string{behindFailure}, pieces*each)...)
 	})
 }
+
+// breakSlowPipeline has each packet end with a command, and be answered before the next comes.
+func (s *stage) breakSlowPipeline(door string, packets int) (adds []string) {
+	const each = 50
+	s.automatic.Store(true)
+	for i := range packets * each {
+		adds = append(adds, fmt.Sprint("INCR k", i))
+	}
+	c := s.network.terminal(s.t, door).named("redis-py")
+	for packet := range slices.Chunk(adds, each) {
+		c.sendArrays(packet...)
+		time.Sleep(100 * time.Millisecond)
+	}
+	c.vanish()
+	return adds
+}
+
+func TestAPipelineThatArrivedInPiecesAndComesAgainCommandByCommandIsNotRun(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		_, door := s.door()
+		adds := s.breakSlowPipeline(door, 20)
+		again := s.network.terminal(t, door).named("redis-py")
+		_ = again.SetDeadline(time.Now().Add(2 * time.Minute))
+		for _, add := range adds { // This outlasts a notice.
+			again.sendArrays(add).expect("-UNKNOWN")
+			time.Sleep(30 * time.Millisecond)
+		}
+		again.sendArrays(adds[0]).expect(":2")
+	})
+}
+
+func TestAPipelineOfRedisPyThatHadBeenArrivingForLongIsNotRunAgain(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		_, door := s.door()
+		adds := s.breakSlowPipeline(door, 200)
+		s.atNewDoor().named("redis-py").sendArrays(adds...).expect(slices.Repeat([]string{"-UNKNOWN"}, len(adds))...)
+	})
+}
+
+func TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		var adds []string
+		for i := range 9000 {
+			adds = append(adds, fmt.Sprint("INCR k", i))
+		}
+		first, second := s.terminal(1).named("redis-py"), s.terminal(1).named("redis-py")
+		for i, c := range []*terminal{first, second} {
+			c.sendArrays(adds...).expect(slices.Repeat([]string{fmt.Sprint(":", i+1)}, len(adds))...)
+		}
+		first.vanish()
+		second.vanish()
+		again := s.terminal(1).named("redis-py")
+		for _, add := range adds {
+			_ = again.SetDeadline(time.Now().Add(giveUpTime))
+			again.sendArrays(add).expect("-UNKNOWN").sendArrays(add).expect("-UNKNOWN")
+		}
+		again.sendArrays(adds[0]).expect(":3")
+	})
+}

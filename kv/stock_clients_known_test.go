@@ -80,10 +80,6 @@ func TestANewConnectionIsServedThoughADoorIsFrozenForLongWithAnEqualWrite(t *tes
 	checkFrozenRival(t, 3*time.Second)
 }
 
-func TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) {
-	checkResendOneByOne(t, 9000)
-}
-
 func TestAPipelineThatOutlastsAStopHasNoEffectThoughItsPacketsEndWithCommands(t *testing.T) {
 	checkPipelineThatOutlastsAStop(t, "", strings.Repeat("INCR b\r\n", 100))
 }
@@ -109,4 +105,9 @@ func TestAGroupKeepsTheResultsOfTenBusyDoors(t *testing.T) {
 		batch(1+i/32, 1+i%32)
 	}
 	batch(1, 1)
+}
+
+// It comes to another door.
+func TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) {
+	checkResendOneByOne(t, 9000)
 }

@@ -198,23 +198,6 @@ func TestNothingRunsOfALongResendOfIORedisThatStallsAheadOfItsNamedWrites(t *tes
 	})
 }
 
-// It sends again only when it has learnt the slots, which takes over a second if it asks a frozen door first.
-func TestALateResendOfAClusterClientIsRefusedThoughACounterHasComeAheadOfIt(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		s.automatic.Store(true)
-		_, door := s.door()
-		s.masterAt(door)
-		s.network.terminal(t, door).named("ioredis").send("INCR hits", "INCR a").expect(":1", ":1").vanish()
-		again := s.atNewDoor().named("ioredis").send("INCR hits").expect("-UNKNOWN")
-		successor := s.atNewDoor().named("ioredis").send("CLUSTER INFO")
-		successor.bulk()
-		successor.send("INCR hits").expect("-UNKNOWN")
-		time.Sleep(2 * time.Second)
-		again.send("INCR hits").expect(":2").send("INCR a", "INCR hits").expect("-UNKNOWN", ":3")
-		successor.send("INCR hits").expect(":4").send("INCR a").expect(":2")
-	})
-}
-
 func TestALateSuccessorOfIORedisThatCrashesAtEachRefusalIsNotRefusedForMinutes(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)

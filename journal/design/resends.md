@@ -77,3 +77,5 @@ These are [resends without an id](../limits/impossible-resend-without-an-id.md).
 
 A write waits for one round trip to two hosts if its connection is new, or its door has not asked for 100 ms. A door inside a host now connects to two others.
 go-redis before 9.22 gets `UNKNOWN` after 2.4 s where it got a second run. So does any client without a name that writes in lower case, which used to have 4 s.
+
+The door that loses a connection has since come to keep more than its notice names, [for ioredis](../bugs/service/service-150-resends-of-ioredis-that-ran.md) and [for redis-py](../bugs/service/service-152-pipelines-of-redis-py.md).

@@ -17,3 +17,5 @@
 | Close the connection after the silence, since pools replace a closed one unseen. | After a stall the client sends again what has run. |
 | Open the slot once the client's machine has acknowledged the error. | A stalled proxy or thread acknowledges too. |
 | Take only 1,200 bytes for a full packet. | It moves the limit, and mends nothing beyond it. |
+
+**Undone** in [service-151](service-151-a-read-behind-a-failure.md).

@@ -89,6 +89,8 @@ func (q *queue) claimed() []resend.Head {
 		return nil
 	case q.recent.judged:
 		return append(g.heads(), q.conn.anyIORedis())
+	case !g.claims():
+		return nil
 	}
 	return g.heads()
 }

@@ -75,7 +75,8 @@ type Front struct {
 	pacedTLS  *tls.Config
 	counts    counts
 	claimants claimants
-	losses    losses
+	// losses are the connections of ioredis that have been lost here, and lostPipelines those of redis-py.
+	losses, lostPipelines losses
 
 	// departure is nil until HandOver or Shutdown begins.
 	departure atomic.Pointer[departure]

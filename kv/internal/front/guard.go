@@ -39,7 +39,7 @@ type guard struct {
 	library  library
 	cutShort bool          // the reader has stopped, perhaps within the pipeline
 	arrays   bool          // its commands are not inline
-	members  []resend.Head // see noteMember
+	freeing  bool          // a call of freeMembers is due
 	oneByOne bool          // its last write was a member of a lost pipeline
 	judging  bool          // the reader is looking a head up
 	claimed  bool          // it is among the claimants
@@ -128,10 +128,7 @@ func (q *queue) announce(end ending) bool {
 	g := &q.guard
 	g.ending = max(g.ending, end)
 	risk, heads := q.risk(g.ending), q.resentHeads(g.ending)
-	var rest resend.Head
-	if len(heads) > 0 {
-		rest = q.conn.anyWrite()
-	}
+	ofIORedis := len(heads) > 0
 	if risk != resend.None {
 		heads = append(q.startedHeads(), heads...)
 	} else if len(heads) > 0 {
@@ -140,6 +137,7 @@ func (q *queue) announce(end ending) bool {
 	// Once a connection is lost, doors count its notice's versions on as they use it up. What it says later is a notice of its own.
 	if g.Notice.Risk == resend.Lost {
 		if !slices.ContainsFunc(heads, func(h resend.Head) bool { return !slices.Contains(g.lost, h) }) {
+			q.postMembers() // The reader may have found more in the socket.
 			return false
 		}
 		g.Notice = resend.Notice{}
@@ -151,12 +149,15 @@ func (q *queue) announce(end ending) bool {
 	g.Notice.Version++
 	g.Notice.Risk, g.Notice.Life, g.Posted = risk, resend.Life, time.Now()
 	n := g.Notice
-	if n.Heads, n.Rest = heads, rest; risk == resend.Lost {
+	if n.Heads = heads; risk == resend.Lost {
 		g.lost = heads
 		q.postMembers()
 	}
-	if rest != 0 {
+	if ofIORedis {
+		n.Rest = q.conn.anyWrite()
 		q.keepWrites()
+	} else if len(heads) > 0 {
+		n.Rest = heads[0] // A pipeline most likely begins with the first piece, or with one of the last.
 	}
 	q.conn.front.Notices.Post(n)
 	return true
@@ -263,7 +264,7 @@ func (q *queue) mayBeRepeat(r *request) bool {
 	if len(heads) == 0 {
 		return repeat
 	}
-	if q.scheduleReview(); claims {
+	if q.scheduleReview(); q.gathers() { // Without a name it may be redis-py 4, which comes back to this door before the reader has seen the break.
 		q.claim()
 	}
 	q.gather(!repeat)

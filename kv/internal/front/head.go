@@ -34,7 +34,7 @@ func (p *pipeline) extendHead(input []byte, machine uint64, cutsAheadOfLarge boo
 	default:
 		lead := p.dropped
 		if last.open = false; small > 0 {
-			lead = piece{Head: headOfInput(p.first[:small], machine), Began: last.Began, Bytes: small}
+			lead = piece{Head: headOfInput(p.first[:small], machine), Began: last.Began, Bytes: small, firstMember: last.firstMember}
 			last.Head, last.Bytes, last.split = headOfInput(next, machine), last.Bytes-small, true
 		}
 		if lead.Bytes > 0 {

@@ -14,8 +14,8 @@ import (
 const (
 	// comesBackWithin is how long ioredis 6 tries at its defaults: twenty times, with 10 s to connect and 5 s between.
 	comesBackWithin = 20 * (10 + 5) * time.Second
-	// maxEarlier bounds the writes that a connection keeps beyond those that its notice would name.
-	maxEarlier = 1 << 20
+	// maxKept bounds the writes that a connection keeps beyond those that its notice would name.
+	maxKept = 1 << 20
 	// maxLostWeight bounds the writes that a front keeps of lost connections. Each connection counts as maxRecent more.
 	maxLostWeight = 4 << 20
 )
@@ -26,6 +26,11 @@ type lostWrites struct {
 	weight    int
 	sorted    func() []resend.Head
 	at, until time.Time
+
+	// For redis-py, which sends them again in order, next has each place in inOrder that its resend may have reached.
+	inOrder []resend.Head
+	next    []int
+	passed  map[resend.Head]int // the writes behind those places that have not been reported
 }
 
 func (l *lostWrites) has(head resend.Head) bool {
@@ -33,13 +38,13 @@ func (l *lostWrites) has(head resend.Head) bool {
 	return found
 }
 
-// losses are a front's lost connections of ioredis.
+// losses are a front's lost connections of one library.
 type losses struct {
 	mu  sync.Mutex    // taken after a queue's
 	all []*lostWrites // the latest last
 }
 
-// keep records a connection's writes, in place of its earlier record. The oldest records give way.
+// keep records a connection's writes, in place of its earlier record.
 func (ls *losses) keep(earlier *lostWrites, machine uint64, life time.Duration, parts [][]resend.Head) *lostWrites {
 	heads, now := slices.Concat(parts...), time.Now()
 	l := &lostWrites{machine: machine, weight: maxRecent + len(heads), at: now, until: now.Add(life)}
@@ -47,9 +52,53 @@ func (ls *losses) keep(earlier *lostWrites, machine uint64, life time.Duration, 
 		slices.Sort(heads)
 		return heads
 	})
+	ls.replace(earlier, l)
+	return l
+}
+
+// keepInOrder records the writes of a pipeline that has begun at one of the starts.
+func (ls *losses) keepInOrder(heads []resend.Head, starts []int) {
+	ls.replace(nil, &lostWrites{weight: maxRecent + len(heads), until: time.Now().Add(resend.Life), inOrder: heads, next: starts, passed: map[resend.Head]int{}})
+}
+
+// advance reports whether a write is the next of a pipeline that comes again. A record lasts for as long as that goes on.
+// If it is the next of several, it moves them all on, and so many equal writes are reported.
+func (ls *losses) advance(head resend.Head) (isNext bool) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	ls.all = append(slices.DeleteFunc(ls.all, func(old *lostWrites) bool { return old == earlier || now.After(old.until) }), l)
+	now := ls.sweep()
+	for _, l := range ls.all {
+		moved := false
+		for i, at := range l.next {
+			if at < len(l.inOrder) && l.inOrder[at] == head {
+				l.next[i], l.until, moved = at+1, now.Add(resend.Life), true
+			}
+		}
+		if moved {
+			l.passed[head]++
+		}
+		if !isNext && l.passed[head] > 0 {
+			isNext = true
+			if l.passed[head]--; l.passed[head] == 0 {
+				delete(l.passed, head)
+			}
+		}
+	}
+	return isNext
+}
+
+func (ls *losses) sweep() (now time.Time) {
+	now = time.Now()
+	ls.all = slices.DeleteFunc(ls.all, func(l *lostWrites) bool { return now.After(l.until) })
+	return now
+}
+
+// replace has the oldest records give way, if there are too many.
+func (ls *losses) replace(earlier, l *lostWrites) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.sweep()
+	ls.all = append(slices.DeleteFunc(ls.all, func(old *lostWrites) bool { return old == earlier }), l)
 	weight := 0
 	for i, old := range slices.Backward(ls.all) {
 		if weight += old.weight; weight > maxLostWeight {
@@ -57,15 +106,13 @@ func (ls *losses) keep(earlier *lostWrites, machine uint64, life time.Duration, 
 			break
 		}
 	}
-	return l
 }
 
 // of returns the records of a machine.
 func (ls *losses) of(machine uint64) []*lostWrites {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	now := time.Now()
-	ls.all = slices.DeleteFunc(ls.all, func(l *lostWrites) bool { return now.After(l.until) })
+	ls.sweep()
 	return slices.DeleteFunc(slices.Clone(ls.all), func(l *lostWrites) bool { return l.machine != machine })
 }
 

@@ -10,9 +10,10 @@ import (
 
 // The cluster client of redis-py 4 sends the commands of a broken pipeline again one by one. So each write of a lost pipeline is
 // named too, and is refused once if it comes alone. The later ones count only once the first has come, since a killed job sends none.
+// Notices name only the head of the last part of the pipeline. The door itself, which stays the client's master, follows all of it in order.
 
 const (
-	// maxMembers bounds the writes that are named so.
+	// maxMembers bounds the writes that notices name so.
 	maxMembers = 8192
 	// membersPerNotice is small, since a notice is sent again whenever one of its heads is used up.
 	membersPerNotice = 64
@@ -26,15 +27,64 @@ func (q *queue) mayBeRedisPy() bool {
 
 // noteMember is called for a write that may run.
 func (q *queue) noteMember(r *request) {
-	if g := &q.guard; len(g.members) < maxMembers && !r.alone {
+	g := &q.guard
+	if len(g.members) < maxKept && (!r.alone || g.latest().Commands > 1) {
 		g.members = append(g.members, q.conn.headOfMember(r))
+	}
+	if len(g.members) > maxMembers && !g.freeing {
+		g.freeing = true
+		time.AfterFunc(resend.Life, q.freeMembers)
+	}
+}
+
+// freeMembers keeps a connection that was once busy from holding their memory.
+func (q *queue) freeMembers() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if g := &q.guard; g.stopped || q.owed == 0 && time.Since(g.LastInput) >= resend.Life && !g.midCommand() && !q.conn.hasUnsent() {
+		g.dropMembers(len(g.members))
+		g.members, g.freeing = nil, false
+	} else {
+		time.AfterFunc(resend.Life, q.freeMembers)
+	}
+}
+
+// forgetMembers drops those of the pieces that are gone. Beyond maxMembers, it also drops those of pieces that ended a notice's life ago.
+func (p *pipeline) forgetMembers(now time.Time) {
+	keptFrom := p.answered
+	if p.dropped.Bytes > 0 { // It may turn out to lead a large command.
+		keptFrom = min(keptFrom, p.dropped.firstMember)
+	}
+	for _, part := range p.Pieces {
+		if len(p.members)-part.firstMember <= maxMembers || now.Sub(part.ended) < resend.Life {
+			keptFrom = min(keptFrom, part.firstMember)
+			break
+		}
+	}
+	p.dropMembers(max(0, keptFrom))
+}
+
+func (p *pipeline) dropMembers(count int) {
+	p.members, p.answered = p.members[count:], max(0, p.answered-count)
+	p.dropped.firstMember -= count
+	for i := range p.Pieces {
+		p.Pieces[i].firstMember -= count
 	}
 }
 
 // postMembers is called when the connection's pipeline is lost.
 func (q *queue) postMembers() {
-	members, board := q.guard.members, q.conn.front.Notices
-	if q.guard.members = nil; len(members) == 0 {
+	g, board := &q.guard, q.conn.front.Notices
+	if len(g.members) == 0 {
+		return
+	}
+	starts := []int{g.answered}
+	for _, part := range g.Pieces {
+		starts = append(starts, max(0, part.firstMember))
+	}
+	q.conn.front.lostPipelines.keepInOrder(slices.Clone(g.members), starts)
+	members := slices.Clone(g.members[g.answered:min(len(g.members), g.answered+maxMembers)])
+	if g.dropMembers(len(g.members)); len(members) == 0 {
 		return
 	}
 	post := func(behind resend.Head, heads ...resend.Head) {
@@ -57,7 +107,8 @@ func (q *queue) useUpMember(r *request) bool {
 		return false
 	}
 	board, head := q.conn.front.Notices, q.conn.headOfMember(r)
-	return board.Judge(asFirst(head), 0, false) == resend.Lost || board.Judge(head, 0, false) == resend.Lost
+	isNext := q.conn.front.lostPipelines.advance(head)
+	return board.Judge(asFirst(head), 0, false) == resend.Lost || board.Judge(head, 0, false) == resend.Lost || isNext
 }
 
 // isLostMember is mayBeRepeat for a write that has come alone. It may unlock the mutex for a while.

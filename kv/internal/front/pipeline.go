@@ -37,15 +37,20 @@ type piece struct {
 	// Paused says that the client was silent behind it while its last reply was kept back, for longer than the link would explain.
 	Paused bool `json:",omitempty"`
 
-	split      bool          // it came together with the piece that leads it
-	open       bool          // its head is not complete
-	longestGap time.Duration // between two of its inputs
+	split       bool          // it came together with the piece that leads it
+	open        bool          // its head is not complete
+	longestGap  time.Duration // between two of its inputs
+	ended       time.Time     // when its last input came, if another piece has begun
+	firstMember int           // how many of the pipeline's members are ahead of it
 }
 
 // pipeline follows what may be one pipeline.
 type pipeline struct {
 	Pieces               []piece // the latest last
 	LastInput, LastReply time.Time
+
+	members  []resend.Head // see noteMember
+	answered int           // how many of those are ahead of the last piece that began when no reply was owed
 
 	first     []byte    // the beginning of the latest piece
 	lacksHead bool      // that ends within a command, and its head depends on what follows
@@ -58,17 +63,27 @@ func (p *pipeline) latest() *piece   { return &p.Pieces[len(p.Pieces)-1] }
 func (p *pipeline) midCommand() bool { return !p.waiting.IsZero() }
 
 // begin starts a piece.
-func (p *pipeline) begin(now time.Time) {
-	// A client gives a pipeline one timeout to be written, and one for its replies.
-	p.Pieces = slices.DeleteFunc(p.Pieces, func(old piece) bool { return now.Sub(old.Began) > 2*longTimeout })
+func (p *pipeline) begin(now time.Time, timesOut bool) {
+	// go-redis gives a pipeline one timeout to be written, and one for its replies. That of another client lasts while full packets keep coming.
+	isOld := func(old piece) bool { return now.Sub(old.Began) > 2*longTimeout }
+	if len(p.Pieces) > 0 {
+		if p.latest().ended = p.LastInput; timesOut || p.latest().Bytes < fullPacketBytes || now.Sub(p.LastInput) > 2*longTimeout {
+			p.Pieces = slices.DeleteFunc(p.Pieces, isOld)
+		}
+	}
 	if p.dropped = (piece{}); len(p.Pieces) > 0 && p.latest().Bytes < fullPacketBytes {
 		p.dropped, p.Pieces = *p.latest(), p.Pieces[:len(p.Pieces)-1]
 	}
 	for len(p.Pieces) >= maxPieces {
-		p.Pieces = slices.Delete(p.Pieces, maxPieces/2, maxPieces/2+1)
+		at := maxPieces / 2
+		if isOld(p.Pieces[1]) {
+			at = 1
+		}
+		p.Pieces = slices.Delete(p.Pieces, at, at+1)
 	}
 	p.first = p.first[:0]
-	p.Pieces = append(p.Pieces, piece{Began: now, open: true})
+	p.Pieces = append(p.Pieces, piece{Began: now, open: true, firstMember: len(p.members)})
+	p.forgetMembers(now)
 }
 
 // markIfWhole judges the latest piece, once it has ended. It is for a client that fills its packets.

@@ -202,8 +202,8 @@ func (q *queue) followPipeline(input []byte) {
 		if g.GoRedis {
 			g.markIfWhole()
 		}
-		if g.begin(c.arrived); q.untaken == 0 {
-			g.members = nil
+		if g.begin(c.arrived, g.GoRedis); q.untaken == 0 {
+			g.answered = len(g.members)
 		}
 		g.library, g.arrays = c.Library, input[0] == '*'
 		g.GoRedis = c.Library == goRedis || c.Library == unnamed && (g.GoRedis || writesLikeGoRedis(input))
@@ -358,7 +358,6 @@ func (q *queue) ask(r *request, subcommand string) {
 	q.asking, r.aboutCluster = true, true
 	c := q.conn
 	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis() && !c.SinceSix, c.mayBeIORedis() && !q.used}
-	q.recent.checked = q.recent.checked || from.MayBeReadyCheck && subcommand == "INFO"
 	q.enter(r)
 	go func() {
 		reply := c.front.Backend.Cluster(subcommand, from)

@@ -41,8 +41,6 @@ type recentWrites struct {
 	expectedUntil, keptUntil time.Time
 	// refused has those that have come again, from the first that counted. Each is refused once, since a counter's next write looks the same.
 	refused map[resend.Head]bool
-	// checked says that the connection began with CLUSTER INFO, as that of a cluster client does which has just learnt the slots.
-	checked bool
 }
 
 // earlierWrites are maxRecent writes, and the time at which the last of them came.
@@ -92,7 +90,7 @@ func (q *queue) giveWay() {
 	heads := slices.Clone(w.inOrder()[:maxRecent])
 	if len(w.earlier) == 0 {
 		time.AfterFunc(longPatience, q.freeEarlierWrites)
-	} else if len(w.earlier) >= maxEarlier/maxRecent {
+	} else if len(w.earlier) >= maxKept/maxRecent {
 		w.earlier = slices.Delete(w.earlier, 0, 1)
 	}
 	w.unnamed, w.earlier = true, append(w.earlier, earlierWrites{heads, w.came[heads[maxRecent-1]].at})
@@ -215,9 +213,8 @@ func (q *queue) mayBeResent(r *request) bool {
 // expectsResend drops the writes that can no longer come again, and reports whether any are left.
 func (q *queue) expectsResend(now time.Time) bool {
 	w := &q.recent
-	// A cluster client sends again only when it has learnt the slots, which may be long after a new write that equals an old one.
 	over := w.refused != nil && w.started
-	if !now.Before(w.expectedUntil) || over && (w.checked || len(w.expectedLater) == 0) {
+	if !now.Before(w.expectedUntil) || over {
 		w.expected, w.expectedLater = nil, nil
 	}
 	if !now.Before(w.keptUntil) || over || w.started && w.expected == nil {

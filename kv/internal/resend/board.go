@@ -6,6 +6,7 @@ package resend
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
@@ -16,8 +17,10 @@ import (
 const (
 	// Life is how long a notice holds. go-redis may wait 1 s before its next attempt, 6 s for its pool, and 5 s each to dial and to greet.
 	Life = 20 * time.Second
-	// maxWeight bounds a board, so that all of it fits in one argument of a command.
+	// maxWeight bounds some news, so that they fit in one argument of a command. A board shortens notices to stay below it.
 	maxWeight = 32 << 10
+	// maxBoardWeight has room for a shortened notice of each connection of two full doors.
+	maxBoardWeight = 8 * maxWeight
 	// A notice that is shortened keeps one head for every crowdedShare of the room that is left, and leastHeads more.
 	crowdedShare, leastHeads = 512, 4
 )
@@ -96,10 +99,10 @@ func (b *Board) post(n Notice) {
 	if old != nil {
 		room += old.weight()
 	}
-	if keep := leastHeads + room/crowdedShare; n.Rest != 0 && room-n.weight() < maxWeight/2 && len(n.Heads) > keep+1 {
+	if keep := leastHeads + max(room, 0)/crowdedShare; n.Rest != 0 && room-n.weight() < maxWeight/2 && len(n.Heads) > keep+1 {
 		n.Heads = append([]Head{n.Rest}, n.Heads[len(n.Heads)-keep:]...)
 	}
-	if n.weight() > room || old != nil && old.Version >= n.Version {
+	if n.weight() > min(maxWeight, room+maxBoardWeight-maxWeight) || old != nil && old.Version >= n.Version {
 		return
 	}
 	if old != nil {
@@ -148,7 +151,7 @@ func (b *Board) Mentions(h Head) bool {
 	return b.mentions[h] > 0
 }
 
-// IsCrowded reports whether half of the board is taken.
+// IsCrowded reports whether the board has begun to shorten notices.
 func (b *Board) IsCrowded() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -218,6 +221,8 @@ type News struct {
 	Rivals []uint64 `json:"rivals,omitempty"`
 	// Deaf says that the door wants no news in return.
 	Deaf bool `json:"deaf,omitempty"`
+	// More says that later changes did not fit.
+	More bool `json:"more,omitempty"`
 }
 
 // ParseNews refuses more than a board holds before it decodes any, since that would take many times the text's memory.
@@ -234,7 +239,7 @@ func (b *Board) Position() Position {
 	return Position{b.id, b.changes}
 }
 
-// Since returns what has changed since a position, or everything if that is another board's.
+// Since returns what has changed since a position, or everything if that is another board's. If that is too much, it returns the oldest changes.
 func (b *Board) Since(p Position) News {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -242,10 +247,23 @@ func (b *Board) Since(p Position) News {
 	if p == news.Position {
 		return news
 	}
+	var changed []*entry
 	for _, e := range b.byConnection {
-		if e.Life = time.Until(e.until); e.Life > 0 && (p.Board != b.id || e.change > p.Changes) {
-			news.Notices = append(news.Notices, e.Notice)
+		if p.Board != b.id || e.change > p.Changes {
+			changed = append(changed, e)
 		}
+	}
+	slices.SortFunc(changed, func(a, b *entry) int { return cmp.Compare(a.change, b.change) })
+	weight := 0
+	for _, e := range changed {
+		if e.Life = time.Until(e.until); e.Life <= 0 {
+			continue
+		}
+		if weight += e.weight(); weight > maxWeight {
+			news.Changes, news.More = e.change-1, true
+			break
+		}
+		news.Notices = append(news.Notices, e.Notice)
 	}
 	return news
 }

@@ -15,7 +15,7 @@ func (b *Board) Master(machine uint64) uint64 {
 	return 0
 }
 
-// SetMaster notes that a door has been named to a machine. It leaves half of the board to the connections.
+// SetMaster notes that a door has been named to a machine. A crowded board takes no new machine.
 func (b *Board) SetMaster(machine, door uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -1,0 +1,19 @@
+# service-152: pipelines of redis-py counted twice after one reset
+
+**Found by** an independent check of clients' records, on real processes, with redis-py 4.3.4 and 7.4.0. The door saw each reset.
+
+| how it showed | the cause | the fix |
+|---|---|---|
+| Over 300 kbit/s, 1,680 of 2,400 writes of the cluster client counted twice. | Whenever all that had come was answered, the door forgot the earlier writes. | The door keeps the writes of all that may be one pipeline, with each place at which it may have begun. A lone write is refused if it is the next from one of those places. |
+| Of 24 pipelines of 1,000, 7,190 writes did. So did all but 8,192 of one pipeline. | Notices have no room for more. | The same record, which holds a million writes of a connection, and lasts while the resend goes on. |
+| A plain pipeline had been arriving for 15 s, and 10,223 did. | Its head was dropped after 10 s, by which only go-redis has given up. | Other clients' heads stay while full packets keep coming. |
+| On a fast link, 3 resets of 60 had a whole pipeline count twice. | Without a name the connection was not looked at in a round, so its resend overtook its reader. | It is looked at, though it still claims nothing. |
+
+The four scripts now show no write that counts twice.
+
+**The tests.** `TestAPipelineThatArrivedInPiecesAndComesAgainCommandByCommandIsNotRun`, `TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun`, `TestAPipelineOfRedisPyThatHadBeenArrivingForLongIsNotRunAgain`, `TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak`.
+
+**The cost.** After a job is killed, a neighbour that sends the very same writes alone and in the same order is refused for all of its last pipelines, and not only for one. A door whose clients give no name has a round every 10 ms while they write.
+
+**What is left.** The record stays in its door's process. The cluster client keeps its door unless that stops, and another door knows only the notices (`TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun`).
+Beyond the last 8,192 writes, the record lacks the parts of a pipeline that ended over 20 s before the break.
