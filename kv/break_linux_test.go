@@ -25,10 +25,10 @@ func TestAWriteWhoseConnectionIsResetBehindItsReplyIsNotRunAgain(t *testing.T) {
 // redis-py 4 gives no name. The reader of the first connection waits for room, and so does not meet the reset.
 func TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak(t *testing.T) {
 	t.Parallel()
-	s := newStage(t, ServerOptions{MaxBufferedBytes: 16 << 20})
-	first := s.terminal(1).sendArrays(slices.Repeat([]string{"INCR a"}, 17_000)...)
+	s := newStage(t, ServerOptions{MaxBufferedBytes: 64 << 10})
+	first := s.terminal(1).sendArrays(slices.Repeat([]string{"INCR a"}, 100)...)
 	defer s.next().fail(afloat.ErrDiskFull)
-	eventually(t, "the connection is full", func() bool { return s.servers[1].Stats().BufferedBytes > 4<<20 })
+	eventually(t, "the connection is full", func() bool { return s.servers[1].Stats().BufferedBytes > 16<<10 })
 	s.automatic.Store(true)
 	_ = first.Conn.(*net.TCPConn).SetLinger(0)
 	_ = first.Close()
