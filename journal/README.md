@@ -480,6 +480,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [outside-checks](testing/outside-checks.md): models, a mixed group with etcd's Raft, and a hostile reading.
 - [changed-checks](testing/changed-checks.md): every fault test that was changed, and whether that was right.
 - [rig-runs](testing/rig-runs/README.md): every run of the rig, and what was made of each failure.
+- [independent-check](testing/independent-check/README.md): every run of the check on real machines.
 - [cost-of-the-fixes](testing/cost-of-the-fixes.md): every measurement of what the fixes cost in speed.
 - [baseline](testing/baseline.md): the old release is pinned to a commit.
 - [load](testing/load.md): a generator that does not flatter.

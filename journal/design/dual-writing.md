@@ -47,7 +47,7 @@ Someone who had only the documents and the code brought back seventeen failing t
 - **A mirror without room** could use up the reserve at a start, or wait for ever for room that only its own deletion could give.
 - **Every failed read was a mismatch,** also one for want of a file descriptor.
 
-Three were left, and are mended below or in [Pebble's entry](pebble-keys.md). It also measured that a read from Pebble takes 19 ms once a memtable has 35,000 range deletions, which [does not happen at Tallowfield's load](pebble-keys.md). One test failed for another reason than it meant to, since the entries had been verified before their sector was lost; it now loses them first.
+Three were left, and are mended below or in [Pebble's entry](pebble-keys.md). It also measured that a read from Pebble takes 19 ms once a memtable has 35,000 range deletions, which [does not happen at the load that Afloat is designed for](pebble-keys.md). One test failed for another reason than it meant to, since the entries had been verified before their sector was lost; it now loses them first.
 
 ## The batch that a kill interrupts
 Two of those three were in the moment when the mirror has a batch that was not yet acknowledged.

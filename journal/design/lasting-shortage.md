@@ -46,7 +46,7 @@ when *every* group has compacted past it. So 2.4 GB of snapshots must be written
 |---|---|
 | A group that was refused a snapshot lost its place, and whoever asked next got the turn. The large group had two snapshots while 26 of the 33 groups had none. | Of the groups that wait, the one with the oldest log goes next. |
 | Each snapshot was taken to be as large as the largest, so they were written one at a time. One stream syncs three times a MiB, and made 50 to 190 MiB/s, whatever the budget allowed. | Each is admitted by its own size. Together they then made 200 to 280. |
-| Pressure began 19 s after the writes, and 21 s before the disk was full. | It begins a minute before the log would fill the disk, and at most a store's size before. At Tallowfield's rate that is 0.6 GB, less than the other terms. |
+| Pressure began 19 s after the writes, and 21 s before the disk was full. | It begins a minute before the log would fill the disk, and at most a store's size before. At the rate that Afloat is designed for, that is 0.6 GB, less than the other terms. |
 | Verification of the attached mirror took 150 to 250 MiB/s of the budget, in bursts, and left a snapshot 14 to 50. | On a short disk it takes its smallest steps while snapshots are written, unless a switch is pending. |
 
 | one run each, on a 32-core VM with a load of 20 to 65 from others | mirror | most stored while dual-writing, GB | bytes written for each of payload |
