@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -46,7 +47,7 @@ func (d doorBackend) doorsFor(from front.Asker, own string) []string {
 		heard()
 	})
 	if <-hearing.Done(); d.options.AtHosts {
-		machine, _ := splitAddress(from.Remote.String())
+		machine, _ := splitAddress(fmt.Sprint(from.Remote))
 		master := board.Master(from.Machine)
 		rank := func(door string) uint64 {
 			if doorID(door) == master {

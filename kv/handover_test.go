@@ -239,3 +239,29 @@ func TestIORedis6IsToldOfThreeDoorsAfterAHandover(t *testing.T) {
 		c.send("CLUSTER SLOTS").expect("*1", "*5")
 	})
 }
+
+// peerless is a socket whose descriptor has come from another process after a reset.
+type peerless struct{ net.Conn }
+
+func (peerless) RemoteAddr() net.Addr { return nil }
+
+func TestAConnectionThatWasResetOnItsWayFromAnotherProcessCrashesNobody(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		marked, _ := net.Pipe()
+		s.servers[1].ServeConn(peerless{marked})
+
+		d := s.doors(DoorOptions{})
+		c := d.terminal().named("ioredis").send("INCR a").expect(":1")
+		next, _ := openDoor(t, s.network, DoorOptions{Hosts: d.options.Hosts, AtHosts: true})
+		err := d.current.HandOver(t.Context(), func(socket net.Conn, state []byte) error {
+			socket.(*shared).moved.Store(true)
+			return next.Adopt(peerless{socket.(*shared).Conn}, state)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.send("CLUSTER SLOTS").expect("*1").vanish()
+		s.atNewDoor().named("ioredis").send("INCR a").expect("-UNKNOWN")
+	})
+}

@@ -39,6 +39,7 @@ type session struct {
 	InMulti       bool // between MULTI and its EXEC or DISCARD
 	OtherDatabase bool `json:",omitempty"` // its last SELECT was refused, so it may neither read nor write
 	Library       library
+	Machine       uint64        `json:",omitempty"` // see machineOf; a socket that was reset on its way here no longer tells
 	Patient       bool          `json:",omitempty"` // it is a go-redis with the longer timeout
 	SinceSix      bool          `json:",omitempty"` // its library has given a version from 6 on
 	ChecksReady   bool          `json:",omitempty"` // it gave no name, and began with "info", in lower case
@@ -64,8 +65,7 @@ type conn struct {
 	stream net.Conn // the socket, or TLS over it
 	queue  queue
 
-	opened  time.Time
-	machine uint64 // see machineOf
+	opened time.Time
 
 	sending atomic.Bool // it has sent a full packet since the writer's watchdog last looked
 	expired atomic.Bool // its certificate is no longer accepted
@@ -115,7 +115,9 @@ func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
 	} else if c.Authenticated {
 		guest.Admit()
 	}
-	c.opened, c.machine = c.arrived, machineOf(socket.RemoteAddr())
+	if c.opened = c.arrived; c.Machine == 0 {
+		c.Machine = machineOf(socket.RemoteAddr())
+	}
 	c.queue.init(c)
 	c.queue.recent.judged, c.queue.recent.overtaken = s.Judged, s.Overtaken || c.mayBeClusterClient()
 	for _, head := range s.Recent {

@@ -42,7 +42,7 @@ type Backend interface {
 
 // Asker describes the connection that a CLUSTER command came on.
 type Asker struct {
-	Local, Remote net.Addr
+	Local, Remote net.Addr // Remote is nil if the connection was reset before it came from another process.
 	// Machine is a digest of the client's machine, which is the same at every door.
 	Machine               uint64
 	RESP3, IORedisBefore6 bool
@@ -154,6 +154,9 @@ var errFull, errStopped = errors.New("kv: max number of clients reached"), error
 
 // open serves a connection, or closes it.
 func (f *Front) open(socket net.Conn, s session) error {
+	if socket.RemoteAddr() == nil && s.Machine == 0 { // It was reset before it came from another process.
+		return socket.Close()
+	}
 	guest := f.Limits.lobby.Enter(socket)
 	if guest == nil {
 		if f.counts.refused.Add(1); f.TLS == nil {

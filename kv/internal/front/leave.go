@@ -70,6 +70,9 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		s.Guard, s.Password = c.queue.guardForSuccessor(), c.front.passwordDigest()
 		s.Judged, s.Overtaken, s.Recent = c.queue.recentForSuccessor()
 		s.Closed, s.ClosedInDoubt = c.queue.closedSlots()
+		if s.Guard == nil && !s.Judged { // It has nothing to post.
+			s.Machine = 0
+		}
 		state, _ := json.Marshal(s) // Its fields cannot fail.
 		if d.give(c.socket, state) == nil {
 			return true, errMoved

@@ -212,7 +212,7 @@ func (q *queue) followPipeline(input []byte) {
 		}
 	}
 	g.noteInput(len(input), c.arrived)
-	g.extendHead(input, c.machine, q.mayBeRedisPy())
+	g.extendHead(input, c.Machine, q.mayBeRedisPy())
 }
 
 // allowTime says how long an untagged request may take, and from when.
@@ -357,7 +357,7 @@ func (q *queue) ask(r *request, subcommand string) {
 	}
 	q.asking, r.aboutCluster = true, true
 	c := q.conn
-	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.machine, r.resp3, c.mayBeIORedis() && !c.SinceSix, c.mayBeIORedis() && !q.used}
+	from := Asker{c.socket.LocalAddr(), c.socket.RemoteAddr(), c.Machine, r.resp3, c.mayBeIORedis() && !c.SinceSix, c.mayBeIORedis() && !q.used}
 	q.enter(r)
 	go func() {
 		reply := c.front.Backend.Cluster(subcommand, from)

@@ -56,10 +56,10 @@ type arrival struct {
 }
 
 // mayBeClusterClient reports whether the client's machine has lately asked for the slots. In cluster mode, new commands overtake those that are sent again.
-func (c *conn) mayBeClusterClient() bool { return c.front.Notices.Master(c.machine) != 0 }
+func (c *conn) mayBeClusterClient() bool { return c.front.Notices.Master(c.Machine) != 0 }
 
 // anyIORedis is the head that all claims and notices of ioredis on the client's machine have.
-func (c *conn) anyIORedis() resend.Head { return resend.Head(c.machine) &^ 1 }
+func (c *conn) anyIORedis() resend.Head { return resend.Head(c.Machine) &^ 1 }
 
 // anyWrite is the head that stands for the writes that a notice does not name.
 func (c *conn) anyWrite() resend.Head { return c.anyIORedis() + 2 }
@@ -68,7 +68,7 @@ func (c *conn) anyWrite() resend.Head { return c.anyIORedis() + 2 }
 func (c *conn) anyOrder() resend.Head { return c.anyIORedis() + 4 }
 
 func (c *conn) headOf(r *request) resend.Head {
-	return resend.Head(c.machine^xxhash.Sum64(r.Entry)) &^ 1
+	return resend.Head(c.Machine^xxhash.Sum64(r.Entry)) &^ 1
 }
 
 // noteWrite is only for writes that may run. Otherwise a client that crashes at a refusal would earn its successor the next.
@@ -120,7 +120,7 @@ func (q *queue) keepWrites() {
 	if q.untaken > 0 || q.stuck || q.midCommand || q.conn.hasUnsent() {
 		life = comesBackWithin
 	}
-	w.record = q.conn.front.losses.keep(w.record, q.conn.machine, life, parts)
+	w.record = q.conn.front.losses.keep(w.record, q.conn.Machine, life, parts)
 }
 
 func (w *recentWrites) inOrder() []resend.Head {
@@ -173,7 +173,7 @@ func (q *queue) mayBeResent(r *request) bool {
 		q.whileJudging(func() { c.front.awaitRivals(goneAfter, c.anyIORedis()) })
 		w.expected, w.expectedUntil = c.front.Notices.LostWith(c.anyIORedis())
 		w.expectedLater, _ = c.front.Notices.LostWith(c.anyOrder())
-		w.kept, w.keptUntil = c.front.losses.of(c.machine), time.Now().Add(resend.Life)
+		w.kept, w.keptUntil = c.front.losses.of(c.Machine), time.Now().Add(resend.Life)
 		if w.overtaken = w.overtaken || c.mayBeClusterClient(); slices.Contains(w.expected, c.anyWrite()) {
 			q.beginProbation()
 		}
