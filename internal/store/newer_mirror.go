@@ -40,7 +40,7 @@ func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
 	case mirrored == sequence+2 && v != behind && s.takenUpOnAWitness():
 		// A start that could not attach the mirror has lowered standings in the authority alone, and died. It acknowledged nothing.
 	case mirrored > sequence+1, mirrored > sequence && v == behind: // then even its last batch may have been acknowledged
-		err = s.keepNewerMirror(r.mirror, mirrored)
+		err = s.keepNewerMirror(r.mirror, mirrored, sequence)
 		s.sequence, s.mirror.expected = s.current().sequence, nil
 		return behind, err
 	}
@@ -93,11 +93,11 @@ func (s *Store) lookAt(r *record, authority uint64) (uint64, error) {
 
 // keepNewerMirror keeps a mirror that may hold the last copy of acknowledged writes. It may lack some too, so no undo can make its
 // replicas count. The same write gives STORE a sync number that the authority lacks, so any start from here on finds the disk behind.
-func (s *Store) keepNewerMirror(p place, sequence uint64) error {
+func (s *Store) keepNewerMirror(p place, sequence, authority uint64) error {
 	s.log.Error(errNewerMirror.Error()+"; it is kept, and the replicas are stale", "mirror", p.dir(s.options.Dir))
 	return s.amend(func(r *record) error {
 		r.keepAsStale(p, sequence)
-		r.sequence = sequence + unreachable
+		r.sequence = max(sequence, authority) + unreachable
 		return nil
 	})
 }
@@ -126,5 +126,18 @@ func (m *mirror) checkNotNewer() error {
 		m.unseen = unseenMirror{}
 		return nil
 	}
-	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, mirrored)))
+	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, mirrored, authority)))
+}
+
+// checkUnseen does the same before the deletion of a mirror that could not be opened since the start. Its volume may have come meanwhile.
+func (m *mirror) checkUnseen(dropped place) error {
+	if m.unseen.instance != dropped.instance {
+		return nil
+	}
+	s, r, authority := m.s, m.s.current().clone(), m.unseen.authority
+	r.mirror = dropped
+	if mirrored, err := s.lookAt(r, authority); err == nil && mirrored > authority+1 {
+		return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(dropped, mirrored, authority)))
+	}
+	return nil
 }

@@ -42,6 +42,9 @@ func (o *outside) release() {
 	o.held = nil
 }
 
+// isReplaced reports whether the instance's path has come to lead elsewhere.
+func (o *outside) isReplaced() bool { return o.pinned != nil && o.pinned.Check() != nil }
+
 // isOutside is false on a simulated disk, whose folders have no identity.
 func (s *Store) isOutside(p place) bool { return p.parent != "" && s.pinned != nil }
 

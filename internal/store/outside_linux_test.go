@@ -137,3 +137,64 @@ func TestAMovedStoreStartsThoughAnotherHostRunsAtItsFormerPath(t *testing.T) {
 	r.openAs(moved)
 	r.stopCleanly()
 }
+
+func TestAVolumeThatIsMountedOverAMirrorKeepsItsBackend(t *testing.T) {
+	r, second := onASecondDisk(t, "twin")
+	r.migrate("flat")
+	r.idle()
+	r.must(os.Rename(second, second+".hidden"))
+	r.must(os.CopyFS(second, os.DirFS(second+".hidden")))
+	before := files(t, disk.OS(), second)
+	for range 4 { // A write fails before the store has looked for its files.
+		r.write(r.extend(1, 10, 1000))
+	}
+	for range 3 {
+		r.drain()
+		r.pass(lastRetry)
+	}
+	if !maps.Equal(before, files(t, disk.OS(), second)) {
+		t.Fatal("the volume's files have changed")
+	}
+}
+
+// STORE is put back to when the other volume had only the mirror. That volume comes late, when the host has outrun its sync number.
+func TestABackendThatHasServedALaterRunIsKeptWheneverItsVolumeComes(t *testing.T) {
+	for name, command := range map[string]func(*Store) error{"abort": (*Store).Abort, "drop": (*Store).DropMirror, "verify": (*Store).Verify, "earlier build": (*Store).Abort} {
+		t.Run(name, func(t *testing.T) {
+			r, second := onASecondDisk(t, "twin")
+			r.migrate("flat")
+			r.stopCleanly()
+			old := r.copyFolder()
+			r.open()
+			r.migrate("twin")
+			r.write(r.create(2, 1, 10))
+			r.stopCleanly()
+			if name == "earlier build" {
+				r.must(os.Remove(r.current().authority.servedPath()))
+			}
+			r.must(os.RemoveAll(r.options.Dir))
+			r.must(os.Rename(second, second+".late"))
+			r.openAs(old)
+			for range 20 {
+				r.write(r.extend(1, 1, 10))
+			}
+			r.drain()
+			r.must(os.Rename(second+".late", second))
+			before := files(t, disk.OS(), second)
+			r.must(command(r.Store))
+			r.drain()
+			r.wantErr(r.Err(), errNewerMirror)
+			_ = r.Close()
+			r.openAs(old)
+			r.drain()
+			r.wantStanding(backend.Stale)
+			if r.stopCleanly(); !maps.Equal(before, files(t, disk.OS(), second)) {
+				t.Fatal("the volume's files have changed")
+			}
+			r.must(os.Remove(r.current().kept[0].ownerPath())) // as the command asks of a copy
+			if r.must(DiscardKept(old)); len(files(t, disk.OS(), second)) > 0 {
+				t.Fatal("the operator cannot discard it")
+			}
+		})
+	}
+}

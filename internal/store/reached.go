@@ -46,7 +46,7 @@ func (m *mirror) noteReached(r *record) {
 		return
 	}
 	var err error
-	if open {
+	if open && !m.outside.isReplaced() {
 		err = s.writeReached(r.mirror, note)
 	}
 	if s.options.Now() >= m.reached.dueAt { // the authority's disk gets no more syncs than that

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/runs"
+)
+
+// A volume may come only after a host has started on an old STORE, which takes the backend on it for a mirror, though that has since been
+// the authority. Sync numbers (newer_mirror.go) show that only until the host has outrun them. So a file beside an authority in another folder
+// names the run that it last served. No store changes or deletes that backend unless its own history has that run.
+
+const servedMagic = "AFLOATZ1"
+
+func (p place) servedPath() string {
+	return filepath.Join(p.parent, fmt.Sprintf("SERVED-%016x", p.instance))
+}
+
+// noteServed writes the file after a start or a switch. A failure costs only evidence, and is tried again.
+func (m *mirror) noteServed(r *record) {
+	s := m.s
+	if r.authority == m.served || s.options.Now() < m.servedAt || !s.isServing() {
+		return
+	}
+	var err error
+	if r.authority.parent != "" && s.checkFolder() == nil {
+		err = disk.ReplaceFile(s.options.FS, r.authority.servedPath(), appendNumbers(nil, servedMagic, r.id, r.boot, r.generation))
+	}
+	if err != nil {
+		m.servedAt = s.options.Now() + firstRetry
+		s.log.Debug("could not note which run the authority serves", "err", err)
+		return
+	}
+	m.served = r.authority
+}
+
+// keepIfServedLater comes before a mirror is opened, or a former one deleted. If that has served a run which this disk lacks, it is kept instead, and the call fails.
+func (s *Store) keepIfServedLater(p place) error {
+	if p.parent == "" {
+		return nil
+	}
+	b, _ := disk.ReadFile(s.fs, p.servedPath())
+	n, ok := decodeNumbers(b, servedMagic, 3)
+	var past runs.History // from the disk, since an offline tool begins no run
+	if !ok || s.readSealed(runsName, runsMagic, func(in *field.Reader) { past, _ = runs.ReadHistory(in), in.Uint() }) != nil ||
+		past.Covers(runs.Point{Run: n[1], Generation: n[2]}) {
+		return nil
+	}
+	if n[0] == s.ID() {
+		s.mu.Lock()
+		sequence := s.sequence
+		s.mu.Unlock()
+		return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(p, 0, sequence)))
+	}
+	return cmp.Or(s.amend(func(r *record) error { // The store was found old before, and its replicas were made stale then.
+		r.keepAsStale(p, 0)
+		return nil
+	}), errNewerMirror)
+}
+
+// forgetServed is for a backend whose writes are no longer needed.
+func (s *Store) forgetServed(p place) error {
+	if p.parent == "" {
+		return nil
+	}
+	return errors.Join(ignoreAbsent(s.fs.Remove(p.servedPath())), ignoreAbsent(s.fs.Remove(p.servedPath()+".tmp")))
+}
