@@ -387,6 +387,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-83](bugs/storage/storage-83-the-rest-of-what-a-salvage-dropped.md) | A salvage dropped the entries beside a finished snapshot, and the back of a batch of Pebble. |
 | [storage-84](bugs/storage/storage-84-a-wrong-byte-in-store.md) | One wrong byte in `STORE` kept a host from starting. |
 | [storage-85](bugs/storage/storage-85-a-start-ended-the-witness.md) | A start ended the witness of a way back on another disk. |
+| [storage-86](bugs/storage/storage-86-a-late-volume-lost-its-backend.md) | A host on an old `STORE` deleted the real authority on a volume that came late. |
 
 ## Decisions
 
