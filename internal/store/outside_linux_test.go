@@ -168,6 +168,7 @@ func TestABackendThatHasServedALaterRunIsKeptWheneverItsVolumeComes(t *testing.T
 			r.open()
 			r.migrate("twin")
 			r.write(r.create(2, 1, 10))
+			r.write(r.extend(2, 1, 10))
 			r.stopCleanly()
 			if name == "earlier build" {
 				r.must(os.Remove(r.current().authority.servedPath()))
