@@ -3,38 +3,50 @@ package afloat
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // The hosts that know a store to be an old copy may be in none of its logs, and may not know where it now is. So its host asks all that it knows.
 
-// longestAskPause bounds the wait before a silent host is asked again.
-const longestAskPause = time.Minute
+const (
+	// longestAskPause bounds the wait before a silent host is asked again.
+	longestAskPause = time.Minute
+	// asksPerTimeout bounds how many silent hosts are asked again in an election timeout.
+	asksPerTimeout = 32
+)
 
 // inquiry is the state of the questions that a start has asked.
 type inquiry struct {
-	unanswered atomic.Int64
-	// contact is closed at the first message from any peer.
-	contact     chan struct{}
-	contactOnce sync.Once
+	sync.Mutex
+	// unanswered is shared with the shards, so it is replaced and never changed.
+	unanswered raft.Unanswered
+}
+
+func (q *inquiry) silent() raft.Unanswered {
+	q.Lock()
+	defer q.Unlock()
+	return q.unanswered
 }
 
 // askPeers gives each known host that can be reached the chance to show that this store is an old copy.
 // If one does, every shard has that news ahead of any later call.
 func (h *Host) askPeers(ctx context.Context) error {
-	return h.askEach(ctx, func(peer HostID) { h.transport.AskForNotes(peer) })
+	return askEach(ctx, h.peersToAsk(), h.transport.AskForNotes)
 }
 
-// askEach asks every known host at once. The questions outlast ctx.
-func (h *Host) askEach(ctx context.Context, ask func(HostID)) error {
+func (h *Host) peersToAsk() []HostID {
 	if h.startedEmpty { // or the founding of a cluster would have every host dial every other
 		return nil
 	}
-	peers := h.transport.Known()
+	return h.transport.Known()
+}
+
+// askEach asks some hosts at once. The questions outlast ctx.
+func askEach(ctx context.Context, peers []HostID, ask func(HostID)) error {
 	asked := make(chan struct{}, len(peers))
 	for _, peer := range peers {
 		go func() {
@@ -53,7 +65,7 @@ func (h *Host) askEach(ctx context.Context, ask func(HostID)) error {
 }
 
 // askPeersAtStart asks whenever a replica could come to serve from an old disk. The first round waits for the answers only if
-// a replica could serve at once. One that is unproven listens for longer than a host within reach takes to answer.
+// a replica could serve at once. One that is unproven withholds its vote instead: see [raft.Unanswered].
 func (h *Host) askPeersAtStart() {
 	servesAtOnce, unproven := h.store.TakenOnTrust(), false
 	for _, l := range h.loops {
@@ -65,13 +77,18 @@ func (h *Host) askPeersAtStart() {
 	for _, l := range h.loops {
 		l.shard.AnnounceAddresses()
 	}
+	peers := h.peersToAsk()
+	h.inquiry.unanswered = peers
+	for _, l := range h.loops {
+		l.shard.SetUnanswered(peers)
+	}
 	var patience time.Duration
 	if servesAtOnce {
 		patience = 2 * h.config.ElectionTimeout
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	_ = h.askEach(ctx, func(peer HostID) { // a host that is down must not keep this one from serving
+	_ = askEach(ctx, peers, func(peer HostID) { // a host that is down must not keep this one from serving
 		tried := make(chan struct{})
 		go h.keepAsking(peer, sync.OnceFunc(func() { close(tried) }))
 		<-tried
@@ -80,10 +97,11 @@ func (h *Host) askPeersAtStart() {
 
 // keepAsking asks a host until it has answered, and calls tried after each attempt. No attempt waits for an earlier one, whose packets may have been lost.
 func (h *Host) keepAsking(peer HostID, tried func()) {
-	h.inquiry.unanswered.Add(1)
-	defer h.inquiry.unanswered.Add(-1)
-	answered, contact := make(chan struct{}), h.inquiry.contact
-	noteAnswer := sync.OnceFunc(func() { close(answered) })
+	answered := make(chan struct{})
+	noteAnswer := sync.OnceFunc(func() {
+		h.noteAnswer(peer)
+		close(answered)
+	})
 	for pause := h.config.ElectionTimeout; ; pause = min(2*pause, longestAskPause) {
 		go func() {
 			defer tried()
@@ -91,26 +109,26 @@ func (h *Host) keepAsking(peer HostID, tried func()) {
 				noteAnswer()
 			}
 		}()
+		if silent := h.inquiry.silent(); silent.TooMany() { // a group may be waiting, so the pause does not grow
+			pause = min(pause, h.config.ElectionTimeout*time.Duration(1+len(silent)/asksPerTimeout))
+		}
 		select {
 		case <-answered:
 			return
 		case <-h.stopped:
 			return
-		case <-contact:
-			contact = nil
 		case <-time.After(pause):
 		}
 	}
 }
 
-// noteContact comes ahead of each message from a peer. The network may only just have come up at the first, so the
-// silent hosts are asked again, and the time for which the replicas have listened so far does not count.
-func (h *Host) noteContact() {
-	h.inquiry.contactOnce.Do(func() {
-		silent := h.inquiry.unanswered.Load()
-		if close(h.inquiry.contact); silent > 0 {
-			// This waits, since a round takes its messages before its calls. It fails only if the host is stopping.
-			_ = h.eachShard(context.Background(), (*replica.Shard).ListenAgain)
-		}
-	})
+// noteAnswer tells the shards of an answer. If that has shown the store to be old, they have been told so before.
+func (h *Host) noteAnswer(peer HostID) {
+	h.inquiry.Lock()
+	defer h.inquiry.Unlock()
+	rest := slices.DeleteFunc(slices.Clone(h.inquiry.unanswered), func(id HostID) bool { return id == peer })
+	h.inquiry.unanswered = rest
+	for _, l := range h.loops {
+		l.post(func() { l.shard.SetUnanswered(rest) })
+	}
 }

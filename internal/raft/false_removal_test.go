@@ -48,3 +48,14 @@ func TestAStaleReplicaTellsNoHostThatItWasRemoved(t *testing.T) {
 		w.expect(len(w.heldOf(MsgRemoved)) == 0 == stale, "only a replica that is not stale tells")
 	}
 }
+
+func TestOnlyARemovalBeyondALeapOfTheTermIsDoubted(t *testing.T) {
+	for terms, doubted := range map[uint64]bool{0: false, 9: false, TermLeap / 100: true, TermLeap: true} {
+		w := threeOf(t, 4)
+		n := w.at(2)
+		n.becomeFollower(Timeout)
+		n.host.Now = n.host.In(LostLeaderTime)
+		w.deliver(Message{Type: MsgRemoved, From: 4, To: 2, Group: n.group, Incarnation: n.incarnation, Index: n.commit + 9, LogTerm: n.term + terms})
+		w.expect(n.Removed() != 0 && n.DoubtsRemoval() == doubted, "its data are kept only if old disks may have elected that leader")
+	}
+}

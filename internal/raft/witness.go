@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 //     refusal would not stop the election. Only a replica that is unproven or vouched for heeds such a voter, and an unproven replica
 //     listens for one for a while after it has started.
 //
-// An unproven replica also waits for its roll call: see rollcall.go. One that has met a forced recovery withholds every vote: see
-// MeetRecovery.
+// An unproven replica also waits for its roll call, and for the answers to its host's questions: see rollcall.go and Unanswered. One
+// that has met a forced recovery withholds every vote: see MeetRecovery.
 //
 // To withhold a vote is always safe, so these rules can cost only time. The replica's status says what it withholds, and what ends
 // that.
@@ -123,7 +124,7 @@ func (n *Node) asksInVain() bool {
 
 // withholdsFrom reports whether this replica refuses its pre-vote to a log that ends at last, even if that log is as new as its own.
 func (n *Node) withholdsFrom(last backend.Position) bool {
-	listens := n.standing == backend.Unproven && n.host.Now < n.hearsay.listensUntil
+	listens := n.standing == backend.Unproven && (n.host.Now < n.hearsay.listensUntil || n.host.Unanswered.TooMany())
 	callsRoll := n.standing == backend.Unproven && n.rollObjectsTo(last, 1)
 	return listens || callsRoll || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last)
 }
@@ -145,9 +146,21 @@ func (n *Node) withheld() string {
 		return fmt.Sprintf("entry %d was saved, as a leader has said, and this log ends at %d; start a host that has it, on the disk that it had; "+
 			"to go on without it, restart host %d", n.hearsay.commit.Index, last.Index, n.host.ID)
 	default:
-		return n.awaitedInRollCall()
+		return cmp.Or(n.awaitedInRollCall(), n.awaitedAnswers())
 	}
 	return ""
+}
+
+// mostNamed bounds the hosts that each replica's status names.
+const mostNamed = 8
+
+func (n *Node) awaitedAnswers() string {
+	silent := n.host.Unanswered
+	if n.standing != backend.Unproven || !silent.TooMany() || n.host.Now < n.hearsay.listensUntil {
+		return ""
+	}
+	return fmt.Sprintf("%d hosts have not answered since the reboot, among them %v, and may know that this disk is an old copy; "+
+		"start them, or vouch for a majority of the voters if their disks are not old", len(silent), silent[:min(len(silent), mostNamed)])
 }
 
 func newerLogAt(host backend.HostID) string {

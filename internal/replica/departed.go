@@ -51,7 +51,7 @@ func (r *replica) askIfDissolved() {
 // stoppedForRecovery reports whether the replica is being kept for the operator, since it may be all that is left of some history.
 func (r *replica) stoppedForRecovery() bool {
 	return r.node.Withdrawn() || r.settingAside || r.shard.recoveries.GaveUp(r.group, r.node.Incarnation()) ||
-		slices.ContainsFunc([]error{errMetRecovery, errReplaced, errAbandoned, errRemovalInDoubt}, func(err error) bool { return errors.Is(r.failure, err) })
+		slices.ContainsFunc([]error{errMetRecovery, errReplaced, errAbandoned, ErrRemovalInDoubt}, func(err error) bool { return errors.Is(r.failure, err) })
 }
 
 // saveTombstone stores a tombstone. That names the group's kind for as long as the state machine may have files to delete.
@@ -87,12 +87,12 @@ func (r *replica) closeDeparted(backOff raft.Ticks) {
 	grave, removed := s.tombstones[r.group] // without one, its files may be all that is left of some history
 	s.leaving[r.group] = true
 	// Old disks go on under the same incarnation, so the group's next replica here would take such files for its own, and overwrite them.
-	setsFilesAside := r.hadFiles && r.node.DoubtsRemoval()
+	setsFilesAside := r.hadFiles && errors.Is(r.failure, ErrRemovalInDoubt)
 	var err error
 	s.env.Background(closureJob{
 		run: func() {
 			if setsFilesAside {
-				err = r.machine.SetFilesAside(errRemovalInDoubt)
+				err = r.machine.SetFilesAside(ErrRemovalInDoubt)
 			} else {
 				err = r.machine.Close(removed)
 			}

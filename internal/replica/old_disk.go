@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/runs"
 )
 
@@ -50,11 +51,15 @@ func (s *Shard) HasUnproven() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Standing() == backend.Unproven })
 }
 
-// ListenAgain calls [raft.Node.ListenAgain] for each replica.
-func (s *Shard) ListenAgain() {
-	for _, r := range s.ordered {
-		r.node.ListenAgain()
+// SetUnanswered says which hosts have yet to answer the question of this start. Once few enough are left, the network may only just
+// have come up, so the time for which the replicas have listened so far does not count.
+func (s *Shard) SetUnanswered(hosts raft.Unanswered) {
+	if s.host.Unanswered.TooMany() && !hosts.TooMany() {
+		for _, r := range s.ordered {
+			r.node.ListenAgain()
+		}
 	}
+	s.host.Unanswered = hosts
 }
 
 // AnnounceAddresses tells [Config.OnAddress] of every member before the first round, which would do so too.

@@ -202,5 +202,5 @@ func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) 
 	if err == nil {
 		c.close(errIdle)
 	}
-	return err == nil || errors.Is(err, errBehind)
+	return err == nil || errors.Is(err, errBehind) || errors.Is(err, ErrNotJoined) // an empty store has no notes
 }

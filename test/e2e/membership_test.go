@@ -106,6 +106,24 @@ func TestAfterABlackoutFourOfFiveServeOnceTheCommandThatStatusNamesIsRun(t *test
 	load.verify()
 }
 
+// The two may know that the others' disks are old.
+func TestAfterABlackoutAFleetWaitsForTwoSilentSparesUntilTheCommandThatStatusNamesIsRun(t *testing.T) {
+	r := newRig(t, local.Options{Groups: 1})
+	for _, group := range []afloat.GroupID{1, fleet.DirectoryGroup} {
+		r.operate("group remove-replica", "--group", group, "--host", 4)
+		r.operate("group remove-replica", "--group", group, "--host", 5)
+	}
+	load := r.startTraffic()
+	r.check(r.Down(r.ctx))
+	for id := range afloat.HostID(3) {
+		r.check(r.Start(r.ctx, id+1, ""))
+	}
+	r.awaitStatusText("2 hosts have not answered since the reboot, among them [4 5]")
+	r.awaitStatusText("`afloat host vouch --host 1,2,3`")
+	r.operate("host vouch", "--host", "1,2,3")
+	load.verify()
+}
+
 func TestAfterABlackoutThreeOfFiveServeOnceTheyAreVouchedFor(t *testing.T) {
 	r := newRig(t, local.Options{})
 	load := r.startTraffic()

@@ -261,7 +261,7 @@ func TestOldDisksAskTheHostsThatTheirLogsDoNotName(t *testing.T) {
 	for _, late := range []time.Duration{0, 4 * time.Second} {
 		t.Run(fmt.Sprint("their network comes after ", late), func(t *testing.T) {
 			t.Parallel()
-			testenv.RunOnFakeClock(t, func(t *testing.T) { // The answers must come within 1.5 election timeouts.
+			testenv.Run(t, func(t *testing.T) {
 				build := with(oldBuild, func(c *afloat.Config) { c.ElectionTimeout = time.Second })
 				c := afloattest.StartInMemory(t, 7, build)
 				c.Create(1, "tally", 1, 2, 3)

@@ -53,6 +53,8 @@ func (p *process) setAside(id backend.GroupID) error {
 	case !f.isStamped(): // there are none
 	case last != nil && last.foreign:
 		w.reach("another history's files are set aside")
+	case p.doubted[id]:
+		delete(p.doubted, id)
 	case f.tentative:
 		if st, err := p.shard.Status(id); err == nil && st.ThinSnapshot {
 			w.fail("host %d sets aside the files that a recovery of group %d has left, and its snapshot is thin", p.id, id)

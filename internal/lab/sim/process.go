@@ -52,7 +52,9 @@ type process struct {
 	captures   int // snapshots of state machines that are not written yet
 	switches   uint64
 	vouched    bool
-	oldID      uint64                       // the last id of its store that a peer has shown to be old
+	oldID      uint64 // the last id of its store that a peer has shown to be old
+	unanswered raft.Unanswered
+	doubted    map[backend.GroupID]bool     // the groups whose replicas it has set aside on the word of a removal
 	givenUp    []heldTicket                 // those that it has replaced on its disk
 	syncsFiles bool                         // its kind has Sync
 	found      replicas                     // in the store, at its start
@@ -95,7 +97,8 @@ func (h *host) run(st *store.Store) {
 		host: h, release: h.release, store: st, found: maps.Clone(h.stored), opened: map[backend.GroupID]*machine{},
 		lineage: h.lineage, folder: h.folder, boot: raft.NewBoot(h.folder, w.random.Uint64()),
 		startedAt: w.now, setAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never,
-		votes: map[ballot]bool{}, stood: map[ballot]bool{}, flows: map[follower]flow{}, peerByID: map[backend.HostID]*peer{},
+		doubted: map[backend.GroupID]bool{},
+		votes:   map[ballot]bool{}, stood: map[ballot]bool{}, flows: map[follower]flow{}, peerByID: map[backend.HostID]*peer{},
 	}
 	if w.trueClocks {
 		p.speed = 100
@@ -118,6 +121,7 @@ func (h *host) run(st *store.Store) {
 	p.work()
 	p.watchPeers()
 	p.keepNotes()
+	p.askPeers()
 	p.awaitGreeting()
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
@@ -299,12 +300,27 @@ func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 		h.note("blank replica gives way", "group %d", g.id)
 	case index == 0 && (h.world.group(g.id).incarnation.Replaces(before.Incarnation) || h.world.history(g.id, before.Incarnation).isAbandoned()):
 		h.checkSetAside(before)
+	case index == 0 && g.hasLeaptWithout(h.id, before):
+		h.checkSetAside(before)
+		h.note("removed replica is set aside", "group %d", g.id)
+		if h.running != nil {
+			h.running.doubted[g.id] = true
+		}
 	case index == backend.Dissolved && g.dissolved:
 	case index == 0 || index > g.commit() || isMember(g.committed[index].members, h.id):
 		h.world.fail("host %d deleted its replica of group %d, as of index %d, without cause", h.id, g.id, index)
 	default:
 		h.note("tombstone written", "group %d at %d", g.id, index)
 	}
+}
+
+// hasLeaptWithout reports whether a host was no member at some committed entry after a leap, in a later term than the log of its replica.
+func (g *group) hasLeaptWithout(host backend.HostID, r *backend.Replica) bool {
+	last := r.Base.Term
+	if len(r.Terms) > 0 {
+		last = r.Terms[len(r.Terms)-1].Term
+	}
+	return slices.ContainsFunc(g.committed[1:], func(e *entry) bool { return e.Term > max(last, raft.TermLeap) && !isMember(e.members, host) })
 }
 
 func isMember(members backend.Membership, host backend.HostID) bool {

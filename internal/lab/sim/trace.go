@@ -15,6 +15,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
 )
 
 // Tracing never draws a random number, so a traced run is the same run.
@@ -151,6 +152,7 @@ func (p *process) excusesStop(attrs []slog.Attr, cause error) bool {
 	case errors.Is(cause, errMachine):
 		w.reach("failed state machine stops its replica") // it must mend itself, without a restart
 	case w.group(id).incarnation.Replaces(st.Incarnation), w.history(id, st.Incarnation).isAbandoned(): // it is to be set aside
+	case errors.Is(cause, replica.ErrRemovalInDoubt): // checkErase judges that
 	case p.opened[id] != nil && (p.opened[id].foreign || p.opened[id].tentative): // its files are
 	default:
 		return false
