@@ -391,7 +391,11 @@ func (r *record) withDoubtful() replicas {
 
 // hasItsDiskBack reports whether a replaced disk is one that was taken away, with all that it held then.
 func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas, best backend.Standing) bool {
+	held := holdings{h.stored, withDoubtful, maps.Clone(h.floors)}
 	if !h.replaced {
+		if h.flipped && best == backend.Stale { // a salvage goes on as another store, and a sound copy of the former may return
+			h.takenAway = append(h.takenAway, held)
+		}
 		return false
 	}
 	away := len(h.takenAway)
@@ -401,7 +405,7 @@ func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas, bes
 		return best != backend.Stale && !lostFloor && (found.recovers(was.stored) || found.recovers(was.withDoubtful))
 	})
 	back := len(h.takenAway) < away
-	h.takenAway = append(h.takenAway, holdings{h.stored, withDoubtful, maps.Clone(h.floors)})
+	h.takenAway = append(h.takenAway, held)
 	return back
 }
 
