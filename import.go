@@ -56,6 +56,12 @@ func BackupCluster(r io.Reader) (ClusterID, error) {
 	return ClusterID(id), err
 }
 
+// StoreCluster returns the cluster that the stopped store in c.Dir belongs to, or 0 if it has joined none. It is as quick as [ReadNote].
+func StoreCluster(c Config) (ClusterID, error) {
+	id, err := store.ReadClusterID(c.storeOptions())
+	return ClusterID(id), err
+}
+
 // forkCheckBits is how many of the low bits of a fork's id are a hash of the other bits and of the source's id. So an import refuses
 // a mistyped id, an invented one that two restores might share, and the backup of an unrelated cluster.
 const forkCheckBits = 20

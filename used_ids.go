@@ -10,7 +10,7 @@ import (
 // which it has left or which was dissolved, or the note of another host's founding.
 func (h *Host) FirstUsed(ctx context.Context, first, last GroupID) (GroupID, error) {
 	for id := first; id <= last && id != 0; id++ {
-		removed, err := ask(ctx, h.loopOf(id), func(s *replica.Shard) (bool, error) { return s.WasRemoved(id), nil })
+		removed, err := h.HasLeft(ctx, id)
 		if err != nil {
 			return 0, err
 		}
@@ -19,4 +19,9 @@ func (h *Host) FirstUsed(ctx context.Context, first, last GroupID) (GroupID, err
 		}
 	}
 	return 0, nil
+}
+
+// HasLeft reports whether this host keeps the tombstone of a group, which it has left or which was dissolved.
+func (h *Host) HasLeft(ctx context.Context, id GroupID) (bool, error) {
+	return ask(ctx, h.loopOf(id), func(s *replica.Shard) (bool, error) { return s.WasRemoved(id), nil })
 }

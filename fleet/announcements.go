@@ -26,7 +26,12 @@ type Announcement struct {
 	From Host `json:"from"`
 	// HoldsUnlisted means that it holds a group which the directory does not list.
 	HoldsUnlisted bool `json:"holds_unlisted,omitempty"`
+	// Unlisted has the lowest ids of those groups, up to 64, and of any that the host has lost with a store.
+	Unlisted []afloat.GroupID `json:"unlisted,omitempty"`
 }
+
+// maxAnnouncedGroups bounds the directory, and how often it is sent to every host while an application founds groups.
+const maxAnnouncedGroups = 64
 
 // announceGap is how often a host checks its announcement, unless its copy of the directory changes sooner.
 const announceGap = 2 * time.Second
@@ -108,7 +113,10 @@ func (a *Agent) announce() error {
 	}
 	last, self := dir.Announced[listed.ID], listed.movedTo(a.self)
 	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, &st)}
-	if said.HoldsUnlisted == last.HoldsUnlisted && self == listed {
+	if said.Unlisted, err = a.unlistedToAnnounce(dir, said.HoldsUnlisted); err != nil {
+		return nil //nolint:nilerr // likewise
+	}
+	if said.HoldsUnlisted == last.HoldsUnlisted && slices.Equal(said.Unlisted, last.Unlisted) && self == listed {
 		return nil
 	}
 	if self != listed {

@@ -22,7 +22,9 @@ func loseUnlisted(t *testing.T, others ...afloat.HostID) *testFleet {
 	_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", members...)
 	f.must(err)
 	for id := range afloat.HostID(3) {
-		f.awaitStatus("the members have announced the group", func(Status) bool { return len(f.agent(id+1).Directory().Announced) == len(members) })
+		f.awaitStatus("the members have announced the group", func(Status) bool {
+			return !slices.ContainsFunc(members, func(m afloat.HostID) bool { return len(f.agent(id + 1).Directory().Announced[m].Unlisted) == 0 })
+		})
 	}
 	f.stop(5)
 	f.renew(4)
@@ -46,7 +48,43 @@ func TestABackupIsPartialUntilTheStoreThatReplacesOneWithUnlistedGroupsIsAccepte
 		f := loseUnlisted(t)
 		f.must(f.agent(4).announce())
 		f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup, "the application's own groups")
-		f.accept(4)
+		f.accept(4, 5)
+		_, err := f.agent(4).Host().CreateGroup(f.ctx, afloat.NewGroup{ID: unlistedGroup, Kind: "counter", Founders: []afloat.HostID{4, 5}, NeverServed: true})
+		f.must(err)
 		f.must(f.Backup(f.ctx, 4, io.Discard))
+	})
+}
+
+func TestABackupIsPartialThoughNoHostRemembersTheUnlistedGroupThatItLacks(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := loseUnlisted(t)
+		f.accept(4)
+		f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup)
+	})
+}
+
+func TestABackupNeedsNoUnlistedGroupThatItsHostHasLeft(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := withUnlistedOn456(t, 6)
+		announces := func(id afloat.HostID, n int) {
+			for asked := range afloat.HostID(3) {
+				f.awaitStatus("the announcement has spread", func(Status) bool { return len(f.agent(asked + 1).Directory().Announced[id].Unlisted) == n })
+			}
+		}
+		announces(5, 1)
+		announces(6, 1)
+		f.must(f.AddReplica(f.ctx, unlistedGroup, 3))
+		f.stop(6)
+		f.must(f.RemoveReplica(f.ctx, unlistedGroup, 6))
+		f.renew(6) // so it has no tombstone
+		f.awaitStatus("it has the directory", func(Status) bool { return f.agent(6).Directory() != nil })
+		f.accept(6)
+		f.must(f.Backup(f.ctx, 6, io.Discard))
+		announces(6, 0)
+		f.must(f.agent(4).Host().Group(unlistedGroup).Dissolve(f.ctx))
+		announces(5, 0)
+		f.backUp(5, 6)
 	})
 }

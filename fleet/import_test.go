@@ -101,3 +101,27 @@ func TestLiveHostsServeBesideARehearsalThatHasRetiredThem(t *testing.T) {
 		}
 	})
 }
+
+// Host 3 is retired after the backups. Host 4 of the former cluster still runs when the others are restored as a new one.
+func TestARestoredHostTakesNoRetirementFromItsFormerCluster(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 4, 1, 3)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+		f.file.Hosts[3].Zone = "c"
+		fork := f.up("v1").awaitHealth().ClusterID.Fork()
+		f.countTo(1)
+		backups := f.backUp(1, 2, 3)
+		f.must(f.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil))
+		f.awaitStatus("host 4 knows of the retirement", func(Status) bool { return f.agent(4).Directory().isRetired(3) })
+		f.stop(1, 2, 3)
+		f.restoreInto(fork, backups, 1, 3, 2)
+		f.stop(4)
+		f.accept(1, 2, 3)
+		for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+			f.must(f.Recover(f.ctx, f.planRecovery(group)))
+		}
+		f.expectRoutedBy(fork, 1, 1, 2, 3)
+		f.expectCount(1)
+	})
+}

@@ -45,37 +45,83 @@ func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
 	return slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return dir.lacks(g.Group) })
 }
 
-// unlistedMemberships returns the unlisted groups that other hosts report this one to be a member of. A host that has lost its disk cannot know them.
-func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) (groups []afloat.GroupID) {
+// unlistedToAnnounce returns the unlisted groups that this host holds, and those that it has announced before and is not known to have left.
+func (a *Agent) unlistedToAnnounce(dir *Directory, holdsAny bool) ([]afloat.GroupID, error) {
+	var ids []afloat.GroupID
+	if holdsAny {
+		groups, err := a.host.Groups(a.ctx)
+		if err != nil {
+			return nil, err
+		}
+		for i := range groups {
+			if groups[i].Commit > 1 { // a founding that fails leaves no tombstone
+				ids = append(ids, groups[i].Group)
+			}
+		}
+	}
+	ids = slices.DeleteFunc(append(ids, a.unlistedNotLeft(a.ctx, dir)...), func(group afloat.GroupID) bool { return !dir.lacks(group) })
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	return ids[:min(len(ids), maxAnnouncedGroups)], nil
+}
+
+// unlistedNotLeft returns the groups that this host has announced, less those that its store or a leader has shown it to have left.
+func (a *Agent) unlistedNotLeft(ctx context.Context, dir *Directory) []afloat.GroupID {
+	return slices.DeleteFunc(slices.Clone(dir.Announced[a.self.ID].Unlisted), func(group afloat.GroupID) bool {
+		shown := a.shownLeft.Load()
+		return !dir.lacks(group) || shown != nil && slices.Contains(*shown, group) || a.hasLeft(ctx, group)
+	})
+}
+
+func (a *Agent) hasLeft(ctx context.Context, group afloat.GroupID) bool {
+	left, _ := a.host.HasLeft(ctx, group) // it fails only if the host is stopping
+	return left
+}
+
+// unlistedMemberships returns the unlisted groups that this host should hold, which it cannot know if it has lost its disk.
+// Those are the ones that other hosts report it to be a member of, and those that it has announced and no host reports.
+func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) []afloat.GroupID {
+	groups := a.unlistedNotLeft(ctx, dir)
 	holders := slices.DeleteFunc(dir.hostIDs(), func(id afloat.HostID) bool { return !dir.Announced[id].HoldsUnlisted })
 	if len(holders) == 0 {
-		return nil
+		return groups
 	}
 	s := a.client.surveyOf(ctx, holders)
 	names := func(view *Replica) bool { return view != nil && slices.Contains(view.members(), a.self.ID) }
+	var left []afloat.GroupID
 	for group, hosts := range s.unlistedGroups() {
 		member := names(s.leads[group])
 		if s.leads[group] == nil && slices.ContainsFunc(hosts, func(id afloat.HostID) bool { return names(s.adrift(id, group)) }) {
-			left, _ := a.host.FirstUsed(ctx, group, group) // a replica without a leader may have missed that
-			member = left == 0
+			member = !a.hasLeft(ctx, group) // a replica without a leader may have missed that this host has left
 		}
-		if member {
+		switch i := slices.Index(groups, group); {
+		case member && i < 0:
 			groups = append(groups, group)
+		case !member && i >= 0 && s.leads[group] != nil:
+			groups, left = slices.Delete(groups, i, i+1), append(left, group)
 		}
+	}
+	if len(left) > 0 {
+		a.shownLeft.Store(&left)
 	}
 	return groups
 }
 
-// checkUnlistedKept makes a backup partial if the host's store may have replaced one with unlisted groups. No other host need know of those.
-func (a *Agent) checkUnlistedKept(ctx context.Context, dir *Directory) error {
-	if !dir.Announced[a.self.ID].HoldsUnlisted {
-		return nil
+// doubtOfUnlisted says why the host's store may lack unlisted groups that an earlier one had, or returns "". No other host need know of those.
+func (a *Agent) doubtOfUnlisted(ctx context.Context, dir *Directory) string {
+	if st, _ := a.host.Status(ctx); dir.Announced[a.self.ID].HoldsUnlisted && !st.Accepted {
+		return "this host has held some of the application's own groups, and its store is not accepted, so it may lack them. " +
+			"Mount its volume, or restore any group that is lost, and then run `afloat host accept`"
 	}
-	if st, err := a.host.Status(ctx); err != nil || st.Accepted {
-		return err
+	lost := slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), func(group afloat.GroupID) bool {
+		_, err := a.host.Group(group).Status(ctx)
+		return err == nil
+	})
+	if len(lost) == 0 {
+		return ""
 	}
-	return fmt.Errorf("%w: this host has held some of the application's own groups, and its store is not accepted, so it may lack them. "+
-		"Mount its volume, or restore any group that is lost, and then run `afloat host accept`", afloat.ErrPartialBackup)
+	return fmt.Sprintf("this host has held the application's own %s, and has no record of leaving. "+
+		"Restore what is lost; or if it is gone on purpose, replace this host by one with a new id", listed("group", lost))
 }
 
 func (d *Directory) lacks(group afloat.GroupID) bool {

@@ -93,6 +93,15 @@ func ReadNote(o Options, name string) ([]byte, error) {
 	return data, errors.Join(err, s.release())
 }
 
+// ReadClusterID is [Store.ClusterID] for a stopped store. It opens no backend.
+func ReadClusterID(o Options) (uint64, error) {
+	s, err := begin(o, false, func(*Store) error { return nil })
+	if err != nil {
+		return 0, err
+	}
+	return s.ClusterID(), s.release()
+}
+
 // WriteNote is [Store.SaveNote] for a stopped store.
 func WriteNote(o Options, name string, data []byte) error {
 	s, err := begin(o, false, func(*Store) error { return nil })

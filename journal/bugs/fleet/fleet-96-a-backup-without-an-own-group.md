@@ -15,5 +15,10 @@
 
 **The cost.** In a fleet with such groups, a backup first asks their hosts for reports, and waits up to 5 s for one that is silent. A new store with such groups has no whole backup until it is accepted.
 
-**What is left.** If all of a group's hosts have lost their disks, their new stores are accepted, and the backup goes to a new name, it succeeds. `TestABackupIsPartialThoughNoHostRemembersTheUnlistedGroupThatItLacks` is expected to fail.
-Hosts could announce the groups' ids. That was not built: a group that is given up, or dissolved while the host is empty, would make every later backup partial, so it needs a command to forget one.
+**When no host remembers the group,** because all of its hosts run on new and accepted stores, a backup to a new name still succeeded. Hosts now announce the ids of such groups, in a field that earlier builds skip.
+A host withdraws an id only for a tombstone, or once a leader has shown that it is no member. Until then its backups must have that group.
+`TestABackupIsPartialThoughNoHostRemembersTheUnlistedGroupThatItLacks` failed without that.
+
+**The cost of that.** Every host fetches the directory again when some host's list changes, so a list has only the lowest 64 ids. If a group is given up, or dissolved while a host lacks it, that host's backups are partial until it is replaced. They can still be imported.
+
+**What is left.** Groups beyond those 64 are not missed, nor are any once every host has lost the announcements, as in a restore of the whole fleet.
