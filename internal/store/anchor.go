@@ -150,7 +150,7 @@ func (s *Store) placeAnchor(r *record) error {
 			}
 		}
 	}
-	return nil
+	return s.nameLastStore(r)
 }
 
 // emptyAnchor durably makes the files that a record names empty.

@@ -224,3 +224,53 @@ func TestAProbeNeedsEachVolumeThatAnAcknowledgementDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnchorShowsAStoreThatAnotherHasReplaced(t *testing.T) {
+	for _, wasAnchored := range []bool{false, true} {
+		for step, more := 0, true; more; step++ {
+			r := anchored(t)
+			if !wasAnchored {
+				r.stopCleanly()
+				r.openAs(r.withoutAnchor())
+			}
+			r.must(r.SetClusterID(7, true))
+			r.reboot()
+			former := r.disk
+
+			r.use(disk.NewSim(2))
+			r.open()
+			r.must(r.SetClusterID(7, false))
+			r.reboot()
+			next := r.disk
+			r.use(former.Clone())
+			if !wasAnchored { // the folder beneath a missing volume is not accepted, and so replaces nothing
+				o := r.options
+				o.AnchorFS = r.device.Clone()
+				r.openAs(o)
+				r.wantStanding(backend.Unproven)
+				r.reboot()
+			}
+
+			r.use(next)
+			r.open()
+			r.must(r.Accept())
+			r.write(r.create(1, 3, 10))
+			r.reboot()
+
+			r.use(former)
+			died := r.dieAt(step)
+			if s, err := Open(r.options); err == nil {
+				r.Store = s
+			}
+			more = died()
+			r.reboot()
+			r.open()
+			r.wantStanding(backend.Stale)
+
+			r.reboot()
+			r.use(next)
+			r.open()
+			r.wantStanding(backend.Proven)
+		}
+	}
+}

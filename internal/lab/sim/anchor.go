@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/afloat-raft/afloat/disk"
@@ -30,5 +31,15 @@ func (h *host) giveUpAnchor(refusal error) {
 	var missing *fs.PathError
 	if !errors.As(refusal, &missing) || disk.ReplaceFile(h.anchor, missing.Path, nil) != nil && !h.dying {
 		h.world.fail("host %d cannot do without its anchor: %v", h.id, refusal)
+	}
+}
+
+// revokeAcceptance is the step of an operator who has accepted the wrong store of a host, which is stopped now, and gives up all that it wrote.
+func (h *host) revokeAcceptance(cluster uint64) {
+	if !h.world.Anchored {
+		return
+	}
+	if err := errors.Join(h.anchor.Remove(fmt.Sprintf("%s/host-%d-%016x.store", anchorDir, h.id, cluster)), h.anchor.SyncDir(anchorDir)); err != nil {
+		h.world.fail("the anchor of host %d names no accepted store: %v", h.id, err)
 	}
 }

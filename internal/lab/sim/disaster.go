@@ -193,6 +193,7 @@ func (g *group) foundAgain() {
 	}
 	for _, h := range side {
 		h.hearsOnly = 0
+		h.revokeAcceptance(c.cluster)
 		h.remount(rebooted)
 	}
 }

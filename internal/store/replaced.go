@@ -1,0 +1,53 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// An anchor judges the copies of one store. A host that has had several stores, as after a new disk or an import, can also be put back
+// onto an earlier one. So a file beside the anchor names the last store of the host and its cluster that an operator has accepted.
+
+const lastStoreMagic = "AFLOATA2"
+
+func lastStorePath(dir string, r *record) string {
+	return filepath.Join(dir, fmt.Sprintf("host-%d-%016x.store", r.host, r.clusterID))
+}
+
+// nameLastStore precedes the writing of a record that may be the first to be both accepted and anchored.
+func (s *Store) nameLastStore(r *record) error {
+	if !r.accepted || r.anchorDir == "" || r.clusterID == 0 {
+		return nil
+	}
+	path, content := lastStorePath(r.anchorDir, r), appendNumbers(nil, lastStoreMagic, r.id)
+	if b, err := disk.ReadFile(s.anchorFS(), path); err == nil && bytes.Equal(b, content) { // so a start needs no room there
+		return s.anchorFS().SyncDir(r.anchorDir) // a killed process may have left the name unsynced
+	}
+	if err := disk.ReplaceFile(s.anchorFS(), path, content); err != nil {
+		return fmt.Errorf("name the accepted store beside the anchor: %w", err)
+	}
+	return nil
+}
+
+// wasReplaced reports whether another store has been accepted after this one.
+// A start that has found so, and was cut off, has left a record with neither an acceptance nor a boot.
+func (s *Store) wasReplaced() (bool, error) {
+	r := s.current()
+	for _, dir := range []string{r.anchorDir, s.options.AnchorDir} {
+		if dir == "" || r.clusterID == 0 || !r.accepted && r.boot != 0 {
+			continue
+		}
+		b, err := disk.ReadFile(s.anchorFS(), lastStorePath(dir, r))
+		if ignoreAbsent(err) != nil {
+			return false, fmt.Errorf("read the anchor: %v", err) // an EIO here must not pass for damage to the authority
+		}
+		if id, ok := decodeNumbers(b, lastStoreMagic, 1); ok && id[0] != r.id {
+			s.log.Warn("this host has since run on another accepted store, so this one is old", "says", lastStorePath(dir, r))
+			return true, nil
+		}
+	}
+	return false, nil
+}
