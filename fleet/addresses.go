@@ -68,6 +68,21 @@ func (c *Client) route(to Host) Host {
 	return to
 }
 
+// follow returns a host's entry in the cluster file, unless the host is silent there, and has announced other addresses.
+func (c *Client) follow(ctx context.Context, filed Host) Host {
+	if _, answers := c.answerAsFiled.Load(filed.ID); answers || c.known.Load() != nil {
+		return filed
+	}
+	_, err := c.reportOf(ctx, filed, c.timeout, "")
+	if c.noteRoute(filed, err); err == nil {
+		return filed
+	}
+	if dir, err := c.newestOf(ctx, aFewOf(c.cluster.Hosts)); err == nil && dir.hasMoved(filed.ID) {
+		filed, _ = c.learn(dir).Host(filed.ID)
+	}
+	return filed
+}
+
 // noteRoute follows the request for a host's report.
 func (c *Client) noteRoute(to Host, err error) {
 	if filed, ok := c.cluster.Host(to.ID); err != nil {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"testing"
 
@@ -148,5 +149,22 @@ func TestARolloutLeavesNoHostOn93481c62AtNewAddresses(t *testing.T) {
 		f.awaitStatus("the move is known", func(st Status) bool { return st.Healthy && f.known.Load().hasMoved(3) })
 		f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}, Hosts: []afloat.HostID{3}}), ErrRefused, "addresses that it has left", "back on v1")
 		f.expectAll("v1", "flat", "")
+	})
+}
+
+func TestACommandForOneHostFollowsItToItsNewAddress(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.awaitHealth()
+		f.stop(3)
+		f.options[3] = Options{Cluster: f.file, Self: f.describe(3, "c")}
+		f.must(f.start(3, "v1"))
+		f.awaitStatus("the move is known", func(st Status) bool {
+			return st.Healthy && f.agent(1).Directory().hasMoved(3) && f.agent(2).Directory().hasMoved(3)
+		})
+		f.must(f.newClient(ClientOptions{}).Undrain(f.ctx, 3))
+		f.must(f.newClient(ClientOptions{}).Accept(f.ctx, []afloat.HostID{3}, nil))
+		f.must(f.newClient(ClientOptions{}).Backup(f.ctx, 3, io.Discard))
 	})
 }

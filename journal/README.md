@@ -302,6 +302,8 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [fleet-97](bugs/fleet/fleet-97-a-retired-join-host.md) | An emptied host never got the directory if its join host was retired. |
 | [fleet-98](bugs/fleet/fleet-98-a-repair-obeyed-old-copies.md) | A repair obeyed the leader that old copies of a moved group had elected. |
 | [fleet-100](bugs/fleet/fleet-100-a-restored-host-obeyed-its-former-cluster.md) | A host that was restored into a new cluster took over the retirements of the former one. |
+| [fleet-101](bugs/fleet/fleet-101-anchors-missed-an-earlier-store.md) | Anchors missed a disk from before its host got a new store. |
+| [fleet-102](bugs/fleet/fleet-102-commands-did-not-follow-a-move.md) | Commands for one host did not follow it to its new address. |
 | [library-24](bugs/library/library-24-a-snapshot-of-nothing.md) | Group.Snapshot returned nil and took no snapshot. |
 | [library-25](bugs/library/library-25-a-call-in-a-departed-machine.md) | A call was never answered if its replica left while the state machine hung. |
 | [library-26](bugs/library/library-26-a-leader-without-snapshots.md) | A leader that could not write a snapshot kept leading, and an empty member was never refilled. |
