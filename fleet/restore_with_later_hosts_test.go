@@ -12,7 +12,7 @@ import (
 
 // restoreAfterAReplacement has host 4 take the place of host 3, and then starts all hosts from backups. No host knows where host 4 is:
 // the hosts' cluster file is that of the founding, and a copy of the directory that a snapshot gives them is from before host 4 joined.
-func restoreAfterAReplacement(t *testing.T, snapshot bool) (f *testFleet, count uint64) {
+func restoreAfterAReplacement(t *testing.T, snapshot bool, moved ...afloat.HostID) (f *testFleet, count uint64) {
 	f = startFleet(t, 3, 1, 3, "v1")
 	f.write()()
 	count, err := f.count(1)
@@ -30,6 +30,11 @@ func restoreAfterAReplacement(t *testing.T, snapshot bool) (f *testFleet, count 
 		f.must(f.Backup(f.ctx, id, &backups[i]))
 	}
 	f.stop(1, 2, 3, 4)
+	for _, id := range moved {
+		o := f.options[id]
+		o.Self = f.describe(id, o.Self.Zone)
+		f.options[id] = o
+	}
 	for i, id := range hosts {
 		f.discard(id)
 		c := f.config(id, "v1")
@@ -88,5 +93,20 @@ func TestARestoreSaysThatTheClusterFileLacksAHostAndCanDoWithoutIt(t *testing.T)
 		if after, err := f.count(1); err != nil || after != before {
 			t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
 		}
+	})
+}
+
+func TestAHostThatJoinedLaterIsRestoredAtOtherAddresses(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f, before := restoreAfterAReplacement(t, true, 4)
+		f.file.Hosts = append(slices.Clone(f.file.Hosts[:2]), f.options[4].Self)
+		f.Client = f.newClient(ClientOptions{})
+		f.accept(1, 2, 4)
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 3)))
+		f.must(f.agent(4).Err())
+		f.must(f.Recover(f.ctx, f.planRecovery(1)))
+		f.expectPlaced()
+		f.expectCount(before)
 	})
 }

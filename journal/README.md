@@ -304,6 +304,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [fleet-100](bugs/fleet/fleet-100-a-restored-host-obeyed-its-former-cluster.md) | A host that was restored into a new cluster took over the retirements of the former one. |
 | [fleet-101](bugs/fleet/fleet-101-anchors-missed-an-earlier-store.md) | Anchors missed a disk from before its host got a new store. |
 | [fleet-102](bugs/fleet/fleet-102-commands-did-not-follow-a-move.md) | Commands for one host did not follow it to its new address. |
+| [fleet-103](bugs/fleet/fleet-103-a-restore-elsewhere-ended-a-host.md) | A restore at other addresses ended a host that had joined later. |
 | [library-24](bugs/library/library-24-a-snapshot-of-nothing.md) | Group.Snapshot returned nil and took no snapshot. |
 | [library-25](bugs/library/library-25-a-call-in-a-departed-machine.md) | A call was never answered if its replica left while the state machine hung. |
 | [library-26](bugs/library/library-26-a-leader-without-snapshots.md) | A leader that could not write a snapshot kept leading, and an empty member was never refilled. |
