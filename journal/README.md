@@ -363,6 +363,9 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [service-153](bugs/service/service-153-a-full-board.md) | A full board dropped notices, and pipelines counted twice. |
 | [service-154](bugs/service/service-154-a-late-mark.md) | A marked connection went to the door. Open. |
 | [service-155](bugs/service/service-155-a-reset-crashed-a-host.md) | A connection that was reset crashed a supervised host, or a new door. |
+| [service-156](bugs/service/service-156-a-first-attempt-behind-its-resend.md) | After a cut, a first attempt ran behind its resend. |
+| [service-157](bugs/service/service-157-a-paused-client.md) | The writes of a go-redis that was paused for 8 s counted twice. |
+| [service-158](bugs/service/service-158-a-read-ahead-of-once.md) | A read that comes again sees the write with `ONCE` behind it. Open. |
 | [storage-37](bugs/storage/storage-37-no-replica-of-the-directory.md) | Without a replica of the directory, no group could be recovered. |
 | [storage-38](bugs/storage/storage-38-a-lost-manifest.md) | The loss of Pebble's manifest cost every entry in its tables. |
 | [storage-40](bugs/storage/storage-40-a-switch-to-a-mirror-that-lacks-a-file.md) | A host switched to a mirror that lacked a file. |

@@ -1,17 +1,23 @@
 package kv
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
 )
 
 func TestAWriteOfIORedisWhoseConnectionBreaksRunsOnce(t *testing.T) {
@@ -338,4 +344,63 @@ func TestAResendIsRefusedThoughThousandsOfConnectionsWereLostBefore(t *testing.T
 		s.atNewDoor().goRedis("9.24.0").sendArrays(adds...).expect("-UNKNOWN")
 		s.network.terminal(t, door).goRedis("9.24.0").sendArrays(adds...).expect("-UNKNOWN")
 	})
+}
+
+// A cut has held the first attempt up. Its close comes a round trip behind it.
+func TestAFirstAttemptThatArrivesAfterItsResendDoesNotRun(t *testing.T) {
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		for _, pipeline := range [][]string{{"set a pending"}, {"get d", "set a pending"}} {
+			first := s.atNewDoor().goRedis(version)
+			time.Sleep(6 * time.Second)
+			again := s.atNewDoor().goRedis(version).sendArrays(pipeline...).expect(slices.Repeat([]string{""}, len(pipeline))...)
+			again.sendArrays("set a paid").expect("+OK")
+			_ = first.sendArrays(pipeline...).Close()
+			time.Sleep(6 * time.Second)
+			again.sendArrays("get a", "set c 1").expect("$4", "paid", "+OK")
+		}
+	})
+}
+
+// Its process was paused, and meets its deadline before it reads the reply.
+func TestAWriteOfGoRedisIsNotRunAgainHoweverLateItsConnectionBreaks(t *testing.T) {
+	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		first := s.resettingTerminal(s.servers[1].ServeConn).goRedis(version).sendArrays("incr a").expect(":1")
+		time.Sleep(time.Minute)
+		_ = first.Close()
+		s.terminal(1).sendSlowly([]string{""}).goRedis(version).sendArrays("incr a").expect("-UNKNOWN")
+	})
+}
+
+// resettingConn ends with a reset.
+type resettingConn struct{ net.Conn }
+
+func (c resettingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = syscall.ECONNRESET
+	}
+	return n, err
+}
+
+// go-redis has timed out with its reply unread. It closes TLS in good order, and then its kernel resets.
+func TestAResetCountsThoughItComesBehindTheEndOfTLS(t *testing.T) {
+	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		host, client, _ := credentials(t, certs.Operator)
+		door, _ := openDoor(t, s.network, DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: host.ServerConfig(certs.Client)})
+		stream := tls.Client(s.resettingTerminal(door.ServeConn).Conn, client.ClientConfig())
+		_ = (&terminal{t, stream, bufio.NewReader(stream)}).goRedis(version).sendArrays("incr a").expect(":1").Close()
+		s.atNewDoor().goRedis(version).sendArrays("incr a").expect("-UNKNOWN")
+	})
+}
+
+func (s *stage) resettingTerminal(serve func(net.Conn)) *terminal {
+	l := s.network.mustListen(s.t, "127.0.0.1:0")
+	defer l.Close()
+	c := s.network.terminal(s.t, l.Addr().String())
+	socket, _ := l.Accept()
+	serve(resettingConn{socket})
+	return c
 }

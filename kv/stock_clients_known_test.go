@@ -4,6 +4,7 @@ package kv
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -110,4 +111,44 @@ func TestAGroupKeepsTheResultsOfTenBusyDoors(t *testing.T) {
 // It comes to another door.
 func TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) {
 	checkResendOneByOne(t, 9000)
+}
+
+// The packet with its close was lost, so it looks like the write of a connection that was idle.
+func TestAFirstAttemptThatArrivesAfterItsResendDoesNotRunThoughItsCloseIsLate(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		first := s.atNewDoor().goRedis("9.24.0")
+		time.Sleep(6 * time.Second)
+		again := s.atNewDoor().goRedis("9.24.0").sendArrays("incr a").expect(":1")
+		first.sendArrays("incr a")
+		time.Sleep(time.Second)
+		_ = first.Close()
+		again.sendArrays("get a").expect("$1", "1")
+	})
+}
+
+func TestAReadThatComesAgainDoesNotSeeTheWriteWithAnIDBehindIt(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		for range 2 {
+			s.terminal(1).named("ioredis").send("GET a", "ONCE 1 1 0 0 INCR a").expect("$-1", ":1").vanish()
+		}
+	})
+}
+
+// The collector takes as much again as is live. This measures the whole process, so it must run alone.
+func TestAFullServerTakesLittleMoreMemoryThanItsBudget(t *testing.T) {
+	const budget = 64 << 20
+	onFakeClock(t, ServerOptions{MaxBufferedBytes: budget}, func(t *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).sendArrays("SET b " + strings.Repeat("x", 100_000)).expect("+OK")
+		for range 8 {
+			c := s.terminal(1).sendSlowly(slices.Repeat([]string{"GET b\r\n"}, 400))
+			defer c.Close()
+		}
+		var memory runtime.MemStats
+		if runtime.ReadMemStats(&memory); memory.HeapSys > budget*5/4 {
+			t.Errorf("the heap has taken %d MiB", memory.HeapSys>>20)
+		}
+	})
 }

@@ -14,3 +14,13 @@
 
 **Later.** The ready check stops at the first `cluster_state` line, so the exact line now follows it. A check that searches for that line, or reads the lines into a map, sees `fail` (`TestAHealthCheckOfIORedisBesideAClusterClientFindsTheExactLineOfAFailure`).
 The ready check also passes a reply that is no string. That was not built, since it would make most health checks throw. The rest has an expected failure.
+
+**The other replies were then tried,** from a stand-in server, with ioredis 5.11 and three health checks. None is better.
+
+| reply | the cluster client | the first line, compared exactly | `includes` | a regular expression |
+|---|---|---|---|---|
+| exactly `fail` | serves nothing | finds it | finds it | finds it |
+| an error | serves nothing | throws | throws | throws |
+| nil | serves | throws | throws | misses it |
+| the text in an array | serves | throws | misses it | finds it |
+| with the space, as now | serves | misses it | finds it | finds it |

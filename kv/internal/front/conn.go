@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/afloat-raft/afloat/certs"
@@ -118,7 +119,9 @@ func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
 	if c.opened = c.arrived; c.Machine == 0 {
 		c.Machine = machineOf(socket.RemoteAddr())
 	}
-	c.queue.init(c)
+	if c.queue.init(c); s.Password == nil {
+		c.queue.lastInput = c.opened
+	}
 	c.queue.recent.judged, c.queue.recent.overtaken = s.Judged, s.Overtaken || c.mayBeClusterClient()
 	for _, head := range s.Recent {
 		if head == c.anyWrite() {
@@ -168,11 +171,11 @@ func (c *conn) serve() {
 	case err == nil, errors.Is(err, resp.ErrProtocol), errors.Is(err, errMoved):
 		end = stillOpen
 	case errors.Is(err, io.EOF) && !c.midCommand:
-		end = halfClosed
+		end = c.endingBehindClose()
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		end = truncated
 	}
-	gone := end >= broken || end == halfClosed && c.Library.closesWhole()
+	gone := end >= broken || end == halfClosed && (c.Library.closesWhole() || c.queue.awaitsClose())
 	if gone {
 		c.queue.dropUnfinished()
 	}
@@ -318,6 +321,17 @@ func (c *conn) linger(unsent bool) (closed bool) {
 func (c *conn) hasUnsent() bool {
 	tcp, ok := c.socket.(*net.TCPConn)
 	return ok && unacknowledged(tcp)
+}
+
+// endingBehindClose looks beneath TLS, which go-redis closes in good order though it has left replies unread. Its kernel's reset follows at once.
+func (c *conn) endingBehindClose() ending {
+	if c.front.TLS != nil && c.queue.guard.GoRedis { // Only the reader changes that.
+		_ = c.socket.SetReadDeadline(time.Now().Add(tick))
+		if _, err := c.socket.Read(make([]byte, 1)); errors.Is(err, syscall.ECONNRESET) {
+			return broken
+		}
+	}
+	return halfClosed
 }
 
 func (c *conn) socketEnding() ending {

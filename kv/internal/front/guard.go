@@ -89,7 +89,8 @@ func (q *queue) risk(end ending) resend.Risk {
 	missing := unanswered && end >= broken || (late || g.claims() && end != stillOpen) && (unanswered || q.conn.hasUnsent())
 	missing = missing || end >= broken && time.Since(g.LastReply) > closeTime && q.conn.hasUnsent() // No acknowledgement is delayed so long.
 	// Some libraries end every connection with a reset. go-redis and redis-py do not, so a proxy may have taken their replies and failed.
-	missing = missing || g.claims() && end >= broken && (q.owed > 0 || time.Since(g.LastInput) < lastTimeout)
+	// go-redis also times out without reading them, if its process was paused, and that may be for any time.
+	missing = missing || g.claims() && end >= broken && (g.GoRedis || q.owed > 0 || time.Since(g.LastInput) < lastTimeout)
 	// The rest of a pipeline that has begun to run may be missing because of a break, which only its client has seen.
 	unfinished := g.GoRedis && g.midCommand() && g.latest().Judged && g.latest().Head%2 == 0 && !g.judging && !q.gathering.holds
 	missing = missing || unfinished && time.Since(g.LastInput) >= closeTime-2*tick

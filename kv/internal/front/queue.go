@@ -105,7 +105,7 @@ type queue struct {
 	backlog   backlog
 	large     largeValues
 
-	lastInput time.Time
+	lastInput time.Time // at first when the connection was opened, or zero if another door has had it
 
 	resting    bool // the reader waits for the first byte of a command
 	midRecord  bool // and a part of the TLS record that brings it has come
@@ -180,8 +180,9 @@ func (q *queue) inputArrived(input []byte) {
 	defer q.mu.Unlock()
 	q.endWait()
 	if n := len(input); n > 0 {
-		q.shared, q.lastInput = q.conn.Library.shared(), q.conn.arrived
+		q.shared = q.conn.Library.shared()
 		q.followPipeline(input)
+		q.lastInput = q.conn.arrived
 		q.endPause()
 		q.backlog.read(n)
 		if q.bulk = n >= fullPacketBytes; q.last != nil {
@@ -210,6 +211,7 @@ func (q *queue) followPipeline(input []byte) {
 		if g.Timeout = shortTimeout; c.Patient {
 			g.Timeout = longTimeout
 		}
+		q.expectClose(c.arrived.Sub(q.lastInput))
 	}
 	g.noteInput(len(input), c.arrived)
 	g.extendHead(input, c.Machine, q.mayBeRedisPy())

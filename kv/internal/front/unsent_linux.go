@@ -2,6 +2,7 @@ package front
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,4 +32,17 @@ func endingOf(socket *net.TCPConn) ending {
 		return halfClosed
 	}
 	return stillOpen
+}
+
+// acknowledge has the kernel acknowledge a socket's input at once. It returns how long a round trip may take.
+func acknowledge(socket *net.TCPConn) (roundTrip time.Duration) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				roundTrip = time.Duration(info.Rtt+2*info.Rttvar) * time.Microsecond
+			}
+		})
+	}
+	return roundTrip
 }

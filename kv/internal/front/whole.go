@@ -1,16 +1,24 @@
 package front
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 // go-redis and redis-py send all of a pipeline again if their connection breaks while they write it. If none of it has run, that does no
 // harm, and needs no refusal. So their writes start only when the pipeline seems whole: when its input has
 // ended between two commands, and the client has been silent for longer than the link has made it wait so far.
+//
+// A pipeline that a cut has held up can also arrive after its resend has run. Its client has closed the connection by then, but the close
+// leaves only when the pipeline is acknowledged. So writes that come a timeout after the last input also wait for that round trip.
 
 const (
 	// gatherTime bounds the wait, since the client's time is running, and its commands may be a stream without end.
 	gatherTime = 2 * closeTime
 	// gapFactor is how many times its longest gap a pipeline must be followed by silence.
 	gapFactor = 3
+	// closeSlack is added to the round trips that a close is waited for.
+	closeSlack = 10 * time.Millisecond
 )
 
 // gathering is a connection's wait for the end of its pipeline.
@@ -19,18 +27,39 @@ type gathering struct {
 	holds bool
 	// listens says that the last reply is kept back, since a client that has sent all is silent without it.
 	listens bool
-	timer   *time.Timer
+	// closeWait, unless 0, says that the client may have given the latest piece up, and how long its close would take to come.
+	closeWait time.Duration
+	timer     *time.Timer
 }
 
 // gather is called at the first write of a pipeline.
 func (q *queue) gather(runs bool) {
-	q.gathering.holds = runs && q.gathers() && (q.gathering.holds || len(q.lanes.bySlot) == 0)
+	q.gathering.holds = runs && q.gathers() && (q.gathering.holds || q.gathering.closeWait > 0 || len(q.lanes.bySlot) == 0)
 }
 
 // gathers reports whether the client may be one that sends whole pipelines again.
 func (q *queue) gathers() bool {
 	g := &q.guard
 	return (g.claims() || g.arrays && q.conn.Library == unnamed) && !q.conn.mayBeIORedis()
+}
+
+// expectClose is called when a piece begins, after so long without input.
+func (q *queue) expectClose(silence time.Duration) {
+	g, w := &q.guard, &q.gathering
+	if w.closeWait = 0; !g.claims() || silence < g.Timeout {
+		return
+	}
+	w.closeWait = closeSlack
+	if tcp, ok := q.conn.socket.(*net.TCPConn); ok {
+		w.closeWait += 2 * acknowledge(tcp)
+	}
+}
+
+// awaitsClose reports whether a close now means that the client has given up the writes that are kept back.
+func (q *queue) awaitsClose() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.gathering.holds && q.gathering.closeWait > 0
 }
 
 // awaitEnd is called when the reader begins to wait, and again whenever that wait may have become long enough.
@@ -52,9 +81,9 @@ func (q *queue) awaitEnd() {
 	}
 	switch {
 	case g.library == redisPy && between: // It ends each write to its socket with a command.
-		hold = min(hold, silence-silent)
+		hold = min(hold, max(silence, w.closeWait)-silent)
 	case between:
-		hold = min(hold, min(silence, tick)-silent)
+		hold = min(hold, max(min(silence, tick), w.closeWait)-silent)
 	}
 	w.holds = w.holds && (hold > 0 || q.abandoned)
 
