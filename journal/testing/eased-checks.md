@@ -32,7 +32,7 @@ An independent reading of 93481c62 listed its flaky tests, eased checks and lost
 
 | easing | state |
 |---|---|
-| `make known-failures` stops after eight minutes. | It hides nothing today. Run: all 93 tests ended in 5 min 13 s, on half of the cores that CI gives them. |
+| `make known-failures` stops after eight minutes. | It hides nothing today. Run: all 93 tests ended in 5 min 13 s, and CI gives them eight cores or more. |
 | It fails only on a compile error. | **Left.** Three of its tests depend on load, and passed in that run, so a stricter rule would refuse good changes. The price is that a lost seed goes unnoticed until somebody reads the report. This reading found one so, `TestTheSeedsOfTheLatestSweepKeepThePromises`. |
 | The simulator, `e2e` and some tests of overload run without the race detector. | **Left.** A run of the simulator is one goroutine, and the hosts of `e2e` are other processes. Run: the simulator's short tier had shown no race, and had not ended, after 9 minutes under the detector. The tests of overload do lose something, and only `make test-full` has it. |
 | Power cuts and the long torture need `AFLOAT_LONG`. | **Left.** They are in `make test-full`. |
@@ -42,12 +42,12 @@ An independent reading of 93481c62 listed its flaky tests, eased checks and lost
 
 | easing | state |
 |---|---|
-| 5 seeds for 30 in the test of old disks. | **Undone,** and already at 93481c62. |
+| 5 seeds for 30 in the test of old disks. | **Undone.** |
 | A delete may end as unknown across an election. | The strict form is an **expected failure** beside it, `TestNoDeleteIsLeftInDoubtAsTheFollowersUseUpTheirReserves`. That fails only on busy cores. |
 | The simulator's operator may vouch a second time. | **Left.** That a vouching must be repeated is a known issue, with `TestASecondVouchingIsEnoughThoughItComesJustAfterACut`. |
 | Its time to heal grows while snapshots get further. | **The old check was wrong:** a seed could draw more chunks than its disk can read in 40 s. The new one is not as strict, since other lateness is excused while chunks flow. Nothing that is stuck passes. |
 | Three searches of the model of founding became samples. | **Nothing was eased.** None had ever finished. Those bounds are not known to hold. |
-| The model of `Recover` demands less around a change of members. | **Left.** The product can refuse every survivor there, which is in [the limits](../../docs/limits.md), and has no expected failure. |
+| The model of `Recover` demands less around a change of members. | The strict form, `exact`, is an **expected failure** beside it in `test/spec/checks.txt`. The product can refuse every survivor there, which is in [the limits](../../docs/limits.md). |
 | `way-back` misses the planted bug `rollback-not-stale`. | **Covered elsewhere.** The stage `stale-mirrors` [has caught it](rig-runs/later-stages-with-planted-bugs.txt), and the patch names a test of the store. |
 
 ## Lost seeds (known-54) and the observer (core-64)
