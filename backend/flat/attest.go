@@ -42,7 +42,7 @@ func (in *instance) Attest() error {
 func (in *instance) checkAttested(end position) error {
 	b, _ := disk.ReadFile(in.options.FS, in.path(syncedName))
 	if instance, synced, ok := syncguard.DecodeStamp(b); ok && instance == in.options.Instance && end.ordinal() < synced {
-		return damaged("the log breaks off at byte %d of %s, and was synced beyond that", end.offset, segmentName(end.segment, logKind))
+		return damaged("the log has lost its end: it breaks off at byte %d of %s, and was synced beyond that", end.offset, segmentName(end.segment, logKind))
 	}
 	return nil
 }

@@ -53,17 +53,15 @@ type attachment struct {
 type delivery struct {
 	to   *attachment
 	done chan error
-	// alone says that no other host need have the batch: see attest.go.
-	alone bool
 }
 
 // deliver starts to give a batch to the mirror. It returns nil unless one is attached, and can take it.
-func (s *Store) deliver(batch backend.Batch, alone bool) *delivery {
+func (s *Store) deliver(batch backend.Batch) *delivery {
 	s.mu.Lock()
 	d, running := s.prepareDelivery(batch), s.running
 	var records map[backend.GroupID]extent
 	if d != nil {
-		d.alone, records = alone, recordsAfter(batch.Updates, s.ledger.extentOf)
+		records = recordsAfter(batch.Updates, s.ledger.extentOf)
 	}
 	s.mu.Unlock()
 	switch {
@@ -102,7 +100,7 @@ func (s *Store) putDelivery(d *delivery, batch backend.Batch, records map[backen
 	mirror.writing.Lock()
 	defer mirror.writing.Unlock()
 	err := mirror.put(batch, portionsOf(batch.Updates, records))
-	if err == nil && d.alone && s.witness.syncing.Load() == mirror {
+	if err == nil && s.witness.syncing.Load() == mirror {
 		err = spoiling(mirror.attest())
 	}
 	if err != nil {

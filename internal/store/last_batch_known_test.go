@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/backend/pebble"
 )
 
@@ -26,22 +25,4 @@ func TestASalvageOfPebbleKeepsTheSoundRestOfADamagedBlock(t *testing.T) {
 		}
 	}
 	t.Fatal("group 2 has lost an entry whose bytes are sound")
-}
-
-func TestTheDamagedLastBatchOfATrustedDiskWithPeersDoesNotPassForATornOne(t *testing.T) {
-	c := newChronicle(t, 1, flat.Driver())
-	c.write(c.create(1, 1, 100))
-	state := c.replica(1).State
-	members := backend.Membership{{Host: 1, Role: backend.Voter}, {Host: 2, Role: backend.Voter}}
-	state.Changes = []backend.Entry{{Index: 1, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, members)}}
-	c.write(backend.Update{Group: 1, State: &state})
-	last := c.extend(1, 1, 2000)
-	c.write(last)
-	c.reboot()
-	c.garbleAround(last.Entries[0].Data[1000:])
-	c.options.TrustDisk = true
-	c.open()
-	if r := c.Replicas()[0]; r.Standing == backend.Proven && r.Last < last.Entries[0].Index {
-		t.Fatal("the replica counts, though it has lost an entry that it had synced")
-	}
 }

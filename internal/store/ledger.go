@@ -94,9 +94,6 @@ type account struct {
 	rewriting bool
 	// rewrites counts the updates that have replaced entries, for readers other than the mirror.
 	rewrites uint64
-	// alone says that the state judged has no voter but this host.
-	judged *backend.State
-	alone  bool
 }
 
 // change is what has happened to a group since the mirror last looked.

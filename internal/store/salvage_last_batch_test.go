@@ -88,7 +88,7 @@ func TestASoleVotersLastBatchDoesNotPassForATornOneAfterAPowerLoss(t *testing.T)
 	}
 }
 
-func TestOnlyASoleVotersBatchTakesASecondSync(t *testing.T) {
+func TestABatchTakesTwoSyncs(t *testing.T) {
 	r := newRig(t, 1)
 	r.open()
 	r.write(r.create(1, 1, 10))
@@ -99,7 +99,7 @@ func TestOnlyASoleVotersBatchTakesASecondSync(t *testing.T) {
 		}
 		return nil
 	})
-	for role, want := range map[backend.Role]int{backend.Learner: 2, backend.Voter: 1} {
+	for role, want := range map[backend.Role]int{backend.Learner: 2, backend.Voter: 2} {
 		state := r.replica(1).State
 		members := backend.Membership{{Host: 1, Role: backend.Voter}, {Host: 2, Role: role}}
 		state.Changes = []backend.Entry{{Index: 1, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, members)}}
@@ -268,5 +268,23 @@ func TestEPOCHSVouchesOnlyForTheHistoryThatTheLastStartFound(t *testing.T) {
 	c.must(c.amend(func(r *record) error { r.boot++; return nil }))
 	if c.recallEpochs() != nil {
 		t.Fatal("the file has outlasted a start of an earlier build")
+	}
+}
+
+func TestTheDamagedLastBatchOfATrustedDiskWithPeersDoesNotPassForATornOne(t *testing.T) {
+	c := newChronicle(t, 1, flat.Driver())
+	c.write(c.create(1, 1, 100))
+	state := c.replica(1).State
+	members := backend.Membership{{Host: 1, Role: backend.Voter}, {Host: 2, Role: backend.Voter}}
+	state.Changes = []backend.Entry{{Index: 1, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, members)}}
+	c.write(backend.Update{Group: 1, State: &state})
+	last := c.extend(1, 1, 2000)
+	c.write(last)
+	c.reboot()
+	c.garbleAround(last.Entries[0].Data[1000:])
+	c.options.TrustDisk = true
+	c.open()
+	if r := c.Replicas()[0]; r.Standing == backend.Proven && r.Last < last.Entries[0].Index {
+		t.Fatal("the replica counts, though it has lost an entry that it had synced")
 	}
 }
