@@ -62,6 +62,11 @@ func (s *Store) checkSpace(p place, freedBytes int64) error {
 // admitMirror refuses a new mirror that would not fit, counting the one that it replaces as free.
 func (s *Store) admitMirror(r *record, p place) error {
 	if p.parent != "" {
+		for _, other := range r.places() {
+			if dir := other.dir(s.options.Dir); s.liesIn(p.parent, dir) {
+				return fmt.Errorf("%s lies in %s, which belongs to a backend and is deleted with it; choose a folder outside that", p.parent, dir)
+			}
+		}
 		if err := s.fs.MkdirAll(p.parent); err != nil {
 			return err
 		}

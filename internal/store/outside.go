@@ -142,6 +142,11 @@ func (s *Store) mayDelete(p place) error {
 
 // removeInstance is the only way in which an instance's folder is deleted.
 func (s *Store) removeInstance(fsys disk.FS, p place) error {
+	for _, other := range s.current().places() { // An earlier build has admitted such a folder.
+		if dir := p.dir(s.options.Dir); other.parent != "" && s.liesIn(other.parent, dir) {
+			return fmt.Errorf("%s is not deleted, since %s lies in it", dir, other.dir(s.options.Dir))
+		}
+	}
 	var o outside
 	err := s.lockForDeletion(&o, p)
 	if err == nil {
@@ -151,6 +156,19 @@ func (s *Store) removeInstance(fsys disk.FS, p place) error {
 		return err
 	}
 	return ignoreAbsent(s.fs.Remove(p.ownerPath()))
+}
+
+// liesIn reports whether a path, which need not exist yet, leads to a folder or below it.
+func (s *Store) liesIn(path, dir string) bool {
+	for ; s.pinned != nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		if resolved, err := filepath.EvalSymlinks(path); err == nil {
+			path = resolved
+		}
+		if disk.SameFile(disk.OS(), path, dir) {
+			return true
+		}
+	}
+	return false
 }
 
 // readOwner returns the identity and the path of the owner's folder. The identity is 0 if none is recorded, or none can be compared with it.

@@ -199,3 +199,23 @@ func TestABackendThatHasServedALaterRunIsKeptWheneverItsVolumeComes(t *testing.T
 		})
 	}
 }
+
+func TestNoBackendIsPutIntoAnothersFolderOrDeletedWithIt(t *testing.T) {
+	r, second := onASecondDisk(t, "twin")
+	flat, link := r.current().mirror.dir(r.options.Dir), second+".link"
+	r.must(os.Symlink(filepath.Join(r.current().authority.dir(r.options.Dir), "blobs"), link))
+	for _, dir := range []string{flat, flat + "/a/b", link + "/new"} {
+		if r.Migrate("flat", dir) == nil {
+			t.Fatalf("a mirror is admitted in %s", dir)
+		}
+	}
+	r.stopCleanly()
+	r.must(os.Rename(second, flat+"/second"))
+	r.must(os.Symlink(flat+"/second", second))
+	r.open()
+	r.must(r.DropMirror())
+	r.drain()
+	r.stopCleanly()
+	r.open()
+	r.check()
+}

@@ -100,6 +100,15 @@ func (p place) dir(storeDir string) string {
 	return filepath.Join(storeDir, fmt.Sprintf("%s-%016x", p.backend, p.instance))
 }
 
+// places returns every instance that the record names.
+func (r *record) places() []place {
+	all := append([]place{r.authority, r.mirror}, r.dropping...)
+	for _, k := range r.kept {
+		all = append(all, k.place)
+	}
+	return slices.DeleteFunc(all, func(p place) bool { return !p.exists() })
+}
+
 // dropMirror gives the mirror up, leaving its files to be deleted.
 func (r *record) dropMirror() {
 	if r.mirror.exists() {
