@@ -251,7 +251,7 @@ func (v *salvager) collectCommits(commits []commit, whole bool) {
 		if c.number <= reached {
 			continue
 		}
-		if c.number > reached+1 || c.lacksFront {
+		if c.number > reached+1 {
 			whole = whole && reached >= v.looseCommits
 			v.found.Gap()
 		}

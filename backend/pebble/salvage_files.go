@@ -75,8 +75,8 @@ func (view *tablesOnly) List(dir string) ([]disk.Info, error) {
 type commit struct {
 	number uint64
 	batch  []byte
-	// lacksFront says that the batch has only the parts behind some damage.
-	lacksFront bool
+	// parts has what is sound of a damaged one, whose batch is nil.
+	parts [][]byte
 	// next is the sound front of the record that follows, if that is damaged.
 	next []byte
 }
@@ -94,39 +94,41 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 		log[m.offset] = m.value
 	}
 	var record []byte // nil unless its first chunk was read, or one that begins a block
-	lacksFront := false
-	earlier, believed, searched := len(commits), len(commits), false
+	earlier, believed, searched, damaged := len(commits), len(commits), false, false
 	for at := 0; at < len(log); {
 		nextBlock := at - at%logBlockBytes + logBlockBytes
 		rest := log[at:min(nextBlock, len(log))]
-		if len(rest) < shortHeaderBytes || binary.LittleEndian.Uint32(rest[chunkKindAt+1:]) != number || rest[chunkKindAt] < firstShortKind || !isChunk(rest) {
-			if at++; len(rest) < longHeaderBytes { // padding
-				at = nextBlock
-			} else {
-				if !searched && len(commits) > earlier && record != nil && !lacksFront {
-					commits[len(commits)-1].next = slices.Grow(record, binary.MaxVarintLen32) // Pebble's reader may look that far past the end
-				}
-				commits, record, searched = commits[:believed], nil, true
-				earlier = believed // no later record comes right behind one of those
-			}
+		sound := isChunkOf(rest, number)
+		if !sound && len(rest) < longHeaderBytes { // padding
+			at = nextBlock
 			continue
+		} else if !sound {
+			if !searched && len(commits) > earlier && record != nil && !damaged {
+				commits[len(commits)-1].next = withRoomToRead(slices.Clone(record))
+			}
+			commits, searched = commits[:believed], true
+			earlier = believed // no later record comes right behind one of those
+			if !hasSoundHeader(rest, number) {
+				at, record = at+1, nil
+				continue
+			}
 		}
 		part := rest[chunkKindAt] % 4
 		if begins := part == 1 || part == 2; begins || record == nil && at%logBlockBytes == 0 {
-			record, lacksFront = []byte{}, !begins
+			record, damaged = []byte{}, !begins
 		}
 		if at += chunkBytes(rest); record != nil {
-			record = append(record, rest[headerBytes(rest):chunkBytes(rest)]...)
+			record, damaged = append(record, rest[headerBytes(rest):chunkBytes(rest)]...), damaged || !sound
 		}
 		if goesOn := part > 1; goesOn || record == nil {
 			continue
 		}
-		batch := record
-		if lacksFront {
-			batch, record = wholeParts(record, v.options.Instance), nil
-		}
-		if n := commitNumber(batch); n != 0 {
-			commits = append(commits, commit{number: n, batch: batch, lacksFront: lacksFront})
+		if damaged {
+			if n, parts := soundParts(record, v.options.Instance); parts != nil {
+				commits = append(commits, commit{number: n, parts: parts})
+			}
+		} else if n := commitNumber(record); n != 0 {
+			commits = append(commits, commit{number: n, batch: record})
 		} else if instance, _, ok := decodeWitness(record[max(0, len(record)-witnessBytes):]); ok && instance == v.options.Instance {
 			searched = false
 		}
@@ -135,6 +137,18 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 		}
 	}
 	return commits[:believed], err
+}
+
+// hasHeaderOf reports whether b begins with what may be the header of a chunk of the log with that number.
+func hasHeaderOf(b []byte, number uint32) bool {
+	return len(b) >= shortHeaderBytes && binary.LittleEndian.Uint32(b[chunkKindAt+1:]) == number && b[chunkKindAt] >= firstShortKind && chunkBytes(b) <= len(b)
+}
+
+func isChunkOf(b []byte, number uint32) bool { return hasHeaderOf(b, number) && isChunk(b) }
+
+// hasSoundHeader is given the rest of a block. It reports whether the damaged chunk at its front ends with the block, or where a sound one begins.
+func hasSoundHeader(b []byte, number uint32) bool {
+	return hasHeaderOf(b, number) && (len(b)-chunkBytes(b) < longHeaderBytes || isChunkOf(b[chunkBytes(b):], number))
 }
 
 // commitNumber returns 0 unless a record is a commit that decodes to its end.
@@ -172,6 +186,11 @@ func upToLastEntry(front []byte) (whole []byte) {
 
 func (c commit) replay(found *salvage.Index[[]byte]) {
 	replayRecord(c.batch, found)
+	for _, part := range c.parts {
+		found.Gap()
+		replayRecord(part, found)
+		found.Gap()
+	}
 	replayRecord(upToLastEntry(c.next), found)
 }
 

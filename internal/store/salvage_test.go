@@ -256,13 +256,13 @@ func TestNoDamageToAnyFileGivesAGroupALogThatItNeverHad(t *testing.T) {
 }
 
 // The damaged batch has all the states, and each group has an entry far behind it.
-// With entries, that batch is large enough for flat to write it in parts, and to lose only the first.
+// With entries, that batch is large enough for flat to write it in parts, and to lose only the first. Pebble does so in both cases.
 func TestASalvageNamesEveryGroupThatItLeavesOut(t *testing.T) {
 	const groups = 40
 	for _, tc := range []struct {
 		driver           backend.Driver
 		entries, leftOut int
-	}{{flat.Driver(), 0, groups}, {pebble.Driver(), 0, groups}, {flat.Driver(), 1, 8}, {pebble.Driver(), 1, groups}} {
+	}{{flat.Driver(), 0, groups}, {pebble.Driver(), 0, 13}, {flat.Driver(), 1, 8}, {pebble.Driver(), 1, 7}} {
 		t.Run(fmt.Sprint(tc.driver.Name, "/entries=", tc.entries), func(t *testing.T) {
 			c, log := newChronicle(t, 1, tc.driver), &bytes.Buffer{}
 			var creations []backend.Update

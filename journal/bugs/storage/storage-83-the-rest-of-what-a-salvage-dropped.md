@@ -7,17 +7,17 @@
 | cause | fix |
 |---|---|
 | A snapshot that no state names may have begun a recovered history in the lost batch. Nothing showed that it had not. | Each start lists the groups' epochs in the file `EPOCHS`, and the writer durably removes that before any replica changes its history (`internal/store/epochs.go`). A state whose epoch the file confirms keeps its entries. |
-| Nothing in a batch of Pebble shows where a change begins, and an entry's data can imitate one. | A batch with several updates, and over 1 KiB, ends with a list of such places, which only the log keeps (`backend/pebble/parts.go`). The salvage reads on from the first behind the damaged block. |
+| One checksum of Pebble's log covers up to 32 KiB. Nothing behind damage shows where a change begins, and an entry's data can imitate one. | A large batch ends with a list of its parts and their checksums, which only the log keeps (`backend/pebble/parts.go`). The salvage keeps the parts that are sound. A first version listed only their places, and still lost the whole block. |
 
 To record only the recoveries was rejected: an earlier build records none, so silence would prove nothing. A lowest number for the ordinary snapshots of a run was rejected too, since two lost batches, of two runs, would have joined two histories.
 
 **The same mistake elsewhere.** The front of a second damaged record of Pebble could be taken to follow the commit before the first, with no gap between. It no longer is.
 
-**The tests.** `TestASalvageKeepsTheEntriesOfAGroupThatWasWritingASnapshot` was an expected failure, and is unchanged. `TestADamagedSectorOfALargeBatchDoesNotCostAllOfItsGroups` now demands the back of Pebble's batch too.
+**The tests.** `TestASalvageKeepsTheEntriesOfAGroupThatWasWritingASnapshot` and `TestASalvageOfPebbleKeepsTheSoundRestOfADamagedBlock` were expected failures, and are unchanged. `TestASalvageNamesEveryGroupThatItLeavesOut` now has Pebble lose 13 and 7 groups, not all 40. `TestADamagedSectorOfALargeBatchDoesNotCostAllOfItsGroups` now demands the back of Pebble's batch too.
 `TestASalvageJoinsNoTwoHistories` and `TestEPOCHSVouchesOnlyForTheHistoryThatTheLastStartFound` guard the other side.
 `TestASalvageKeepsTheEntriesBesideAnUnfinishedSnapshotAndNamesThoseBesideAFinishedOne` demanded the loss. It now deletes `EPOCHS` first, and so holds the same for what an earlier build has left.
 
-**The cost.** Two more syncs in a start, and one before the first change of a history in a run. At most 4 bytes for each KiB of Pebble's log, and 15 for such a batch. Earlier builds skip both.
+**The cost.** Two more syncs in a start, and one before the first change of a history in a run. At most 12 bytes for each KiB of Pebble's log, and 35 and one more CRC-32C for such a batch. Earlier builds skip both.
 
 **What is left.** Without `EPOCHS`, which is after a run of an earlier build or one in which some replica changed its history, the entries beside a finished snapshot are still dropped, and named.
-The checksum of Pebble's log covers up to 32 KiB of a batch, and all of that goes with one sector. Such bytes cannot be shown to be the group's, and stay in `set-aside/`.
+Damage to a chunk's header costs its block, and damage to the list all from that block on. What is dropped stays in `set-aside/`.
