@@ -379,7 +379,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-48](bugs/storage/storage-48-a-lost-mirror-passed-for-a-slow-one.md) | After a kill, `store verify` passed a mirror that had lost a file. |
 | [storage-49](bugs/storage/storage-49-a-wait-without-a-reason.md) | A stalled reader of a backup held up `storage drop`, which did not say why. |
 | [storage-50](bugs/storage/storage-50-a-reboot-cleared-a-caught-machine.md) | With `--trust-disk`, a reboot made a machine proven that had been caught with restored memory. |
-| [storage-51](bugs/storage/storage-51-a-lost-end-passes-for-a-torn-one.md) | After a power loss, a damaged end of the log passes for a torn write (open). |
+| [storage-51](bugs/storage/storage-51-a-lost-end-passes-for-a-torn-one.md) | After a power loss, a damaged end of the log passed for a torn write. |
 | [storage-52](bugs/storage/storage-52-a-disk-without-a-size.md) | A file system that reports no size counted as full. |
 | [storage-53](bugs/storage/storage-53-a-salvage-dropped-sound-entries.md) | A salvage dropped entries that could be read. |
 | [storage-54](bugs/storage/storage-54-load-cost-the-way-back.md) | Load alone cost a host its way back. |
@@ -397,6 +397,8 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-84](bugs/storage/storage-84-a-wrong-byte-in-store.md) | One wrong byte in `STORE` kept a host from starting. |
 | [storage-85](bugs/storage/storage-85-a-start-ended-the-witness.md) | A start ended the witness of a way back on another disk. |
 | [storage-86](bugs/storage/storage-86-a-late-volume-lost-its-backend.md) | A host on an old `STORE` deleted the real authority on a volume that came late. |
+| [storage-87](bugs/storage/storage-87-a-last-batch-with-peers.md) | After a power loss, the damaged last batch of a replica with peers passed for a torn one. Each batch now takes a second sync. |
+| [storage-88](bugs/storage/storage-88-a-backend-inside-another.md) | A backend was put into another's folder, and deleted with it. |
 
 ## Decisions
 
