@@ -59,9 +59,12 @@ func (m *mirror) noteReached(r *record) {
 	}
 }
 
-// writeReached overwrites the file in place, which needs no room. One that is torn counts as none.
 func (s *Store) writeReached(beside place, note reachedNote) error {
-	fsys, path := s.options.FS, beside.reachedPath(s.options.Dir)
+	return overwrite(s.options.FS, beside.reachedPath(s.options.Dir), appendNumbers(nil, reachedMagic, note.pair, note.sequence, note.generation))
+}
+
+// overwrite writes a file of a fixed size in place, which needs no room. One that is torn counts as none.
+func overwrite(fsys disk.FS, path string, content []byte) error {
 	f, err := fsys.Edit(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if f, err = fsys.Create(path); err == nil {
@@ -71,7 +74,7 @@ func (s *Store) writeReached(beside place, note reachedNote) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(appendNumbers(nil, reachedMagic, note.pair, note.sequence, note.generation), 0); err == nil {
+	if _, err = f.WriteAt(content, 0); err == nil {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())

@@ -29,7 +29,7 @@ func (m *mirror) noteServed(r *record) {
 	}
 	var err error
 	if r.authority.parent != "" && s.checkFolder() == nil {
-		err = disk.ReplaceFile(s.options.FS, r.authority.servedPath(), appendNumbers(nil, servedMagic, r.id, r.boot, r.generation))
+		err = overwrite(s.options.FS, r.authority.servedPath(), appendNumbers(nil, servedMagic, r.id, r.boot, r.generation))
 	}
 	if err != nil {
 		m.servedAt = s.options.Now() + firstRetry
@@ -68,5 +68,5 @@ func (s *Store) forgetServed(p place) error {
 	if p.parent == "" {
 		return nil
 	}
-	return errors.Join(ignoreAbsent(s.fs.Remove(p.servedPath())), ignoreAbsent(s.fs.Remove(p.servedPath()+".tmp")))
+	return ignoreAbsent(s.fs.Remove(p.servedPath()))
 }
