@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -33,4 +34,20 @@ func TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak
 	_ = first.Conn.(*net.TCPConn).SetLinger(0)
 	_ = first.Close()
 	_ = s.terminal(1).sendArrays("INCR a").expect("-UNKNOWN").Close()
+}
+
+// The first is a proxy that has dropped redis-py 4, and the second a script.
+func TestAClientWithoutANameThatClosesAheadOfItsRepliesIsExpectedBackOnlyIfTheyDrawAReset(t *testing.T) {
+	t.Parallel()
+	for want, end := range map[string]func(*net.TCPConn) error{"-UNKNOWN": (*net.TCPConn).Close, ":": (*net.TCPConn).CloseWrite} {
+		s := newStage(t, ServerOptions{})
+		first := s.terminal(1).sendArrays("INCR a")
+		write := s.next()
+		_ = end(first.Conn.(*net.TCPConn))
+		time.Sleep(50 * time.Millisecond) // If the server has not met the close by then, less is tested.
+		s.automatic.Store(true)
+		write.answer(":1\r\n")
+		eventually(t, "the connection has ended", func() bool { return s.servers[1].Stats().Connections == 0 })
+		_ = s.terminal(1).sendArrays("INCR a").expect(want).Close()
+	}
 }

@@ -152,3 +152,14 @@ func TestAFullServerTakesLittleMoreMemoryThanItsBudget(t *testing.T) {
 		}
 	})
 }
+
+// Each command of such a resend comes alone, like that of a caller who has seen the last error.
+func TestNothingRunsBehindARefusalThoughItsPipelineComesAgainCommandByCommand(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.breakUnanswered(s.terminal(1).sendArrays("INCR a", "INCR a").sendSlowly([]string{"*3"}))
+		again := s.terminal(1)
+		for _, write := range []string{"INCR a", "INCR a", "SET a 7"} {
+			again.sendArrays(write).expect("-")
+		}
+	})
+}

@@ -8,12 +8,15 @@
 | Of 24 pipelines of 1,000, 7,190 writes did. So did all but 8,192 of one pipeline. | Notices have no room for more. | The same record, which holds a million writes of a connection, and lasts while the resend goes on. |
 | A plain pipeline had been arriving for 15 s, and 10,223 did. | Its head was dropped after 10 s, by which only go-redis has given up. | Other clients' heads stay while full packets keep coming. |
 | On a fast link, 3 resets of 60 had a whole pipeline count twice. | Without a name the connection was not looked at in a round, so its resend overtook its reader. | It is looked at, though it still claims nothing. |
+| A proxy closed in good order ahead of the replies, and 50 adds gave 53. | Without a name that passed for a script which still reads, and the guard ended before the replies drew a reset. | The guard lasts until they are acknowledged or reset. The machine's new connections wait for that, 250 ms at most (`closing.go`). |
 
-The four scripts now show no write that counts twice.
+The five scripts now show no write that counts twice.
 
-**The tests.** `TestAPipelineThatArrivedInPiecesAndComesAgainCommandByCommandIsNotRun`, `TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun`, `TestAPipelineOfRedisPyThatHadBeenArrivingForLongIsNotRunAgain`, `TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak`.
+**The tests.** `TestAPipelineThatArrivedInPiecesAndComesAgainCommandByCommandIsNotRun`, `TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun`, `TestAPipelineOfRedisPyThatHadBeenArrivingForLongIsNotRunAgain`, `TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak`, `TestAClientWithoutANameThatClosesAheadOfItsRepliesIsExpectedBackOnlyIfTheyDrawAReset`.
 
 **The cost.** After a job is killed, a neighbour that sends the very same writes alone and in the same order is refused for all of its last pipelines, and not only for one. A door whose clients give no name has a round every 10 ms while they write.
 
 **What is left.** The record stays in its door's process. The cluster client keeps its door unless that stops, and another door knows only the notices (`TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun`).
 Beyond the last 8,192 writes, the record lacks the parts of a pipeline that ended over 20 s before the break.
+After a proxy's close, the resend still runs if the first reply takes over 250 ms. To refuse it then would refuse equal scripts that run side by side.
+And the rest of a pipeline that comes again one by one runs behind its `UNKNOWN`s, since each command looks like that of a caller who has seen the error (`TestNothingRunsBehindARefusalThoughItsPipelineComesAgainCommandByCommand`).

@@ -179,12 +179,15 @@ func (c *conn) serve() {
 	if gone {
 		c.queue.dropUnfinished()
 	}
-	if end != stillOpen || errors.Is(err, errMoved) {
+	closing := end == halfClosed && c.queue.beginClosing()
+	if end != stillOpen && !closing || errors.Is(err, errMoved) {
 		c.queue.endGuard(end)
 	}
 	c.queue.end(gone)
 	close(c.readerEnded)
-	writer.Wait()
+	if writer.Wait(); closing {
+		c.endClosing()
+	}
 	if !errors.Is(err, errMoved) {
 		unsent := c.hasUnsent()
 		closed := c.linger(unsent && !c.queue.lastTagged)

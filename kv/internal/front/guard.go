@@ -41,6 +41,7 @@ type guard struct {
 	arrays   bool          // its commands are not inline
 	freeing  bool          // a call of freeMembers is due
 	oneByOne bool          // its last write was a member of a lost pipeline
+	closing  bool          // see mayStillRead
 	judging  bool          // the reader is looking a head up
 	claimed  bool          // it is among the claimants
 	lost     []resend.Head // those of its last notice, if that said Lost
@@ -87,7 +88,7 @@ func (q *queue) risk(end ending) resend.Risk {
 	late := time.Since(g.latest().Began) >= g.warnAfter()
 	unanswered := q.untaken > 0 || g.judging || q.stuck || q.abandoned || g.midCommand() || end == truncated
 	missing := unanswered && end >= broken || (late || g.claims() && end != stillOpen) && (unanswered || q.conn.hasUnsent())
-	missing = missing || end >= broken && time.Since(g.LastReply) > closeTime && q.conn.hasUnsent() // No acknowledgement is delayed so long.
+	missing = missing || end >= broken && (g.closing || time.Since(g.LastReply) > closeTime) && q.conn.hasUnsent() // No acknowledgement is delayed so long.
 	// Some libraries end every connection with a reset. go-redis and redis-py do not, so a proxy may have taken their replies and failed.
 	// go-redis also times out without reading them, if its process was paused, and that may be for any time.
 	missing = missing || g.claims() && end >= broken && (g.GoRedis || q.owed > 0 || time.Since(g.LastInput) < lastTimeout)
@@ -101,6 +102,8 @@ func (q *queue) risk(end ending) resend.Risk {
 	switch {
 	case !missing && !hidden && g.claims() && end == halfClosed && q.owed > 0: // Only the end of that write shows whether it came in time.
 		return resend.Overdue
+	case !missing && !hidden && end == halfClosed && q.mayStillRead():
+		return resend.Possible
 	case !missing && !hidden:
 		return resend.None
 	case end != stillOpen:
@@ -134,6 +137,9 @@ func (q *queue) announce(end ending) bool {
 		heads = append(q.startedHeads(), heads...)
 	} else if len(heads) > 0 {
 		risk = resend.Lost
+	}
+	if risk == resend.Possible && g.ending == halfClosed {
+		heads, g.closing = []resend.Head{q.conn.anyClosing()}, true
 	}
 	// Once a connection is lost, doors count its notice's versions on as they use it up. What it says later is a notice of its own.
 	if g.Notice.Risk == resend.Lost {
@@ -276,6 +282,9 @@ func (q *queue) mayBeRepeat(r *request) bool {
 		q.whileJudging(func() { c.hearNotices(heads, claims, goneAfter) })
 	} else {
 		q.whileJudging(func() { unsaid = c.hearNotices(heads, claims, silence) })
+	}
+	if !q.wrote && !claims && q.gathers() {
+		heads = append(heads, c.anyClosing())
 	}
 	if !repeat && !q.abandoned && (len(unsaid) > 0 || slices.ContainsFunc(heads, c.front.Notices.Mentions)) {
 		own := g.connection()
