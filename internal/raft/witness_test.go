@@ -349,3 +349,47 @@ func TestASoleVoterGoesOnOnceItsWitnessHasStopped(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.expect(w.at(1).Leads(), "it leads once the witness asks no more")
 }
+
+// Host 2 alone has the write. The others hear its newer log, but it is silent by the time that they are vouched for.
+func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent(t *testing.T) {
+	w := founded(t, 5)
+	disks := w.savedOn(1, 2, 3)
+	disks[2] = w.at(2).disk
+	for host := id(1); host <= 4; host++ {
+		w.restore(host, disks[host])
+	}
+	w.only(1, 2, 3, 4)
+	w.pass(3 * time.Second)
+	w.only(1, 3, 4)
+	for _, host := range []id{1, 3, 4} {
+		w.at(host).Vouch()
+	}
+	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
+}
+
+func TestVotersNameASilentWitnessAndGoOnOnceItReturnsOrTheyAreRestarted(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		w := founded(t, 5)
+		w.only(1, 2)
+		w.propose(1, "newer")
+		for host, m := range w.members {
+			w.restore(host, m.disk)
+		}
+		w.only(2, 3, 4, 5)
+		w.pass(3 * time.Second)
+		up := []id{3, 4, 5}
+		w.only(up...)
+		for _, host := range up {
+			w.at(host).Vouch()
+		}
+		w.expect(!w.serves(up...) && strings.Contains(w.at(3).Status().Withholds, "host 2 has shown a newer log"), "they say whom they wait for")
+		if givenUp {
+			for _, host := range up {
+				w.restart(host)
+			}
+		} else {
+			up = append(up, 2)
+		}
+		w.expect(w.serves(up...), "the group serves")
+	}
+}
