@@ -72,3 +72,20 @@ func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 	w.at(2).Vouch()
 	w.expect(w.serves(1, 2), "the vouching revives the group")
 }
+
+// Host 2 alone has the write. The others hear its newer log, but it is silent by the time that they are vouched for.
+func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent(t *testing.T) {
+	w := founded(t, 5)
+	disks := w.savedOn(1, 2, 3)
+	disks[2] = w.at(2).disk
+	for host := id(1); host <= 4; host++ {
+		w.restore(host, disks[host])
+	}
+	w.only(1, 2, 3, 4)
+	w.pass(3 * time.Second)
+	w.only(1, 3, 4)
+	for _, host := range []id{1, 3, 4} {
+		w.at(host).Vouch()
+	}
+	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
+}

@@ -16,7 +16,6 @@ import (
 //  2. The log is older than that of a newer-log voter, which the code calls a witness. That is a candidate with a newer log, whose own
 //     refusal would not stop the election. Only a replica that is unproven or vouched for heeds such a voter, and an unproven replica
 //     listens for one for a while after it has started.
-//  3. The replica is vouched for, and the log is older than one that it was shown before the vouching, by a host that has fallen silent.
 //
 // An unproven replica also waits for its roll call, and for the answers to its host's questions: see rollcall.go and Unanswered. One
 // that has met a forced recovery withholds every vote: see MeetRecovery.
@@ -30,8 +29,6 @@ type hearsay struct {
 	commit backend.Position
 	// witness is the newer-log voter with the newest log. It counts for a timeout after it last asked for a vote.
 	witness witness
-	// early is the newest log that a candidate has shown while this replica was unproven, since it last had a leader.
-	early witness
 	// listensUntil is when a replica that has started unproven has listened long enough for newer-log voters.
 	listensUntil time.Duration
 	// shown is the newest log that a candidate has shown in the present term, and shownBy is that candidate's boot.
@@ -99,17 +96,6 @@ func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	if heeded && n.compareLog(ask.Last) > 0 {
 		n.hearsay.noteWitness(n.host, from, ask.Last)
 	}
-	early := &n.hearsay.early
-	if from == early.host || n.standing == backend.Unproven && n.leader == 0 && isLater(ask.Last, early.last) {
-		*early = witness{from, ask.Last, n.host.Now}
-	}
-}
-
-// missesWitness reports whether a log that ends at last could win on a vouching only because a host with a newer log has fallen silent.
-// While that host asks for votes, it gets its turn: see awaitsWitnesses. The silence counts from before that turn would end.
-func (n *Node) missesWitness(last backend.Position) bool {
-	early := &n.hearsay.early
-	return n.ticket.Vouched && isLater(early.last, last) && n.host.Elapsed(Timeout/2, early.at)
 }
 
 // ListenAgain has the replica listen for as long as it would if it had just started.
@@ -140,7 +126,7 @@ func (n *Node) asksInVain() bool {
 func (n *Node) withholdsFrom(last backend.Position) bool {
 	listens := n.standing == backend.Unproven && (n.host.Now < n.hearsay.listensUntil || n.host.Unanswered.TooMany())
 	callsRoll := n.standing == backend.Unproven && n.rollObjectsTo(last, 1)
-	return listens || callsRoll || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last) || n.missesWitness(last)
+	return listens || callsRoll || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last)
 }
 
 // withheld says why this replica would not vote for a log like its own, and what an operator can do about that. It returns "" if the
@@ -153,9 +139,6 @@ func (n *Node) withheld() string {
 	case !n.votes():
 	case n.hearsay.lacksWitnessedLog(n.host, last):
 		return newerLogAt(n.hearsay.witness.host)
-	case n.missesWitness(last):
-		return fmt.Sprintf("host %d has shown a newer log and fallen silent, and may have saved writes that old disks lack; start it; "+
-			"to go on without those writes, restart host %d", n.hearsay.early.host, n.host.ID)
 	case n.hearsay.shown.at != 0 && !n.host.Elapsed(Timeout, n.hearsay.shown.at):
 		return fmt.Sprintf("host %d had entry %d and has forgotten it, as after its machine was put back with its memory; "+
 			"reboot that machine, and start the other voters", n.hearsay.shown.host, n.hearsay.shown.last.Index)
