@@ -59,3 +59,18 @@ func TestOnlyARemovalBeyondALeapOfTheTermIsDoubted(t *testing.T) {
 		w.expect(n.Removed() != 0 && n.DoubtsRemoval() == doubted, "its data are kept only if old disks may have elected that leader")
 	}
 }
+
+// After a start the replica no longer knows which of its entries are committed, so the teller's lower term does not give it away.
+func TestARemovalIsDoubtedIfTheReplicasOwnHistoryHasLeaptFurther(t *testing.T) {
+	w := founded(t, 3)
+	for host, m := range w.members {
+		w.restore(host, m.disk)
+	}
+	w.wantCounting(3, "after a blackout")
+	w.only()
+	w.restart(2)
+	n := w.at(2)
+	n.host.Now = n.host.In(LostLeaderTime)
+	n.Step(&Message{Type: MsgRemoved, From: 4, To: 2, Group: n.group, Incarnation: n.incarnation, Index: n.log.last + 9, LogTerm: n.term - TermLeap/2})
+	w.expect(n.Removed() == 0 || n.DoubtsRemoval(), "its data are kept")
+}

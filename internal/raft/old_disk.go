@@ -5,11 +5,11 @@ import "github.com/afloat-raft/afloat/backend"
 // Unanswered are the known hosts that have not yet said, since this host started, whether its store is an old copy.
 //
 // A group may have grown or moved since old disks were copied, and their logs then name no host that knows better. So an unproven
-// replica withholds its pre-vote while too many are silent, however long that lasts. test/spec/asking.pml is a model of this rule.
+// replica withholds its pre-vote while too many are silent, however long that lasts. test/spec/growth.pml has this rule.
 type Unanswered []backend.HostID
 
-// TooMany reports whether more than one host is silent. If old disks are a minority of a group's voters, at least two sound ones
-// know better. So one may stay silent, and a dead host stops no group that it is not in.
+// TooMany reports whether more than one host is silent. If old disks are a minority of a group's voters, at least two others are sound,
+// and as a rule have heard the newer disks. So one may stay silent, and one dead host stops no group that it is not in.
 func (u Unanswered) TooMany() bool { return len(u) > 1 }
 
 // renewal says whether something in this boot has made up for what an old disk would have forgotten.
