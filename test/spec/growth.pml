@@ -8,6 +8,9 @@
  *
  * A removed host stays away, or knows of its removal. With ERASED it may answer from an empty disk, and with RETURNS from the log that it had.
  *
+ * With ASKS an old disk knows every host, and withholds its vote while two are silent: raft.Unanswered. A host has a note that shows
+ * a disk to be old if both were members at an entry that both had, and the old disk lacks.
+ *
  * Checked: the next leader has every committed entry.
  */
 
@@ -22,6 +25,10 @@
 #define PROMPT 0
 #endif
 
+#ifndef MAY_BE_SILENT
+#define MAY_BE_SILENT 1
+#endif
+
 byte voters[ENTRIES + 1], learners[ENTRIES + 1];   /* as of each entry */
 byte last[HOSTS];
 byte head, committed;
@@ -33,7 +40,10 @@ bool shrunk, exempted;                             /* the last change took a vot
 
 #define removed ((only(next) - 1) & ~voters[committed] & ~learners[committed] & ~learners[head])
 
+byte had[HOSTS];                                   /* where the log of an old disk ended before it was put back */
+
 byte h, x;
+hidden byte j, knowing;
 hidden byte i, c, holders, granted, asked, objecting, skips, erased;
 
 inline choose(v, from, to) { v = from; do :: v < to -> v++ :: break od; skip }
@@ -59,6 +69,16 @@ inline elect() {
 	for (c : 0 .. HOSTS - 1) {
 		granted = 0;
 		for (i : 0 .. HOSTS - 1) { granted = granted | (last[i] <= last[c]) << i }
+#ifdef ASKS
+		for (i : 0 .. HOSTS - 1) {
+			knowing = 0;
+			for (j : 0 .. HOSTS - 1) { knowing = knowing | (has(old, i) && last[j] > last[i] && since[j] <= had[i]) << j }
+#ifdef ERASED
+			knowing = knowing & ~removed;
+#endif
+			granted = granted & ~((size(knowing) > MAY_BE_SILENT) << i)
+		}
+#endif
 		asked = learners[last[c]];
 #ifndef RETURNS
 		granted = granted & ~removed;
@@ -150,14 +170,14 @@ active proctype group() {
 	atomic {
 		for (h : 0 .. HOSTS - 1) {
 			if
-			:: size(old) < minority(voters[committed]) && last[h] > 0 -> choose(x, 0, last[h] - 1); last[h] = x; old = old | only(h)
+			:: size(old) < minority(voters[committed]) && last[h] > 0 -> choose(x, 0, last[h] - 1); had[h] = last[h]; last[h] = x; old = old | only(h)
 			:: skip
 			fi
 		}
 		skip;
 		d_step {
 			elect();
-			for (i : 0 .. HOSTS - 1) { last[i] = 0 }
+			for (i : 0 .. HOSTS - 1) { last[i] = 0; had[i] = 0 }
 			old = 0; x = 0
 		}
 	}

@@ -8,7 +8,7 @@
 1. A notice of removal has only an index and a term. Once a second history has passed a replica in both, it looks like the replica's own future.
 2. A replica believed any notice if its own committed membership left it out. After a start its commit index is that of its snapshot, which may be from before it joined. That bypassed all of core-130's checks.
 
-**The fix.** Every history that rebooted disks can begin starts with a leap of the term (`nextTerm`). A replica that is told of its removal at least 256 terms beyond its log is set aside, with its state machine's files, as after a recovery.
+**The fix.** Every history that rebooted disks can begin starts with a leap of the term (`nextTerm`). A replica that is told of its removal at least 256 terms away from the end of its log is set aside, with its state machine's files, as after a recovery.
 It first waits three timeouts for a leader, now also after a start. It leaves no tombstone, whose index would be of the other history and could refuse the true leader's invitation. Its own log counts only from the entry that added it.
 
 | option | why not |
@@ -18,6 +18,9 @@ It first waits three timeouts for a leader, now also after a start. It leaves no
 | Have the teller show that it holds the replica's last committed entry. | Its log may be cut, and 93481c62 would not. |
 | Demand a whole leap. | If both histories have leapt, they differ only by the random parts. |
 
+**A wrong guess.** The first version doubted only a higher term, and so did its model, since a lower one contradicts the replica's committed entries. But after a start it does not know those to be committed.
+An expected failure that passed showed that (`TestARemovalIsDoubtedIfTheReplicasOwnHistoryHasLeaptFurther`).
+
 **The tests.** `TestAVoterKeepsItsWritesThoughASecondHistorySaysThatItWasRemoved` imports the file, and reads the five writes. It fails without either half of the fix.
 `TestOnlyARemovalBeyondALeapOfTheTermIsDoubted` has the bounds. The simulator demands a durable copy of each such replica, and made 7 in 2,000 seeds, against 402 tombstones.
 
@@ -25,3 +28,4 @@ It first waits three timeouts for a leader, now also after a start. It leaves no
 
 **What is left.** The second history still serves without those writes: that is the price of the false vouching. If both histories have leapt, their terms are within 256 of each other about once in 30,000 times.
 The original of a copied store that has kept its mark does not leap, so among hosts of 93481c62, which keep no notes, its word is still believed.
+If the second history has the newer voter as a member, or is given it as one, its leader overwrites that log as any Raft leader would.
