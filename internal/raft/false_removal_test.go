@@ -62,15 +62,29 @@ func TestOnlyARemovalBeyondALeapOfTheTermIsDoubted(t *testing.T) {
 
 // After a start the replica no longer knows which of its entries are committed, so the teller's lower term does not give it away.
 func TestARemovalIsDoubtedIfTheReplicasOwnHistoryHasLeaptFurther(t *testing.T) {
-	w := founded(t, 3)
-	for host, m := range w.members {
-		w.restore(host, m.disk)
-	}
-	w.wantCounting(3, "after a blackout")
+	w := afterALeap(t)
 	w.only()
 	w.restart(2)
 	n := w.at(2)
 	n.host.Now = n.host.In(LostLeaderTime)
 	n.Step(&Message{Type: MsgRemoved, From: 4, To: 2, Group: n.group, Incarnation: n.incarnation, Index: n.log.last + 9, LogTerm: n.term - TermLeap/2})
 	w.expect(n.Removed() == 0 || n.DoubtsRemoval(), "its data are kept")
+}
+
+func TestADissolutionIsNotDoubtedAfterALeap(t *testing.T) {
+	n := afterALeap(t).at(2)
+	m := Message{From: 1, To: 2, Group: n.group, Incarnation: n.incarnation}
+	Dissolution().Pack(&m)
+	if n.Step(&m); n.Removed() != backend.Dissolved || n.DoubtsRemoval() {
+		t.Fatal("the replica is not deleted")
+	}
+}
+
+func afterALeap(t *testing.T) *world {
+	w := founded(t, 3)
+	for host, m := range w.members {
+		w.restore(host, m.disk)
+	}
+	w.wantCounting(3, "after a blackout")
+	return w
 }
