@@ -69,6 +69,11 @@ type unhurried struct {
 func (u unhurried) Background(j Job) { u.jobs[&j] = u.shard.host.Now }
 
 func TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe(t *testing.T) {
+	refillBySlowCaptures(t)
+}
+
+// refillBySlowCaptures reports whether the leader has changed meanwhile.
+func refillBySlowCaptures(t *testing.T) bool {
 	c, folders := foundedOnDisk(t, true)
 	for host := 1; host <= 2; host++ {
 		c.finish(t, c.start(host, TakeSnapshot())).want(t, nil)
@@ -80,6 +85,7 @@ func TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe(t *te
 	}
 	folders[3].files = files{}
 	c.wipe(t, 3)
+	term := c.replica(1).node.Term()
 	for range 3000 {
 		for i, v := range voters {
 			for job, since := range v.jobs {
@@ -94,6 +100,7 @@ func TestAnEmptyMemberIsRefilledThoughEveryCaptureIsSlowerThanALeaderMayBe(t *te
 	if folders[3].state != "ab" {
 		t.Fatalf("after five minutes host 3 has %q", folders[3].state)
 	}
+	return c.replica(1).node.Term() != term
 }
 
 func TestTheFilesOfADissolvedGroupGoThoughOpenFailsAtFirst(t *testing.T) {

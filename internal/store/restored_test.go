@@ -115,7 +115,10 @@ func TestADisownedStoreIsUnprovenAfterARebootThoughItsDiskIsTrusted(t *testing.T
 
 // They may be those of an original that is running, whose peers would then echo more than it has read.
 func TestAStartWithoutItsMarkDoesNotTakeOverTheTallies(t *testing.T) {
-	r := started(t, "flat")
+	wantNoTalliesWithoutTheMark(t, started(t, "flat"))
+}
+
+func wantNoTalliesWithoutTheMark(t *testing.T, r *rig) {
 	r.must(r.SaveTallies([]byte("counts")))
 	mark := r.companionName(markSuffix)
 	r.crash(false)

@@ -14,12 +14,12 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// startOutgrownDisks grows a group to six voters, which save five writes and stop. It then starts hosts 1 to 3 on disks from before.
-func startOutgrownDisks(t *testing.T) *afloattest.Cluster {
-	c := startGroup(t, 6, 3, oldBuild)
+// startOutgrownDisks grows a group to more voters, which save five writes and stop. It then starts hosts 1 to 3 on disks from before.
+func startOutgrownDisks(t *testing.T, voters int) *afloattest.Cluster {
+	c := startGroup(t, voters, 3, oldBuild)
 	old := copyDisks(t, c, oldBuild, 1, 2, 3)
 	c.WaitHealthy(1, 1, 2, 3)
-	for _, id := range ids(4, 5, 6) {
+	for _, id := range c.IDs()[3:] {
 		check(t, change(c, afloat.Change{Add: ids(id), Promote: ids(id)}))
 	}
 	write(t, c.Leader(1), 5)
@@ -39,7 +39,7 @@ func startOutgrownDisks(t *testing.T) *afloattest.Cluster {
 func TestOldDisksWaitForTheHostsThatKnowBetterHoweverLateThoseStart(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		c := startOutgrownDisks(t)
+		c := startOutgrownDisks(t, 6)
 		wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
 		c.Eventually("status names the silent hosts", func() bool { return strings.Contains(statusOf(t, c.Host(1).Group(1)).Withholds, "[4 5 6]") })
 		for _, id := range ids(4, 5, 6) {
@@ -75,7 +75,7 @@ func TestAfterABlackoutAGroupNeedsNoOperatorThoughOneOtherHostIsDeadAndTwoAreEmp
 func TestAVoterKeepsItsWritesThoughASecondHistorySaysThatItWasRemoved(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		c := startOutgrownDisks(t)
+		c := startOutgrownDisks(t, 6)
 		for _, id := range ids(1, 2, 3) {
 			check(t, c.Host(id).Vouch(c.Context()))
 		}
@@ -100,5 +100,22 @@ func TestAVoterKeepsItsWritesThoughASecondHistorySaysThatItWasRemoved(t *testing
 		c.Accept(4)
 		check(t, c.Host(4).Group(1).Recover(c.Context()))
 		wantCount(t, c.Host(4).Group(1), 5)
+	})
+}
+
+func TestOneRebootNeedsNoOperatorThoughTwoOtherHostsAreDead(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 5, 3, oldBuild)
+		c.Kill(4)
+		c.Kill(5)
+		for _, id := range ids(1, 2, 3) {
+			write(t, c.Leader(1), 1)
+			c.Kill(id)
+			c.Reboot(id)
+			check(t, c.Start(id, oldBuild))
+			c.WaitHealthy(1, 1, 2, 3)
+		}
+		wantCount(t, c.Host(1).Group(1), 3)
 	})
 }

@@ -361,6 +361,11 @@ func (w *world) probeAll() {
 				h.upgrade()
 			}
 		}
+		for _, h := range w.hosts {
+			if h.shownOld && h.running != nil { // that news may come after the cluster had healed
+				h.running.acceptAwaited()
+			}
+		}
 		return w.amiss()
 	})
 	for _, g := range w.groups {

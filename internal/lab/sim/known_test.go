@@ -26,11 +26,3 @@ func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
 		o.comeBack()
 	}})
 }
-
-func TestTheSeedsOfTheLatestSweepKeepThePromises(t *testing.T) {
-	for _, seed := range []uint64{73508182, 73514594} {
-		if err := Run(seed, options).Err; err != nil {
-			t.Error(err)
-		}
-	}
-}

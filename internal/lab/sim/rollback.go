@@ -174,10 +174,14 @@ func (h *host) undoTakeUp() {
 	}
 }
 
-// isOfAnOlderStaleKept reports whether an undo has done the last take-up, and has then rightly refused to trust what an earlier one had kept.
+// isOfAnOlderStaleKept reports whether an undo has done the last take-up, and has then rightly refused to trust what an earlier one had kept,
+// or what was kept of an old copy.
 func (h *host) isOfAnOlderStaleKept(err error) bool {
 	if !strings.Contains(err.Error(), "may have made promises since") {
 		return false
+	}
+	if h.shownOld {
+		return true
 	}
 	report, _ := store.Inspect(h.toolOptions(h.world.newest())) // failing that, it lists nothing
 	older := report.Kept

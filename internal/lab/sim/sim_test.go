@@ -45,6 +45,7 @@ var required = []string{
 	"stays down", "kill", "power loss", "blackout", "crash at an I/O step", "crash during recovery", "batch in doubt at a start",
 	"store stops on an I/O error", "full disk", "stalled disk", "damaged store refuses to open", "damaged store is read for a salvage",
 	"damage found", "bad sector found", "snapshot offered to a damaged replica",
+	"question of a start shows a disk to be old", "removed replica is set aside",
 	"disk wiped", "old disk is noticed", "old disk is not noticed", "stale replica becomes proven", "unproven replica becomes proven",
 
 	"connection between releases", "connection in the new dialect", "floor pinned", "level activated", "compressed entry committed",

@@ -1,0 +1,11 @@
+//go:build known_failures
+
+package replica
+
+import "testing"
+
+func TestACaptureThatIsSlowOnEveryVoterCostsNoHandover(t *testing.T) {
+	if refillBySlowCaptures(t) {
+		t.Error("the leader has handed over, and the snapshot was begun again")
+	}
+}
