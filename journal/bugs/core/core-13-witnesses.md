@@ -52,3 +52,7 @@ So only a record of the *disks'* progress can tell them apart.
 **A second reading,** by a model that wrote none of this. The two runs are indeed alike, and the argument stands where the voter with the write is never heard.
 It does not stand for a voter that has shown its log. It assumes that the first vouching must revive the group, which is a cost in availability and no necessity.
 The stronger word that the failed attempt lacked exists: a restart forgets what a replica has heard, and status already advises one to give up a commit. A vouching could be refused until then. The reader wrote no code for that.
+
+**That attempt was made, and not kept** (f802f116). A vouched replica heeded, until its restart, any newer log that it had been shown before the vouching by a host that had since fallen silent. The expected failure passed.
+But four other tests of package raft failed, among them `TestOneVouchingByStatusRevivesAnyBareMajority`, and 3 of 2,000 seeds never healed. They hold the promise that a majority serves once it is truly vouched for.
+To refuse the vouching instead would break that promise in the same runs.

@@ -38,3 +38,4 @@ So a replica that has lost its leader now waits three timeouts before it believe
 In three more runs the sound voters kept their replicas, and every door read the new value. The replicas of the second history stopped, and status said why. The script counts that as not healed.
 
 **What is left.** A knowing host that is out of reach, or too slow, for those 1.5 timeouts is not waited for. A newer voter that has had no leader for three timeouts, or since its start, still believes a second history that has passed it in both index and term.
+Both were taken up in [core-141](core-141-old-disks-outran-their-answers.md) and [core-140](core-140-removed-by-a-second-history.md).

@@ -21,10 +21,10 @@ It first waits three timeouts for a leader, now also after a start. It leaves no
 **A wrong guess.** The first version doubted only a higher term, and so did its model, since a lower one contradicts the replica's committed entries. But after a start it does not know those to be committed.
 An expected failure that passed showed that (`TestARemovalIsDoubtedIfTheReplicasOwnHistoryHasLeaptFurther`).
 
-**The tests.** `TestAVoterKeepsItsWritesThoughASecondHistorySaysThatItWasRemoved` imports the file, and reads the five writes. It fails without either half of the fix.
+**The tests.** `TestAVoterKeepsItsWritesThoughASecondHistorySaysThatItWasRemoved` imports the file, and reads the five writes. It fails without the fix.
 `TestOnlyARemovalBeyondALeapOfTheTermIsDoubted` has the bounds. The simulator demands a durable copy of each such replica, and made 7 in 2,000 seeds, against 402 tombstones.
 
-**The cost.** A replica that was truly removed after a blackout which it missed leaves a file that an operator must delete.
+**The cost.** A replica that was truly removed after a blackout which it missed leaves a file that an operator must delete. Under `TrustDisk` every handover leaps, so one that missed a handover does too.
 
 **What is left.** The second history still serves without those writes: that is the price of the false vouching. If both histories have leapt, their terms are within 256 of each other about once in 30,000 times.
 The original of a copied store that has kept its mark does not leap, so among hosts of 93481c62, which keep no notes, its word is still believed.
