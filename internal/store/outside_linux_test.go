@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"os"
 	"path/filepath"
@@ -157,29 +158,38 @@ func TestAVolumeThatIsMountedOverAMirrorKeepsItsBackend(t *testing.T) {
 	}
 }
 
-// STORE is put back to when the other volume had only the mirror. That volume comes late, when the host has outrun its sync number.
+// withoutItsNewerVolume returns a store that was put back to when its other volume had only the mirror. That volume is
+// missing, under the suffix ".late", and the store has outrun its sync number.
+func withoutItsNewerVolume(t *testing.T, earlierBuild bool) (r *rig, second string, old Options) {
+	r, second = onASecondDisk(t, "twin")
+	r.migrate("flat")
+	r.stopCleanly()
+	old = r.copyFolder()
+	r.open()
+	r.migrate("twin")
+	r.write(r.create(2, 1, 10))
+	r.write(r.extend(2, 1, 10))
+	r.stopCleanly()
+	if earlierBuild {
+		r.must(os.Remove(r.current().authority.servedPath()))
+	}
+	r.must(os.RemoveAll(r.options.Dir))
+	r.must(os.Rename(second, second+".late"))
+	r.openAs(old)
+	for range 20 {
+		r.write(r.extend(1, 1, 10))
+	}
+	r.drain()
+	return r, second, old
+}
+
 func TestABackendThatHasServedALaterRunIsKeptWheneverItsVolumeComes(t *testing.T) {
-	for name, command := range map[string]func(*Store) error{"abort": (*Store).Abort, "drop": (*Store).DropMirror, "verify": (*Store).Verify, "earlier build": (*Store).Abort} {
+	for name, command := range map[string]func(*Store) error{
+		"abort": (*Store).Abort, "drop": (*Store).DropMirror, "verify": (*Store).Verify, "earlier build": (*Store).Abort,
+		"another id": func(s *Store) error { return cmp.Or(s.Renew(), s.Abort()) },
+	} {
 		t.Run(name, func(t *testing.T) {
-			r, second := onASecondDisk(t, "twin")
-			r.migrate("flat")
-			r.stopCleanly()
-			old := r.copyFolder()
-			r.open()
-			r.migrate("twin")
-			r.write(r.create(2, 1, 10))
-			r.write(r.extend(2, 1, 10))
-			r.stopCleanly()
-			if name == "earlier build" {
-				r.must(os.Remove(r.current().authority.servedPath()))
-			}
-			r.must(os.RemoveAll(r.options.Dir))
-			r.must(os.Rename(second, second+".late"))
-			r.openAs(old)
-			for range 20 {
-				r.write(r.extend(1, 1, 10))
-			}
-			r.drain()
+			r, second, old := withoutItsNewerVolume(t, name == "earlier build")
 			r.must(os.Rename(second+".late", second))
 			before := files(t, disk.OS(), second)
 			r.must(command(r.Store))
@@ -218,4 +228,18 @@ func TestNoBackendIsPutIntoAnothersFolderOrDeletedWithIt(t *testing.T) {
 	r.stopCleanly()
 	r.open()
 	r.check()
+}
+
+func TestAStoreThatHasLostRUNSDoesNotTakeItsFormerAuthorityForANewerOne(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.migrate("flat")
+	r.stopCleanly()
+	r.must(os.Remove(filepath.Join(r.options.Dir, runsName)))
+	for range 2 {
+		r.open()
+		r.drain()
+		r.must(r.Err())
+		r.wantStanding(backend.Proven)
+		r.stopCleanly()
+	}
 }

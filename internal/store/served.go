@@ -47,20 +47,18 @@ func (s *Store) keepIfServedLater(p place) error {
 	b, _ := disk.ReadFile(s.fs, p.servedPath())
 	n, ok := decodeNumbers(b, servedMagic, 3)
 	var past runs.History // from the disk, since an offline tool begins no run
-	if !ok || s.readSealed(runsName, runsMagic, func(in *field.Reader) { past, _ = runs.ReadHistory(in), in.Uint() }) != nil ||
-		past.Covers(runs.Point{Run: n[1], Generation: n[2]}) {
+	if !ok || s.readSealed(runsName, runsMagic, func(in *field.Reader) { past, _ = runs.ReadHistory(in), in.Uint() }) != nil {
 		return nil
 	}
-	if n[0] == s.ID() {
-		s.mu.Lock()
-		sequence := s.sequence
-		s.mu.Unlock()
-		return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(p, 0, sequence)))
-	}
-	return cmp.Or(s.amend(func(r *record) error { // The store was found old before, and its replicas were made stale then.
-		r.keepAsStale(p, 0)
+	// A run from before those that are listed proves nothing, since RUNS may have been lost.
+	served := runs.Point{Store: n[0], Run: n[1], Generation: n[2]}
+	if past.Covers(served) || served.Generation <= cmp.Or(past.FirstEnd(), s.found.generation) {
 		return nil
-	}), errNewerMirror)
+	}
+	s.mu.Lock()
+	sequence := s.sequence
+	s.mu.Unlock()
+	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(p, 0, sequence)))
 }
 
 // forgetServed is for a backend whose writes are no longer needed.

@@ -21,3 +21,7 @@ To refuse whenever `OWNER` names another folder was rejected. A volume that is r
 **The cost.** Two syncs in the background after a start or a switch, under `--into` only. Earlier builds ignore the file, and leave it behind when they delete the backend.
 
 **What is left.** A backend that has served only earlier builds has nothing but its sync number, which proves nothing once the old store has been restarted, or has outrun it on an old copy of both folders. A deletion that is under way as the volume is mounted goes on in it.
+
+**Attack.** An independent test of the fix found two flaws.
+- A sound store that had lost `RUNS` took its former authority for a newer one, and went stale. A run from before those that are listed now proves nothing (`TestAStoreThatHasLostRUNSDoesNotTakeItsFormerAuthorityForANewerOne`).
+- A file with another store id was taken to mean that the store had been found old already, so its replicas went on counting. But that id may be the later one. The exception is deleted, and a store that was found old is at worst made stale once more.
