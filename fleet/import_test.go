@@ -125,3 +125,36 @@ func TestARestoredHostTakesNoRetirementFromItsFormerCluster(t *testing.T) {
 		f.expectCount(1)
 	})
 }
+
+// The same backups are restored twice. Only the spare, host 4, remembers the first restore's recoveries, and it is down during the second.
+func TestASpareThatRemembersAnEarlierRestoreStopsNoGroup(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 4, 1, 3)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+		cluster := f.up("v1").awaitHealth().ClusterID
+		backups := f.backUp(1, 2, 3)
+		restore := func(later time.Duration) {
+			f.stop(1, 2, 3)
+			f.restoreInto(cluster, backups, 1, 2, 3)
+			f.clock = func() time.Time { return time.Now().Add(later) }
+			f.accept(1, 2, 3)
+			for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+				f.must(f.Recover(f.ctx, f.planRecovery(group)))
+			}
+		}
+		remember := func(recoveries int, hosts ...afloat.HostID) {
+			for _, id := range hosts {
+				f.awaitStatus("the record has spread", func(Status) bool { return len(f.agent(id).Directory().Recoveries[1]) >= recoveries })
+			}
+		}
+		restore(0)
+		remember(1, 4)
+		f.stop(4)
+		restore(time.Hour)
+		f.countTo(1)
+		f.must(f.start(4, "v1"))
+		remember(2, 1, 2, 3)
+		f.expectCount(1)
+	})
+}
