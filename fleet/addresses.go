@@ -20,6 +20,16 @@ func (h Host) movedTo(given Host) Host {
 	return h
 }
 
+// relocated is movedTo for this host. Loopback is a real address if the cluster file has the whole fleet there, as in a rehearsal on one machine.
+func (a *Agent) relocated(listed Host) Host {
+	file := a.options.Cluster
+	filed, _ := file.Host(a.self.ID)
+	if !isLoopback(listed.Raft) && filed.Raft == a.self.Raft && len(a.options.Join) == 0 && !slices.ContainsFunc(file.Hosts, func(h Host) bool { return !isLoopback(h.Raft) }) {
+		listed.Raft, listed.Client, listed.Admin = filed.Raft, filed.Client, filed.Admin
+	}
+	return listed.movedTo(a.self)
+}
+
 // withPeers adds a directory's other hosts to some addresses. A host needs them as it starts, to ask whether its store is an old copy.
 func withPeers(given map[afloat.HostID]string, dir *Directory, self afloat.HostID) map[afloat.HostID]string {
 	peers := maps.Collect(maps.All(given))

@@ -168,3 +168,23 @@ func TestACommandForOneHostFollowsItToItsNewAddress(t *testing.T) {
 		f.must(f.newClient(ClientOptions{}).Backup(f.ctx, 3, io.Discard))
 	})
 }
+
+func TestARecoveryPutsNoAnnouncedAddressIntoTheLog(t *testing.T) {
+	t.Parallel()
+	first, moved := Host{ID: 1, Raft: "a:1", Admin: "a:2"}, Host{ID: 1, Raft: "b:1", Admin: "b:2"}
+	dir := &Directory{Hosts: []Host{moved}, Announced: map[afloat.HostID]Announcement{1: {Stamp: 1, From: first}}}
+	if logged := dir.forTheLog(); logged.Hosts[0] != first || dir.Hosts[0] != moved {
+		t.Errorf("the log gets %v, and the copy keeps %v", logged.Hosts, dir.Hosts)
+	}
+}
+
+func TestAHostMovesToLoopbackOnlyWithItsWholeFleet(t *testing.T) {
+	t.Parallel()
+	live, local := Host{ID: 1, Raft: "one.invalid:1", Admin: "one.invalid:2"}, Host{ID: 1, Raft: "127.0.0.1:1", Admin: "127.0.0.1:2"}
+	for peer, want := range map[string]Host{"127.0.0.1:3": local, "two.invalid:1": live} {
+		a := &Agent{self: local, options: Options{Cluster: Cluster{Hosts: []Host{local, {ID: 2, Raft: peer}}}}}
+		if got := a.relocated(live); got != want {
+			t.Errorf("beside %s it announces %v", peer, got)
+		}
+	}
+}

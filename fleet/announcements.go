@@ -78,8 +78,13 @@ func (d *Directory) hasMoved(id afloat.HostID) bool {
 }
 
 // forTheLog returns a copy without its announcements, which a replica of an earlier build could not keep.
+// It has the addresses from before those, since [Directory.hasMoved] must say whether a host is where the log has it.
 func (d *Directory) forTheLog() *Directory {
 	d = new(*d)
+	d.Hosts = slices.Clone(d.Hosts)
+	for i, h := range d.Hosts {
+		d.Hosts[i] = cmp.Or(d.Announced[h.ID].From, h)
+	}
 	d.Announced = nil
 	return d
 }
@@ -111,7 +116,7 @@ func (a *Agent) announce() error {
 	if err != nil {
 		return nil //nolint:nilerr // the host is stopping
 	}
-	last, self := dir.Announced[listed.ID], listed.movedTo(a.self)
+	last, self := dir.Announced[listed.ID], a.relocated(listed)
 	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, &st)}
 	if said.Unlisted, err = a.unlistedToAnnounce(dir, said.HoldsUnlisted); err != nil {
 		return nil //nolint:nilerr // likewise

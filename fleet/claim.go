@@ -92,11 +92,11 @@ type driver struct {
 	planned *Relocation     // unless nil, no unfinished change is finished that this plan does not cover
 }
 
-// drive runs work under the claim. Its context ends if the claim is lost.
+// drive runs work under the claim. Its context ends if the claim is lost. A pause since the call began stops it.
 func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent func(Event),
 	work func(context.Context, *driver) error,
 ) error {
-	return c.driveSince(ctx, nil, action, goal, onEvent, work)
+	return c.driveSince(ctx, c.datedOutset(ctx, nil, 0), action, goal, onEvent, work)
 }
 
 // driveSince is drive for a command that began when the claim was outset, which may be nil. A pause since then stops it.
@@ -142,12 +142,14 @@ func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Clai
 		return Claim{}, errPausedEarly
 	case held:
 		return Claim{}, last.taken()
-	case last.mayHidePause(outset):
+	case last.mayHidePause(outset) && last.Epoch != c.lastEpoch.Load(): // a caller may carry out several plans in a row
 		return Claim{}, fmt.Errorf("%w: other commands have run since this one began, and one may have been a pause; nothing was changed. Run it again to go on", ErrRefused)
 	}
 	claim, err := c.swapClaim(ctx, last, next)
 	if errors.Is(err, ErrClaimed) && c.outset(ctx, nil).pausedSince(&last) {
 		err = errPausedEarly
+	} else if err == nil {
+		c.lastEpoch.Store(claim.Epoch)
 	}
 	return claim, err
 }
@@ -172,10 +174,11 @@ func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 // clockSlack is how far the clocks of two operators are taken to differ.
 const clockSlack = 5 * time.Second
 
-// outsetOfCommit is outset for the step that cannot be undone. A look that was slow may show a pause which came after the command began, so a recent one then counts.
-func (c *Client) outsetOfCommit(ctx context.Context, p *Plan) *Claim {
+// datedOutset is outset for a step that cannot be undone. A look that was slow may show a pause which came after the command began, so one counts
+// that is dated no more than slack before that. Only a commit has any slack: the other commands often follow a pause at once.
+func (c *Client) datedOutset(ctx context.Context, p *Plan, slack time.Duration) *Claim {
 	began := time.Now()
-	if seen := c.outset(ctx, p); time.Since(began) < c.timeout || seen.Seen.Before(began.Add(-clockSlack)) {
+	if seen := c.outset(ctx, p); time.Since(began) < c.timeout || seen.Seen.Before(began.Add(-slack)) {
 		return seen
 	}
 	return &Claim{}
@@ -320,6 +323,11 @@ func (d *driver) paused() error {
 	return nil
 }
 
+// lastChanceToPause precedes a step that cannot be undone. The beat brings word of a pause.
+func (d *driver) lastChanceToPause(ctx context.Context) error {
+	return cmp.Or(d.confirm(ctx), d.paused())
+}
+
 // inherited returns the hosts of the claimed wave, which at first is the last driver's.
 func (d *driver) inherited() []afloat.HostID {
 	d.mu.Lock()
@@ -352,7 +360,7 @@ func (d *driver) emit(e Event) {
 // PauseRollout asks the driver to stop, and waits until it has. A host that is
 // restarting is seen through, and copies are paused. Any later run goes on.
 // It stops a repair, or any other change of hosts, too. If the driver is still at work after ten times the patience, it fails, and the request stands.
-// A rollout or a commit that has been planned or begun, and holds no claim yet, ends with [ErrPaused].
+// A command that has been planned or begun, and holds no claim yet, ends with [ErrPaused].
 func (c *Client) PauseRollout(ctx context.Context) error {
 	before, err := c.head(ctx)
 	if err != nil {
@@ -378,9 +386,9 @@ func (c *Client) PauseRollout(ctx context.Context) error {
 
 // sealOfPause returns the command that ends a pause, once no live driver has the claim. It defeats a swap or a commit that is on its way.
 // The mark is one bit, which an earlier pause may have left, so a new epoch tells this pause from that.
-// A silent driver may only be held up, and needs the claim to see a restart through. Unless it could commit, its first pause only adds a beat.
+// A silent driver may only be held up, and needs the claim to see a restart through. So the first pause of a run that restarts hosts, and does nothing for good, only adds a beat.
 func (c Claim) sealOfPause(before *Claim) command {
-	keeps := c.Held && c.Action != actionCommit && c.pausedSince(before)
+	keeps := c.Held && slices.Contains([]string{actionForward, actionBack, actionRestart}, c.Action) && c.pausedSince(before)
 	if c.Paused, c.Seen = true, time.Now().UTC(); keeps {
 		c.Beat++
 		return command{Op: opBeat, holder: c.holder(), Claim: c}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -22,8 +23,7 @@ func (f *testFleet) pausedAt(op string) *Client {
 	var reached atomic.Bool
 	var pause testenv.Once
 	return f.clientBehind(30*time.Second, func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
-		body, _ := r.GetBody()
-		if sent, _ := io.ReadAll(body); bytes.Contains(sent, []byte(`"op":"`+op+`"`)) || reached.Load() {
+		if sends(r, op) || reached.Load() {
 			reached.Store(true)
 			pause.Do(func() {
 				if err := f.PauseRollout(f.ctx); err != nil {
@@ -33,6 +33,12 @@ func (f *testFleet) pausedAt(op string) *Client {
 		}
 		return next.RoundTrip(r)
 	})
+}
+
+func sends(r *http.Request, op string) bool {
+	body, _ := r.GetBody()
+	sent, _ := io.ReadAll(body)
+	return bytes.Contains(sent, []byte(`"op":"`+op+`"`))
 }
 
 func TestAPauseStopsARunThatHasNotTakenTheClaimYet(t *testing.T) {
@@ -121,9 +127,47 @@ func TestAnotherDriversClaimDoesNotEraseAPause(t *testing.T) {
 			f.must(err)
 			plan, err := f.PlanCommit(f.ctx, Rollout{CompareLater: true})
 			f.must(errors.Join(err, f.PauseRollout(f.ctx)))
-			f.must(f.drive(f.ctx, "repair", Goal{}, nil, func(context.Context, *driver) error { return nil }))
+			f.must(f.newClient(ClientOptions{}).drive(f.ctx, "repair", Goal{}, nil, func(context.Context, *driver) error { return nil }))
 			f.mustFail(f.Commit(f.ctx, Rollout{Planned: &plan}), ErrRefused, "nothing was changed")
 		}
 		f.must(f.Commit(f.ctx, Rollout{}))
+	})
+}
+
+func TestAPauseStopsARecoveryOrARepairUntilItsPointOfNoReturn(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 6, 1, 3)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{3, 4, 5}}, []afloat.HostID{1, 2, 3}
+		f.up("v1").countTo(1)
+		f.awaitHealth()
+		// marked returns a client whose claim is marked, as by a pause, just after it is taken.
+		marked := func() *Client {
+			c := f.clientBehind(30*time.Second, func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
+				if sends(r, opTake) {
+					defer func() { _, _ = f.submit(f.ctx, command{Op: opPause}) }()
+				}
+				return next.RoundTrip(r)
+			})
+			c.lease = time.Minute // so no routine beat brings the word
+			return c
+		}
+		f.stop(4, 5)
+		recovery := f.planRecovery(1, 4, 5)
+		f.must(f.PauseRollout(f.ctx))
+		f.mustFail(f.Recover(f.ctx, recovery), ErrPaused)
+		f.mustFail(marked().Recover(f.ctx, f.planRecovery(1, 4, 5)), ErrPaused)
+		if dir, err := f.Directory(f.ctx); err != nil || len(dir.Recoveries[1]) > 0 {
+			t.Fatalf("the directory is %+v (%v)", dir, err)
+		}
+		f.startOld(4, 5)
+		f.awaitHealth()
+
+		f.stop(6)
+		repair, err := f.PlanRepair(f.ctx, []afloat.HostID{6})
+		f.must(errors.Join(err, f.PauseRollout(f.ctx)))
+		f.mustFail(f.Repair(f.ctx, repair, nil), ErrPaused)
+		f.mustFail(marked().RemoveHost(f.ctx, 6, nil), ErrPaused)
+		f.expectRetired("")
 	})
 }

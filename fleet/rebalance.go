@@ -25,9 +25,10 @@ type Rebalance struct {
 
 // PlanRebalance says what [Client.Rebalance] would do, and changes nothing.
 func (c *Client) PlanRebalance(ctx context.Context, r Rebalance) (Relocation, error) {
+	outset := c.outset(ctx, nil)
 	plan, err := c.planRebalance(ctx, r)
 	if err == nil {
-		plan.Blockers = append(plan.Blockers, c.rivals(ctx)...)
+		plan.outset, plan.Blockers = outset, append(plan.Blockers, c.rivals(ctx)...)
 	}
 	return plan, err
 }
@@ -49,10 +50,11 @@ func (c *Client) planRebalance(ctx context.Context, r Rebalance) (Relocation, er
 // Rebalance gives the fleet the shape that a new one on the same hosts would have: cells, in which replicas and leaders are even.
 // It keeps the cells, and the replicas, that it can, and leaves the application's learners as they are. Groups serve throughout. If it is cut off, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
+	outset := c.outset(ctx, &Plan{outset: cmp.Or(r.Planned, &Relocation{}).outset})
 	if plan, err := c.planRebalance(ctx, r); err != nil || plan.Blocked() != nil { // a refusal should not replace the claim
 		return cmp.Or(err, plan.Blocked())
 	}
-	return c.drive(ctx, "rebalance", Goal{}, r.OnEvent, func(ctx context.Context, d *driver) error {
+	return c.driveSince(ctx, outset, "rebalance", Goal{}, r.OnEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)
 		if err != nil {
 			return err

@@ -19,6 +19,18 @@ import (
 //
 // A run that follows one which was cut off makes the same checks. The earlier survivor counts for the log that it was rebuilt from, and for no more.
 func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []afloat.HostID) (Recovery, error) {
+	var outset *Claim
+	if group != DirectoryGroup {
+		outset = c.datedOutset(ctx, nil, 0)
+	}
+	r, err := c.planRecoveryNow(ctx, group, dead)
+	if err == nil && r.survey.leads[DirectoryGroup] != nil {
+		r.outset = outset
+	}
+	return r, err
+}
+
+func (c *Client) planRecoveryNow(ctx context.Context, group afloat.GroupID, dead []afloat.HostID) (Recovery, error) {
 	s, err := c.surveyPatiently(ctx)
 	if err != nil {
 		return Recovery{}, err

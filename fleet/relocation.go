@@ -28,7 +28,8 @@ type Relocation struct {
 	// Blockers say what else the plan has to leave undone.
 	Blockers []string `json:"blockers,omitempty"`
 
-	whole bool // it set out to replace every host that was lost, as an automatic repair does not
+	whole  bool   // it set out to replace every host that was lost, as an automatic repair does not
+	outset *Claim // the claim as it was when the plan was begun, or nil
 }
 
 // LoadChange says how many replicas a host holds before and after a [Relocation].

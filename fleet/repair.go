@@ -16,6 +16,7 @@ import (
 // PlanRepair says how every group would get its full number of replicas again, and changes nothing. The replicas of all hosts that
 // neither answer nor are heard by their leaders go to others. dead are hosts that are gone for good, and are to be retired too.
 func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocation, error) {
+	outset := c.datedOutset(ctx, nil, 0)
 	s, err := c.surveySettled(ctx)
 	if err != nil {
 		return Relocation{}, err
@@ -29,7 +30,7 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 			ErrRefused, listed("host", heard))
 	}
 	plan := s.planRepair(s.lost(), dead)
-	plan.whole, plan.Blockers = true, append(c.rivals(ctx), plan.Blockers...)
+	plan.whole, plan.outset, plan.Blockers = true, outset, append(c.rivals(ctx), plan.Blockers...)
 	if err := s.checkNoneLeftBehind(); err != nil {
 		plan.Blockers = append(plan.Blockers, err.Error())
 	}
@@ -41,7 +42,7 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 // cannot be repaired it repairs the others, and then returns an error that says why. It retires no host while a group of which anything is left lacks a leader.
 // It fails unless every host that was declared dead is retired, and if another host with replicas was lost meanwhile, or cannot read the committed levels.
 func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
-	err := c.drive(ctx, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
+	err := c.driveSince(ctx, plan.outset, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)
 		if err != nil {
 			return err

@@ -53,7 +53,8 @@ var (
 	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
 	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
 	badCertificate = hindrance{WayBackNarrowed, "going back would pass over %s, until the certificate's files there are mended"}
-	unknownFlag    = hindrance{WayBackNarrowed, "the old build lacks --cluster-id: going back would pass over %s, until you start it without that flag"}
+	unknownFlag    = hindrance{WayBackNarrowed, "the old build lacks --cluster-id and --anchor-dir: going back would pass over %s, until you start it without those flags"}
+	newCertificate = hindrance{WayBackNarrowed, "the old build refuses byte order marks and name constraints: going back would pass over %s, until the certificate's files there have none"}
 	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s, or last ran under a supervisor that kept no record of it: going back starts whatever build that is now"}
 	hostMoved      = hindrance{WayBackBlocked, "the old build would look for %s at the addresses that they have left: start them there again, or replace them"}
@@ -62,7 +63,7 @@ var (
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved, hostAnchored,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostNeeded, hostStandsIn, notEquipped, otherFile,
-		badCertificate, unknownFlag, oldHasFailed,
+		badCertificate, newCertificate, unknownFlag, oldHasFailed,
 	}
 )
 
@@ -167,6 +168,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
 		note(restarted[id] && r.Certificate.Error != "", badCertificate)
 		note(restarted[id] && r.NamesCluster && start.takesNoAnnouncement(), unknownFlag)
+		note(restarted[id] && r.Certificate.Tolerated && start.takesNoAnnouncement(), newCertificate)
 		note(r.fellBack(start), oldHasFailed)
 		note(r.mayStray(start), otherFile)
 	}

@@ -266,6 +266,9 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [driver-94](bugs/driver/driver-94-back-ignored-a-move.md) | A rollback took moved hosts to a build that cannot start at their addresses. |
 | [driver-95](bugs/driver/driver-95-a-slow-checksum.md) | A commit was refused for a replica that was still working on its checksum. |
 | [driver-100](bugs/driver/driver-100-a-pause-that-a-commit-outlived.md) | A commit went through after a pause had succeeded, in three more ways. |
+| [driver-101](bugs/driver/driver-101-a-pause-missed-a-recovery.md) | A pause did not stop a recovery or a retirement. |
+| [driver-102](bugs/driver/driver-102-what-93481c62-cannot-start-with.md) | The way back was called open though 93481c62 could not start with a host's flags or certificate. |
+| [driver-103](bugs/driver/driver-103-safe-to-stop-among-old-hosts.md) | Safe-to-stop allowed an outage beside a cut link between two hosts of 93481c62. |
 | [flakes-53](bugs/flakes/flakes-53-one-limit-for-thousands-of-round-trips.md) | One time limit for thousands of round trips. |
 | [flakes-54](bugs/flakes/flakes-54-four-tests-on-busy-cores.md) | Four more tests that timed the machine. |
 | [flakes-55](bugs/flakes/flakes-55-an-operator-that-never-vouched.md) | The torture's operator never vouched beside an empty host. |
@@ -306,6 +309,8 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [fleet-101](bugs/fleet/fleet-101-anchors-missed-an-earlier-store.md) | Anchors missed a disk from before its host got a new store. |
 | [fleet-102](bugs/fleet/fleet-102-commands-did-not-follow-a-move.md) | Commands for one host did not follow it to its new address. |
 | [fleet-103](bugs/fleet/fleet-103-a-restore-elsewhere-ended-a-host.md) | A restore at other addresses ended a host that had joined later. |
+| [fleet-104](bugs/fleet/fleet-104-a-recovery-logged-announced-addresses.md) | A recovery of the directory wrote announced addresses into its log. |
+| [fleet-105](bugs/fleet/fleet-105-no-rehearsal-on-loopback.md) | A fleet could not be restored on loopback. |
 | [library-24](bugs/library/library-24-a-snapshot-of-nothing.md) | Group.Snapshot returned nil and took no snapshot. |
 | [library-25](bugs/library/library-25-a-call-in-a-departed-machine.md) | A call was never answered if its replica left while the state machine hung. |
 | [library-26](bugs/library/library-26-a-leader-without-snapshots.md) | A leader that could not write a snapshot kept leading, and an empty member was never refilled. |

@@ -30,6 +30,7 @@ type hostSettings struct {
 	listenClient, listenAdmin string
 	passwordFile              string
 	dialect                   int
+	newFlags                  bool
 	pacing, openMetrics       bool
 	drainTimeout              time.Duration
 	logLevel                  slog.Level
@@ -61,6 +62,7 @@ and exits. It listens beyond loopback only with certificates, or with --insecure
 			if err := setFlagsFrom(file, cmd.Flags()); err != nil {
 				return err
 			}
+			s.newFlags = cmd.Flags().Changed("cluster-id") || cmd.Flags().Changed("anchor-dir")
 			s.config.Logger = runAsDaemon(cmd, s.logLevel)
 			return serveAcrossMounts(cmd.Context(), s)
 		},

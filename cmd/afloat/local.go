@@ -36,7 +36,7 @@ func localUpCommand() *cobra.Command {
 		Use:   "up --dir D [-- HOST FLAGS...]",
 		Short: "Start a cluster, and wait until every group has a leader",
 		Long: `Makes a cluster in the folder, or starts again the one that is there. On release
-v2 a new cluster begins where a committed rollout ends: on Pebble, at level 2.
+v2 a new cluster begins where a committed rollout ends: on Pebble, at its highest levels.
 Flags after -- are given to every host.`,
 		Example: `  afloat local up --dir /tmp/fleet --hosts 10 --groups 64 --release v1
   afloat local up --dir /tmp/dense --hosts 5 --groups 4000 --base-port 8000 -- --pacing=false`,

@@ -80,7 +80,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	supervisor := fleet.Supervised()
 	name := cmp.Or(os.Getenv(fleet.SupervisorRunningEnv), s.config.Release.Name)
 	agent, err := fleet.Start(s.config, fleet.Options{
-		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin,
+		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin, NewFlags: s.newFlags,
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
 		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failedBefore(s.config.Dir, name, supervisor), KnowsCrashes: true,
 	})

@@ -17,4 +17,9 @@ That uses up to 86,400 epochs for each such recovery. `Group.Recover` is unchang
 
 **No rule removes every tie.** Two copies of one backup, with equal clocks and no contact, can differ only by what they draw at random, and two draws from 32 bits can be equal.
 
+**An attempt that failed: stop both.** When two records were merged and neither had the other's last recovery, we added an incarnation above both. That gives both up, until an operator recovers the group from one.
+It also stops a healthy fleet whose clocks are right. After the same backups had been restored twice, one spare that remembered the first restore ended every group by returning (`TestASpareThatRemembersAnEarlierRestoreStopsNoGroup` failed with it).
+That run differs from the bug only in the clocks, so no rule can stop one and spare the other. Nor does stopping save a write: both histories have answered by then, and the loser's replicas are stopped, named by status, and kept as it is.
+So the wrong history serves only if the second operator's clock is behind by more than the time between the two, and hosts that this operator has named as dead still run.
+
 **The test.** `TestTheLaterOfTwoRecoveriesThatKnowNothingOfEachOtherCounts` is expected to fail.

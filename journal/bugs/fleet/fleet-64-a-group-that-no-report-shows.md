@@ -15,3 +15,6 @@
 **The cost.** Two silent hosts with such groups are retired only together, even if they share none. A host that has such groups lists its replicas every two seconds.
 
 **What is left.** Hosts of 93481c62 announce nothing, nor does one that dies within about two seconds of getting its first such group. A restore of every host forgets the announcements.
+
+No host that answers then differs from one in a fleet without that group, so the only cure is to refuse beside any other silent host. We built that. It refused the documented `repair --dead` after a recovery, in a fleet with no such group
+(`TestGroupsThatLostTheirMajorityAreRecovered` failed), and would keep a lost machine's key valid for as long as any other is down. It was dropped. `TestNoHostIsRetiredThoughItsUnlistedGroupWasNeverAnnounced` is expected to fail.
