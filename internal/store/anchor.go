@@ -137,7 +137,7 @@ func (s *Store) placeAnchor(r *record) error {
 	if r.anchorDir != "" && r.anchorDir != dir && r.id == s.current().id { // an old copy leaves the anchor to the newer disk
 		s.log.Warn("giving up the anchor, since the host was not started with its folder", "folder", r.anchorDir)
 		clear(s.anchor.seen)
-		if err := s.emptyAnchor(r); err != nil {
+		if err := cmp.Or(s.forgetLastStore(r), s.emptyAnchor(r)); err != nil {
 			return err
 		}
 	}

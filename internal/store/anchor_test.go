@@ -274,3 +274,18 @@ func TestAnAnchorShowsAStoreThatAnotherHasReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnchorThatWasGivenUpMakesNoLaterStoreStale(t *testing.T) {
+	r := anchored(t)
+	r.must(r.SetClusterID(7, true))
+	r.stopCleanly()
+	r.openAs(r.withoutAnchor())
+	r.reboot()
+	r.use(disk.NewSim(2))
+	r.openAs(r.withoutAnchor())
+	r.must(r.SetClusterID(7, true))
+	r.write(r.create(1, 3, 10))
+	r.stopCleanly()
+	r.open()
+	r.wantStanding(backend.Proven)
+}

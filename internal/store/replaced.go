@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -28,6 +29,14 @@ func (s *Store) nameLastStore(r *record) error {
 	}
 	if err := disk.ReplaceFile(s.anchorFS(), path, content); err != nil {
 		return fmt.Errorf("name the accepted store beside the anchor: %w", err)
+	}
+	return nil
+}
+
+// forgetLastStore is part of giving an anchor up. Nothing keeps the file true from then on.
+func (s *Store) forgetLastStore(r *record) error {
+	if err := cmp.Or(ignoreAbsent(s.anchorFS().Remove(lastStorePath(r.anchorDir, r))), s.anchorFS().SyncDir(r.anchorDir)); err != nil {
+		return fmt.Errorf("give up the anchor: %w", err)
 	}
 	return nil
 }

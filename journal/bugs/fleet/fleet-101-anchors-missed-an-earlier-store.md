@@ -15,5 +15,8 @@ A store that is not accepted writes nothing there, since it may be the folder be
 The simulator's operator, who accepts the wrong disks in `foundAgain`, now takes that step in anchored runs; seed 51 failed without it, and no check is changed.
 It is the same for a store that was accepted without the flag, on a host whose earlier store had an anchor, when it is first given that folder.
 
+**Attack.** An anchor that was given up left the file in force, so a disk that was accepted under 93481c62 went stale when it got an anchor. The file now goes with the anchor (`TestAnAnchorThatWasGivenUpMakesNoLaterStoreStale` failed first).
+The first start that writes the file needs room for it, and is refused without.
+
 **An outdated anchor** was examined with this, by reading. Beside the current disk it does no harm. It vouches for any copy of the same run that is at least as new as itself, since a crash also leaves a disk ahead of its anchor.
 That is the known case of an anchor that is restored: nothing on the host is then newer than the two.
