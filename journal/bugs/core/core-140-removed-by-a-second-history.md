@@ -23,6 +23,7 @@ An expected failure that passed showed that (`TestARemovalIsDoubtedIfTheReplicas
 
 **The tests.** `TestAVoterKeepsItsWritesThoughASecondHistorySaysThatItWasRemoved` imports the file, and reads the five writes. It fails without the fix.
 `TestOnlyARemovalBeyondALeapOfTheTermIsDoubted` has the bounds. The simulator demands a durable copy of each such replica, and made 7 in 2,000 seeds, against 402 tombstones.
+On six real hosts the same story left the file in `set-aside/`. At f6815574 that script deletes nothing, since its old disks elect each other before the vouching, and are then stopped by the news.
 
 **The cost.** A replica that was truly removed after a blackout which it missed leaves a file that an operator must delete. Under `TrustDisk` every handover leaps, so one that missed a handover does too.
 

@@ -23,11 +23,13 @@ To wait only where every voter has rebooted would miss two old disks beside a vo
 
 **The tests.** `TestOldDisksWaitForTheHostsThatKnowBetterHoweverLateThoseStart` fails without the fix (the planted bug `runs-answers-not-awaited`). `TestOldDisksAskTheHostsThatTheirLogsDoNotName` is on both clocks again.
 Both passed 20 of 20 runs that shared one core, on the real clock and under the race detector. On real processes, `TestAfterABlackoutAFleetWaitsForTwoSilentSparesUntilTheCommandThatStatusNamesIsRun` shows the wait and the way on.
+On six real hosts, with the three that knew better down, f6815574 read the old value. This build waited, and status named the three. With two hosts retired and one dead, a blackout needed no command.
 The simulator's hosts now ask at a start, which showed 282 disks to be old in 2,000 seeds.
 
 **The cost.** Take a fleet of 600 in which two machines are always down, and not retired.
 - One reboot needs no operator, since its groups have proven majorities (`TestOneRebootNeedsNoOperatorThoughTwoOtherHostsAreDead`). That host dials the two once in each election timeout, until one answers.
 - A group that is left without a proven majority, as by a blackout or by two reboots at once among three voters, waits for a vouching. It used to go on once all of its voters were back.
+- An operator who vouches falsely now does so before the old disks have elected each other, so late news no longer stops them. The newer replicas are then [set aside](core-140-removed-by-a-second-history.md).
 - Hosts with anchors or `TrustDisk` pay nothing.
 
 **What is left.** Only one of the hosts that an old disk knows has heard its newer disk, and that one is silent (`TestOldDisksLoseNoWriteThoughTheOnlyHostThatKnowsBetterIsSilent`). Hosts that joined the cluster after the copy are not known to it.
