@@ -33,7 +33,7 @@ An independent reading of 93481c62 listed its flaky tests, eased checks and lost
 | easing | state |
 |---|---|
 | `make known-failures` stops after eight minutes. | It hides nothing today. Run: all 93 tests ended in 5 min 13 s, and CI gives them eight cores or more. |
-| It fails only on a compile error. | **Left.** Three of its tests depend on load, and passed in that run, so a stricter rule would refuse good changes. The price is that a lost seed goes unnoticed until somebody reads the report. This reading found one so, `TestTheSeedsOfTheLatestSweepKeepThePromises`. |
+| It fails only on a compile error. | **Left.** Three of its tests depend on load, and passed in that run, so a stricter rule would refuse good changes. The price is that a lost seed goes unnoticed until somebody reads the report. That run showed one such test, whose seeds [have since been traced](../bugs/flakes/flakes-90-two-seeds-of-a-sweep.md). |
 | The simulator, `e2e` and some tests of overload run without the race detector. | **Left.** A run of the simulator is one goroutine, and the hosts of `e2e` are other processes. Run: the simulator's short tier had shown no race, and had not ended, after 9 minutes under the detector. The tests of overload do lose something, and only `make test-full` has it. |
 | Power cuts and the long torture need `AFLOAT_LONG`. | **Left.** They are in `make test-full`. |
 | `make test-full` has never passed as a whole. | **Still so.** It was not tried. |
