@@ -1,0 +1,51 @@
+//go:build known_failures
+
+package fleet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+func TestStatusNoticesAnIdleLinkThatLosesLargePackets(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithHole(t, 1400)
+		f.must(sleep(f.ctx, 30*time.Second))
+		if st, err := f.Status(f.ctx); err != nil || st.Healthy {
+			t.Errorf("status calls the fleet healthy (%v)", err)
+		}
+	})
+}
+
+// Each case kills a recovery after one of the requests with which it refills its hosts, and has it run again.
+func finishAndExpectNoSplit(t *testing.T, group afloat.GroupID) {
+	for steps := 8; steps < 20 && !t.Failed(); steps++ {
+		testenv.Run(t, func(t *testing.T) {
+			f := startFleet(t, 3, 1, 3, "v1")
+			if f.restoreAll(); group != DirectoryGroup {
+				f.recoverOnceMore(DirectoryGroup)
+			}
+			if f.recoverForSteps(f.planRecovery(group), steps); group != DirectoryGroup {
+				f.restoreAll()
+				f.recoverOnceMore(DirectoryGroup)
+			}
+			f.recoverOnceMore(group)
+			if st, err := f.Status(f.ctx); err != nil || strings.Contains(fmt.Sprint(st.Problems), "two histories") {
+				t.Errorf("after %d requests, status says %q (%v)", steps, st.Problems, err)
+			}
+		})
+	}
+}
+
+func TestStatusSeesOneHistoryAfterARepeatedRecoveryOfTheDirectory(t *testing.T) {
+	finishAndExpectNoSplit(t, DirectoryGroup)
+}
+
+func TestStatusSeesOneHistoryAfterARestoreFromTheMidstOfARecovery(t *testing.T) {
+	finishAndExpectNoSplit(t, 1)
+}
