@@ -13,7 +13,7 @@ func TestADiskThatFillsSuddenlyDoesNotStopAStoreOnBolt(t *testing.T) {
 	if err := syscall.Mount("small", volume, "tmpfs", 0, "size=32m"); err != nil {
 		t.Skipf("this needs to mount a file system: %v", err)
 	}
-	defer syscall.Unmount(volume, syscall.MNT_DETACH) //nolint:errcheck // the folder's removal reports it
+	defer syscall.Unmount(volume, syscall.MNT_DETACH)
 	r := newRig(t, 1, "bolt")
 	r.options.Dir, r.options.FS = volume+"/store", nil
 	r.open()
