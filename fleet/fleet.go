@@ -20,7 +20,9 @@
 // No store is accepted but by [Client.Accept], or by [Client.Init] in a new cluster.
 //
 // A host is restarted only while every other voter of each of its groups is
-// healthy; only a rollback does without dead ones, as long as a majority remains.
+// healthy. There are two exceptions, and in both a group that serves keeps a majority:
+// a rollback does without dead hosts, and any run restarts a host whose replica
+// was broken already, beside others that are too.
 // No host accepts a command line or a binary: an order can only name a
 // release that was installed beforehand.
 package fleet

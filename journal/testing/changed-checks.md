@@ -424,7 +424,7 @@ Seed 5001225 looked alike, but was the engine's fault: nothing reported that the
 
 A second reader, who did not write these, agrees with both by reading the code, and did not replay the seeds.
 
-- The [runbook](../../docs/rollout.md#when-a-group-has-no-quorum) has the operator vouch for any disk that was not restored or copied, so the old operator did too little. A disk that was also wiped, restored, copied or
+- The [runbook](../../docs/recovery.md#when-a-group-has-no-quorum) has the operator vouch for any disk that was not restored or copied, so the old operator did too little. A disk that was also wiped, restored, copied or
   rolled back, or that came up short at any start, is still not vouched for. No check of safety is relaxed.
 - An accepted byte copy is an old copy in the words that the limit had before, so the clause that was added there only spells it out. The excuse is as coarse as it was: it lasts for the whole run,
   and does not ask whether the copy ran during the founding. So in runs with such a copy, a founding that sticks for another reason may now be helped too.
@@ -873,7 +873,7 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 |---|---|---|
 | The simulator's observer also learns of a commit from a sole voter's removal. | Seeds 120101627, 120106728 and 120127437 at f331ca7 said that a replica was deleted "without cause", and 121151275 at 4d969217 that an entry was applied uncommitted. In each a sole voter had synced its dissolve, and committed it and removed itself in one round, so no status or message showed the commit. | The replica must have led in that term, its synced log must hold the dissolve, it must be a quorum by itself, and the commit gets the checks of any other. No draw has changed. **Second reader:** as strict. A leader that was made to remove its replica before its dissolve is committed is still caught, by seed 16. |
 | The simulated operator empties a founder's store only if a founder has run on an old copy since that group was asked for. | The excuse had lasted for the whole run, and for every group. | Stricter. It still does not ask whether the copy caused the founding to stick. It was used 4 times in 30,000 seeds before this change, and a founding that sticks for another reason would show in the seeds without a copy. **Second reader:** stricter, since the new condition implies the old one. |
-| The simulated operator's second vouching waits for a pause or a stall to end. This stays. | A frozen candidate cannot speak, and a vouching suits only those that are heard. So the old operator spent both while a fault went on. [The runbook](../../docs/rollout.md#when-a-group-has-no-quorum) now names those cases. | It is still two vouchings. The second is needed in about one seed of 800. **Second reader:** it matches the runbook, and demands less than the first form, which no operator could have met. The count is two for each calm spell: a start, a pause or a stall allows the second once more. |
+| The simulated operator's second vouching waits for a pause or a stall to end. This stays. | A frozen candidate cannot speak, and a vouching suits only those that are heard. So the old operator spent both while a fault went on. [The runbook](../../docs/recovery.md#when-a-group-has-no-quorum) now names those cases. | It is still two vouchings. The second is needed in about one seed of 800. **Second reader:** it matches the runbook, and demands less than the first form, which no operator could have met. The count is two for each calm spell: a start, a pause or a stall allows the second once more. |
 | `TestEntriesOfOneGroupThatVanishAreSentAgain` loses one group's entries alone, which no test had done since lanes were modelled as TCP. | The first form of `TestASlowGroupDoesNotShield…` lost them for ever, unreported, and demanded another leader. It was run again, and fails. But nothing can do that: a connection loses all that follows, and a full queue drops any group's messages of any size, and reports it. | The new test has the loss that a full queue can cause, and demands that the other group goes on, and that the write is done a timeout after the report. **Second reader:** agreed. `lane.enqueue` drops by the queue's size alone, and reports it. The case of forwards fails if `Shard.Lost` does nothing. |
 | `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. **Second reader:** stricter. It now also fails if `Close` never begins. |
 | The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. **Second reader:** as strict. The busy group is still there, and a hang must still be reached. `TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen` demands that the others are closed. |

@@ -190,7 +190,7 @@ it was rolled back offline by hand, and the run went on. No data was lost. Run 1
 | P5, one election | held | 1.04 s at most with one replica hit, and 1.08 s with two frozen. |
 | P6, the way back | held, with one offline rollback | The fleet reached v1 and flat. Going back was refused after the commit. |
 | P7, old and empty disks catch up before they count | held | Ten missing volumes, a wiped disk and a restored one gave no wrong answer. |
-| P7, by themselves | **broken** | Host 1, as above. Both rolling reboots also ended in `host vouch`, as [the runbook](../../../docs/rollout.md#accepting-stores) says they may. |
+| P7, by themselves | **broken** | Host 1, as above. Both rolling reboots also ended in `host vouch`, as [the runbook](../../../docs/fleet.md#accepting-stores) says they may. |
 | P8, retries count once | held | 591,736 writes with an id, and 151,135 deliberate repeats. |
 | Beyond a minority of new stores, a host waits and status names the command | held | The third host waited in both rolling reboots, and status listed the stores that were not accepted. In run 11, accepting those that it named healed the fleet. |
 | A second process under one id does no harm | held | It filled its store from its peers, and no answer was wrong. Status was unhealthy, but did not name the cause. |
@@ -237,7 +237,7 @@ In run 12 one host's first kill came 4 s before the others', by a mistake in the
 - **The checker can fail.** At 9eb669c the control with `--trust-disk` gave 3,627 findings, among them 2,986 objects that no order explains. The new stages had no control.
 - **Advice that misleads.** Once in run 12, a second after the fleet had come back healthy, status said that one group's leader did not answer, and to mend the route to its admin port. No route was cut. Leadership was probably moving.
 - **The operator's script was reviewed** (e663655). For wrong answers it is as strict as before, and stricter than the promises, since it vouches for whichever host status names. Stages that replace a minority of the stores must still heal with no command.
-  It is as strict as [the runbook](../../../docs/rollout.md#mounting-a-volume-that-was-missing), but it allows `host vouch`, which the README's seventh promise does not mention. It would also let a needless `vouch` pass in a `-volumes` stage, and takes any failure of `group recover` for a refusal.
+  It is as strict as [the runbook](../../../docs/fleet.md#mounting-a-volume-that-was-missing), but it allows `host vouch`, which the README's seventh promise does not mention. It would also let a needless `vouch` pass in a `-volumes` stage, and takes any failure of `group recover` for a refusal.
   So the logs were read too: run 13 needed no `vouch`, and every recovery said `refused`.
 - **Not checked.** All that runs 10 and 11 left out. A kill while a mirror is detached, or during a start; `--allow-stale` and undoing it; a slow or failing mirror; a power loss just after a rollback. The old program was built from the same commit as the new. One change to the engine came after run 14: with 11d61d6, a founder reports which store it waits for.
 
