@@ -405,6 +405,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-86](bugs/storage/storage-86-a-late-volume-lost-its-backend.md) | A host on an old `STORE` deleted the real authority on a volume that came late. |
 | [storage-87](bugs/storage/storage-87-a-last-batch-with-peers.md) | After a power loss, the damaged last batch of a replica with peers passed for a torn one. Each batch now takes a second sync. |
 | [storage-88](bugs/storage/storage-88-a-backend-inside-another.md) | A backend was put into another's folder, and deleted with it. |
+| [storage-89](bugs/storage/storage-89-no-inode-drained-the-reserve.md) | A lack of inodes used up the reserve, so that no vote could be saved. |
 
 ## Decisions
 

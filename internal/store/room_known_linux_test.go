@@ -9,11 +9,7 @@ import (
 )
 
 func TestADiskThatFillsSuddenlyDoesNotStopAStoreOnBolt(t *testing.T) {
-	volume := t.TempDir()
-	if err := syscall.Mount("small", volume, "tmpfs", 0, "size=32m"); err != nil {
-		t.Skipf("this needs to mount a file system: %v", err)
-	}
-	defer syscall.Unmount(volume, syscall.MNT_DETACH)
+	volume := smallVolume(t, "size=32m")
 	r := newRig(t, 1, "bolt")
 	r.options.Dir, r.options.FS = volume+"/store", nil
 	r.open()
