@@ -19,3 +19,8 @@ In the same run, once, one kill of six then paused the group beyond the door's 4
 **The test.** `TestABatchOfSmallCommandsIsNotCompressed`.
 
 **The cost.** Batches of small commands take as many bytes in the log and on the wire as the commands in them.
+
+**The pause that was left** has since been repeated, with the same load on four cores and a kill every 10 s. Six kills of twelve paused the group for 3.7 to 4 s, and one for 1.9 s.
+In a run that read `afloat_apply_lag_entries` 1.5 s after each kill, both survivors lagged by 9,000 to 21,000 entries whenever the group paused so. When one had caught up, the pause was 0.3 s.
+So a host that restarts under this flood needs over 15 s to catch up, and the third kill leaves no replica that could answer. No choice of leader or host helps. It would take more snapshots, or holding the leader back for a follower that replays, and neither was built.
+`TestAGroupServesSoonThoughItsLeaderStopsWhileTheOthersReplayTheirLogs` is expected to fail.
