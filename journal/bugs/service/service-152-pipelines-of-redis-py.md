@@ -14,7 +14,7 @@ The five scripts now show no write that counts twice.
 
 **The tests.** `TestAPipelineThatArrivedInPiecesAndComesAgainCommandByCommandIsNotRun`, `TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun`, `TestAPipelineOfRedisPyThatHadBeenArrivingForLongIsNotRunAgain`, `TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak`, `TestAClientWithoutANameThatClosesAheadOfItsRepliesIsExpectedBackOnlyIfTheyDrawAReset`.
 
-**The cost.** After a job is killed, a neighbour that sends the very same writes alone and in the same order is refused for all of its last pipelines, and not only for one. A door whose clients give no name has a round every 10 ms while they write.
+**The cost.** After a job is killed, a neighbour that sends the very same writes alone and in the same order is refused for all of its last pipelines, and not only for one. A script that sends arrays and closes without reading has its next equal write refused. A door whose clients give no name has a round every 10 ms while they write.
 
 **What is left.** The record stays in its door's process. The cluster client keeps its door unless that stops, and another door knows only the notices (`TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun`).
 Beyond the last 8,192 writes, the record lacks the parts of a pipeline that ended over 20 s before the break.

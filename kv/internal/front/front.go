@@ -77,6 +77,7 @@ type Front struct {
 	claimants claimants
 	// losses are the connections of ioredis that have been lost here, and lostPipelines those of redis-py.
 	losses, lostPipelines losses
+	excessMembers         atomic.Int64 // see chargeMembers
 
 	// departure is nil until HandOver or Shutdown begins.
 	departure atomic.Pointer[departure]

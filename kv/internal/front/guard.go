@@ -39,6 +39,7 @@ type guard struct {
 	library  library
 	cutShort bool          // the reader has stopped, perhaps within the pipeline
 	arrays   bool          // its commands are not inline
+	excess   int           // see chargeMembers
 	freeing  bool          // a call of freeMembers is due
 	oneByOne bool          // its last write was a member of a lost pipeline
 	closing  bool          // see mayStillRead

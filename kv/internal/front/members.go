@@ -28,13 +28,22 @@ func (q *queue) mayBeRedisPy() bool {
 // noteMember is called for a write that may run.
 func (q *queue) noteMember(r *request) {
 	g := &q.guard
-	if len(g.members) < maxKept && (!r.alone || g.latest().Commands > 1) {
+	open := len(g.members) - g.answered
+	excess := q.chargeMembers(max(0, open-maxMembers))
+	if (open < maxMembers || open < maxKept && excess < maxLostWeight) && (!r.alone || g.latest().Commands > 1) {
 		g.members = append(g.members, q.conn.headOfMember(r))
 	}
 	if len(g.members) > maxMembers && !g.freeing {
 		g.freeing = true
 		time.AfterFunc(resend.Life, q.freeMembers)
 	}
+}
+
+// chargeMembers sets the connection's part of the members that streams without an end hold beyond maxMembers each. It returns the front's sum.
+func (q *queue) chargeMembers(excess int) int64 {
+	more := int64(excess - q.guard.excess)
+	q.guard.excess = excess
+	return q.conn.front.excessMembers.Add(more)
 }
 
 // freeMembers keeps a connection that was once busy from holding their memory.
@@ -44,6 +53,7 @@ func (q *queue) freeMembers() {
 	if g := &q.guard; g.stopped || q.owed == 0 && time.Since(g.LastInput) >= resend.Life && !g.midCommand() && !q.conn.hasUnsent() {
 		g.dropMembers(len(g.members))
 		g.members, g.freeing = nil, false
+		q.chargeMembers(0)
 	} else {
 		time.AfterFunc(resend.Life, q.freeMembers)
 	}
