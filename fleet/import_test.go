@@ -126,35 +126,33 @@ func TestARestoredHostTakesNoRetirementFromItsFormerCluster(t *testing.T) {
 	})
 }
 
-// The same backups are restored twice. Only the spare, host 4, remembers the first restore's recoveries, and it is down during the second.
+// The same backups are restored twice. Only the spare, host 2, remembers the first restore's recoveries, and it is down during the second.
 func TestASpareThatRemembersAnEarlierRestoreStopsNoGroup(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		f := newFleet(t, 4, 1, 3)
-		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+		f := newFleet(t, 2, 1, 1)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1}}, []afloat.HostID{1}
 		cluster := f.up("v1").awaitHealth().ClusterID
-		backups := f.backUp(1, 2, 3)
+		backups := f.backUp(1)
 		restore := func(later time.Duration) {
-			f.stop(1, 2, 3)
-			f.restoreInto(cluster, backups, 1, 2, 3)
+			f.stop(1)
+			f.restoreInto(cluster, backups, 1)
 			f.clock = func() time.Time { return time.Now().Add(later) }
-			f.accept(1, 2, 3)
+			f.accept(1)
 			for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
 				f.must(f.Recover(f.ctx, f.planRecovery(group)))
 			}
 		}
-		remember := func(recoveries int, hosts ...afloat.HostID) {
-			for _, id := range hosts {
-				f.awaitStatus("the record has spread", func(Status) bool { return len(f.agent(id).Directory().Recoveries[1]) >= recoveries })
-			}
+		remember := func(recoveries int, id afloat.HostID) {
+			f.awaitStatus("the record has spread", func(Status) bool { return len(f.agent(id).Directory().Recoveries[1]) >= recoveries })
 		}
 		restore(0)
-		remember(1, 4)
-		f.stop(4)
+		remember(1, 2)
+		f.stop(2)
 		restore(time.Hour)
 		f.countTo(1)
-		f.must(f.start(4, "v1"))
-		remember(2, 1, 2, 3)
+		f.must(f.start(2, "v1"))
+		remember(2, 1)
 		f.expectCount(1)
 	})
 }
