@@ -41,13 +41,8 @@ func (h History) Has(run uint64) bool {
 	return run == h.last || slices.ContainsFunc(h.ends, func(end Point) bool { return end.Run == run })
 }
 
-// FirstEnd returns the generation at the end of the first run that is listed, or 0 if that is the last.
-func (h History) FirstEnd() uint64 {
-	if len(h.ends) == 0 {
-		return 0
-	}
-	return h.ends[0].Generation
-}
+// IsNew reports whether no run is listed before the last.
+func (h History) IsNew() bool { return len(h.ends) == 0 }
 
 // Covers reports whether the disk may hold all that its store had at some point.
 func (h History) Covers(p Point) bool {

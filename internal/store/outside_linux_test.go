@@ -160,11 +160,14 @@ func TestAVolumeThatIsMountedOverAMirrorKeepsItsBackend(t *testing.T) {
 
 // withoutItsNewerVolume returns a store that was put back to when its other volume had only the mirror. That volume is
 // missing, under the suffix ".late", and the store has outrun its sync number.
-func withoutItsNewerVolume(t *testing.T, earlierBuild bool) (r *rig, second string, old Options) {
+func withoutItsNewerVolume(t *testing.T, earlierBuild bool, lacking ...string) (r *rig, second string, old Options) {
 	r, second = onASecondDisk(t, "twin")
 	r.migrate("flat")
 	r.stopCleanly()
 	old = r.copyFolder()
+	for _, name := range lacking {
+		r.must(os.Remove(filepath.Join(old.Dir, name)))
+	}
 	r.open()
 	r.migrate("twin")
 	r.write(r.create(2, 1, 10))
@@ -242,4 +245,17 @@ func TestAStoreThatHasLostRUNSDoesNotTakeItsFormerAuthorityForANewerOne(t *testi
 		r.wantStanding(backend.Proven)
 		r.stopCleanly()
 	}
+}
+
+func TestAnOldSTOREWithoutRUNSDoesNotOutrunItsNewerBackend(t *testing.T) {
+	r, second, old := withoutItsNewerVolume(t, false, runsName)
+	for range 10 {
+		r.must(cmp.Or(r.Pause(), r.Resume()))
+	}
+	r.stopCleanly()
+	r.openAs(old)
+	r.must(os.Rename(second+".late", second))
+	r.must(r.Abort())
+	r.drain()
+	r.wantErr(r.Err(), errNewerMirror)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -50,10 +49,11 @@ func (s *Store) keepIfServedLater(p place) error {
 	if !ok || s.readSealed(runsName, runsMagic, func(in *field.Reader) { past, _ = runs.ReadHistory(in), in.Uint() }) != nil {
 		return nil
 	}
-	// A run from before those that are listed proves nothing, since RUNS may have been lost.
 	served := runs.Point{Store: n[0], Run: n[1], Generation: n[2]}
-	if past.Covers(served) || served.Generation <= cmp.Or(past.FirstEnd(), s.found.generation) {
+	if past.Covers(served) {
 		return nil
+	} else if past.IsNew() && served.Generation <= s.found.generation { // RUNS was lost since that run, which no later start could tell
+		return s.forgetServed(p)
 	}
 	s.mu.Lock()
 	sequence := s.sequence
