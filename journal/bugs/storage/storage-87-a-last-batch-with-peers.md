@@ -12,6 +12,7 @@ To pay only under `TrustDisk` would have left the vouching, which is the ordinar
 
 **The tests.** `TestTheDamagedLastBatchOfATrustedDiskWithPeersDoesNotPassForATornOne` was an expected failure, and is unchanged.
 `TestOnlyASoleVotersBatchTakesASecondSync` demanded the single sync, and is now `TestABatchTakesTwoSyncs`.
+On three real hosts under `--trust-disk`, a write's two holders were killed, and one lost its mark and the last 500 bytes of its log. With the third host it then served without the write, for good. Now they wait for the other holder, and the write is there.
 
 **The cost.** Three hosts with 8 groups, on four cores and one disk of a busy VM, with `redis-benchmark -t set -d 1000 -r 100000`. These are writes a second, in two runs of each:
 
