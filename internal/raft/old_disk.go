@@ -12,6 +12,21 @@ type Unanswered []backend.HostID
 // and as a rule have heard the newer disks. So one may stay silent, and one dead host stops no group that it is not in.
 func (u Unanswered) TooMany() bool { return len(u) > 1 }
 
+// lacksAnswers reports whether too many hosts are silent for this replica. A host on an empty folder never answers. If it is one of
+// the replica's learners, that is left to the roll call.
+func (n *Node) lacksAnswers() bool {
+	var silent Unanswered
+	for _, host := range n.host.Unanswered {
+		if !n.roll.hosts[host].left {
+			silent = append(silent, host)
+		}
+		if silent.TooMany() {
+			return true
+		}
+	}
+	return false
+}
+
 // renewal says whether something in this boot has made up for what an old disk would have forgotten.
 type renewal uint8
 

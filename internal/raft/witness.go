@@ -124,7 +124,7 @@ func (n *Node) asksInVain() bool {
 
 // withholdsFrom reports whether this replica refuses its pre-vote to a log that ends at last, even if that log is as new as its own.
 func (n *Node) withholdsFrom(last backend.Position) bool {
-	listens := n.standing == backend.Unproven && (n.host.Now < n.hearsay.listensUntil || n.host.Unanswered.TooMany())
+	listens := n.standing == backend.Unproven && (n.host.Now < n.hearsay.listensUntil || n.lacksAnswers())
 	callsRoll := n.standing == backend.Unproven && n.rollObjectsTo(last, 1)
 	return listens || callsRoll || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last)
 }
@@ -156,11 +156,11 @@ const mostNamed = 8
 
 func (n *Node) awaitedAnswers() string {
 	silent := n.host.Unanswered
-	if n.standing != backend.Unproven || !silent.TooMany() || n.host.Now < n.hearsay.listensUntil {
+	if n.standing != backend.Unproven || !n.lacksAnswers() || n.host.Now < n.hearsay.listensUntil {
 		return ""
 	}
 	return fmt.Sprintf("%d hosts have not answered since the reboot, among them %v, and may know that this disk is an old copy; "+
-		"start them, or vouch for a majority of the voters if their disks are not old", len(silent), silent[:min(len(silent), mostNamed)])
+		"start them, with their volumes, or vouch for a majority of the voters if their disks are not old", len(silent), silent[:min(len(silent), mostNamed)])
 }
 
 func newerLogAt(host backend.HostID) string {

@@ -182,6 +182,7 @@ func (t *Transport) saveNotes() {
 func (t *Transport) AskForNotes(host backend.HostID) { t.askForNotes(host, t.limits.dialTimeout) }
 
 // AskForNotesPatiently does so with a dial that outlasts a slow resolver, and reports whether the host's notes have been seen.
+// A host that belongs to no cluster has shown none, since it may run beneath a volume that has some.
 func (t *Transport) AskForNotesPatiently(host backend.HostID) bool {
 	return t.askForNotes(host, t.limits.patientDialTimeout)
 }
@@ -202,5 +203,5 @@ func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) 
 	if err == nil {
 		c.close(errIdle)
 	}
-	return err == nil || errors.Is(err, errBehind) || errors.Is(err, ErrNotJoined) // an empty store has no notes
+	return err == nil || errors.Is(err, errBehind)
 }

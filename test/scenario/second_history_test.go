@@ -52,7 +52,20 @@ func TestOldDisksWaitForTheHostsThatKnowBetterHoweverLateThoseStart(t *testing.T
 	})
 }
 
-func TestAfterABlackoutAGroupNeedsNoOperatorThoughOneOtherHostIsDeadAndTwoAreEmpty(t *testing.T) {
+func TestOldDisksWaitThoughTheHostsThatKnowBetterRunWithoutTheirVolumes(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startOutgrownDisks(t, 6)
+		for _, id := range ids(4, 5, 6) {
+			c.Wipe(id)
+			c.Reboot(id)
+			check(t, c.Start(id, oldBuild))
+		}
+		wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
+	})
+}
+
+func TestAfterABlackoutAGroupNeedsNoOperatorThoughOneOtherHostIsDead(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 6, 3, oldBuild)
@@ -61,8 +74,6 @@ func TestAfterABlackoutAGroupNeedsNoOperatorThoughOneOtherHostIsDeadAndTwoAreEmp
 			c.Kill(id)
 			c.Reboot(id)
 		}
-		c.Wipe(4)
-		c.Wipe(5)
 		for _, id := range ids(1, 2, 3, 4, 5) {
 			check(t, c.Start(id, oldBuild))
 		}

@@ -74,8 +74,7 @@ func (p *process) keepAsking(id backend.HostID) {
 	p.after(2*w.latency, func() {
 		far := w.host(id).atItsAddress()
 		q := far.running
-		if q == nil || q.pausedUntil > w.now || w.isCut(p.host, far) || w.isCut(far, p.host) ||
-			q.store.ClusterID() != 0 && q.store.ClusterID() != p.store.ClusterID() {
+		if q == nil || q.pausedUntil > w.now || w.isCut(p.host, far) || w.isCut(far, p.host) || q.store.ClusterID() != p.store.ClusterID() {
 			p.after(w.electionTimeout, func() { p.keepAsking(id) })
 			return
 		}
