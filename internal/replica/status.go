@@ -99,5 +99,8 @@ func (r *replica) status() Status {
 	if err := r.stopped(); err != nil {
 		st.Stopped, st.Recovery = err.Error(), r.recoveryPhase()
 	}
+	if r.noRoomAside != nil {
+		st.Stopped += "; " + r.noRoomAside.Error()
+	}
 	return st
 }

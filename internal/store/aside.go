@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -36,6 +37,9 @@ func (s *Store) SetAside(g backend.GroupID) (string, error) {
 		suffix, write = remainsSuffix, func(w io.Writer) error { return s.writeRemains(w, g) }
 	}
 	path, err := s.newAsidePath(g, suffix)
+	if err == nil && suffix == asideSuffix {
+		err = s.checkRoomAside(g)
+	}
 	if err == nil {
 		// The file stays until an operator deletes it, so it must not draw on the reserve.
 		err = s.writeAside(disk.Paced(s.options.FS, s.budget, func() disk.Pacing { return disk.PaceWrites }), path, write)
@@ -44,6 +48,20 @@ func (s *Store) SetAside(g backend.GroupID) (string, error) {
 		return "", fmt.Errorf("set the replica of group %d aside, leaving it as it was: %w", g, err)
 	}
 	return path, nil
+}
+
+// checkRoomAside refuses to begin a copy that would only fill the disk.
+func (s *Store) checkRoomAside(g backend.GroupID) error {
+	c := s.capture(g)
+	defer c.release()
+	if c.err != nil || c.state == nil {
+		return c.err
+	}
+	free, err := s.fs.Free(s.options.Dir)
+	if lacking := c.state.Snapshot.Size + int64(c.logBytes) - free; err == nil && lacking > 0 {
+		return fmt.Errorf("%w; free at least %d MiB more", syscall.ENOSPC, lacking>>20+1)
+	}
+	return err
 }
 
 func (s *Store) newAsidePath(g backend.GroupID, suffix string) (string, error) {

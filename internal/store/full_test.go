@@ -345,6 +345,21 @@ func TestAReplicaThatIsSetAsideTakesNothingFromTheReserve(t *testing.T) {
 	r.must(err)
 }
 
+func TestACopyThatCannotFitIsNotBegun(t *testing.T) {
+	r := started(t)
+	r.write(r.create(1, 100, 10_000))
+	r.drain()
+	r.disk.SetCapacity(r.disk.Used() + 500_000)
+	r.disk.SetFault(func(op disk.Op) error {
+		if strings.HasSuffix(op.Path, "next.tmp") {
+			t.Error("it writes the copy")
+		}
+		return nil
+	})
+	_, err := r.SetAside(1)
+	r.wantErr(err, syscall.ENOSPC)
+}
+
 // The mirror's own write finds the disk full before the watcher does.
 func TestAMirrorThatRunsIntoAFullDiskIsReportedAsEvicted(t *testing.T) {
 	r := started(t)

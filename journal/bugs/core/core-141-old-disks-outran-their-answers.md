@@ -7,7 +7,7 @@
 **The cause.** A start asked every known host, but only a timer kept its replicas from voting meanwhile.
 
 **The fix.** An unproven replica gives no pre-vote, to itself or another, while two or more known hosts have not answered (`raft.Unanswered`). Once at most one is left, it listens for 1.5 timeouts more.
-That replaces the rule about the first message of any peer. An empty store's handshake is an answer, and a retired host needs to give none. Status names the silent hosts, and the vouching that does without them.
+That replaces the rule about the first message of any peer. A retired host needs to give no answer. Status names the silent hosts, and the vouching that does without them.
 
 | hosts that may stay silent | `growth.pml`, six hosts | the tests | a blackout needs an operator if |
 |---|---|---|---|
@@ -32,5 +32,10 @@ The simulator's hosts now ask at a start, which showed 282 disks to be old in 2,
 - An operator who vouches falsely now does so before the old disks have elected each other, so late news no longer stops them. The newer replicas are then [set aside](core-140-removed-by-a-second-history.md).
 - Hosts with anchors or `TrustDisk` pay nothing.
 
-**What is left.** Only one of the hosts that an old disk knows has heard its newer disk, and that one is silent (`TestOldDisksLoseNoWriteThoughTheOnlyHostThatKnowsBetterIsSilent`). Hosts that joined the cluster after the copy are not known to it.
+**Attack.** An independent test on real processes found two gaps.
+- The handshake of an empty store at first counted as an answer. Three hosts that knew better started before their volumes were mounted, and three old disks of seven served. Such a host now counts as silent
+  (`TestOldDisksWaitThoughTheHostsThatKnowBetterRunWithoutTheirVolumes`), so two empty spares cost a vouching too. A replica's own empty learners are left to its roll call, since a group must heal beside those.
+- Status did not name a waiting group that the directory does not list (`TestStatusNamesAnUnlistedGroupThatWaitsForSilentHosts`). It still gives the whole command only for listed ones.
+
+**What is left.** A host without its volume does answer once it has joined the cluster, as it does if some other group has a leader. Or only one of the hosts that an old disk knows has heard its newer disk, and that one is silent (`TestOldDisksLoseNoWriteThoughTheOnlyHostThatKnowsBetterIsSilent`). Hosts that joined the cluster after the copy are not known to it.
 A trusted disk, and a sole voter that has its mark, still wait for only two timeouts.
