@@ -90,11 +90,16 @@ func (d *Directory) forTheLog() *Directory {
 }
 
 func (a *Agent) keepAnnouncing() {
+	var asked time.Time
 	for {
 		e := a.edition.Load()
 		if err := a.announce(); err != nil && a.ctx.Err() == nil {
 			a.log.Error("this host cannot announce its addresses", "err", err)
 			_ = sleep(a.ctx, longPoll)
+		}
+		if dir := a.newest(); time.Since(asked) > 2*announceGap && len(a.unlistedMissing(a.ctx, dir)) > 0 {
+			a.unlistedMemberships(a.ctx, dir) // a group that has gone on without this host can show that only until it is dissolved
+			asked = time.Now()
 		}
 		select {
 		case <-e.outdated:

@@ -81,8 +81,8 @@ func TestABackupNeedsNoUnlistedGroupThatItsHostHasLeft(t *testing.T) {
 		f.renew(6) // so it has no tombstone
 		f.awaitStatus("it has the directory", func(Status) bool { return f.agent(6).Directory() != nil })
 		f.accept(6)
-		f.must(f.Backup(f.ctx, 6, io.Discard))
 		announces(6, 0)
+		f.must(f.Backup(f.ctx, 6, io.Discard))
 		f.must(f.agent(4).Host().Group(unlistedGroup).Dissolve(f.ctx))
 		announces(5, 0)
 		f.backUp(5, 6)

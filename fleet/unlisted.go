@@ -73,13 +73,21 @@ func (a *Agent) unlistedNotLeft(ctx context.Context, dir *Directory) []afloat.Gr
 	})
 }
 
+// unlistedMissing returns those of them that the host does not hold.
+func (a *Agent) unlistedMissing(ctx context.Context, dir *Directory) []afloat.GroupID {
+	return slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), func(group afloat.GroupID) bool {
+		_, err := a.host.Group(group).Status(ctx)
+		return err == nil
+	})
+}
+
 func (a *Agent) hasLeft(ctx context.Context, group afloat.GroupID) bool {
 	left, _ := a.host.HasLeft(ctx, group) // it fails only if the host is stopping
 	return left
 }
 
 // unlistedMemberships returns the unlisted groups that this host should hold, which it cannot know if it has lost its disk.
-// Those are the ones that other hosts report it to be a member of, and those that it has announced and no host reports.
+// Those are the ones that other hosts report it to be a member of, and those that it has announced and no host reports. It notes those that it has left.
 func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) []afloat.GroupID {
 	groups := a.unlistedNotLeft(ctx, dir)
 	holders := slices.DeleteFunc(dir.hostIDs(), func(id afloat.HostID) bool { return !dir.Announced[id].HoldsUnlisted })
@@ -113,10 +121,7 @@ func (a *Agent) doubtOfUnlisted(ctx context.Context, dir *Directory) string {
 		return "this host has held some of the application's own groups, and its store is not accepted, so it may lack them. " +
 			"Mount its volume, or restore any group that is lost, and then run `afloat host accept`"
 	}
-	lost := slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), func(group afloat.GroupID) bool {
-		_, err := a.host.Group(group).Status(ctx)
-		return err == nil
-	})
+	lost := a.unlistedMissing(ctx, dir)
 	if len(lost) == 0 {
 		return ""
 	}

@@ -39,3 +39,18 @@ func TestABackupIsPartialThoughTheLostGroupIsBeyondThoseThatItsHostAnnounces(t *
 		f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup)
 	})
 }
+
+func TestABackupNeedsNoUnlistedGroupThatWasDissolvedWhileItsHostLostItsDisk(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		f := withUnlistedOn456(t, 6)
+		f.must(f.AddReplica(f.ctx, unlistedGroup, 3))
+		f.must(sleep(f.ctx, 3*announceGap))
+		f.stop(6)
+		f.must(f.RemoveReplica(f.ctx, unlistedGroup, 6))
+		f.must(f.agent(4).Host().Group(unlistedGroup).Dissolve(f.ctx))
+		f.renew(6)
+		f.must(sleep(f.ctx, 3*announceGap))
+		f.accept(6)
+		f.backUp(6)
+	})
+}

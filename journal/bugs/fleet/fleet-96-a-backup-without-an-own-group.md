@@ -21,4 +21,7 @@ A host withdraws an id only for a tombstone, or once a leader has shown that it 
 
 **The cost of that.** Every host fetches the directory again when some host's list changes, so a list has only the lowest 64 ids. If a group is given up, or dissolved while a host lacks it, that host's backups are partial until it is replaced. They can still be imported.
 
+**Attack.** Only a backup asked the leaders. So if a group was moved off a host that had lost its disk, and was dissolved before that host's next backup, its backups failed for good.
+A host that lacks an announced group now asks the hosts of such groups every few seconds (`TestABackupNeedsNoUnlistedGroupThatItsHostHasLeft` failed without that).
+
 **What is left.** Groups beyond those 64 are not missed, nor are any once every host has lost the announcements, as in a restore of the whole fleet.
