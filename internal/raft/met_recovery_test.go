@@ -235,3 +235,18 @@ func TestACopyFromAnEarlierRehearsalDoesNotRefuteTheSurvivorsRecovery(t *testing
 	w.pass(5 * time.Second)
 	w.expect(w.leader() == 0, "the history that was given up elects nobody")
 }
+
+// The election of a handover has no pre-vote, and a successor on an earlier build may count an unproven voter.
+func TestAVoterThatHasMetARecoveryGrantsNoVoteThatNoPreVoteHasPreceded(t *testing.T) {
+	for _, met := range []bool{false, true} {
+		w := founded(t, 3)
+		w.only()
+		if met {
+			w.meet(0, 3)
+		}
+		w.at(3).becomeFollower(0)
+		last := w.at(2).log.lastPosition()
+		w.deliver(Message{Type: MsgVote, From: 2, To: 3, Term: last.Term + 1, Boot: w.at(2).boot, Index: last.Index, LogTerm: last.Term, Accepted: true})
+		w.expect((w.at(3).ballot.vote == 2) != met, "it votes only if it has not met a recovery")
+	}
+}

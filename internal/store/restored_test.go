@@ -127,3 +127,15 @@ func wantNoTalliesWithoutTheMark(t *testing.T, r *rig) {
 		t.Fatal("it goes on with the same lineage")
 	}
 }
+
+// Only the voided mark is then left to say so.
+func TestADisownedStoreIsUnprovenThoughItsDiskTakesNoWrite(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 3, 10))
+	r.disk.SetFault(func(disk.Op) error { return disk.ErrCrashed })
+	r.Disown(errors.New("its memory was put back"))
+	r.crash(false)
+	r.open()
+	r.wantStanding(backend.Unproven)
+}
