@@ -41,13 +41,24 @@ func TestAClientWithoutANameThatClosesAheadOfItsRepliesIsExpectedBackOnlyIfTheyD
 	t.Parallel()
 	for want, end := range map[string]func(*net.TCPConn) error{"-UNKNOWN": (*net.TCPConn).Close, ":": (*net.TCPConn).CloseWrite} {
 		s := newStage(t, ServerOptions{})
-		first := s.terminal(1).sendArrays("INCR a")
-		write := s.next()
-		_ = end(first.Conn.(*net.TCPConn))
-		time.Sleep(50 * time.Millisecond) // If the server has not met the close by then, less is tested.
-		s.automatic.Store(true)
-		write.answer(":1\r\n")
-		eventually(t, "the connection has ended", func() bool { return s.servers[1].Stats().Connections == 0 })
+		first := s.terminal(1).sendArrays("PING").expect("+PONG").sendArrays("INCR a")
+		s.answerBehindClose(first, end)
 		_ = s.terminal(1).sendArrays("INCR a").expect(want).Close()
 	}
+}
+
+func TestAScriptThatSendsAWriteAndReadsNothingMayRunAgain(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	s.answerBehindClose(s.terminal(1).sendArrays("INCR a"), (*net.TCPConn).Close)
+	_ = s.terminal(1).sendArrays("INCR a").expect(":").Close()
+}
+
+func (s *stage) answerBehindClose(first *terminal, end func(*net.TCPConn) error) {
+	write := s.next()
+	_ = end(first.Conn.(*net.TCPConn))
+	time.Sleep(50 * time.Millisecond) // If the server has not met the close by then, less is tested.
+	s.automatic.Store(true)
+	write.answer(":1\r\n")
+	eventually(s.t, "the connection has ended", func() bool { return s.servers[1].Stats().Connections == 0 })
 }

@@ -404,3 +404,18 @@ func (s *stage) resettingTerminal(serve func(net.Conn)) *terminal {
 	serve(resettingConn{socket})
 	return c
 }
+
+func TestAPeriodicWriteOfGoRedisRunsThoughAProxyResetsItsIdleConnections(t *testing.T) {
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		for _, run := range []struct {
+			after time.Duration
+			want  string
+		}{{0, ":1"}, {2 * time.Second, ":2"}, {time.Millisecond, "-UNKNOWN"}, {time.Millisecond, ":3"}} {
+			time.Sleep(run.after)
+			c := s.resettingTerminal(s.servers[1].ServeConn).goRedis(version).sendArrays("incr a").expect(run.want)
+			time.Sleep(8 * time.Second)
+			_ = c.Close()
+		}
+	})
+}

@@ -176,3 +176,14 @@ func TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun(t *t
 		again.sendArrays(adds[0]).expect(":3")
 	})
 }
+
+func TestACounterDoesNotProlongItsRefusalAfterAJobWasKilled(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).named("redis-py").sendArrays(slices.Repeat([]string{"INCR a"}, 100)...).expect(slices.Repeat([]string{":"}, 100)...).vanish()
+		for _, want := range []string{"-UNKNOWN", ":101"} {
+			time.Sleep(10 * time.Second)
+			s.terminal(1).named("redis-py").sendArrays("INCR a").expect(want)
+		}
+	})
+}

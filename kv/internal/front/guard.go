@@ -36,19 +36,21 @@ type guard struct {
 	// Timeout is the least time after which the client may give up.
 	Timeout time.Duration
 
-	library  library
-	cutShort bool          // the reader has stopped, perhaps within the pipeline
-	arrays   bool          // its commands are not inline
-	excess   int           // see chargeMembers
-	freeing  bool          // a call of freeMembers is due
-	oneByOne bool          // its last write was a member of a lost pipeline
-	closing  bool          // see mayStillRead
-	judging  bool          // the reader is looking a head up
-	claimed  bool          // it is among the claimants
-	lost     []resend.Head // those of its last notice, if that said Lost
-	ending   ending        // the worst that is known
-	review   *time.Timer   // set while a review is due
-	stopped  bool          // the connection has ended, or moved
+	library   library
+	cutShort  bool          // the reader has stopped, perhaps within the pipeline
+	arrays    bool          // its commands are not inline
+	excess    int           // see chargeMembers
+	freeing   bool          // a call of freeMembers is due
+	oneByOne  bool          // its last write was a member of a lost pipeline
+	converses bool          // its last piece came after all earlier input was answered
+	refused   bool          // its last write was taken for a resend
+	closing   bool          // see mayStillRead
+	judging   bool          // the reader is looking a head up
+	claimed   bool          // it is among the claimants
+	lost      []resend.Head // those of its last notice, if that said Lost
+	ending    ending        // the worst that is known
+	review    *time.Timer   // set while a review is due
+	stopped   bool          // the connection has ended, or moved
 }
 
 // ending is how a connection's input has ended.
@@ -92,7 +94,7 @@ func (q *queue) risk(end ending) resend.Risk {
 	missing = missing || end >= broken && (g.closing || time.Since(g.LastReply) > closeTime) && q.conn.hasUnsent() // No acknowledgement is delayed so long.
 	// Some libraries end every connection with a reset. go-redis and redis-py do not, so a proxy may have taken their replies and failed.
 	// go-redis also times out without reading them, if its process was paused, and that may be for any time.
-	missing = missing || g.claims() && end >= broken && (g.GoRedis || q.owed > 0 || time.Since(g.LastInput) < lastTimeout)
+	missing = missing || g.claims() && end >= broken && (g.GoRedis && !g.refused || q.owed > 0 || time.Since(g.LastInput) < lastTimeout)
 	// The rest of a pipeline that has begun to run may be missing because of a break, which only its client has seen.
 	unfinished := g.GoRedis && g.midCommand() && g.latest().Judged && g.latest().Head%2 == 0 && !g.judging && !q.gathering.holds
 	missing = missing || unfinished && time.Since(g.LastInput) >= closeTime-2*tick
@@ -157,6 +159,9 @@ func (q *queue) announce(end ending) bool {
 	g.Notice.Version++
 	g.Notice.Risk, g.Notice.Life, g.Posted = risk, resend.Life, time.Now()
 	n := g.Notice
+	if risk == resend.Lost && !ofIORedis && q.wasIdle() {
+		n.Life = 2 * goneAfter
+	}
 	if n.Heads = heads; risk == resend.Lost {
 		g.lost = heads
 		q.postMembers()
@@ -169,6 +174,13 @@ func (q *queue) announce(end ending) bool {
 	}
 	q.conn.front.Notices.Post(n)
 	return true
+}
+
+// wasIdle reports whether the connection's replies had long been delivered. If it is then reset, a client that was paused sends again at once.
+// More often a proxy has ended it for being idle, so its notice must not outlast that.
+func (q *queue) wasIdle() bool {
+	g := &q.guard
+	return g.GoRedis && !g.cutShort && q.owed == 0 && !q.midCommand && min(time.Since(g.LastInput), time.Since(g.LastReply)) >= lastTimeout && !q.conn.hasUnsent()
 }
 
 // scheduleReview sees to it that the notice is out before the client can time out. The next attempt may come before this connection's close does.
@@ -293,7 +305,7 @@ func (q *queue) mayBeRepeat(r *request) bool {
 		q.whileJudging(func() { repeat = c.front.Notices.Assume(unsaid) || c.isNoticed(heads, own) })
 		q.gather(!repeat)
 	}
-	if r.library != goRedis { // Its time began with its pipeline.
+	if g.refused = repeat; r.library != goRedis { // Its time began with its pipeline.
 		r.spent = time.Since(began)
 	}
 	return repeat

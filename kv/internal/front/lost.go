@@ -61,7 +61,7 @@ func (ls *losses) keepInOrder(heads []resend.Head, starts []int) {
 	ls.replace(nil, &lostWrites{weight: maxRecent + len(heads), until: time.Now().Add(resend.Life), inOrder: heads, next: starts, passed: map[resend.Head]int{}})
 }
 
-// advance reports whether a write is the next of a pipeline that comes again. A record lasts for as long as that goes on.
+// advance reports whether a write is the next of a pipeline that comes again. A record lasts while writes come that it has not had yet, so a counter does not prolong it.
 // If it is the next of several, it moves them all on, and so many equal writes are reported.
 func (ls *losses) advance(head resend.Head) (isNext bool) {
 	ls.mu.Lock()
@@ -71,17 +71,18 @@ func (ls *losses) advance(head resend.Head) (isNext bool) {
 		moved := false
 		for i, at := range l.next {
 			if at < len(l.inOrder) && l.inOrder[at] == head {
-				l.next[i], l.until, moved = at+1, now.Add(resend.Life), true
+				l.next[i], moved = at+1, true
 			}
 		}
 		if moved {
+			if _, had := l.passed[head]; !had && len(l.passed) > 0 {
+				l.until = now.Add(resend.Life)
+			}
 			l.passed[head]++
 		}
 		if !isNext && l.passed[head] > 0 {
 			isNext = true
-			if l.passed[head]--; l.passed[head] == 0 {
-				delete(l.passed, head)
-			}
+			l.passed[head]--
 		}
 	}
 	return isNext

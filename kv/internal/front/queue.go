@@ -211,6 +211,7 @@ func (q *queue) followPipeline(input []byte) {
 		if g.Timeout = shortTimeout; c.Patient {
 			g.Timeout = longTimeout
 		}
+		g.converses = q.untaken == 0 && !q.lastInput.Equal(c.opened)
 		q.expectClose(c.arrived.Sub(q.lastInput))
 	}
 	g.noteInput(len(input), c.arrived)
