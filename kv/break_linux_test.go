@@ -3,6 +3,7 @@ package kv
 import (
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,4 +62,18 @@ func (s *stage) answerBehindClose(first *terminal, end func(*net.TCPConn) error)
 	s.automatic.Store(true)
 	write.answer(":1\r\n")
 	eventually(s.t, "the connection has ended", func() bool { return s.servers[1].Stats().Connections == 0 })
+}
+
+func TestAPipelineWithoutANameIsExpectedOneByOneIfItIsResetWithRepliesOnTheirWay(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	_ = s.terminal(1).sendArrays("SET b " + strings.Repeat("x", 300_000)).expect("+OK").Close()
+	first := s.terminal(1)
+	socket := first.Conn.(*net.TCPConn)
+	_, _ = socket.SetReadBuffer(4096), socket.SetLinger(0)
+	first.sendArrays("INCR a", "GET b").expect(":1", "$300000")
+	_ = first.Close()
+	eventually(t, "the connection has ended", func() bool { return s.servers[1].Stats().Connections == 0 })
+	_ = s.terminal(1).sendArrays("INCR a").expect("-UNKNOWN").Close()
 }

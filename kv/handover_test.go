@@ -254,14 +254,18 @@ func TestAConnectionThatWasResetOnItsWayFromAnotherProcessCrashesNobody(t *testi
 		d := s.doors(DoorOptions{})
 		c := d.terminal().named("ioredis").send("INCR a").expect(":1")
 		next, _ := openDoor(t, s.network, DoorOptions{Hosts: d.options.Hosts, AtHosts: true})
-		err := d.current.HandOver(t.Context(), func(socket net.Conn, state []byte) error {
-			socket.(*shared).moved.Store(true)
-			return next.Adopt(peerless{socket.(*shared).Conn}, state)
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		d.handOverThrough(next, func(c net.Conn) net.Conn { return peerless{c} })
 		c.send("CLUSTER SLOTS").expect("*1").vanish()
 		s.atNewDoor().named("ioredis").send("INCR a").expect("-UNKNOWN")
 	})
+}
+
+func (d *doors) handOverThrough(next *Door, wrap func(net.Conn) net.Conn) {
+	err := d.current.HandOver(d.t.Context(), func(socket net.Conn, state []byte) error {
+		socket.(*shared).moved.Store(true)
+		return next.Adopt(wrap(socket.(*shared).Conn), state)
+	})
+	if err != nil {
+		d.t.Fatal(err)
+	}
 }

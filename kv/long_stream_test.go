@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -185,5 +186,18 @@ func TestACounterDoesNotProlongItsRefusalAfterAJobWasKilled(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			s.terminal(1).named("redis-py").sendArrays("INCR a").expect(want)
 		}
+	})
+}
+
+func TestTheWritesOfAPipelineOfRedisPyAreHandedOverWithItsConnection(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		d := s.doors(DoorOptions{})
+		first := d.terminal().named("redis-py").sendArrays("INCR a", "INCR b").expect(":1", ":1")
+		next, _ := s.door()
+		d.handOverThrough(next, func(c net.Conn) net.Conn { return resettingConn{c} })
+		_ = first.Close()
+		time.Sleep(time.Second)
+		s.atNewDoor().named("redis-py").sendArrays("INCR a").expect("-UNKNOWN").sendArrays("INCR b").expect("-UNKNOWN")
 	})
 }

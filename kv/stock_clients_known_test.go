@@ -163,3 +163,13 @@ func TestNothingRunsBehindARefusalThoughItsPipelineComesAgainCommandByCommand(t 
 		}
 	})
 }
+
+// A library that ends each connection with a reset, and whose job runs again, sends the same.
+func TestALoneWriteWithoutANameRunsOnceThoughItsConnectionIsResetBehindItsReply(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		_ = s.resettingTerminal(s.servers[1].ServeConn).sendArrays("INCR a").expect(":1").Close()
+		time.Sleep(time.Second)
+		s.terminal(1).sendArrays("INCR a").expect("-UNKNOWN")
+	})
+}

@@ -14,7 +14,8 @@
 **The tests.** `TestNothingRunsOfALongResendOfIORedisThatStallsAheadOfItsNamedWrites`, `TestNothingRunsOfAResendOfIORedisThatTricklesIn` and `TestAWriteOfIORedisRunsOnceThoughItComesAgainAfterHalfAMinute` were expected failures, and are unchanged.
 `TestAResendThatHasPassedForANewClientIsStoppedSoonAfterItsFirstNamedWrite` needs a resend that passes, and so now goes to another door.
 
-**The cost.** Up to 32 MiB of a door for lost connections. A successor that begins with one of its predecessor's writes is refused for a second in more cases: for any write of those 15 s, and up to five minutes later.
+**The cost.** Up to 32 MiB of a door for lost connections. A successor that begins with one of its predecessor's writes is refused for a second in more cases: for any write of those 15 s, and up to five minutes later. It stays refused for as long as it repeats different ones of them, up to 20 s.
+An independent attack killed a job of 3,000 `SET`s near its end, and ran it again 30 s later. All 3,000 got `UNKNOWN`, where none did before. That was kept, since a late resend has the same bytes.
 
 | other options | verdict |
 |---|---|

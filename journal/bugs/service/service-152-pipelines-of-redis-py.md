@@ -14,9 +14,19 @@ The five scripts now show no write that counts twice.
 
 **The tests.** `TestAPipelineThatArrivedInPiecesAndComesAgainCommandByCommandIsNotRun`, `TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun`, `TestAPipelineOfRedisPyThatHadBeenArrivingForLongIsNotRunAgain`, `TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak`, `TestAClientWithoutANameThatClosesAheadOfItsRepliesIsExpectedBackOnlyIfTheyDrawAReset`.
 
-**The cost.** After a job is killed, a neighbour that sends the very same writes alone and in the same order is refused for all of its last pipelines, and not only for one. A script that sends arrays and closes without reading has its next equal write refused. A door whose clients give no name has a round every 10 ms while they write.
+**The cost.** After a job is killed, a neighbour that sends the very same writes alone and in the same order is refused for all of its last pipelines, and not only for one. A door whose clients give no name has a round every 10 ms while they write.
+`redis-benchmark -t incr`, beside three hosts on four shared cores, lost 20% with 50 connections, 9% with 1,000, and 6% with pipelines of 32 (medians of three noisy runs).
 
 **What is left.** The record stays in its door's process. The cluster client keeps its door unless that stops, and another door knows only the notices (`TestAVeryLongPipelineThatComesAgainCommandByCommandIsNotRun`).
 Beyond the last 8,192 writes, the record lacks the parts of a pipeline that ended over 20 s before the break.
 After a proxy's close, the resend still runs if the first reply takes over 250 ms. To refuse it then would refuse equal scripts that run side by side.
 And the rest of a pipeline that comes again one by one runs behind its `UNKNOWN`s, since each command looks like that of a caller who has seen the error (`TestNothingRunsBehindARefusalThoughItsPipelineComesAgainCommandByCommand`).
+
+An independent attack on these fixes found more.
+
+| find | mend |
+|---|---|
+| Each refusal prolonged the record, so a killed job's counter was refused to its neighbour for hours. | Only a write that the record has not had yet prolongs it (`TestACounterDoesNotProlongItsRefusalAfterAJobWasKilled`). |
+| Scripts that send a write and read nothing lost 19 of 20, and those that close their side slowed each other ninefold. | The rule is only for a connection that has had a reply before (`TestAScriptThatSendsAWriteAndReadsNothingMayRunAgain`). |
+| With replies on their way, one reset in three had a pipeline of redis-py 4 count twice. | Its writes are recorded then too (`TestAPipelineWithoutANameIsExpectedOneByOneIfItIsResetWithRepliesOnTheirWay`). A lone write is not: a library that ends each connection with a reset looks the same, and would lose each next write. |
+| A reset within a reload had pipelines count twice. | The next door is told the library, and the last pipeline's first 256 writes (`TestTheWritesOfAPipelineOfRedisPyAreHandedOverWithItsConnection`). A resend can still reach it ahead of the old door's notice: the script's rerun had one pipeline of 4.3.4 count twice, and none of 7.4. |

@@ -10,4 +10,5 @@
 
 **The tests.** `TestAWriteOfGoRedisIsNotRunAgainHoweverLateItsConnectionBreaks`, `TestAResetCountsThoughItComesBehindTheEndOfTLS`.
 
-**The cost.** If a proxy resets an idle connection of go-redis, the next write that equals its last one gets `UNKNOWN`, within 20 s.
+**The cost.** If a proxy resets an idle connection of go-redis, a write that equals its last one gets `UNKNOWN` if it comes within a second.
+At first that held for 20 s, and a refused write renewed it. An independent attack showed that a periodic write behind such a proxy was then refused for ever (`TestAPeriodicWriteOfGoRedisRunsThoughAProxyResetsItsIdleConnections`).

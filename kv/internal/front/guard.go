@@ -35,6 +35,8 @@ type guard struct {
 	GoRedis bool
 	// Timeout is the least time after which the client may give up.
 	Timeout time.Duration
+	// Members has the first writes of the last pipeline, on the way to the next door.
+	Members []resend.Head `json:",omitempty"`
 
 	library   library
 	cutShort  bool          // the reader has stopped, perhaps within the pipeline
@@ -144,6 +146,9 @@ func (q *queue) announce(end ending) bool {
 	if risk == resend.Possible && g.ending == halfClosed {
 		heads, g.closing = []resend.Head{q.conn.anyClosing()}, true
 	}
+	if risk == resend.None && g.ending >= broken && len(q.startedHeads()) > 0 && q.conn.hasUnsent() { // Unlike its head, these refuse no second run of a job.
+		q.postMembers()
+	}
 	// Once a connection is lost, doors count its notice's versions on as they use it up. What it says later is a notice of its own.
 	if g.Notice.Risk == resend.Lost {
 		if !slices.ContainsFunc(heads, func(h resend.Head) bool { return !slices.Contains(g.lost, h) }) {
@@ -218,7 +223,8 @@ func (q *queue) guardForSuccessor() *guard {
 		return nil
 	}
 	g.Pieces = slices.Clone(g.Pieces)
-	g.Notice.Version += 1 << 16 // This door may post more before the connection has left.
+	g.Members = slices.Clone(g.members[g.answered:min(len(g.members), g.answered+maxRecent/4)]) // A connection's state is bounded.
+	g.Notice.Version += 1 << 16                                                                 // This door may post more before the connection has left.
 	return &g
 }
 
@@ -228,6 +234,7 @@ func (q *queue) resumeGuard() {
 	defer q.mu.Unlock()
 	if c := q.conn; c.Guard != nil {
 		q.guard, c.Guard, q.wrote = *c.Guard, nil, true
+		q.guard.library, q.guard.members = c.Library, q.guard.Members
 		q.scheduleReview()
 	}
 }
