@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -62,7 +63,7 @@ type machine struct {
 }
 
 func (p *process) openMachine(id backend.GroupID, kind string) *machine {
-	m := &machine{process: p, id: id, incarnation: p.lastHeld[id]} // a replica that has been removed opens its machine to delete it
+	m := &machine{process: p, id: id, incarnation: cmp.Or(p.lastHeld[id], p.found[id].Incarnation)} // a replica that has been removed opens its machine to delete it
 	m.findHistory()
 	if p.opened[id] = m; kind == diskKind {
 		m.files = p.files[id]

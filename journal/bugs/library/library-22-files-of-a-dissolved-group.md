@@ -16,3 +16,5 @@ Files that have come beyond the tombstone's index are spared, since the store ma
 **The cost.** One more small write for each replica with files that leaves. A kill, or a close without a drain, within 5 s after a deletion can leave the empty files that `Open` makes.
 
 **What is left.** The files stay if the host is killed, and its state machine had not been opened in that run; or if a power loss takes back a deletion that was not synced within those 5 s.
+
+**A false alarm.** In the simulator's seed 3598, a copy of a store on a second machine finished such a deletion, rightly. The check knew no incarnation for that machine, and so took the files for another history's. It now goes by the tombstone that the start found.
