@@ -31,3 +31,17 @@ func TestACopyThatStartsAfterTheMarkWasDeletedDoesNotStopTheOriginal(t *testing.
 	}
 	r.write(r.extend(1, 1, 10))
 }
+
+func TestAStoreThatHasLostRUNSKeepsItsStandingThoughItsMirrorWasPaused(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.migrate("flat")
+	r.must(r.Pause())
+	r.stopCleanly()
+	r.must(os.Remove(r.options.Dir + "/" + runsName))
+	r.open()
+	r.stopCleanly()
+	r.open()
+	r.must(r.Resume())
+	r.drain()
+	r.must(r.Err())
+}

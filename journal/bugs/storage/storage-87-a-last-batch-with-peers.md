@@ -23,6 +23,6 @@ On three real hosts under `--trust-disk`, a write's two holders were killed, and
 | Pebble | 1 | 1,360 and 1,260 | 1,060 and 1,020 |
 | Pebble | 16 | 7,500 and 7,300 | 6,900 and 6,700 |
 
-That disk syncs in about 0.2 ms. Where a sync takes most of a write's time, a write takes up to twice as long. Between a switch and the commit it takes five syncs, three of them in a row; that was not measured.
+That disk syncs in about 0.2 ms. Where a sync takes most of a write's time, a write takes up to twice as long: with 300 to 800 ms added to each sync, an independent test got half the writes. Between a switch and the commit it takes five syncs, three of them in a row; that was not measured.
 
 **What is left.** A batch that an earlier build wrote, and a backend that is no `backend.Attester`.
