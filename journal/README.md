@@ -372,6 +372,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [service-156](bugs/service/service-156-a-first-attempt-behind-its-resend.md) | After a cut, a first attempt ran behind its resend. |
 | [service-157](bugs/service/service-157-a-paused-client.md) | The writes of a go-redis that was paused for 8 s counted twice. |
 | [service-158](bugs/service/service-158-a-read-ahead-of-once.md) | A read that comes again sees the write with `ONCE` behind it. Open. |
+| [service-159](bugs/service/service-159-redis-py-comes-back-late.md) | Writes of redis-py 7 count twice if it comes back after 20 s. Open. |
 | [storage-37](bugs/storage/storage-37-no-replica-of-the-directory.md) | Without a replica of the directory, no group could be recovered. |
 | [storage-38](bugs/storage/storage-38-a-lost-manifest.md) | The loss of Pebble's manifest cost every entry in its tables. |
 | [storage-40](bugs/storage/storage-40-a-switch-to-a-mirror-that-lacks-a-file.md) | A host switched to a mirror that lacked a file. |

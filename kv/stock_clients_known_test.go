@@ -173,3 +173,12 @@ func TestALoneWriteWithoutANameRunsOnceThoughItsConnectionIsResetBehindItsReply(
 		s.terminal(1).sendArrays("INCR a").expect("-UNKNOWN")
 	})
 }
+
+// Version 7 waits for as long as its link is down.
+func TestAWriteOfRedisPyRunsOnceThoughItComesAgainAfterHalfAMinute(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.breakUnanswered(s.terminal(1).named("redis-py").sendArrays("INCR a"))
+		time.Sleep(30 * time.Second)
+		s.terminal(1).named("redis-py").sendArrays("INCR a").expect("-UNKNOWN")
+	})
+}

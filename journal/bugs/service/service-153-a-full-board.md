@@ -12,5 +12,6 @@ The news have one more field, `more`.
 **The test.** `TestAResendIsRefusedThoughThousandsOfConnectionsWereLostBefore`.
 
 **The cost.** A shortened notice misses a pipeline that came in more than four pieces behind other pipelines.
+On saturated cores, with some 500 resets a second, an independent attack saw a healthy client wait 500 to 600 ms at the median. Before, that was 100 to 180 ms. It is not traced.
 
 **What is left.** Beyond some 20,000 lost connections in 20 s, notices are still dropped. To refuse all writes then was not built: any client can fill a board, and would stop every door for 20 s.

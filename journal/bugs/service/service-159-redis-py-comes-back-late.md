@@ -1,0 +1,11 @@
+# service-159: writes of redis-py 7 count twice if it comes back after 20 s
+
+**Found by** an independent attack on [service-150](service-150-resends-of-ioredis-that-ran.md), on real processes. It is older than that fix.
+
+**How it shows.** After a reset, the link is down for 26 s. Six of six clients, plain and in cluster mode, then have their writes count twice without an error.
+
+**The cause.** redis-py 7 waits to connect, and its notices and records end after 20 s.
+
+**Not fixed, and not tried,** for lack of time. The door could keep its heads and records until they are first met, as it does for ioredis. The later runs of a killed job would then be refused too.
+
+**The test.** `TestAWriteOfRedisPyRunsOnceThoughItComesAgainAfterHalfAMinute` is expected to fail.
