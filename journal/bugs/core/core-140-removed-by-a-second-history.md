@@ -29,6 +29,7 @@ On six real hosts the same story left the file in `set-aside/`. At f6815574 that
 
 **Attack.** An independent test returned a removed replica of 300 MiB to a disk with 220 MiB free. Its copy filled that disk every 3 s. The store now begins no copy that cannot fit (`TestACopyThatCannotFitIsNotBegun`), and status says how much to free.
 The tester's script still fails, since it demands a healthy fleet: the replica stays, stopped, until there is room. To delete it instead would bring the loss back.
+It also found that a half-filled learner is set aside if its log ends before some past leap. That costs a needless file, and is only documented.
 
 **What is left.** The second history still serves without those writes: that is the price of the false vouching. If both histories have leapt, their terms are within 256 of each other about once in 30,000 times.
 The original of a copied store that has kept its mark does not leap, so among hosts of 93481c62, which keep no notes, its word is still believed.
