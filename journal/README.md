@@ -501,6 +501,8 @@ One file for each decision: the problem, the options with their figures, what fa
 - [outside-checks](testing/outside-checks.md): models, a mixed group with etcd's Raft, and a hostile reading.
 - [changed-checks](testing/changed-checks.md): every fault test that was changed, and whether that was right.
 - [eased-checks](testing/eased-checks.md): each check that had been eased by 93481c62, and what became of it.
+- [contradictions-mended](testing/contradictions-mended.md): where the documents of 93481c62 disagreed, and what they say now.
+- [planted-bugs-that-later-rules-hid](testing/planted-bugs-that-later-rules-hid.md): eight that were not caught, of which three still survive a check.
 - [rig-runs](testing/rig-runs/README.md): every run of the rig, and what was made of each failure.
 - [independent-check](testing/independent-check/README.md): every run of the check on real machines.
 - [cost-of-the-fixes](testing/cost-of-the-fixes.md): every measurement of what the fixes cost in speed.

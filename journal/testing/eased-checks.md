@@ -9,7 +9,7 @@ An independent reading of 93481c62 listed its flaky tests, eased checks and lost
 |---|---|
 | `behind-doors*` excused `ERR not run`, and called promise 114 held. | **Undone.** The rig reports 114 as broken, and `TestALongPipelineOfGoRedisGetsNoError` is expected to fail. |
 | `calm` excused a door's `UNKNOWN`. | **Undone.** |
-| `lost-sectors` rested its clients. | **Undone.** Run: seeds 504 to 509 pass, and 504 is the one that had failed. Flat's batches have [gained parts](../bugs/storage/storage-53-a-salvage-dropped-sound-entries.md) since. It can still fail by chance, if a small write shares a part, or a block of Pebble, with the sector. `TestASalvageOfPebbleKeepsTheSoundRestOfADamagedBlock` is expected to fail for the second. |
+| `lost-sectors` rested its clients. | **Undone.** Run: seeds 504 to 509 pass, and 504 is the one that had failed. Flat's batches have [gained parts](../bugs/storage/storage-53-a-salvage-dropped-sound-entries.md) since. It can still fail by chance, if a small write shares a part with the sector. |
 | Large pipelines at level 3 crossed no delayed link. | **Undone.** Run with seed 504, in 167 s: no wrong answer. The three that were refused in part count against 114. |
 
 ## kv's tests (known-56)

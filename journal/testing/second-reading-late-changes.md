@@ -33,3 +33,17 @@ The reader, a model, wrote none of these changes. It read the lists for admissio
 05a3618d lets a successor of ioredis with a few large values pass. It also lets a resend pass whose large values come in bursts.
 Run, on the fake clock: after a busy ioredis is killed, a resend has one `INCR` that its notice does not name, then 1 MB every 100 ms for 1.5 s, then a named write. The `INCR` counts twice. With the earlier rule it is refused.
 This widens the known failure of a resend that trickles in. `TestNothingRunsOfAResendWhoseUnnamedWritesAreFewButLarge` sends without such gaps, and still passes.
+
+## From f6815574 to 56b6c745
+
+Another model read most of the changes to existing checks, and ran none. It did not read the files of expected failures, or the ends of long changes.
+
+| check | verdict |
+|---|---|
+| The simulator excuses a refused undo once a peer has shown the disk old. | The old check was wrong. The new one is **looser than it need be**: the excuse lasts until the host's record of its loss is cleared, whichever backend is refused. |
+| Its operator accepts stores while the groups are probed, and deletes an anchor's `.store` file. | Accepted. Both are documented steps. |
+| It lets a removed replica be set aside, remembers a store before its salvage, and takes a copy's incarnation from its store. | Accepted. The first demands a durable copy. |
+| `TestAfterABlackoutAGroupNeedsNoOperatorThoughOneOtherHostIsDead` has lost its two empty hosts. | **Looser,** since the product now waits for those. That is a cost of a fix. |
+| `TestAResendThatHasPassedForANewClientIsStoppedSoonAfterItsFirstNamedWrite` resends at another door. | The same demand. |
+| `TestASlotMayBeReadAfterAPauseBehindAFailureInALargePipeline` | It is now an expected failure, since its rule was undone. |
+| The tests of a partial backup, of two syncs, and of what a salvage of Pebble keeps | As strict, or stricter. |

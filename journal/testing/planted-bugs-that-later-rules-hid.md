@@ -1,0 +1,17 @@
+# Planted bugs that later rules had hidden from their checks
+
+All 250 were planted in the product's code of 0d85ae7b, on four cores. 242 were caught by every check that they name. The fixes after that commit were not covered.
+
+| bug | what happened | now |
+|---|---|---|
+| `full-closures-close-nothing-more` | Its test tried only a slot that had been closed before the table was full. | Caught by `TestAFailureBeyondTheTrackedSlotsStillClosesItsOwn`. |
+| `mark-kept-by-restored-memory` | The file `DISOWNED` now says the same as the voided mark. | Caught by `TestADisownedStoreIsUnprovenThoughItsDiskTakesNoWrite`. |
+| `history-recovery-ignored-in-a-handover` | In its test the successor no longer gets that vote, even with the bug. | Caught by `TestAVoterThatHasMetARecoveryGrantsNoVoteThatNoPreVoteHasPreceded`. |
+| `recovery-serves-unrecorded` | A second guard hid it from the simulator. | It removes both guards, and both of its checks catch it. |
+| `standing-no-plus-one` | It survived 3,000 seeds. Its script caught it. | **Open.** |
+| `standing-roll-call-ignored` | It survived its tests of the simulator and of whole hosts. Its script caught it. | **Open.** |
+| `standing-unproven-few` | It survived both of its checks. | **Open:** no named check guards that rule. |
+| `standing-witness-not-awaited` | Its patch did not apply. | The patch has been mended, and was not run again here. |
+
+So `make mutants` fails for the three that are open. They were not traced. The likely cause is that [a start now waits for its peers' notes](../bugs/core/core-141-old-disks-outran-their-answers.md), which stops the same old disks first.
+The former tests of the first three stay, unchanged.
