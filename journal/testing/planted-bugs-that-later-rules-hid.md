@@ -10,8 +10,8 @@ All 250 were planted in the product's code of 0d85ae7b, on four cores. 242 were 
 | `recovery-serves-unrecorded` | A second guard hid it from the simulator. | It removes both guards, and both of its checks catch it. |
 | `standing-no-plus-one` | It survived 3,000 seeds. Its script caught it. | **Open.** |
 | `standing-roll-call-ignored` | It survived its tests of the simulator and of whole hosts. Its script caught it. | **Open.** |
-| `standing-unproven-few` | It survived both of its checks. | **Open:** no named check guards that rule. |
-| `standing-witness-not-awaited` | Its patch did not apply. | The patch has been mended, and was not run again here. |
+| `standing-unproven-few` | It survived both of its checks. | Its test had two silent hosts, which now stop the old disk first. `TestABackupFromWhenItWasTheOnlyVoterDoesNotServeWithoutItsOnePeer` has one, and catches it. **Open** for the simulator. |
+| `standing-witness-not-awaited` | Its patch did not apply. | The patch has been mended. Its test fails when the same change is made by hand. |
 
-So `make mutants` fails for the three that are open. They were not traced. The likely cause is that [a start now waits for its peers' notes](../bugs/core/core-141-old-disks-outran-their-answers.md), which stops the same old disks first.
+So `make mutants` fails for the three that are open. [The wait for peers' notes](../bugs/core/core-141-old-disks-outran-their-answers.md) explains only part of that. With that wait removed too, the simulator's test catches `standing-roll-call-ignored`, but the test of whole hosts does not, and `standing-no-plus-one` survived the 1,344 seeds that were run. The notes themselves probably make those old disks stale first.
 The former tests of the first three stay, unchanged.

@@ -16,11 +16,11 @@ import (
 
 // grow brings a group that host 1 founded alone to three voters, and gives it 100 writes.
 func grow(t *testing.T, c *afloattest.Cluster) {
-	for _, id := range ids(2, 3) {
+	for _, id := range c.IDs()[1:] {
 		check(t, change(c, afloat.Change{Add: ids(id), Promote: ids(id)}))
 	}
 	write(t, c.Leader(1), 100)
-	c.WaitHealthy(1, 1, 2, 3)
+	c.WaitHealthy(1, c.IDs()...)
 }
 
 // restartWiped brings host 1 back with an empty disk, and cut off from its peers.
@@ -100,8 +100,19 @@ func TestAWipedSoleFounderDoesNotDeleteTheOtherReplicas(t *testing.T) {
 
 func TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone(t *testing.T) {
 	t.Parallel()
+	restoreSoleVoter(t, 3)
+}
+
+// Two silent hosts would by themselves keep it from voting. With one, only the rule for a quorum does.
+func TestABackupFromWhenItWasTheOnlyVoterDoesNotServeWithoutItsOnePeer(t *testing.T) {
+	t.Parallel()
+	restoreSoleVoter(t, 2)
+}
+
+// restoreSoleVoter grows a group from one voter to all hosts, and starts the first on its earliest disk, cut off. It must not serve.
+func restoreSoleVoter(t *testing.T, hosts int) {
 	testenv.Run(t, func(t *testing.T) {
-		c := startGroup(t, 3, 1, oldBuild)
+		c := startGroup(t, hosts, 1, oldBuild)
 		backup := filepath.Join(t.TempDir(), "backup")
 		c.Kill(1)
 		check(t, os.CopyFS(backup, os.DirFS(c.Dir(1))))
@@ -122,7 +133,7 @@ func TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone(t *testing.T) {
 		ctx, cancel = context.WithTimeout(t.Context(), time.Second) // the read has used up its time
 		defer cancel()
 		if _, err := c.Host(1).Group(1).Propose(ctx, nil); err == nil {
-			t.Error("one voter of three acknowledged a write by itself")
+			t.Errorf("one voter of %d acknowledged a write by itself", hosts)
 		}
 	})
 }
