@@ -51,8 +51,9 @@
 | 2667bc1e | 1101 | all 72, five at a time, at a load average of up to 240 | No wrong answer, lost write or crash in 8.76 million answers. [Five promises are broken](2667bc1e-seed-1101.txt): 37 and 58 by a new bug of the door, 39 as is known, and 93 and 114 by limits of time (v) |
 | 03d6de04, e9c0951f | 1102 | 71 of 72 on the first, at a load average of up to 340; then six of those on the second | No wrong answer, lost write or crash. On the first, 17, 29, 39, 58, 93 and 126 were broken. On the second, 17, 29 and 58 held (w) |
 | 686660dc | 1201 | all, at a load average of up to 290 | No wrong answer or lost write. [Four promises are broken](686660dc-seed-1201.txt): 39 as is known, 114 by long pipelines now that the rig excuses none, 93 by a limit of time, and 41 by deletes that got `DISKFULL`. `behind-doors-tls` lacked a flag that its door now needs. |
-| d86b2601 | 1301 | all, at a load average of up to 800 | No wrong answer or lost write. [Four promises are broken](../../../docs/results/promises/d86b2601-seed-1301.txt): 114 as is known, 93 and 9 by limits of time in `stock-pipelines`, and 126 by a file that was not made again with the mark, which ee9b7562 mended. |
-| 5f1cf6aa | 1301 | the four of stock clients, on a quieter machine | [Only 114 is broken](../../../docs/results/promises/5f1cf6aa-seed-1301.txt), by long pipelines. |
+| d86b2601 | 1301 | all, at a load average of up to 800 | No wrong answer or lost write. [Four promises are broken](d86b2601-seed-1301.txt): 114 as is known, 93 and 9 by limits of time in `stock-pipelines`, and 126 by a file that was not made again with the mark, which ee9b7562 mended. |
+| 5f1cf6aa | 1301 | the four of stock clients, on a quieter machine | [Only 114 is broken](5f1cf6aa-seed-1301.txt), by long pipelines. |
+| 65bbdfac | 1401 | all, at a load average of up to 185 | No wrong answer or lost write. [Three promises are broken](65bbdfac-seed-1401.txt): 114 as is known, 93 by two pipelines of redis-py that took over two minutes, and 121 by [storage-90](../../bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md). `rollout` and `overload` were undecided, since the machine stalled. |
 
 From the second row to 0f103ec's, two to six stages often ran at once on five cores, so their times say little of speed. Rows of promises that a run did not exercise are left out of most tables.
 
