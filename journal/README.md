@@ -504,6 +504,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [eased-checks](testing/eased-checks.md): each check that had been eased by 93481c62, and what became of it.
 - [contradictions-mended](testing/contradictions-mended.md): where the documents of 93481c62 disagreed, and what they say now.
 - [planted-bugs-that-later-rules-hid](testing/planted-bugs-that-later-rules-hid.md): eight that were not caught, of which three still survive a check.
+- [last-record](testing/last-record.md): the record of clients' requests against the promises, after the last fixes.
 - [rig-runs](testing/rig-runs/README.md): every run of the rig, and what was made of each failure.
 - [independent-check](testing/independent-check/README.md): every run of the check on real machines.
 - [cost-of-the-fixes](testing/cost-of-the-fixes.md): every measurement of what the fixes cost in speed.
