@@ -81,6 +81,8 @@ type Budget struct {
 	// resting is the sync latency, in seconds, while there is no bulk work.
 	// noise is the length of the stalls that come whatever the rate.
 	resting, noise float64
+	// calm says that the last window's syncs were about as quick as at rest.
+	calm bool
 
 	mirrored bool
 	// spacing is the least time from one sync's start to the next: see spacing.go.
@@ -252,7 +254,9 @@ func (b *Budget) stalled(now time.Duration) bool {
 	return b.syncing && (now-b.syncStarted).Seconds() > b.tolerated()
 }
 
-func (b *Budget) tolerated() float64 { return max(2*b.resting+b.options.Slack.Seconds(), b.noise) }
+func (b *Budget) tolerated() float64 { return max(b.nearResting(), b.noise) }
+
+func (b *Budget) nearResting() float64 { return 2*b.resting + b.options.Slack.Seconds() }
 
 // learn takes in a window's latency. At the floor the budget has nothing left to
 // give, so what it sees then is what this disk does by itself.
@@ -264,11 +268,13 @@ func (b *Budget) learn(latency float64, atFloor bool) {
 		b.resting += 0.05 * (latency - b.resting)
 	}
 	// A stall that comes although bulk work has been cut twice, or to the floor, is not its
-	// doing. A neighbour's budget would have been cut as well.
+	// doing. Noise comes out of calm. Stalls in window after window may be the work of a neighbour
+	// that tolerates more, and budgets that learned those would outbid each other without end.
 	b.noise *= 0.998
-	if latency > b.tolerated() && b.rate <= max(0.6*b.ceiling, 1.05*b.clamp(0)) {
+	if b.calm && latency > b.tolerated() && b.rate <= max(0.6*b.ceiling, 1.05*b.clamp(0)) {
 		b.noise = 1.5 * b.tolerated()
 	}
+	b.calm = latency <= b.nearResting()
 }
 
 // adjust sets the rate from the window that has just ended.

@@ -16,6 +16,16 @@ import (
 
 const mib = 1 << 20
 
+// sleeper returns the way to sleep for one of up to ten goroutines. The runtime would run those that wake at one
+// instant in any order. Here each wakes in a nanosecond of its own, so the seed alone decides the order.
+func sleeper(seed uint64, goroutine int) func(time.Duration) {
+	order := rand.New(rand.NewPCG(seed, uint64(goroutine)))
+	return func(d time.Duration) {
+		turn := time.Duration(10*order.IntN(100) + goroutine)
+		time.Sleep(time.Until(time.Now().Add(d).Truncate(time.Microsecond).Add(turn)))
+	}
+}
+
 // quotaDisk lets through a tenth of its rate every 100 ms, as a cgroup's limit does.
 type quotaDisk struct {
 	mu        sync.Mutex
@@ -28,7 +38,8 @@ type quotaDisk struct {
 	noise *rand.Rand
 }
 
-func (d *quotaDisk) transfer(bytes int) {
+// transfer returns how long it takes to move bytes, from now.
+func (d *quotaDisk) transfer(bytes int) time.Duration {
 	const period = 100 * time.Millisecond
 	d.mu.Lock()
 	if start := time.Now().Truncate(period); d.busyUntil.Before(start) {
@@ -43,7 +54,7 @@ func (d *quotaDisk) transfer(bytes int) {
 	if left := time.Until(time.Now().Truncate(5 * period).Add(5 * period)); d.hiccups && left < 30*time.Millisecond {
 		wait += left
 	}
-	time.Sleep(wait)
+	return wait
 }
 
 // tenant is one host on a disk: a log that syncs all the time, and a bulk copy.
@@ -61,28 +72,31 @@ func enforced(options BudgetOptions) *Budget {
 	return b
 }
 
-// share runs tenants on a disk. Each starts to copy a second after the last, and all copy for a minute.
-func share(t *testing.T, d *quotaDisk, count int, options BudgetOptions, logBytes int) (tenants []*tenant) {
+// share runs up to five tenants on a disk, in the order that the seed gives. Each starts to copy a second after the last, and all copy for a minute.
+func share(t *testing.T, d *quotaDisk, count int, options BudgetOptions, seed uint64) (tenants []*tenant) {
+	const logBytes = 8 << 10
 	synctest.Test(t, func(*testing.T) {
 		var running sync.WaitGroup
 		from := time.Now().Add(time.Duration(count) * time.Second)
 		until := from.Add(time.Minute)
 		for i := range count {
 			h := &tenant{budget: enforced(options)}
+			logSleep, copySleep := sleeper(seed, 2*i), sleeper(seed, 2*i+1)
+			h.budget.Enforce(copySleep)
 			tenants = append(tenants, h)
 			running.Go(func() {
-				for ; time.Now().Before(until); time.Sleep(10 * time.Millisecond) {
+				for logSleep(time.Microsecond); time.Now().Before(until); logSleep(10 * time.Millisecond) {
 					h.budget.SyncStarted()
-					d.transfer(logBytes)
+					logSleep(d.transfer(logBytes))
 					if took := h.budget.SyncEnded(logBytes); took > 20*time.Millisecond {
 						h.slow.Add(int64(took))
 					}
 				}
 			})
 			running.Go(func() {
-				for time.Sleep(time.Duration(i+1) * time.Second); time.Now().Before(until); {
+				for copySleep(time.Duration(i+1) * time.Second); time.Now().Before(until); {
 					h.budget.Spend(mib)
-					if d.transfer(mib); time.Now().After(from) {
+					if copySleep(d.transfer(mib)); time.Now().After(from) {
 						h.copiedBytes.Add(mib)
 					}
 				}
@@ -100,7 +114,7 @@ func (h *tenant) slowPercent() float64 {
 
 func TestTheBudgetFindsMostOfACappedDiskAndSparesTheLog(t *testing.T) {
 	run := func(options BudgetOptions) *tenant {
-		h := share(t, &quotaDisk{rate: 100 * mib, latency: time.Millisecond}, 1, options, 8<<10)[0]
+		h := share(t, &quotaDisk{rate: 100 * mib, latency: time.Millisecond}, 1, options, 1)[0]
 		t.Logf("%+v: %d MiB/s, the log stalled %.1f%% of the time", options, h.mibPerSecond(), h.slowPercent())
 		return h
 	}
@@ -115,35 +129,38 @@ func TestTheBudgetFindsMostOfACappedDiskAndSparesTheLog(t *testing.T) {
 	}
 }
 
+// With seed 445 one budget comes to tolerate more than the others, which must not take its harm for the disk's own noise.
 func TestBudgetsOnOneDiskShareIt(t *testing.T) {
-	var rates []int64
-	for _, h := range share(t, &quotaDisk{rate: 200 * mib, latency: time.Millisecond}, 5, BudgetOptions{}, 8<<10) {
-		t.Logf("%d MiB/s, the log stalled %.1f%% of the time", h.mibPerSecond(), h.slowPercent())
-		if rates = append(rates, h.mibPerSecond()); h.slowPercent() > 10 {
-			t.Error("together the copies stall the log")
+	for _, seed := range []uint64{1, 2, 3, 445} {
+		var rates []int64
+		for _, h := range share(t, &quotaDisk{rate: 200 * mib, latency: time.Millisecond}, 5, BudgetOptions{}, seed) {
+			t.Logf("seed %d: %d MiB/s, the log stalled %.1f%% of the time", seed, h.mibPerSecond(), h.slowPercent())
+			if rates = append(rates, h.mibPerSecond()); h.slowPercent() > 10 {
+				t.Error("together the copies stall the log")
+			}
 		}
-	}
-	if slices.Min(rates) < 20 || slices.Max(rates) > 3*slices.Min(rates) {
-		t.Errorf("the shares are %v MiB/s", rates)
+		if slices.Min(rates) < 20 || slices.Max(rates) > 3*slices.Min(rates) {
+			t.Errorf("the shares are %v MiB/s", rates)
+		}
 	}
 }
 
 func TestADiskThatIsSlowAtRestIsNotMistakenForHarm(t *testing.T) {
-	h := share(t, &quotaDisk{rate: 1000 * mib, latency: 15 * time.Millisecond}, 1, BudgetOptions{}, 8<<10)[0]
+	h := share(t, &quotaDisk{rate: 1000 * mib, latency: 15 * time.Millisecond}, 1, BudgetOptions{}, 1)[0]
 	if h.mibPerSecond() < 60 { // one chunk at a time can do no more than 66
 		t.Errorf("%d MiB/s", h.mibPerSecond())
 	}
 }
 
 func TestStallsThatBulkWorkDoesNotCauseDoNotPinItToTheFloor(t *testing.T) {
-	h := share(t, &quotaDisk{rate: 1000 * mib, latency: time.Millisecond, hiccups: true}, 1, BudgetOptions{}, 8<<10)[0]
+	h := share(t, &quotaDisk{rate: 1000 * mib, latency: time.Millisecond, hiccups: true}, 1, BudgetOptions{}, 1)[0]
 	if t.Logf("%d MiB/s", h.mibPerSecond()); h.mibPerSecond() < 50 {
 		t.Fail()
 	}
 }
 
 func TestANeighboursNoiseCostsACopyLessThanAThirdOfACappedDisk(t *testing.T) {
-	h := share(t, &quotaDisk{rate: 100 * mib, latency: time.Millisecond, noise: rand.New(rand.NewPCG(1, 1))}, 1, BudgetOptions{}, 8<<10)[0]
+	h := share(t, &quotaDisk{rate: 100 * mib, latency: time.Millisecond, noise: rand.New(rand.NewPCG(1, 1))}, 1, BudgetOptions{}, 1)[0]
 	if t.Logf("%d MiB/s", h.mibPerSecond()); h.mibPerSecond() < 67 {
 		t.Fail()
 	}
