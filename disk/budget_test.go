@@ -256,6 +256,20 @@ func TestAPacedFileIsSyncedAsItGoesAndKeepsTheErrorOfThat(t *testing.T) {
 	})
 }
 
+// While it waited, its owner would pass for sound, and a mirror could be made the authority.
+func TestAPacedSyncThatFailsDoesNotWaitForTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sim, budget := NewSim(1), enforced(BudgetOptions{MaxBytesPerSecond: mib})
+		f, _ := Paced(sim, budget, func() Pacing { return PaceWrites }).Create("/f")
+		budget.Spend(10 * mib)
+		sim.SetFault(func(Op) error { return syscall.EIO })
+		began := time.Now()
+		if err := f.Sync(); !errors.Is(err, syscall.EIO) || time.Since(began) > 0 {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
 func TestAPacedViewWaitsOnlyForWhatItIsToldTo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var pacing Pacing

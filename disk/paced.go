@@ -128,9 +128,17 @@ func (f *pacedFile) makeWay(bytes int) error {
 	return f.failed
 }
 
-// Sync pays afterwards: to wait first would leave the dirty pages lying.
+// Sync pays afterwards: to wait first would leave the dirty pages lying. A failure is
+// returned at once, or a mirror whose compaction has failed could meanwhile be made the authority.
 func (f *pacedFile) Sync() error {
-	defer f.fs.pay(opCostBytes)
+	err := f.sync()
+	if err == nil {
+		f.fs.pay(opCostBytes)
+	}
+	return err
+}
+
+func (f *pacedFile) sync() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.failed != nil {

@@ -220,6 +220,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [core-130](bugs/core/core-130-old-disks-asked-nobody.md) | Old disks did not ask the hosts that knew better, and sound voters deleted their replicas. |
 | [core-140](bugs/core/core-140-removed-by-a-second-history.md) | A voter deleted the last copies of writes on the word of old disks. |
 | [core-141](bugs/core/core-141-old-disks-outran-their-answers.md) | Old disks elected a leader if the hosts that knew better were slow or late. |
+| [flakes-92](bugs/flakes/flakes-92-a-switch-overtook-a-planted-fault.md) | A switch overtook a fault that a test had planted for the mirror. |
 | [flakes-90](bugs/flakes/flakes-90-two-seeds-of-a-sweep.md) | Three seeds failed checks of the simulator, and no promise. |
 | [flakes-91](bugs/flakes/flakes-91-budgets-outbid-each-other.md) | Budgets on one disk took each other's harm for noise, and stalled their logs. |
 | [driver-35](bugs/driver/driver-35-a-crashed-canary.md) | A rollout went on past a host that had crashed on the new release. |

@@ -3,6 +3,9 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"runtime/pprof"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -276,6 +279,15 @@ func TestAProcessThatIsOutOfFilesForAMomentFindsNoMismatch(t *testing.T) {
 	}
 }
 
+// isInAChangeOfPebble reports whether a goroutine with a label is making a change to the disk whose outcome the backend has yet to take in.
+func (r *rig) isInAChangeOfPebble(label string) bool {
+	var goroutines strings.Builder
+	r.must(pprof.Lookup("goroutine").WriteTo(&goroutines, 1))
+	return slices.ContainsFunc(strings.Split(goroutines.String(), "\n\n"), func(stack string) bool {
+		return strings.Contains(stack, strconv.Quote(label)) && strings.Contains(stack, "pebble.(*fuse).change")
+	})
+}
+
 func TestAFailedChangeToAPebbleMirrorIsNoMismatchAndTheSwitchStillComes(t *testing.T) {
 	var steps []int64
 	for n := int64(1); n < 700; n += 1 + n/40 {
@@ -293,14 +305,14 @@ func TestAFailedChangeToAPebbleMirrorIsNoMismatchAndTheSwitchStillComes(t *testi
 			cause := []error{syscall.EIO, syscall.ENOSPC, syscall.EROFS}[n%3]
 			r.disk.SetFault(func(op disk.Op) error {
 				if op.Kind.Changes() && strings.Contains(op.Path, "pebble-") && count.Add(1) == n {
+					pprof.SetGoroutineLabels(pprof.WithLabels(t.Context(), pprof.Labels("failed", t.Name())))
 					step.Store(fmt.Sprint(op.Kind, " ", op.Path, ": ", cause))
 					return cause
 				}
 				return nil
 			})
+			r.beginMirror("pebble")
 			r.run()
-			r.must(r.Migrate("pebble", ""))
-			r.must(r.Migrate("flat", ""))
 			for i := 0; step.Load() == nil; i++ {
 				r.churn(1)
 				if r.write(r.create(7, 2, 30<<10)); i%20 == 0 {
@@ -309,6 +321,8 @@ func TestAFailedChangeToAPebbleMirrorIsNoMismatchAndTheSwitchStillComes(t *testi
 				time.Sleep(time.Millisecond)
 			}
 			r.churn(5)
+			// A failure that is still on its way to a compaction would rightly stop the store after the switch.
+			r.workUntil("the return of the failed call", func() bool { return !r.isInAChangeOfPebble(t.Name()) })
 			r.workUntil("the switch", func() bool {
 				if r.pass(time.Second); r.Migrate("pebble", "") != nil || r.Status().Mismatch != "" || r.Store.Err() != nil {
 					t.Fatalf("after %v: %+v", step.Load(), r.Status())

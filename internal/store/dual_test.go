@@ -490,9 +490,10 @@ func TestASnapshotThatWasBegunBeforeASwitchEndsWellAfterIt(t *testing.T) {
 			for _, finishFirst := range []bool{false, true} {
 				r := newRig(t, 1, "flat", "pebble").shareBlobs(shares)
 				r.open()
+				r.beginMirror("pebble")
 				start(r)
 				r.write(r.create(1, 5, 10))
-				r.mirrorOnly("pebble")
+				r.reach(Following)
 				state, data := r.replica(1).State, r.bytes(backend.ChunkBytes+100)
 				w, err := r.CreateSnapshot(1)
 				r.must(err)

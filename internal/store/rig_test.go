@@ -307,10 +307,19 @@ func (r *rig) migrateUnderLoad(to string) {
 	}
 }
 
-// mirrorOnly leaves a verified mirror on the named backend, without switching to it.
-func (r *rig) mirrorOnly(name string) {
+// beginMirror orders a migration, and calls off its switch.
+func (r *rig) beginMirror(name string) {
+	r.t.Helper()
+	if r.running {
+		r.t.Fatal("a running store could switch between the two commands")
+	}
 	r.must(r.Migrate(name, ""))
 	r.must(r.Migrate(r.Status().Authority, ""))
+}
+
+// mirrorOnly leaves a verified mirror on the named backend, without switching to it.
+func (r *rig) mirrorOnly(name string) {
+	r.beginMirror(name)
 	r.reach(Following)
 }
 
