@@ -12,12 +12,13 @@ type Unanswered []backend.HostID
 // and as a rule have heard the newer disks. So one may stay silent, and one dead host stops no group that it is not in.
 func (u Unanswered) TooMany() bool { return len(u) > 1 }
 
-// lacksAnswers reports whether too many hosts are silent for this replica. A host on an empty folder never answers. If it is one of
-// the replica's learners, that is left to the roll call.
+// lacksAnswers reports whether too many hosts are silent for this replica. A host whose store is not accepted never answers. If it is
+// an empty learner of the replica, that is left to the roll call. If the log itself has it as a voter on such a store, its vote is needed anyway.
 func (n *Node) lacksAnswers() bool {
 	var silent Unanswered
 	for _, host := range n.host.Unanswered {
-		if !n.roll.hosts[host].left {
+		member, _ := n.members.Find(host)
+		if !n.roll.hosts[host].left && (member.Role == backend.Learner || n.accepted(host)) {
 			silent = append(silent, host)
 		}
 		if silent.TooMany() {

@@ -160,7 +160,7 @@ func (n *Node) awaitedAnswers() string {
 		return ""
 	}
 	return fmt.Sprintf("%d hosts have not answered since the reboot, among them %v, and may know that this disk is an old copy; "+
-		"start them, with their volumes, or vouch for a majority of the voters if their disks are not old", len(silent), silent[:min(len(silent), mostNamed)])
+		"start them, with their volumes, accept those whose disks are new for good, or vouch for a majority of the voters if their disks are not old", len(silent), silent[:min(len(silent), mostNamed)])
 }
 
 func newerLogAt(host backend.HostID) string {

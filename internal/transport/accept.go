@@ -32,7 +32,9 @@ func (t *Transport) accept() {
 		t.running.Go(func() {
 			c, err := t.handshake(raw, t.limits.acceptTimeout, func(c *conn) error { return t.answer(c, guest) })
 			defer guest.Leave() // the number of peers bounds the connections from here on
-			if err == nil {
+			if err == nil && c.hello.OnlyAsks {
+				c.close(errIdle)
+			} else if err == nil {
 				guest.Admit()
 				t.ensurePeer(c.hello.From).attach(c)
 			} else if t.ctx.Err() == nil && !hungUp(err) && !errors.Is(err, ErrNoCluster) && !errors.Is(err, ErrNotJoined) {

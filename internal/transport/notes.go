@@ -177,19 +177,22 @@ func (t *Transport) saveNotes() {
 	}
 }
 
-// AskForNotes makes one attempt at a handshake with a known host, unless the two are connected.
+// AskForNotes makes one attempt at a handshake with a known host, unless the two are connected and its store is accepted.
 // If that host knows this store to be old, [Options.Behind] has returned by the end of it. A host that belongs to no cluster does not join.
 func (t *Transport) AskForNotes(host backend.HostID) { t.askForNotes(host, t.limits.dialTimeout) }
 
 // AskForNotesPatiently does so with a dial that outlasts a slow resolver, and reports whether the host's notes have been seen.
-// A host that belongs to no cluster has shown none, since it may run beneath a volume that has some.
+// A host whose store is not accepted has shown none, since it may run beneath a volume that has some.
 func (t *Transport) AskForNotesPatiently(host backend.HostID) bool {
 	return t.askForNotes(host, t.limits.patientDialTimeout)
 }
 
 func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) (seen bool) {
 	p := t.ensurePeer(host)
-	if p.status().Connected {
+	p.mu.Lock()
+	connected, unaccepted := p.readers > 0, p.unaccepted
+	p.mu.Unlock()
+	if connected && !unaccepted {
 		return true
 	}
 	addr := p.knownAddress()
@@ -198,10 +201,14 @@ func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) 
 		return false
 	}
 	ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made
-	ours.Idle = true
+	ours.Idle, ours.OnlyAsks = true, unaccepted
 	c, err := t.call(raw, ours, addr)
-	if err == nil {
-		c.close(errIdle)
+	if err != nil {
+		return errors.Is(err, errBehind)
 	}
-	return err == nil || errors.Is(err, errBehind)
+	c.close(errIdle)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unaccepted = c.hello.Unaccepted
+	return !p.unaccepted
 }

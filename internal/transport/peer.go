@@ -44,6 +44,7 @@ type peer struct {
 	activeAt      int64  // the tick by which any of them had last carried a message
 	wantedAt      int64  // the tick after the last KeepConnected, or 0
 	boot          uint64 // of the process that last connected
+	unaccepted    bool   // its store was, at the last handshake
 	restarted     bool   // since the last beat
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
@@ -164,6 +165,7 @@ func (p *peer) attachLocked(c *conn) {
 		p.closeAll(errReplaced)
 	}
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
+	p.unaccepted = c.hello.Unaccepted
 	p.electionTimeout.Store(int64(c.hello.ElectionTimeout))
 	p.forgetFailures()
 	p.contact()

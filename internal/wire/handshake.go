@@ -67,6 +67,10 @@ type Hello struct {
 	ElectionTimeout time.Duration
 	// Ancestry is that of the points which the sender will tell.
 	Ancestry runs.Ancestry
+	// Unaccepted says that no operator has accepted the sender's store. It may stand in for another, which has notes that it lacks.
+	Unaccepted bool
+	// OnlyAsks says that the dialler will close the connection after the answer, so it must replace no other.
+	OnlyAsks bool
 }
 
 // Echo says that a host has claimed, under one of its lineages, to have read some number of bytes.
@@ -83,6 +87,8 @@ const (
 	flagLineage // Lineage and Echoes follow Boot
 	flagNotes   // Notes come next
 	flagTimeout // ElectionTimeout comes next
+	flagUnaccepted
+	flagOnlyAsks
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -109,7 +115,7 @@ func AppendHello(b []byte, h *Hello) []byte {
 		b = field.AppendUint(field.AppendBytes(b, kind), h.AppLevels[kind])
 	}
 	b = field.AppendBytes(b, h.Refusal)
-	var flags uint8
+	var flags uint16
 	if h.Founding {
 		flags |= flagFounding
 	}
@@ -127,6 +133,12 @@ func AppendHello(b []byte, h *Hello) []byte {
 	}
 	if h.ElectionTimeout != 0 {
 		flags |= flagTimeout
+	}
+	if h.Unaccepted {
+		flags |= flagUnaccepted
+	}
+	if h.OnlyAsks {
+		flags |= flagOnlyAsks
 	}
 	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), flags), h.Boot)
 	if h.Lineage != 0 {
@@ -194,6 +206,7 @@ func decodeHello(body []byte) (*Hello, error) {
 	h.ClusterID = r.Uint()
 	flags := r.Uint()
 	h.Founding, h.Idle, h.Removed = flags&flagFounding != 0, flags&flagIdle != 0, flags&flagRemoved != 0
+	h.Unaccepted, h.OnlyAsks = flags&flagUnaccepted != 0, flags&flagOnlyAsks != 0
 	if h.Boot = r.Uint(); flags&flagLineage != 0 {
 		h.Lineage = r.Uint()
 	}

@@ -3,10 +3,12 @@ package scenario
 import (
 	"encoding/binary"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -64,6 +66,51 @@ func TestAGroupHealsAfterABlackoutThoughItsLearnersAreEmpty(t *testing.T) {
 			check(t, c.Start(id, oldBuild))
 		}
 		c.WaitHealthy(1, c.IDs()...)
+		wantCount(t, c.Host(1).Group(1), 5)
+	})
+}
+
+func TestOldDisksLoseNoWriteThoughTheHostsThatKnowBetterHaveJoinedAgainWithoutTheirVolumes(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startOutgrownDisks(t, 6)
+		for _, id := range ids(4, 5, 6) {
+			c.Wipe(id)
+			c.Reboot(id)
+			check(t, c.Start(id, oldBuild))
+			check(t, c.Host(id).Join(c.Host(1).ClusterID()))
+		}
+		wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
+	})
+}
+
+// blackOut reboots every host at once.
+func blackOut(t *testing.T, c *afloattest.Cluster) {
+	for _, id := range c.IDs() {
+		c.Kill(id)
+		c.Reboot(id)
+	}
+	for _, id := range c.IDs() {
+		check(t, c.Start(id, oldBuild))
+	}
+}
+
+func TestAfterABlackoutAGroupWaitsForTwoNewStoresOutsideItUntilOneIsAccepted(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 5, 3, oldBuild)
+		write(t, c.Leader(1), 5)
+		c.Create(2, "tally") // so that the hosts are connected, and have no other cause for a handshake
+		for _, id := range ids(4, 5) {
+			restartEmpty(t, c, id)
+			c.WaitHealthy(2, c.IDs()...)
+		}
+		blackOut(t, c)
+		c.WaitHealthy(2, c.IDs()...) // its log knows that two of its voters are not accepted
+		c.Eventually("host 1 says what it waits for", func() bool {
+			return strings.Contains(statusOf(t, c.Host(1).Group(1)).Withholds, "accept those whose disks are new")
+		})
+		c.Accept(4)
+		c.WaitHealthy(1, 1, 2, 3)
 		wantCount(t, c.Host(1).Group(1), 5)
 	})
 }

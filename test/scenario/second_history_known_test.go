@@ -60,16 +60,3 @@ func TestTheReplicasOfASecondHistoryLeaveOnceTheirDisksAreFoundOld(t *testing.T)
 		})
 	})
 }
-
-func TestOldDisksLoseNoWriteThoughTheHostsThatKnowBetterHaveJoinedAgainWithoutTheirVolumes(t *testing.T) {
-	testenv.Run(t, func(t *testing.T) {
-		c := startOutgrownDisks(t, 6)
-		for _, id := range ids(4, 5, 6) {
-			c.Wipe(id)
-			c.Reboot(id)
-			check(t, c.Start(id, oldBuild))
-			check(t, c.Host(id).Join(c.Host(1).ClusterID()))
-		}
-		wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
-	})
-}

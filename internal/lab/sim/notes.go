@@ -82,6 +82,10 @@ func (p *process) keepAsking(id backend.HostID) {
 			w.reach("question of a start shows a disk to be old")
 			p.becomeStale(answer.Notes)
 		}
+		if !q.store.Accepted() {
+			p.after(w.electionTimeout, func() { p.keepAsking(id) })
+			return
+		}
 		p.onDisk(0, func() { // behind becomeStale
 			p.enqueue(func() {
 				p.unanswered = slices.DeleteFunc(slices.Clone(p.unanswered), func(other backend.HostID) bool { return other == id })
