@@ -403,8 +403,8 @@ type BlankReplica struct {
 // These stand on the wire for the standing of a blank replica that is not proven.
 const saysStale, saysUnproven = 1, 2
 
-// saysFull takes their place if there is no replica.
-const saysFull = 3
+// These take their place if there is no replica.
+const saysFull, saysNewcomer = 3, 4
 
 // FoundReply answers a Found.
 type FoundReply struct {
@@ -414,6 +414,8 @@ type FoundReply struct {
 	Noted bool
 	// Full means that the sender has no replica, and as many other groups as it can carry.
 	Full bool
+	// Newcomer means that the sender's store joined after the cluster was founded, and knows of no group.
+	Newcomer bool
 	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
 	NextBoot uint64
 	Accepted bool
@@ -430,6 +432,8 @@ func (b FoundReply) Pack(m *Message) {
 	switch {
 	case b.Full:
 		m.Commit = saysFull
+	case b.Newcomer:
+		m.Commit = saysNewcomer
 	case b.Blank.Boot == 0:
 	case b.Blank.Standing == backend.Stale:
 		m.Commit = saysStale
@@ -450,7 +454,7 @@ func (m *Message) FoundReply() FoundReply {
 		blank.Standing = backend.Proven
 	}
 	return FoundReply{
-		Exists: m.Reject, Noted: m.Overdue, Full: m.Commit == saysFull,
+		Exists: m.Reject, Noted: m.Overdue, Full: m.Commit == saysFull, Newcomer: m.Commit == saysNewcomer,
 		NextBoot: m.Boot, Accepted: m.Accepted, Supports: m.Supports, Blank: blank,
 	}
 }

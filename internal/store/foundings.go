@@ -13,6 +13,9 @@ import (
 // A store remembers the groups that it has been told were founded, as an empty file for each. It keeps them beside its anchor too,
 // where the next store of its host and cluster finds them.
 
+// joinedName is a file among the store's own. It says that the store joined a cluster that was founded already, and so may have missed foundings.
+const joinedName = "joined"
+
 // foundingsFolder is one place for those files.
 type foundingsFolder struct {
 	fs  disk.FS
@@ -40,6 +43,8 @@ func (s *Store) recallFoundings(cluster uint64) error {
 		for _, n := range names {
 			if group, err := strconv.ParseUint(n.Name, 10, 64); err == nil {
 				s.founded.Store(backend.GroupID(group), true)
+			} else if n.Name == joinedName {
+				s.joinedLater.Store(true)
 			}
 		}
 	}
@@ -61,18 +66,39 @@ func (s *Store) NoteFounding(group backend.GroupID) error {
 	}
 	defer s.founded.Store(group, true)
 	for _, folder := range s.foundingsFolders(s.ClusterID()) {
-		if err := folder.note(group); err != nil {
+		if err := folder.note(strconv.FormatUint(uint64(group), 10)); err != nil {
 			return fmt.Errorf("note the founding of group %d: %w", group, err)
 		}
 	}
 	return nil
 }
 
-func (f foundingsFolder) note(group backend.GroupID) error {
+func (s *Store) noteJoined(cluster uint64) error {
+	if err := s.foundingsFolders(cluster)[0].note(joinedName); err != nil {
+		return fmt.Errorf("note that the store joins a cluster: %w", err)
+	}
+	s.joinedLater.Store(true)
+	return nil
+}
+
+// Newcomer reports whether the store joined after its cluster was founded, and has neither a record nor a note of any group.
+func (s *Store) Newcomer() bool {
+	if !s.joinedLater.Load() {
+		return false
+	}
+	for range s.founded.Range {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.ledger.groups) == 0
+}
+
+func (f foundingsFolder) note(name string) error {
 	if err := f.fs.MkdirAll(f.dir); err != nil {
 		return err
 	}
-	file, err := f.fs.Create(filepath.Join(f.dir, strconv.FormatUint(uint64(group), 10)))
+	file, err := f.fs.Create(filepath.Join(f.dir, name))
 	if err != nil {
 		return err
 	}

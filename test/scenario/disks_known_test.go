@@ -12,10 +12,6 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-func TestASecondCreateFoundsNoSecondHistoryThoughEveryHostHasLostItsDisk(t *testing.T) {
-	testenv.Run(t, func(t *testing.T) { wantNoSecondFounding(t, startGroup(t, 3, 3, oldBuild), oldBuild) })
-}
-
 func TestOneOldDiskLosesNoWriteThoughDisksAreTrusted(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		trusting := with(oldBuild, func(c *afloat.Config) { c.TrustDisk = true })

@@ -84,3 +84,29 @@ func TestACreateThatIsRefusedTellsTheOtherHostsOfItsGroup(t *testing.T) {
 		wantNoSecondFounding(t, c, oldBuild)
 	})
 }
+
+func TestASecondCreateFoundsNoSecondHistoryThoughEveryHostHasLostItsDisk(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) { wantNoSecondFounding(t, startGroup(t, 3, 3, oldBuild), oldBuild) })
+}
+
+func TestHostsRememberAfterABlackoutThatTheyHaveAllJoinedOnNewDisks(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 3, oldBuild)
+		cluster := c.Host(1).ClusterID()
+		for _, id := range c.IDs() {
+			c.Kill(id)
+			c.Wipe(id)
+		}
+		for _, id := range c.IDs() {
+			check(t, c.Start(id, with(oldBuild, func(config *afloat.Config) { config.ClusterID = cluster })))
+		}
+		c.Accept(c.IDs()...)
+		blackOut(t, c)
+		_, err := c.Host(1).Create(c.Context(), 1, "tally", 1, 2, 3)
+		wantErr(t, err, afloat.ErrExists)
+		_, err = c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 2, Kind: "tally", Founders: c.IDs(), NeverServed: true})
+		check(t, err)
+		c.Create(3, "tally") // or a cluster whose disks were replaced one by one would always need NeverServed
+	})
+}
