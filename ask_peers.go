@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
 )
 
 // The hosts that know a store to be an old copy may be in none of its logs, and may not know where it now is. So its host asks all that it knows.
@@ -33,9 +34,34 @@ func (q *inquiry) silent() raft.Unanswered {
 }
 
 // askPeers gives each known host that can be reached the chance to show that this store is an old copy.
-// If one does, every shard has that news ahead of any later call.
-func (h *Host) askPeers(ctx context.Context) error {
-	return askEach(ctx, h.peersToAsk(), h.transport.AskForNotes)
+// If one does, every shard has that news ahead of any later call. It returns the hosts that could not be reached.
+func (h *Host) askPeers(ctx context.Context) ([]HostID, error) {
+	peers := h.peersToAsk()
+	var up sync.Map
+	err := askEach(ctx, peers, func(peer HostID) {
+		if h.transport.AskForNotes(peer) {
+			up.Store(peer, true)
+		}
+	})
+	return slices.DeleteFunc(slices.Clone(peers), func(peer HostID) bool { _, ok := up.Load(peer); return ok }), err
+}
+
+// checkNotOutdone refuses a vouching while a host that has shown a newer log is silent, since the others would then go on without that log.
+func (h *Host) checkNotOutdone(ctx context.Context, silent []HostID) error {
+	for _, l := range h.loops {
+		_, err := ask(ctx, l, func(s *replica.Shard) (struct{}, error) {
+			group, host := s.OutdoneBy(silent)
+			if host == 0 {
+				return struct{}{}, nil
+			}
+			return struct{}{}, fmt.Errorf("afloat: host %d is not vouched for: in group %d, host %d has shown a newer log, which may have acknowledged writes, "+
+				"and is now silent. Start host %[3]d; or, to go on without that log, restart host %[1]d and vouch again: %[4]w", h.ID(), group, host, ErrInvalid)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h *Host) peersToAsk() []HostID {

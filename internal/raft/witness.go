@@ -29,6 +29,8 @@ type hearsay struct {
 	commit backend.Position
 	// witness is the newer-log voter with the newest log. It counts for a timeout after it last asked for a vote.
 	witness witness
+	// newest is the newest log that a candidate has shown to this replica while it was unproven, and the last host to show it.
+	newest witness
 	// listensUntil is when a replica that has started unproven has listened long enough for newer-log voters.
 	listensUntil time.Duration
 	// shown is the newest log that a candidate has shown in the present term, and shownBy is that candidate's boot.
@@ -90,12 +92,24 @@ func (s *hearsay) noteGoneBack(h *Host) { s.shown.at = h.Now }
 // its own log. That voter first gets a turn (see awaitsWitnesses). It is heeded if it hears this replica and still has no quorum, as
 // when its log does not count the vouching.
 func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
+	if newest := &n.hearsay.newest; n.standing == backend.Unproven && (from == newest.host || !isLater(newest.last, ask.Last)) {
+		*newest = witness{host: from, last: ask.Last}
+	}
 	member, _ := n.members.Find(from)
 	vouched := n.standing == backend.Proven && n.ticket.Vouched
 	heeded := member.Role == backend.Learner && (vouched || n.standing == backend.Unproven) || vouched && ask.AsksInVain
 	if heeded && n.compareLog(ask.Last) > 0 {
 		n.hearsay.noteWitness(n.host, from, ask.Last)
 	}
+}
+
+// OutdoneBy returns the host that has shown a newer log than this replica's, if a vouching could give that log up. Otherwise it returns 0.
+// A newer-log voter is heeded only while it asks for votes, so no vouching should be taken while that host is silent.
+func (n *Node) OutdoneBy() backend.HostID {
+	if n.standing != backend.Unproven || n.leader != 0 || n.compareLog(n.hearsay.newest.last) <= 0 {
+		return 0
+	}
+	return n.hearsay.newest.host
 }
 
 // ListenAgain has the replica listen for as long as it would if it had just started.

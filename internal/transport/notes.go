@@ -29,8 +29,9 @@ type Notebook interface {
 }
 
 var (
-	errBehind    = errors.New("is an old copy")
-	errContested = errors.New("another run of the peer's store has been heard since this connection's handshake")
+	errBehind     = errors.New("is an old copy")
+	errUnaccepted = errors.New("the peer's store is not accepted")
+	errContested  = errors.New("another run of the peer's store has been heard since this connection's handshake")
 )
 
 // addNotes shows a peer what is noted of it, which also asks it to tell its points.
@@ -179,36 +180,43 @@ func (t *Transport) saveNotes() {
 
 // AskForNotes makes one attempt at a handshake with a known host, unless the two are connected and its store is accepted.
 // If that host knows this store to be old, [Options.Behind] has returned by the end of it. A host that belongs to no cluster does not join.
-func (t *Transport) AskForNotes(host backend.HostID) { t.askForNotes(host, t.limits.dialTimeout) }
+// It reports whether the host is up, on whichever store.
+func (t *Transport) AskForNotes(host backend.HostID) bool {
+	err := t.askForNotes(host, t.limits.dialTimeout)
+	return err == nil || errors.Is(err, errBehind) || errors.Is(err, errUnaccepted) || errors.Is(err, ErrNotJoined)
+}
 
 // AskForNotesPatiently does so with a dial that outlasts a slow resolver, and reports whether the host's notes have been seen.
 // A host whose store is not accepted has shown none, since it may run beneath a volume that has some.
 func (t *Transport) AskForNotesPatiently(host backend.HostID) bool {
-	return t.askForNotes(host, t.limits.patientDialTimeout)
+	err := t.askForNotes(host, t.limits.patientDialTimeout)
+	return err == nil || errors.Is(err, errBehind)
 }
 
-func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) (seen bool) {
+func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) error {
 	p := t.ensurePeer(host)
 	p.mu.Lock()
 	connected, unaccepted := p.readers > 0, p.unaccepted
 	p.mu.Unlock()
 	if connected && !unaccepted {
-		return true
+		return nil
 	}
 	addr := p.knownAddress()
 	raw, err := t.open(t.ctx, addr, dialTimeout)
 	if err != nil {
-		return false
+		return err
 	}
 	ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made
 	ours.Idle, ours.OnlyAsks = true, unaccepted
 	c, err := t.call(raw, ours, addr)
 	if err != nil {
-		return errors.Is(err, errBehind)
+		return err
 	}
 	c.close(errIdle)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unaccepted = c.hello.Unaccepted
-	return !p.unaccepted
+	if p.unaccepted = c.hello.Unaccepted; p.unaccepted {
+		return errUnaccepted
+	}
+	return nil
 }
