@@ -130,3 +130,27 @@ func TestAPeerThatHasRebootedCatchesRestoredMemoryByItsNotes(t *testing.T) {
 		t.Errorf("the handshake ends with %v; caught: %v", err, caught.Load())
 	}
 }
+
+// A host that is being refilled is asked again and again, while its snapshot is on the bulk lane.
+func TestAStoreThatIsNotAcceptedGivesNoAnswerAndKeepsItsConnectionsWhileItIsAsked(t *testing.T) {
+	var accepted atomic.Bool
+	a, b := pair(t, newNotebook(1, runs.Notes{}).use, both(newNotebook(2, runs.Notes{}).use, func(o *Options, _ *limits) { o.Accepted = accepted.Load }))
+	a.reach(t, b, raft.MsgChunk)
+	bulk := func() *conn {
+		p := b.peer(a.opts.Host)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.lanes[bulkLane].current
+	}
+	before := bulk()
+	for range 10 {
+		if a.AskForNotesPatiently(b.opts.Host) {
+			t.Fatal("a store that is not accepted has answered")
+		}
+	}
+	if before == nil || bulk() != before {
+		t.Fatal("a question has replaced the connection")
+	}
+	accepted.Store(true)
+	eventually(t, "the accepted store answers", func() bool { return a.AskForNotesPatiently(b.opts.Host) })
+}

@@ -45,6 +45,15 @@ func TestTheLineageAndItsEchoesFollowAllThatEarlierBuildsRead(t *testing.T) {
 	}
 }
 
+func TestTheFlagsOfAQuestionAndOfAStoreThatIsNotAcceptedAreFrozen(t *testing.T) {
+	for flags, h := range map[string]Hello{"8001": {Unaccepted: true}, "8002": {OnlyAsks: true}} {
+		b := AppendHello(nil, &h)
+		if got, err := ReadHello(bytes.NewReader(b)); err != nil || !reflect.DeepEqual(*got, h) || !strings.HasSuffix(hex.EncodeToString(b), flags+"00") {
+			t.Errorf("%x came back as %+v, %v", b, got, err)
+		}
+	}
+}
+
 func TestTheNumbersOfFramesThatAnEarlierBuildSendsAreNotTakenForALineage(t *testing.T) {
 	b := AppendHello(nil, &sampleHello)
 	b[len(b)-2] |= 8

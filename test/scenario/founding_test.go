@@ -167,7 +167,7 @@ func TestASecondHistoryIsReportedAndDeletesNothing(t *testing.T) {
 				check(t, c.Start(1, hermit))
 				check(t, enter(t.Context(), c.Host(1), c.Host(2).ClusterID()))
 				c.Accept(1)
-				second, err := c.Host(1).Create(t.Context(), 1, "tally", 1)
+				second, err := c.Host(1).CreateGroup(t.Context(), afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1), NeverServed: true}) // which is untrue
 				check(t, err)
 				write(t, second, 200) // so that its log is the longer one
 

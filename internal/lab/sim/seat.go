@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
@@ -218,5 +219,13 @@ func (p *process) acceptAwaited() {
 	for _, id := range counts.AwaitsAcceptance {
 		p.world.reach("replica waits for another store to be accepted")
 		p.world.host(id).accept()
+	}
+	if !p.unanswered.TooMany() || !slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool { return strings.Contains(st.Withholds, "accept those") }) {
+		return
+	}
+	for _, id := range p.unanswered {
+		if q := p.world.host(id).running; q != nil && q.store.ClusterID() != 0 {
+			q.accept()
+		}
 	}
 }
