@@ -220,6 +220,9 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [core-130](bugs/core/core-130-old-disks-asked-nobody.md) | Old disks did not ask the hosts that knew better, and sound voters deleted their replicas. |
 | [core-140](bugs/core/core-140-removed-by-a-second-history.md) | A voter deleted the last copies of writes on the word of old disks. |
 | [core-141](bugs/core/core-141-old-disks-outran-their-answers.md) | Old disks elected a leader if the hosts that knew better were slow or late. |
+| [core-150](bugs/core/core-150-an-unaccepted-store-answered.md) | Hosts without their volumes answered for those, and old disks served. |
+| [core-151](bugs/core/core-151-a-create-on-new-disks-only.md) | A second `Create` founded a second history once every host had a new disk. |
+| [core-152](bugs/core/core-152-a-vouching-beside-a-silent-witness.md) | A vouching gave up the newer log that a silent host had shown. |
 | [flakes-92](bugs/flakes/flakes-92-a-switch-overtook-a-planted-fault.md) | A switch overtook a fault that a test had planted for the mirror. |
 | [flakes-90](bugs/flakes/flakes-90-two-seeds-of-a-sweep.md) | Three seeds failed checks of the simulator, and no promise. |
 | [flakes-91](bugs/flakes/flakes-91-budgets-outbid-each-other.md) | Budgets on one disk took each other's harm for noise, and stalled their logs. |

@@ -73,7 +73,7 @@ func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 	w.expect(w.serves(1, 2), "the vouching revives the group")
 }
 
-// Host 2 alone has the write. The others hear its newer log, but it is silent by the time that they are vouched for.
+// Host 2 alone has the write. It still answers when the others are vouched for, so Host.Vouch does not refuse, and it falls silent before it is elected.
 func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent(t *testing.T) {
 	w := founded(t, 5)
 	disks := w.savedOn(1, 2, 3)
@@ -83,9 +83,9 @@ func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSil
 	}
 	w.only(1, 2, 3, 4)
 	w.pass(3 * time.Second)
-	w.only(1, 3, 4)
 	for _, host := range []id{1, 3, 4} {
 		w.at(host).Vouch()
 	}
+	w.only(1, 3, 4)
 	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
 }

@@ -89,19 +89,23 @@ func TestASecondCreateFoundsNoSecondHistoryThoughEveryHostHasLostItsDisk(t *test
 	testenv.Run(t, func(t *testing.T) { wantNoSecondFounding(t, startGroup(t, 3, 3, oldBuild), oldBuild) })
 }
 
+func replaceEveryDisk(t *testing.T, c *afloattest.Cluster) {
+	cluster := c.Host(1).ClusterID()
+	for _, id := range c.IDs() {
+		c.Kill(id)
+		c.Wipe(id)
+	}
+	for _, id := range c.IDs() {
+		check(t, c.Start(id, with(oldBuild, func(config *afloat.Config) { config.ClusterID = cluster })))
+	}
+	c.Accept(c.IDs()...)
+}
+
 func TestHostsRememberAfterABlackoutThatTheyHaveAllJoinedOnNewDisks(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 3, 3, oldBuild)
-		cluster := c.Host(1).ClusterID()
-		for _, id := range c.IDs() {
-			c.Kill(id)
-			c.Wipe(id)
-		}
-		for _, id := range c.IDs() {
-			check(t, c.Start(id, with(oldBuild, func(config *afloat.Config) { config.ClusterID = cluster })))
-		}
-		c.Accept(c.IDs()...)
+		replaceEveryDisk(t, c)
 		blackOut(t, c)
 		_, err := c.Host(1).Create(c.Context(), 1, "tally", 1, 2, 3)
 		wantErr(t, err, afloat.ErrExists)

@@ -225,7 +225,7 @@ func (p *process) acceptAwaited() {
 	}
 	for _, id := range p.unanswered {
 		if q := p.world.host(id).running; q != nil && q.store.ClusterID() != 0 {
-			q.accept()
+			q.host.accept()
 		}
 	}
 }

@@ -56,3 +56,5 @@ The stronger word that the failed attempt lacked exists: a restart forgets what 
 **That attempt was made, and not kept** (f802f116). A vouched replica heeded, until its restart, any newer log that it had been shown before the vouching by a host that had since fallen silent. The expected failure passed.
 But four other tests of package raft failed, among them `TestOneVouchingByStatusRevivesAnyBareMajority`, and 3 of 2,000 seeds never healed. They hold the promise that a majority serves once it is truly vouched for.
 To refuse the vouching instead would break that promise in the same runs.
+
+The refusal has since been built, and that cost taken: see [core-152](core-152-a-vouching-beside-a-silent-witness.md).

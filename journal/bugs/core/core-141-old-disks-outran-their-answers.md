@@ -37,7 +37,6 @@ The simulator's hosts now ask at a start, which showed 282 disks to be old in 2,
   (`TestOldDisksWaitThoughTheHostsThatKnowBetterRunWithoutTheirVolumes`), so two empty spares cost a vouching too. A replica's own empty learners are left to its roll call, since a group must heal beside those.
 - Status did not name a waiting group that the directory does not list (`TestStatusNamesAnUnlistedGroupThatWaitsForSilentHosts`). It still gives the whole command only for listed ones.
 
-**What is left.** A host without its volume does answer once it has joined the cluster, as it does if some other group has a leader. The tester showed a wrong read that way on real processes
-(`TestOldDisksLoseNoWriteThoughTheHostsThatKnowBetterHaveJoinedAgainWithoutTheirVolumes`). A fix is left to try: the handshake could say that a store is not accepted, and such a host would count as silent. There was no time for that change of the wire.
-The loss also stands if only one of the hosts that an old disk knows has heard its newer disk, and that one is silent (`TestOldDisksLoseNoWriteThoughTheOnlyHostThatKnowsBetterIsSilent`). Hosts that joined the cluster after the copy are not known to it.
+**What is left.** A host without its volume still answered once it had joined the cluster, until [core-150](core-150-an-unaccepted-store-answered.md).
+The loss stands if only one of the hosts that an old disk knows has heard its newer disk, and that one is silent (`TestOldDisksLoseNoWriteThoughTheOnlyHostThatKnowsBetterIsSilent`). Hosts that joined the cluster after the copy are not known to it.
 A trusted disk, and a sole voter that has its mark, still wait for only two timeouts.

@@ -34,3 +34,5 @@ and the same calls follow. There `Create` is the group's first, and must succeed
 **A second reading,** by a model that wrote none of this. Nothing of the first call is left, so the two runs are alike. But the step "and must succeed" is a choice.
 In both runs no store that `Init` accepted remains, and no host has a replica or a note, and the hosts can see that. To refuse both would cost the good run one `NeverServed`.
 So the proof stands only where `Init` is called again too, which makes another cluster. The reader wrote no code for that.
+
+That rule has since been built: see [core-151](core-151-a-create-on-new-disks-only.md).
