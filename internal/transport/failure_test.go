@@ -107,8 +107,9 @@ func TestABlackHoledConnectionIsReplacedAndIsNoHint(t *testing.T) {
 	network.deadUpTo.Store(network.dials.Load())
 	a.reach(t, b, raft.MsgVote)
 	b.reach(t, a, raft.MsgVoteReply)
-	if len(a.hints()) > 0 || a.logCount("gone silent") == 0 {
-		t.Fatalf("hints %v; %d lines about silence", a.hints(), a.logCount("gone silent"))
+	eventually(t, "the log tells of the silence", func() bool { return a.logCount("gone silent") > 0 })
+	if len(a.hints()) > 0 {
+		t.Fatalf("hints %v", a.hints())
 	}
 }
 

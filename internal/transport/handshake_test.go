@@ -42,7 +42,10 @@ func TestAFloodOfRefusalsMakesFewLines(t *testing.T) {
 		_, _ = conn.Write([]byte("this is not a handshake"))
 		awaitClosed(t, conn)
 	}
-	if lines := h.logCount("refused a connection"); lines == 0 || lines > 20 {
+	// A connection is closed before its line is written. Close waits for the lines that are still to come.
+	eventually(t, "a refusal is logged", func() bool { return h.logCount("refused a connection") > 0 })
+	must(t, h.Close())
+	if lines := h.logCount("refused a connection"); lines > 20 {
 		t.Fatalf("%d lines", lines)
 	}
 }

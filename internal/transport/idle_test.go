@@ -41,8 +41,9 @@ func TestASilentConnectionThatHasBecomeABlackHoleIsReplacedWhenItIsUsed(t *testi
 	network.deadUpTo.Store(network.dials.Load())
 	a.reach(t, b, raft.MsgVote)
 	a.reach(t, b, raft.MsgAppend)
-	if len(a.hints()) > 0 || a.logCount("gone silent") == 0 {
-		t.Fatalf("hints %v; %d lines about silence", a.hints(), a.logCount("gone silent"))
+	eventually(t, "the log tells of the silence", func() bool { return a.logCount("gone silent") > 0 })
+	if len(a.hints()) > 0 {
+		t.Fatalf("hints %v", a.hints())
 	}
 }
 
