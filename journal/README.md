@@ -413,7 +413,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-87](bugs/storage/storage-87-a-last-batch-with-peers.md) | After a power loss, the damaged last batch of a replica with peers passed for a torn one. Each batch now takes a second sync. |
 | [storage-88](bugs/storage/storage-88-a-backend-inside-another.md) | A backend was put into another's folder, and deleted with it. |
 | [storage-89](bugs/storage/storage-89-no-inode-drained-the-reserve.md) | A lack of inodes used up the reserve, so that no vote could be saved. |
-| [storage-90](bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md) | Open: a salvage drops a sound, short entry that shares a part with a damaged one. |
+| [storage-90](bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md) | A salvage dropped a sound, short entry that shared a part with a damaged one. |
 
 ## Decisions
 

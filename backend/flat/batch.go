@@ -89,13 +89,16 @@ type encoder struct {
 	sealed  bool // the frame ends with a seal
 }
 
-// encode prepares the frame of a batch for a place in the log.
-func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32) error {
+// encode prepares the frame of a batch for a place in the log. Its seal still lacks the checksum.
+// It calls check with each change in turn, for the bounds that this leaves.
+func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32, check func(*change) (bounds, error)) error {
 	b := disk.Aligned(&enc.buffer, likelyBytes(batch), int64(offset))
 	b = append(b, make([]byte, headerBytes)...)
 	b = field.AppendUint(b, batch.Sequence)
 	enc.changes, enc.spots = enc.changes[:0], enc.spots[:0]
-	part, divided := len(b), false
+	part := len(b)
+	var idle change
+	enc.sealed = false
 	for i := range batch.Updates {
 		u := &batch.Updates[i]
 		c := change{group: u.Group, erase: u.Erase, cut: u.Cut}
@@ -113,13 +116,20 @@ func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32) error
 		}
 		c.spots = enc.spots[len(enc.spots)-len(u.Entries):]
 		enc.changes = append(enc.changes, c)
-		if last := i == len(batch.Updates)-1; mayEndPart(u) && (last && divided || !last && len(b)-part >= partBytes) {
-			b = s.salt.endPart(b, part, offset, u.Group)
-			part, divided = len(b), true
+		left, err := check(&enc.changes[i])
+		if err != nil {
+			return err
+		}
+		if idle, enc.sealed = idleCut(u.Group, left); enc.sealed && len(batch.Updates) > 1 {
+			b = s.salt.endPart(b, part, offset, &idle)
+			part = len(b)
 		}
 	}
 	if enc.frame = b; len(b) > maxBatchBytes {
 		return fmt.Errorf("a batch of %d bytes is over the limit of %d", len(b), maxBatchBytes)
+	}
+	if enc.sealed {
+		enc.frame = appendHead(b, &idle, 0)
 	}
 	return nil
 }

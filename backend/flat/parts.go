@@ -3,25 +3,15 @@ package flat
 import (
 	"bytes"
 	"encoding/binary"
-
-	"github.com/afloat-raft/afloat/backend"
 )
 
 // A batch has the writes of many groups, and only its frame's checksum covers the groups' numbers. So that a damaged sector
-// does not cost them all, a large batch is divided into parts, each of which ends with its own length and checksum. Only a salvage reads those.
+// does not cost them all, each change of a batch with several is a part, which ends with its own length and checksum. Only a salvage reads those.
 // Like a seal, they have the form of a cut far beyond the last entry, which changes nothing in any build.
 
-// partBytes is the least that a part holds, but for the last of its batch.
-const partBytes = 1 << 10
-
-// mayEndPart reports whether the end of a part would change nothing of the group that an update leaves.
-func mayEndPart(u *backend.Update) bool {
-	return len(u.Entries) > 0 && u.Entries[len(u.Entries)-1].Index < sealCut
-}
-
 // endPart ends the part that begins at b[start]. b[0] will lie at the given offset.
-func (s salt) endPart(b []byte, start int, offset uint32, g backend.GroupID) []byte {
-	b = appendHead(b, &change{group: g, cut: sealCut}, 0)
+func (s salt) endPart(b []byte, start int, offset uint32, idle *change) []byte {
+	b = appendHead(b, idle, 0)
 	end := len(b) - sealTailBytes
 	binary.PutUvarint(b[end:], sealCut|uint64(s.maskLength(uint32(end-start)))<<32|uint64(s.checksum(b[start:end], offset+uint32(start))))
 	return b

@@ -65,8 +65,7 @@ func (in *instance) collectFrames(found *salvage.Index[spot], s *segment, offset
 	collect := func(c *change) error {
 		if c.erase {
 			found.Erase(c.group)
-		}
-		if c.cut != 0 {
+		} else if c.cut != 0 {
 			found.Cut(c.group, c.cut)
 		}
 		if c.state != nil {

@@ -3,6 +3,8 @@ package flat
 import (
 	"encoding/binary"
 	"hash/crc32"
+
+	"github.com/afloat-raft/afloat/backend"
 )
 
 // A batch ends with a seal: a checksum of another polynomial than the frame's own, which can so confirm the mending of one bit.
@@ -14,11 +16,9 @@ const (
 	sealTailBytes = binary.MaxVarintLen64 + 1
 )
 
-// appendSeal ends the encoded batch, if it has any change, with a seal that still lacks its checksum. last is what the batch leaves of its last change's group.
-func (enc *encoder) appendSeal(last bounds) {
-	if enc.sealed = len(enc.changes) > 0 && last.last < sealCut; enc.sealed {
-		enc.frame = appendHead(enc.frame, &change{group: enc.changes[len(enc.changes)-1].group, erase: !last.stored, cut: sealCut}, 0)
-	}
+// idleCut returns a cut that changes nothing of a group with the given bounds, and reports whether there is one.
+func idleCut(g backend.GroupID, b bounds) (change, bool) {
+	return change{group: g, erase: !b.stored, cut: sealCut}, b.last < sealCut
 }
 
 // sealTail returns the end of the seal that a frame should have. It covers the header's fields too.

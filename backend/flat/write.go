@@ -70,14 +70,10 @@ func (in *instance) apply(batch backend.Batch) error {
 			return err
 		}
 	}
-	if err := w.encode(batch, w.active, w.offset); err != nil {
+	clear(w.pending)
+	if err := w.encode(batch, w.active, w.offset, in.check); err != nil {
 		return err
 	}
-	last, err := in.check(w.changes)
-	if err != nil {
-		return err
-	}
-	w.appendSeal(last)
 	end := w.offset + uint32(len(w.frame))
 	next, err := in.successor(end)
 	if err != nil {
@@ -103,26 +99,17 @@ func (in *instance) apply(batch backend.Batch) error {
 	return nil
 }
 
-// check refuses a batch that breaks the contract, since no start could replay it. It returns the bounds that the last change leaves.
-func (in *instance) check(changes []change) (last bounds, err error) {
-	pending := in.writer.pending
-	clear(pending)
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for i := range changes {
-		c := &changes[i]
-		b, seen := pending[c.group]
-		if !seen {
-			b = in.index.groups[c.group].bounds()
-		}
-		if last, err = b.after(c); err != nil {
-			return last, err
-		}
-		if i+1 < len(changes) {
-			pending[c.group] = last
-		}
+// check refuses a change that breaks the contract, since no start could replay it. It returns the bounds that the change leaves.
+func (in *instance) check(c *change) (bounds, error) {
+	b, seen := in.writer.pending[c.group]
+	if !seen {
+		in.mu.Lock()
+		b = in.index.groups[c.group].bounds()
+		in.mu.Unlock()
 	}
-	return last, nil
+	b, err := b.after(c)
+	in.writer.pending[c.group] = b
+	return b, err
 }
 
 // successor returns the segment that follows a frame ending at end, or nil if

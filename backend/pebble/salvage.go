@@ -242,7 +242,7 @@ func (v *salvager) collectKeys(group backend.GroupID, first uint64) {
 
 // collectCommits goes on from the tables with the commits of the logs.
 func (v *salvager) collectCommits(commits []commit, whole bool) {
-	slices.SortFunc(commits, func(a, b commit) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(commits, byNumber)
 	reached, looseAhead := v.commits, v.looseCommits > v.commits
 	if !whole {
 		v.found.Gap()

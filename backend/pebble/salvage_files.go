@@ -2,6 +2,7 @@ package pebble
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -75,16 +76,14 @@ func (view *tablesOnly) List(dir string) ([]disk.Info, error) {
 type commit struct {
 	number uint64
 	batch  []byte
+	end    int // in the log
 	// parts has what is sound of a damaged one, whose batch is nil.
 	parts [][]byte
 	// next is the sound front of the record that follows, if that is damaged.
 	next []byte
 }
 
-// appendCommits appends the commits of one log, wherever in it they lie.
-//
-// After damage it must search for the next chunk, and an entry's data may hold bytes that pass for one. So the records that it finds
-// there count only once an unbroken run of chunks has led from them to a sync's stamp, which names the instance. Every sync writes one.
+// appendCommits appends the commits of one log to those of the logs before it. Of a damaged commit it takes the sound parts.
 func (v *salvager) appendCommits(commits []commit, path string, number uint32) ([]commit, error) {
 	log, err := disk.ReadFile(v.options.FS, path)
 	if err == nil {
@@ -93,62 +92,79 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 	for _, m := range v.files.mended[path] {
 		log[m.offset] = m.value
 	}
-	var record []byte // nil unless its first chunk was read, or one that begins a block
-	earlier, believed, searched, damaged := len(commits), len(commits), false, false
+	own, written := wholeCommits(log, number, v.options.Instance)
+	// The file may end with what is left from its last use. Those commits have lower numbers than any of this one.
+	var damaged []commit
+	if len(own) == 0 {
+		damaged = soundParts(log[:written], v.options.Instance, func(uint64) bool { return true })
+	} else {
+		isDamaged := func(n uint64) bool {
+			_, whole := slices.BinarySearchFunc(own, n, func(c commit, n uint64) int { return cmp.Compare(c.number, n) })
+			return !whole && n > own[0].number
+		}
+		damaged = append(soundParts(log[:own[0].end], v.options.Instance, func(n uint64) bool { return n < own[0].number }),
+			soundParts(log, v.options.Instance, isDamaged)...)
+	}
+	if own = append(own, damaged...); len(own) > 0 { // A start uses the number of a torn commit again.
+		first := slices.MinFunc(own, byNumber).number
+		commits = slices.DeleteFunc(commits, func(c commit) bool { return c.batch == nil && c.number >= first })
+	}
+	return append(commits, own...), err
+}
+
+func byNumber(a, b commit) int { return cmp.Compare(a.number, b.number) }
+
+// wholeCommits returns the sound commits of the log with a number, wherever in it they lie, and how far it is known to have been written.
+//
+// After damage it must search for the next chunk, and an entry's data may hold bytes that pass for one. So the records that it finds
+// there count only once an unbroken run of chunks has led from them to a sync's stamp, which names the instance. Every sync writes one.
+func wholeCommits(log []byte, number uint32, instance uint64) (commits []commit, written int) {
+	var record []byte // nil unless its first chunk was read
+	believed, searched, afterCommit := 0, false, false
 	for at := 0; at < len(log); {
 		nextBlock := at - at%logBlockBytes + logBlockBytes
 		rest := log[at:min(nextBlock, len(log))]
-		sound := isChunkOf(rest, number)
+		headed := hasHeaderOf(rest, number)
+		sound := headed && isChunk(rest)
+		if sound || headed && !searched {
+			written = max(written, at+chunkBytes(rest))
+		}
 		if !sound && len(rest) < longHeaderBytes { // padding
 			at = nextBlock
 			continue
 		} else if !sound {
-			if !searched && len(commits) > earlier && record != nil && !damaged {
-				commits[len(commits)-1].next = withRoomToRead(slices.Clone(record))
+			if afterCommit && !searched && record != nil {
+				commits[len(commits)-1].next = withRoomToRead(record)
 			}
-			commits, searched = commits[:believed], true
-			earlier = believed // no later record comes right behind one of those
-			if !hasSoundHeader(rest, number) {
-				at, record = at+1, nil
-				continue
-			}
+			commits, record, searched, afterCommit = commits[:believed], nil, true, false
+			at++
+			continue
 		}
 		part := rest[chunkKindAt] % 4
-		if begins := part == 1 || part == 2; begins || record == nil && at%logBlockBytes == 0 {
-			record, damaged = []byte{}, !begins
+		if begins := part == 1 || part == 2; begins {
+			record = []byte{}
 		}
 		if at += chunkBytes(rest); record != nil {
-			record, damaged = append(record, rest[headerBytes(rest):chunkBytes(rest)]...), damaged || !sound
+			record = append(record, rest[headerBytes(rest):chunkBytes(rest)]...)
 		}
 		if goesOn := part > 1; goesOn || record == nil {
 			continue
 		}
-		if damaged {
-			if n, parts := soundParts(record, v.options.Instance); parts != nil {
-				commits = append(commits, commit{number: n, parts: parts})
-			}
-		} else if n := commitNumber(record); n != 0 {
-			commits = append(commits, commit{number: n, batch: record})
-		} else if instance, _, ok := decodeWitness(record[max(0, len(record)-witnessBytes):]); ok && instance == v.options.Instance {
+		if n := commitNumber(record); n != 0 {
+			commits, afterCommit = append(commits, commit{number: n, batch: record, end: at}), true
+		} else if stamped, _, ok := decodeWitness(record[max(0, len(record)-witnessBytes):]); ok && stamped == instance {
 			searched = false
 		}
 		if record = nil; !searched {
 			believed = len(commits)
 		}
 	}
-	return commits[:believed], err
+	return commits[:believed], written
 }
 
 // hasHeaderOf reports whether b begins with what may be the header of a chunk of the log with that number.
 func hasHeaderOf(b []byte, number uint32) bool {
 	return len(b) >= shortHeaderBytes && binary.LittleEndian.Uint32(b[chunkKindAt+1:]) == number && b[chunkKindAt] >= firstShortKind && chunkBytes(b) <= len(b)
-}
-
-func isChunkOf(b []byte, number uint32) bool { return hasHeaderOf(b, number) && isChunk(b) }
-
-// hasSoundHeader is given the rest of a block. It reports whether the damaged chunk at its front ends with the block, or where a sound one begins.
-func hasSoundHeader(b []byte, number uint32) bool {
-	return hasHeaderOf(b, number) && (len(b)-chunkBytes(b) < longHeaderBytes || isChunkOf(b[chunkBytes(b):], number))
 }
 
 // commitNumber returns 0 unless a record is a commit that decodes to its end.

@@ -262,7 +262,7 @@ func TestASalvageNamesEveryGroupThatItLeavesOut(t *testing.T) {
 	for _, tc := range []struct {
 		driver           backend.Driver
 		entries, leftOut int
-	}{{flat.Driver(), 0, groups}, {pebble.Driver(), 0, 13}, {flat.Driver(), 1, 8}, {pebble.Driver(), 1, 7}} {
+	}{{flat.Driver(), 0, 7}, {pebble.Driver(), 0, 6}, {flat.Driver(), 1, 4}, {pebble.Driver(), 1, 4}} {
 		t.Run(fmt.Sprint(tc.driver.Name, "/entries=", tc.entries), func(t *testing.T) {
 			c, log := newChronicle(t, 1, tc.driver), &bytes.Buffer{}
 			var creations []backend.Update
