@@ -150,7 +150,12 @@ func (s *Store) placeAnchor(r *record) error {
 			}
 		}
 	}
-	return s.nameLastStore(r)
+	err := s.nameLastStore(r)
+	if disk.OutOfSpace(err) && s.current().anchorDir == dir { // An earlier build has anchored the store, and a full disk must not hinder the upgrade.
+		s.log.Warn("the anchor will not tell this store from an earlier one of the host, until a start finds room in its folder", "err", err)
+		return nil
+	}
+	return err
 }
 
 // emptyAnchor durably makes the files that a record names empty.

@@ -289,3 +289,21 @@ func TestAnAnchorThatWasGivenUpMakesNoLaterStoreStale(t *testing.T) {
 	r.open()
 	r.wantStanding(backend.Proven)
 }
+
+// A build before this one has not named the accepted store beside the anchor.
+func TestAFullAnchorDiskDoesNotHinderTheFirstStartAfterAnUpgrade(t *testing.T) {
+	r := anchored(t)
+	r.must(r.SetClusterID(7, false))
+	r.must(r.Accept())
+	r.stopCleanly()
+	path := lastStorePath("/anchor", r.current())
+	r.must(r.device.Remove(path))
+	r.device.SetCapacity(r.device.Used())
+	r.open()
+	r.wantStanding(backend.Proven)
+	r.stopCleanly()
+	r.device.SetCapacity(1 << 30)
+	r.open()
+	_, err := disk.ReadFile(r.device, path)
+	r.must(err)
+}
