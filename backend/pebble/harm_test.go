@@ -1,12 +1,15 @@
 package pebble
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -157,4 +160,25 @@ func TestAPanicWhilePebbleClosesDoesNotEndTheProcess(t *testing.T) {
 	}
 	check(t, must(openSim(sim)).Close())
 	os.Exit(0)
+}
+
+// Pebble itself would take a minute for each read, to search the block for a turned bit.
+func TestDamageInALargeEntryIsFoundBeforePebbleSeesIt(t *testing.T) {
+	sim := disk.NewSim(1)
+	b := must(Driver().Open(backend.Options{Dir: "/p", Instance: 7, Create: true, FS: sim}))
+	defer b.Close()
+	entries := []backend.Entry{{Index: 1, Level: backend.FirstLevel, Data: noise[:1<<20]}, {Index: 2, Level: backend.FirstLevel, Data: noise[:1<<20]}}
+	check(t, b.Apply(backend.Batch{Updates: []backend.Update{{Group: 1, State: &backend.State{Group: 1}, Entries: entries}}}))
+	check(t, b.(backend.Flusher).Flush())
+	list := must(sim.List("/p/db"))
+	values := list[slices.IndexFunc(list, func(f disk.Info) bool { return filepath.Ext(f.Name) == valuesSuffix })]
+	f := must(sim.Edit("/p/db/" + values.Name))
+	defer f.Close()
+	must(f.WriteAt(make([]byte, 512), 500<<10))
+	if _, err := b.Entries(1, 1, 1, 1); !errors.Is(err, backend.ErrDamaged) || !errors.As(err, new(readError)) {
+		t.Fatalf("the damaged entry: %v", err)
+	}
+	if got := must(b.Entries(1, 2, 2, 1)); !bytes.Equal(got[0].Data, entries[1].Data) {
+		t.Fatal("the next entry differs")
+	}
 }

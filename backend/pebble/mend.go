@@ -115,9 +115,14 @@ func headerBytes(b []byte) int {
 
 func chunkBytes(b []byte) int { return headerBytes(b) + int(binary.LittleEndian.Uint16(b[4:])) }
 
-// chunkDifference is 0 if the chunk at the front of b passes its checksum, which Pebble stores rotated and masked.
+// unmask returns the checksum at the front of b, which Pebble stores rotated and masked.
+func unmask(b []byte) uint32 {
+	return bits.RotateLeft32(binary.LittleEndian.Uint32(b)-checksumMask, 15)
+}
+
+// chunkDifference is 0 if the chunk at the front of b passes its checksum.
 func chunkDifference(b []byte) uint32 {
-	return bits.RotateLeft32(binary.LittleEndian.Uint32(b)-checksumMask, 15) ^ crc32.Checksum(b[chunkKindAt:chunkBytes(b)], castagnoli)
+	return unmask(b) ^ crc32.Checksum(b[chunkKindAt:chunkBytes(b)], castagnoli)
 }
 
 func isChunk(b []byte) bool { return chunkBytes(b) <= len(b) && chunkDifference(b) == 0 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math"
 	"path/filepath"
@@ -30,6 +31,8 @@ const (
 	valuesSuffix = ".blob"
 	// valuesDepth is how many value files a range of keys may be spread over before a compaction copies its values.
 	valuesDepth = 4096
+	// checkedBlockBytes is more than a footer has, and so little that Pebble is quick to give up on a shorter block.
+	checkedBlockBytes = 1 << 10
 	// lostValueFile is what Pebble panics with, holding no lock, when it reads from a value file that was missing at the start.
 	lostValueFile = "unknown metadata type: <nil>"
 )
@@ -116,6 +119,17 @@ func valueOf(it *pebble.Iterator) (value []byte, err error) {
 		}
 	}()
 	return it.ValueAndErr()
+}
+
+// checkBlock is given what Pebble has read from a file. From a value file that is a short footer, or one block with its checksum.
+// Where that is wrong, Pebble sums the block again for each bit of its first 40 KiB, which takes a minute for an entry of 1 MB.
+// So such damage is reported here, as a failed read.
+func (f *file) checkBlock(b []byte, offset int64) error {
+	end := len(b) - crc32.Size
+	if !f.readsValues.Load() || len(b) < checkedBlockBytes || unmask(b[end:]) == crc32.Checksum(b[:end], castagnoli) {
+		return nil
+	}
+	return readError{fmt.Errorf("%w: the block at byte %d of %s fails its checksum", backend.ErrDamaged, offset, f.name)}
 }
 
 // tryValueFile opens a value file with Pebble's own reader. It reports damage as a
