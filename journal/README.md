@@ -414,6 +414,9 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-88](bugs/storage/storage-88-a-backend-inside-another.md) | A backend was put into another's folder, and deleted with it. |
 | [storage-89](bugs/storage/storage-89-no-inode-drained-the-reserve.md) | A lack of inodes used up the reserve, so that no vote could be saved. |
 | [storage-90](bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md) | A salvage dropped a sound, short entry that shared a part with a damaged one. |
+| [storage-91](bugs/storage/storage-91-a-restart-forgot-the-unseen-mirror.md) | A restart forgot that the mirror had not been seen, and a lost `RUNS` made a paused one look newer. |
+| [storage-92](bugs/storage/storage-92-a-full-anchor-disk-refused-an-upgrade.md) | A full anchor disk refused the first start after an upgrade. |
+| [storage-93](bugs/storage/storage-93-pebble-searched-for-a-turned-bit.md) | Each read of a damaged, large entry took Pebble a minute. |
 
 ## Decisions
 

@@ -22,26 +22,25 @@ const (
 
 var errNewerMirror = errors.New("the mirror is newer than the authority, which must have been restored")
 
-// unseenMirror is one whose sync number a start could not read, with the number that the authority had then.
-type unseenMirror struct{ instance, authority uint64 }
-
 // judgeWithMirror is judge for a store whose authority is open, before it serves. Unless the mark vouches for the authority, it looks at the mirror too.
 func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
 	r, sequence := s.current(), s.authority.Sequence()
 	v := judge(found, r, sequence)
-	if v == reached || !r.mirror.exists() {
-		return v, nil
+	if err := s.recallUnseen(); err != nil || v == reached || !r.mirror.exists() {
+		return v, err
 	}
 	mirrored, err := s.lookAt(r, sequence)
 	switch {
 	case err != nil && r.mirror.created:
 		s.log.Warn("could not see whether the mirror is newer than the authority; will look again when it is opened", "err", err)
-		s.mirror.unseen = unseenMirror{r.mirror.instance, sequence}
+		if s.mirror.unseen.instance != r.mirror.instance {
+			s.mirror.unseen = unseenMirror{r.mirror.instance, sequence}
+		}
 	case mirrored == sequence+2 && v != behind && s.takenUpOnAWitness():
 		// A start that could not attach the mirror has lowered standings in the authority alone, and died. It acknowledged nothing.
 	case mirrored > sequence+1, mirrored > sequence && v == behind: // then even its last batch may have been acknowledged
 		err = s.keepNewerMirror(r.mirror, mirrored, sequence)
-		s.sequence, s.mirror.expected = s.current().sequence, nil
+		s.sequence, s.mirror.expected, s.mirror.unseen = s.current().sequence, nil, unseenMirror{}
 		return behind, err
 	}
 	return v, nil
@@ -123,8 +122,7 @@ func (m *mirror) checkNotNewer() error {
 	}
 	mirrored := max(m.Sequence(), s.readReached(s.current())+1)
 	if mirrored <= authority+1 {
-		m.unseen = unseenMirror{}
-		return nil
+		return m.forgetUnseen()
 	}
 	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, mirrored, authority)))
 }

@@ -9,18 +9,6 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Only the start after the reboot knew that it had not seen the mirror, and an earlier build leaves no SERVED.
-func TestABackendThatHasServedAnEarlierBuildIsKeptThoughTheOldStoreHasRestarted(t *testing.T) {
-	r, second, old := withoutItsNewerVolume(t, true)
-	r.stopCleanly()
-	r.openAs(old)
-	r.must(os.Rename(second+".late", second))
-	r.must(r.Abort())
-	if r.drain(); len(files(t, disk.OS(), second)) == 0 {
-		t.Fatal("the newer backend is deleted")
-	}
-}
-
 // Nothing keeps the copy from starting, and it then writes the anchor that both share.
 func TestACopyThatStartsAfterTheMarkWasDeletedDoesNotStopTheOriginal(t *testing.T) {
 	r := anchored(t)
@@ -32,16 +20,29 @@ func TestACopyThatStartsAfterTheMarkWasDeletedDoesNotStopTheOriginal(t *testing.
 	r.write(r.extend(1, 1, 10))
 }
 
-func TestAStoreThatHasLostRUNSKeepsItsStandingThoughItsMirrorWasPaused(t *testing.T) {
-	r, _ := onASecondDisk(t, "twin")
+// An earlier build notes nothing of a mirror that it could not see.
+func TestABackendThatHasServedAnEarlierBuildIsKeptThoughSuchABuildHasStartedTheOldStore(t *testing.T) {
+	r, second, old := withoutItsNewerVolume(t, true)
+	r.stopCleanly()
+	r.must(os.Remove(r.unseenPath()))
+	r.openAs(old)
+	r.must(os.Rename(second+".late", second))
+	r.must(r.Abort())
+	if r.drain(); len(files(t, disk.OS(), second)) == 0 {
+		t.Fatal("the newer backend is deleted")
+	}
+}
+
+func TestAStoreThatHasLostRUNSKeepsItsStandingThoughItsMirrorsVolumeWasAway(t *testing.T) {
+	r, second := onASecondDisk(t, "twin")
 	r.migrate("flat")
-	r.must(r.Pause())
 	r.stopCleanly()
 	r.must(os.Remove(r.options.Dir + "/" + runsName))
+	r.must(os.Rename(second, second+".late"))
 	r.open()
 	r.stopCleanly()
+	r.must(os.Rename(second+".late", second))
 	r.open()
-	r.must(r.Resume())
 	r.drain()
 	r.must(r.Err())
 }

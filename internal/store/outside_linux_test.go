@@ -259,3 +259,54 @@ func TestAnOldSTOREWithoutRUNSDoesNotOutrunItsNewerBackend(t *testing.T) {
 	r.drain()
 	r.wantErr(r.Err(), errNewerMirror)
 }
+
+// The second start finds its mark, and an earlier build leaves no SERVED.
+func TestABackendThatHasServedAnEarlierBuildIsKeptThoughTheOldStoreHasRestarted(t *testing.T) {
+	r, second, old := withoutItsNewerVolume(t, true)
+	r.stopCleanly()
+	r.openAs(old)
+	r.must(os.Rename(second+".late", second))
+	r.must(r.Abort())
+	if r.drain(); len(files(t, disk.OS(), second)) == 0 {
+		t.Fatal("the newer backend is deleted")
+	}
+}
+
+func TestAStoreThatHasLostRUNSKeepsItsStandingThoughItsMirrorWasPaused(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.migrate("flat")
+	r.must(r.Pause())
+	r.stopCleanly()
+	r.must(os.Remove(r.options.Dir + "/" + runsName))
+	r.open()
+	r.stopCleanly()
+	r.open()
+	r.must(r.Resume())
+	r.drain()
+	r.must(r.Err())
+}
+
+// The mirror then goes on beyond the number that the first start has noted. An earlier build would leave the note where it is.
+func TestASoundMirrorWhoseVolumeCameLateDoesNotPassForANewerOne(t *testing.T) {
+	for _, earlierBuild := range []bool{false, true} {
+		r, second := onASecondDisk(t, "twin")
+		r.migrate("flat")
+		r.stopCleanly()
+		r.rebootCleanly()
+		r.must(os.Rename(second, second+".late"))
+		r.open()
+		r.stopCleanly()
+		note, err := os.ReadFile(r.unseenPath())
+		r.must(cmp.Or(err, os.Rename(second+".late", second)))
+		for range 3 {
+			r.open()
+			r.workUntil("an attached mirror", func() bool { return r.Status().MirrorAttached })
+			for range 5 {
+				r.write(r.extend(1, 1, 10))
+			}
+			if r.stopCleanly(); earlierBuild {
+				r.must(os.WriteFile(r.unseenPath(), note, 0o600))
+			}
+		}
+	}
+}

@@ -66,6 +66,9 @@ func (s *Store) beginRun(boot uint64) error {
 	}
 	s.peers.catchUps = s.peers.catchUps.begin(boot, s.opened)
 	past.History = past.Begin(boot, s.found.generation, s.sequence)
+	if past.IsNew() {
+		s.forgetServedEarlier()
+	}
 	return s.saveRuns(past)
 }
 

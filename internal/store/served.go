@@ -43,13 +43,11 @@ func (s *Store) keepIfServedLater(p place) error {
 	if p.parent == "" {
 		return nil
 	}
-	b, _ := disk.ReadFile(s.fs, p.servedPath())
-	n, ok := decodeNumbers(b, servedMagic, 3)
+	served, ok := s.readServed(p)
 	var past runs.History // from the disk, since an offline tool begins no run
 	if !ok || s.readSealed(runsName, runsMagic, func(in *field.Reader) { past, _ = runs.ReadHistory(in), in.Uint() }) != nil {
 		return nil
 	}
-	served := runs.Point{Store: n[0], Run: n[1], Generation: n[2]}
 	if past.Covers(served) {
 		return nil
 	} else if past.IsNew() && served.Generation <= s.found.generation { // RUNS was lost since that run, which no later start could tell
@@ -59,6 +57,25 @@ func (s *Store) keepIfServedLater(p place) error {
 	sequence := s.sequence
 	s.mu.Unlock()
 	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(p, 0, sequence)))
+}
+
+func (s *Store) readServed(p place) (runs.Point, bool) {
+	b, _ := disk.ReadFile(s.fs, p.servedPath())
+	n, ok := decodeNumbers(b, servedMagic, 3)
+	if !ok {
+		return runs.Point{}, false
+	}
+	return runs.Point{Store: n[0], Run: n[1], Generation: n[2]}, true
+}
+
+// forgetServedEarlier is for a start that has found no RUNS. Only it can tell which files name a run that led to this disk,
+// and it may never open the mirror, as when that is paused.
+func (s *Store) forgetServedEarlier() {
+	for _, p := range s.current().mirrorsOutside() {
+		if served, ok := s.readServed(p); ok && served.Generation <= s.found.generation {
+			_ = s.forgetServed(p) // keepIfServedLater tries again
+		}
+	}
 }
 
 // forgetServed is for a backend whose writes are no longer needed.

@@ -20,9 +20,9 @@ To refuse whenever `OWNER` names another folder was rejected. A volume that is r
 
 **The cost.** Two syncs in the background after a start or a switch, under `--into` only. Earlier builds ignore the file, and leave it behind when they delete the backend.
 
-**What is left.** A backend that has served only earlier builds has nothing but its sync number, which proves nothing once the old store has been restarted, or has outrun it on an old copy of both folders. A deletion that is under way as the volume is mounted goes on in it.
+**What is left.** A backend that has served only earlier builds has nothing but its sync number, which proves nothing once the old store has outrun it, on an old copy of both folders or after a start by an earlier build. [storage-91](storage-91-a-restart-forgot-the-unseen-mirror.md) mends the restart by this build. A deletion that is under way as the volume is mounted goes on in it.
 
 **Attack.** An independent test of the fix found three flaws.
 - A sound store that had lost `RUNS` took its former authority for a newer one, and went stale. The first run without `RUNS` now deletes a file whose generation it has reached (`TestAStoreThatHasLostRUNSDoesNotTakeItsFormerAuthorityForANewerOne`).
 - A file with another store id was taken to mean that the store had been found old already, so its replicas went on counting. But that id may be the later one. The exception is deleted, and a store that was found old is at worst made stale once more.
-- A first mend of the former went by the end of the first listed run, which an old `STORE` of 93481c62 soon passed (`TestAnOldSTOREWithoutRUNSDoesNotOutrunItsNewerBackend`). A store that loses `RUNS`, and does not open that mirror in its next run, therefore still goes stale.
+- A first mend of the former went by the end of the first listed run, which an old `STORE` of 93481c62 soon passed (`TestAnOldSTOREWithoutRUNSDoesNotOutrunItsNewerBackend`). A store that loses `RUNS`, and does not open that mirror in its next run, therefore still went stale. storage-91 mends that, unless the volume is away.
