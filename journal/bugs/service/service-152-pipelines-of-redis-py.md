@@ -12,7 +12,7 @@
 
 The five scripts now show no write that counts twice.
 
-**The tests.** `TestAPipelineThatArrivedInPiecesAndComesAgainCommandByCommandIsNotRun`, `TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun`, `TestAPipelineOfRedisPyThatHadBeenArrivingForLongIsNotRunAgain`, `TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak`, `TestAClientWithoutANameThatClosesAheadOfItsRepliesIsExpectedBackOnlyIfTheyDrawAReset`.
+**The tests.** `TestAPipelineThatArrivedInPiecesAndComesAgainCommandByCommandIsNotRun`, `TestVeryLongPipelinesThatComeAgainToTheirDoorCommandByCommandAreNotRun`, `TestAPipelineOfRedisPyThatHadBeenArrivingForLongIsNotRunAgain`, `TestAResendWithoutANameIsRefusedThoughItComesBeforeTheReaderHasSeenTheBreak`, `TestAClientWithoutANameThatClosesAheadOfItsRepliesIsExpectedBackOnlyIfTheyDrawAReset`, and for the bound on memory `TestStreamsWithoutAnEndShareOneBoundOnTheWritesThatAreKept`.
 
 **The cost.** After a job is killed, a neighbour that sends the very same writes alone and in the same order is refused for all of its last pipelines, and not only for one. A door whose clients give no name has a round every 10 ms while they write.
 `redis-benchmark -t incr`, beside three hosts on four shared cores, lost 20% with 50 connections, 9% with 1,000, and 6% with pipelines of 32 (medians of three noisy runs).
