@@ -362,6 +362,32 @@ func TestAFirstAttemptThatArrivesAfterItsResendDoesNotRun(t *testing.T) {
 	})
 }
 
+func TestAFirstAttemptThatWasCutWithinItsWriteDoesNotRunBehindItsResend(t *testing.T) {
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		set := "set a pending" + strings.Repeat(".", 2000)
+		first := s.atNewDoor().goRedis(version).sendSlowly([]string{asArrays(set)[:1448]})
+		time.Sleep(6 * time.Second)
+		again := s.atNewDoor().goRedis(version).sendArrays(set).expect("+OK").sendArrays("set a paid").expect("+OK")
+		_ = first.sendSlowly([]string{asArrays(set)[1448:]}).Close()
+		time.Sleep(6 * time.Second)
+		again.sendArrays("get a").expect("$4", "paid")
+	})
+}
+
+func TestALongFirstAttemptThatTricklesInAfterItsResendDoesNotRun(t *testing.T) {
+	withEachGoRedis(t, func(_ *testing.T, s *stage, version string) {
+		s.automatic.Store(true)
+		first := s.atNewDoor().goRedis(version)
+		time.Sleep(6 * time.Second)
+		other := s.atNewDoor().goRedis(version).sendArrays("set a paid").expect("+OK")
+		packets := slices.Repeat([]string{strings.Repeat(asArrays("incr b"), 30)}, 200)
+		_ = first.sendSlowly([]string{asArrays("set a pending") + packets[0]}).sendSlowly(packets).Close()
+		time.Sleep(6 * time.Second)
+		other.sendArrays("get a").expect("$4", "paid")
+	})
+}
+
 // Its process was paused, and meets its deadline before it reads the reply.
 func TestAWriteOfGoRedisIsNotRunAgainHoweverLateItsConnectionBreaks(t *testing.T) {
 	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {

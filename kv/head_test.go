@@ -49,3 +49,26 @@ func TestALargeWriteThatOnlyBeginsLikeABrokenOneRuns(t *testing.T) {
 		s.terminal(1).goRedis(version).sendArrays(set + "2").expect("+OK").sendArrays(set + "1").expect("-UNKNOWN")
 	})
 }
+
+// redis-py sends the header of a large command together with the small ones ahead of it.
+func TestAWriteAheadOfALargeOneThatStallsIsNotRunAgain(t *testing.T) {
+	pipeline := []string{"INCR a", "SET b " + strings.Repeat("x", 7000), "INCR c"}
+	check := func(name string, resend func(*terminal)) {
+		t.Run(name, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				first, bytes := s.terminal(1).named("redis-py"), asArrays(pipeline...)
+				first.sendSlowly([]string{bytes[:50]})
+				time.Sleep(time.Second)
+				s.breakUnanswered(first.sendSlowly([]string{bytes[50:]}))
+				resend(s.terminal(1).named("redis-py"))
+			})
+		})
+	}
+	t.Parallel()
+	check("whole", func(c *terminal) { c.sendArrays(pipeline...).expect("-UNKNOWN", "-UNKNOWN", "-UNKNOWN") })
+	check("one by one", func(c *terminal) {
+		for _, write := range pipeline {
+			c.sendArrays(write).expect("-UNKNOWN")
+		}
+	})
+}

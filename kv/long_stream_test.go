@@ -49,9 +49,33 @@ func checkWaitingCallers(t *testing.T, callers int) {
 // The cluster client of redis-py 4 does that.
 func TestAPipelineThatComesAgainCommandByCommandIsNotRun(t *testing.T) {
 	t.Parallel()
-	for name, ahead := range map[string][]string{"small first": nil, "large first": {"SET c " + strings.Repeat("x", 600)}} {
+	large := strings.Repeat("x", 600)
+	for name, ahead := range map[string][]string{"small first": nil, "large first": {"SET c " + large}, "one ahead of a large one": {"INCR d", "SET c " + large}} {
 		t.Run(name, func(t *testing.T) { checkResendOneByOne(t, 1000, ahead...) })
 	}
+}
+
+func TestAPipelineThatBeginsWithALargeReadAndComesAgainCommandByCommandIsNotRun(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		read := "GET " + strings.Repeat("x", 600)
+		s.breakUnanswered(s.atNewDoor().named("redis-py").sendArrays(read, "INCR a", "INCR b"))
+		again := s.atNewDoor().named("redis-py").sendArrays(read).expect("$-1")
+		again.sendArrays("INCR a").expect("-UNKNOWN").sendArrays("INCR b").expect("-UNKNOWN").sendArrays("INCR a").expect(":1")
+	})
+}
+
+func TestAResendOfAFewCountersIsRefusedToItsEndThoughThatTakesHalfAMinute(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		adds := slices.Repeat([]string{"INCR a", "INCR b"}, 150)
+		s.breakUnanswered(s.terminal(1).named("redis-py").sendArrays(adds...))
+		again := s.terminal(1).named("redis-py")
+		_ = again.SetDeadline(time.Now().Add(time.Minute))
+		for _, add := range adds {
+			again.sendArrays(add).expect("-UNKNOWN")
+			time.Sleep(100 * time.Millisecond)
+		}
+		again.sendArrays("INCR a").expect(":1")
+	})
 }
 
 func checkResendOneByOne(t *testing.T, writes int, ahead ...string) {
@@ -199,5 +223,15 @@ func TestTheWritesOfAPipelineOfRedisPyAreHandedOverWithItsConnection(t *testing.
 		_ = first.Close()
 		time.Sleep(time.Second)
 		s.atNewDoor().named("redis-py").sendArrays("INCR a").expect("-UNKNOWN").sendArrays("INCR b").expect("-UNKNOWN")
+	})
+}
+
+func TestNoWriteOfAResendThatOutgrowsItsConnectionsMemoryIsCalledNotRun(t *testing.T) {
+	onFakeClock(t, ServerOptions{MaxBufferedBytes: 1 << 20}, func(_ *testing.T, s *stage) {
+		const pieces, each = 150, 1000 // The replies are more than the network holds.
+		s.breakUnanswered(s.terminal(1).named("redis-py").sendArrays(slices.Repeat([]string{"INCR a"}, 100)...))
+		again := s.terminal(1).named("redis-py").sendSlowly(slices.Repeat([]string{strings.Repeat(asArrays("INCR a"), each)}, pieces))
+		time.Sleep(5 * time.Second)
+		again.expect(slices.Repeat([]string{"-UNKNOWN"}, pieces*each)...)
 	})
 }

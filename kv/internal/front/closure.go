@@ -101,6 +101,14 @@ func (cs *closures) refusal(r *request) []byte {
 	return nil
 }
 
+// unlessInDoubt returns a reply which says that a command has not run, unless the connection is refusing a resend, whose first attempt may have.
+func (cs *closures) unlessInDoubt(notRun []byte) []byte {
+	if c := cs.bySlot[command.AnySlot]; c != nil && bytes.Equal(c.reply, replyRepeated) {
+		return replyRepeated
+	}
+	return notRun
+}
+
 // hold keeps the connection's last reply back, for so long after r's arrival at most.
 func (cs *closures) hold(r *request, longest time.Duration) {
 	if until := r.arrived.Add(longest); !r.library.shared() && until.After(cs.holdUntil) {

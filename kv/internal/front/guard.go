@@ -303,6 +303,7 @@ func (q *queue) mayBeRepeat(r *request) bool {
 	} else {
 		q.whileJudging(func() { unsaid = c.hearNotices(heads, claims, silence) })
 	}
+	r.byLongHead = slices.ContainsFunc(heads, func(h resend.Head) bool { return h%2 == 0 && c.front.Notices.Mentions(h) })
 	if !q.wrote && !claims && q.gathers() {
 		heads = append(heads, c.anyClosing())
 	}

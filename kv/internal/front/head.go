@@ -18,7 +18,7 @@ import (
 // extendHead is given the latest piece's new input, once that is counted. It sets the head that the piece has so far.
 func (p *pipeline) extendHead(input []byte, machine uint64, cutsAheadOfLarge bool) {
 	last := p.latest()
-	if p.lacksHead = false; !last.open || last.Judged {
+	if p.lacksHead, p.beyondHead = false, 0; !last.open || last.Judged {
 		return
 	}
 	p.first = append(p.first, input[:min(len(input), 2*fullPacketBytes-len(p.first))]...)
@@ -30,7 +30,9 @@ func (p *pipeline) extendHead(input []byte, machine uint64, cutsAheadOfLarge boo
 	case resp.WholeCommands(next) > 0, len(p.first) >= fullPacketBytes && !cutsAheadOfLarge:
 		last.open = false
 	case len(next) < fullPacketBytes:
-		p.lacksHead = true
+		if p.lacksHead = true; small > 0 && cutsAheadOfLarge { // If the rest is not waited for, it most likely belongs to a large command.
+			last.Head, p.beyondHead = headOfInput(p.first[:small], machine), len(next)
+		}
 	default:
 		lead := p.dropped
 		if last.open = false; small > 0 {

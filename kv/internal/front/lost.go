@@ -62,8 +62,9 @@ func (ls *losses) keepInOrder(heads []resend.Head, starts []int) {
 }
 
 // advance reports whether a write is the next of a pipeline that comes again. A record lasts while writes come that it has not had yet, so a counter does not prolong it.
+// It also lasts while they come without a pause on a connection that has run no write.
 // If it is the next of several, it moves them all on, and so many equal writes are reported.
-func (ls *losses) advance(head resend.Head) (isNext bool) {
+func (ls *losses) advance(head resend.Head, unused bool) (isNext bool) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	now := ls.sweep()
@@ -77,6 +78,8 @@ func (ls *losses) advance(head resend.Head) (isNext bool) {
 		if moved {
 			if _, had := l.passed[head]; !had && len(l.passed) > 0 {
 				l.until = now.Add(resend.Life)
+			} else if unused && l.until.Sub(now) < goneAfter {
+				l.until = now.Add(goneAfter)
 			}
 			l.passed[head]++
 		}

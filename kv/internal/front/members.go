@@ -32,11 +32,24 @@ func (q *queue) noteMember(r *request) {
 	excess := q.chargeMembers(max(0, open-maxMembers))
 	if (open < maxMembers || open < maxKept && excess < maxLostWeight) && (!r.alone || g.latest().Commands > 1) {
 		g.members = append(g.members, q.conn.headOfMember(r))
+		g.noteOneWrite(q.conn.commands.In.Buffered())
 	}
 	if len(g.members) > maxMembers && !g.freeing {
 		g.freeing = true
 		time.AfterFunc(resend.Life, q.freeMembers)
 	}
+}
+
+// noteOneWrite is called for a new member, behind which so many bytes have come.
+func (p *pipeline) noteOneWrite(behind int) {
+	own := p.latest()
+	if own.Commands != 1 {
+		return
+	}
+	if own.split {
+		own, behind = &p.Pieces[len(p.Pieces)-2], behind-own.Bytes
+	}
+	own.oneWrite = behind == p.beyondHead && own.Head%2 == 1
 }
 
 // chargeMembers sets the connection's part of the members that streams without an end hold beyond maxMembers each. It returns the front's sum.
@@ -92,8 +105,14 @@ func (q *queue) postMembers() {
 	for _, part := range g.Pieces {
 		starts = append(starts, max(0, part.firstMember))
 	}
+	for i, at := range starts {
+		if slices.ContainsFunc(g.Pieces, func(p piece) bool { return p.oneWrite && p.firstMember == at && slices.Contains(g.lost, p.Head) }) {
+			starts[i] = min(at+1, len(g.members))
+		}
+	}
+	first := starts[0]
 	q.conn.front.lostPipelines.keepInOrder(slices.Clone(g.members), starts)
-	members := slices.Clone(g.members[g.answered:min(len(g.members), g.answered+maxMembers)])
+	members := slices.Clone(g.members[first:min(len(g.members), first+maxMembers)])
 	if g.dropMembers(len(g.members)); len(members) == 0 {
 		return
 	}
@@ -117,7 +136,7 @@ func (q *queue) useUpMember(r *request) bool {
 		return false
 	}
 	board, head := q.conn.front.Notices, q.conn.headOfMember(r)
-	isNext := q.conn.front.lostPipelines.advance(head)
+	isNext := q.conn.front.lostPipelines.advance(head, !q.wrote)
 	return board.Judge(asFirst(head), 0, false) == resend.Lost || board.Judge(head, 0, false) == resend.Lost || isNext
 }
 

@@ -38,6 +38,7 @@ type piece struct {
 	Paused bool `json:",omitempty"`
 
 	split       bool          // it came together with the piece that leads it
+	oneWrite    bool          // its head is that of its first member, which has used that up if it comes again alone
 	open        bool          // its head is not complete
 	longestGap  time.Duration // between two of its inputs
 	ended       time.Time     // when its last input came, if another piece has begun
@@ -52,11 +53,12 @@ type pipeline struct {
 	members  []resend.Head // see noteMember
 	answered int           // how many of those are ahead of the last piece that began when no reply was owed
 
-	first     []byte    // the beginning of the latest piece
-	lacksHead bool      // that ends within a command, and its head depends on what follows
-	dropped   piece     // the one ahead of the latest, if it was short
-	idle      time.Time // when the reader began to wait for the next input; or zero
-	waiting   time.Time // since when the reader has waited in the middle of a command; or zero
+	first      []byte    // the beginning of the latest piece
+	lacksHead  bool      // that ends within a command, and its head depends on what follows
+	beyondHead int       // of those bytes, the ones that its head leaves out for now
+	dropped    piece     // the one ahead of the latest, if it was short
+	idle       time.Time // when the reader began to wait for the next input; or zero
+	waiting    time.Time // since when the reader has waited in the middle of a command; or zero
 }
 
 func (p *pipeline) latest() *piece   { return &p.Pieces[len(p.Pieces)-1] }

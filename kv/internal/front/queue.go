@@ -35,6 +35,7 @@ type request struct {
 	spent         time.Duration // of that, on hearing the other doors
 	mayShare      bool          // its connection may have other callers
 	followed      bool          // more input had come when it was read
+	byLongHead    bool          // a notice names a long head of its pipeline, which no refusal uses up
 	resent        bool          // it may be a later write of a resend of ioredis
 
 	// keyed says that it reads or writes, or would if it had not been refused. Its failure closes its slot.
@@ -212,7 +213,10 @@ func (q *queue) followPipeline(input []byte) {
 			g.Timeout = longTimeout
 		}
 		g.converses = q.untaken == 0 && !q.lastInput.Equal(c.opened)
-		q.expectClose(c.arrived.Sub(q.lastInput))
+		q.gathering.closeWait = 0
+		q.expectClose(q.silence())
+	} else if p := g.latest(); !p.Judged {
+		q.expectClose(c.arrived.Sub(p.Began))
 	}
 	g.noteInput(len(input), c.arrived)
 	g.extendHead(input, c.Machine, q.mayBeRedisPy())
@@ -252,11 +256,12 @@ func (q *queue) add(r *request) {
 	defer q.mu.Unlock()
 	if q.overflows() {
 		// All such commands get one and the same refusal, so that one request can stand for any number of them.
-		if q.last != nil && q.last.reply != nil && &q.last.reply[0] == &replyUnread[0] {
-			q.last.repeats++
+		refusal := q.closures.unlessInDoubt(replyUnread)
+		if last := q.last; last != nil && last.reply != nil && &last.reply[0] == &refusal[0] && last.keyed && last.Slot == command.AnySlot {
+			last.repeats++
 			return
 		}
-		r.keyed, r.Slot, r.reply = true, command.AnySlot, replyUnread
+		r.keyed, r.Slot, r.reply = true, command.AnySlot, refusal
 	}
 	q.guard.noteCommand()
 	r.alone = q.untaken == 0 && !r.followed && !r.library.shared()
@@ -270,7 +275,7 @@ func (q *queue) add(r *request) {
 		if r.resent {
 			r.reply = replyRepeated
 		}
-		if bytes.Equal(r.reply, replyRepeated) && q.mayBeRedisPy() && (!r.alone || q.guard.latest().Bytes >= fullPacketBytes) { // A small one that came alone has used up its own head.
+		if bytes.Equal(r.reply, replyRepeated) && q.mayBeRedisPy() && (!r.alone || r.byLongHead || q.guard.latest().Bytes >= fullPacketBytes) { // A small one that came alone has used up its own head.
 			q.useUpMember(r)
 		} else if r.reply == nil && q.isLostMember(r) {
 			r.Slot, r.reply = command.AnySlot, replyRepeated
@@ -279,6 +284,9 @@ func (q *queue) add(r *request) {
 	if q.enter(r); r.reply != nil {
 		// It is not named, but may run if it comes again.
 		q.recent.overtaken = q.recent.overtaken || r.Entry != nil && !r.Reads() || bytes.Equal(r.reply, ReplyBusy)
+		if bytes.Equal(r.reply, ReplyBusy) {
+			r.reply = q.closures.unlessInDoubt(ReplyBusy)
+		}
 		q.settle(r, r.reply)
 		return
 	}

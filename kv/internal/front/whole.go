@@ -10,7 +10,8 @@ import (
 // ended between two commands, and the client has been silent for longer than the link has made it wait so far.
 //
 // A pipeline that a cut has held up can also arrive after its resend has run. Its client has closed the connection by then, but the close
-// leaves only when the pipeline is acknowledged. So writes that come a timeout after the last input also wait for that round trip.
+// leaves only when the pipeline is acknowledged. So a pipeline also waits for that round trip, if it begins
+// a timeout after the last input, or if its first write ends a timeout after it began.
 
 const (
 	// gatherTime bounds the wait, since the client's time is running, and its commands may be a stream without end.
@@ -29,6 +30,7 @@ type gathering struct {
 	listens bool
 	// closeWait, unless 0, says that the client may have given the latest piece up, and how long its close would take to come.
 	closeWait time.Duration
+	closeFrom time.Time // when closeWait was last set
 	timer     *time.Timer
 }
 
@@ -43,13 +45,23 @@ func (q *queue) gathers() bool {
 	return (g.claims() || g.arrays && q.conn.Library == unnamed) && !q.conn.mayBeIORedis()
 }
 
-// expectClose is called when a piece begins, after so long without input.
-func (q *queue) expectClose(silence time.Duration) {
+// silence returns how long the client had sent nothing when its latest input came. A host's port keeps a connection back until its first bytes come.
+func (q *queue) silence() time.Duration {
+	c := q.conn
+	silence := c.arrived.Sub(q.lastInput)
+	if tcp, ok := c.socket.(*net.TCPConn); ok && q.lastInput.Equal(c.opened) {
+		return max(silence, sinceLastSent(tcp))
+	}
+	return silence
+}
+
+// expectClose is called for a piece's input up to its first write. The client may have been trying to send that for so long.
+func (q *queue) expectClose(trying time.Duration) {
 	g, w := &q.guard, &q.gathering
-	if w.closeWait = 0; !g.claims() || silence < g.Timeout {
+	if w.closeWait == 0 && (!g.claims() || trying < g.Timeout) {
 		return
 	}
-	w.closeWait = closeSlack
+	w.closeWait, w.closeFrom = closeSlack, q.conn.arrived
 	if tcp, ok := q.conn.socket.(*net.TCPConn); ok {
 		w.closeWait += 2 * acknowledge(tcp)
 	}
@@ -76,12 +88,15 @@ func (q *queue) awaitEnd() {
 	}
 	between, silent, age := q.resting && !q.midRecord, time.Since(g.idle), time.Since(p.Began)
 	hold := gatherTime - age
+	if w.closeWait > 0 { // The close is behind all of the pipeline.
+		hold = g.Timeout*4/5 - time.Since(w.closeFrom)
+	}
 	if d := q.conn.front.departure.Load(); d != nil && d.give == nil { // Its end may never be read.
 		hold = gatherTime
 	}
 	switch {
-	case g.library == redisPy && between: // It ends each write to its socket with a command.
-		hold = min(hold, max(silence, w.closeWait)-silent)
+	case between && (g.library == redisPy || g.library == goRedis && w.closeWait > 0): // redis-py ends each write to its socket with a command.
+		hold = min(hold, max(min(silence, gatherTime), w.closeWait)-silent)
 	case between:
 		hold = min(hold, max(min(silence, tick), w.closeWait)-silent)
 	}

@@ -1,0 +1,15 @@
+# service-172: a resend of a few counters outlasted its record
+
+**Found by** an independent check of clients' records, on real processes.
+
+**How it showed.** redis-py's cluster client sent 3,000 `INCR`s of 50 keys again, one by one, after one reset. The last 1,286 counted twice.
+
+**The cause.** Since [the attack on service-152](service-152-pipelines-of-redis-py.md), only a write that a record has not had yet prolongs it. So this one ended after 20 s, in the midst of the resend.
+
+**The fix.** A record also lasts while its writes keep coming within 0.5 s of each other, on a connection that has run no write. The finder's script now passes, and so does that of the earlier attack.
+
+**The test.** `TestAResendOfAFewCountersIsRefusedToItsEndThoughThatTakesHalfAMinute`.
+
+**The cost.** A killed job's successor that sends the same writes alone, in order and that fast, is refused once for each of them, however long that takes.
+
+**What is left.** Such a resend still outlasts the record if it pauses for 0.5 s after the first 20 s, or shares its connection with other threads' writes.
