@@ -64,6 +64,33 @@ func TestABackupIsPartialThoughNoHostRemembersTheUnlistedGroupThatItLacks(t *tes
 	})
 }
 
+func TestABackupNeedsNoUnlistedGroupThatAnOperatorHasGivenUp(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 1)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1}}, []afloat.HostID{1}
+		f.up("v1")
+		for id, group := range map[afloat.HostID]afloat.GroupID{2: unlistedGroup + 1, 3: unlistedGroup} {
+			_, err := f.agent(id).Host().Create(f.ctx, group, "counter", id)
+			f.must(err)
+		}
+		f.awaitStatus("both groups are announced", func(Status) bool {
+			said := f.agent(1).Directory().Announced
+			return len(said[2].Unlisted) == 1 && len(said[3].Unlisted) == 1
+		})
+		f.renew(3)
+		f.awaitStatus("host 3 has the directory", func(Status) bool { return f.agent(3).Directory() != nil })
+		f.accept(3)
+		f.mustFail(f.Backup(f.ctx, 3, io.Discard), afloat.ErrPartialBackup, "remove-replica --group 5000 --host 3")
+		f.mustFail(f.RemoveReplica(f.ctx, unlistedGroup+2, 3), ErrRefused, "no group 5002")
+		f.stop(2)
+		f.mustFail(f.RemoveReplica(f.ctx, unlistedGroup, 3), ErrRefused, "no answer from host 2")
+		f.must(f.start(2, "v1"))
+		f.must(f.RemoveReplica(f.ctx, unlistedGroup, 3))
+		f.must(f.Backup(f.ctx, 3, io.Discard))
+	})
+}
+
 func TestABackupNeedsNoUnlistedGroupThatItsHostHasLeft(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

@@ -80,6 +80,7 @@ func (a *Agent) mountOrders() {
 		"init/propose":   a.proposed.add,
 		"init/join":      a.joinNew,
 		"group/create":   a.createPending,
+		"group/forget":   a.forgetUnlisted,
 		"group/unused":   a.refuseUsed,
 		"upgrade":        a.upgrade,
 		"snapshot":       func(ctx context.Context, _ order) error { return a.host.SnapshotLongLogs(ctx) },

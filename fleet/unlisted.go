@@ -126,7 +126,7 @@ func (a *Agent) doubtOfUnlisted(ctx context.Context, dir *Directory) string {
 		return ""
 	}
 	return fmt.Sprintf("this host has held the application's own %s, and has no record of leaving. "+
-		"Restore what is lost; or if it is gone on purpose, replace this host by one with a new id", listed("group", lost))
+		"Restore what is lost; or if it is gone on purpose, say so with `afloat group remove-replica --group %d --host %d`", listed("group", lost), lost[0], a.self.ID)
 }
 
 func (d *Directory) lacks(group afloat.GroupID) bool {
@@ -209,6 +209,36 @@ func (d *driver) confirmUnlisted(ctx context.Context, hosts []afloat.HostID) err
 	})
 }
 
+var errNoGroup = fmt.Errorf("%w: the fleet has no group", ErrRefused)
+
+// giveUpUnlisted has a host withdraw its announcement of a group that no host reports. It returns unknown if there is no such announcement.
+func (d *driver) giveUpUnlisted(ctx context.Context, group afloat.GroupID, host afloat.HostID, unknown error) error {
+	s, err := d.surveyPatiently(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !slices.Contains(s.dir.Announced[host].Unlisted, group):
+		return unknown
+	case s.unlistedGroups()[group] != nil:
+		return fmt.Errorf("a host has just come back with group %d; run this again", group)
+	}
+	if unseen := s.silentWithUnlisted(); len(unseen) > 0 {
+		return fmt.Errorf("%w: no answer from %s, where group %d may live on; start or retire them", ErrRefused, listed("host", unseen), group)
+	}
+	return d.order(ctx, host, "group/forget", order{holder: d.holder, Group: group})
+}
+
+// forgetUnlisted returns once this host no longer announces a group that it has lost.
+func (a *Agent) forgetUnlisted(ctx context.Context, o order) error {
+	return retry(ctx, forever, func() error {
+		if !slices.Contains(a.newest().Announced[a.self.ID].Unlisted, o.Group) {
+			return nil
+		}
+		a.shownLeft.Store(&[]afloat.GroupID{o.Group})
+		return fmt.Errorf("it still announces group %d", o.Group)
+	})
+}
+
 // unlistedPlacement returns the voters of a group that the directory lacks.
 func (d *driver) unlistedPlacement(ctx context.Context, group afloat.GroupID) (p Placement, err error) {
 	err = d.insist(ctx, d.patience, func() error {
@@ -217,7 +247,7 @@ func (d *driver) unlistedPlacement(ctx context.Context, group afloat.GroupID) (p
 		case err != nil:
 			return err
 		case s.unlistedGroups()[group] == nil:
-			return fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
+			return fmt.Errorf("%w %d", errNoGroup, group)
 		case s.leads[group] == nil:
 			return fmt.Errorf("group %d has no leader", group)
 		}
