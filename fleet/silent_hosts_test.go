@@ -11,9 +11,6 @@ import (
 )
 
 func TestStatusNamesAnUnlistedGroupThatWaitsForSilentHosts(t *testing.T) {
-	if testenv.RealClock {
-		t.Skip("on starved cores seven hosts outlast the harness, so this runs on the fake clock")
-	}
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f, voters := startFleet(t, 7, 1, 3, "v1"), []afloat.HostID{1, 2, 3}
