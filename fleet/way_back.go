@@ -50,6 +50,7 @@ var (
 	noDirectory    = hindrance{WayBackBlocked, "the directory has no leader on %s: until it has, hosts can go back only by hand"}
 	hostNeeded     = hindrance{WayBackNarrowed, "going back would pass over %s, which some group cannot spare now: see `afloat rollout back --dry-run`"}
 	hostCutOff     = hindrance{WayBackNarrowed, "no leader is heard on %s: a host that cannot reach the directory obeys no order to go back"}
+	hostOutOfTouch = hindrance{WayBackNarrowed, "the admin ports of the directory's hosts do not answer on %s: until that route is mended, no order to go back is obeyed there"}
 	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
 	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
 	badCertificate = hindrance{WayBackNarrowed, "going back would pass over %s, until the certificate's files there are mended"}
@@ -62,7 +63,7 @@ var (
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved, hostAnchored,
-		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostNeeded, hostStandsIn, notEquipped, otherFile,
+		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
 		badCertificate, newCertificate, unknownFlag, oldHasFailed,
 	}
 )
@@ -156,14 +157,16 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 				hosts[what] = append(hosts[what], id)
 			}
 		}
+		// A store that is not accepted says nothing of where the one on the host's volume is.
+		note(r.Directory > 0 && errors.Is(back.standIn(s.dir, r), errStandIn), hostStandsIn)
 		if r.runs(start) && r.Storage.Authority == start.Backend {
 			continue
 		}
 		away, restarted[id] = true, !r.runs(start)
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
+		note(r.OutOfTouch, hostOutOfTouch)
 		note(restarted[id] && s.dir.hasMoved(id) && start.takesNoAnnouncement(), hostMoved)
 		note(r.revived(), hostCrashes)
-		note(r.Directory > 0 && errors.Is(back.standIn(s.dir, r), errStandIn), hostStandsIn)
 		note(back.barredByAnchor(r), hostAnchored)
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
 		note(restarted[id] && r.Certificate.Error != "", badCertificate)

@@ -2,11 +2,13 @@ package fleet
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
@@ -102,9 +104,13 @@ func TestStatusCallsTheWayBackOpenOnlyIfTheDriverWouldTakeEveryHostBack(t *testi
 		"pass over hosts 1, 3, which":  func(s *survey) { s.reports[2].Replicas.Draining = true },
 		"no leader is heard on host 3": func(s *survey) { s.reports[3].Replicas = afloat.ReplicaCounts{Total: 2, Leaderless: 2} },
 		"pass over host 2, until":      func(s *survey) { s.reports[2].Accepted = false },
+		"do not answer on host 3":      func(s *survey) { s.reports[3].OutOfTouch = true },
 		"stale on host 2":              func(s *survey) { s.reports[2].Replicas = afloat.ReplicaCounts{Total: 2, Stale: 2} },
 		"crashed on host 2":            func(s *survey) { s.reports[2].Failed = "v2" },
 		"lacks the old release":        func(s *survey) { s.reports[2].Installed = []string{"v2"} },
+		"pass over host 1, until": func(s *survey) { // it has started the old release on the folder beneath a missing volume
+			s.reports[1].Release, s.reports[1].Storage, s.reports[1].Accepted = "v1", afloat.StorageStatus{Authority: "flat"}, false
+		},
 		"the directory has no leader": func(s *survey) {
 			delete(s.leads, DirectoryGroup)
 			adrift(s, Replica{Group: DirectoryGroup, Standing: standingProven}, 1, 2, 3)
@@ -120,6 +126,29 @@ func TestStatusCallsTheWayBackOpenOnlyIfTheDriverWouldTakeEveryHostBack(t *testi
 			t.Errorf("the way back is %+v, and should need %q", way, needs)
 		}
 	}
+}
+
+func TestAHostReportsThatTheDirectorysHostsHaveLongNotAnsweredIt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 2, 1, 1)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1}}, []afloat.HostID{1}
+		f.up("v1")
+		await := func(outOfTouch bool, meanwhile func()) {
+			f.must(retry(f.ctx, forever, func() error {
+				meanwhile()
+				if r, err := f.agent(2).Report(f.ctx); err != nil || r.OutOfTouch != outOfTouch {
+					return fmt.Errorf("host 2 says that it is out of touch: %v (%w)", r.OutOfTouch, err)
+				}
+				return nil
+			}))
+		}
+		await(false, func() {})
+		f.stop(1)
+		await(true, func() { f.agent(2).heardDirectory.Store(new(time.Now().Add(-outOfTouchAfter - time.Second))) })
+		f.must(f.start(1, "v1"))
+		await(false, func() {})
+	})
 }
 
 func TestStatusDoesNotAdviseARolloutOnceTheDirectoryItselfHasStopped(t *testing.T) {
