@@ -275,6 +275,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [driver-101](bugs/driver/driver-101-a-pause-missed-a-recovery.md) | A pause did not stop a recovery or a retirement. |
 | [driver-102](bugs/driver/driver-102-what-93481c62-cannot-start-with.md) | The way back was called open though 93481c62 could not start with a host's flags or certificate. |
 | [driver-103](bugs/driver/driver-103-safe-to-stop-among-old-hosts.md) | Safe-to-stop allowed an outage beside a cut link between two hosts of 93481c62. |
+| [driver-110](bugs/driver/driver-110-open-where-going-back-fails.md) | Status called the way back open beside a missing volume, or a cut admin route. |
 | [flakes-53](bugs/flakes/flakes-53-one-limit-for-thousands-of-round-trips.md) | One time limit for thousands of round trips. |
 | [flakes-54](bugs/flakes/flakes-54-four-tests-on-busy-cores.md) | Four more tests that timed the machine. |
 | [flakes-55](bugs/flakes/flakes-55-an-operator-that-never-vouched.md) | The torture's operator never vouched beside an empty host. |
@@ -317,6 +318,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [fleet-103](bugs/fleet/fleet-103-a-restore-elsewhere-ended-a-host.md) | A restore at other addresses ended a host that had joined later. |
 | [fleet-104](bugs/fleet/fleet-104-a-recovery-logged-announced-addresses.md) | A recovery of the directory wrote announced addresses into its log. |
 | [fleet-105](bugs/fleet/fleet-105-no-rehearsal-on-loopback.md) | A fleet could not be restored on loopback. |
+| [fleet-110](bugs/fleet/fleet-110-backups-after-a-group-was-given-up.md) | A host's backups stayed partial after one of the application's own groups was given up. |
 | [library-24](bugs/library/library-24-a-snapshot-of-nothing.md) | Group.Snapshot returned nil and took no snapshot. |
 | [library-25](bugs/library/library-25-a-call-in-a-departed-machine.md) | A call was never answered if its replica left while the state machine hung. |
 | [library-26](bugs/library/library-26-a-leader-without-snapshots.md) | A leader that could not write a snapshot kept leading, and an empty member was never refilled. |
@@ -379,6 +381,10 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [service-157](bugs/service/service-157-a-paused-client.md) | The writes of a go-redis that was paused for 8 s counted twice. |
 | [service-158](bugs/service/service-158-a-read-ahead-of-once.md) | A read that comes again sees the write with `ONCE` behind it. Open. |
 | [service-159](bugs/service/service-159-redis-py-comes-back-late.md) | Writes of redis-py 7 count twice if it comes back after 20 s. Open. |
+| [service-170](bugs/service/service-170-more-first-attempts-behind-their-resends.md) | Three more ways for a first attempt to run behind its resend. |
+| [service-171](bugs/service/service-171-a-small-write-ahead-of-a-large-one.md) | A small write ahead of a large one let a pipeline of redis-py count twice. |
+| [service-172](bugs/service/service-172-a-resend-outlasted-its-record.md) | A resend of a few counters outlasted its record. |
+| [service-173](bugs/service/service-173-not-run-of-a-write-that-ran.md) | Writes that had run were called "not run". |
 | [storage-37](bugs/storage/storage-37-no-replica-of-the-directory.md) | Without a replica of the directory, no group could be recovered. |
 | [storage-38](bugs/storage/storage-38-a-lost-manifest.md) | The loss of Pebble's manifest cost every entry in its tables. |
 | [storage-40](bugs/storage/storage-40-a-switch-to-a-mirror-that-lacks-a-file.md) | A host switched to a mirror that lacked a file. |
