@@ -89,3 +89,14 @@ func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSil
 	w.only(1, 3, 4)
 	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
 }
+
+// Hosts 1 and 3 are a proven majority, so host 3 needs no other vote. Late news of its old disk makes host 2 stale unless it has caught up.
+func TestAReplicaWhoseVoteWasNotNeededIsSparedByLateNewsOnceItHasCaughtUp(t *testing.T) {
+	w := founded(t, 3)
+	w.hold = func(m *Message) bool { return m.To == 2 && m.Type != MsgVote }
+	w.restore(2, w.at(2).disk)
+	w.elect(3)
+	w.heal()
+	w.wantCounting(3, "once host 2 has its Rejoin")
+	w.expect(w.at(2).HasCaughtUp(), "host 2 has caught up")
+}

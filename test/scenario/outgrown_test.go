@@ -3,6 +3,7 @@ package scenario
 import (
 	"encoding/binary"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -112,5 +113,41 @@ func TestAfterABlackoutAGroupWaitsForTwoNewStoresOutsideItUntilOneIsAccepted(t *
 		c.Accept(4)
 		c.WaitHealthy(1, 1, 2, 3)
 		wantCount(t, c.Host(1).Group(1), 5)
+	})
+}
+
+// The new voters have no notes, so their answers show nothing, and only the roll call is left.
+func TestOldDisksFromBeforeAGroupGrewWaitForTheirLearnersThoughThoseHaveAnsweredTheirHosts(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 5, 3, oldBuild)
+		check(t, change(c, afloat.Change{Add: ids(4, 5)}))
+		c.WaitHealthy(1, c.IDs()...)
+		old := copyDisks(t, c, oldBuild, 1, 2, 3)
+		c.WaitHealthy(1, c.IDs()...)
+		for _, id := range ids(4, 5) {
+			check(t, change(c, afloat.Change{Promote: ids(id)}))
+		}
+		write(t, c.Leader(1), 5)
+		c.WaitHealthy(1, c.IDs()...)
+		for _, id := range c.IDs() {
+			c.Stop(id)
+			check(t, os.RemoveAll(filepath.Join(c.Dir(id), "PEERS")))
+		}
+		for _, id := range ids(4, 5) {
+			check(t, c.Start(id, oldBuild))
+		}
+		for id, dir := range old {
+			restoreDisk(t, c, id, dir)
+			check(t, c.Start(id, oldBuild))
+		}
+		for id := range old {
+			c.Eventually("the host has its answers", func() bool {
+				st, err := c.Host(id).Status(t.Context())
+				return err == nil && !st.AwaitsAnswers
+			})
+		}
+		c.Isolate(1, 2, 3)
+		wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
 	})
 }

@@ -362,7 +362,7 @@ func (w *world) probeAll() {
 			}
 		}
 		for _, h := range w.hosts {
-			if h.shownOld && h.running != nil { // that news may come after the cluster had healed
+			if h.shownOldInCalm && h.running != nil { // that news may come after the cluster had healed
 				h.running.acceptAwaited()
 			}
 		}

@@ -43,6 +43,8 @@ func (f files) isForeignTo(group backend.GroupID, incarnation backend.Incarnatio
 // setAside is Kind.SetAside. Sound files of the right history may go only if they are ahead of the store.
 func (p *process) setAside(id backend.GroupID) error {
 	w, f, last := p.world, p.files[id], p.opened[id]
+	doubted := p.doubted[id]
+	delete(p.doubted, id)
 	switch {
 	case last != nil && !last.closed:
 		w.fail("host %d sets the files of group %d aside while they are open", p.id, id)
@@ -53,8 +55,7 @@ func (p *process) setAside(id backend.GroupID) error {
 	case !f.isStamped(): // there are none
 	case last != nil && last.foreign:
 		w.reach("another history's files are set aside")
-	case p.doubted[id]:
-		delete(p.doubted, id)
+	case doubted:
 	case f.tentative:
 		if st, err := p.shard.Status(id); err == nil && st.ThinSnapshot {
 			w.fail("host %d sets aside the files that a recovery of group %d has left, and its snapshot is thin", p.id, id)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -52,4 +53,65 @@ func TestOldDisksOfASmallerGroupDoNotOutvoteTheVotersThatItHasGained(t *testing.
 			t.Fatal(err)
 		}
 	}
+}
+
+// startBrieflyHeard starts hosts whose first questions are answered by all that run. Those keep no notes, and are then cut off from them for long.
+func (w *world) startBrieflyHeard(hosts ...*host) {
+	for _, h := range hosts {
+		h.start()
+	}
+	w.pass(w.electionTimeout / 10)
+	apart := 10 * w.electionTimeout
+	for _, h := range hosts {
+		for _, other := range w.hosts {
+			if !slices.Contains(hosts, other) {
+				w.cut(h, other, apart)
+				w.cut(other, h, apart)
+			}
+		}
+	}
+	w.pass(apart)
+	w.calm()
+	w.finish()
+}
+
+func TestOldDisksOfASmallerGroupWaitForItsLearnersThoughThoseHaveAnsweredTheirHosts(t *testing.T) {
+	script(t, func(w *world) {
+		w.outgrow(quietPlan(5))
+		w.startBrieflyHeard(w.hosts[:3]...)
+	})
+}
+
+func TestAnOldDiskOfASoleVoterWaitsThoughTheOtherHostsHaveAnswered(t *testing.T) {
+	script(t, func(w *world) {
+		w.populate(quietPlan(5))
+		m, first := &mix{world: w, g: w.newGroup(memoryKind, fiveHosts[:1])}, w.host(1)
+		m.settle()
+		first.backUp()
+		for _, id := range fiveHosts[1:3] {
+			m.do(m.g.ask(&raft.Change{Add: []backend.HostID{id}, Promote: []backend.HostID{id}}))
+		}
+		first.crash(rebooted)
+		first.putBack(first.backups[0])
+		w.startBrieflyHeard(first)
+	})
+}
+
+func TestAnOldDiskAndAVoterThatHasMissedAWriteMakeNoQuorum(t *testing.T) {
+	script(t, func(w *world) {
+		w.populate(quietPlan(5))
+		m, old, away := &mix{world: w, g: w.newGroup(memoryKind, fiveHosts[:3])}, w.host(2), w.host(3)
+		m.settle()
+		m.transfer(w.host(1))
+		away.retired = true
+		away.crash(killed)
+		old.backUp()
+		m.settle() // which writes
+		old.crash(rebooted)
+		old.putBack(old.backups[0])
+		w.cut(w.host(1), old, w.electionTimeout)
+		w.cut(w.host(1), away, w.electionTimeout)
+		away.retired = false
+		w.startBrieflyHeard(old, away)
+	})
 }

@@ -31,8 +31,9 @@ type loss struct {
 	keptAnew bool
 	// keptUnseen says that a take-up may have kept a backend of a disk that was put back, before any start had shown what that held.
 	keptUnseen bool
-	// shownOld means that a peer has shown the disk to be an old copy. Whatever a take-up has kept of it is then old too.
-	shownOld bool
+	// shownOld means that a peer has shown the disk to be an old copy since a take-up last kept a backend, which is then old too.
+	// shownOldInCalm means that a peer has shown that after the faults had ended.
+	shownOld, shownOldInCalm bool
 	// imported means that the store has been made from a backup, and has not run since.
 	imported bool
 	// copied means that a byte copy of the disk has run on another machine.

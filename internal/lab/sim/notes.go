@@ -109,7 +109,7 @@ func (p *process) becomeStale(notes []runs.Point) {
 	if p.oldID == p.store.ID() {
 		return
 	}
-	p.oldID, p.shownOld = p.store.ID(), true
+	p.oldID, p.shownOld, p.shownOldInCalm = p.store.ID(), true, !p.world.stormy
 	p.note("peer shows a disk to be old", "")
 	p.onDisk(0, func() {
 		if p.foundOldAs = p.oldID; p.store.RecordOld() != nil {

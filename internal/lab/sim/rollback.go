@@ -180,12 +180,9 @@ func (h *host) isOfAnOlderStaleKept(err error) bool {
 	if !strings.Contains(err.Error(), "may have made promises since") {
 		return false
 	}
-	if h.shownOld {
-		return true
-	}
 	report, _ := store.Inspect(h.toolOptions(h.world.newest())) // failing that, it lists nothing
 	older := report.Kept
-	if h.keptAnew {
+	if h.keptAnew && !h.shownOld {
 		older = older[:max(len(older)-1, 0)]
 	}
 	return slices.ContainsFunc(older, func(k status.Kept) bool { return k.Stale && strings.Contains(err.Error(), k.Dir) })

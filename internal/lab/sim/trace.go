@@ -174,7 +174,9 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 		return true
 	})
 	h.tracef("logs: %s %v", record.Message, attrs)
-	h.keptAnew = h.keptAnew || strings.HasPrefix(record.Message, "the mirror may lack saved writes")
+	if strings.HasPrefix(record.Message, "the mirror may lack saved writes") {
+		h.keptAnew, h.shownOld = true, h.foundOldAs != 0 // the next start finishes what becomeStale began
+	}
 	if strings.HasPrefix(record.Message, "the mirror has failed") || record.Message == "the mirror did not close cleanly" {
 		h.mirrorHadNoRoom = h.mirrorHadNoRoom || errors.Is(cause, syscall.ENOSPC)
 	}
