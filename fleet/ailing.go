@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -131,9 +132,20 @@ func (s *survey) presume(c course) {
 	}
 }
 
-// stoppedOn returns the hosts that have a replica which has stopped.
+// removedInDoubt begins the words of a removed replica that waits to be set aside.
+const removedInDoubt = "the group has gone on without this replica"
+
+// stoppedOn returns the hosts that have a replica which has stopped. One that was removed, and only waits to be set aside, says nothing of a release.
 func (s *survey) stoppedOn() []afloat.HostID {
-	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Replicas.Stopped == 0 })
+	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		stopped := s.reports[id].Replicas.Stopped
+		for _, r := range s.reports[id].Adrift {
+			if strings.HasPrefix(r.Stopped, removedInDoubt) {
+				stopped--
+			}
+		}
+		return stopped <= 0
+	})
 }
 
 // leaderOf returns the view of a group's leader, even if that replica has stopped serving, or nil.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -78,4 +79,17 @@ func TestACommitIsRefusedWhileAVoterIsCutOffFromItsPeers(t *testing.T) {
 		}
 		f.expectNoCommit("not seen to serve on every voter: groups 1, 2")
 	})
+}
+
+func TestARemovedReplicaThatWaitsForRoomToBeSetAsideBlocksNoCommit(t *testing.T) {
+	s := soundFleet()
+	r := s.reports[3]
+	r.Replicas.Stopped, r.Adrift = 1, []Replica{{Group: 2, Stopped: replica.ErrRemovalInDoubt.Error() + "; no space left on device"}}
+	if reasons := s.unready(Goal{"v2", "pebble"}); len(reasons) > 0 {
+		t.Errorf("the commit is blocked: %q", reasons)
+	}
+	r.Replicas.Stopped, r.Adrift = 2, append(r.Adrift, Replica{Group: 1, Stopped: "it panicked"})
+	if reasons := s.unready(Goal{"v2", "pebble"}); len(reasons) == 0 {
+		t.Error("another replica that has stopped beside it does not block the commit")
+	}
 }

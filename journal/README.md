@@ -223,6 +223,9 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [core-150](bugs/core/core-150-an-unaccepted-store-answered.md) | Hosts without their volumes answered for those, and old disks served. |
 | [core-151](bugs/core/core-151-a-create-on-new-disks-only.md) | A second `Create` founded a second history once every host had a new disk. |
 | [core-152](bugs/core/core-152-a-vouching-beside-a-silent-witness.md) | A vouching gave up the newer log that a silent host had shown. |
+| [core-153](bugs/core/core-153-a-replica-without-room-blocked-the-commit.md) | A removed replica that could not be set aside blocked the commit. |
+| [core-154](bugs/core/core-154-a-vote-that-was-not-needed.md) | Late news made a replica stale whose vote no leader had needed. It is open. |
+| [flakes-95](bugs/flakes/flakes-95-three-wide-allowances.md) | Three allowances of the simulator were wider than needed. |
 | [flakes-92](bugs/flakes/flakes-92-a-switch-overtook-a-planted-fault.md) | A switch overtook a fault that a test had planted for the mirror. |
 | [flakes-90](bugs/flakes/flakes-90-two-seeds-of-a-sweep.md) | Three seeds failed checks of the simulator, and no promise. |
 | [flakes-91](bugs/flakes/flakes-91-budgets-outbid-each-other.md) | Budgets on one disk took each other's harm for noise, and stalled their logs. |
