@@ -23,6 +23,24 @@ func TestALargeWriteIsSeldomSentToAHostThatStaysBusy(t *testing.T) {
 	})
 }
 
+// The waits are drawn at random, so the limit above holds only if it holds for the shortest of them.
+func TestChanceTakesAtMostAQuarterOffTheWaitOfALargeWrite(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		call := background(t.Context(), s.dial(ClientOptions{Dial: s.network.dial}), Set(keyOne, make([]byte, 64<<10)))
+		attempt := s.next()
+		for refusals := 1; refusals <= 20; refusals++ {
+			refusedAt := time.Now()
+			attempt.fail(afloat.ErrBusy)
+			attempt = s.next()
+			if waited := time.Since(refusedAt); refusals > 6 && waited < 450*time.Millisecond {
+				t.Errorf("it came again %v after refusal %d", waited, refusals)
+			}
+		}
+		attempt.answer("+OK\r\n")
+		s.succeeds(call)
+	})
+}
+
 // It costs the host next to nothing, and must find a gap among the writes that overload its group.
 func TestASmallWriteStaysQuickToTryAHostThatIsBusy(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
