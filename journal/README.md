@@ -230,6 +230,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [flakes-90](bugs/flakes/flakes-90-two-seeds-of-a-sweep.md) | Three seeds failed checks of the simulator, and no promise. |
 | [flakes-91](bugs/flakes/flakes-91-budgets-outbid-each-other.md) | Budgets on one disk took each other's harm for noise, and stalled their logs. |
 | [flakes-100](bugs/flakes/flakes-100-a-log-read-too-early.md) | Three tests of the transport read the log before it was written. |
+| [flakes-101](bugs/flakes/flakes-101-a-run-of-short-waits.md) | A run of short waits sent a large write to a busy host too often. |
 | [driver-35](bugs/driver/driver-35-a-crashed-canary.md) | A rollout went on past a host that had crashed on the new release. |
 | [driver-36](bugs/driver/driver-36-a-commit-beyond-its-plan.md) | A commit went further than its plan, without asking. |
 | [driver-37](bugs/driver/driver-37-a-dry-run-that-passes-a-blocked-plan.md) | The dry run of a blocked plan succeeded. |
