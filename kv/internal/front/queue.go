@@ -204,7 +204,7 @@ func (q *queue) followPipeline(input []byte) {
 		if g.GoRedis {
 			g.markIfWhole()
 		}
-		if g.begin(c.arrived, g.GoRedis); q.untaken == 0 {
+		if g.begin(c.arrived); q.untaken == 0 {
 			g.answered = len(g.members)
 		}
 		g.library, g.arrays = c.Library, input[0] == '*'
