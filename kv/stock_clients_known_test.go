@@ -4,12 +4,15 @@ package kv
 
 import (
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 )
 
@@ -180,5 +183,69 @@ func TestAWriteOfRedisPyRunsOnceThoughItComesAgainAfterHalfAMinute(t *testing.T)
 		s.breakUnanswered(s.terminal(1).named("redis-py").sendArrays("INCR a"))
 		time.Sleep(30 * time.Second)
 		s.terminal(1).named("redis-py").sendArrays("INCR a").expect("-UNKNOWN")
+	})
+}
+
+// Version 9.24 dials five times.
+func TestAWriteOfGoRedisRunsOnceThoughItComesAgainAfterHalfAMinute(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.breakUnanswered(s.terminal(1).goRedis("9.24.0").sendArrays("incr a"))
+		time.Sleep(30 * time.Second)
+		s.terminal(1).goRedis("9.24.0").sendArrays("incr a").expect("-UNKNOWN")
+	})
+}
+
+// The asyncio cluster client of redis-py sends again only the commands whose replies it has not read.
+func TestTheTailOfAPipelineOfRedisPyIsNotRunAgain(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).named("redis-py").sendArrays("INCR a", "INCR b", "INCR c").expect(":1", ":1", ":1").vanish()
+		s.terminal(1).named("redis-py").sendArrays("INCR b", "INCR c").expect("-UNKNOWN", "-UNKNOWN")
+	})
+}
+
+// The door that has the first attempt hears from no host, and so can tell no other door of the close.
+func TestAWriteOfIORedisRunsOnceThoughItsDoorIsCutOffFromTheHosts(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		var lag atomic.Int64
+		first := s.network.terminal(t, s.doorThrough(func(c net.Conn) net.Conn { return laggingConn{c, &lag} })).named("ioredis").send("INCR a")
+		write := s.next()
+		defer func() {
+			lag.Store(0)
+			time.Sleep(20 * time.Second)
+			write.fail(afloat.ErrDiskFull)
+		}()
+		s.automatic.Store(true)
+		lag.Store(int64(10 * time.Second))
+		time.Sleep(3 * time.Second)
+		_ = first.Close()
+		s.atNewDoor().named("ioredis").send("INCR a").expect("-UNKNOWN")
+	})
+}
+
+// The write runs twice for two callers, but the first gets the reply of the second run.
+func TestAResendIsRefusedThoughAnotherCallerHasSentTheSameWriteMeanwhile(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).named("redis-py").sendArrays("SETNX a 1").expect(":1").vanish()
+		s.terminal(1).named("redis-py").sendArrays("SETNX a 1").expect("-UNKNOWN")
+		s.terminal(1).named("redis-py").sendArrays("SETNX a 1").expect("-UNKNOWN")
+	})
+}
+
+// Only writes prolong the record of a pipeline that comes again one by one.
+func TestAResendIsRefusedToItsEndThoughItsReadsTakeHalfAMinute(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		reads := slices.Repeat([]string{"GET c"}, 250)
+		first := s.terminal(1).named("redis-py").sendArrays(slices.Concat([]string{"INCR a"}, reads, []string{"INCR b"})...)
+		first.expect(slices.Repeat([]string{""}, len(reads)+2)...).vanish()
+		again := s.terminal(1).named("redis-py").sendArrays("INCR a").expect("-UNKNOWN")
+		_ = again.SetDeadline(time.Now().Add(time.Minute))
+		for _, read := range reads {
+			again.sendArrays(read).expect("")
+			time.Sleep(100 * time.Millisecond)
+		}
+		again.sendArrays("INCR b").expect("-UNKNOWN")
 	})
 }

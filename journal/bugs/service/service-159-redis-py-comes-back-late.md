@@ -6,6 +6,8 @@
 
 **The cause.** redis-py 7 waits to connect, and its notices and records end after 20 s.
 
-**Not fixed, and not tried,** for lack of time. The door could keep its heads and records until they are first met, as it does for ioredis. The later runs of a killed job would then be refused too.
+A later check showed the same with go-redis 9.24, which dials five times, after a link was down for 22 s.
 
-**The test.** `TestAWriteOfRedisPyRunsOnceThoughItComesAgainAfterHalfAMinute` is expected to fail.
+**Not fixed.** We tried notices that last for two minutes. Four tests then failed, among them two which hold that a client that crashes at each refusal is not refused for minutes. And redis-py waits without limit. The door could keep its heads and records until they are first met, as it does for ioredis. The later runs of a killed job would then be refused too.
+
+**The tests.** `TestAWriteOfRedisPyRunsOnceThoughItComesAgainAfterHalfAMinute` and `TestAWriteOfGoRedisRunsOnceThoughItComesAgainAfterHalfAMinute` are expected to fail.

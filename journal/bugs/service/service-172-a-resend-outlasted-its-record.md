@@ -12,4 +12,4 @@
 
 **The cost.** A killed job's successor that sends the same writes alone, in order and that fast, is refused once for each of them, however long that takes.
 
-**What is left.** Such a resend still outlasts the record if it pauses for 0.5 s after the first 20 s, or shares its connection with other threads' writes.
+**What is left.** Such a resend still outlasts the record if it pauses for 0.5 s after the first 20 s, or shares its connection with other threads' writes. Reads do not prolong it, so 20 s of those end it too (`TestAResendIsRefusedToItsEndThoughItsReadsTakeHalfAMinute` is expected to fail).
