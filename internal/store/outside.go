@@ -160,15 +160,49 @@ func (s *Store) removeInstance(fsys disk.FS, p place) error {
 
 // liesIn reports whether a path, which need not exist yet, leads to a folder or below it.
 func (s *Store) liesIn(path, dir string) bool {
-	for ; s.pinned != nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+	return s.findAbove(path, func(above string) bool { return disk.SameFile(disk.OS(), above, dir) })
+}
+
+// findAbove reports whether found holds for a path or for a folder above it. On a simulated disk it never does.
+func (s *Store) findAbove(path string, found func(dir string) bool) bool {
+	for ; s.pinned != nil && path != "" && path != filepath.Dir(path); path = filepath.Dir(path) {
 		if resolved, err := filepath.EvalSymlinks(path); err == nil {
 			path = resolved
 		}
-		if disk.SameFile(disk.OS(), path, dir) {
+		if found(path) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *Store) isOwnFolder(dir string) bool {
+	return dir == filepath.Clean(s.options.Dir) || dir != "" && s.pinned != nil && disk.SameFile(disk.OS(), dir, s.options.Dir)
+}
+
+// storeAround returns the folder of this store, or of a copy of it, that a path leads to or into. It returns "" if there is none.
+func (s *Store) storeAround(path string) (folder string) {
+	s.findAbove(path, func(dir string) bool {
+		b, _ := disk.ReadFile(disk.OS(), filepath.Join(dir, recordName))
+		if r, err := decodeRecord(b); err == nil && r.host == s.options.Host && r.cluster == s.options.Cluster {
+			folder = dir
+		}
+		return folder != ""
+	})
+	return folder
+}
+
+// admitPlaces refuses a copy of a store whose backend an earlier build has named by a path inside the original. It would write there, and whoever
+// has moved a store empties the original.
+func (s *Store) admitPlaces(r *record) error {
+	for _, p := range []place{r.authority, r.mirror} {
+		if store := s.storeAround(p.parent); store != "" && !s.isOwnFolder(store) {
+			return fmt.Errorf("%w: its backend %s lies in another copy of this store; nothing was changed. Do not empty %s. Start the host there, and migrate "+
+				"out of that backend before you move it. Or, to go on here with that backend where it is, remove only %s",
+				ErrWrongStore, p.dir(s.options.Dir), store, filepath.Join(store, recordName))
+		}
+	}
+	return nil
 }
 
 // readOwner returns the identity and the path of the owner's folder. The identity is 0 if none is recorded, or none can be compared with it.

@@ -310,3 +310,41 @@ func TestASoundMirrorWhoseVolumeCameLateDoesNotPassForANewerOne(t *testing.T) {
 		}
 	}
 }
+
+func TestABackendThatIsPutIntoItsOwnStoreMovesWithIt(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.migrate("flat")
+	link := filepath.Join(t.TempDir(), "link")
+	r.must(os.Symlink(r.options.Dir, link))
+	if err := r.Migrate("twin", filepath.Join(link, "below")); err == nil {
+		t.Fatal("a folder below the store was admitted")
+	}
+	r.must(r.Migrate("twin", link))
+	r.workUntil("the switch", func() bool { return r.Status().Authority == "twin" })
+	r.must(r.Migrate("twin", r.options.Dir))
+	r.stopCleanly()
+	moved := r.copyFolder()
+	r.openAs(moved)
+	r.write(r.extend(1, 1, 10))
+	r.stopCleanly()
+	r.must(os.RemoveAll(r.options.Dir))
+	r.openAs(moved)
+	_, err := r.Entries(1, r.replica(1).Last, r.replica(1).Last, 1)
+	r.must(err)
+}
+
+// An earlier build has named the authority by the path of the store's own folder.
+func TestACopyDoesNotStartOnABackendInsideItsOriginal(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.migrate("flat")
+	r.must(r.amend(func(next *record) error { next.authority.parent = r.options.Dir; return nil }))
+	r.stopCleanly()
+	r.open()
+	r.stopCleanly()
+	moved := r.copyFolder()
+	_, err := Open(moved)
+	r.wantErr(err, ErrWrongStore)
+	r.must(os.Remove(filepath.Join(r.options.Dir, recordName))) // as the error advises
+	r.openAs(moved)
+	r.write(r.extend(1, 1, 10))
+}
