@@ -429,6 +429,8 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-91](bugs/storage/storage-91-a-restart-forgot-the-unseen-mirror.md) | A restart forgot that the mirror had not been seen, and a lost `RUNS` made a paused one look newer. |
 | [storage-92](bugs/storage/storage-92-a-full-anchor-disk-refused-an-upgrade.md) | A full anchor disk refused the first start after an upgrade. |
 | [storage-93](bugs/storage/storage-93-pebble-searched-for-a-turned-bit.md) | Each read of a damaged, large entry took Pebble a minute. |
+| [storage-94](bugs/storage/storage-94-a-backend-stayed-behind-in-a-move.md) | A backend that was put `--into` its own store stayed behind in a move. |
+| [storage-95](bugs/storage/storage-95-bolt-erases-a-log-in-one-batch.md) | Open: bolt deletes an erased log in one batch, which pauses every group. |
 
 ## Decisions
 
