@@ -192,15 +192,13 @@ func (s *Store) storeAround(path string) (folder string) {
 	return folder
 }
 
-// admitPlaces refuses a copy of a store whose backend an earlier build has named by a path inside the original. It would write there, and whoever
-// has moved a store empties the original.
-func (s *Store) admitPlaces(r *record) error {
-	for _, p := range []place{r.authority, r.mirror} {
-		if store := s.storeAround(p.parent); store != "" && !s.isOwnFolder(store) {
-			return fmt.Errorf("%w: its backend %s lies in another copy of this store; nothing was changed. Do not empty %s. Start the host there, and migrate "+
-				"out of that backend before you move it. Or, to go on here with that backend where it is, remove only %s",
-				ErrWrongStore, p.dir(s.options.Dir), store, filepath.Join(store, recordName))
-		}
+// admitPlace refuses a copy of a store whose authority an earlier build has named by a path inside the original. It would write there, and whoever
+// has moved a store empties the original. The mirror is not looked at, since a volume of that which hangs must not hold up a start.
+func (s *Store) admitPlace(authority place) error {
+	if store := s.storeAround(authority.parent); store != "" && !s.isOwnFolder(store) {
+		return fmt.Errorf("%w: its backend %s lies in another copy of this store; nothing was changed. Do not empty %s. Start the host there, and migrate "+
+			"out of that backend before you move it. Or, to go on here with that backend where it is, remove only %s",
+			ErrWrongStore, authority.dir(s.options.Dir), store, filepath.Join(store, recordName))
 	}
 	return nil
 }

@@ -69,8 +69,11 @@ func (s *Store) readServed(p place) (runs.Point, bool) {
 }
 
 // forgetServedEarlier is for a start that has found no RUNS. Only it can tell which files name a run that led to this disk,
-// and it may never open the mirror, as when that is paused.
+// and it may never open the mirror, as when that is paused. Without STORE.sum no build that writes them has run here, so an upgrade waits for no mirror's volume.
 func (s *Store) forgetServedEarlier() {
+	if len(s.current().mirrorsOutside()) == 0 || disk.Lost(s.fs, filepath.Join(s.options.Dir, recordSumName), nil) {
+		return
+	}
 	for _, p := range s.current().mirrorsOutside() {
 		if served, ok := s.readServed(p); ok && served.Generation <= s.found.generation {
 			_ = s.forgetServed(p) // keepIfServedLater tries again

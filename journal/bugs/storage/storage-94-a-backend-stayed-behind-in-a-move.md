@@ -7,9 +7,11 @@
 **The cause.** `STORE` named the backend by an absolute path, though that was the store's own folder.
 
 **The fix.** The store's own folder, by any path, now means what no folder means. One below it, or in a copy of the store, is refused.
-A store that an earlier build has left so still starts where it is. A copy of it refuses, and says what to do (`admitPlaces`, in `internal/store/outside.go`).
+A store that an earlier build has left so still starts where it is. A copy of it refuses, and says what to do (`admitPlace`, in `internal/store/outside.go`).
 To rewrite such a `STORE` at a start was rejected: the files beside the backend, such as `WITNESS` and `REACHED`, are found by that path.
 
 **The tests.** `TestABackendThatIsPutIntoItsOwnStoreMovesWithIt` and `TestACopyDoesNotStartOnABackendInsideItsOriginal`.
 
 **The cost.** Another disk that is mounted below the store's folder can no longer be given to `--into`. A host that was already moved so, and whose original still has its `STORE`, does not start until that file is removed.
+
+**What is left.** A start does not look at such a mirror, whose volume might hang. A copy that switches to it writes into the original until its next start.
