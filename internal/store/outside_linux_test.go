@@ -348,3 +348,31 @@ func TestACopyDoesNotStartOnABackendInsideItsOriginal(t *testing.T) {
 	r.openAs(moved)
 	r.write(r.extend(1, 1, 10))
 }
+
+// The take-up raises the mirror's sync number, and no offline tool changes the boot. That of an earlier build leaves the note where it is.
+func TestTheUndoOfAStaleTakeUpDoesNotMakeALateMirrorPassForANewerOne(t *testing.T) {
+	for _, earlierBuild := range []bool{false, true} {
+		r, second := onASecondDisk(t, "twin")
+		r.migrate("flat")
+		r.stopCleanly()
+		r.rebootCleanly()
+		r.must(os.Rename(second, second+".late"))
+		r.open()
+		for range 20 {
+			r.write(r.extend(1, 1, 10))
+		}
+		r.stopCleanly()
+		note, err := os.ReadFile(r.unseenPath())
+		r.must(cmp.Or(err, os.Rename(second+".late", second)))
+		alone := r.options
+		alone.Drivers, alone.AllowStale = drivers("twin"), true
+		if r.must(Rollback(alone, "twin")); earlierBuild {
+			r.must(os.WriteFile(r.unseenPath(), note, 0o600))
+		}
+		r.must(Rollback(r.options, "flat"))
+		r.open()
+		r.drain()
+		r.must(r.Err())
+		r.wantStanding(backend.Unproven)
+	}
+}

@@ -32,7 +32,7 @@ func (r *record) hasMirrorOutside(instance uint64) bool {
 // recallUnseen comes before STORE is changed. A store that is found behind has the boot 0 for a moment.
 func (s *Store) recallUnseen() error {
 	r := s.current()
-	if len(r.mirrorsOutside()) == 0 {
+	if !slices.ContainsFunc(r.places(), func(p place) bool { return p.parent != "" }) {
 		return nil
 	}
 	b, _ := disk.ReadFile(retryingFS{s.fs, s}, s.unseenPath())

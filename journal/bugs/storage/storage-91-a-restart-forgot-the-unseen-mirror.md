@@ -17,3 +17,6 @@ The first case was also shown on real processes, with the programs of 93481c62 a
 
 **What is left.** If an earlier build makes the first start on the old `STORE`, nothing records that the mirror was not seen. Nor is it unseen if an old copy of its folder lies beneath the missing volume. A backend that has served only earlier builds can then still be deleted.
 A store that loses `RUNS` while that volume is away for a whole run still goes stale. Both have an expected failure.
+
+**Attack.** An independent test found that `UNSEEN` outlasted a stale take-up and its undo, and then made a sound store stale. The take-up now removes it, and so does any start or undo that finds the instance no longer the mirror (`TestTheUndoOfAStaleTakeUpDoesNotMakeALateMirrorPassForANewerOne`).
+It can still happen if an earlier build's program does both, and this build then makes the next start. No write is lost, and the authority is the newer copy.
