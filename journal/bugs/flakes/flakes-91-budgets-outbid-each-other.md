@@ -25,4 +25,7 @@ A disk that is slow in every window is still learned, as its resting latency.
 
 With the fix, all 2,500 seeds pass, and the worst stalls the log for 0.4% of the time.
 
+**The cost.** On a disk with frequent and irregular stalls, a copy is slower, since fewer of them follow calm. An independent test of storage drew gaps and lengths at random, in the model, for 12 seeds each.
+With stalls of 8 ms every 50 ms, a copy fell from 98 MiB/s to 58. With 20 to 60 ms every 100 to 300 ms, it fell from about 96 to about 73. It was never held to the floor.
+
 **The test** keeps its limits and its workload, and runs four orders, among them 445. That one fails without the fix.
