@@ -26,8 +26,8 @@ var errNewerMirror = errors.New("the mirror is newer than the authority, which m
 func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
 	r, sequence := s.current(), s.authority.Sequence()
 	v := judge(found, r, sequence)
-	if err := s.recallUnseen(); err != nil || v == reached || !r.mirror.exists() {
-		return v, err
+	if s.recallUnseen(); v == reached || !r.mirror.exists() {
+		return v, nil
 	}
 	mirrored, err := s.lookAt(r, sequence)
 	switch {

@@ -192,13 +192,13 @@ func (s *Store) storeAround(path string) (folder string) {
 	return folder
 }
 
-// admitPlace refuses a copy of a store whose authority an earlier build has named by a path inside the original. It would write there, and whoever
-// has moved a store empties the original. The mirror is not looked at, since a volume of that which hangs must not hold up a start.
-func (s *Store) admitPlace(authority place) error {
-	if store := s.storeAround(authority.parent); store != "" && !s.isOwnFolder(store) {
-		return fmt.Errorf("%w: its backend %s lies in another copy of this store; nothing was changed. Do not empty %s. Start the host there, and migrate "+
-			"out of that backend before you move it. Or, to go on here with that backend where it is, remove only %s",
-			ErrWrongStore, authority.dir(s.options.Dir), store, filepath.Join(store, recordName))
+// admitPlace keeps a copy of a store from serving from a backend that an earlier build has named by a path inside the original.
+// Whoever has moved a store empties the original. A start does not ask this of its mirror, whose volume may hang.
+func (s *Store) admitPlace(p place) error {
+	if store := s.storeAround(p.parent); store != "" && !s.isOwnFolder(store) {
+		return fmt.Errorf("%w: its backend %s lies in another copy of this store; nothing was changed. If the host has moved here for good, remove only %s, "+
+			"and do not empty that folder until you have migrated out of that backend and dropped it",
+			ErrWrongStore, p.dir(s.options.Dir), filepath.Join(store, recordName))
 	}
 	return nil
 }

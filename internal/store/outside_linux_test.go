@@ -349,9 +349,9 @@ func TestACopyDoesNotStartOnABackendInsideItsOriginal(t *testing.T) {
 	r.write(r.extend(1, 1, 10))
 }
 
-// The take-up raises the mirror's sync number, and no offline tool changes the boot. That of an earlier build leaves the note where it is.
-func TestTheUndoOfAStaleTakeUpDoesNotMakeALateMirrorPassForANewerOne(t *testing.T) {
-	for _, earlierBuild := range []bool{false, true} {
+// The rollback raises the mirror's sync number, and no offline tool changes the boot. That of an earlier build leaves the note where it is.
+func TestARollbackAndItsUndoDoNotMakeALateMirrorPassForANewerOne(t *testing.T) {
+	for _, tc := range []struct{ stale, earlierBuild bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
 		r, second := onASecondDisk(t, "twin")
 		r.migrate("flat")
 		r.stopCleanly()
@@ -364,15 +364,32 @@ func TestTheUndoOfAStaleTakeUpDoesNotMakeALateMirrorPassForANewerOne(t *testing.
 		r.stopCleanly()
 		note, err := os.ReadFile(r.unseenPath())
 		r.must(cmp.Or(err, os.Rename(second+".late", second)))
-		alone := r.options
-		alone.Drivers, alone.AllowStale = drivers("twin"), true
-		if r.must(Rollback(alone, "twin")); earlierBuild {
+		first := r.options
+		if tc.stale {
+			first.Drivers, first.AllowStale = drivers("twin"), true
+		}
+		r.must(Rollback(first, "twin"))
+		if r.must(Rollback(r.options, "flat")); tc.earlierBuild {
 			r.must(os.WriteFile(r.unseenPath(), note, 0o600))
 		}
-		r.must(Rollback(r.options, "flat"))
 		r.open()
 		r.drain()
 		r.must(r.Err())
 		r.wantStanding(backend.Unproven)
+	}
+}
+
+func TestACopyDoesNotSwitchToAMirrorInsideItsOriginal(t *testing.T) {
+	r, _ := onASecondDisk(t, "twin")
+	r.must(r.DropMirror())
+	r.must(r.Migrate("flat", ""))
+	r.must(r.amend(func(next *record) error { next.mirror.parent = r.options.Dir; return nil })) // as an earlier build has left it
+	r.stopCleanly()
+	r.openAs(r.copyFolder())
+	r.workUntil("a failure", func() bool { return r.Status().Err != nil })
+	r.wantErr(r.Status().Err, ErrWrongStore)
+	r.wantErr(r.Migrate("flat", ""), ErrWrongStore)
+	if r.Status().Authority != "twin" {
+		t.Fatalf("%+v", r.Status())
 	}
 }

@@ -354,6 +354,7 @@ func (s *Store) stage(change func(*record) error) (*record, error) {
 // install makes the staged record the record. After a failure nobody knows
 // which of the two a restart will find, so the store stops. It needs recordMu.
 func (s *Store) install(next *record) error {
+	s.carryUnseen(next)
 	s.mu.Lock()
 	s.newestPair = next.pair()
 	s.mu.Unlock()

@@ -132,6 +132,9 @@ func (m *mirror) nearSwitch() (bool, error) {
 	if m.verifyIfLost(m.names.forgetLost()) { // Under the hold there is time only for the open files.
 		return true, nil
 	}
+	if err := m.s.admitPlace(m.place); err != nil { // The switch may have been ordered before the store was moved.
+		return false, err
+	}
 	switches := m.tally.switches
 	err := m.trySwitch()
 	if m.tally.switches > switches { // not under the hold, since a log can block

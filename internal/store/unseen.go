@@ -11,11 +11,12 @@ import (
 
 // A start that could not see its mirror leaves the comparison of their sync numbers (newer_mirror.go) for later. The mirror's volume may come
 // only after further starts, whose mark vouches for the authority, and by then that may have outrun the mirror. So a file carries the authority's
-// number from start to start, until the mirror has been seen. It names STORE's boot, since an earlier build may advance the mirror and leave the file.
+// number from start to start, until the mirror has been seen. It counts only at the generation of STORE that it was written for: whatever
+// advances the mirror without knowing of the file, such as an earlier build or a stale take-up, first writes STORE.
 
 const unseenName, unseenMagic = "UNSEEN", "AFLOATU2"
 
-// unseenMirror is one whose sync number a start could not read, with the number that the authority had then.
+// unseenMirror is one whose sync number a start could not read, with the number that the authority had then. After the start, to change it takes recordMu too.
 type unseenMirror struct{ instance, authority uint64 }
 
 func (s *Store) unseenPath() string { return filepath.Join(s.options.Dir, unseenName) }
@@ -29,51 +30,42 @@ func (r *record) hasMirrorOutside(instance uint64) bool {
 	return slices.ContainsFunc(r.mirrorsOutside(), func(p place) bool { return p.instance == instance })
 }
 
-// recallUnseen comes before STORE is changed. A store that is found behind has the boot 0 for a moment.
-func (s *Store) recallUnseen() error {
+// recallUnseen comes before STORE is changed.
+func (s *Store) recallUnseen() {
 	r := s.current()
-	if !slices.ContainsFunc(r.places(), func(p place) bool { return p.parent != "" }) {
-		return nil
-	}
-	b, _ := disk.ReadFile(retryingFS{s.fs, s}, s.unseenPath())
-	n, ok := decodeNumbers(b, unseenMagic, 4)
-	if !ok {
-		return nil
-	} else if !slices.Contains([]uint64{n[0], n[1], 0}, r.boot) || !r.hasMirrorOutside(n[2]) {
-		return s.removeUnseen()
-	}
-	s.mirror.unseen = unseenMirror{n[2], n[3]}
-	return nil
-}
-
-// carryUnseen comes before STORE names the next boot. A full disk must not hinder a start, so a failure costs only evidence.
-func (s *Store) carryUnseen(nextBoot uint64) {
-	r, u := s.current(), s.mirror.unseen
-	if !r.hasMirrorOutside(u.instance) {
+	if len(r.mirrorsOutside()) == 0 {
 		return
 	}
-	if err := disk.ReplaceFile(s.fs, s.unseenPath(), appendNumbers(nil, unseenMagic, r.boot, nextBoot, u.instance, u.authority)); err != nil {
+	b, _ := disk.ReadFile(retryingFS{s.fs, s}, s.unseenPath())
+	if n, ok := decodeNumbers(b, unseenMagic, 3); ok && (r.generation == n[0] || r.generation+1 == n[0]) && r.hasMirrorOutside(n[1]) {
+		s.mirror.unseen = unseenMirror{n[1], n[2]}
+	}
+}
+
+// carryUnseen comes just before a record is installed, and needs recordMu. A full disk must not hinder a start, so a failure costs only evidence.
+func (s *Store) carryUnseen(next *record) {
+	u := s.mirror.unseen
+	if u.instance == 0 || !next.hasMirrorOutside(u.instance) {
+		return
+	}
+	if err := disk.ReplaceFile(s.fs, s.unseenPath(), appendNumbers(nil, unseenMagic, next.generation, u.instance, u.authority)); err != nil {
 		s.log.Warn("could not note that the mirror has yet to be seen; mount its volume before the next restart", "err", err)
 	}
 }
 
 // forgetUnseen comes before the first write to a mirror that has been found no newer, which would make it look so.
 func (m *mirror) forgetUnseen() error {
+	s := m.s
 	if m.unseen.instance != m.place.instance {
 		return nil
 	}
+	s.recordMu.Lock()
+	defer s.recordMu.Unlock()
 	if m.place.parent != "" {
-		if err := m.s.removeUnseen(); err != nil {
-			return err
+		if err := cmp.Or(ignoreAbsent(s.fs.Remove(s.unseenPath())), s.fs.SyncDir(s.options.Dir)); err != nil {
+			return fmt.Errorf("remove %s: %w", unseenName, err)
 		}
 	}
 	m.unseen = unseenMirror{}
-	return nil
-}
-
-func (s *Store) removeUnseen() error {
-	if err := cmp.Or(ignoreAbsent(s.fs.Remove(s.unseenPath())), s.fs.SyncDir(s.options.Dir)); err != nil {
-		return fmt.Errorf("remove %s: %w", unseenName, err)
-	}
 	return nil
 }

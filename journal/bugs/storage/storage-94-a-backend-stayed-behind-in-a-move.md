@@ -14,4 +14,7 @@ To rewrite such a `STORE` at a start was rejected: the files beside the backend,
 
 **The cost.** Another disk that is mounted below the store's folder can no longer be given to `--into`. A host that was already moved so, and whose original still has its `STORE`, does not start until that file is removed.
 
-**What is left.** A start does not look at such a mirror, whose volume might hang. A copy that switches to it writes into the original until its next start.
+**Attack.** An independent test found that a copy could still be told to switch to such a mirror, and so lose its only backend with the original. `Migrate` and the switch itself now refuse that (`TestACopyDoesNotSwitchToAMirrorInsideItsOriginal`).
+The refusal also advised starting the original, which is an old disk if the host has served on the copy. That advice is gone.
+
+**What is left.** Such a mirror stays behind, and goes with the original. An offline rollback can take it up on the copy, whose next start then refuses.
