@@ -230,6 +230,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [flakes-90](bugs/flakes/flakes-90-two-seeds-of-a-sweep.md) | Three seeds failed checks of the simulator, and no promise. |
 | [flakes-91](bugs/flakes/flakes-91-budgets-outbid-each-other.md) | Budgets on one disk took each other's harm for noise, and stalled their logs. |
 | [flakes-120](bugs/flakes/flakes-120-a-command-that-was-never-sent.md) | A test blamed the door for a command that node-redis had never sent. |
+| [flakes-121](bugs/flakes/flakes-121-fleets-on-overloaded-cores.md) | Four tests of fleets fail on overloaded cores. Not changed. |
 | [flakes-100](bugs/flakes/flakes-100-a-log-read-too-early.md) | Three tests of the transport read the log before it was written. |
 | [flakes-101](bugs/flakes/flakes-101-a-run-of-short-waits.md) | A run of short waits sent a large write to a busy host too often. |
 | [driver-35](bugs/driver/driver-35-a-crashed-canary.md) | A rollout went on past a host that had crashed on the new release. |
