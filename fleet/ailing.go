@@ -3,7 +3,6 @@ package fleet
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -132,19 +131,10 @@ func (s *survey) presume(c course) {
 	}
 }
 
-// removedInDoubt begins the words of a removed replica that waits to be set aside.
-const removedInDoubt = "the group has gone on without this replica"
-
 // stoppedOn returns the hosts that have a replica which has stopped. One that was removed, and only waits to be set aside, says nothing of a release.
 func (s *survey) stoppedOn() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
-		stopped := s.reports[id].Replicas.Stopped
-		for _, r := range s.reports[id].Adrift {
-			if strings.HasPrefix(r.Stopped, removedInDoubt) {
-				stopped--
-			}
-		}
-		return stopped <= 0
+		return s.reports[id].Replicas.Stopped == s.reports[id].Replicas.Removed
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -84,11 +83,11 @@ func TestACommitIsRefusedWhileAVoterIsCutOffFromItsPeers(t *testing.T) {
 func TestARemovedReplicaThatWaitsForRoomToBeSetAsideBlocksNoCommit(t *testing.T) {
 	s := soundFleet()
 	r := s.reports[3]
-	r.Replicas.Stopped, r.Adrift = 1, []Replica{{Group: 2, Stopped: replica.ErrRemovalInDoubt.Error() + "; no space left on device"}}
+	r.Replicas.Stopped, r.Replicas.Removed = 1, 1
 	if reasons := s.unready(Goal{"v2", "pebble"}); len(reasons) > 0 {
 		t.Errorf("the commit is blocked: %q", reasons)
 	}
-	r.Replicas.Stopped, r.Adrift = 2, append(r.Adrift, Replica{Group: 1, Stopped: "it panicked"})
+	r.Replicas.Stopped++
 	if reasons := s.unready(Goal{"v2", "pebble"}); len(reasons) == 0 {
 		t.Error("another replica that has stopped beside it does not block the commit")
 	}

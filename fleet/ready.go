@@ -15,7 +15,7 @@ import (
 
 // Tools that restart one host after another go on as soon as /readyz says 200. So it must not say that before the host's groups can count on it,
 // by the judgement of [Client.SafeToStop]. Only the leaders know whether it has caught up. They are asked until they have said so once,
-// and again after any trouble of the host's own, so that a probe of a sound host costs its peers nothing.
+// and again after any trouble of the host's own, or if it lacks a committed entry, as after a freeze. So a probe of a sound host costs its peers nothing.
 
 type readiness struct {
 	countedOn atomic.Bool
@@ -27,7 +27,7 @@ func (a *Agent) ready() error {
 	ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // not the probe's, which may give up sooner than a silent peer is given up
 	defer cancel()
 	r, err := a.serving(ctx)
-	if err != nil || len(r.Adrift) > 0 {
+	if err != nil || !r.keepsUp() {
 		a.readiness.countedOn.Store(false)
 	}
 	if err != nil || a.readiness.countedOn.Load() {
@@ -35,11 +35,14 @@ func (a *Agent) ready() error {
 	}
 	_, err, _ = a.readiness.asking.Do("", func() (any, error) {
 		err := a.askIfCountedOn(ctx)
-		a.readiness.countedOn.Store(err == nil && len(r.Adrift) == 0)
+		a.readiness.countedOn.Store(err == nil && r.keepsUp())
 		return struct{}{}, err
 	})
 	return err
 }
+
+// keepsUp reports whether a host knows of nothing for which its leaders might not count on it.
+func (r *Report) keepsUp() bool { return len(r.Adrift) == 0 && r.Replicas.Behind == 0 }
 
 // serving makes the checks that need no other host.
 func (a *Agent) serving(ctx context.Context) (Report, error) {

@@ -58,3 +58,13 @@ func TestAHostIsNotUnreadyForAPeerThatIsCutOffFromItsLeaderToo(t *testing.T) {
 		t.Errorf("with host 3 cut off, host 2 misses %v", got)
 	}
 }
+
+func TestAHostThatLacksACommittedEntryDoesNotRelyOnItsLeadersEarlierWord(t *testing.T) {
+	r := soundFleet().reports[3]
+	if !r.keepsUp() {
+		t.Error("each probe of a sound host asks its leaders")
+	}
+	if r.Replicas.Behind = 1; r.keepsUp() {
+		t.Error("a host that is behind stays ready")
+	}
+}

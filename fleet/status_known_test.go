@@ -49,3 +49,17 @@ func TestStatusSeesOneHistoryAfterARepeatedRecoveryOfTheDirectory(t *testing.T) 
 func TestStatusSeesOneHistoryAfterARestoreFromTheMidstOfARecovery(t *testing.T) {
 	finishAndExpectNoSplit(t, 1)
 }
+
+// A recovery was cut off before it had refilled host 3. Its zone has a replica already, and that of the spare has none.
+func TestARepairRefillsTheReplicaThatARecoveryLeftThoughASpareIsInAnEmptierZone(t *testing.T) {
+	file := Cluster{Hosts: hostsIn(4, 4), Groups: 1, Replicas: 3}
+	file.Hosts[2].Zone = file.Hosts[1].Zone
+	dir := file.draft().next()
+	p := dir.Groups[0]
+	p.Hosts = []afloat.HostID{1, 2}
+	heirs := newSuccession(dir, nil, func(afloat.HostID) bool { return true })
+	heirs.givenUp = replicaSet{{3, p.Group}: true}
+	if got, ok := heirs.heir(p, 0); !ok || got != 3 {
+		t.Errorf("host %d gets the replica, so host 3 keeps the one that was given up", got)
+	}
+}

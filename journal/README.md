@@ -225,6 +225,8 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [core-152](bugs/core/core-152-a-vouching-beside-a-silent-witness.md) | A vouching gave up the newer log that a silent host had shown. |
 | [core-153](bugs/core/core-153-a-replica-without-room-blocked-the-commit.md) | A removed replica that could not be set aside blocked the commit. |
 | [core-154](bugs/core/core-154-a-vote-that-was-not-needed.md) | Late news made a replica stale whose vote no leader had needed. It is open. |
+| [fleet-118](bugs/fleet/fleet-118-ready-while-catching-up.md) | After a freeze, `/readyz` said 200 while the host was catching up. |
+| [fleet-119](bugs/fleet/fleet-119-a-repair-prefers-an-emptier-zone.md) | A repair left the replica that a cut-off recovery had meant to refill. It is open. |
 | [flakes-95](bugs/flakes/flakes-95-three-wide-allowances.md) | Three allowances of the simulator were wider than needed. |
 | [flakes-92](bugs/flakes/flakes-92-a-switch-overtook-a-planted-fault.md) | A switch overtook a fault that a test had planted for the mirror. |
 | [flakes-90](bugs/flakes/flakes-90-two-seeds-of-a-sweep.md) | Three seeds failed checks of the simulator, and no promise. |

@@ -30,3 +30,23 @@ func TestAReplacedReplicaIsDeletedOnlyOnceItsCopyIsMade(t *testing.T) {
 		t.Fatal("it was not tried again")
 	}
 }
+
+func TestAHostCountsItsReplicasThatAreBehindAndThoseThatWaitToBeSetAside(t *testing.T) {
+	c := newTrio(t)
+	counts := func() (n Counts) {
+		c.hosts[2].shard.Count(&n)
+		return n
+	}
+	if n := counts(); n.Behind != 0 || n.Removed != 0 {
+		t.Fatalf("a sound host has %+v", n)
+	}
+	node := c.replica(3).node
+	c.deliver(raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 2, To: 3, Term: 9, Commit: 100, Incarnation: node.Incarnation()})
+	if n := counts(); n.Behind != 1 {
+		t.Errorf("after a leader has named a later commit, the host has %+v", n)
+	}
+	c.replica(3).fail(ErrRemovalInDoubt)
+	if n := counts(); n.Stopped != 1 || n.Removed != 1 {
+		t.Errorf("after its removal, the host has %+v", n)
+	}
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -46,6 +47,8 @@ func (s *Shard) Count(c *Counts) {
 		count(&c.Unproven, r.node.Standing() == backend.Unproven)
 		count(&c.Stale, r.node.Standing() == backend.Stale)
 		count(&c.Stopped, r.stopped() != nil)
+		count(&c.Removed, errors.Is(r.failure, ErrRemovalInDoubt))
+		count(&c.Behind, r.node.HeardCommit() > r.node.Last())
 		count(&c.OtherHistory, len(r.strangerHosts()) > 0)
 		count(&c.Waiting, r.node.AwaitsAcceptance() != nil)
 		c.ApplyLag += r.node.Commit() - min(r.node.Commit(), r.applied)

@@ -6,6 +6,6 @@
 
 **The cause.** The commit took every replica that had stopped for a sign of a faulty release.
 
-**The fix.** It leaves out a replica that has stopped because it was removed, and waits to be set aside. Status still calls the fleet unhealthy, and says how much to free.
+**The fix.** It leaves out a replica that has stopped because it was removed, and waits to be set aside, which each host now counts. Status still calls the fleet unhealthy, and says how much to free.
 
 **The test.** `TestARemovedReplicaThatWaitsForRoomToBeSetAsideBlocksNoCommit` fails without the fix. On four real hosts, with 100 MiB free beside a replica of 150 MiB, the commit now succeeds.
