@@ -19,3 +19,6 @@ The simulator has the rule, and its operator now accepts such stores when a repl
 A host that has rebooted makes a handshake with each of those in every election timeout, until at most one is left.
 
 **What is left.** A host of an earlier build does not set the flag. An operator who accepts the folder beneath a volume makes it answer.
+
+**Attack.** An independent test on real processes showed the cost without a blackout. Beside two spares that nobody had accepted, two of three voters rebooted together, and the group waited though all five hosts were up. One `host accept` ends such a wait.
+Status had called the fleet healthy, and its whole command is the vouching. The fix stays, since a new spare looks just like a host without its volume, and the old bug was a wrong read. The README's known issues have this.

@@ -17,3 +17,4 @@ The reader had proposed to mark the stores of `Init` instead. Stores of earlier 
 
 **What is left.** Once the new disks have any group, the refusal ends (`TestASecondCreateFoundsNoSecondHistoryThoughTheNewDisksHaveAnotherGroup`, which is expected to fail).
 Otherwise every `Create` would need `NeverServed` in a cluster whose disks were replaced one by one over the years, and an application that always says so has no protection at all.
+An independent test on real processes showed two more cases, which b81417cd has too: one of the new disks has joined under 93481c62, and so lacks the file; or a spare is left from `Init`, and has no note because 93481c62 founded the group.
