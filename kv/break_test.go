@@ -388,6 +388,16 @@ func TestALongFirstAttemptThatTricklesInAfterItsResendDoesNotRun(t *testing.T) {
 	})
 }
 
+func TestASlowPipelineOfGoRedisRunsThoughItsConnectionWasIdle(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		const packets, each = 700, 30
+		s.automatic.Store(true)
+		c := s.terminal(1).goRedis("9.24.0")
+		time.Sleep(6 * time.Second)
+		c.sendSlowly(slices.Repeat([]string{strings.Repeat(asArrays("incr b"), each)}, packets)).expect(slices.Repeat([]string{":"}, packets*each)...)
+	})
+}
+
 // Its process was paused, and meets its deadline before it reads the reply.
 func TestAWriteOfGoRedisIsNotRunAgainHoweverLateItsConnectionBreaks(t *testing.T) {
 	withEachGoRedis(t, func(t *testing.T, s *stage, version string) {

@@ -231,6 +231,19 @@ func TestACounterDoesNotProlongItsRefusalAfterAJobWasKilled(t *testing.T) {
 	})
 }
 
+func TestABusyCounterIsServedAMinuteAfterAJobWasKilled(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		s.terminal(1).named("redis-py").sendArrays(slices.Repeat([]string{"INCR a"}, 1000)...).expect(slices.Repeat([]string{":"}, 1000)...).vanish()
+		c := s.terminal(1).named("redis-py")
+		_ = c.SetDeadline(time.Now().Add(2 * time.Minute))
+		for began := time.Now(); time.Since(began) < 65*time.Second; time.Sleep(200 * time.Millisecond) {
+			c.sendArrays("INCR a").expect("")
+		}
+		c.sendArrays("INCR a").expect(":")
+	})
+}
+
 func TestTheWritesOfAPipelineOfRedisPyAreHandedOverWithItsConnection(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)

@@ -249,3 +249,14 @@ func TestAResendIsRefusedToItsEndThoughItsReadsTakeHalfAMinute(t *testing.T) {
 		again.sendArrays("INCR b").expect("-UNKNOWN")
 	})
 }
+
+// To the door this is go-redis 8, whose write a cut has held up.
+func TestAScriptInLowerCaseIsServedThoughItClosesItsSideBehindLateWrites(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		c := s.terminal(1)
+		time.Sleep(4 * time.Second)
+		_ = c.sendArrays("incr a").Conn.(interface{ CloseWrite() error }).CloseWrite()
+		c.expect(":1")
+	})
+}

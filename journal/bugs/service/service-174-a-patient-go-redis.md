@@ -11,3 +11,4 @@
 **The test.** `TestAPipelineOfGoRedisThatHadBeenArrivingForLongIsNotRunAgain`.
 
 **The cost.** If a connection of go-redis breaks that has sent only pipelines of 512 bytes or more, up to 128 of them may be refused to others for 20 s. That used to hold only for those of the last 10 s.
+The first is always among them, so an independent attack had a restarted worker's first pipeline refused for 20 s. A large reply to one of them can also make another worker's equal pipeline wait 250 ms. We kept the fix, since those errors have no effect.

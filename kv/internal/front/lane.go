@@ -146,6 +146,9 @@ func (q *queue) plan(l *lane) *Flight {
 	now := time.Now()
 	f := new(q.flightOf(l, l.requests[0], now))
 	switch {
+	case q.abandoned && q.gathering.holds && q.gathering.closeWait > 0:
+		q.conclude(l, replyGivenUp)
+		return nil
 	case q.abandoned || q.conn.front.outOfTime.Load():
 		q.conclude(l, replyStopping)
 		return nil

@@ -14,6 +14,8 @@ import (
 const (
 	// comesBackWithin is how long ioredis 6 tries at its defaults: twenty times, with 10 s to connect and 5 s between.
 	comesBackWithin = 20 * (10 + 5) * time.Second
+	// longestResend bounds how long equal writes keep a record alive. They may be those of a killed job's successor.
+	longestResend = 3 * resend.Life
 	// maxKept bounds the writes that a connection keeps beyond those that its notice would name.
 	maxKept = 1 << 20
 	// maxLostWeight bounds the writes that a front keeps of lost connections. Each connection counts as maxRecent more.
@@ -58,11 +60,11 @@ func (ls *losses) keep(earlier *lostWrites, machine uint64, life time.Duration, 
 
 // keepInOrder records the writes of a pipeline that has begun at one of the starts.
 func (ls *losses) keepInOrder(heads []resend.Head, starts []int) {
-	ls.replace(nil, &lostWrites{weight: maxRecent + len(heads), until: time.Now().Add(resend.Life), inOrder: heads, next: starts, passed: map[resend.Head]int{}})
+	ls.replace(nil, &lostWrites{weight: maxRecent + len(heads), at: time.Now(), until: time.Now().Add(resend.Life), inOrder: heads, next: starts, passed: map[resend.Head]int{}})
 }
 
 // advance reports whether a write is the next of a pipeline that comes again. A record lasts while writes come that it has not had yet, so a counter does not prolong it.
-// It also lasts while they come without a pause on a connection that has run no write.
+// It also lasts while they come without a pause on a connection that has run no write, up to longestResend.
 // If it is the next of several, it moves them all on, and so many equal writes are reported.
 func (ls *losses) advance(head resend.Head, unused bool) (isNext bool) {
 	ls.mu.Lock()
@@ -78,7 +80,7 @@ func (ls *losses) advance(head resend.Head, unused bool) (isNext bool) {
 		if moved {
 			if _, had := l.passed[head]; !had && len(l.passed) > 0 {
 				l.until = now.Add(resend.Life)
-			} else if unused && l.until.Sub(now) < goneAfter {
+			} else if unused && now.Sub(l.at) < longestResend && l.until.Sub(now) < goneAfter {
 				l.until = now.Add(goneAfter)
 			}
 			l.passed[head]++

@@ -3,6 +3,8 @@ package front
 import (
 	"net"
 	"time"
+
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 // go-redis and redis-py send all of a pipeline again if their connection breaks while they write it. If none of it has run, that does no
@@ -21,6 +23,8 @@ const (
 	// closeSlack is added to the round trips that a close is waited for.
 	closeSlack = 10 * time.Millisecond
 )
+
+var replyGivenUp = resp.Error("ERR not run: the connection has ended just behind commands that came after a silence, as if they had timed out")
 
 // gathering is a connection's wait for the end of its pipeline.
 type gathering struct {
@@ -90,6 +94,9 @@ func (q *queue) awaitEnd() {
 	hold := gatherTime - age
 	if w.closeWait > 0 { // The close is behind all of the pipeline.
 		hold = g.Timeout*4/5 - time.Since(w.closeFrom)
+		if g.library == goRedis { // Its commands must start within three fifths.
+			hold -= g.Timeout * 2 / 5
+		}
 	}
 	if d := q.conn.front.departure.Load(); d != nil && d.give == nil { // Its end may never be read.
 		hold = gatherTime
