@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,7 +23,10 @@ import (
 func TestDownFollowsTheLastMessageOfEveryLane(t *testing.T) {
 	block, release := blocking(dataLane)
 	defer release()
-	a, b := pair(t, plain, block)
+	refused := func(o *Options, _ *limits) { // another test may take the port that a gives up
+		o.Dial = func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+	}
+	a, b := pair(t, plain, both(block, refused))
 	a.sendOne(b, raft.MsgHeartbeat)
 	a.sendOne(b, raft.MsgAppend)
 	eventually(t, "both have been read", func() bool { return b.link().MessagesReceived == 2 })
