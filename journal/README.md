@@ -235,6 +235,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [flakes-121](bugs/flakes/flakes-121-fleets-on-overloaded-cores.md) | Four tests of fleets fail on overloaded cores. Not changed. |
 | [flakes-100](bugs/flakes/flakes-100-a-log-read-too-early.md) | Three tests of the transport read the log before it was written. |
 | [flakes-101](bugs/flakes/flakes-101-a-run-of-short-waits.md) | A run of short waits sent a large write to a busy host too often. |
+| [flakes-102](bugs/flakes/flakes-102-a-port-that-was-given-up.md) | A test expected a refusal from a port that it had given up. |
 | [driver-35](bugs/driver/driver-35-a-crashed-canary.md) | A rollout went on past a host that had crashed on the new release. |
 | [driver-36](bugs/driver/driver-36-a-commit-beyond-its-plan.md) | A commit went further than its plan, without asking. |
 | [driver-37](bugs/driver/driver-37-a-dry-run-that-passes-a-blocked-plan.md) | The dry run of a blocked plan succeeded. |
