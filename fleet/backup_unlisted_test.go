@@ -80,6 +80,7 @@ func TestABackupNeedsNoUnlistedGroupThatAnOperatorHasGivenUp(t *testing.T) {
 		})
 		f.renew(3)
 		f.awaitStatus("host 3 has the directory", func(Status) bool { return f.agent(3).Directory() != nil })
+		f.mustFail(f.RemoveReplica(f.ctx, unlistedGroup, 3), ErrRefused, "host 3, whose stores are not accepted")
 		f.accept(3)
 		f.mustFail(f.Backup(f.ctx, 3, io.Discard), afloat.ErrPartialBackup, "remove-replica --group 5000 --host 3")
 		f.mustFail(f.RemoveReplica(f.ctx, unlistedGroup+2, 3), ErrRefused, "no group 5002")

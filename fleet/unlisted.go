@@ -225,6 +225,10 @@ func (d *driver) giveUpUnlisted(ctx context.Context, group afloat.GroupID, host 
 	if unseen := s.silentWithUnlisted(); len(unseen) > 0 {
 		return fmt.Errorf("%w: no answer from %s, where group %d may live on; start or retire them", ErrRefused, listed("host", unseen), group)
 	}
+	standIns := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Accepted || !s.dir.Announced[id].HoldsUnlisted })
+	if len(standIns) > 0 {
+		return fmt.Errorf("%w: group %d may live on the volumes of %s, whose stores are not accepted; mount those, or run `afloat host accept`", ErrRefused, group, listed("host", standIns))
+	}
 	return d.order(ctx, host, "group/forget", order{holder: d.holder, Group: group})
 }
 

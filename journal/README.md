@@ -394,7 +394,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [service-171](bugs/service/service-171-a-small-write-ahead-of-a-large-one.md) | A small write ahead of a large one let a pipeline of redis-py count twice. |
 | [service-172](bugs/service/service-172-a-resend-outlasted-its-record.md) | A resend of a few counters outlasted its record. |
 | [service-173](bugs/service/service-173-not-run-of-a-write-that-ran.md) | Writes that had run were called "not run". |
-| [service-174](bugs/service/service-174-a-patient-go-redis.md) | A long pipeline of go-redis with raised timeouts counted twice. |
+| [service-174](bugs/service/service-174-a-patient-go-redis.md) | A long pipeline of go-redis with raised timeouts counts twice. Open. |
 | [service-175](bugs/service/service-175-resends-that-stay-open.md) | More resends that no door expects. Open. |
 | [storage-37](bugs/storage/storage-37-no-replica-of-the-directory.md) | Without a replica of the directory, no group could be recovered. |
 | [storage-38](bugs/storage/storage-38-a-lost-manifest.md) | The loss of Pebble's manifest cost every entry in its tables. |

@@ -260,3 +260,21 @@ func TestAScriptInLowerCaseIsServedThoughItClosesItsSideBehindLateWrites(t *test
 		c.expect(":1")
 	})
 }
+
+// Its timeouts have been raised, and it gives no name.
+func TestAPipelineOfGoRedisThatHadBeenArrivingForLongIsNotRunAgain(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.automatic.Store(true)
+		var adds []string
+		for i := range 150 * 50 {
+			adds = append(adds, fmt.Sprint("incr k", i))
+		}
+		first := s.terminal(1)
+		for packet := range slices.Chunk(adds, 50) {
+			first.sendArrays(packet...)
+			time.Sleep(100 * time.Millisecond)
+		}
+		first.vanish()
+		s.terminal(1).sendArrays(adds...).expect(slices.Repeat([]string{"-UNKNOWN"}, len(adds))...)
+	})
+}

@@ -6,9 +6,7 @@
 
 **The cause.** The door dropped a pipeline's head after 10 s, by which go-redis has given up only at its defaults. [service-152](service-152-pipelines-of-redis-py.md) had mended that for other clients.
 
-**The fix.** The exception for go-redis is deleted. The finder's script now passes.
+**The attempt, which was undone.** We deleted the exception for go-redis, and the finder's script passed. But a connection's first pipeline was then named however old it was.
+An independent attack had a restarted worker, at its defaults, refused for 20 s, and another worker's equal pipelines wait 250 ms for good.
 
-**The test.** `TestAPipelineOfGoRedisThatHadBeenArrivingForLongIsNotRunAgain`.
-
-**The cost.** If a connection of go-redis breaks that has sent only pipelines of 512 bytes or more, up to 128 of them may be refused to others for 20 s. That used to hold only for those of the last 10 s.
-The first is always among them, so an independent attack had a restarted worker's first pipeline refused for 20 s. A large reply to one of them can also make another worker's equal pipeline wait 250 ms. We kept the fix, since those errors have no effect.
+**The test.** `TestAPipelineOfGoRedisThatHadBeenArrivingForLongIsNotRunAgain` is expected to fail.

@@ -20,7 +20,7 @@ func TestStreamsWithoutAnEndShareOneBoundOnTheWritesThatAreKept(t *testing.T) {
 			open = append(open, q)
 			q.mu.Lock()
 			defer q.mu.Unlock()
-			q.guard.begin(time.Now())
+			q.guard.begin(time.Now(), false)
 			for range writes {
 				q.noteMember(write)
 			}

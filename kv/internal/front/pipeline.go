@@ -65,11 +65,11 @@ func (p *pipeline) latest() *piece   { return &p.Pieces[len(p.Pieces)-1] }
 func (p *pipeline) midCommand() bool { return !p.waiting.IsZero() }
 
 // begin starts a piece.
-func (p *pipeline) begin(now time.Time) {
-	// By default a client gives a pipeline one timeout to be written, and one for its replies. With longer ones it lasts while full packets keep coming.
+func (p *pipeline) begin(now time.Time, timesOut bool) {
+	// go-redis gives a pipeline one timeout to be written, and one for its replies. That of another client lasts while full packets keep coming.
 	isOld := func(old piece) bool { return now.Sub(old.Began) > 2*longTimeout }
 	if len(p.Pieces) > 0 {
-		if p.latest().ended = p.LastInput; p.latest().Bytes < fullPacketBytes || now.Sub(p.LastInput) > 2*longTimeout {
+		if p.latest().ended = p.LastInput; timesOut || p.latest().Bytes < fullPacketBytes || now.Sub(p.LastInput) > 2*longTimeout {
 			p.Pieces = slices.DeleteFunc(p.Pieces, isOld)
 		}
 	}

@@ -204,7 +204,7 @@ func (q *queue) followPipeline(input []byte) {
 		if g.GoRedis {
 			g.markIfWhole()
 		}
-		if g.begin(c.arrived); q.untaken == 0 {
+		if g.begin(c.arrived, g.GoRedis); q.untaken == 0 {
 			g.answered = len(g.members)
 		}
 		g.library, g.arrays = c.Library, input[0] == '*'
@@ -214,7 +214,7 @@ func (q *queue) followPipeline(input []byte) {
 		}
 		g.converses = q.untaken == 0 && !q.lastInput.Equal(c.opened)
 		q.gathering.closeWait = 0
-		q.expectClose(q.silence())
+		q.expectClose(c.arrived.Sub(q.lastInput))
 	} else if p := g.latest(); !p.Judged {
 		q.expectClose(c.arrived.Sub(p.Began))
 	}

@@ -46,15 +46,3 @@ func acknowledge(socket *net.TCPConn) (roundTrip time.Duration) {
 	}
 	return roundTrip
 }
-
-// sinceLastSent returns how long ago data was last sent on a socket, or if none was, how long ago it was connected.
-func sinceLastSent(socket *net.TCPConn) (since time.Duration) {
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				since = time.Duration(info.Last_data_sent) * time.Millisecond
-			}
-		})
-	}
-	return since
-}

@@ -15,5 +15,3 @@ func endingOf(*net.TCPConn) ending { return stillOpen }
 
 // acknowledge leaves that to the kernel, and knows no round trip.
 func acknowledge(*net.TCPConn) time.Duration { return 0 }
-
-func sinceLastSent(*net.TCPConn) time.Duration { return 0 }

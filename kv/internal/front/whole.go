@@ -49,16 +49,6 @@ func (q *queue) gathers() bool {
 	return (g.claims() || g.arrays && q.conn.Library == unnamed) && !q.conn.mayBeIORedis()
 }
 
-// silence returns how long the client had sent nothing when its latest input came. A host's port keeps a connection back until its first bytes come.
-func (q *queue) silence() time.Duration {
-	c := q.conn
-	silence := c.arrived.Sub(q.lastInput)
-	if tcp, ok := c.socket.(*net.TCPConn); ok && q.lastInput.Equal(c.opened) {
-		return max(silence, sinceLastSent(tcp))
-	}
-	return silence
-}
-
 // expectClose is called for a piece's input up to its first write. The client may have been trying to send that for so long.
 func (q *queue) expectClose(trying time.Duration) {
 	g, w := &q.guard, &q.gathering
