@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/afloat-raft/afloat/internal/cli/handoff"
 )
@@ -27,6 +28,8 @@ type callers struct {
 	mu     sync.Mutex
 	lines  []caller // oldest first
 	closed bool
+	// stopBy is zero unless the predecessors have been asked to stop.
+	stopBy time.Time
 }
 
 type caller struct {
@@ -58,6 +61,31 @@ func (c *callers) hangUp() {
 		_ = have.line.Close()
 	}
 	c.lines, c.closed = nil, true
+}
+
+// stopPredecessors passes a supervisor's request on to the door's old processes, which may still serve TLS connections.
+func (c *callers) stopPredecessors() {
+	c.mu.Lock()
+	c.stopBy = time.Now().Add(StopTime)
+	lines := slices.Clone(c.lines)
+	c.mu.Unlock()
+	for _, have := range lines {
+		if have.as == callPredecessor {
+			_ = have.line.Send(askStop, nil, nil, sendTime)
+		}
+	}
+}
+
+// awaitPredecessors returns once those that were asked to stop have ended. A service manager kills what the supervisor leaves behind.
+func (c *callers) awaitPredecessors() {
+	waits := func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return time.Now().Before(c.stopBy) && slices.ContainsFunc(c.lines, func(have caller) bool { return have.as == callPredecessor })
+	}
+	for waits() {
+		time.Sleep(callPause)
+	}
 }
 
 // recipient returns the line to the newest host, or else to the newest supervisor, or else nil.
@@ -130,6 +158,7 @@ func (p *process) answer(conn *net.UnixConn) {
 func (p *process) heed(m handoff.Message) {
 	switch m.Kind {
 	case askStop:
+		p.callers.stopPredecessors()
 		p.stop()
 	case askUpgrade:
 		p.askUpgrade(upgrade{})

@@ -78,6 +78,7 @@ func RunDoor(ctx context.Context, o DoorOptions) (err error) {
 	ctx, p.stop = context.WithCancel(ctx)
 	defer p.stop()
 	defer p.callers.hangUp() // last, so that a supervisor knows that the door has stopped
+	defer p.callers.awaitPredecessors()
 	defer p.closeListeners()
 
 	predecessor, bequest, err := p.inherit()

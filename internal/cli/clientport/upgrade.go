@@ -226,7 +226,7 @@ func (p *process) stopOnceOutdated(ctx context.Context) {
 func (p *process) stopWithLastDoor(ctx context.Context) {
 	for absent := time.Duration(0); absent < orphanTime && pause(ctx, callPause); absent += callPause {
 		if line, err := call(p.callers.name, callPredecessor); err == nil {
-			listen(ctx, line, func(handoff.Message) {})
+			listen(context.Background(), line, p.heed) // the line lasts as long as this process, so that a door that stops can wait for it
 			absent = 0
 		}
 	}
