@@ -291,6 +291,9 @@ func (q *queue) mayBeRepeat(r *request) bool {
 	if len(heads) == 0 {
 		return repeat
 	}
+	// The request is not in the queue yet, and any number of connections may wait here with one each.
+	q.limits.heldBytes.Add(int64(len(r.Entry)))
+	defer q.limits.heldBytes.Add(-int64(len(r.Entry)))
 	if q.scheduleReview(); q.gathers() { // Without a name it may be redis-py 4, which comes back to this door before the reader has seen the break.
 		q.claim()
 	}
