@@ -397,6 +397,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [service-174](bugs/service/service-174-a-patient-go-redis.md) | A long pipeline of go-redis with raised timeouts counts twice. Open. |
 | [service-175](bugs/service/service-175-resends-that-stay-open.md) | More resends that no door expects. Open. |
 | [service-176](bugs/service/service-176-a-stop-after-a-reload.md) | Under TLS, a planned stop after a reload made writes count twice. |
+| [service-190](bugs/service/service-190-writes-that-wait-outside-the-budget.md) | Writes that waited for other doors were in no budget of memory. |
 | [storage-37](bugs/storage/storage-37-no-replica-of-the-directory.md) | Without a replica of the directory, no group could be recovered. |
 | [storage-38](bugs/storage/storage-38-a-lost-manifest.md) | The loss of Pebble's manifest cost every entry in its tables. |
 | [storage-40](bugs/storage/storage-40-a-switch-to-a-mirror-that-lacks-a-file.md) | A host switched to a mirror that lacked a file. |
