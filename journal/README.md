@@ -438,7 +438,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [storage-93](bugs/storage/storage-93-pebble-searched-for-a-turned-bit.md) | Each read of a damaged, large entry took Pebble a minute. |
 | [storage-94](bugs/storage/storage-94-a-backend-stayed-behind-in-a-move.md) | A backend that was put `--into` its own store stayed behind in a move. |
 | [storage-95](bugs/storage/storage-95-bolt-erases-a-log-in-one-batch.md) | Open: bolt deletes an erased log in one batch, which pauses every group. |
-| [storage-96](bugs/storage/storage-96-a-compaction-holds-up-the-eviction.md) | Open: on a full disk, a compaction of Pebble can hold up the mirror's deletion. |
+| [storage-96](bugs/storage/storage-96-a-compaction-holds-up-the-eviction.md) | On a full disk, a compaction of Pebble could hold up the mirror's deletion. |
 
 ## Decisions
 

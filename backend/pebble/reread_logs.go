@@ -46,12 +46,20 @@ func (s *syncedLogs) forget(path string) {
 	s.logs = slices.DeleteFunc(s.logs, func(l syncedLog) bool { return l.path == path })
 }
 
+func (s *syncedLogs) all() []syncedLog {
+	s.Lock()
+	defer s.Unlock()
+	return slices.Clone(s.logs)
+}
+
+func hasLog(logs []syncedLog, path string) bool {
+	return slices.ContainsFunc(logs, func(l syncedLog) bool { return l.path == path })
+}
+
 // liveLogs returns the logs that a start would replay. Pebble says only how many they are, so a new log is listed only
 // once Pebble counts it, and the list is read before the count. While a log is being begun, the result may have one too many, but never too few.
 func (b *instance) liveLogs() (logs []syncedLog, err error) {
-	b.files.synced.Lock()
-	logs = slices.Clone(b.files.synced.logs)
-	b.files.synced.Unlock()
+	logs = b.files.synced.all()
 	err = b.use(func() error {
 		logs = logs[max(0, len(logs)-int(b.db.Metrics().WAL.Files)):]
 		return nil
@@ -62,10 +70,10 @@ func (b *instance) liveLogs() (logs []syncedLog, err error) {
 // logReading is how much of a log has been read, and what that is next compared with.
 type logReading struct{ read, goal extent }
 
-// checkLogs reads on in the live logs. It is done once it has come as far as was synced when it was called.
+// checkLogs reads on in the logs. It is done once it has come as far as was synced when it was called.
+// It asks which are live only if one fails, since Pebble does not answer while a write to its manifest waits for room.
 func (r *rereader) checkLogs(maxBytes int) (bytes int, done bool, err error) {
-	logs, err := r.b.liveLogs()
-	for _, log := range logs {
+	for _, log := range r.b.files.synced.all() {
 		for at := r.logs[log.path]; at.read != log.extent; r.logs[log.path] = at {
 			if bytes > 0 && bytes >= maxBytes {
 				return bytes, false, nil
@@ -77,13 +85,17 @@ func (r *rereader) checkLogs(maxBytes int) (bytes int, done bool, err error) {
 				continue
 			}
 			// A log that has been flushed meanwhile may have been read while it was being reused.
-			if logs, err = r.b.liveLogs(); slices.ContainsFunc(logs, func(l syncedLog) bool { return l.path == log.path }) {
-				err = cmp.Or(err, failure)
+			if !hasLog(r.b.files.synced.all(), log.path) {
+				return bytes, false, nil
 			}
-			return bytes, false, err
+			if live, err := r.b.liveLogs(); err != nil || hasLog(live, log.path) {
+				return bytes, false, cmp.Or(err, failure)
+			}
+			r.logs[log.path] = logReading{log.extent, log.extent} // no start will read it
+			return bytes, false, nil
 		}
 	}
-	return bytes, err == nil, err
+	return bytes, true, nil
 }
 
 func (r *rereader) readLog(path string, at *logReading, maxBytes int) (int, error) {

@@ -3,8 +3,10 @@ package pebble
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -82,4 +84,39 @@ func TestRereadFindsADamagedLogWhileTheNextIsBeingBegun(t *testing.T) {
 	if check(t, b.db.Flush()); !errors.Is(err, backend.ErrDamaged) {
 		t.Fatalf("got %v", err)
 	}
+}
+
+// On a full disk that write waits for room, and only the deletion of a mirror, which waits for the reading, may make any.
+func TestRereadDoesNotWaitForAWriteToTheManifest(t *testing.T) {
+	l, sim := simLogs(t, small)
+	b := l.Backend.(*instance)
+	l.add(1, 3, 200)
+	check(t, l.commit())
+	var once sync.Once
+	err := errors.New("the manifest was not written")
+	sim.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpWrite && strings.Contains(op.Path, "MANIFEST") {
+			once.Do(func() {
+				read := make(chan error, 1)
+				go func() { read <- rereadAll(b.Reread()) }()
+				select {
+				case err = <-read:
+				case <-time.After(time.Minute):
+					err = errors.New("the reading waits")
+				}
+			})
+		}
+		return nil
+	})
+	check(t, b.db.Flush())
+	check(t, err)
+}
+
+func TestRereadPassesDamageInALogThatIsKeptOnlyForReuse(t *testing.T) {
+	l, sim := simLogs(t, small)
+	b := l.Backend.(*instance)
+	l.add(1, 3, 200)
+	check(t, l.commit())
+	logs := b.files.synced.all()
+	check(t, b.db.Flush(), sim.FlipBit(logs[len(logs)-1].path, 100), rereadAll(b.Reread()))
 }
