@@ -37,12 +37,15 @@ type caller struct {
 	as   handoff.Kind
 }
 
-// add reports false after hangUp.
+// add reports false after hangUp. An old process that calls during a stop is asked to stop too.
 func (c *callers) add(line *handoff.Line, as handoff.Kind) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.closed {
 		c.lines = append(c.lines, caller{line, as})
+		if as == callPredecessor && !c.stopBy.IsZero() {
+			_ = line.Send(askStop, nil, nil, sendTime)
+		}
 	}
 	return !c.closed
 }
@@ -176,6 +179,7 @@ func (p *process) askUpgrade(u upgrade) {
 
 func (p *process) stopIfUnattended() {
 	if p.Attended && p.callers.deserted() {
+		p.callers.stopPredecessors()
 		p.stop()
 	}
 }

@@ -9,6 +9,29 @@ import (
 )
 
 func TestADoorThatIsAskedToStopStopsItsOldProcessAndWaitsForIt(t *testing.T) {
+	stopBesideAnOldProcess(t, func(p *process, line *handoff.Line) {
+		p.callers.add(line, callPredecessor)
+		p.heed(handoff.Message{Kind: askStop})
+	})
+}
+
+// A supervisor that stops lets go of its line, and the door can see that before it hears the request.
+func TestADoorThatIsDesertedStopsItsOldProcessAndWaitsForIt(t *testing.T) {
+	stopBesideAnOldProcess(t, func(p *process, line *handoff.Line) {
+		p.callers.add(line, callPredecessor)
+		p.Attended = true
+		p.stopIfUnattended()
+	})
+}
+
+func TestADoorThatIsStoppingStopsAnOldProcessThatCallsLate(t *testing.T) {
+	stopBesideAnOldProcess(t, func(p *process, line *handoff.Line) {
+		p.heed(handoff.Message{Kind: askStop})
+		p.callers.add(line, callPredecessor)
+	})
+}
+
+func stopBesideAnOldProcess(t *testing.T, stop func(*process, *handoff.Line)) {
 	ours, file, err := handoff.Pair()
 	if err != nil {
 		t.Fatal(err)
@@ -20,9 +43,7 @@ func TestADoorThatIsAskedToStopStopsItsOldProcessAndWaitsForIt(t *testing.T) {
 	defer theirs.Close()
 	p, line := &process{stop: func() {}}, handoff.NewLine(ours)
 	defer p.callers.hangUp()
-	p.callers.add(line, callPredecessor)
-
-	p.heed(handoff.Message{Kind: askStop})
+	stop(p, line)
 	_ = theirs.SetReadDeadline(time.Now().Add(time.Minute))
 	if m, err := handoff.NewLine(theirs).Receive(); err != nil || m.Kind != askStop {
 		t.Fatalf("the old process heard %v (%v)", m.Kind, err)
