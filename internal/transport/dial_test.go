@@ -16,7 +16,7 @@ func slowDials(o *Options, l *limits) {
 	o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		select {
 		case <-time.After(takes):
-			return dialTCP(ctx, addr)
+			return DialTCP(ctx, addr)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -38,7 +38,7 @@ func TestAPatientDialThatHangsHoldsUpNoOther(t *testing.T) {
 			if dials.Add(1) == 1 {
 				<-ctx.Done()
 			}
-			return dialTCP(ctx, addr)
+			return DialTCP(ctx, addr)
 		}
 	}, plain)
 	a.reach(t, b, raft.MsgVote)
@@ -59,7 +59,7 @@ func TestANewAddressEndsTheDialOfTheOld(t *testing.T) {
 			if addr == "old" {
 				<-ctx.Done()
 			}
-			return dialTCP(ctx, addr)
+			return DialTCP(ctx, addr)
 		}
 	}, plain)
 	a.SetPeer(2, "old")

@@ -180,7 +180,7 @@ type network struct{ dials, deadUpTo atomic.Int64 }
 func (n *network) use(o *Options, _ *limits) {
 	o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		number := n.dials.Add(1)
-		conn, err := dialTCP(ctx, addr)
+		conn, err := DialTCP(ctx, addr)
 		return &lossyConn{conn, func() bool { return number <= n.deadUpTo.Load() }}, err
 	}
 }

@@ -12,7 +12,7 @@ func TestAConnectionKeepsToPacketsOfAUsualSize(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
-	conn, err := dialTCP(t.Context(), listener.Addr().String())
+	conn, err := DialTCP(t.Context(), listener.Addr().String())
 	must(t, err)
 	defer conn.Close()
 	raw, err := conn.(*net.TCPConn).SyscallConn()

@@ -183,7 +183,7 @@ func TestNothingQueuedForANewPeerReachesTheOldOneThatReplacedIt(t *testing.T) {
 		o.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
 			select {
 			case addr := <-addrs:
-				return dialTCP(ctx, addr)
+				return DialTCP(ctx, addr)
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}

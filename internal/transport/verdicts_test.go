@@ -59,7 +59,7 @@ func TestAPathOnWhichBytesKeepArrivingIsNotFailing(t *testing.T) {
 			}
 			a, b := pair(t, both(common, func(o *Options, _ *limits) {
 				o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-					conn, err := dialTCP(ctx, addr)
+					conn, err := DialTCP(ctx, addr)
 					return tricklingConn{conn}, err
 				}
 			}), common)
@@ -103,7 +103,7 @@ func TestOneSlowConnectIsNoFailingPath(t *testing.T) {
 		o.ElectionTimeout, o.Failing = time.Second, func(backend.HostID) { verdicts.Add(1) }
 		o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			time.Sleep(time.Second / 2)
-			return dialTCP(ctx, addr)
+			return DialTCP(ctx, addr)
 		}
 	}
 	a, b := pair(t, common, common)

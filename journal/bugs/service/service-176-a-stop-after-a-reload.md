@@ -9,3 +9,9 @@
 **The test.** `TestADoorThatIsAskedToStopStopsItsOldProcessAndWaitsForIt`.
 
 **The cost, and what is left.** An old process of an earlier build does not heed the request. The stop then takes those 13 s, and that process may still be killed. So may one that has handed over within the last 10 ms.
+
+**What an independent test of the fix found.** In 16 of 210 plain stops the old process was still left, since the door found itself deserted before it heard the request. An old process that called during the stop was awaited, but never asked.
+Both are mended, with a test each, and on real processes none of 140 stops then left one. These remain:
+- A stop that meets a handover can leave the old process: 11 of 40 did, with the successor paused for 0.2 s. So does a door that was reloaded back to 93481c62.
+- Without TLS, a client of the old process that reads no replies makes a stop take 13 s.
+- A supervisor that waits those 13 s then stops the door of another that was started meanwhile, which revives it in 0.3 s. A service manager waits for the first to exit.
