@@ -63,4 +63,4 @@ The other survived on both clocks, since a new check before a rollout hid it. It
 **Addresses.** Two runs of `make test` in a network namespace that counted TCP and UDP packets over IPv4 to anywhere beyond loopback counted none. Neither got as far as `test/e2e`.
 
 **A failure by chance, on the real clock.** `TestOverloadOfSeveralShardsFinishesWhatItAdmitsUnlessEachWriteTakesATimeout` once had a write of 900 KiB with an unknown outcome, at a load average of about 130.
-Its slowest write takes 4.40 s on the fake clock, and 4.47 s on the real one both before and after this work, against a timeout of 5 s. So a stall of half a second would fail it. Nothing was changed.
+Its slowest write takes 4.40 s on the fake clock, and 4.47 s on the real one both before and after this work, against a timeout of 5 s. So a stall of half a second would fail it. Nothing was changed then; a later failure was traced to [the size of its segments](../bugs/flakes/flakes-122-packets-that-no-host-sends.md).

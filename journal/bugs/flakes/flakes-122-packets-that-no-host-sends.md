@@ -8,6 +8,8 @@
 
 **The cause.** A follower wrote the forward, and the kernel sent none of it for 2 s, until the leader closed the connection as silent. The write was sent again, too late.
 `ss` showed a window of 53,248 bytes, a segment size of 64,512, and the timer `persist`. Linux waits for a window of a whole segment, and the timer that would end that wait had not fired, probably because the leader's stream kept resetting it.
-A host holds its connections to segments of 8,960 bytes, so it does not meet this. But `afloattest` replaced its dialler with a plain one, which on loopback has segments of 64 KB.
+A host on Linux holds its connections to segments of 8,960 bytes, so it does not meet this unless `Config.Dial` is set. But `afloattest` replaced its dialler with a plain one, which on loopback has segments of 64 KB.
 
-**The fix.** `afloattest` connects as a host does. The test is unchanged. With simulated disks, so that 300 copies fit, it then passed 600 runs of 600.
+**The fix.** `afloattest` uses the host's dialler, and so its segments. The test is unchanged. With simulated disks, so that 300 copies fit, it then passed 600 runs of 600.
+
+**The second reading** found no test weaker for it. The lab's `--faults` and the harness of `fleet` still use plain diallers, and have not been seen to fail by it.
