@@ -18,3 +18,9 @@ Errors are not judged at a faulty host's own door, nor for cluster clients while
 | 28, 114 | After a reset, a resent `GET` of ioredis and of redis-py saw the write with `ONCE` behind it. This is the one find that still shows. | yes |
 | 37 | In a flood of writes of 400 KB, some ended as unknown, and were not refused. | yes |
 | 114 | go-redis got `ERR not run` in pipelines of 60,000 commands, and in short ones over a long round trip beside 5,000 busy connections. | yes |
+
+## Again at d0ea8a41
+
+A later tester's harness ran once, with seed 5151, on four cores. Its checker caught every forged record, and judged 1,622,561 operations. It found no lost acknowledged write.
+Ten promises were broken (2, 3, 9, 13, 15, 28, 37, 39, 114 and 255), against fifteen at b81417cd, and 95 held. Six of that tester's fourteen finds still showed.
+Under faults, three additions without `ONCE` ran twice, and three writes with it were out of order, through go-redis's and ioredis's cluster clients and plain redis-py. The run at b81417cd had both kinds too. These six were not traced one by one.

@@ -54,7 +54,7 @@
 | d86b2601 | 1301 | all, at a load average of up to 800 | No wrong answer or lost write. [Four promises are broken](d86b2601-seed-1301.txt): 114 as is known, 93 and 9 by limits of time in `stock-pipelines`, and 126 by a file that was not made again with the mark, which ee9b7562 mended. |
 | 5f1cf6aa | 1301 | the four of stock clients, on a quieter machine | [Only 114 is broken](5f1cf6aa-seed-1301.txt), by long pipelines. |
 | 65bbdfac | 1401 | all, at a load average of up to 185 | No wrong answer or lost write. [Three promises are broken](65bbdfac-seed-1401.txt): 114 as is known, 93 by two pipelines of redis-py that took over two minutes, and 121 by [storage-90](../../bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md). `rollout` and `overload` were undecided, since the machine stalled. |
-| 05ebd03f | 1402 | all | No wrong answer or lost write. [Two promises are broken](../../../docs/results/promises/05ebd03f-seed-1402.txt): 114 as is known, and 9 by a pause of 2.15 s in `narrow-refill`, which is not traced. That stage's longest pauses had been 0.4 to 1.4 s. |
+| 05ebd03f | 1402 | all | No wrong answer or lost write. [Two promises are broken](05ebd03f-seed-1402.txt): 114 as is known, and 9 by a pause of 2.15 s in `narrow-refill`, which is not traced. That stage's longest pauses had been 0.4 to 1.4 s. |
 
 From the second row to 0f103ec's, two to six stages often ran at once on five cores, so their times say little of speed. Rows of promises that a run did not exercise are left out of most tables.
 
