@@ -160,7 +160,7 @@ func (a *Authority) Issue(dir string, req Request) error {
 		return fmt.Errorf("certs: %w", err)
 	}
 	template := &x509.Certificate{
-		Subject:   pkix.Name{Organization: []string{a.cluster}, CommonName: string(id.Role) + " " + id.subject()},
+		Subject:   pkix.Name{Organization: []string{a.cluster}, CommonName: id.Short()},
 		URIs:      []*url.URL{uri},
 		NotBefore: time.Now().Add(-clockSlack), NotAfter: cmp.Or(req.Expires, time.Now().Add(year)),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

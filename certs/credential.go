@@ -46,6 +46,17 @@ func Load(dir string) (*Credential, error) {
 	return &Credential{dir: dir, id: m.id, current: m}, nil
 }
 
+// Folder returns where a party's files are. That is the folder of its name within dir, unless there is none and dir itself has a certificate.
+func Folder(dir, party string) string {
+	within := filepath.Join(dir, party)
+	if _, err := os.Stat(within); err != nil {
+		if _, err := os.Stat(filepath.Join(dir, certificateFile)); err == nil {
+			return dir
+		}
+	}
+	return within
+}
+
 // readMaterial returns previous itself if the files have not changed.
 func readMaterial(dir string, previous *material) (_ *material, err error) {
 	m := &material{files: make([][]byte, 3), roots: x509.NewCertPool()}
@@ -248,8 +259,15 @@ func (c *Credential) ServerConfig(admit ...Role) *tls.Config {
 // OpenServerConfig is for a port whose callers may prove themselves in another
 // way, such as a password. A caller need not show a certificate, but one that is
 // shown must be good, so [Identify] can be believed.
-func (c *Credential) OpenServerConfig() *tls.Config {
-	config := c.config(tls.RequestClientCert, x509.ExtKeyUsageClientAuth, Host, Operator, Client)
+func (c *Credential) OpenServerConfig() *tls.Config { return c.openConfig(Host, Operator, Client) }
+
+// AdminServerConfig is like OpenServerConfig, but takes a viewer's certificate too. It is for a port that checks the role at each request.
+func (c *Credential) AdminServerConfig() *tls.Config {
+	return c.openConfig(Host, Operator, Viewer, Client)
+}
+
+func (c *Credential) openConfig(admit ...Role) *tls.Config {
+	config := c.config(tls.RequestClientCert, x509.ExtKeyUsageClientAuth, admit...)
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if len(state.PeerCertificates) == 0 {

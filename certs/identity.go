@@ -1,4 +1,4 @@
-// Package certs makes and loads the certificates with which hosts, operators and
+// Package certs makes and loads the certificates with which hosts, operators, viewers and
 // clients prove who they are.
 //
 // A cluster has one [Authority], which issues each party a folder of three files:
@@ -8,10 +8,12 @@
 //
 //	afloat:///CLUSTER/host/ID
 //	afloat:///CLUSTER/operator/NAME
+//	afloat:///CLUSTER/viewer/NAME
 //	afloat:///CLUSTER/client/NAME
 //
 // so any other authority that can issue such names will do as well. If it has name
-// constraints, none may be on URIs, and each party must have all of that chain in its own
+// constraints on URIs, the names need a domain, as in afloat://example.com/CLUSTER/host/ID, which is ignored, and which
+// 4e5f285d and earlier builds refuse. With any name constraints, each party must have all of that chain in its own
 // ca.crt or tls.crt. So list a new intermediate in ca.crt before it issues. Parties check
 // that identity and not a DNS name, since addresses change. A certificate can
 // carry DNS names and IP addresses too, for stock Redis and HTTP clients.
@@ -36,6 +38,7 @@ type Role string
 const (
 	Host     Role = "host"     // replicates with other hosts, and serves
 	Operator Role = "operator" // uses the admin API
+	Viewer   Role = "viewer"   // reads status and metrics on the admin API; f88932a2 refuses it
 	Client   Role = "client"   // uses the service
 )
 
@@ -54,8 +57,11 @@ type Identity struct {
 }
 
 func (id Identity) String() string {
-	return fmt.Sprintf("%s %s of cluster %q", id.Role, id.subject(), id.Cluster)
+	return fmt.Sprintf("%s of cluster %q", id.Short(), id.Cluster)
 }
+
+// Short leaves out the cluster, as in "operator ana" or "host 3".
+func (id Identity) Short() string { return string(id.Role) + " " + id.subject() }
 
 func (id Identity) subject() string {
 	if id.Role == Host {
@@ -70,8 +76,8 @@ func (id Identity) uri() (*url.URL, error) {
 
 func (id Identity) check() error {
 	switch {
-	case id.Role != Host && id.Role != Operator && id.Role != Client:
-		return fmt.Errorf("unknown role %q: use host, operator or client", id.Role)
+	case id.Role != Host && id.Role != Operator && id.Role != Viewer && id.Role != Client:
+		return fmt.Errorf("unknown role %q: use host, operator, viewer or client", id.Role)
 	case id.Cluster == "":
 		return errors.New("the cluster has no name")
 	case id.Role == Host && id.Host == 0:
@@ -95,7 +101,9 @@ func Identify(state tls.ConnectionState) (Identity, error) {
 func identityOf(cert *x509.Certificate) (Identity, error) {
 	var paths []string
 	for _, uri := range cert.URIs {
-		if path, ours := strings.CutPrefix(uri.String(), uriPrefix); ours {
+		anywhere := *uri
+		anywhere.Host = ""
+		if path, ours := strings.CutPrefix(anywhere.String(), uriPrefix); ours {
 			paths = append(paths, path)
 		}
 	}

@@ -85,8 +85,6 @@ type Budget struct {
 	calm bool
 
 	mirrored bool
-	// spacing is the least time from one sync's start to the next: see spacing.go.
-	spacing time.Duration
 
 	syncing     bool
 	syncStarted time.Duration
@@ -101,8 +99,6 @@ type window struct {
 	// its length, as the writes that arrive during it do: one long stall among
 	// many quick syncs would vanish in a plain mean.
 	seconds, squares float64
-	syncs            int
-	longest          float64
 }
 
 // NewBudget returns a budget that reads the given clock. Until
@@ -152,8 +148,6 @@ func (b *Budget) SyncEnded(bytes int) time.Duration {
 	bulk := min(bytes, b.prepaid)
 	b.prepaid -= bulk
 	b.window.logBytes += float64(bytes - bulk)
-	b.window.syncs++
-	b.window.longest = max(b.window.longest, took.Seconds())
 	b.window.seconds += took.Seconds()
 	b.window.squares += took.Seconds() * took.Seconds()
 	return took
@@ -242,12 +236,20 @@ func (b *Budget) advance() time.Duration {
 	}
 	// A little credit makes up for sleeps that ran over. More would be a burst.
 	b.paid = min(b.paid+rate*(now-b.paidAt).Seconds(), b.charged+rate/200)
-	b.paidAt = now
+	if b.paidAt = now; b.idle(now) {
+		b.paid = max(b.paid, b.charged)
+	}
 	if now-b.window.start >= budgetWindow {
 		b.adjust(now)
 		b.window = window{start: now}
 	}
 	return now
+}
+
+// idle reports whether the log has left the disk alone for a window, so that there is nobody to pace bulk work for.
+// That must not overrun a quota between the writes of a light load, so it does not hold for a while after any harm.
+func (b *Budget) idle(now time.Duration) bool {
+	return !b.syncing && now-b.syncStarted > budgetWindow && b.options.MaxBytesPerSecond == 0 && (b.ceiling == 0 || now-b.harmedAt > time.Minute)
 }
 
 func (b *Budget) stalled(now time.Duration) bool {
@@ -291,7 +293,6 @@ func (b *Budget) adjust(now time.Duration) {
 		b.learn(latency, modest)
 		harmed = harmed || latency > b.tolerated()
 	}
-	b.respace(modest)
 
 	switch {
 	case harmed && modest && b.bulkRate < b.rate/2: // not our doing

@@ -288,3 +288,25 @@ func TestAPacedViewWaitsOnlyForWhatItIsToldTo(t *testing.T) {
 		}
 	})
 }
+
+func TestBulkWorkIsNotPacedWhileTheLogIsIdleUnlessItHasJustDoneHarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := enforced(BudgetOptions{})
+		timeToSpend := func(mibs int) time.Duration {
+			began := time.Now()
+			for range mibs {
+				b.Spend(mib)
+			}
+			return time.Since(began)
+		}
+		if took := timeToSpend(1000); took > 2*budgetWindow {
+			t.Errorf("beside an idle log, the work has waited for %v", took)
+		}
+		b.SyncStarted()
+		time.Sleep(2 * budgetWindow)
+		b.SyncEnded(1)
+		if took := timeToSpend(100); took < time.Second {
+			t.Errorf("after it has stalled the log, the work has waited only for %v", took)
+		}
+	})
+}

@@ -1,9 +1,6 @@
 package disk
 
-import (
-	"slices"
-	"unsafe"
-)
+import "unsafe"
 
 // PageBytes is the unit in which files are cached, and written past the cache.
 const PageBytes = 4 << 10
@@ -17,7 +14,9 @@ const directBytes = 128 << 10
 // [OS] gives a large write of such a slice straight to the disk, where it can.
 // It is no more durable for that, and reading it back is slower.
 func Aligned(buf *[]byte, size int, offset int64) []byte {
-	*buf = slices.Grow((*buf)[:0], size+PageBytes)
+	if cap(*buf) < size+PageBytes {
+		*buf = make([]byte, 0, size+size/4+PageBytes) // to grow it would copy what it held
+	}
 	skip := misalignment(*buf, offset)
 	return (*buf)[skip:skip]
 }

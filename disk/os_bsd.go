@@ -2,7 +2,13 @@
 
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func syncDir(f *os.File) error { return f.Sync() }
 
 // On macOS and the BSDs, the locks of flock and of fcntl exclude each other.
 var setRecordLock = setFlock

@@ -10,22 +10,9 @@ import (
 
 // Sync is fdatasync, which spares the file system a journal commit for a mere
 // change of timestamp. Elsewhere it is os.File's, which on macOS is F_FULLFSYNC.
-func (f *osFile) Sync() error {
-	raw, err := f.SyscallConn()
-	if err != nil {
-		return err
-	}
-	failure := error(unix.EINTR)
-	err = raw.Control(func(fd uintptr) {
-		for failure == unix.EINTR {
-			failure = unix.Fdatasync(int(fd))
-		}
-	})
-	if err == nil && failure != nil {
-		err = &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: failure}
-	}
-	return err
-}
+func (f *osFile) Sync() error { return syncBy(unix.SYS_FDATASYNC, "fdatasync", f.File) }
+
+func syncDir(f *os.File) error { return syncBy(unix.SYS_FSYNC, "sync", f) }
 
 // openDirect opens a file again, whatever its name is by now, to be written past
 // the page cache. It returns nil if the system will not.

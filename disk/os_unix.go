@@ -13,8 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func syncDir(f *os.File) error { return f.Sync() }
-
 // lockOS locks the open folder f, which it closes on failure.
 func lockOS(f *os.File, dir string) (io.Closer, error) { return osLock{f, setFlock}.take(dir) }
 

@@ -35,6 +35,16 @@ func (m *missCounts) worthReadingAhead(offset int64, bytes int) bool {
 
 func limitReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) } // only advice
 
+// Prefetch begins to bring a part of a file into the page cache. It is only advice, which only Linux's own files take.
+func Prefetch(fsys FS, path string, offset, bytes int64) {
+	_ = withFile(fsys, path, func(f File) error { // the read that needs those bytes meets any error
+		if own, ok := f.(*osFile); ok {
+			return unix.Fadvise(int(own.Fd()), offset, bytes, unix.FADV_WILLNEED)
+		}
+		return nil
+	})
+}
+
 func (f *osFile) Evict() error {
 	return os.NewSyscallError("fadvise", unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
 }

@@ -14,8 +14,8 @@ import (
 // therefore stops after each slice of time, all of it together, until the network has been
 // polled. It waits on a pipe for that, since only the poller can end such a wait.
 
-// slice is how long background work runs between two polls.
-const slice = 2 * time.Millisecond
+// slice is how long background work runs between two polls. On one core a write waits for a slice at each of its several steps.
+const slice = 200 * time.Microsecond
 
 // cpu is shared by all hosts in the process, as the processors are.
 var cpu struct {

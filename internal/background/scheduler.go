@@ -85,15 +85,17 @@ type Scheduler struct{ queues [kinds][priorities]queue }
 func (s *Scheduler) Resize(replicas, cores int) {
 	normal := [kinds]int{
 		Restore: min(4, 2*cores), Load: 2, Refill: 2, Pull: 2,
-		// Nothing paces a replay, so a few long logs are read one at a time, or their reads
+		// Nothing paces a replay, so a few long logs are read one at a time for each core, or their reads
 		// would queue ahead of every sync. Many short ones are scattered, and must overlap.
-		Replay: min(1+replicas/64, 4*cores),
+		Replay: min(max(cores, 1+replicas/64), 4*cores),
 		// Among many replicas, each takes many small snapshots, whose time goes to waiting for syncs.
 		Snapshot: 2 + replicas/128,
 	}
+	// A place changes hands once in a round at most. Tens of thousands of replicas, which are small, would wait for rounds and not for the disk.
+	least := [kinds]int{Restore: replicas / 2048, Pull: replicas / 2048, Replay: replicas / 512, Load: replicas / 1024}
 	for kind := range kinds {
-		s.queues[kind][Normal].places = normal[kind]
-		s.queues[kind][Urgent].places = 4 * cores
+		s.queues[kind][Normal].places = max(normal[kind], least[kind])
+		s.queues[kind][Urgent].places = max(4*cores, least[kind])
 	}
 }
 

@@ -1,79 +1,89 @@
-// Package batching decides when a host's requests leave: at once while CPU, disk
-// operations and packets are plentiful, and in batches while they are scarce.
+// Package batching is the one place that makes a write wait for company. It decides when a shard's requests leave, and when
+// the store syncs what they have changed: at once while CPU, disk operations and packets are plentiful, and otherwise in batches.
 //
 // Scarcity shows as stalls, whatever runs short: a quota serves all at once until it
 // is spent, and then nothing. When stalls fill enough time to set the 99th percentile,
-// requests leave only once in each period. A period is cut short when a peer's batch
+// requests leave, and the host syncs, only once in each period (scarcity.go). A period is cut short when a peer's batch
 // arrives, which brings hosts that share groups into step without any common clock.
 // Their batches then share packets and syncs.
+//
+// At the peak nothing stalls, but the disk has a queue. New writes would wait in it anyway, so they wait here, where they come to share messages.
 package batching
 
-import "time"
-
-const (
-	// maxPeriod is the longest that a request waits.
-	maxPeriod = 8 * time.Millisecond
-	// fullBatch is the number of requests that need no more company.
-	fullBatch = 32
-	// maxPeers is the number of peers beyond which a batch has too little for each to be worth a wait.
-	maxPeers = 16
-
-	// A wait is a stall if it is longer than twice the usual one, and minStall more.
-	minStall = 10 * time.Millisecond
-	// Stalls add to a debt, of which each second pays off a hundredth of a second.
-	payoff = 100
-	// They add at most maxDebtAtOnce in each debtWindow, so that one long pause, such as an election, changes nothing.
-	debtWindow, maxDebtAtOnce = 250 * time.Millisecond, 25 * time.Millisecond
-	// These are the debts that begin a spell of batching, and renew one.
-	beginningDebt, renewingDebt = 4 * maxDebtAtOnce, maxDebtAtOnce + minStall
-
-	// The period is at its longest for half of a spell, and then shrinks to nothing, to find out whether
-	// the scarcity is over. Each renewal is longer, since finding out that it is not costs some stalls.
-	firstSpell, maxSpell, spellGrowth = 10 * time.Second, 160 * time.Second, 4
-
-	// Waiting is in vain if fewer than one request in minLateShare arrives in the second half of a period.
-	// Then batches fill by themselves, or the clients are waiting for their answers and would only be slowed.
-	minLateShare, arrivalsToJudge = 8, 128
+import (
+	"sync"
+	"sync/atomic"
+	"time"
 )
 
-// Batcher belongs to one goroutine. Its times are those of any one clock. The zero value is ready.
-type Batcher struct {
-	now        time.Duration
-	releasedAt time.Duration
-	peers      int
+const (
+	// fullBatch is the number of requests that need no more company.
+	fullBatch = 32
+	// fullSyncBytes is the same for one sync.
+	fullSyncBytes = 256 << 10
+	// Behind a queue, writes wait until they are one in queueShare of it, or for maxQueueWait. They would have waited several times as long in it.
+	queueShare, maxQueueWait = 4, 25 * time.Millisecond
+	// maxPeers is the number of peers beyond which a batch has too little for each to be worth a wait.
+	maxPeers = 16
+)
 
-	usual        time.Duration // about the median time of a commit
-	stalledUntil time.Duration // when the last stall ended
-	debt         time.Duration
-	windowEnd    time.Duration
-	windowDebt   time.Duration // how much has been added in this window
+// Host is what the batchers of one host share, as its shards share its disk and its processors. The zero value is ready.
+type Host struct {
+	// calmFrom is the end of the scarcity's spell, so that a host with resources to spare takes no lock.
+	calmFrom atomic.Int64
 
-	spell, spellEnd time.Duration
-	// quietUntil is when a spell may begin again, after waiting was in vain.
-	quietUntil             time.Duration
-	arrivals, lateArrivals int
+	mu sync.Mutex
+	scarcity
+	// periodAt is when the period began. syncAt is the time of the latest sync, which may be yet to come, and syncBytes is its size.
+	periodAt, syncAt time.Duration
+	syncBytes        int
 }
+
+func (h *Host) unlock() {
+	h.calmFrom.Store(int64(h.spellEnd))
+	h.mu.Unlock()
+}
+
+// Batcher decides for one shard, and belongs to one goroutine. All of a host's batchers must be given the times of one clock.
+type Batcher struct {
+	host  *Host
+	now   time.Duration
+	peers int
+	// holding means that requests are waiting for the end of the period that began at heldIn.
+	holding bool
+	heldIn  time.Duration
+	// writtenAt is when writes last left, and requestAt when a request last came or was committed.
+	writtenAt, requestAt time.Duration
+	usual                time.Duration // about the median time of a commit
+}
+
+// NewBatcher returns the batcher for one of the host's shards.
+func (h *Host) NewBatcher() *Batcher { return &Batcher{host: h} }
 
 // Advance moves the clock.
-func (b *Batcher) Advance(now time.Duration) {
-	b.debt = max(0, b.debt-(now/payoff-b.now/payoff))
-	b.now = now
-}
+func (b *Batcher) Advance(now time.Duration) { b.now = now }
 
-// SetPeers says how many hosts this one shares groups with.
+// SetPeers says how many hosts this shard shares groups with.
 func (b *Batcher) SetPeers(peers int) { b.peers = peers }
+
+func (b *Batcher) calm() bool { return b.now >= time.Duration(b.host.calmFrom.Load()) }
+
+// holdsRequests reports whether requests wait for their period. A host with many peers holds none, but its syncs are still worth sharing.
+func (b *Batcher) holdsRequests() bool { return !b.calm() && b.peers <= maxPeers }
 
 // Period is the least time between two batches, unless a peer's cuts it short. It is 0 while nothing is scarce.
 func (b *Batcher) Period() time.Duration {
-	left := b.spellEnd - b.now
-	if left <= 0 || b.peers > maxPeers {
+	if !b.holdsRequests() {
 		return 0
 	}
-	return min(maxPeriod, time.Duration(float64(2*maxPeriod)*float64(left)/float64(b.spell)))
+	b.host.mu.Lock()
+	defer b.host.unlock()
+	return b.host.period(b.now)
 }
 
 // Committed notes how long a commit took, from when its batch left.
 func (b *Batcher) Committed(took time.Duration) {
+	b.requestAt = b.now
 	b.Waited(took)
 	if step := b.usual/16 + time.Microsecond; took > b.usual {
 		b.usual += step
@@ -84,63 +94,81 @@ func (b *Batcher) Committed(took time.Duration) {
 
 // Waited notes a wait that has just ended, such as that of a timer which fired late.
 func (b *Batcher) Waited(took time.Duration) {
-	if took < 2*b.usual+minStall || b.now < b.quietUntil {
+	if took < 2*b.usual+minStall {
 		return
 	}
-	if b.now >= b.windowEnd {
-		b.windowEnd, b.windowDebt = b.now+debtWindow, 0
-	}
-	added := min(took, b.now-b.stalledUntil, maxDebtAtOnce-b.windowDebt)
-	b.stalledUntil = b.now
-	b.windowDebt += added
-	b.debt += added
-
-	switch batching := b.now < b.spellEnd; {
-	case batching && b.debt >= renewingDebt:
-		b.beginSpell(min(spellGrowth*b.spell, maxSpell))
-	case !batching && b.debt >= beginningDebt:
-		b.beginSpell(firstSpell)
-	}
-}
-
-func (b *Batcher) beginSpell(length time.Duration) {
-	b.spell, b.spellEnd = length, b.now+length
-	b.debt = 0
+	b.host.mu.Lock()
+	defer b.host.unlock()
+	b.host.noteStall(b.now, took, b.now-b.requestAt <= time.Second)
 }
 
 // Arrived notes new requests.
 func (b *Batcher) Arrived(requests int) {
-	period := b.Period()
-	if period < maxPeriod {
+	if requests == 0 {
 		return
 	}
-	b.arrivals += requests
-	if b.now-b.releasedAt >= period/2 {
-		b.lateArrivals += requests
+	if b.requestAt = b.now; b.holdsRequests() {
+		b.host.mu.Lock()
+		defer b.host.unlock()
+		b.host.noteArrivals(b.now, b.now-b.host.periodAt, requests)
 	}
-	if b.arrivals < arrivalsToJudge {
-		return
-	}
-	if b.lateArrivals*minLateShare < b.arrivals {
-		b.spellEnd, b.quietUntil = b.now, b.now+firstSpell
-	}
-	b.arrivals, b.lateArrivals = 0, 0
 }
 
-// Release reports whether the waiting requests leave now. peerBatch says that another host's writes have just arrived.
-// If a batch begins, linger is how long its sync should wait for the peers' batches that will follow.
-func (b *Batcher) Release(waiting int, peerBatch bool) (release bool, linger time.Duration) {
-	period, since := b.Period(), b.now-b.releasedAt
-	switch {
-	case waiting >= fullBatch:
-	case waiting > 0 && since >= period, peerBatch && since >= period/2:
-		linger = period / 8
-	default:
-		return false, 0
-	}
-	b.releasedAt = b.now
-	return true, linger
+// Waiting is what the batcher is told in each round.
+type Waiting struct {
+	Reads, Writes, WriteBytes int
+	// QueuedBytes are those of the shard's earlier requests, if many of them queue for its disk.
+	QueuedBytes int
+	// PeerBatch says that another host's writes have just arrived.
+	PeerBatch bool
 }
 
-// Deadline is when the waiting requests must leave.
-func (b *Batcher) Deadline() time.Duration { return b.releasedAt + b.Period() }
+// Release reports whether the waiting reads, and the waiting writes, leave now. Any that stay must be asked about again by the deadline.
+func (b *Batcher) Release(w Waiting) (reads, writes bool, deadline time.Duration) {
+	if !b.holdsRequests() {
+		b.holding = false
+	} else if wait, periodEnd := b.awaitPeriod(w.Reads+w.Writes, w.PeerBatch); wait {
+		return false, false, periodEnd
+	}
+	if deadline = b.writtenAt + maxQueueWait; w.WriteBytes*queueShare < w.QueuedBytes && b.now < deadline {
+		return true, false, deadline
+	}
+	b.writtenAt = b.now
+	return true, true, 0
+}
+
+// awaitPeriod begins the host's next period if that is due. It reports whether the requests must wait until the period ends.
+func (b *Batcher) awaitPeriod(requests int, peerBatch bool) (wait bool, end time.Duration) {
+	h := b.host
+	h.mu.Lock()
+	defer h.unlock()
+	if !b.holding {
+		b.heldIn = h.periodAt
+	}
+	period, since := h.period(b.now), b.now-h.periodAt
+	if requests > 0 && since >= period || peerBatch && since >= period/2 {
+		h.periodAt = b.now
+	}
+	wait = h.periodAt == b.heldIn && requests < fullBatch
+	b.holding = wait && requests > 0
+	return wait, h.periodAt + period
+}
+
+// SyncDelay returns how long the store should wait before it syncs so many more bytes.
+func (b *Batcher) SyncDelay(bytes int) time.Duration {
+	if b.calm() {
+		return 0
+	}
+	h := b.host
+	h.mu.Lock()
+	defer h.unlock()
+	if b.now > h.syncAt {
+		// The first sync of a period waits for the peers' batches that will follow.
+		period := h.period(b.now)
+		h.syncAt, h.syncBytes = max(b.now, h.syncAt+period, h.periodAt+period/8), 0
+	}
+	if h.syncBytes += bytes; h.syncBytes >= fullSyncBytes {
+		h.syncAt = b.now
+	}
+	return h.syncAt - b.now
+}

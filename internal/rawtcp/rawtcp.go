@@ -18,7 +18,7 @@ import (
 // Conn is a connection whose Read and Write are cheap. One goroutine may read while another writes.
 type Conn struct {
 	net.Conn
-	raw     syscall.RawConn // nil if the connection is not plain TCP, or the system has no such calls
+	raw     syscall.RawConn // nil if the connection is not a plain socket, or the system has no such calls
 	in, out call
 }
 
@@ -30,12 +30,14 @@ type call struct {
 	run   func(fd uintptr) (done bool)
 }
 
-// Wrap takes over a connection's reads and writes. Any but a *net.TCPConn gets its own
+// Wrap takes over a connection's reads and writes. Any but a *net.TCPConn or a *net.UnixConn gets its own
 // Read and Write called, since a wrapper's must not be bypassed.
 func Wrap(conn net.Conn) *Conn {
 	c := &Conn{Conn: conn}
 	if tcp, ok := conn.(*net.TCPConn); ok && supported {
 		c.raw, _ = tcp.SyscallConn() // if it fails, the ordinary calls are used
+	} else if local, ok := conn.(*net.UnixConn); ok && supported {
+		c.raw, _ = local.SyscallConn()
 	}
 	c.in.run = func(fd uintptr) bool {
 		c.in.n, c.in.err = read(fd, c.in.bytes)

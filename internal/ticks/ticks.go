@@ -15,6 +15,8 @@ const (
 	Timeout Ticks = 200
 	// Patience is how long work may wait before the delay counts against a leader or its group.
 	Patience = Timeout / 2
+	// Noticeable is the least delay of a write whose cause is looked for.
+	Noticeable = Timeout / 50
 	// StartDelay is how long a replica that has just started listens for a sitting leader.
 	StartDelay = 2 * Beat
 	// PrepareTime bounds the preparation of a leadership transfer. Writes go on meanwhile.
