@@ -17,11 +17,28 @@ func (r reach) covers(other reach) bool {
 	return r.synced >= other.synced && r.applied >= other.applied
 }
 
+// race has how far the quickest voters had come at some time. Both move on once the leader has come as far.
+type race struct {
+	target uint64
+	since  time.Duration
+}
+
+// run follows each beat. If no voter has reached the target, that is still the inherited log, and nobody would do better yet.
+func (r *race) run(p *Policy, own, furthest uint64) {
+	if own >= r.target {
+		r.target, r.since = furthest, p.clock.Now
+	} else if furthest < r.target {
+		r.since = p.inheritedAt()
+	}
+}
+
+func (r *race) isLost(p *Policy, own uint64, patience ticks.Ticks) bool {
+	return own < r.target && p.clock.Elapsed(patience, r.since)
+}
+
 // pace compares a leader's progress with that of the other voters.
 type pace struct {
-	// target is how far the quickest voters had come at targetAt. Both move on once the leader has come as far.
-	target   reach
-	targetAt time.Duration
+	disk, machine race
 	// hadLast is the leader's last index when View.Settled last moved on.
 	hadLast uint64
 	// allSlowUntil is a while after no voter had kept up with hadLast and View.Settled.
@@ -31,8 +48,6 @@ type pace struct {
 // inheritedAt returns the time from which to count against the log that a leader has inherited. It
 // lies in the past, so that a leader which is still restoring its state machine soon gives way.
 func (p *Policy) inheritedAt() time.Duration { return p.clock.In(ticks.StartDelay - ticks.Patience) }
-
-func (v *View) ownReach() reach { return reach{v.Synced, v.Applied} }
 
 // furthestVoters returns the most that any voter has synced, and the most that any has applied.
 func (v *View) furthestVoters() (r reach) {
@@ -55,8 +70,15 @@ func (p *Policy) lags(v *View) bool {
 	if p.clock.Now < pace.allSlowUntil || v.HostFitness == Stalled && !v.hasVoterFitterThan(Stalled) {
 		patience = ticks.Timeout + ticks.Patience
 	}
-	return !v.ownReach().covers(pace.target) && p.clock.Elapsed(patience, pace.targetAt)
+	diskPatience := patience
+	if p.clock.Now < p.backlogUntil && v.Group.strain.current(p.clock) != 0 { // The quorum is no quicker, or writes would not queue.
+		diskPatience = backlogLagTime
+	}
+	return pace.machine.isLost(p, v.Applied, patience) || pace.disk.isLost(p, v.Synced, diskPatience)
 }
+
+// NoteDiskBacklog says that this host's disk has so much to write that it may be no slower than any other.
+func (p *Policy) NoteDiskBacklog() { p.backlogUntil = p.clock.In(ticks.Timeout) }
 
 // hasVoterFitterThan reports whether another such voter answers. A voter that is behind
 // counts too, since it may be waiting for entries that the leader's disk is slow to read.
@@ -67,11 +89,8 @@ func (v *View) hasVoterFitterThan(limit Fitness) bool {
 // watchProgress updates the leader's pace on each beat.
 func (p *Policy) watchProgress(v *View) {
 	pace, furthest := &v.Group.pace, v.furthestVoters()
-	if v.ownReach().covers(pace.target) {
-		pace.target, pace.targetAt = furthest, p.clock.Now
-	} else if !furthest.covers(pace.target) { // The target is still the inherited log, and no voter would do better yet.
-		pace.targetAt = p.inheritedAt()
-	}
+	pace.disk.run(p, v.Synced, furthest.synced)
+	pace.machine.run(p, v.Applied, furthest.applied)
 	if !v.JustSettled {
 		return
 	}

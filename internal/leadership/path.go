@@ -28,8 +28,11 @@ type Probe struct {
 	Timing uint64
 }
 
-// Prober sends probes. It must not call the policy.
-type Prober interface{ SendProbe(Probe) }
+// Prober sends probes and echoes. It must not call the policy.
+type Prober interface {
+	SendProbe(Probe)
+	SendEcho(Echo)
+}
 
 // path is what a shard knows of its host's path to another host.
 type path struct {
@@ -38,11 +41,24 @@ type path struct {
 	// nextTry is when the path may be probed again, and lost counts the probes in a row that have not come back, up to two.
 	nextTry time.Duration
 	lost    uint8
-	// carriedAt is when the other host last acknowledged an entry of any group. It has done so carriedHere
-	// times for this shard since the last beat, and by that beat had done so carried times for all shards.
-	carriedAt            time.Duration
-	carriedHere, carried uint64
-	timing               timing
+	// carried has when the other host last acknowledged an entry of any group.
+	carried  event
+	timing   timing
+	distance distance
+}
+
+// event says when something last happened in any of a host's shards. It has happened here times
+// in this shard since the last beat, and by that beat had happened total times in all.
+type event struct {
+	at          time.Duration
+	here, total uint64
+}
+
+// update takes the total of all shards, on each beat.
+func (e *event) update(now time.Duration, total uint64) {
+	if total != e.total {
+		*e = event{at: now, total: total}
+	}
 }
 
 func (p *Policy) path(to backend.HostID) *path {
@@ -55,7 +71,7 @@ func (p *Policy) path(to backend.HostID) *path {
 }
 
 // NoteAcknowledgement says that a host has acknowledged new entries of some group.
-func (p *Policy) NoteAcknowledgement(from backend.HostID) { p.path(from).carriedHere++ }
+func (p *Policy) NoteAcknowledgement(from backend.HostID) { p.path(from).carried.here++ }
 
 // PathFailing says that the path to a host carries entries badly or not at all, though it may carry heartbeats.
 // The caller then calls [Policy.LeaderPathFailing] or [Policy.MemberPathFailing] for each replica that this concerns.

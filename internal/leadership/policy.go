@@ -3,7 +3,8 @@
 // Raft replaces a leader that is silent. But a leader can send heartbeats and get little done, and a group's own
 // timers cannot tell that from overload. So each cause is judged where it can be seen:
 //
-//   - A slow disk or state machine shows as a follower that is well ahead of its leader (lag.go).
+//   - Distance, a starved processor and a slow state machine show in what each replica would add to a write (cost.go, echo.go).
+//   - A disk or state machine that cannot keep up shows as a follower that is well ahead of its leader (lag.go).
 //   - A path that loses entries shows in the transport, and followers then distrust their leader (path.go, distrust.go).
 //   - Slow links show when they are timed with probes (speed.go).
 //   - A member that is cut off from the leader alone shows in its requests for votes (partition.go).
@@ -13,7 +14,7 @@
 // a [View] of its group on each tick, and gets one [Verdict]. A replica that is not ticked costs the policy nothing.
 //
 // Safety rests on nothing here: a wrong verdict costs an election at worst. The package has no I/O, goroutine
-// or randomness, and it allocates only when it first meets a host or blames a path.
+// or randomness, and it allocates only when it first meets a host, compares costs or blames a path.
 package leadership
 
 import (
@@ -31,13 +32,21 @@ type Policy struct {
 
 	// leaving means that this host wants to be rid of its leaderships.
 	leaving bool
+	// backlogUntil is a while after the disk last had a backlog.
+	backlogUntil time.Duration
 	// late is the total by which the shard's rounds have begun late.
 	late time.Duration
 
 	paths   map[backend.HostID]*path
+	echoes  uint32
 	traffic traffic
-	blame   blame
-	stalls  stalls
+	cost    hostCost
+	// strains has when writes of any group last took much longer than their round trip.
+	strains event
+	// thisBeat and lastBeat are when the last two beats began.
+	thisBeat, lastBeat time.Duration
+	blame              blame
+	stalls             stalls
 }
 
 // New returns the policy of a shard on host self.
@@ -48,18 +57,23 @@ func New(self backend.HostID, clock *ticks.Clock, prober Prober) *Policy {
 // SetLeaving says whether this host's leaders should pass their leaderships to followers on fitter hosts.
 func (p *Policy) SetLeaving(leaving bool) { p.leaving = leaving }
 
+// Leaving returns what SetLeaving last said.
+func (p *Policy) Leaving() bool { return p.leaving }
+
 // Beat runs once on each beat of the shard, before any group is judged.
 //
-// The shards of a host share its links, so they pool two counts. share adds n to a count and returns the host's total.
-// Under a peer's id it counts that peer's acknowledgements of entries, and under this host's own id the bytes of traffic.
+// The shards of a host share its links, so they pool some counts. share adds n to a count and returns the host's total.
+// Under a peer's id it counts that peer's acknowledgements of entries, under this host's own id the bytes of traffic, and under 0 the strains.
 func (p *Policy) Beat(share func(host backend.HostID, n uint64) uint64) {
 	p.traffic.update(share(p.self, p.traffic.here))
+	p.thisBeat, p.lastBeat = p.clock.Now, p.thisBeat
+	p.cost.lateness.note(p.clock, p.late-p.cost.lateBefore)
+	p.cost.lateBefore = p.late
+	p.strains.update(p.clock.Now, share(0, p.strains.here))
 	p.watchBlamed()
 	for to, path := range p.paths {
 		p.endTiming(&path.timing)
-		if total := share(to, path.carriedHere); total != path.carried {
-			path.carriedAt, path.carriedHere, path.carried = p.clock.Now, 0, total
-		}
+		path.carried.update(p.clock.Now, share(to, path.carried.here))
 	}
 }
 
@@ -76,6 +90,8 @@ type Group struct {
 // leading is the part of a Group that matters while the replica leads.
 type leading struct {
 	pace pace
+	// comparison is nil until the leader first asks for a cost.
+	comparison *comparison
 	// failingUntil is a while after a write was last given up: see tooSlowToLead.
 	failingUntil time.Duration
 	// backOffUntil is when the policy may propose a transfer again, after one has failed.
@@ -88,7 +104,8 @@ type leading struct {
 
 // Elected says that a replica has become leader, with a log that ends at index last.
 func (p *Policy) Elected(g *Group, last uint64) {
-	g.leading = leading{pace: pace{target: reach{last, last}, targetAt: p.inheritedAt()}}
+	inherited := race{last, p.inheritedAt()}
+	g.leading = leading{pace: pace{disk: inherited, machine: inherited}}
 }
 
 // Judge returns the verdict on a leader: Stay, Transfer or Resign. Call it on each of the leader's ticks.
@@ -103,6 +120,9 @@ func (p *Policy) Judge(v *View) Verdict {
 		return verdict
 	}
 	p.watchProgress(v)
+	if next := p.compareCosts(v); next != nil && verdict.Action == Stay && p.mayBeginTransfer(v) {
+		return v.transferTo(next, Slower, Terms{Contacts: AsMany, Slower: true})
+	}
 	if goal, slow := p.watchSpeed(v); slow && verdict.Action == Stay && p.mayBeginTransfer(v) {
 		v.Group.outdoneAt = 0
 		return v.transferTo(v.successor(Stalled), SlowPaths, Terms{Contacts: MoreQuick, QuickBytes: goal})
@@ -114,7 +134,7 @@ func (p *Policy) Judge(v *View) Verdict {
 func (p *Policy) considerTransfer(v *View) Verdict {
 	// A leader that only copies, or is in a stall like its last ones, can go on. So it leaves no member cut off by giving way.
 	lags, terms := p.lags(v), Terms{Contacts: AsMany}
-	if !v.Votes || lags && !p.isUsualStall(v, ticks.Memory) || p.leaving && v.Fitness >= Full || v.Fitness == Damaged {
+	if !v.Votes || lags && !p.isUsualStall(v, ticks.Memory) || p.leaving && v.Fitness >= Full || v.Fitness >= Damaged {
 		terms = Terms{}
 	}
 	if v.Terms.Contacts != AnyQuorum && terms.Contacts == AnyQuorum {
@@ -131,7 +151,7 @@ func (p *Policy) considerTransfer(v *View) Verdict {
 			return v.transferTo(next, Lags, terms)
 		}
 	}
-	if p.leaving || v.Fitness == Damaged {
+	if p.leaving || v.Fitness >= Damaged {
 		limit := v.Fitness
 		if limit == Stalled {
 			limit = Copying // A host that copies will stall in its turn.

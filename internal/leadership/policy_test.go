@@ -27,7 +27,7 @@ type scene struct {
 func newScene() *scene {
 	s := &scene{clock: ticks.Clock{Now: time.Hour, ElectionTimeout: timeout}}
 	s.Policy = New(1, &s.clock, s)
-	s.View = View{Group: &Group{}, Voters: s, Votes: true, TermStart: 1}
+	s.View = View{Group: &Group{}, Replica: &Replica{}, Voters: s, Votes: true, TermStart: 1}
 	for host := range backend.HostID(3) {
 		s.Members = append(s.Members, Member{
 			Host: host + 1, Self: host == 0, Role: backend.Voter, Record: &Record{},
@@ -40,6 +40,7 @@ func newScene() *scene {
 }
 
 func (s *scene) SendProbe(p Probe)                  { s.probes = append(s.probes, p) }
+func (s *scene) SendEcho(Echo)                      {}
 func (s *scene) IsQuorum(set Set) bool              { return s.IsMajority(set) }
 func (s *scene) IsMajority(set Set) bool            { return int(set.count()) > len(s.Members)/2 }
 func (s *scene) member(host backend.HostID) *Member { return &s.Members[host-1] }
@@ -178,7 +179,7 @@ func TestVerdictsOnALeader(t *testing.T) {
 		"writes are refused, and its paths are quick": {given: func(s *scene) { s.strain(); s.returning = []backend.HostID{2, 3} }},
 		"writes are refused, and a path is slow twice": {
 			func(s *scene) { s.strain(); s.returning = []backend.HostID{2} },
-			transfer(2, SlowPaths, Terms{Contacts: MoreQuick, QuickBytes: leastQuickBytes}), 3*timeout + 4*beat},
+			transfer(2, SlowPaths, Terms{Contacts: MoreQuick, QuickBytes: leastQuickBytes}), 7 * beat},
 		"writes are refused, and its shard is too busy to time a path": {given: func(s *scene) {
 			s.eachBeat = func() { s.Strained(s.Group, 1); s.NoteLateRound(beat) }
 		}},

@@ -8,16 +8,16 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// To a leader whose own links are slow, its group looks overloaded. Only a measurement can tell the two apart. So while writes are refused
-// or given up, the leader times its paths with probes. If some are slow again and again, it has a successor time its own paths as it rehearses,
-// and gives way if more of those are quick. A quick path carries several times the traffic of the leader's host, which no link can
+// To a leader whose own links are slow, its group looks overloaded. Only a measurement can tell the two apart. So while writes queue, or
+// are given up, the leader times its paths with probes. If some are slow again and again, it has a successor time its own paths as it rehearses,
+// and gives way if more of those are quick. A quick path carries twice the traffic of the leader's host, which no link can
 // that is only as full as the leader's. The leader's host is then unfit to lead until its slow paths have proved quick (blame.go).
 
 // The bounds of what a quick path carries there and back in a timingTime. The least is more than the burst that a rate limit usually lets pass.
 // The most keeps probes off links that carry much already. There a leader's processor may be the limit, and probes say little about that.
-const leastQuickBytes, mostQuickBytes = 256 << 10, 4 << 20
+const leastQuickBytes, mostQuickBytes = 256 << 10, 16 << 20
 
-// strain is the most bytes that have lately been on their way as one of a group's writes was refused or given up, and when that was.
+// strain is the most bytes that have lately been on their way as one of a group's writes queued or was given up, and when that was.
 type strain struct {
 	bytes int
 	at    time.Duration
@@ -31,12 +31,15 @@ func (s *strain) current(clock *ticks.Clock) int {
 	return s.bytes
 }
 
-// Strained says that a replica has refused or given up a write, with so many bytes on their way.
+// Strained says that a replica has writes that queue, or has given one up, with so many bytes on their way.
 func (p *Policy) Strained(g *Group, bytes int) {
 	if bytes >= g.strain.bytes || p.clock.Elapsed(ticks.Timeout, g.strain.at) {
 		g.strain = strain{max(bytes, 1), p.clock.Now}
 	}
 }
+
+// NoteQueue says that writes take much longer than their round trip.
+func (p *Policy) NoteQueue() { p.strains.here++ }
 
 // NoteFollowerStrain adds the strain in a follower's report, if there is any, to its leader's.
 func (p *Policy) NoteFollowerStrain(g *Group, r Report) {
@@ -56,7 +59,7 @@ func (p *Policy) tooSlowToLead(v *View) bool {
 		if m.Self {
 			return m.Synced > v.Commit // Otherwise the writes are waiting for the leader's own disk.
 		}
-		return m.Role != backend.Learner && m.InStep && m.Fitness < Stalled && (m.Synced > v.Commit || clock.Elapsed(slowLinkTime, p.path(m.Host).carriedAt))
+		return m.Role != backend.Learner && m.InStep && m.Fitness < Stalled && (m.Synced > v.Commit || clock.Elapsed(slowLinkTime, p.path(m.Host).carried.at))
 	}))
 }
 
@@ -82,18 +85,20 @@ func (p *Policy) NoteTraffic(bytes int) { p.traffic.here += uint64(bytes) }
 // A successor needs five in the same time, so no narrow difference moves the leadership.
 func (p *Policy) watchSpeed(v *View) (goal int, slow bool) {
 	strain := v.Group.strain.current(p.clock)
-	goal = max(leastQuickBytes, 2*p.traffic.perTimeout, strain)
+	goal = max(leastQuickBytes, 2*p.traffic.perTimeout/int(ticks.Timeout/timingTime), strain)
 	if strain == 0 || goal > mostQuickBytes || v.those(func(m *Member) bool { return !m.Self && m.Role != backend.Learner }) == 0 {
 		return 0, false
 	}
 	for i := range v.Members {
 		if m := &v.Members[i]; !m.Self && m.Answers {
 			gap := partitionTime
-			if p.path(m.Host).timing.slowRuns >= 2 {
+			if runs := p.path(m.Host).timing.slowRuns; runs == 1 {
+				gap = 0
+			} else if runs >= 2 {
 				gap = retimingGap // No successor has done better, and the path has no room to spare.
 			}
 			p.timePath(v.Origin, m.Host, leastQuickBytes/4, gap)
-			slow = slow || p.isSlow(m.Host)
+			slow = slow || p.isSlow(m.Host) && !p.clock.Elapsed(ticks.PrepareTime, p.path(m.Host).timing.began) // One timing tries one successor.
 		}
 	}
 	return goal, slow
@@ -116,34 +121,37 @@ func (p *Policy) rehearsedQuickPaths(v *View, goal int) uint64 {
 	return quick.count()
 }
 
-// isOutdone reports whether a successor has more quick paths than the leader has paths that are not slow. If so, it blames the slow ones.
-// Those are first timed once more, after the successor's: all paths may have been slow, and have recovered between the two timings.
+// isOutdone reports whether a successor has more quick paths than the leader has paths that carry half as much. If so, it blames the others.
+// The leader's are timed after the successor's: all paths may have been slow, and have recovered between the two timings.
 func (p *Policy) isOutdone(v *View, quickPaths uint64) bool {
-	if quickPaths <= v.those(func(m *Member) bool { return p.inContact(m) && !p.isSlow(m.Host) }).count() {
-		return false
+	contacts := v.those(p.inContact).count()
+	if quickPaths == 0 || quickPaths > contacts {
+		return quickPaths > contacts
 	}
 	since, retimed := cmp.Or(v.Group.outdoneAt, p.clock.Now), true
 	v.Group.outdoneAt = since
 	for i := range v.Members {
-		if m := &v.Members[i]; p.inContact(m) && p.isSlow(m.Host) {
+		if m := &v.Members[i]; !m.Self && p.inContact(m) {
 			t := &p.path(m.Host).timing
 			if t.began < since {
-				p.timePath(v.Origin, m.Host, leastQuickBytes/4, 0)
+				p.timePath(v.Origin, m.Host, v.Terms.QuickBytes/2, 0)
 			}
 			retimed = retimed && t.began >= since && !t.open
 		}
 	}
-	if retimed {
-		p.blameLinks(v, p.isSlow)
+	slow := func(host backend.HostID) bool { return p.path(host).timing.slowRuns > 0 }
+	outdone := retimed && quickPaths > v.those(func(m *Member) bool { return p.inContact(m) && !slow(m.Host) }).count()
+	if outdone {
+		p.blameLinks(v, slow)
 	}
-	return retimed
+	return outdone
 }
 
 // timing is the last measurement of a path. It begins with one probe, and sends two for each that comes back, so a slow path is given little.
 type timing struct {
 	// probe is what it sends. Its field Timing numbers the timings of this path, from 1.
-	probe Probe
-	began time.Duration
+	probe       Probe
+	began, ends time.Duration
 	// The path is quick if back, the bytes that have come back in time, reach goal. sent is how many have been sent.
 	goal, sent, back int
 	// open means that endTiming has yet to judge it.
@@ -168,6 +176,10 @@ func (p *Policy) timePath(origin Origin, to backend.HostID, goal int, gap ticks.
 	}
 	probe := Probe{To: to, Origin: origin, Timing: t.probe.Timing + 1}
 	*t = timing{probe: probe, began: p.clock.Now, late: p.late, goal: goal, open: true, slowRuns: t.slowRuns}
+	t.ends = p.clock.In(timingTime)
+	if goal < leastQuickBytes { // This only asks whether writes queue for the path, so its three round trips do not count.
+		t.ends += 3 * p.path(to).distance.trip(p.clock)
+	}
 	p.sendTimed(t)
 }
 
@@ -180,7 +192,7 @@ func (p *Policy) sendTimed(t *timing) {
 
 // takeTimed counts a probe that has come back, if it belongs to the open timing and is in time.
 func (p *Policy) takeTimed(t *timing, number uint64) {
-	if t.open && number == t.probe.Timing && !p.clock.Elapsed(timingTime, t.began) {
+	if t.open && number == t.probe.Timing && p.clock.Now < t.ends {
 		t.back += ProbeBytes
 		p.sendTimed(t)
 		p.sendTimed(t)
@@ -190,7 +202,7 @@ func (p *Policy) takeTimed(t *timing, number uint64) {
 // endTiming judges a timing whose time is up. A timing during which this shard was too
 // busy shows no slow path, since an overload would keep a successor as busy.
 func (p *Policy) endTiming(t *timing) {
-	if !t.open || !p.clock.Elapsed(timingTime, t.began) {
+	if !t.open || p.clock.Now < t.ends {
 		return
 	}
 	if t.open = false; t.back >= t.goal {

@@ -40,7 +40,7 @@ func (p *Policy) longestStall() time.Duration {
 
 // isUsualStall reports whether the leader has been behind for less than twice its disk's longest recent stall, and less than a limit.
 func (p *Policy) isUsualStall(v *View, limit ticks.Ticks) bool {
-	return p.clock.Now-v.Group.pace.targetAt < min(2*p.longestStall(), p.clock.Span(limit))
+	return p.clock.Now-min(v.Group.pace.disk.since, v.Group.pace.machine.since) < min(2*p.longestStall(), p.clock.Span(limit))
 }
 
 // allCopy reports whether this host copies its store, and no other voter is fit. Such disks stall by turns, so leadership would go round.

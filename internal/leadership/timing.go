@@ -13,6 +13,15 @@ const (
 	slowLinkTime = 2 * ticks.Timeout
 	// timingTime is how long a path is timed, and retimingGap lies between a leader's timings of a path that stays slow.
 	timingTime, retimingGap = ticks.Timeout / 4, 15 * ticks.Timeout
-	// blameTime is the longest that a host is unfit to lead because its links were too slow.
+	// longestTrip is the most that counts of a round trip. What a longer one has beyond that is taken for a queue.
+	longestTrip = ticks.Patience
+	// echoPeriod is the time within which returning echoes count as one. Those that a stall has held up return together, and so show no rise.
+	echoPeriod = ticks.Beat / 2
+	// backlogLagTime is how far a leader's disk may be behind a follower's while it has a backlog.
+	backlogLagTime = 2 * ticks.Timeout
+	// comparingTime is how long a follower must be twice as good as its leader, which asks for its cost every askingGap meanwhile.
+	comparingTime, askingGap = ticks.Timeout, 2 * ticks.Beat
+	// blameTime is the longest that a host is unfit to lead because its links were too slow. It is also how long a group must have had
+	// no slow leader, before its replicas forget what they cost as leaders.
 	blameTime = 600 * ticks.Timeout
 )

@@ -38,6 +38,7 @@ const (
 	Requested
 	Removed
 	Lags
+	Slower
 	Unfit
 	RejoinWaits
 	PartialPartition
@@ -55,6 +56,7 @@ func (r Reason) String() string {
 		Requested:            "a transfer was requested",
 		Removed:              "the leader is no longer a voter",
 		Lags:                 "the leader's disk or state machine is behind a follower's",
+		Slower:               "a follower would take under half as long for a write",
 		Unfit:                "the leader's host is leaving, or its replica is damaged",
 		RejoinWaits:          "a replica cannot rejoin until a voter that was vouched for leads",
 		PartialPartition:     "a follower reaches a member that the leader does not",
@@ -72,6 +74,8 @@ type Terms struct {
 	Contacts ContactRule
 	// QuickBytes, unless 0, has the successor time its paths. A quick one carries that much there and back in a timingTime.
 	QuickBytes int
+	// Slower means that the leader goes because of its own cost.
+	Slower bool
 }
 
 // ContactRule says how many members must be in contact with a successor, compared with its leader.

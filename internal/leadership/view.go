@@ -10,9 +10,12 @@ import (
 // View is what the policy sees of a group, from its leader or from a successor that rehearses its election.
 // The policy keeps no part of a View, so the caller may fill the same one for every group.
 type View struct {
-	// Group is the policy's own memory of this replica. The policy changes nothing else through a View.
-	Group  *Group
-	Origin Origin
+	// Group and Replica are the policy's own memory of this replica. The policy changes nothing else through a View.
+	Group   *Group
+	Replica *Replica
+	Origin  Origin
+	// Membership is the latest.
+	Membership backend.Membership
 	// Members includes the replica itself, unless it has been removed.
 	Members []Member
 	Voters  Voters
@@ -100,8 +103,10 @@ const (
 	Full             // The host's disk has no room for more data.
 	Draining         // The host is about to stop.
 	Damaged          // This replica, and not its whole host, cannot apply entries until it is repaired.
+	// Probation means that this replica's state is not trusted yet. Builds that lack this degree never choose it as a successor either.
+	Probation
 )
 
 func (f Fitness) String() string {
-	return [...]string{"fit", "copying", "stalled", "full", "draining", "damaged"}[min(f, Damaged)]
+	return [...]string{"fit", "copying", "stalled", "full", "draining", "damaged", "probation"}[min(f, Probation)]
 }

@@ -77,6 +77,60 @@ func (m *Message) HeartbeatReply() HeartbeatReply {
 	return HeartbeatReply{ReadRound: m.Token, Applied: m.Index, Syncing: m.Reject, Report: report}
 }
 
+// Sleep is a heartbeat that offers a follower to sleep, with a log that ends at Commit.
+type Sleep struct {
+	// Offer numbers the offers of the leader's boot. HostBoot is the leader's Host.Boot.
+	Offer, HostBoot uint64
+	Commit          uint64
+}
+
+// Pack makes m a MsgSleep.
+func (b Sleep) Pack(m *Message) {
+	m.Type, m.Needs, m.Token, m.Index, m.Commit = MsgSleep, LevelSleep, b.Offer, b.HostBoot, b.Commit
+}
+
+// Sleep unpacks a MsgSleep.
+func (m *Message) Sleep() Sleep {
+	return Sleep{Offer: m.Token, HostBoot: m.Index, Commit: m.Commit}
+}
+
+// SleepReply says that a follower has taken an offer, and sleeps. HostBoot is its Host.Boot.
+type SleepReply struct {
+	Offer, HostBoot uint64
+}
+
+// Pack makes m a MsgSleepReply.
+func (b SleepReply) Pack(m *Message) {
+	m.Type, m.Needs, m.Token, m.Index = MsgSleepReply, LevelSleep, b.Offer, b.HostBoot
+}
+
+// SleepReply unpacks a MsgSleepReply.
+func (m *Message) SleepReply() SleepReply {
+	return SleepReply{Offer: m.Token, HostBoot: m.Index}
+}
+
+// Pulse describes its sender's host to one of the receiver's shards: see contact.go.
+type Pulse struct {
+	// Reply means that it answers a pulse. Hears means that the sender has just heard the receiver.
+	Reply, Hears bool
+	HostBoot     uint64
+	Fitness      Fitness
+	Credit       int
+}
+
+// Pack makes m a MsgPulse or a MsgPulseReply.
+func (b Pulse) Pack(m *Message) {
+	if m.Type = MsgPulse; b.Reply {
+		m.Type = MsgPulseReply
+	}
+	m.Needs, m.Overdue, m.Boot, m.Fitness, m.Credit = LevelSleep, !b.Hears, b.HostBoot, b.Fitness, uint32(b.Credit)
+}
+
+// Pulse unpacks a MsgPulse or a MsgPulseReply.
+func (m *Message) Pulse() Pulse {
+	return Pulse{Reply: m.Type == MsgPulseReply, Hears: !m.Overdue, HostBoot: m.Boot, Fitness: m.Fitness, Credit: int(m.Credit)}
+}
+
 // Purpose marks a pre-vote that is not an ordinary one, whose purpose is 0. The numbers are on the wire.
 type Purpose uint64
 
@@ -352,6 +406,78 @@ func (m *Message) RecoveryProbeReply() RecoveryProbeReply {
 	return RecoveryProbeReply{Number: m.Token, Last: last, Left: m.Reject, Leader: backend.HostID(m.Commit), RollCall: m.Overdue}
 }
 
+// CostEcho times the round trip to a host, and may ask what it would cost as leader. It is a MsgProbe with a LogTerm, which no other
+// probe has. A build that knows no such echo answers it too, with a RecoveryProbeReply. Overdue must stay clear: that marks a roll call.
+type CostEcho struct {
+	// SentAt is by the asker's clock, in whole microseconds.
+	SentAt         time.Duration
+	AsksCost, Slow bool
+}
+
+// echoTag fills the bits of an echo's number above its time.
+const echoTag, echoTimeBits = 0xec4, 52
+
+func echoNumber(at time.Duration) uint64 { return echoTag<<echoTimeBits | uint64(at.Microseconds()) }
+
+func echoTime(number uint64) time.Duration {
+	return time.Duration(number&(1<<echoTimeBits-1)) * time.Microsecond
+}
+
+// Pack makes m a MsgProbe.
+func (b CostEcho) Pack(m *Message) {
+	m.Type, m.LogTerm, m.Token, m.Reject = MsgProbe, 1, echoNumber(b.SentAt), b.AsksCost
+	if b.Slow {
+		m.Index = 1
+	}
+}
+
+// CostEcho unpacks a MsgProbe.
+func (m *Message) CostEcho() CostEcho {
+	return CostEcho{SentAt: echoTime(m.Token), AsksCost: m.Reject, Slow: m.Index == 1}
+}
+
+// IsCostEcho reports whether a message is a CostEcho.
+func (m *Message) IsCostEcho() bool { return m.Type == MsgProbe && m.LogTerm == 1 }
+
+// echoReplyMark is the data of an EchoReply. No other MsgProbeReply has any.
+var echoReplyMark = []byte{1}
+
+// EchoReply answers a CostEcho. Its cost is zero unless that was asked for.
+type EchoReply struct {
+	SentAt time.Duration
+	leadership.Cost
+}
+
+// Pack makes m a MsgProbeReply.
+func (b EchoReply) Pack(m *Message) {
+	m.Type, m.Data, m.Token, m.Index = MsgProbeReply, echoReplyMark, echoNumber(b.SentAt), uint64(b.Trip)
+	m.Reject, m.LogTerm, m.Term, m.Commit, m.Credit = b.Preferred, uint64(b.Work), uint64(b.AsLeader), uint64(b.Sync), b.Slowness
+}
+
+// EchoReply unpacks a MsgProbeReply.
+func (m *Message) EchoReply() EchoReply {
+	b := EchoReply{SentAt: echoTime(m.Token)}
+	if m.IsEchoReply() {
+		b.Cost = leadership.Cost{
+			Trip: shortTime(m.Index), Preferred: m.Reject, Work: shortTime(m.LogTerm), AsLeader: shortTime(m.Term),
+			Sync: shortTime(m.Commit), Slowness: min(m.Credit, math.MaxUint16),
+		}
+	}
+	return b
+}
+
+func shortTime(nanoseconds uint64) time.Duration {
+	return time.Duration(min(nanoseconds, uint64(time.Hour)))
+}
+
+// IsEchoReply reports whether a message is an EchoReply.
+func (m *Message) IsEchoReply() bool { return m.Type == MsgProbeReply && len(m.Data) > 0 }
+
+// MayAnswerEcho reports whether a message is an EchoReply, or a RecoveryProbeReply with the number of an echo.
+func (m *Message) MayAnswerEcho() bool {
+	return m.Type == MsgProbeReply && !m.Overdue && m.Token>>echoTimeBits == echoTag
+}
+
 // OtherHistory says that the sender's replica is of another incarnation than the receiver's.
 type OtherHistory struct {
 	Commit uint64
@@ -615,16 +741,19 @@ type Pull struct {
 	Urgent bool
 	// Inquiry means that the sender only asks whether its earlier request with this number is still waiting.
 	Inquiry bool
+	// Stored means that the sender asks for no chunk of this stream, but for a stored snapshot in its place.
+	Stored bool
 }
 
 // Pack makes m a MsgPull.
 func (b Pull) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Commit, m.Overdue, m.Reject = MsgPull, b.Blob, b.Chunk, b.Request, b.Urgent, b.Inquiry
+	m.LogTerm = flag(b.Stored)
 }
 
 // Pull unpacks a MsgPull.
 func (m *Message) Pull() Pull {
-	return Pull{Blob: m.Token, Chunk: m.Index, Request: m.Commit, Urgent: m.Overdue, Inquiry: m.Reject}
+	return Pull{Blob: m.Token, Chunk: m.Index, Request: m.Commit, Urgent: m.Overdue, Inquiry: m.Reject, Stored: m.LogTerm != 0}
 }
 
 // Chunk answers a Pull.
@@ -636,31 +765,36 @@ type Chunk struct {
 	Gone bool
 	// NotWaiting, in a reply with neither Data nor Gone, is the number of a request that the sender does not hold.
 	NotWaiting uint64
+	// Last marks the last chunk of a stream, whose Data ends with the SHA-256 of all the bytes before that.
+	Last bool
 }
 
 // Pack makes m a MsgChunk.
 func (b Chunk) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Data, m.Reject, m.Commit = MsgChunk, b.Blob, b.Chunk, b.Data, b.Gone, b.NotWaiting
+	m.Overdue = b.Last
 }
 
 // Chunk unpacks a MsgChunk.
 func (m *Message) Chunk() Chunk {
-	return Chunk{Blob: m.Token, Chunk: m.Index, Data: m.Data, Gone: m.Reject, NotWaiting: m.Commit}
+	return Chunk{Blob: m.Token, Chunk: m.Index, Data: m.Data, Gone: m.Reject, NotWaiting: m.Commit, Last: m.Overdue}
 }
 
 // Repair says that the sender's store is damaged, and asks for a snapshot at Index or later.
 type Repair struct {
 	Index uint64
+	// Sole means that the sender asks no other replica, so the receiver should take a snapshot even if it does not lead.
+	Sole bool
 }
 
 // Pack makes m a MsgRepair.
 func (b Repair) Pack(m *Message) {
-	m.Type, m.Index = MsgRepair, b.Index
+	m.Type, m.Index, m.Overdue = MsgRepair, b.Index, b.Sole
 }
 
 // Repair unpacks a MsgRepair.
 func (m *Message) Repair() Repair {
-	return Repair{Index: m.Index}
+	return Repair{Index: m.Index, Sole: m.Overdue}
 }
 
 // RepairReply offers a snapshot, as a SnapshotOffer does, but may come from any replica.

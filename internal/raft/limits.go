@@ -16,12 +16,19 @@ type Limits struct {
 	// WindowBytes is the least that a shared window shrinks to, and the least that the windows of a shard's groups add up to. A write
 	// of more than that counts as large. Idle groups may exceed a shared window by OvertakeBytes: see window.go in package replica.
 	WindowBytes, OvertakeBytes int
-	// GatherBytes is about the most that is worth gathering for one message.
-	GatherBytes int
+	// LateBytes bounds the entries that a shard keeps back from the late followers on one host. CalmBatches is how many batches go to
+	// every follower after a start, and after one that a late follower would have made quicker. See prompt.go.
+	LateBytes, CalmBatches int
 	// GraceBytes is how much a shard still takes from its leaders once its disk has no room for any entry.
 	GraceBytes int
 	// Questions bounds the requests for a read index that a leader holds. It drops any more, and their askers repeat them.
 	Questions int
+
+	// Permits bounds the replicas of a shard that campaign, transfer their leadership or are roused at a time, for each of a few
+	// degrees of urgency: see permit.go in package replica.
+	Permits int
+	// SweepReplicas is how many replicas a shard ticks or reviews in one piece. A shard that has more is dense: see tick.go there.
+	SweepReplicas int
 
 	// ApplyBytes bounds one job of a state machine, so that a hot group takes turns with the others.
 	ApplyBytes int
@@ -36,6 +43,9 @@ type Limits struct {
 	// ChunkBytes is how much of a snapshot one message carries. All hosts must agree on this size, and it must divide
 	// backend.ChunkBytes.
 	ChunkBytes int64
+	// PullChunks bounds the window of a snapshot's pull. A host's pulls from one peer share it, beyond one chunk each, so that their
+	// chunks fit the queue of that peer's bulk lane.
+	PullChunks int
 	// ServedChunks bounds the snapshot chunks that a shard reads for its peers at a time.
 	ServedChunks int
 
@@ -54,9 +64,13 @@ func DefaultLimits() Limits {
 		AppendBytes:   512 << 10,
 		InFlightBytes: 4 << 20,
 		LoadBytes:     256 << 10,
-		GatherBytes:   64 << 10,
 		GraceBytes:    64 << 10,
 		Questions:     4096,
+
+		Permits:       1024,
+		SweepReplicas: 1024,
+		LateBytes:     32 << 10,
+		CalmBatches:   256,
 
 		WindowBytes:   16 << 10,
 		OvertakeBytes: 64 << 10,
@@ -68,6 +82,7 @@ func DefaultLimits() Limits {
 		MinKeepBytes: 256 << 10,
 		MaxKeepBytes: 64 << 20,
 		ChunkBytes:   backend.ChunkBytes,
+		PullChunks:   12,
 		ServedChunks: 16,
 
 		Sessions:       4096,

@@ -13,17 +13,21 @@ import (
 // Verdict is a decision of the policy.
 type Verdict = leadership.Verdict
 
+// Processor tells the policy how slow or starved its host is.
+type Processor = leadership.Processor
+
 // Fitness is how well placed a host is to lead. Lower is better.
 type Fitness = leadership.Fitness
 
 // The degrees of fitness, which package leadership explains.
 const (
-	Fit      = leadership.Fit
-	Copying  = leadership.Copying
-	Stalled  = leadership.Stalled
-	Full     = leadership.Full
-	Draining = leadership.Draining
-	Damaged  = leadership.Damaged
+	Fit       = leadership.Fit
+	Copying   = leadership.Copying
+	Stalled   = leadership.Stalled
+	Full      = leadership.Full
+	Draining  = leadership.Draining
+	Damaged   = leadership.Damaged
+	Probation = leadership.Probation
 )
 
 // fitness returns how well placed this replica is to lead.
@@ -31,6 +35,8 @@ func (n *Node) fitness() Fitness {
 	switch {
 	case n.damaged:
 		return Damaged
+	case n.onProbation && n.host.Fitness != Full: // A leader must know of a full disk: see room.go.
+		return Probation
 	case n.applied < n.log.snapshot.Index || n.host.Policy.Blamed():
 		return max(n.host.Fitness, Stalled)
 	}
@@ -41,11 +47,25 @@ func (n *Node) fitness() Fitness {
 // A damaged replica still votes and acknowledges, but it is not healthy, and it leads only if no other can.
 func (n *Node) SetDamaged(damaged bool) { n.damaged = damaged }
 
+// SetProbation says whether the replica's state is not trusted yet. Such a replica is healthy, but it leads only if no other can.
+func (n *Node) SetProbation(onProbation bool) { n.onProbation = onProbation }
+
+// HearsTrustedVoter reports whether this leader hears some other voter that is neither damaged nor on probation.
+func (n *Node) HearsTrustedVoter() bool {
+	for i := range n.peers {
+		if p := &n.peers[i]; !n.isSelf(p) && p.role != backend.Learner && p.boot != 0 && n.answers(p) && p.fitness < Damaged {
+			return true
+		}
+	}
+	return false
+}
+
 // view describes the group to the policy. All of a host's nodes fill the same View, so it is valid only until the next call.
 // Every leader does this on every beat, so it sets each field in place, and copies no struct.
 func (n *Node) view() *leadership.View {
 	v := &n.host.view
 	v.Group, v.Origin, v.Voters = &n.policy, n.origin(), (*voterSets)(n)
+	v.Replica, v.Membership = &n.career, n.members
 	v.Beat, v.JustSettled = false, false
 	v.HostFitness, v.Fitness = n.host.Fitness, n.fitness()
 	v.Votes = n.votes()
@@ -99,6 +119,8 @@ func (n *Node) obey(verdict leadership.Verdict) {
 		n.resignFor(verdict.To)
 	case n.HandingOver():
 		n.handover.terms = verdict.Terms
+	case !n.permitted():
+		return
 	default:
 		n.handover.begin(n.host, n.peer(verdict.To), n.commit, verdict.Terms)
 	}
@@ -156,7 +178,7 @@ func (n *Node) PathFailing(host backend.HostID) {
 	}
 }
 
-// Strained says that a write was refused or given up, with so many bytes on their way. A follower tells its leader with each reply to a heartbeat.
+// Strained says that writes queue, or one was given up, with so many bytes on their way. A follower tells its leader with each reply to a heartbeat.
 func (n *Node) Strained(bytes int) { n.host.Policy.Strained(&n.policy, bytes) }
 
 // WriteGivenUp says that a write which was on its way has run out of time, here or at a follower.

@@ -108,7 +108,12 @@ func (n *Node) confirmReads() {
 		return
 	}
 	if waiting[len(waiting)-1].round > n.rounds.current {
-		n.startRound()
+		n.startReadRound()
+	}
+	for i := 0; n.hasLate && i < len(waiting); i++ {
+		if p := n.peer(waiting[i].from); p != nil {
+			p.late = false // Its read will wait for the entries.
+		}
 	}
 	if !n.Established() {
 		return

@@ -34,6 +34,8 @@ type member struct {
 	writes  []Write
 	// onlyNeeded puts off the loads that no write waits for.
 	onlyNeeded bool
+	// unreadableLog means that no entry can be read back from the disk.
+	unreadableLog bool
 }
 
 // image is a replica's disk.
@@ -206,7 +208,7 @@ func (w *world) step(m *member) (busy bool) {
 		m.syncOne()
 	}
 	for load := range m.Loads() {
-		if load.Needed || !m.onlyNeeded {
+		if (load.Needed || !m.onlyNeeded) && !m.unreadableLog {
 			m.Loaded(load, slices.Clone(m.disk.entries[load.First-1:load.Last]))
 			busy = true
 		}

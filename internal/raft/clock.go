@@ -1,0 +1,33 @@
+package raft
+
+// LevelTime is the protocol level that brings replicated time: the two messages below, and commands that carry a time.
+const LevelTime = 3
+
+// ClockRequest asks a host what its wall clock shows. It belongs to no group, and no Node sees it or its reply.
+type ClockRequest struct {
+	// AskedAt is the asker's monotonic clock. The reply repeats it, so that the asker can tell how old the reply may be.
+	AskedAt uint64
+}
+
+// Pack makes m a MsgClock.
+func (b ClockRequest) Pack(m *Message) { m.Type, m.Token = MsgClock, b.AskedAt }
+
+// ClockRequest unpacks a MsgClock.
+func (m *Message) ClockRequest() ClockRequest { return ClockRequest{AskedAt: m.Token} }
+
+// ClockReply answers a ClockRequest.
+type ClockReply struct {
+	AskedAt, AskerBoot uint64
+	// UnixNanos is what the sender's wall clock shows.
+	UnixNanos int64
+}
+
+// Pack makes m a MsgClockReply.
+func (b ClockReply) Pack(m *Message) {
+	m.Type, m.Token, m.LogTerm, m.Index = MsgClockReply, b.AskedAt, b.AskerBoot, uint64(b.UnixNanos)
+}
+
+// ClockReply unpacks a MsgClockReply.
+func (m *Message) ClockReply() ClockReply {
+	return ClockReply{AskedAt: m.Token, AskerBoot: m.LogTerm, UnixNanos: int64(m.Index)}
+}

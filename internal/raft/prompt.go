@@ -1,0 +1,231 @@
+package raft
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// A write or a read needs only a quorum. So while all is well, a leader turns at once only to its quickest followers, which are then
+// prompt. The others are late. They get their entries with the next append that any group sends to their host, or after LateTime, so
+// that many entries share one packet and one sync. They confirm no reads.
+//
+// A leader wakes its late followers as soon as the prompt ones take twice their usual time, any voter is less than fit and in step, or
+// the protocol has business of its own. Safety rests on none of this, since any message may be delayed or lost anyway.
+
+// demand is what a leader wants of a quorum.
+type demand uint8
+
+const (
+	acknowledgement demand = iota // of entries up to an index
+	confirmation                  // of a read round
+	demands
+)
+
+// roundsPerSurvey says how often a read round goes to every follower, so that the leader knows which are the quickest.
+const roundsPerSurvey = 64
+
+// reached returns the highest index or round for which the peer has met a demand.
+func (p *peer) reached(d demand) uint64 {
+	if d == confirmation {
+		return p.readRound
+	}
+	return p.match
+}
+
+// goal is an index or a read round that a leader wants in one term.
+type goal struct {
+	node   *Node
+	demand demand
+	term   uint64
+	mark   uint64
+}
+
+func (n *Node) goal(d demand, mark uint64) goal { return goal{n, d, n.term, mark} }
+
+// stands reports whether the node still leads in the goal's term.
+func (g *goal) stands() bool { return g.node != nil && g.node.sendsEntries() && g.node.term == g.term }
+
+// met reports whether a quorum has reached the goal.
+func (g *goal) met() bool {
+	if waiting := g.node.rounds.waiting; g.demand == confirmation {
+		return len(waiting) == 0 || waiting[0].round > g.mark
+	}
+	return g.node.commit >= g.mark
+}
+
+func (n *Node) sendsEntries() bool { return n.role == leader && !n.halted() }
+
+// lateFollowers is what a shard's leaders share in order to leave followers late.
+type lateFollowers struct {
+	routes map[backend.HostID]*route
+	// owing has the routes on which entries are being kept back.
+	owing []*route
+	// bets has the goals that only prompt followers were asked for, in the order of their deadlines.
+	bets []bet
+	// calm counts, for each demand, the batches since one last took longer for want of a late follower.
+	calm [demands]int
+	// rolloutUntil is RolloutTime after this host or a follower was last seen to drain or to copy its store. Nobody is late until then.
+	rolloutUntil time.Duration
+}
+
+// noteFitness keeps every follower prompt through the steps of a rollout in which all hosts are fit.
+func (h *Host) noteFitness(f Fitness) {
+	if f == Draining || f == Copying {
+		h.late.rolloutUntil = h.In(RolloutTime)
+	}
+}
+
+type bet struct {
+	goal
+	deadline time.Duration
+}
+
+func (l *lateFollowers) place(b bet) {
+	at := len(l.bets)
+	for at > 0 && l.bets[at-1].deadline > b.deadline {
+		at--
+	}
+	l.bets = slices.Insert(l.bets, at, b)
+}
+
+// SendLate ends a round. It wakes the late followers of the leaders that have waited too long, and sends the entries that are no longer
+// worth keeping back. It returns the time by which it must be called again.
+func (h *Host) SendLate() (next time.Duration) {
+	l := &h.late
+	h.noteFitness(h.Fitness)
+	next = math.MaxInt64
+	settled := 0
+	for ; settled < len(l.bets); settled++ {
+		if b := &l.bets[settled]; b.stands() && !b.met() {
+			if h.Now < b.deadline {
+				next = b.deadline
+				break
+			}
+			b.node.wakeLate(b.demand)
+		}
+	}
+	l.bets = slices.Delete(l.bets, 0, settled)
+
+	l.owing = slices.DeleteFunc(l.owing, func(r *route) bool {
+		if r.sentAt < h.Now && h.Now < r.dueAt && r.owedBytes < h.Limits.LateBytes {
+			next = min(next, r.dueAt)
+			return false
+		}
+		r.pay()
+		return true
+	})
+	return next
+}
+
+// chooseLate decides which followers are not yet sent the entries that were appended since the last call.
+func (n *Node) chooseLate() {
+	first := n.chosenUpTo + 1
+	if n.chosenUpTo = n.log.last; first > n.log.last {
+		if n.hasLate && !n.steady() {
+			n.makeAllPrompt()
+		}
+		return
+	}
+	n.makeAllPrompt()
+	heir := n.firstHeir()
+	// The leader syncs anyway. The heir must have a log that can be elected, or a failover would wait for the next in rank.
+	anyway := func(p *peer) bool { return n.isSelf(p) || p == heir || p.role == backend.Learner }
+	n.betOnQuickest(n.goal(acknowledgement, n.log.last), anyway, func(p *peer) {
+		p.late, n.hasLate = true, true
+		n.route(p).owe(n, p, SizeOf(n.log.inMemory(first, n.log.last, n.host.Limits.LateBytes)))
+	})
+	if self := n.peer(n.host.ID); self != nil {
+		n.startTiming(self, n.goal(acknowledgement, n.log.last), n.hasLate)
+	}
+}
+
+// startReadRound is startRound for reads, which need only the quickest followers.
+func (n *Node) startReadRound() {
+	n.rounds.begin()
+	n.observeSelf()
+	round := n.goal(confirmation, n.rounds.current)
+	spared := make([]*peer, 0, 8)
+	if round.mark%roundsPerSurvey != 0 {
+		n.betOnQuickest(round, n.isSelf, func(p *peer) { spared = append(spared, p) })
+	}
+	for i := range n.peers {
+		if p := &n.peers[i]; !n.isSelf(p) && !slices.Contains(spared, p) {
+			n.heartbeat(p)
+			n.startTiming(p, round, len(spared) > 0)
+		}
+	}
+}
+
+// betOnQuickest finds the quickest quorum for a goal, and calls spare for each peer outside it, unless that peer is asked anyway.
+// It spares none unless the group is steady and the shard's last bets have been good.
+func (n *Node) betOnQuickest(g goal, anyway func(*peer) bool, spare func(*peer)) {
+	l := &n.host.late
+	if l.calm[g.demand]++; l.calm[g.demand] <= n.host.Limits.CalmBatches || !n.steady() {
+		return
+	}
+	// A peer that is asked anyway is preferred, unless it is much slower.
+	speed := func(p *peer) uint64 {
+		delay := n.route(p).timers[g.demand].expected(n.host)
+		if anyway(p) {
+			delay -= delay / 3
+		}
+		return ^uint64(delay)
+	}
+	needed, slowest, spared := n.quorumValue(0, speed), time.Duration(0), false
+	for i := range n.peers {
+		if p := &n.peers[i]; speed(p) >= needed {
+			slowest = max(slowest, p.route.timers[g.demand].usual)
+		} else if !anyway(p) {
+			spare(p)
+			spared = true
+		}
+	}
+	if spared {
+		l.place(bet{g, n.host.Now + 2*slowest})
+	}
+}
+
+// steady reports whether every voter is fit and in step, and only the application's entries are on their way.
+// So a group that a rollout is working on has no late followers.
+func (n *Node) steady() bool {
+	for i := range n.peers {
+		if p := &n.peers[i]; p.role != backend.Learner && (p.fitness != Fit || !n.acknowledges(p)) {
+			return false
+		}
+	}
+	return !n.HandingOver() && n.announceAt <= n.commit && n.host.Now >= n.host.late.rolloutUntil
+}
+
+// firstHeir returns the voter that would campaign first if this leader failed, or nil: see rank.
+func (n *Node) firstHeir() *peer {
+	start := n.firstInRank()
+	for i := range n.peers {
+		if p := &n.peers[(start+i)%len(n.peers)]; p.role != backend.Learner && !n.isSelf(p) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Node) makeAllPrompt() {
+	n.hasLate = false
+	for i := range n.peers {
+		n.peers[i].late = false
+	}
+}
+
+// wakeLate asks of the late followers all that was asked of the prompt ones.
+func (n *Node) wakeLate(d demand) {
+	for i := range n.peers {
+		switch p := &n.peers[i]; {
+		case d == confirmation && p.readRound < n.rounds.current:
+			n.heartbeat(p)
+		case d == acknowledgement && p.late:
+			p.late, n.hasLate = false, false
+			n.replicate(p)
+		}
+	}
+}

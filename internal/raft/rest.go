@@ -1,0 +1,30 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+// Rest reports whether Flush would find nothing to do, although the node has had a beat, a heartbeat or a reply to one. Its owner may
+// then leave that call out. That is most of what an idle group costs below LevelSleep.
+func (n *Node) Rest() bool {
+	rests := !n.halted() && n.leader != 0 && n.permit == permitLacking && n.isSettled() && !n.versions.unsaved()
+	if n.role == leader {
+		rests = rests && n.leaderRests()
+	} else {
+		rests = rests && n.role == follower && n.trial.version == 0 && !n.distrustsLeader()
+	}
+	n.changed = n.changed && !rests
+	return rests
+}
+
+func (n *Node) leaderRests() bool {
+	if levels := n.Levels(); !n.Established() || len(n.rounds.waiting) > 0 || levels.Pending != levels.Active {
+		return false
+	}
+	for i := range n.peers {
+		p := &n.peers[i]
+		lacksAcceptance := p.standing != backend.Stale && p.accepted && !n.accepted(p.host)
+		if n.answers(p) && (p.prod && !n.isSelf(p) || lacksAcceptance || !n.lacksNothing(p)) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,356 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/leadership"
+)
+
+// An idle group sleeps: its leader sends no heartbeats, and none of its nodes runs a timer.
+//
+//  1. A leader with nothing to do sends its heartbeats as offers to sleep. A follower that has synced and applied the whole log falls
+//     asleep, and says so. The leader falls asleep once a quorum has, and every other member's host is gone.
+//  2. While a node sleeps, its shard's contact with the other hosts stands in for the heartbeats (contact.go). If that contact shows
+//     something that heartbeats would have shown, the node has an Alarm, and its owner wakes it.
+//  3. Any message or request wakes a node. A node that is awake keeps talking until the others have answered, so no lost message
+//     leaves a group half asleep.
+//
+// Sleep only leaves out messages and puts off timers, and Raft is safe under any delay and any loss. A pulse or an agreement to sleep
+// counts towards no election, commit or read. So a leader that was deposed in its sleep learns that from the first quorum that it needs.
+
+// LevelSleep is the protocol level from which idle groups sleep.
+var LevelSleep = backend.Level{Protocol: 3, App: 1}
+
+// sleep is a node's part in that. None of it is stored.
+type sleep struct {
+	asleep bool
+	// trusted means that the node has made or taken an offer since it started, so that others may be sleeping in reliance on it.
+	trusted bool
+	// unconfirmed means that this follower has woken, and has not heard its leader since.
+	unconfirmed bool
+	// owesWord means that this leader's followers are due a heartbeat, or that this follower's leader is due an answer to its offer.
+	owesWord bool
+	// accepted and onProbation are what Host.Accepted and the node's own field were when it fell asleep.
+	accepted, onProbation bool
+	// offer, unless 0, numbers the offer that this leader has made, or that this follower has yet to take. offers counts a node's own.
+	offer, offers uint64
+	// The offer was made or received at since, for a log that ends at last. A leader's read round was then round.
+	since       time.Duration
+	last, round uint64
+	// leaderBoot is the boot of the host whose offer this follower has.
+	leaderBoot uint64
+}
+
+// Asleep reports whether the node needs no ticks. Its owner must call Recall before it asks the node anything about its peers.
+func (n *Node) Asleep() bool { return n.sleep.asleep }
+
+// AsleepSince returns when a sleeping node last made sure of the others.
+func (n *Node) AsleepSince() time.Duration { return n.sleep.since }
+
+// Doze takes the next step towards sleep. The owner calls it after each Flush, and says whether it is willing. It must not be willing
+// below LevelSleep.
+func (n *Node) Doze(willing bool) {
+	switch s := &n.sleep; {
+	case s.asleep || !willing && s.offer == 0 && !s.owesWord || n.halted():
+	case n.role == leader:
+		n.lullFollowers(willing)
+	case s.offer != 0 && n.leader != 0:
+		n.answerOffer(willing)
+	}
+}
+
+// isSettled reports whether this replica has synced and applied its whole log, and waits for nothing.
+func (n *Node) isSettled() bool {
+	last := n.log.last
+	return n.commit == last && n.log.synced == last && n.applied == last && !n.damaged && !n.asker.waits() && !n.HandingOver() &&
+		n.saveStanding == n.standing && n.saveTicket == n.ticket && n.floor.wanted == n.floor.pinned
+}
+
+// isContent reports whether this replica counts in quorums, and has nothing to tell the leader's policy.
+func (n *Node) isContent() bool {
+	return n.Standing() == backend.Proven && n.host.Policy.Report(&n.policy) == leadership.Report{}
+}
+
+// offering reports whether this leader has made an offer, and nothing has happened since.
+func (n *Node) offering() bool {
+	s := &n.sleep
+	return s.offer != 0 && s.last == n.log.last && s.round == n.rounds.current
+}
+
+// lullFollowers is a leader's part of Doze.
+func (n *Node) lullFollowers(willing bool) {
+	s := &n.sleep
+	owesWord := s.owesWord
+	if s.owesWord = false; !willing || !n.mayOffer() {
+		if s.offer = 0; owesWord {
+			n.broadcastHeartbeat()
+		}
+		return
+	}
+	if !n.offering() {
+		n.makeOffer()
+	}
+	for i := range n.peers {
+		if p := &n.peers[i]; !n.isSelf(p) && !n.sleepsWith(p) && !n.isAway(p) {
+			return
+		}
+	}
+	if n.quorum(n.sleepsWith) {
+		n.fallAsleep()
+	}
+}
+
+func (n *Node) fallAsleep() {
+	s := &n.sleep
+	s.asleep, s.trusted, s.offer = true, true, 0
+	s.accepted, s.onProbation = n.host.Accepted, n.onProbation
+}
+
+// mayOffer reports whether this leader has nothing to do, for itself or for any member whose host is there.
+func (n *Node) mayOffer() bool {
+	if !n.isSettled() || !n.Established() || len(n.rounds.waiting) > 0 || !n.votes() || !n.isContent() {
+		return false
+	}
+	ready := true
+	for i := range n.peers { // The loop goes on, so that the shard gets in touch with all the hosts at once.
+		p := &n.peers[i]
+		ready = (n.isAway(p) || n.lacksNothing(p) && !n.shouldLeaveTo(p)) && ready
+	}
+	return ready
+}
+
+// lacksNothing reports whether a peer counts in quorums, has synced the whole log, and is due no further entry.
+func (n *Node) lacksNothing(p *peer) bool {
+	return n.acknowledges(p) && p.match == n.log.last && p.fitness != Damaged && p.rejoinRound == 0 && !n.seatIsOutdated(p)
+}
+
+// isAway reports whether a peer's host is gone, so that the group may sleep without it.
+func (n *Node) isAway(p *peer) bool {
+	return !n.isSelf(p) && n.contact(p.host).gone() && (p.boot == 0 || !n.answers(p))
+}
+
+// seatIsOutdated reports whether a peer that is proven is nevertheless due an entry about its seat: see seatPeers.
+func (n *Node) seatIsOutdated(p *peer) bool {
+	return p.ticket.Vouched && n.servesWithout(p) || n.mayRecordMove(p) || n.hasLostAcceptance(p) && n.acceptedMajority(n.members, p.host)
+}
+
+// shouldLeaveTo reports whether this leader wants to be rid of its leadership, and a peer could take it.
+func (n *Node) shouldLeaveTo(p *peer) bool {
+	return (n.host.Policy.Leaving() || n.onProbation) && n.maySucceed(p) && p.fitness < n.fitness()
+}
+
+func (n *Node) makeOffer() {
+	s := &n.sleep
+	s.offers++
+	s.offer, s.trusted, s.since, s.last, s.round = s.offers, true, n.host.Now, n.log.last, n.rounds.current
+	for i := range n.peers {
+		p := &n.peers[i]
+		if p.sleepsOn = 0; !n.isSelf(p) && !n.isAway(p) {
+			n.heartbeat(p)
+		}
+	}
+}
+
+// sendOffer sends a peer the offer in place of a heartbeat, and reports whether there was one to send.
+func (n *Node) sendOffer(p *peer) bool {
+	if !n.offering() || n.isAway(p) {
+		return false
+	}
+	Sleep{Offer: n.sleep.offer, HostBoot: n.host.Boot, Commit: n.commit}.Pack(n.Envelope(p.host))
+	return true
+}
+
+func (n *Node) onSleep(offer Sleep) {
+	s := &n.sleep
+	s.offer, s.owesWord, s.since, s.last, s.leaderBoot = offer.Offer, true, n.host.Now, offer.Commit, offer.HostBoot
+	n.host.Policy.NoteHeartbeat(&n.policy, false)
+}
+
+// answerOffer is a follower's part of Doze. A follower that cannot sleep yet answers as it would a heartbeat, and keeps the offer.
+func (n *Node) answerOffer(willing bool) {
+	s, c := &n.sleep, n.contact(n.leader)
+	if willing && n.isSettled() && n.log.last == s.last && n.isContent() && !n.distrustsLeader() && n.role == follower && c.alive() && c.boot == s.leaderBoot {
+		SleepReply{Offer: s.offer, HostBoot: n.host.Boot}.Pack(n.reply(n.leader))
+		n.fallAsleep()
+	} else if s.owesWord {
+		HeartbeatReply{Applied: n.applied, Report: n.host.Policy.Report(&n.policy)}.Pack(n.reply(n.leader))
+	}
+	s.owesWord = false
+}
+
+func (n *Node) onSleepReply(p *peer, m *Message) {
+	if reply := m.SleepReply(); n.offering() && reply.Offer == n.sleep.offer {
+		n.observe(p, m)
+		p.sleepsOn, p.applied, p.disowned = reply.HostBoot, n.sleep.last, !m.Accepted
+	}
+}
+
+// sleepsWith reports whether a peer has taken this leader's offer, and its host has answered from the same boot ever since.
+func (n *Node) sleepsWith(p *peer) bool {
+	if n.isSelf(p) {
+		return true
+	}
+	c := n.contact(p.host)
+	return c.alive() && c.boot == p.sleepsOn
+}
+
+// Alarm is why a sleeping node has to wake.
+type Alarm uint8
+
+// The alarms.
+const (
+	NoAlarm Alarm = iota
+	// MemberInDoubt means that another member may lack something, or may have changed. The group can serve meanwhile.
+	MemberInDoubt
+	// LeaderLeaving means that this leader should transfer its leadership.
+	LeaderLeaving
+	// LeaderSuspected means that the failure detector has reported the leader's host. The alarm ends if that host answers.
+	LeaderSuspected
+	// LeadershipLost means that the leader's host has restarted or is silent, or that this leader has no quorum.
+	LeadershipLost
+)
+
+// Alarm returns why this node should be roused, if it sleeps.
+func (n *Node) Alarm() Alarm {
+	s := &n.sleep
+	if !s.asleep {
+		return NoAlarm
+	}
+	doubt := s.accepted != n.host.Accepted
+	if n.role == leader {
+		return n.leadersAlarm(doubt)
+	}
+	switch c := n.contact(n.leader); {
+	case c.silent || c.boot != s.leaderBoot:
+		return LeadershipLost
+	case c.suspected:
+		return LeaderSuspected
+	case doubt || c.lostAt > s.since:
+		return MemberInDoubt
+	}
+	return NoAlarm
+}
+
+func (n *Node) leadersAlarm(doubt bool) Alarm {
+	if !n.quorum(func(p *peer) bool { return n.isSelf(p) || p.sleepsOn != 0 && !n.contact(p.host).silent }) {
+		return LeadershipLost
+	}
+	n.Recall()
+	for i := range n.peers {
+		p := &n.peers[i]
+		if n.shouldLeaveTo(p) {
+			return LeaderLeaving
+		}
+		if n.isSelf(p) {
+			doubt = doubt || n.seatIsOutdated(p)
+		} else if c := n.contact(p.host); c.alive() {
+			doubt = doubt || c.boot != p.sleepsOn || c.lostAt > n.sleep.since || n.seatIsOutdated(p)
+		}
+	}
+	if doubt {
+		return MemberInDoubt
+	}
+	return NoAlarm
+}
+
+// Recall brings a sleeping node's view of the others up to date, as though its heartbeats had gone on.
+func (n *Node) Recall() {
+	switch {
+	case !n.sleep.asleep:
+	case n.role == leader:
+		n.observeSelf()
+		n.commits.noteMoved(n.host)
+		for i := range n.peers {
+			if p := &n.peers[i]; !n.isSelf(p) {
+				n.recallPeer(p, n.contact(p.host))
+			}
+		}
+	default:
+		n.quietUntil = max(n.quietUntil, n.contact(n.leader).heardAt+n.host.ElectionTimeout)
+	}
+}
+
+// recallPeer takes a host's replies for its replica's. A replica that was away, or has restarted since, is down until it has spoken.
+func (n *Node) recallPeer(p *peer, c *contact) {
+	if p.down = c.suspected || p.sleepsOn == 0 || c.boot != p.sleepsOn; p.sleepsOn != 0 && c.heardAt > p.heardAt {
+		if p.heardAt, p.credit = c.heardAt, c.credit; p.fitness < Damaged { // A worse fitness is the replica's own.
+			p.fitness = c.fitness
+		}
+	}
+}
+
+// Wake ends the node's sleep, for a request. The others wake as they get its messages.
+func (n *Node) Wake() {
+	s := &n.sleep
+	if !s.asleep {
+		return
+	}
+	n.Recall()
+	if s.asleep, n.changed = false, true; n.role == leader {
+		return
+	}
+	s.unconfirmed = true
+	switch c := n.contact(n.leader); {
+	case c.suspected || c.boot != s.leaderBoot:
+		n.PeerDown(n.leader)
+	case c.failingAt != 0 && !n.host.Elapsed(Patience, c.failingAt):
+		n.PathFailing(n.leader)
+	}
+}
+
+// Rouse wakes a sleeping node, and has it make sure of the others at once. If nothing is amiss, the group then falls asleep again.
+func (n *Node) Rouse() {
+	if !n.sleep.asleep && (n.role != leader || n.sleep.offer == 0) {
+		return
+	}
+	if n.Wake(); n.role == leader {
+		n.sleep.offer, n.sleep.owesWord = 0, true
+	} else if n.leader != 0 {
+		n.sendWake(n.leader)
+	}
+}
+
+// wakeFor runs before the node handles a message.
+func (n *Node) wakeFor(m *Message) {
+	switch s := &n.sleep; {
+	case m.Type.FromLeader() && m.Term >= n.term:
+		s.asleep, s.unconfirmed, s.offer = false, false, 0
+	case m.Type == MsgSleepReply: // An offer is repeated until it is answered, so answers may still come once the leader sleeps.
+	case m.Type == MsgWake || m.Type == MsgHello || m.Type == MsgPreVote && !m.IsRehearsal(): // The sender misses the leader.
+		n.Rouse()
+	default:
+		n.Wake()
+	}
+}
+
+// endSleep runs before a node gives up its leader, or its own leadership. A leader's followers may still be asleep then.
+func (n *Node) endSleep() {
+	s := &n.sleep
+	if s.trusted && n.role == leader {
+		for i := range n.peers {
+			if p := &n.peers[i]; p.sleepsOn != 0 {
+				n.sendWake(p.host)
+			}
+		}
+	}
+	s.asleep, s.owesWord, s.offer = false, false, 0
+}
+
+// keepOthersAwake runs on each beat of a node that is awake. A follower that misses its leader's heartbeats wakes that leader. A
+// replica that has stopped wakes everyone, since its host's pulses go on as if it served.
+func (n *Node) keepOthersAwake(heartbeats bool) {
+	switch {
+	case !n.sleep.trusted:
+	case n.halted():
+		for _, m := range n.members {
+			if heartbeats && m.Host != n.host.ID {
+				n.sendWake(m.Host)
+			}
+		}
+	case n.role != leader && n.leader != 0 && (n.sleep.unconfirmed || n.host.In(Patience) > n.quietUntil):
+		n.sendWake(n.leader)
+	}
+}
+
+func (n *Node) sendWake(to backend.HostID) { n.Send(to, MsgWake).Needs = LevelSleep }

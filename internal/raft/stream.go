@@ -1,0 +1,38 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+// LevelStreams is the protocol level from which an offer with a thin header stands for a stream: a snapshot that is written as it is pulled.
+var LevelStreams = backend.Level{Protocol: 3, App: 1}
+
+// NeedsStream returns a peer that can catch up only by a snapshot, and can be offered a stream, or 0. It prefers one that writes wait for.
+func (n *Node) NeedsStream() (host backend.HostID, urgent bool) {
+	for i := range n.peers {
+		switch p := &n.peers[i]; {
+		case p.mode != installing || !n.keepsLogFor(p):
+		case !n.Levels().Active.Covers(LevelStreams) || !p.canRead(n.Levels().Active):
+		case n.needs(p):
+			return p.host, true
+		case host == 0:
+			host = p.host
+		}
+	}
+	return host, false
+}
+
+// OfferStream offers a peer a stream in place of the current snapshot, for as long as this node leads. A nil header withdraws the offer.
+func (n *Node) OfferStream(host backend.HostID, header *backend.Snapshot) {
+	if p := n.peer(host); p != nil && n.role == leader {
+		p.stream = header
+		p.prod, n.changed = p.prod || p.mode == installing, true
+	}
+}
+
+// StreamedPeer reports whether this node leads, and a peer that it has offered a stream has yet to reach an index. It also reports whether that peer answers.
+func (n *Node) StreamedPeer(host backend.HostID, upTo uint64) (behind, answers bool) {
+	p := n.peer(host)
+	if p == nil || p.stream == nil || n.role != leader {
+		return false, false
+	}
+	return p.mode == installing && p.match < p.stream.Index || p.mode != installing && p.match < upTo, n.keepsLogFor(p)
+}
