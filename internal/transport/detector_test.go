@@ -10,43 +10,69 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// silenceToSuspect has a peer keep its rhythm for a while, but for one pause, and returns
-// after how many beats of silence it is then suspected, or 0 if it never is.
-func silenceToSuspect(t *testing.T, before, pause, after, ownLateness int) int {
+// learningBeats is ample time for a detector to get to know a peer.
+const learningBeats = 250
+
+// silenceToSuspect has a peer keep its rhythm for a while, but for some pauses and as many delays
+// of the watching host. It returns after how many beats of silence the peer is then suspected.
+func silenceToSuspect(t *testing.T, before, pauses, pause, after, ownLateness int) (beats int) {
 	t.Helper()
 	var r rhythm
+	beat := func(heard bool, late int) bool { return r.beat(heard, late, speakingBeats, beatsPerTimeout) }
 	steady := func(beats int) {
 		for i := range beats {
-			if r.beat((beats-i)%speakingBeats == 1, 0, speakingBeats) {
+			if beat((beats-i)%speakingBeats == 1, 0) {
 				t.Fatal("a steady peer was suspected")
 			}
 		}
 	}
 	steady(before)
-	for range pause {
-		r.beat(false, 0, speakingBeats)
+	for range pauses {
+		for range pause {
+			beat(false, 0)
+		}
+		beat(true, ownLateness)
 	}
-	r.beat(true, ownLateness, speakingBeats)
 	steady(after)
-	for silence := 1; silence < 10*beatsPerTimeout; silence++ {
-		if r.beat(false, 0, speakingBeats) {
-			return silence
+	for silence := 1; silence < 3*memoryBeats; silence++ {
+		if beat(false, 0) {
+			if beats != 0 {
+				t.Fatal("one silence was reported twice")
+			}
+			beats = silence
 		}
 	}
-	return 0
+	return beats
 }
 
 func TestAPeerIsGivenAsMuchTimeAsItHasLatelyNeeded(t *testing.T) {
-	for name, c := range map[string]struct{ before, pause, after, ownLateness, want int }{
-		"steady":                {learningBeats, 0, 10, 0, 5},
-		"only just connected":   {10, 0, 10, 0, 0},
-		"once a little late":    {learningBeats, 3, 10, 0, 13},
-		"once wrongly accused":  {learningBeats, 20, 10, 0, 0},
-		"late long ago":         {learningBeats, 20, 2 * memoryBeats, 0, 5},
-		"this host is the slow": {learningBeats, 0, 10, 3, 17},
+	for name, c := range map[string]struct{ before, pauses, pause, after, ownLateness, want int }{
+		"steady":                 {learningBeats, 0, 0, 10, 0, 5},
+		"only just connected":    {2, 0, 0, 0, 0, 5},
+		"out of step":            {learningBeats, 9, 2, 10, 0, 5},
+		"twice a little late":    {learningBeats, 2, 4, 10, 0, 13},
+		"once stalled":           {learningBeats, 1, 20, 10, 0, 5},
+		"twice wrongly accused":  {learningBeats, 2, 20, 10, 0, beatsPerTimeout},
+		"late long ago":          {learningBeats, 2, 20, 2 * memoryBeats, 0, 5},
+		"this host once stalled": {learningBeats, 1, 0, 10, 30, 5},
+		"this host is the slow":  {learningBeats, 2, 0, 10, 3, 17},
 	} {
-		if got := silenceToSuspect(t, c.before, c.pause, c.after, c.ownLateness); got != c.want {
+		if got := silenceToSuspect(t, c.before, c.pauses, c.pause, c.after, c.ownLateness); got != c.want {
 			t.Errorf("%s: suspected after %d beats, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestASilentPeerIsSuspectedWhateverTheNumberOfPeers(t *testing.T) {
+	for _, peers := range []int{2, 17, 64, 120, 1000} {
+		for sends, within := range map[bool]time.Duration{true: 120 * time.Millisecond, false: 4 * tenth} {
+			e := newEnds()
+			e.pace.Peers, e.sends[0] = peers, sends
+			e.pass(10 * tenth)
+			e.deaf[1] = true
+			if e.pass(within); e.suspected != [2]int{0, 1} {
+				t.Errorf("with %d peers, and entries flowing: %v, the suspicions after %v are %v", peers, sends, within, e.suspected)
+			}
 		}
 	}
 }
@@ -226,7 +252,7 @@ func TestAnEndThatHasGoneDeafDoesNotHideThatByTalkingOn(t *testing.T) {
 
 func TestAHostWithTooManyPeersForARhythmStillSuspectsOneThatSendsItEntries(t *testing.T) {
 	e := newEnds()
-	e.pace.Peers, e.sends[0] = 10*maxRhythmPeers, true
+	e.pace.Peers, e.sends[0] = 640, true
 	e.pass(100 * tenth)
 	e.deaf[1], e.suspected = true, [2]int{}
 	if e.pass(240 * time.Millisecond); e.suspected[1] != 1 {

@@ -40,6 +40,7 @@ type peer struct {
 	failedAddress string // the one at which a dial last failed
 	release       string
 	dialect       uint16
+	protocol      uint16 // the highest level that the peer's latest handshake supports
 	readers       int    // connections that may still deliver
 	activeAt      int64  // the tick by which any of them had last carried a message
 	wantedAt      int64  // the tick after the last KeepConnected, or 0
@@ -167,6 +168,7 @@ func (p *peer) attachLocked(c *conn) {
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
 	p.unaccepted = c.hello.Unaccepted
 	p.electionTimeout.Store(int64(c.hello.ElectionTimeout))
+	p.protocol = c.hello.Protocol
 	p.forgetFailures()
 	p.contact()
 	p.readers++

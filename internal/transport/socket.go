@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat/internal/rawtcp"
 )
@@ -19,7 +22,9 @@ type socket struct {
 	mu       sync.Mutex
 	deferred bool
 	flushing bool
-	backlog  *[]byte
+	// eager is set on the bulk lane: see writePiece.
+	eager   bool
+	backlog *[]byte
 	// heardMore, unless nil, is set whenever the reader asks for more before it has been given anything, as TLS does within a record.
 	heardMore *atomic.Bool
 	reads     int
@@ -64,6 +69,23 @@ func (s *socket) backlogged() bool {
 // nothing of a write until it has paid for all, and the peer would take that for silence.
 const pieceBytes = 64 << 10
 
+// eagerTime is how long an eager socket's write blocks before it is tried again.
+const eagerTime = 3 * time.Millisecond
+
+// writePiece blocks until a piece is written. Linux wakes a blocked writer only once a third of the socket's buffer is free, and on a
+// long link that buffer bounds what is in flight. So an eager socket does not wait to be woken.
+func (s *socket) writePiece(piece []byte) error {
+	for {
+		if s.eager {
+			_ = s.SetWriteDeadline(time.Now().Add(eagerTime)) // If the connection is closed, the write says so.
+		}
+		n, err := s.Conn.Write(piece)
+		if piece = piece[n:]; !s.eager || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
+}
+
 // flush blocks until the backlog is written.
 func (s *socket) flush() (err error) {
 	for err == nil {
@@ -75,7 +97,7 @@ func (s *socket) flush() (err error) {
 			break
 		}
 		for piece := range slices.Chunk(*backlog, pieceBytes) {
-			if _, err = s.Conn.Write(piece); err != nil {
+			if err = s.writePiece(piece); err != nil {
 				break
 			}
 		}

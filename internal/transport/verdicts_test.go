@@ -142,3 +142,19 @@ func TestTheTimeBeforeAPeerIsWantedDoesNotDelayItsSuspicion(t *testing.T) {
 	}
 	t.Errorf("a frozen peer was not suspected in time: %+v", ends[0].rhythm)
 }
+
+// The starter has just restarted. Until it is told that it wants its peer, it has nothing to send but an answer to each heartbeat.
+func TestAHostThatHasJustStartedKeepsTheRhythmThatItsPeerExpects(t *testing.T) {
+	pace := Pace{time.Second, 4}
+	var watcher, starter Detector
+	for beat := range beatsPerTimeout {
+		answers := beat%15 == 0
+		heard := starter.Beat(pace, Signs{Connected: true, Heard: true, Spoke: answers}).Speak || answers
+		if watcher.Beat(pace, Signs{Connected: true, Wanted: true, Heard: heard}).Suspect {
+			t.Fatalf("it was suspected after %d beats", beat)
+		}
+	}
+	if watcher.rhythm.recent != (lateness{}) {
+		t.Errorf("its peer has learned a lateness of %+v", watcher.rhythm.recent)
+	}
+}
