@@ -215,12 +215,12 @@ func FuzzRecords(f *testing.F) {
 	f.Add(entryKey(7, 1), []byte{})
 	f.Add(headKey, []byte{1, 2, 3})
 	f.Fuzz(func(t *testing.T, key, body []byte) {
-		b := &instance{groups: grouptable.Table{}, garbage: map[backend.GroupID]struct{}{}}
+		b := &instance{groups: grouptable.NewPacked(), garbage: map[backend.GroupID]struct{}{}}
 		check(t, b.loadRecord(stateKey(7), state))
 		if b.loadRecord(key, body) != nil {
 			return
 		}
-		for group, r := range b.groups {
+		for group, r := range b.groups.Table {
 			if r.Group != group || r.Last-r.Base.Index > 1 {
 				t.Fatalf("one record made %+v of group %d", r, group)
 			}

@@ -118,19 +118,20 @@ func (b *instance) load(f disk.File, size int64, m meta) error {
 	if err == nil && (digest != b.head.digest || b.head.commits == 0) {
 		return errWrongDigest
 	}
+	b.groups.Pack()
 	return err
 }
 
 // loadRecord is called in key order, so states come before entries.
 func (b *instance) loadRecord(key, body []byte) (err error) {
 	group, index, isEntry := decodeEntryKey(key)
-	switch r := b.groups[group]; {
+	switch r := b.groups.Table[group]; {
 	case bytes.Equal(key, headKey):
 		b.head, err = decodeHead(body)
 	case !isEntry:
 		r = new(backend.Replica)
 		r.State, err = backend.DecodeState(body)
-		r.Last, b.groups[r.Group] = r.Base.Index, r
+		r.Last, b.groups.Table[r.Group] = r.Base.Index, r
 	case r != nil && index <= r.Base.Index:
 		b.garbage[group] = struct{}{}
 	case r != nil && index == r.Last+1:

@@ -67,7 +67,7 @@ func (b *instance) renewSome() (written int, err error) {
 // An entry that is missing or fails its checksum stays as it is, for the scrub to find and its replica to replace.
 func (b *instance) renewNext() error {
 	s := &b.unrenewed[0]
-	if r := b.groups[s.group]; r == nil {
+	if r := b.groups.Table[s.group]; r == nil {
 		s.last = 0
 	} else {
 		s.first, s.last = max(s.first, r.Base.Index+1), min(s.last, r.Last)

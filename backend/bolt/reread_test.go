@@ -53,7 +53,7 @@ func TestRereadFindsAllThatWouldKeepTheFileFromOpening(t *testing.T) {
 		b.sound = maps.Clone(known)
 		check(t, second(f.WriteAt([]byte{whole.db[at] ^ 4}, int64(at))))
 		_, found := rereadAll(next)
-		copied := &instance{options: b.options, path: b.path, groups: grouptable.Table{}, garbage: map[backend.GroupID]struct{}{}}
+		copied := &instance{options: b.options, path: b.path, groups: grouptable.NewPacked(), garbage: map[backend.GroupID]struct{}{}}
 		if err := copied.withFile(copied.load); err != nil {
 			if refused++; !errors.Is(found, backend.ErrDamaged) {
 				t.Errorf("byte %d: a start finds %q, and Reread %v", at, err, found)

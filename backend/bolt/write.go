@@ -171,7 +171,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 	reclaim := func() error {
 		left := reclaimEntries
 		for group := range b.garbage {
-			if r := b.groups[group]; r != nil {
+			if r := b.groups.Table[group]; r != nil {
 				n, err := b.deleteEntries(group, 0, r.Base.Index, left)
 				if left -= n; left == 0 || err != nil {
 					more = err == nil

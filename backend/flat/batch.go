@@ -33,9 +33,14 @@ func appendRecord(b []byte, s *segment, offset uint32, e *backend.Entry) ([]byte
 	return b, at
 }
 
+// isSound reports whether a record has the checksum that belongs at its offset.
+func isSound(record []byte, s *segment, offset uint32) bool {
+	return littleEndian.Uint32(record) == s.salt.checksum(record[checksumBytes:], offset)
+}
+
 // decodeRecord checks the record of the entry with the given index. The entry points into it.
 func decodeRecord(record []byte, s *segment, offset uint32, index uint64) (backend.Entry, error) {
-	if littleEndian.Uint32(record) == s.salt.checksum(record[checksumBytes:], offset) {
+	if isSound(record, s, offset) {
 		if e, rest, err := backend.DecodeEntry(record[checksumBytes:]); err == nil && len(rest) == 0 && e.Index == index {
 			return e, nil
 		}
@@ -151,23 +156,29 @@ func likelyBytes(batch backend.Batch) int {
 
 // replayBatch applies the body of a frame that ends at the given position.
 func (x *index) replayBatch(body []byte, end position) (err error) {
-	x.sequence, err = readBatch(body, end, func(c *change) error { return x.replay(c, nil) })
+	x.sequence, err = new(decoder).readBatch(body, end, func(c *change) error { return x.replay(c, nil) })
 	return err
 }
 
+// decoder turns frames into changes. It reuses its memory from one change to the next.
+type decoder struct {
+	spots []spot
+	// onEntry, unless nil, is called with each entry of a change, before the change itself is passed on.
+	onEntry func(backend.Entry, spot)
+}
+
 // readBatch calls each with the changes in the body of a frame that ends at the given position. The spots are valid only during the call.
-func readBatch(body []byte, end position, each func(*change) error) (sequence uint64, _ error) {
+func (d *decoder) readBatch(body []byte, end position, each func(*change) error) (sequence uint64, _ error) {
 	r := field.NewReader(body)
 	sequence = r.Uint()
-	return sequence, readChanges(r, end, each)
+	return sequence, d.readChanges(r, end, each)
 }
 
 // readChanges is readBatch for what follows the sequence.
-func readChanges(r field.Reader, end position, each func(*change) error) error {
-	var spots []spot
+func (d *decoder) readChanges(r field.Reader, end position, each func(*change) error) error {
 	for r.Len() > 0 {
 		c, entries := readHead(&r, minRecordBytes)
-		spots = spots[:0]
+		d.spots = d.spots[:0]
 		for i := range entries {
 			before := r.Len()
 			r.Take(checksumBytes) // the frame's checksum has covered the record
@@ -179,9 +190,12 @@ func readChanges(r field.Reader, end position, each func(*change) error) error {
 				return field.ErrMalformed
 			}
 			r = field.NewReader(rest)
-			spots = append(spots, spot{end.segment, end.offset - uint32(before), uint32(before - len(rest))})
+			at := spot{end.segment, end.offset - uint32(before), uint32(before - len(rest))}
+			if d.spots = append(d.spots, at); d.onEntry != nil {
+				d.onEntry(e, at)
+			}
 		}
-		if c.spots = spots; r.Err() != nil {
+		if c.spots = d.spots; r.Err() != nil {
 			break
 		}
 		if err := each(&c); err != nil {
@@ -194,7 +208,7 @@ func readChanges(r field.Reader, end position, each func(*change) error) error {
 // replay applies a change from the disk, unless reading it failed or it does not fit.
 func (x *index) replay(c *change, err error) error {
 	if err == nil {
-		_, err = x.groups[c.group].bounds().after(c)
+		_, err = x.find(c.group).bounds().after(c)
 	}
 	if err == nil {
 		x.apply(c)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/tombstones"
 )
 
 // The index file is a preamble and a series of checkpoints, one frame each. The
@@ -44,7 +45,9 @@ func (cp *checkpoint) weight() int {
 }
 
 // weight is that of a complete checkpoint.
-func (x *index) weight() int { return stateWeight + (1+stateWeight)*len(x.groups) + x.entries }
+func (x *index) weight() int {
+	return stateWeight + (1+stateWeight)*(len(x.groups)+x.savedTombstones.Len()+x.freshTombstones.Len()) + x.entries
+}
 
 // unsaved returns what the next checkpoint must hold, and takes it as saved.
 // The changes of one group are in order, but the groups are not.
@@ -53,8 +56,16 @@ func (x *index) unsaved(complete bool) (changes []change) {
 		for _, id := range x.erased {
 			changes = append(changes, change{group: id, erase: true})
 		}
+	} else {
+		for t := range x.savedTombstones.All() {
+			changes = append(changes, change{group: t.Group, state: t.State()})
+		}
 	}
-	x.erased = nil
+	for t := range x.freshTombstones.All() {
+		changes = append(changes, change{group: t.Group, state: t.State()})
+		x.savedTombstones.Put(t)
+	}
+	x.erased, x.freshTombstones = nil, tombstones.Set{}
 	for _, g := range x.groups {
 		b := g.bounds()
 		c, saved := change{group: g.id, state: g.state}, 0
@@ -139,7 +150,7 @@ func (x *index) replayCheckpoint(body []byte) (position, error) {
 	var spots []spot
 	for r.Len() > 0 {
 		c, entries := readHead(&r, 2)
-		b, _ := x.groups[c.group].bounds().after(&c) // replay reports the error
+		b, _ := x.find(c.group).bounds().after(&c) // replay reports the error
 		spots = readSpots(spots[:0], &r, entries)
 		c.first, c.spots = b.last+1, spots
 		if err := x.replay(&c, r.Err()); err != nil {

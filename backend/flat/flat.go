@@ -54,7 +54,7 @@ func Driver(options ...Option) backend.Driver {
 	for _, option := range options {
 		option(&t)
 	}
-	return backend.Driver{Name: "flat", SharesBlobs: true, ReadsFromFiles: true, Open: t.open, Salvage: t.salvage}
+	return backend.Driver{Name: "flat", SharesBlobs: true, ReadsFromFiles: true, Previews: true, Open: t.open, Salvage: t.salvage}
 }
 
 // instance is an open folder. Its locks are taken in the order reclaimer, writer, mu.
@@ -100,15 +100,18 @@ func (in *instance) Sequence() uint64 {
 }
 
 func (in *instance) Replicas() ([]backend.Replica, error) {
-	groups := in.groups()
-	replicas := make([]backend.Replica, len(groups))
-	for i, g := range groups {
-		replicas[i] = g.replica()
+	in.mu.Lock()
+	replicas := in.index.savedTombstones.Among(in.index.freshTombstones.Among(nil))
+	replicas = slices.Grow(replicas, len(in.index.groups))
+	for _, g := range in.index.groups {
+		replicas = append(replicas, g.replica())
 	}
+	in.mu.Unlock()
+	slices.SortFunc(replicas, func(a, b backend.Replica) int { return cmp.Compare(a.Group, b.Group) })
 	return replicas, nil
 }
 
-// groups returns a copy of every group, in order.
+// groups returns a copy of every group but the tombstones, in order.
 func (in *instance) groups() []group {
 	in.mu.Lock()
 	groups := make([]group, 0, len(in.index.groups))
@@ -123,7 +126,7 @@ func (in *instance) groups() []group {
 func (in *instance) Replica(id backend.GroupID) (backend.Replica, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	g := in.index.groups[id]
+	g := in.index.find(id)
 	if g == nil {
 		return backend.Replica{}, fmt.Errorf("flat: group %d: %w", id, backend.ErrNotFound)
 	}

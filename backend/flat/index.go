@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/tombstones"
 )
 
 // change is a [backend.Update] whose entries have been given their spots.
@@ -79,6 +80,8 @@ type index struct {
 	groups   map[backend.GroupID]*group
 	erased   []backend.GroupID // since the last checkpoint
 	entries  int
+	// Tombstones are not among the groups. The last checkpoint has the saved ones, and the next must hold the fresh ones.
+	savedTombstones, freshTombstones tombstones.Set
 	// liveBytes has, by segment, the size of the records that a spot points to. It holds no zeros.
 	liveBytes map[uint32]int64
 }
@@ -87,15 +90,39 @@ func newIndex() index {
 	return index{groups: map[backend.GroupID]*group{}, liveBytes: map[uint32]int64{}}
 }
 
+// find returns a group, or nil. That of a tombstone is made for the caller.
+func (x *index) find(id backend.GroupID) *group {
+	if g := x.groups[id]; g != nil {
+		return g
+	}
+	if t, found := x.freshTombstones.Get(id); found {
+		return &group{id: id, state: t.State()}
+	}
+	if t, found := x.savedTombstones.Get(id); found {
+		state := t.State()
+		return &group{id: id, state: state, savedState: state}
+	}
+	return nil
+}
+
+func (x *index) erase(g *group) {
+	x.discount(g, 0, g.spots.len())
+	delete(x.groups, g.id)
+	if g.savedState != nil {
+		x.erased = append(x.erased, g.id)
+	}
+}
+
 // apply makes a change that [bounds.after] allows.
 func (x *index) apply(c *change) {
-	g := x.groups[c.group]
+	g := x.find(c.group)
+	if g != nil && g.state.Removed != 0 {
+		x.savedTombstones.Take(g.id)
+		x.freshTombstones.Take(g.id)
+		x.groups[g.id] = g
+	}
 	if c.erase && g != nil {
-		x.discount(g, 0, g.spots.len())
-		delete(x.groups, c.group)
-		if g.savedState != nil {
-			x.erased = append(x.erased, c.group)
-		}
+		x.erase(g)
 		g = nil
 	}
 	if g == nil {
@@ -119,6 +146,10 @@ func (x *index) apply(c *change) {
 	}
 	x.count(c.spots, +1)
 	g.spots.push(c.spots)
+	if t, ok := tombstones.Of(c.state); ok && g.spots.len() == 0 {
+		x.erase(g)
+		x.freshTombstones.Put(t)
+	}
 }
 
 func (x *index) discount(g *group, start, end int) {

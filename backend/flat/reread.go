@@ -22,6 +22,9 @@ func (in *instance) Reread() func(int) (int, bool, error) { return (&rereader{in
 func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
 	r.in.reclaimer.Lock() // against Renew
 	defer r.in.reclaimer.Unlock()
+	if r.checkpoint == (position{}) && r.in.replaysMuch() {
+		_ = r.in.saveCheckpoint() // failing that, the log is read
+	}
 	in, saved := r.in, r.in.reclaimer.saved
 	if r.checkpoint != saved {
 		scratch := &instance{tuning: in.tuning, options: in.options, index: newIndex()}
@@ -63,6 +66,14 @@ func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
 			return n, false, damaged("the batch at byte %d of %s was synced, and fails its checksum", r.at.offset, s.path)
 		}
 	}
+}
+
+// replaysMuch reports whether a start would replay so much of the log that a checkpoint costs less than reading that.
+func (in *instance) replaysMuch() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	saved := in.reclaimer.saved
+	return position{saved.segment, saved.offset + maxReadBytes}.before(in.tail)
 }
 
 func (r *rereader) nextMoved() (next *segment) {

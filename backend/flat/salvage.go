@@ -36,8 +36,11 @@ func (in *instance) collect() (backend.Remains, error) {
 		return nil, err
 	}
 	var found salvage.Index[spot]
+	replicas, _ := in.Replicas() // That never fails.
+	for i := range replicas {
+		found.SetState(&replicas[i].State)
+	}
 	for _, g := range in.groups() {
-		found.SetState(g.state)
 		for i := range g.spots.len() {
 			found.Add(g.id, g.state.Base.Index+1+uint64(i), *g.spots.at(i))
 		}
@@ -89,14 +92,14 @@ func (in *instance) collectFrames(found *salvage.Index[spot], s *segment, offset
 			}
 			s.salt.soundParts(lost.rest, lost.offset, func(changes []byte, end uint32) {
 				found.Gap()
-				_ = readChanges(field.NewReader(changes), position{s.id, end}, collect) // a gap follows anyway
+				_ = new(decoder).readChanges(field.NewReader(changes), position{s.id, end}, collect) // a gap follows anyway
 			})
 			if found.Gap(); !more {
 				break
 			}
 			continue
 		}
-		_, err := readBatch(f.body, position{s.id, walk.offset}, collect)
+		_, err := new(decoder).readBatch(f.body, position{s.id, walk.offset}, collect)
 		if next = f.next; err != nil {
 			found.Gap()
 		}

@@ -9,15 +9,11 @@ import (
 )
 
 const (
-	// A frame under pageBytes grows its file by up to growthStepBytes.
-	pageBytes       = disk.PageBytes
-	growthStepBytes = 64 << 10
+	pageBytes = disk.PageBytes
 	// keptBufferBytes bounds the buffer that huge batches leave behind, once a small one follows.
 	// Under overload every batch is huge, and growing a buffer for each would deepen it.
 	keptBufferBytes = 16 << 20
 )
-
-var zeros [pageBytes]byte
 
 // writer is the end of the log. Its lock is held across foreground I/O only.
 type writer struct {
@@ -34,8 +30,9 @@ type writer struct {
 	attested disk.File
 
 	encoder
-	pending map[backend.GroupID]bounds // as the changes checked so far leave them
-	marker  [headerBytes]byte
+	previewer previewer
+	pending   map[backend.GroupID]bounds // as the changes checked so far leave them
+	marker    [headerBytes]byte
 }
 
 func (in *instance) Apply(batch backend.Batch) error {
@@ -79,6 +76,12 @@ func (in *instance) apply(batch backend.Batch) error {
 	if err != nil {
 		return err
 	}
+	w.finishFrame(next)
+	if batch.Preview != nil {
+		if err := w.previewer.preview(&w.encoder, w.active, w.offset, batch.Preview); err != nil {
+			return err
+		}
+	}
 	if err := in.writeFrame(next); err != nil {
 		return err
 	}
@@ -87,7 +90,7 @@ func (in *instance) apply(batch backend.Batch) error {
 		w.active, w.offset, w.synced = next, 0, 0
 	}
 	if cap(w.buffer) > keptBufferBytes && len(w.frame) < keptBufferBytes/16 {
-		w.buffer, w.frame = nil, nil
+		w.buffer, w.frame, w.previewer = nil, nil, previewer{}
 	}
 
 	in.mu.Lock()
@@ -104,7 +107,7 @@ func (in *instance) check(c *change) (bounds, error) {
 	b, seen := in.writer.pending[c.group]
 	if !seen {
 		in.mu.Lock()
-		b = in.index.groups[c.group].bounds()
+		b = in.index.find(c.group).bounds()
 		in.mu.Unlock()
 	}
 	b, err := b.after(c)
@@ -144,9 +147,8 @@ func (in *instance) register(s *segment) {
 	in.segments[s.id] = s
 }
 
-// writeFrame writes the encoded frame, as the last of its segment if next is set.
-func (in *instance) writeFrame(next *segment) error {
-	w := &in.writer
+// finishFrame gives the encoded frame its checksums, as the last of its segment if next is set.
+func (w *writer) finishFrame(next *segment) {
 	var nextID uint32
 	if next != nil {
 		nextID = next.id
@@ -155,7 +157,11 @@ func (in *instance) writeFrame(next *segment) error {
 		frame{w.synced, nextID, w.frame[headerBytes:]}.seal()
 	}
 	w.active.salt.putHeader(w.frame, w.offset, w.synced, nextID)
+}
 
+// writeFrame writes the finished frame, which is the last of its segment if next is set.
+func (in *instance) writeFrame(next *segment) error {
+	w := &in.writer
 	needed := int64(w.offset) + int64(len(w.frame)) + headerBytes // with the marker
 	grows := needed > w.active.size.Load()
 	padded := w.frame
@@ -167,21 +173,10 @@ func (in *instance) writeFrame(next *segment) error {
 	if err := in.writeActive(padded, int64(w.offset)); err != nil {
 		return err
 	}
-	if grows && len(w.frame) < pageBytes && w.unsynced == nil && next == nil {
-		step := min(growthStepBytes, in.segmentBytes/8)
-		return in.zeroUpTo(needed + step - needed%step)
-	}
-	return nil
-}
-
-// zeroUpTo grows the active segment ahead of the log. A sync that grows a file
-// must also write its metadata, and takes about twice as long as one that does
-// not. It writes a page at a time, because Linux caches one large write as one
-// large page, which every later frame would dirty as a whole.
-func (in *instance) zeroUpTo(size int64) error {
-	for at := in.writer.active.size.Load(); at < size; at = in.writer.active.size.Load() {
-		if err := in.writeActive(zeros[:min(size-at, pageBytes-at%pageBytes)], at); err != nil {
-			return unlessFull(err)
+	if grows && w.unsynced == nil && next == nil {
+		end := w.active.size.Load()
+		if zeros := disk.ZerosAhead(end, len(w.frame), in.segmentBytes/8); len(zeros) > 0 {
+			return unlessFull(in.writeActive(zeros, end))
 		}
 	}
 	return nil

@@ -303,11 +303,17 @@ func BenchmarkChurn(b *testing.B) {
 
 // BenchmarkPeak appends 4 million entries of 256 bytes in synced batches of 4,000.
 func BenchmarkPeak(b *testing.B) {
+	b.Run("entries", func(b *testing.B) { benchmarkPeak(b, Driver()) })
+	b.Run("runs", func(b *testing.B) { benchmarkPeak(b, withRuns(Driver())) })
+}
+
+func benchmarkPeak(b *testing.B, driver backend.Driver) {
 	const batchEntries, batches = 4000, 1000
 	for _, groups := range []int{1, 33, 4000} {
 		for _, keep := range []int{0, 400_000} {
 			b.Run(fmt.Sprintf("groups=%d/keep=%d", groups, keep), func(b *testing.B) {
-				l := benchLogs(b)
+				runtime.GC()
+				l := newLogs(b, driver, disk.OS(), b.TempDir())
 				l.keep = uint64(keep / groups)
 				took := l.measure(b, func() {
 					for range batches {

@@ -134,7 +134,7 @@ func TestNoDuplicateOutlastsItsTable(t *testing.T) {
 		var met atomic.Bool
 		x.sim.SetFault(func(op disk.Op) error {
 			if op.Kind == disk.OpCreate && op.Path == duplicateOf(x.entries) && !met.Swap(true) {
-				check(t, b.db.DeleteRange(entryKey(0, 100), endOfEntries(0), pebble.NoSync), b.compactEntries(t.Context()))
+				check(t, b.db.DeleteRange(entryKey(0, 100), endOfEntries(0), pebble.NoSync), b.compactEntries(t.Context(), sweepTables))
 				x.await("the table's removal", func() bool { return len(find(x.sim, filepath.Base(x.entries))) == 0 })
 			}
 			return nil

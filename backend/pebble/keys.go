@@ -13,7 +13,7 @@ import (
 const (
 	commitPrefix = 1 // commit number: the Sequence of its batch
 	statePrefix  = 2 // group: its State
-	entryPrefix  = 3 // group, index: that Entry
+	entryPrefix  = 3 // group, index: the run that ends with that Entry
 )
 
 func key(prefix byte, numbers ...uint64) []byte {
@@ -34,15 +34,6 @@ func entryKey(group backend.GroupID, index uint64) []byte {
 
 // endOfEntries sorts after every entry of a group, since no entry has the highest index.
 func endOfEntries(group backend.GroupID) []byte { return entryKey(group, math.MaxUint64) }
-
-// decodeEntry decodes the value of an entry's key. The entry shares the value's memory.
-func decodeEntry(key, value []byte, group backend.GroupID) (backend.Entry, error) {
-	e, rest, err := backend.DecodeEntry(value)
-	if err != nil || len(rest) > 0 || string(key) != string(entryKey(group, e.Index)) {
-		return backend.Entry{}, malformed(key)
-	}
-	return e, nil
-}
 
 // decodeState returns nil unless a value is the state that belongs under a key.
 func decodeState(key, value []byte) *backend.State {

@@ -24,6 +24,9 @@ const memtables = 4
 // maxCompactions is how many may run at once.
 const maxCompactions = 2
 
+// blockBytes is the size of a block, in tables and in value files.
+const blockBytes = 16 << 10
+
 type settings struct{ memtableBytes int64 }
 
 var defaultSettings = settings{memtableBytes: 16 << 20}
@@ -43,8 +46,10 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		CacheSize:                   1,
 		MemTableSize:                uint64(s.memtableBytes),
 		MemTableStopWritesThreshold: memtables,
-		MaxOpenFiles:                512,
-		MaxManifestFileSize:         8 << 20,
+		// A value file is written past the page cache, so to sync it on the way would only keep its flush waiting.
+		BytesPerSync:        math.MaxInt32,
+		MaxOpenFiles:        512,
+		MaxManifestFileSize: 8 << 20,
 
 		LBaseMaxBytes:              4 * s.memtableBytes,
 		L0CompactionThreshold:      2 * compactDepth, // Pebble counts the depth twice
@@ -54,8 +59,10 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 	}
 	for level := range o.Levels {
 		o.TargetFileSizes[level] = s.memtableBytes / 2
-		o.Levels[level].BlockSize = 16 << 10
+		o.Levels[level].BlockSize = blockBytes
 	}
+	// Pebble counts a table's values in its size, and syncs each table and each value file in turn. Writes wait for flushes, so those are not split.
+	o.TargetFileSizes[0] = memtables * s.memtableBytes
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.CompactionScheduler = b.scheduler
 	o.Experimental.ReadSamplingMultiplier = -1 // reading a log is no reason to rewrite it

@@ -68,7 +68,7 @@ func TestOneDamagedPageOfATableIsMendedByWhoeverMeetsItFirst(t *testing.T) {
 			_ = b.write(func() error {
 				_ = b.db.DeleteRange(entryKey(0, 100), endOfEntries(0), pebble.NoSync)
 				_ = b.db.DeleteRange(entryKey(199, 100), endOfEntries(199), pebble.NoSync)
-				return b.compactEntries(x.tb.Context())
+				return b.compactEntries(x.tb.Context(), sweepTables)
 			})
 		},
 	}

@@ -15,6 +15,12 @@ func (b *instance) Sequence() uint64 {
 	return b.sequence
 }
 
+func (b *instance) commitCount() uint64 {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.commits
+}
+
 func (b *instance) Replicas() ([]backend.Replica, error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
@@ -35,6 +41,10 @@ func (b *instance) Replica(group backend.GroupID) (backend.Replica, error) {
 
 func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
 	err = b.use(func() error {
+		if entries = b.lookUpNewest(group, first, last); entries != nil {
+			entries, _ = upTo(entries, maxBytes)
+			return nil
+		}
 		it, err := b.iterate(group, first, last)
 		if err != nil {
 			return err
@@ -61,28 +71,45 @@ func (b *instance) iterate(group backend.GroupID, first, last uint64) (*pebble.I
 	if err := b.groups.Holds(group, first, last); err != nil {
 		return nil, err
 	}
-	return b.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(group, first), UpperBound: entryKey(group, last+1)})
+	return b.db.NewIter(runsOf(group, first, last))
 }
 
 func readEntries(it *pebble.Iterator, group backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries := make([]backend.Entry, 0, min(last-first+1, 256))
 	next := first
 	for valid := it.First(); valid; valid = it.Next() {
-		value, err := valueOf(it)
-		if err != nil {
-			return nil, classify(err)
-		}
-		e, err := decodeEntry(it.Key(), bytes.Clone(value), group)
+		read, err := appendRunAt(entries, it, group)
 		if err != nil {
 			return nil, err
 		}
-		if e.Index != next {
+		run := read[len(entries):]
+		if next-run[0].Index >= uint64(len(run)) {
 			break
 		}
-		entries, next = append(entries, e), next+1
-		if maxBytes -= e.Size(); maxBytes <= 0 || next > last {
+		run = run[next-run[0].Index:]
+		run, maxBytes = upTo(run[:min(uint64(len(run)), last-next+1)], maxBytes)
+		if entries, next = append(read[:len(entries)], run...), next+uint64(len(run)); maxBytes == 0 || next > last {
 			return entries, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: entry %d is missing", backend.ErrDamaged, next)
+}
+
+// upTo returns the first entries whose sizes add up to maxBytes, or else all, and what is left of maxBytes.
+func upTo(entries []backend.Entry, maxBytes int) (_ []backend.Entry, left int) {
+	for i := range entries {
+		if maxBytes -= entries[i].Size(); maxBytes <= 0 {
+			return entries[:i+1], 0
+		}
+	}
+	return entries, maxBytes
+}
+
+// appendRunAt appends a copy of the run that an iterator is at.
+func appendRunAt(entries []backend.Entry, it *pebble.Iterator, group backend.GroupID) ([]backend.Entry, error) {
+	value, err := valueOf(it)
+	if err != nil {
+		return nil, classify(err)
+	}
+	return appendRun(entries, it.Key(), bytes.Clone(value), group)
 }

@@ -190,14 +190,15 @@ func (b *instance) loadStates(it *pebble.Iterator) error {
 		if state == nil {
 			return malformed(it.Key())
 		}
-		b.groups[state.Group] = &backend.Replica{State: *state, Last: state.Base.Index}
+		b.groups.Table[state.Group] = &backend.Replica{State: *state, Last: state.Base.Index}
 	}
 	return nil
 }
 
 // loadLastIndexes finds each group's last key. To store that index would take a second key for each append.
 func (b *instance) loadLastIndexes(it *pebble.Iterator) error {
-	for group, r := range b.groups {
+	defer b.groups.Pack()
+	for group, r := range b.groups.Table {
 		if it.SetBounds(entryKey(group, r.Base.Index), endOfEntries(group)); it.Last() {
 			if len(it.Key()) != len(entryKey(group, 0)) {
 				return malformed(it.Key())

@@ -26,11 +26,11 @@ import (
 // lost. The log is read here, since Pebble stops at the first damage. If commits are missing, the states are also taken straight from
 // every sound table, since the manifest may have lost those.
 
-// salvager collects entries by their values, if they are from the log. The place of an entry in a table is nil.
+// salvager collects the entries themselves, if they are from the log. The place of an entry in a table is nil.
 type salvager struct {
 	*instance
 	view  *tablesOnly
-	found salvage.Index[[]byte]
+	found salvage.Index[*backend.Entry]
 	// damaged has the paths of the tables that fail a checksum, and have no duplicate.
 	damaged map[string]bool
 	// loose has the newest record under each state's key in any sound table, and looseCommits the highest count of commits in those.
@@ -213,13 +213,13 @@ func (v *salvager) collectTables(s settings) (whole bool, err error) {
 		if err := cmp.Or(it.Error(), v.loadStates(it)); err != nil {
 			return errors.Join(err, it.Close())
 		}
-		for _, r := range v.groups {
+		for _, r := range v.groups.Table {
 			v.found.SetState(&r.State)
 		}
 		if !whole {
 			v.found.Gap()
 		}
-		for group, r := range v.groups {
+		for group, r := range v.groups.Table {
 			if !whole && salvage.IsRecovered(&r.State) { // A lost table may have erased the entries of the history before.
 				continue
 			}
@@ -234,7 +234,11 @@ func (v *salvager) collectTables(s settings) (whole bool, err error) {
 func (v *salvager) collectKeys(group backend.GroupID, first uint64) {
 	if it, err := v.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(group, first), UpperBound: endOfEntries(group)}); err == nil {
 		for valid := it.First(); valid; valid = it.Next() {
-			v.found.Add(group, binary.BigEndian.Uint64(it.Key()[1+8:]), nil)
+			// Only its value says where a run begins. If that is after a hole, the read finds out.
+			last := indexOf(it.Key())
+			for first = max(first, last-min(last, maxRunEntries)+1); first <= last; first++ {
+				v.found.Add(group, first, nil)
+			}
 		}
 		_ = it.Close()
 	}
@@ -278,20 +282,16 @@ func (v *salvager) collectLooseStates() {
 }
 
 // read is a [salvage.Reader].
-func (v *salvager) read(group backend.GroupID, first uint64, values [][]byte, maxBytes int) (entries []backend.Entry, err error) {
+func (v *salvager) read(group backend.GroupID, first uint64, values []*backend.Entry, maxBytes int) (entries []backend.Entry, err error) {
 	if values[0] != nil {
-		e, err := decodeEntry(entryKey(group, first), values[0], group)
-		if err != nil {
-			return nil, err
-		}
-		return []backend.Entry{e}, nil
+		return []backend.Entry{*values[0]}, nil
 	}
 	last := first
 	for n := 1; n < min(len(values), maxBytes) && values[n] == nil; n++ {
 		last++
 	}
 	err = v.use(func() error {
-		it, err := v.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(group, first), UpperBound: entryKey(group, last+1)})
+		it, err := v.db.NewIter(runsOf(group, first, last))
 		if err != nil {
 			return err
 		}

@@ -200,7 +200,7 @@ func upToLastEntry(front []byte) (whole []byte) {
 	}
 }
 
-func (c commit) replay(found *salvage.Index[[]byte]) {
+func (c commit) replay(found *salvage.Index[*backend.Entry]) {
 	replayRecord(c.batch, found)
 	for _, part := range c.parts {
 		found.Gap()
@@ -211,7 +211,7 @@ func (c commit) replay(found *salvage.Index[[]byte]) {
 }
 
 // replayRecord reads back what stage has written.
-func replayRecord(record []byte, found *salvage.Index[[]byte]) {
+func replayRecord(record []byte, found *salvage.Index[*backend.Entry]) {
 	for r := batchrepr.Read(record); ; {
 		kind, k, value, ok, _ := r.Next() // the first reading has met any error
 		if !ok {
@@ -228,9 +228,12 @@ func replayRecord(record []byte, found *salvage.Index[[]byte]) {
 				found.SetState(state)
 			}
 		case isEntry && set:
-			found.Add(group, binary.BigEndian.Uint64(k[1+8:]), value)
+			run, _ := appendRun(nil, k, value, group) // one that is malformed leaves a hole
+			for i := range run {
+				found.Add(group, run[i].Index, &run[i])
+			}
 		case isEntry && bytes.Equal(value, entryKey(group, math.MaxUint64)): // any other range is what a new base has dropped
-			found.Cut(group, binary.BigEndian.Uint64(k[1+8:]))
+			found.Cut(group, indexOf(k))
 		}
 	}
 }

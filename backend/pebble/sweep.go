@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,7 @@ import (
 // ended. So now and then a sweep compacts the whole tree, which moves only keys.
 
 const (
-	// sweepTables is how many tables at the bottom are compacted at a time. A compaction
+	// sweepTables is how many tables at the bottom have their values copied at a time. A compaction
 	// needs room for its output, and holds up others in its range, and so in the end writes.
 	sweepTables = 8
 	bottomLevel = 6
@@ -36,7 +37,9 @@ const (
 type sweeper struct {
 	// slackBytes are not worth a sweep.
 	slackBytes uint64
-	wanted     chan struct{}
+	// stepBytes is how many bytes of keys one step of a sweep compacts.
+	stepBytes uint64
+	wanted    chan struct{}
 	// credit has been earned since the last sweep began. dropped says that entries may have been dropped since.
 	credit  atomic.Uint64
 	dropped atomic.Bool
@@ -105,7 +108,7 @@ func (b *instance) runSweeps(ctx context.Context) {
 func (b *instance) sweep(ctx context.Context, scarce bool) error {
 	// A failure here is final, so this pass copies nothing. The entries that were dropped may include one that a copy had failed on.
 	b.sweeper.shunCopies.Store(true)
-	err := b.compactEntries(ctx)
+	err := b.compactEntries(ctx, math.MaxInt)
 	if b.sweeper.shunCopies.Store(false); err != nil || !b.worthCopying(scarce) {
 		return err
 	}
@@ -123,7 +126,7 @@ func (b *instance) sweep(ctx context.Context, scarce bool) error {
 		return err
 	}
 	b.sweeper.copying.Store(true)
-	if b.compactEntries(ctx) == nil { // a failure is left to backgroundFailed
+	if b.compactEntries(ctx, sweepTables) == nil { // a failure is left to backgroundFailed
 		b.sweeper.copying.Store(false)
 	}
 	return nil
@@ -188,20 +191,23 @@ func (b *instance) worthCopying(scarce bool) bool {
 	return err == nil && live <= max(uint64(free)/2, b.sweeper.slackBytes/4)
 }
 
-// compactEntries pushes every entry's key and every deletion to the bottom of the tree.
-func (b *instance) compactEntries(ctx context.Context) error {
+// compactEntries pushes every entry's key and every deletion to the bottom of the tree. Each step takes at most so many tables there,
+// and about stepBytes of keys. A step begins by waiting for a flush, so a sweep of many steps falls behind the writes.
+func (b *instance) compactEntries(ctx context.Context, mostTables int) error {
 	levels, err := b.db.SSTables()
 	if err != nil {
 		return err
 	}
-	start := key(entryPrefix)
-	for tables := levels[bottomLevel]; len(tables) > sweepTables; tables = tables[sweepTables:] {
-		if end := tables[sweepTables].Smallest.UserKey; bytes.Compare(start, end) < 0 {
+	start, tables, keyBytes := key(entryPrefix), 0, uint64(0)
+	for _, table := range levels[bottomLevel] {
+		full := tables >= mostTables || keyBytes >= b.sweeper.stepBytes
+		if end := table.Smallest.UserKey; full && bytes.Compare(start, end) < 0 {
 			if err := b.db.Compact(ctx, start, end, false); err != nil {
 				return err
 			}
-			start = end
+			start, tables, keyBytes = end, 0, 0
 		}
+		tables, keyBytes = tables+1, keyBytes+table.Size
 	}
 	return b.db.Compact(ctx, start, key(entryPrefix+1), false)
 }

@@ -92,3 +92,20 @@ func TestASyncBesideApplyCoversEveryBatchThatWasAppliedBeforeIt(t *testing.T) {
 	}
 	check(t, <-result)
 }
+
+func TestTheNewestBatchIsReadBackWithoutTheDisk(t *testing.T) {
+	for _, driver := range []backend.Driver{Driver(), withRuns(Driver())} {
+		l, sim := simLogs(t, driver)
+		for group := range backend.GroupID(3) {
+			l.add(group, 5, 100)
+		}
+		check(t, l.commit(), l.Close())
+		l.Backend = must(driver.Open(l.options))
+		l.add(1, 5, 100)
+		check(t, l.commit())
+		sim.SetFault(func(disk.Op) error { return syscall.EIO })
+		if entries := must(l.Entries(1, 7, 9, 1<<20)); len(entries) != 3 || entries[0].Index != 7 {
+			t.Fatalf("read %v", entries)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package pebble
+
+import (
+	"sync"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Pebble writes its log 32 KiB at a time, and a value file a block at a time. Those writes are gathered here until
+// the next sync, or until they are many, so that they take few system calls and can go past the page cache.
+
+// gatherBytes is the most that is gathered. A sync of the log may have to wait behind one such write of a flush.
+const gatherBytes = 1 << 20
+
+var zeros [disk.PageBytes]byte
+
+var gatherBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// gathered is what Pebble has written to a file, and the disk has not been given. It ends at the file's offset.
+type gathered struct {
+	bytes  []byte
+	memory *[]byte // nil while there are no bytes
+}
+
+// gather is Write for a log or a value file.
+func (f *file) gather(p []byte) {
+	for g := &f.gathered; len(p) > 0; {
+		if g.memory == nil {
+			g.memory = gatherBuffers.Get().(*[]byte) //nolint:forcetypeassert // the pool has nothing else
+			g.bytes = disk.Aligned(g.memory, gatherBytes, f.offset)
+		}
+		room := gatherBytes - int(f.offset%gatherBytes)
+		n := min(len(p), room)
+		if g.bytes, f.offset, p = append(g.bytes, p[:n]...), f.offset+int64(n), p[n:]; n == room {
+			f.writeGathered()
+		}
+	}
+}
+
+func (f *file) writeGathered() {
+	g := f.gathered
+	if g.memory == nil {
+		return
+	}
+	offset := f.offset - int64(len(g.bytes))
+	written, size := len(g.bytes), max(f.size, f.grown)
+	if f.isLog && pageEnd(offset) < f.offset && f.offset < size {
+		// A write that enters a page fills it, since the kernel would otherwise first read the rest of that page from the disk.
+		// Pebble takes zeros for the end of a log, as it does those of its own preallocation.
+		g.bytes = append(g.bytes, zeros[:min(pageEnd(f.offset), size)-f.offset]...)
+	}
+	_, _ = f.WriteAt(g.bytes, offset) // a failure blows the fuse
+	gatherBuffers.Put(g.memory)
+	if f.gathered = (gathered{}); f.isLog && f.offset > size && !f.files.scarce() {
+		if ahead := disk.ZerosAhead(f.offset, written, f.files.logGrowthBytes); len(ahead) > 0 {
+			_, _ = f.WriteAt(ahead, f.offset)
+			f.grown = f.offset + int64(len(ahead))
+		}
+	}
+}
+
+func pageEnd(offset int64) int64 { return offset + -offset&(disk.PageBytes-1) }

@@ -1,0 +1,118 @@
+package pebble
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// A run is some consecutive entries of one group, stored as one value under the key of the last. Pebble's work
+// is mostly for each key, so runs spare most of it when a batch has many entries of a group.
+//
+// A group's runs do not overlap, and the last ends with its log. The first may begin with entries that the base has
+// passed, which reads skip. So a new base needs no read. A cut inside a run writes the rest of that run again.
+
+const (
+	// runsFloor is the protocol floor from which a run may have more than one entry. A release below it cannot read such a run.
+	runsFloor = 3
+	// runBytes bounds a run of several entries. It is the size of a block, which is read, and lost to damage, as a whole anyway.
+	runBytes = blockBytes
+	// maxRunEntries is part of the format: it bounds how far beyond an entry the key of its run can be.
+	maxRunEntries = 1024
+)
+
+// runsOf bounds an iterator to the keys under which the entries from first to last may be.
+func runsOf(group backend.GroupID, first, last uint64) *pebble.IterOptions {
+	end := min(last, math.MaxUint64-maxRunEntries) + maxRunEntries
+	return &pebble.IterOptions{LowerBound: entryKey(group, first), UpperBound: entryKey(group, end)}
+}
+
+// indexOf returns the index in an entry's key.
+func indexOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1+8:]) }
+
+// appendRun decodes the value of an entry's key, and appends its entries. They share the value's memory.
+func appendRun(entries []backend.Entry, key, value []byte, group backend.GroupID) ([]backend.Entry, error) {
+	for start := len(entries); ; {
+		e, rest, err := backend.DecodeEntry(value)
+		if err != nil || len(entries) > start && e.Index != entries[len(entries)-1].Index+1 {
+			return nil, malformed(key)
+		}
+		if entries, value = append(entries, e), rest; len(rest) > 0 {
+			continue
+		} else if !bytes.Equal(key, entryKey(group, e.Index)) {
+			return nil, malformed(key)
+		}
+		return entries, nil
+	}
+}
+
+// tail is the entries that one batch leaves at the end of one group's log. No piece is empty,
+// and each follows the one before, unless a new base has dropped that.
+type tail [][]backend.Entry
+
+// before returns the tail without the entries from an index on.
+func (t tail) before(index uint64) tail {
+	for len(t) > 0 && t[len(t)-1][0].Index >= index {
+		t = t[:len(t)-1]
+	}
+	if len(t) > 0 {
+		last := t[len(t)-1]
+		t[len(t)-1] = last[:min(index-last[0].Index, uint64(len(last)))]
+	}
+	return t
+}
+
+// stageRuns adds the entries of a tail that follow the base to a Pebble batch, in runs of at most so many entries.
+func (b *instance) stageRuns(changes *pebble.Batch, group backend.GroupID, t tail, base uint64, mostEntries int) {
+	var last uint64
+	run, count := b.scratch[:0], 0
+	finish := func() {
+		_ = changes.Set(entryKey(group, last), run, nil)
+		b.newest = append(b.newest, runPlace{group, last + 1 - uint64(count), last})
+		run, count = run[:0], 0
+	}
+	for _, piece := range t {
+		for i := range piece {
+			e := &piece[i]
+			if count == mostEntries || count > 0 && len(run)+e.Size() > runBytes {
+				finish()
+			}
+			if e.Index > base {
+				run, count, last = backend.AppendEntry(run, e), count+1, e.Index
+			}
+		}
+	}
+	if count > 0 {
+		finish()
+	}
+	b.scratch = run
+}
+
+// survivors returns the entries before a cut that share a stored run with the entry at the cut, and so must be written again.
+// The entry before the cut must be stored. If the run is damaged, that entry gets an empty value. So the log
+// keeps its length, and the survivors read as damaged, as they did before. A read that the disk refuses is an error.
+func (b *instance) survivors(changes *pebble.Batch, group backend.GroupID, cut uint64) ([]backend.Entry, error) {
+	it, err := b.db.NewIter(runsOf(group, cut-1, cut-1))
+	if err != nil {
+		return nil, err
+	}
+	defer it.Close()
+	if !it.First() {
+		return nil, cmp.Or(classify(it.Error()), malformed(entryKey(group, cut-1)))
+	} else if bytes.Equal(it.Key(), entryKey(group, cut-1)) {
+		return nil, nil
+	}
+	run, err := appendRunAt(nil, it, group)
+	if errors.Is(err, backend.ErrDamaged) || err == nil && run[0].Index >= cut {
+		return nil, changes.Set(entryKey(group, cut-1), nil, nil)
+	} else if err != nil {
+		return nil, err
+	}
+	return run[:cut-run[0].Index], nil
+}
