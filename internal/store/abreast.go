@@ -9,22 +9,38 @@ import (
 // Before a switch, each pass verifies what was written during the last. With thousands
 // of busy groups one goroutine reads no faster than they are written, so the passes
 // stop shrinking, and the hold lasts as long as one of them. Several readers mend that.
+// They also shorten the reading of a long log, which waits mostly for the device.
 const (
 	maxReaders = 4
 	// abreastBytes bounds the reading for each group.
 	abreastBytes = 16 << 10
 )
 
-// verifyAbreast verifies the newest entries of the next groups in todo, several at a time.
+// verifyAbreast verifies some entries of the next groups in todo, several groups at a time, while a switch is pending.
 // It records only what it finds equal. All else is left to verifySome, which says what is wrong.
 func (m *mirror) verifyAbreast() {
-	if !m.approach.close {
+	count, each := maxReaders, m.stride/maxReaders
+	if m.approach.close {
+		count, each = 1+m.stepBytes()/turnCostBytes, abreastBytes // as many as a step can take
+	} else if !m.approach.pending {
 		return
 	}
-	groups := m.todo[:min(len(m.todo), 1+m.stepBytes()/turnCostBytes)] // as many as a step can take
-	var bytes atomic.Int64
-	m.s.inParallel(len(groups), func(i int) { bytes.Add(int64(m.verifyNewest(m.shadows[groups[i]]))) })
-	m.passBytes += int(bytes.Load())
+	groups := m.todo[:min(len(m.todo), count)]
+	var entries, bytes atomic.Int64
+	m.s.inParallel(len(groups), func(i int) {
+		for left := each; left > 0; {
+			n, size := m.verifyNext(m.shadows[groups[i]], left)
+			entries.Add(int64(n))
+			bytes.Add(int64(size))
+			if left -= size; n == 0 {
+				return
+			}
+		}
+	})
+	spent := m.spent
+	if m.noteRead(int(entries.Load()), int(bytes.Load())); m.approach.close {
+		m.spent = spent // so that this step goes on to end those groups' turns
+	}
 	m.tally.verifiedBytes += bytes.Load()
 }
 
@@ -49,23 +65,29 @@ func (s *Store) inParallel(n int, do func(i int)) {
 	readers.Wait()
 }
 
-// verifyNewest changes nothing but c. It returns the bytes that it has found equal.
-func (m *mirror) verifyNewest(c *shadow) (bytes int) {
-	if c == nil || !c.current() || len(c.digests) > 0 {
-		return 0
+// verifyNext changes nothing but c. It returns how many entries it has found equal, and their size.
+func (m *mirror) verifyNext(c *shadow, maxBytes int) (entries, bytes int) {
+	if c == nil || !c.current() || len(c.digests.within(c.checked, everything)) > 0 {
+		return 0, 0
+	}
+	if c.inDoubt() {
+		if entries, bytes, err := c.rereadNext(m, maxBytes); err == nil {
+			return entries, bytes
+		}
+		return 0, 0
 	}
 	first, last := c.toCheck(c.synced)
 	if first > last {
-		return 0
+		return 0, 0
 	}
-	entries, err := m.readUnmoved(c.group, first, last, abreastBytes)
+	read, err := m.readUnmoved(c.group, first, last, maxBytes)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	ours := digestOf(entries)
+	ours := digestOf(read)
 	if compareEntries(m, c.group, ours) != nil {
-		return 0
+		return 0, 0
 	}
 	c.matched(ours)
-	return ours.bytes
+	return len(read), ours.bytes
 }

@@ -32,7 +32,7 @@ const (
 func (s *Store) SetAside(g backend.GroupID) (string, error) {
 	s.asideMu.Lock()
 	defer s.asideMu.Unlock()
-	suffix, write := asideSuffix, func(w io.Writer) error { return s.backUp(w, []backend.GroupID{g}, s.capture) }
+	suffix, write := asideSuffix, func(w io.Writer) error { return s.backUp(w, []backend.GroupID{g}, nil, s.capture) }
 	if slices.ContainsFunc(s.Damage(), func(d Damage) bool { return d.Group == g }) {
 		suffix, write = remainsSuffix, func(w io.Writer) error { return s.writeRemains(w, g) }
 	}
@@ -111,7 +111,7 @@ func (s *Store) writeAside(fsys disk.FS, path string, write func(io.Writer) erro
 // That is no backup, since a replica with gaps must never run. See docs/formats/store.md.
 func (s *Store) writeRemains(w io.Writer, g backend.GroupID) error {
 	s.mu.Lock()
-	held := s.ledger.groups[g].extent
+	held := s.ledger.extentOf(g)
 	snapshot, err := s.openSnapshot(g, held.state.Snapshot)
 	s.mu.Unlock()
 	if err != nil {

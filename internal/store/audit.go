@@ -27,7 +27,7 @@ func VerifyOffline(o Options) (v Verification, err error) {
 			if a.records, a.blobs, err = s.mirror.open(readOnly); err != nil {
 				return err
 			}
-			if a.mirror, a.inStep = s.follower, s.stillInStep(); a.inStep {
+			if a.mirror, a.inStep = s.follower, s.stillInStep() && !s.wentAhead(s.follower); a.inStep {
 				if err := compareRecords(s.opened, a.records); err != nil {
 					return err
 				}

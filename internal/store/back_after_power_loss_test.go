@@ -48,9 +48,6 @@ func TestTheOldProgramGoesBackAfterAPowerLossWhicheverBackendIsListedFirst(t *te
 	r.check()
 }
 
-// loseWitness leaves a stopped store as if it had never had room for one.
-func (r *rig) loseWitness() { r.t.Helper(); r.must(r.disk.Remove(r.witnessPath())) }
-
 // withoutPower returns a rig on what a power loss leaves of a wreck, with no mark.
 func (r *rig) withoutPower(w wreck, seed int) *rig {
 	again := r.after(w)
@@ -62,8 +59,7 @@ func (r *rig) withoutPower(w wreck, seed int) *rig {
 
 func TestAfterAPowerLossAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *testing.T) {
 	t.Parallel()
-	bothWays(t, func(t *testing.T, shares bool) {
-		r := dualWriting(t, 3, shares)
+	withEachWitness(t, 3, func(t *testing.T, r *rig) {
 		r.options.AllowStale, r.options.TrustDisk = false, true
 		r.Work()
 		w := wreckAt(r, 1, 0)
@@ -98,7 +94,7 @@ func TestAfterAPowerLossAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *te
 
 // The batch is on the device, and the power fails before it has been read back.
 func TestAWrongLastBatchIsNotTakenUpAfterAPowerLoss(t *testing.T) {
-	r, mirror := wayBackSpied(t, nil)
+	r, mirror := notedWayBackSpied(t, nil)
 	r.options.AllowStale = false
 	changeEntry(6, flipByte)(mirror)
 	var w wreck
@@ -115,7 +111,7 @@ func TestAWrongLastBatchIsNotTakenUpAfterAPowerLoss(t *testing.T) {
 
 // A build that knows of no witness leaves the file alone, and acknowledges writes that the mirror lacks.
 func TestAWitnessDoesNotOutlastTheNextStart(t *testing.T) {
-	r, _ := wayBackSpied(t, nil)
+	r, _ := notedWayBackSpied(t, nil)
 	r.options.AllowStale = false
 	r.write(r.extend(1, 1, 10))
 	witness, err := disk.ReadFile(r.disk, r.witnessPath())
@@ -130,14 +126,14 @@ func TestAWitnessDoesNotOutlastTheNextStart(t *testing.T) {
 }
 
 func TestNoWriteIsAcknowledgedWithoutTheMirrorWhileTheWitnessStands(t *testing.T) {
-	r, _ := wayBackSpied(t, nil)
+	r, _ := notedWayBackSpied(t, nil)
 	r.detach()
 	r.disk.SetFault(func(op disk.Op) error { return map[disk.OpKind]error{disk.OpRemove: syscall.EIO}[op.Kind] })
 	r.wantErr(r.try(Write{Updates: []backend.Update{r.extend(1, 1, 10)}}), syscall.EIO)
 }
 
 func TestANoteThatCannotBeSyncedCostsOnlyTheWitness(t *testing.T) {
-	r, _ := wayBackSpied(t, nil)
+	r, _ := notedWayBackSpied(t, nil)
 	r.options.AllowStale = false
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind.Changes() && (op.Path == r.notePathOf(0) || op.Path == r.notePathOf(1)) {
@@ -160,7 +156,7 @@ func TestWithoutAWitnessTheMarkStillVouchesForTheMirrorAfterAKill(t *testing.T) 
 	r.idle()
 	r.churn(10)
 	r.crash(false)
-	r.loseWitness()
+	r.must(r.disk.Remove(r.witnessPath()))
 	r.goBackAlone()
 	r.check()
 }
@@ -180,11 +176,21 @@ func TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder(t *testing.T) {
 
 // The operator goes by status. It is asked after each step, from when the mirror is attached until its witness stands.
 func TestTheOldProgramGoesBackAfterAPowerLossWheneverStatusSaysThatItCan(t *testing.T) {
+	t.Run("in STORE", func(t *testing.T) {
+		goBackByStatus(t, wayBackSpied, func(*rig) string { return "/data/" + stagedName })
+	})
+	t.Run("with notes", func(t *testing.T) {
+		goBackByStatus(t, notedWayBackSpied, func(r *rig) string { return r.notePathOf(0) })
+	})
+}
+
+// goBackByStatus is given the rig for one form of witness, and the first file that this form writes.
+func goBackByStatus(t *testing.T, spied func(*testing.T, func(string) error) (*rig, *hooks), firstFile func(*rig) string) {
 	for name, attach := range map[string]func(*rig){
 		"in the moment before the witness is written": (*rig).awaitAttached,
 		"with no room for the witness": func(r *rig) {
 			r.disk.SetFault(func(op disk.Op) error {
-				if op.Kind == disk.OpWrite && op.Path == r.notePathOf(0) {
+				if op.Kind == disk.OpWrite && op.Path == firstFile(r) {
 					return syscall.ENOSPC
 				}
 				return nil
@@ -193,7 +199,7 @@ func TestTheOldProgramGoesBackAfterAPowerLossWheneverStatusSaysThatItCan(t *test
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, _ := wayBackSpied(t, nil)
+			r, _ := spied(t, nil)
 			r.options.AllowStale = false
 			r.detach()
 			r.write(r.extend(1, 1, 10))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -70,17 +69,21 @@ func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 //
 // A group that cannot be captured is left out, so that it does not cost the others their
 // backup. The stream is then whole, and the error matches [ErrPartialBackup].
-func (s *Store) Backup(w io.Writer) error { return s.BackupEach(w, func(backend.Replica) {}) }
+func (s *Store) Backup(w io.Writer) error { return s.BackupEach(w, nil, func(backend.Replica) {}) }
 
 // BackupEach is Backup, and shows each replica or tombstone that goes into it to included.
-func (s *Store) BackupEach(w io.Writer, included func(backend.Replica)) error {
+// It also leaves out each group in withheld, for the reason given there.
+func (s *Store) BackupEach(w io.Writer, withheld map[backend.GroupID]error, included func(backend.Replica)) error {
 	s.mu.Lock()
-	groups := slices.Collect(maps.Keys(s.ledger.groups))
+	groups := s.ledger.all()
 	s.mu.Unlock()
 	slices.Sort(groups)
 	var leftOut []error
-	err := s.backUp(w, groups, func(g backend.GroupID) *capture {
-		c := s.captureFull(g)
+	err := s.backUp(w, groups, *s.inMemory.Load(), func(g backend.GroupID) *capture {
+		c := &capture{err: withheld[g]}
+		if c.err == nil {
+			c = s.captureFull(g)
+		}
 		if c.err == nil {
 			c.err = c.checkSnapshot()
 		}
@@ -125,7 +128,7 @@ func (s *Store) captureFull(g backend.GroupID) *capture {
 	}
 }
 
-func (s *Store) backUp(w io.Writer, groups []backend.GroupID, capture func(backend.GroupID) *capture) error {
+func (s *Store) backUp(w io.Writer, groups []backend.GroupID, inMemory map[string]backend.Level, capture func(backend.GroupID) *capture) error {
 	return backend.ExportParts(s.beginBackup(w), func(yield func(backend.Source) bool) {
 		for _, g := range groups {
 			c := capture(g)
@@ -135,6 +138,7 @@ func (s *Store) backUp(w io.Writer, groups []backend.GroupID, capture func(backe
 				return
 			}
 		}
+		yield(carrier(inMemory, groups))
 	})
 }
 
@@ -167,7 +171,7 @@ func (s *Store) capture(g backend.GroupID) *capture {
 
 func (c *capture) read(s *Store, g backend.GroupID) (err error) {
 	s.mu.Lock()
-	a := s.ledger.groups[g]
+	a := s.ledger.find(g)
 	if a != nil && a.state != nil {
 		c.extent, c.store, c.account, c.rewrites = a.extent, s, a, a.rewrites
 		c.snapshot, err = s.openSnapshot(g, c.state.Snapshot)

@@ -51,27 +51,44 @@ type attachment struct {
 
 // delivery is a batch on its way to an attached mirror.
 type delivery struct {
-	to   *attachment
-	done chan error
+	to      *attachment
+	batch   backend.Batch
+	records map[backend.GroupID]extent // as recordsAfter gives them
+	done    chan error
 }
 
 // deliver starts to give a batch to the mirror. It returns nil unless one is attached, and can take it.
 func (s *Store) deliver(batch backend.Batch) *delivery {
 	s.mu.Lock()
 	d, running := s.prepareDelivery(batch), s.running
-	var records map[backend.GroupID]extent
 	if d != nil {
-		records = recordsAfter(batch.Updates, s.ledger.extentOf)
+		d.records = recordsAfter(batch.Updates, s.ledger.extentOf)
 	}
 	s.mu.Unlock()
 	switch {
 	case d == nil:
 	case running:
-		go s.putDelivery(d, batch, records)
+		select {
+		case s.deliveries <- d:
+		default:
+			go s.carry(d)
+		}
 	default:
-		s.putDelivery(d, batch, records)
+		s.putDelivery(d)
 	}
 	return d
+}
+
+// carry makes a delivery, and stays for the next. A new goroutine for each batch would have to grow its stack each time.
+func (s *Store) carry(d *delivery) {
+	for {
+		s.putDelivery(d)
+		select {
+		case d = <-s.deliveries:
+		case <-s.quit:
+			return
+		}
+	}
 }
 
 // prepareDelivery needs mu.
@@ -91,15 +108,15 @@ func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 	}
 	a.unsettled += 2
 	a.mirror.users++
-	return &delivery{to: a, done: make(chan error, 1)}
+	return &delivery{to: a, batch: batch, done: make(chan error, 1)}
 }
 
-func (s *Store) putDelivery(d *delivery, batch backend.Batch, records map[backend.GroupID]extent) {
+func (s *Store) putDelivery(d *delivery) {
 	mirror := d.to.mirror
 	defer s.giveBack(mirror)
 	mirror.writing.Lock()
 	defer mirror.writing.Unlock()
-	err := mirror.put(batch, portionsOf(batch.Updates, records))
+	err := mirror.put(d.batch, d.records)
 	if err == nil && s.witness.syncing.Load() == mirror {
 		err = spoiling(mirror.attest())
 	}

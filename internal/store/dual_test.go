@@ -81,7 +81,10 @@ func (r *rig) takeUpAlone(step string, seed int) error {
 
 // dualWriting returns a rig that has moved to its second backend, and tracks what it has saved.
 func dualWriting(t *testing.T, seed uint64, shares bool, backends ...string) *rig {
-	r := newRig(t, seed, backends...).shareBlobs(shares)
+	return newRig(t, seed, backends...).shareBlobs(shares).beginDualWriting()
+}
+
+func (r *rig) beginDualWriting() *rig {
 	r.track, r.options.StepBytes = true, 1
 	r.open()
 	r.churn(20)
@@ -89,11 +92,20 @@ func dualWriting(t *testing.T, seed uint64, shares bool, backends ...string) *ri
 	return r
 }
 
+// withEachWitness runs a test both ways on a rig that is dual writing, once with the flag in STORE and once with the file and its notes.
+func withEachWitness(t *testing.T, seed uint64, test func(t *testing.T, r *rig)) {
+	bothWays(t, func(t *testing.T, shares bool) {
+		t.Run("in STORE", func(t *testing.T) { test(t, dualWriting(t, seed, shares)) })
+		if !testing.Short() { // The notes more than double the time.
+			t.Run("with notes", func(t *testing.T) { test(t, newRig(t, seed).shareBlobs(shares).withNotes().beginDualWriting()) })
+		}
+	})
+}
+
 // The second kill comes at each step of the next start, as it may for a release that crashes soon after each.
 func TestAfterAKillAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *testing.T) {
 	t.Parallel()
-	bothWays(t, func(t *testing.T, shares bool) {
-		r := dualWriting(t, 3, shares)
+	withEachWitness(t, 3, func(t *testing.T, r *rig) {
 		w := wreckAt(r, 1, 0)
 		for i := range 40 {
 			if r.churn(1); i%16 == 15 {
@@ -175,10 +187,15 @@ func TestARunningStoreCanBeTakenBackWheneverItSaysThatItsMirrorIsAttached(t *tes
 // takeUpAlone does the checking. The way back may be on Pebble, which loses its unsynced tail even in a kill.
 func TestAMirrorThatLacksASavedWriteIsNeverTakenUpAsComplete(t *testing.T) {
 	t.Parallel()
-	for name, oneIn := range map[string]int{"flat": 3, "pebble": 12} {
+	for name, oneIn := range map[string]int{"flat": 3, "flat with notes": 3, "pebble": 12} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := dualWriting(t, 6, true, name, "twin")
+			name, noted := strings.CutSuffix(name, " with notes")
+			r := newRig(t, 6, name, "twin").shareBlobs(true)
+			if noted {
+				r.withNotes()
+			}
+			r.beginDualWriting()
 			r.options.StepBytes = 0
 			w := wreckAt(r, oneIn, 0)
 			for _, trouble := range []func(){
@@ -204,8 +221,9 @@ func TestAMirrorThatLacksASavedWriteIsNeverTakenUpAsComplete(t *testing.T) {
 						again.options.RuntimeFS = disk.NewSim(0)
 					}
 					_, unwitnessed := disk.ReadFile(again.disk, r.witnessPath())
+					flagged := again.storedRecord().inStep
 					err := again.takeUpAlone(w.step+", by "+end, i)
-					if refused[err != nil]++; err == nil && end == "a reboot" && unwitnessed != nil {
+					if refused[err != nil]++; err == nil && end == "a reboot" && unwitnessed != nil && !flagged {
 						t.Fatalf("before %s: it was taken up with no mark, witness or clean stop", w.step)
 					}
 				}
@@ -240,7 +258,15 @@ func TestABatchThatOnlyTheMirrorGotIsNotMistakenForTheNext(t *testing.T) {
 
 // wayBackSpied returns a rig that has moved to twin, and the hooks of flat.
 func wayBackSpied(t *testing.T, before func(call string) error) (*rig, *hooks) {
-	r := newRig(t, 1)
+	return newRig(t, 1).spyOnWayBack(before)
+}
+
+// notedWayBackSpied is wayBackSpied, with a way back that is read back after each batch, and has notes.
+func notedWayBackSpied(t *testing.T, before func(call string) error) (*rig, *hooks) {
+	return newRig(t, 1).withNotes().spyOnWayBack(before)
+}
+
+func (r *rig) spyOnWayBack(before func(call string) error) (*rig, *hooks) {
 	mirror := r.spyOn("flat")
 	mirror.before = before
 	r.open()
@@ -270,7 +296,11 @@ func TestAWayBackThatHangsIsDetachedWhileWritesGoOnAndIsAttachedAgain(t *testing
 			t.Parallel()
 			var slow atomic.Bool
 			release := make(chan struct{})
-			r, _ := wayBackSpied(t, func(call string) error {
+			r := newRig(t, 1)
+			if tc.call == "Entries" {
+				r.withNotes()
+			}
+			r.spyOnWayBack(func(call string) error {
 				if call == tc.call && slow.Load() {
 					select {
 					case <-release:

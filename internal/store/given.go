@@ -23,6 +23,7 @@ const (
 )
 
 // given is what a mirror should hold. It is under the instance's lock for writing. A sum is of hashes, and wraps around.
+// A nil given has no sums.
 type given struct {
 	records   map[backend.GroupID]givenRecord
 	recordSum uint64
@@ -56,9 +57,9 @@ func newGiven(mirror backend.Backend) (*given, error) {
 	return g, err
 }
 
-// beginGiven makes a mirror's sums, unless it has them. It needs the lock for writing.
+// beginGiven makes a mirror's sums, unless it has them or needs none. It needs the lock for writing.
 func (i *instance) beginGiven() error {
-	if i.given != nil {
+	if i.given != nil || i.previews {
 		return nil
 	}
 	g, err := newGiven(i.Backend)
@@ -121,6 +122,9 @@ func (g *given) extend(group backend.GroupID, entries []backend.Entry) {
 
 // add takes in what a batch leaves. The batches by which a mirror catches up may be huge, so their entries get no sums.
 func (g *given) add(portions []portion, catchingUp bool) {
+	if g == nil {
+		return
+	}
 	for _, p := range slices.Backward(portions) { // A group's record then comes after its entries.
 		switch n := len(p.entries); {
 		case n > 0:
@@ -177,6 +181,9 @@ func (g *given) check(group backend.GroupID, entries []backend.Entry) error {
 
 // append appends the sums to a note. They name the mirror and the sync number, since an earlier build overwrites only the note.
 func (g *given) append(note []byte, instance, sequence uint64) []byte {
+	if g == nil {
+		return note
+	}
 	b := append(g.buffer[:0], givenMagic...)
 	for _, n := range [...]uint64{instance, sequence, g.recordSum, uint64(len(g.tails))} {
 		b = field.AppendUint(b, n)
@@ -200,7 +207,7 @@ func (s *Store) recallGiven(mirror *instance) (*given, error) {
 		file := field.NewReader(note)
 		file.Bytes()
 		body, err := unseal(file.Bytes(), givenMagic)
-		if in := field.NewReader(body); err == nil && in.Uint() == mirror.id && in.Uint() == sequence && sequence != 0 {
+		if in := field.NewReader(body); err == nil && in.Uint() == mirror.id && in.Uint() == sequence && sequence != 0 && !mirror.previews {
 			return readGiven(mirror.Backend, &in)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/legacy"
 )
 
@@ -20,12 +21,7 @@ func Import(o Options, to string, r io.Reader) error {
 	if _, ok := o.driver(to); !ok {
 		return fmt.Errorf("import: %w %q", ErrUnknownBackend, to)
 	}
-	var header bytes.Buffer
-	clusterID, err := ReadBackupHeader(io.TeeReader(r, &header))
-	headed := !bytes.HasPrefix(header.Bytes(), []byte(headlessMagic))
-	if !headed {
-		r = io.MultiReader(&header, r)
-	}
+	clusterID, fill, err := openBackup(r)
 	if err == nil && o.ImportAs != nil {
 		clusterID, err = o.ImportAs(clusterID)
 	}
@@ -45,7 +41,10 @@ func Import(o Options, to string, r io.Reader) error {
 		return err
 	}
 	dst := &importer{Backend: s.authority, levels: map[string]backend.Level{}}
-	if err = legacy.Import(r, headed, dst); err == nil {
+	if err = fill(dst); err == nil && dst.inMemory != nil {
+		err = disk.ReplaceFile(s.fs, s.inMemoryPath(), encodeInMemory(dst.inMemory))
+	}
+	if err == nil {
 		err = s.amend(func(r *record) error {
 			for kind, level := range dst.levels {
 				if !backend.FirstLevel.Covers(level) {
@@ -61,14 +60,41 @@ func Import(o Options, to string, r io.Reader) error {
 	return errors.Join(err, s.release())
 }
 
+// openBackup reads a backup's header. The function that it returns fills an empty backend from the rest.
+func openBackup(r io.Reader) (clusterID uint64, fill func(backend.Backend) error, err error) {
+	var header bytes.Buffer
+	clusterID, err = ReadBackupHeader(io.TeeReader(r, &header))
+	headed := !bytes.HasPrefix(header.Bytes(), []byte(headlessMagic))
+	if !headed {
+		r = io.MultiReader(&header, r)
+	}
+	return clusterID, func(dst backend.Backend) error { return legacy.Import(r, headed, dst) }, err
+}
+
+// Unpack fills an empty backend, which is no part of any store, from a backup.
+func Unpack(backup io.Reader, dst backend.Backend) error {
+	_, fill, err := openBackup(backup)
+	if err != nil {
+		return err
+	}
+	return fill(dst)
+}
+
 // importer lowers the standings, and notes the levels, of what passes into a backend.
 type importer struct {
 	backend.Backend
 	kind   string // of the group that is being imported
 	levels map[string]backend.Level
+	// inMemory is what the backup's carrier said, if it had one: see in_memory.go.
+	inMemory map[string]backend.Level
 }
 
 func (im *importer) Apply(batch backend.Batch) error {
+	if last := len(batch.Updates) - 1; last >= 0 {
+		if word, ok := carried(batch.Updates[last].State); ok {
+			im.inMemory, batch.Updates = word, batch.Updates[:last]
+		}
+	}
 	for i := range batch.Updates {
 		u, level := &batch.Updates[i], backend.FirstLevel
 		if u.State != nil {

@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"encoding/hex"
 	"maps"
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -14,7 +16,8 @@ import (
 
 // A build that keeps a kind's state in memory needs all of it in the store. If the next build keeps it in files of its
 // own, and takes thin snapshots, there is no way back. So each such build leaves word of the highest level that it supports,
-// and the kind's snapshots stay full until the store's floor shuts that build out anyway. A leader passes the word on to the stores that it fills.
+// and the kind's snapshots stay full until the store's floor shuts that build out anyway. A leader passes the word on to the stores that it fills,
+// and a backup to those that are made from it.
 
 const (
 	inMemoryName  = "IN-MEMORY"
@@ -23,8 +26,7 @@ const (
 
 // NoteInMemory records the kinds that this build keeps in memory. Call it once, before any replica starts.
 func (s *Store) NoteInMemory(kinds []string) {
-	found, _ := disk.ReadFile(s.fs, s.inMemoryPath())
-	levels, ok := decodeInMemory(found)
+	levels, found, ok := s.readInMemory()
 	if !ok {
 		levels = s.presumeInMemory()
 	}
@@ -37,6 +39,13 @@ func (s *Store) NoteInMemory(kinds []string) {
 }
 
 func (s *Store) inMemoryPath() string { return filepath.Join(s.options.Dir, inMemoryName) }
+
+// readInMemory returns the stored word and its bytes. It reports false if the file is missing or damaged.
+func (s *Store) readInMemory() (levels map[string]backend.Level, found []byte, ok bool) {
+	found, _ = disk.ReadFile(s.fs, s.inMemoryPath())
+	levels, ok = decodeInMemory(found)
+	return levels, found, ok
+}
 
 // saveInMemory only warns, since a host with a full disk must start and go on. Unless a file from an earlier start is there, the next one presumes the same.
 func (s *Store) saveInMemory() {
@@ -85,6 +94,31 @@ func (s *Store) presumeInMemory() map[string]backend.Level {
 func (s *Store) NeedsWholeState(kind string) bool {
 	level, ever := (*s.inMemory.Load())[kind]
 	return ever && level.Covers(s.Floor(kind))
+}
+
+// A backup's format is frozen, since earlier builds must import it. So the word travels as the kind of one more tombstone, the
+// carrier. An earlier build stores that tombstone, which stops nothing, since no replica has its incarnation.
+const (
+	carrierGroup  = math.MaxUint64
+	carrierPrefix = inMemoryName + " "
+)
+
+// carrier returns the last part of a backup that has some groups. It is empty if there is no word, or if a group has the carrier's id.
+func carrier(levels map[string]backend.Level, groups []backend.GroupID) *capture {
+	if len(levels) == 0 || slices.Contains(groups, carrierGroup) {
+		return &capture{}
+	}
+	kind := carrierPrefix + hex.EncodeToString(encodeInMemory(levels))
+	return &capture{extent: extent{state: &backend.State{Group: carrierGroup, Kind: kind, Removed: 1}}}
+}
+
+// carried returns the word that a backup's record carries, if it is the carrier.
+func carried(s *backend.State) (levels map[string]backend.Level, ok bool) {
+	if s == nil || s.Group != carrierGroup || s.Incarnation != 0 {
+		return nil, false
+	}
+	encoded, _ := hex.DecodeString(strings.TrimPrefix(s.Kind, carrierPrefix)) // The word has a checksum.
+	return decodeInMemory(encoded)
 }
 
 func encodeInMemory(levels map[string]backend.Level) []byte {

@@ -24,10 +24,11 @@ type instance struct {
 	reserve *reserve // that of its disk
 	// readsBackFromFiles says that it has no memory to answer a read-back from. Where no sum covers its entries (given.go), that read-back is their proof.
 	readsBackFromFiles bool
+	// previews says that it writes no batch that has not been compared, so its entries need neither a read-back nor sums.
+	previews bool
 	// pacing applies to the I/O that would be the log's if this were the authority.
 	pacing atomic.Int32
-	// isMirror makes what it syncs leave the page cache.
-	isMirror atomic.Bool
+	synced syncedFiles
 	// tidying is held to reclaim space, delete blobs or reread.
 	tidying sync.Mutex
 	// renewing is set during a call of Renew.
@@ -40,7 +41,7 @@ type instance struct {
 	unsyncedBytes int
 	ours, theirs  []byte // for comparing entries
 	note          []byte
-	given         *given // nil until a mirror needs it
+	given         *given // nil until a mirror needs it, and in one that previews
 
 	// These are under Store.mu.
 	users   int // calls in flight that keep it from being closed
@@ -116,13 +117,13 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 		i.pace(disk.PaceAll) // a recovery may read a lot, and nobody else pays for it
 		defer i.pace(disk.PaceWrites)
 	}
-	i.isMirror.Store(how == asMirror)
+	i.synced.isMirror.Store(how == asMirror)
 	view := func(c allowance, pacing func() disk.Pacing) disk.FS {
 		fsys := s.drawingOn(i.reserve, i, func() allowance { return s.allowanceOf(i, c) })
 		if how == retrying {
 			fsys = retryingFS{fsys, s}
 		}
-		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.isMirror}
+		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.synced}
 	}
 	o := backend.Options{
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly || how == retrying,
@@ -130,6 +131,8 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }),
 		Scarce: func() bool { return s.Space().Pressure > 0.75 },
 		Logger: s.log.With("backend", p.backend),
+
+		ProtocolFloor: func() uint16 { return s.current().protocolFloor },
 	}
 	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
 	if i.Backend, err = driver.Open(o); errors.Is(err, backend.ErrDamaged) && p.created && p.instance == s.current().authority.instance {
@@ -142,7 +145,7 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 	}
 	i.names.locked(func() { i.names.learning = false })
 	_, holdsEntries := i.Backend.(backend.Flusher)
-	i.readsBackFromFiles = driver.ReadsFromFiles && !holdsEntries
+	i.readsBackFromFiles, i.previews = driver.Previews || driver.ReadsFromFiles && !holdsEntries, driver.Previews
 	if driver.SharesBlobs {
 		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
 	}

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/tombstones"
 )
 
 // everything is an index beyond any log.
@@ -77,6 +80,8 @@ func leavesIntact(u *backend.Update) uint64 {
 // It keeps a net change for each group, not a list of operations, so it cannot overflow. It is under Store.mu.
 type ledger struct {
 	groups map[backend.GroupID]*account
+	// tombstones have no account, unless the ledger is watched. The set is then empty.
+	tombstones tombstones.Set
 	// watched is set while a mirror collects the changes, and attachment is that mirror's latest, or nil.
 	watched    bool
 	attachment *attachment
@@ -109,8 +114,46 @@ type change struct {
 
 var noChange = change{intact: everything}
 
+// find returns a group's account, or nil. That of a tombstone may be made for the caller.
+func (l *ledger) find(g backend.GroupID) *account {
+	a := l.groups[g]
+	if a == nil {
+		if t, found := l.tombstones.Get(g); found {
+			return &account{extent: extent{state: t.State()}, change: noChange}
+		}
+	}
+	return a
+}
+
+// all returns every group, with those that have only a tombstone, in no order.
+func (l *ledger) all() []backend.GroupID {
+	groups := slices.Collect(maps.Keys(l.groups))
+	for t := range l.tombstones.All() {
+		groups = append(groups, t.Group)
+	}
+	return groups
+}
+
+// enter opens an account for a record that the authority was found with.
+func (l *ledger) enter(r backend.Replica) {
+	a := &account{extent: extentOf(r), change: noChange}
+	l.tombstones.Take(r.Group)
+	l.groups[r.Group] = a
+	l.settle(r.Group, a)
+}
+
+// settle closes an account that holds only a tombstone, or nothing. The ledger must not be watched.
+func (l *ledger) settle(g backend.GroupID, a *account) {
+	if t, ok := tombstones.Of(a.state); ok && a.last == 0 {
+		l.tombstones.Put(t)
+	} else if a.state != nil {
+		return
+	}
+	delete(l.groups, g)
+}
+
 func (l *ledger) extentOf(g backend.GroupID) extent {
-	if a := l.groups[g]; a != nil {
+	if a := l.find(g); a != nil {
 		return a.extent
 	}
 	return extent{}
@@ -131,7 +174,8 @@ func (l *ledger) announce(updates []backend.Update) {
 func (l *ledger) post(u *backend.Update, given bool) (superseded backend.BlobID) {
 	a := l.groups[u.Group]
 	if a == nil {
-		a = &account{change: noChange}
+		a = &account{extent: l.extentOf(u.Group), change: noChange}
+		l.tombstones.Take(u.Group)
 		l.groups[u.Group] = a
 	}
 	before := a.extent
@@ -143,9 +187,7 @@ func (l *ledger) post(u *backend.Update, given bool) (superseded backend.BlobID)
 		a.rewrites++
 	}
 	if !l.watched {
-		if a.state == nil {
-			delete(l.groups, u.Group)
-		}
+		l.settle(u.Group, a)
 		return superseded
 	}
 	if a.change == noChange {
@@ -173,10 +215,21 @@ func (l *ledger) collect(visit func(backend.GroupID, *account)) {
 	l.changed, l.retired, l.bytes = l.changed[:0], nil, 0
 }
 
+// watch begins to keep changes.
+func (l *ledger) watch() {
+	for t := range l.tombstones.All() {
+		l.groups[t.Group] = l.find(t.Group)
+	}
+	l.watched, l.tombstones = true, tombstones.Set{}
+}
+
 // unwatch stops keeping changes.
 func (l *ledger) unwatch() {
 	l.collect(func(backend.GroupID, *account) {})
 	l.watched, l.attachment = false, nil
+	for _, g := range slices.Sorted(maps.Keys(l.groups)) {
+		l.settle(g, l.groups[g])
+	}
 }
 
 // moved reports whether any of a group's entries from first to last may have been replaced or dropped
@@ -196,10 +249,7 @@ func (l *ledger) names(id backend.BlobID) bool {
 func (s *Store) savedState(g backend.GroupID) *backend.State {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if a := s.ledger.groups[g]; a != nil {
-		return a.state
-	}
-	return nil
+	return s.ledger.extentOf(g).state
 }
 
 // HasSaved reports whether a group's durable state names a blob.

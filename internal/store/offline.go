@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/status"
 )
 
@@ -72,6 +73,9 @@ func Inspect(o Options) (report Report, err error) {
 			Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch,
 			Sequence: s.authority.Sequence(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 			DiskBytes: s.space.usedBytes, Replicas: s.opened,
+		}
+		if r.hasRemoteAnchor() {
+			report.Anchor = s.anchorName()
 		}
 		for _, k := range r.kept {
 			s.surveyKept(k)
@@ -142,10 +146,18 @@ func (s *Store) export(p place, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(readable.replicas, func(r backend.Replica) bool { return r.Snapshot.Thin }); i >= 0 {
-		return fmt.Errorf("group %d: %w", readable.replicas[i].Group, ErrThin)
+	if err := readable.leaveOutVoid(); err != nil {
+		return err
 	}
-	switch err := backend.Export(s.beginBackup(w), readable); {
+	var groups []backend.GroupID
+	for i := range readable.replicas {
+		groups = append(groups, readable.replicas[i].Group)
+	}
+	sources := []backend.Source{readable}
+	if inMemory, _, ok := s.readInMemory(); ok {
+		sources = append(sources, carrier(inMemory, groups))
+	}
+	switch err := backend.ExportParts(s.beginBackup(w), slices.Values(sources)); {
 	case err != nil:
 		return err
 	case refusal != nil:
@@ -153,5 +165,22 @@ func (s *Store) export(p place, w io.Writer) error {
 	case len(readable.losses) > 0:
 		return fmt.Errorf("%w: %w: %s", ErrPartialBackup, backend.ErrDamaged, readable.describeLosses())
 	}
+	return nil
+}
+
+// leaveOutVoid drops the replicas whose snapshots are void, since those hold no state. It refuses any other thin snapshot.
+func (p *parts) leaveOutVoid() error {
+	var full []backend.Replica
+	for _, r := range p.replicas {
+		if !r.Snapshot.Thin {
+			full = append(full, r)
+			continue
+		}
+		if first, err := p.Chunk(extent{state: &r.State}.blob(), 0); err != nil || !machine.IsVoid(first) {
+			return errors.Join(fmt.Errorf("group %d: %w", r.Group, ErrThin), err)
+		}
+		p.losses = append(p.losses, fmt.Sprintf("group %d is left out, since its state has diverged and was set aside", r.Group))
+	}
+	p.replicas = full
 	return nil
 }

@@ -28,6 +28,8 @@ const (
 	trickleInterval = 10 * time.Millisecond
 	trickleBytes    = 8 << 10
 	trickleFactor   = 4
+	// Beyond mostTrickleBytes a step, verification falls behind the writer, and does not take the disk from it.
+	mostTrickleBytes = 256 << 10
 )
 
 // phase is the part of a pass that is under way. A pass gives each group one
@@ -83,7 +85,10 @@ type session struct {
 	rereading, cached bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
-	approach approach
+	// restUntil puts off the first pass after a switch back.
+	restUntil  time.Duration
+	approach   approach
+	lastSurvey lastSurvey
 	// rereadBegun is set while routineReread is under way: see rereadIfDue.
 	rereadBegun   bool
 	routineReread rereading
@@ -110,6 +115,11 @@ func (m *mirror) startOver(requested bool) {
 // enter begins a phase, with the groups that have need of it. Before verifying, the mirror must be synced.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
+	m.synced.ahead.Store(nil)
+	if p == resting {
+		return
+	}
+	m.lastSurvey.resting = false
 	for g, c := range m.shadows {
 		if p == copying && c.dirty() || p == verifying && c.unchecked() {
 			m.todo = append(m.todo, g)
@@ -158,7 +168,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 		if m.s.makingRoom() { // the snapshots need the budget more, and will drop those entries
 			written = 0
 		}
-		progress, m.stride = trickled, min(trickleBytes, m.stride)+trickleFactor*written
+		progress, m.stride = trickled, min(trickleBytes, m.stride)+min(trickleFactor*written, mostTrickleBytes)
 	}
 	moved, err := m.advance(pending)
 	if errors.Is(err, errMoved) || m.s.awaitsRepair(err) {
@@ -190,8 +200,8 @@ func (m *mirror) work(pending bool) (effort, error) {
 	}
 	// The last rounds before a switch read only what was just written. To slow
 	// them would let more be written meanwhile, and save the disk nothing.
-	if m.spent > 0 && !m.approach.close {
-		m.s.budget.Spend(m.spent)
+	if unpaid := m.synced.ahead.Load().unpaid(m.spent); unpaid > 0 && !m.approach.close {
+		m.s.budget.Spend(unpaid)
 	}
 	return did, spoiling(err)
 }
@@ -231,10 +241,10 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		}
 	case resting:
 		due := pending || m.verifyDue()
-		if !due && m.attachment != nil {
+		if (!due || !pending && m.s.options.Now() < m.restUntil) && m.attachment != nil {
 			return false, nil
 		}
-		if left := m.survey(); left.dirty == 0 && !(due && left.unchecked > 0) && !(pending && m.maySwitch()) && !m.shouldAttach() {
+		if left := m.estimate(); left.dirty == 0 && !(due && left.unchecked > 0) && !(pending && m.maySwitch()) && !m.shouldAttach() {
 			return false, nil
 		}
 	}
@@ -301,7 +311,8 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 	if err := m.leaveMemory(); err != nil {
 		return true, err
 	}
-	if m.enter(verifying); m.attachment != nil { // then each record was read back as it was written
+	m.enter(verifying)
+	if m.beginReadingAhead(); m.attachment != nil { // then each record was read back as it was written
 		return true, nil
 	}
 	return true, m.verifyRecords()
@@ -316,7 +327,7 @@ func (m *mirror) leaveMemory() error {
 	if m.cached && err == nil {
 		err = m.evict()
 	}
-	return err
+	return cmp.Or(err, m.synced.evict())
 }
 
 // readsShared reports whether a snapshot that both backends name is to be read. It is equal to itself, but
@@ -399,7 +410,7 @@ func (m *mirror) write(batch backend.Batch) error {
 	}
 	m.writing.Lock()
 	defer m.writing.Unlock()
-	if err := m.put(batch, portionsOf(batch.Updates, records)); err != nil || m.unsyncedBytes < lazySyncBytes {
+	if err := m.put(batch, records); err != nil || m.unsyncedBytes < lazySyncBytes {
 		return err
 	}
 	return m.syncLazily()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -16,6 +17,7 @@ import (
 // Each batch that a mirror is given is read back, and compared in its canonical form. A kill can
 // come in between, and the old program cannot read the authority to make up for that. So what the batch
 // should leave is first noted beside the mark, and whoever opens the mirror after a kill compares it then.
+// A mirror that previews has the bytes of each batch compared before it writes them, and only its records are read back.
 
 const lastBatchMagic = "AFLOATB1"
 
@@ -106,16 +108,23 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 	return p, err
 }
 
-// put applies a batch to a mirror, reads it back, and compares it with the portions that it should leave. It needs the lock for writing.
-func (i *instance) put(batch backend.Batch, portions []portion) error {
+// put applies a batch to a mirror, and compares what the mirror has made of it. It is given what recordsAfter returns, and needs the lock for writing.
+func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) error {
 	s := i.store
+	r, witnessed := s.current(), s.witness.syncing.Load() == i
+	inRecord := witnessed && s.witnessFitsRecord(r)
+	needsNote := batch.Sequence != 0 && batch.Sequence != i.Sequence() && !(inRecord && r.inStep)
+	var portions []portion
+	if needsNote || !i.previews || len(records) > 0 {
+		portions = portionsOf(batch.Updates, records)
+	}
 	if err := i.beginGiven(); err != nil {
 		return err
 	}
-	if i.given.add(portions, batch.Sequence == 0); batch.Sequence != 0 && batch.Sequence != i.Sequence() {
+	if i.given.add(portions, batch.Sequence == 0); needsNote {
 		i.note = i.given.append(encodeNote(i.note[:0], batch.Sequence, portions, &i.ours), i.id, batch.Sequence)
 		s.noteLastBatch(batch.Sequence, i.note)
-		if s.witness.syncing.Load() == i && s.syncNote(batch.Sequence, i.note) != nil {
+		if witnessed && !inRecord && s.syncNote(batch.Sequence, i.note) != nil {
 			s.witness.syncing.Store(nil) // so the writer removes the witness
 		}
 	}
@@ -123,11 +132,66 @@ func (i *instance) put(batch backend.Batch, portions []portion) error {
 	for n := range batch.Updates {
 		i.unsyncedBytes += entryBytes(batch.Updates[n].Entries) + 32
 	}
-	if err := i.Apply(batch); err != nil {
-		return spoiling(err)
+	if err := i.applyCompared(batch); err != nil {
+		return err
 	}
+	if err := i.compareReadBack(portions); err != nil {
+		return err
+	}
+	if s.witness.syncing.Load() == i {
+		return i.syncLazily()
+	}
+	return nil
+}
+
+// applyCompared applies a batch. A mirror that previews writes it only if its bytes say the same.
+func (i *instance) applyCompared(batch backend.Batch) error {
+	if i.previews {
+		ours := batch
+		batch.Preview = func(theirs backend.Batch) error { return compareBatches(ours, theirs) }
+	}
+	err := i.Apply(batch)
+	if where, differs := errors.AsType[mismatch](err); differs {
+		return where
+	}
+	return spoiling(err)
+}
+
+func compareBatches(ours, theirs backend.Batch) error {
+	for n := range ours.Updates {
+		a := &ours.Updates[n]
+		if n == len(theirs.Updates) || theirs.Updates[n].Group != a.Group {
+			return mismatchIn(a.Group, "a change to it, which the mirror lacks")
+		}
+		b := &theirs.Updates[n]
+		if a.Erase != b.Erase || a.Cut != b.Cut || len(a.Entries) != len(b.Entries) {
+			return mismatchIn(a.Group, "first or last index")
+		}
+		if !slices.EqualFunc(a.Entries, b.Entries, sameEntry) {
+			at := (&portion{entries: a.Entries}).span()
+			return mismatchIn(a.Group, "entries %d to %d", at.first, at.last)
+		}
+		if err := compareRecords(extent{state: a.State}.replicas(), extent{state: b.State}.replicas()); err != nil {
+			return err
+		}
+	}
+	if len(theirs.Updates) != len(ours.Updates) || theirs.Sequence != ours.Sequence {
+		return mismatch(fmt.Sprintf("the batch with the sync number %d", ours.Sequence))
+	}
+	return nil
+}
+
+func sameEntry(a, b backend.Entry) bool {
+	return a.Index == b.Index && a.Term == b.Term && a.Kind == b.Kind && a.Level == b.Level && bytes.Equal(a.Data, b.Data)
+}
+
+// compareReadBack compares the mirror with the portions that its last batch should have left, but for entries that were previewed.
+func (i *instance) compareReadBack(portions []portion) error {
 	for n := range portions {
 		ours, at := &portions[n], portions[n].span()
+		if i.previews && at.first != 0 {
+			continue
+		}
 		theirs, err := readPortion(i.Backend, at, entryBytes(ours.entries))
 		if err != nil {
 			return err
@@ -139,9 +203,6 @@ func (i *instance) put(batch backend.Batch, portions []portion) error {
 		default:
 			return compareRecords(ours.record.replicas(), theirs.record.replicas())
 		}
-	}
-	if s.witness.syncing.Load() == i {
-		return i.syncLazily()
 	}
 	return nil
 }
@@ -209,9 +270,12 @@ func (s *Store) removeLastBatchNotes() {
 // comparedUpTo reports whether a mirror has all up to the mark's sync number, and has stored its last batch rightly.
 func (s *Store) comparedUpTo(mirror backend.Backend, marked uint64) bool {
 	sequence := mirror.Sequence()
-	if marked == witnessed {
-		return s.matchesSyncedNote(mirror)
-	} else if sequence < marked {
+	switch {
+	case marked != everything && s.recordVouchesFor(mirror) && (marked == witnessed || sequence >= marked):
+		return true
+	case marked == witnessed:
+		return s.witnessStands() && s.matchesSyncedNote(mirror)
+	case sequence < marked:
 		return false
 	}
 	b, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().id, sequence))

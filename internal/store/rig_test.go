@@ -37,6 +37,7 @@ func drivers(names ...string) (list []backend.Driver) {
 			d = bolt.Driver()
 		}
 		d.Name, d.SharesBlobs = name, false // see shareBlobs
+		d.Previews = name == "flat"         // a twin stands for a new backend
 		list = append(list, d)
 	}
 	return list
@@ -116,6 +117,7 @@ func bothWays(t *testing.T, test func(t *testing.T, shares bool)) {
 func (r *rig) oldRelease() Options {
 	o := r.options
 	o.Release, o.Drivers, o.Supports = "old", drivers("flat"), nil
+	o.Drivers[0].Previews = r.options.Drivers[0].Previews
 	return o
 }
 
@@ -583,6 +585,6 @@ func (s spy) AppendChunk(id backend.BlobID, n int, chunk []byte) error {
 // bigFlat is flat as it ships, for tests that store megabytes.
 func bigFlat(name string) backend.Driver {
 	d := flat.Driver()
-	d.Name, d.SharesBlobs = name, false
+	d.Name, d.SharesBlobs, d.Previews = name, false, name == "flat"
 	return d
 }

@@ -63,7 +63,7 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 		{"a kill after a vote while detached", false, func(r *rig) { r.idle(); r.detach(); r.write(r.replace(1, 11, 0, 0)); r.crash(false) }},
 		{"a clean stop while detached", true, func(r *rig) { r.detach(); r.write(r.extend(1, 1, 1)); r.stopCleanly(); r.reboot() }},
 		{"a power loss when idle", true, func(r *rig) { r.idle(); r.reboot() }},
-		{"a power loss without a witness", false, func(r *rig) { r.idle(); r.reboot(); r.must(r.disk.Remove(r.witnessPath())) }},
+		{"a power loss without a witness", false, func(r *rig) { r.idle(); r.reboot(); r.loseWitness() }},
 		{"a power loss after a write while detached", false, func(r *rig) { r.idle(); r.detach(); r.write(r.extend(1, 1, 1)); r.reboot() }},
 		{"a clean stop, a run and a power loss", true, func(r *rig) { r.stopCleanly(); r.open(); r.write(r.extend(1, 1, 1)); r.reboot() }},
 		{"a clean stop, a run while detached and a power loss", false, func(r *rig) {
@@ -140,7 +140,7 @@ func TestTheWayBackNeedsNoFreeSpace(t *testing.T) {
 }
 
 func TestAStaleTakeUpKeepsNoEntryThatWasNotVerified(t *testing.T) {
-	r := newRig(t, 1)
+	r := newRig(t, 1).withNotes()
 	flat := r.spyOn("flat")
 	r.open()
 	r.write(r.create(1, 5, 10))
@@ -262,7 +262,7 @@ func theMirrorIsAWholeReplicaAtEveryStep(t *testing.T, shares bool) {
 }
 
 func TestATakeUpThatCrashesAtAnyStepCanBeRunAgain(t *testing.T) {
-	for name, end := range map[string]func(*rig){"complete": (*rig).stopCleanly, "stale": (*rig).reboot} {
+	for name, end := range map[string]func(*rig){"complete": (*rig).stopCleanly, "stale": func(r *rig) { r.reboot(); r.loseWitness() }} {
 		r := switched(t)
 		end(r)
 		w := wreckAt(r, 1, 0)

@@ -165,6 +165,7 @@ func (s *Store) Renew() error {
 	if err != nil {
 		return s.stop(fmt.Errorf("the store is an old copy, and cannot take a new id: %w", err))
 	}
+	signal(s.anchorWake) // No start succeeds until a remote anchor has a value under the new id.
 	return nil
 }
 

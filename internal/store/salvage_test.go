@@ -35,6 +35,16 @@ func newChronicle(t *testing.T, seed uint64, driver backend.Driver) *chronicle {
 	return c
 }
 
+// pebbleWithRuns stores entries as Pebble does once the store is committed to protocol level 3.
+func pebbleWithRuns() backend.Driver {
+	d := pebble.Driver()
+	d.Open = func(o backend.Options) (backend.Backend, error) {
+		o.ProtocolFloor = func() uint16 { return 3 }
+		return pebble.Driver().Open(o)
+	}
+	return d
+}
+
 // logsOf returns a name for a replica's snapshot, and one for each longer beginning of its log.
 func logsOf(t testing.TB, from backend.Source, r backend.Replica) []string {
 	names := []string{fmt.Sprint(r.Group, r.Incarnation, r.Removed, r.Snapshot.Position, r.Snapshot.Sum)}
@@ -162,7 +172,7 @@ func garbleSector(d *disk.Sim, path string, at int64) error {
 // Each sector of a log in turn is lost, unreadable or garbled. The groups begin one by one, so many are created behind the gap.
 func TestADamagedSectorOfTheLogCostsOnlyTheGroupsThatItHeld(t *testing.T) {
 	const groups = 20
-	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver()} {
+	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver(), pebbleWithRuns()} {
 		for how, harm := range sectorHarms {
 			t.Run(driver.Name+"/"+how, func(t *testing.T) {
 				t.Parallel()
@@ -209,7 +219,7 @@ func TestNoDamageToAnyFileGivesAGroupALogThatItNeverHad(t *testing.T) {
 	if long {
 		seeds = 20
 	}
-	for _, driver := range []backend.Driver{flat.Driver(flat.SegmentBytes(4 << 10)), pebble.Driver()} {
+	for _, driver := range []backend.Driver{flat.Driver(flat.SegmentBytes(4 << 10)), pebble.Driver(), pebbleWithRuns()} {
 		for seed := range uint64(seeds) {
 			t.Run(fmt.Sprint(driver.Name, "/", seed), func(t *testing.T) {
 				t.Parallel()
@@ -471,7 +481,7 @@ func TestALostTableThatHasNoDuplicateDoesNotCostTheInstance(t *testing.T) {
 
 // A recovery's snapshot replaces a log that has gone on in the same term, and the batch that says so is lost. The new history's next entry, or its next state, is not.
 func TestASalvageJoinsNoTwoHistories(t *testing.T) {
-	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver()} {
+	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver(), pebbleWithRuns()} {
 		for _, next := range []string{"entry", "state"} {
 			t.Run(driver.Name+"/"+next, func(t *testing.T) {
 				c := newChronicle(t, 1, driver)

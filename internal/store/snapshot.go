@@ -148,6 +148,7 @@ func (w *SnapshotWriter) Write(p []byte) (written int, err error) {
 	for written < len(p) && w.err == nil {
 		n := min(len(p)-written, backend.ChunkBytes-len(w.chunk))
 		w.chunk = append(w.chunk, p[written:written+n]...)
+		w.sum.Write(p[written : written+n]) // To hash a whole chunk at once would keep the processor from the writes.
 		written += n
 		if len(w.chunk) == backend.ChunkBytes {
 			w.storeChunk()
@@ -158,7 +159,6 @@ func (w *SnapshotWriter) Write(p []byte) (written int, err error) {
 
 func (w *SnapshotWriter) storeChunk() {
 	w.err = w.use(func(home *instance) error { return home.AppendChunk(w.id, w.chunks, w.chunk) })
-	w.sum.Write(w.chunk)
 	w.s.mu.Lock()
 	if w.size += int64(len(w.chunk)); !w.released {
 		w.s.space.unfinishedBytes += int64(len(w.chunk))

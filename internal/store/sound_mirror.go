@@ -49,9 +49,11 @@ func (m *mirror) readStandIn(g backend.GroupID, first, last uint64, maxBytes int
 }
 
 // wasReadBack reports whether all that a mirror was found with has been compared, though it may lack later writes. Only an attached mirror has
-// a sync number. All that it had was compared before it was attached, and so was each batch before it was given the next. The note shows it of the last.
-func (s *Store) wasReadBack(mirror backend.Backend) bool {
-	return s.current().wayBack && mirror.Sequence() != 0 && s.matchesSyncedNote(mirror)
+// a sync number. All that it had was compared before it was attached, and so was each batch before it was given the next. The note shows it of the last,
+// which needs none if it was previewed.
+func (s *Store) wasReadBack(mirror *instance) bool {
+	noted, same := s.compareWithNoteBeside(s.current().authority, mirror)
+	return s.current().wayBack && mirror.Sequence() != 0 && (same || !noted && mirror.previews)
 }
 
 // termAt returns the term that a state gives to an entry of its log.

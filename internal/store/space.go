@@ -133,8 +133,8 @@ func (s *Store) deadSnapshots() int {
 	r, mirrored := s.current(), 0
 	if s.follower != nil && s.ledger.watched && r.mirror.exists() && !r.paused && r.mirror.parent == r.authority.parent {
 		mirrored = len(s.follower.garbage)
-		for id := range s.blobs.mirrored {
-			if s.follower.blobs[id] && !s.blobLives(id) {
+		for id := range s.follower.blobs { // Unlike the other set, it has nothing for a group without a snapshot.
+			if s.follower.blobs[id] && s.blobs.mirrored[id] && !s.blobLives(id) {
 				mirrored++
 			}
 		}

@@ -63,9 +63,9 @@ func (m *mirror) report() {
 	bulk := false
 	if m.session != nil && m.place.instance == r.mirror.instance {
 		if now := s.options.Now(); now >= m.measureAt {
-			m.diskBytes, m.measureAt = m.ownBytes(r), now+spaceInterval
+			m.diskBytes, m.measureAt = m.ownBytes(r), now+max(spaceInterval, idleSurveyFactor*m.surveyGap())
 		}
-		p.pair, p.left, p.mirrorBytes = r.pair(), m.survey(), m.diskBytes
+		p.pair, p.left, p.mirrorBytes = r.pair(), m.estimate(), m.diskBytes
 		switch {
 		case !m.full:
 			p.stage = Following
@@ -80,7 +80,7 @@ func (m *mirror) report() {
 	defer s.mu.Unlock()
 	last, now, done := &s.progress, s.options.Now(), p.copiedBytes+p.verifiedBytes
 	free := p.pair == r.pair() && !r.paused && len(s.knownDamage()) == 0
-	if free && r.pending {
+	if s.switching.Store(free && r.pending); free && r.pending {
 		m.considerSprint(now, p.left.leftBytes, done)
 	} else if s.sprint = (sprint{}); free && r.wayBack && m.attachment == nil && m.entries > 0 {
 		m.considerShortcut(now, p.left)
@@ -94,6 +94,36 @@ func (m *mirror) report() {
 		p.passes, m.tally.passes = last.passes, last.passes
 	}
 	s.progress = p
+}
+
+// lastSurvey is what estimate last found, when, and as of which of the authority's batches.
+type lastSurvey struct {
+	left     backlog
+	at       time.Duration
+	sequence uint64
+	// resting means that no pass was under way then, and that none has begun since.
+	resting bool
+}
+
+// idleSurveyFactor is how many times longer a survey holds good while nothing is written.
+const idleSurveyFactor = 30
+
+// surveyGap is about fifty times as long as a look at every group takes. It is 0 for up to a thousand groups.
+func (m *mirror) surveyGap() time.Duration {
+	return time.Duration(len(m.shadows)/1024) * 10 * time.Millisecond
+}
+
+// estimate is survey for reports, and for whether a pass is worth beginning. It may be out of date by a surveyGap, so no verdict
+// may rest on it.
+func (m *mirror) estimate() backlog {
+	last, now, gap := &m.lastSurvey, m.s.options.Now(), m.surveyGap()
+	if last.resting && last.sequence == m.sequence && !m.approach.pending {
+		gap *= idleSurveyFactor
+	}
+	if last.at == 0 || now >= last.at+gap || m.phase == resting && !last.resting {
+		*last = lastSurvey{m.survey(), now, m.sequence, m.phase == resting}
+	}
+	return last.left
 }
 
 // ownBytes estimates the space that deleting the mirror would free.
@@ -110,6 +140,9 @@ func (m *mirror) ownBytes(r *record) int64 {
 // Copying reports whether a migration or a requested verification is moving a
 // lot of data, so that the host would do better not to lead.
 func (s *Store) Copying() bool { return s.copying.Load() }
+
+// Switching reports whether the store is working towards a switch, which will hold its writer for a moment. Leaders should then not count on this host for their quickest quorum.
+func (s *Store) Switching() bool { return s.switching.Load() }
 
 // Status never waits for I/O.
 func (s *Store) Status() Status {
@@ -132,6 +165,10 @@ func (s *Store) Status() Status {
 	}
 	status.MirrorUnsynced = status.MirrorAttached && s.lacksWitness()
 	status.HeldUp = s.heldUp()
+	status.Anchored = r.hasRemoteAnchor()
+	if err := s.anchoring.err(); err != nil {
+		status.AnchorError = err.Error()
+	}
 	if damage := s.knownDamage(); len(damage) > 0 {
 		status.Damaged, status.Damage = len(damage), damage[0].Err.Error()
 	}

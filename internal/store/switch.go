@@ -30,6 +30,10 @@ const (
 
 	// closeBytes is the most that may be left for a switch to count as close.
 	closeBytes = 16 << 20
+
+	// A switch back is usually followed by a drain, and by a release that lacks the other backend.
+	// To flush and read that backend meanwhile would only slow the drain, so this waits for restAfterGoingBack.
+	restAfterGoingBack = 2 * time.Second
 )
 
 // approach is the state of one pending switch.
@@ -112,6 +116,9 @@ func doubled(first, last time.Duration, times int) time.Duration {
 
 func (m *mirror) maySwitch() bool {
 	s := m.s
+	if !s.anchorKnowsMirror() {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.mirrorHasUnsavedSnapshots() && s.asked.verifies == m.asked.verifies && s.options.Now() >= m.approach.tryAt
@@ -288,6 +295,7 @@ func (m *mirror) decide(h *hold) (bool, error) {
 			return errUnchanged
 		}
 		r.swapRoles(checksum)
+		r.inStep = s.witnessFitsRecord(r) && s.isServing() // the former authority has synced every batch
 		return nil
 	})
 	if errors.Is(err, errUnchanged) {
@@ -323,17 +331,24 @@ func (m *mirror) swap(held time.Duration) {
 	}
 	m.rereading, m.cached = true, true
 	m.rereadDue, m.rereadBegun = true, false
+	if s.current().authority.backend == s.options.Drivers[0].Name {
+		m.restUntil = s.options.Now() + restAfterGoingBack
+	}
 	m.tally.switches++
 	m.tally.hold = held
 	m.writing.Lock()
 	m.given = nil // As the authority it is written without sums.
 	m.writing.Unlock()
+	if s.current().inStep {
+		s.witness.syncing.Store(s.authority)
+		s.witness.written.Store(true)
+	}
 
 	s.mu.Lock()
 	s.authority, s.follower = s.follower, s.authority
 	m.instance = s.follower
-	s.authority.isMirror.Store(false)
-	s.follower.isMirror.Store(true)
+	s.authority.synced.isMirror.Store(false)
+	s.follower.synced.isMirror.Store(true)
 	for id, h := range s.blobs.held {
 		if s.authority.blobs[id] && (h.unsaved || s.ledger.names(id)) {
 			h.home = s.authority

@@ -27,7 +27,7 @@ func TestTheOldProgramGoesBackAfterAPowerLossWheneverTheMirrorWasAttached(t *tes
 		"in the moment before the witness is written": (*rig).awaitAttached,
 		"with no room for the witness": func(r *rig) {
 			r.disk.SetFault(func(op disk.Op) error {
-				if op.Kind == disk.OpWrite && op.Path == r.notePathOf(0) {
+				if op.Kind == disk.OpWrite && op.Path == "/data/"+stagedName {
 					return syscall.ENOSPC
 				}
 				return nil

@@ -16,7 +16,8 @@ import (
 )
 
 // A power loss takes the mark, and whatever the mirror had not synced. So an attached way back is synced for each batch,
-// and the file WITNESS says so. It is durably removed before any batch is acknowledged without that.
+// and a witness says so. It is durably withdrawn before any batch is acknowledged without that.
+// The witness is a flag in STORE where that will do (in_step.go). Otherwise it is the file WITNESS, with notes:
 //
 // The mirror's last batch may reach the device before it has been read back. So the note of
 // what that should leave (readback.go) is synced before the mirror is given it.
@@ -120,8 +121,8 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	if failure == nil {
 		failure = cmp.Or(m.syncLazily(), m.beginGiven())
 	}
-	err := failure
-	if err == nil {
+	err, inRecord := failure, s.witnessFitsRecord(r)
+	if err == nil && !inRecord {
 		note := m.given.append(encodeNote(nil, m.Sequence(), nil, new([]byte)), m.id, m.Sequence())
 		err = cmp.Or(s.syncNote(m.Sequence(), note), s.syncNote(m.Sequence()+1, note)) // over any that an earlier run has left
 	}
@@ -136,7 +137,11 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	attached := s.attached == m.attachment && w.lapsed != m.attachment && m.fault == nil
 	s.mu.Unlock()
 	if err == nil && attached && w.syncing.Load() == m.instance {
-		err = s.writeWitness(r, m.place, nextBoot)
+		if !inRecord {
+			err = s.writeWitness(r, m.place, nextBoot)
+		} else if nextBoot == 0 { // a start sets the flag along with its boot
+			err = s.setInStep(m.place)
+		}
 		w.written.Store(err == nil)
 	}
 	if err != nil || !attached {
@@ -195,7 +200,11 @@ func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 	} else if taken && w.syncing.Load() == d.to.mirror { // it has just been synced
 		return nil
 	}
-	if w.syncing.Store(nil); len(w.stands) == 0 || !w.stands[s.witnessPath()] {
+	w.syncing.Store(nil)
+	if err := s.withRoom(s.clearInStep); err != nil {
+		return err
+	}
+	if len(w.stands) == 0 || !w.stands[s.witnessPath()] {
 		return nil
 	}
 	err := s.fs.Remove(s.witnessPath())
@@ -217,7 +226,11 @@ func (s *Store) witnessStands() bool {
 // takenUpOnAWitness reports whether the last run's witness vouches for what is now the authority. No start has followed its take-up then.
 func (s *Store) takenUpOnAWitness() bool {
 	r := s.current()
-	return s.witnessNames(r.mirror, r.authority) && s.matchesNoteBeside(r.mirror, s.authority)
+	if before := (record{authority: r.mirror, mirror: r.authority, wayBack: r.wayBack}); s.witnessFitsRecord(&before) {
+		return r.sequence == s.authority.Sequence() // the take-up has cleared the flag, and left only this
+	}
+	_, same := s.compareWithNoteBeside(r.mirror, s.authority)
+	return s.witnessNames(r.mirror, r.authority) && same
 }
 
 func (s *Store) witnessNames(authority, mirror place) bool {
@@ -229,13 +242,13 @@ func (s *Store) witnessNames(authority, mirror place) bool {
 
 // matchesSyncedNote reports whether a mirror has one of the last two batches that it was to be given, and has stored that rightly.
 func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
-	return s.matchesNoteBeside(s.current().authority, mirror)
+	_, same := s.compareWithNoteBeside(s.current().authority, mirror)
+	return same
 }
 
-func (s *Store) matchesNoteBeside(authority place, mirror backend.Backend) bool {
+func (s *Store) compareWithNoteBeside(authority place, mirror backend.Backend) (noted, same bool) {
 	b, _ := disk.ReadFile(s.fs, noteBeside(authority.witnessPath(s.options.Dir), mirror.Sequence()))
-	_, same := matchesNote(mirror, b)
-	return same
+	return matchesNote(mirror, b)
 }
 
 // removeWitnessOf deletes the files beside a backend that has been dropped. Those in the store's folder are used again.

@@ -13,7 +13,7 @@ import (
 
 // An earlier build knows of no witness, so after a power loss it can only take the mirror up stale. It leaves the file as it is.
 func TestAMirrorThatAnUnfinishedStaleTakeUpHasCutIsNotComplete(t *testing.T) {
-	r, _ := wayBackSpied(t, nil)
+	r, _ := notedWayBackSpied(t, nil)
 	r.idle()
 	r.write(r.extend(1, 3, 10))
 	r.crash(false)
@@ -99,7 +99,13 @@ func TestAStartThatCannotAttachTheMirrorAndDiesDoesNotMakeTheFormerAuthorityLook
 // Each sync takes so long that the three which begin a witness would use up the writer's patience.
 func TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk(t *testing.T) {
 	t.Parallel()
-	r, _ := wayBackSpied(t, nil)
+	t.Run("in STORE", func(t *testing.T) { beginAWitnessOnASlowDisk(t, newRig(t, 1)) })
+	t.Run("with notes", func(t *testing.T) { beginAWitnessOnASlowDisk(t, newRig(t, 1).withNotes()) })
+}
+
+func beginAWitnessOnASlowDisk(t *testing.T, r *rig) {
+	t.Parallel()
+	r.spyOnWayBack(nil)
 	r.detach()
 	r.write(r.extend(1, 1, 10))
 	r.disk.SetFault(func(op disk.Op) error {
@@ -110,7 +116,7 @@ func TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk(t *testing.T) {
 	})
 	r.run()
 	for n, witnessed := 0, 0; witnessed < 3; n++ {
-		if r.write(r.extend(1, 1, 10)); r.Status().MirrorAttached && r.witnessStands() {
+		if r.write(r.extend(1, 1, 10)); r.Status().MirrorAttached && (r.witnessStands() || r.current().inStep) {
 			witnessed++
 		} else if n == 100 {
 			t.Fatalf("the mirror never stays attached: %+v", r.Status())
@@ -121,7 +127,10 @@ func TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk(t *testing.T) {
 
 // The witness of an earlier opening of the mirror still stands, and a new one is begun just as the first batch is stored wrongly.
 func TestBeginningAWitnessDoesNotVouchForAWrongBatch(t *testing.T) {
-	r := newRig(t, 1)
+	withEachForm(t, beginAWitnessDuringAWrongBatch)
+}
+
+func beginAWitnessDuringAWrongBatch(t *testing.T, r *rig) {
 	mirror, authority := r.spyOn("flat"), r.spyOn("twin")
 	r.open()
 	r.write(r.create(1, 5, 10))
@@ -151,7 +160,11 @@ func TestBeginningAWitnessDoesNotVouchForAWrongBatch(t *testing.T) {
 
 // The start after a clean stop and a reboot lowers the standings, and has no witness to sync that batch in the mirror.
 func TestAPowerLossInAStartWithoutAWitnessDoesNotMakeTheMirrorLookWrong(t *testing.T) {
-	r, _ := wayBackSpied(t, nil)
+	withEachForm(t, losePowerInAStartWithoutAWitness)
+}
+
+func losePowerInAStartWithoutAWitness(t *testing.T, r *rig) {
+	r.spyOnWayBack(nil)
 	r.idle()
 	r.stopCleanly()
 	r = r.withoutPower(r.wreckNow(), 0)

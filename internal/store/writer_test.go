@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -241,4 +243,26 @@ func TestASnapshotReadsBackWholeOrNotAtAll(t *testing.T) {
 			r.wantErr(err, backend.ErrDamaged)
 		}
 	}
+}
+
+func TestDelayedWritesShareTheSyncOfTheFirstThatIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, syncs := newRig(t, 1), make(chan time.Time, 100)
+		r.options.OnSync = func(time.Duration, int) { syncs <- time.Now() }
+		r.open()
+		r.run()
+		defer r.stopCleanly()
+		for len(syncs) > 0 {
+			<-syncs
+		}
+		began := time.Now()
+		for g, delay := range []time.Duration{9 * time.Millisecond, 3 * time.Millisecond, time.Hour} {
+			r.Submit(Write{Updates: []backend.Update{r.create(backend.GroupID(g+1), 1, 1)}, Delay: delay})
+			synctest.Wait()
+		}
+		waited := (<-syncs).Sub(began)
+		if time.Sleep(10 * time.Millisecond); waited != 3*time.Millisecond || len(syncs) > 0 {
+			t.Errorf("the first sync came after %v, and %d followed", waited, len(syncs))
+		}
+	})
 }

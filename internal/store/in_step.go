@@ -1,0 +1,89 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// STORE's flag inStep says that the mirror has synced every batch that was acknowledged. Every build takes such a mirror up
+// without a note, and every build clears the flag before it acknowledges a batch that the mirror has not synced.
+//
+// So where it can, a running store keeps its witness (witness.go) in that flag. A batch then costs
+// two syncs side by side, where a note would put a third before the mirror's. The notes have two jobs, and each is done otherwise:
+//
+//   - They show a last batch that was stored wrongly. A backend that previews writes no batch that has not been compared.
+//   - They show a mirror whose volume alone was put back. Here both backends are in the store's own folder. Should the mirror's files
+//     be put back even so, the mark shows that, and after a reboot the sync number in STORE does, which lags by about reachedInterval.
+
+// witnessFitsRecord reports whether a record's mirror is a way back for the old release, whose witness can be the flag.
+func (s *Store) witnessFitsRecord(r *record) bool {
+	first := s.options.Drivers[0]
+	return r.wayBack && r.mirror.backend == first.Name && first.Previews && r.mirror.parent == "" && r.authority.parent == ""
+}
+
+// recordVouchesFor reports whether the flag shows a mirror to hold all that was acknowledged, and nothing that was not compared.
+func (s *Store) recordVouchesFor(mirror backend.Backend) bool {
+	r := s.current()
+	return r.inStep && s.witnessFitsRecord(r) && mirror.Sequence() >= r.sequence
+}
+
+// setInStep sets the flag, unless STORE has given the mirror up meanwhile.
+func (s *Store) setInStep(mirror place) error {
+	return s.amend(func(r *record) error {
+		if r.inStep || r.mirror != mirror {
+			return errUnchanged
+		}
+		r.inStep = true
+		return nil
+	})
+}
+
+// clearInStep durably clears the flag.
+func (s *Store) clearInStep() error {
+	if !s.current().inStep {
+		return nil
+	}
+	err := s.amend(func(r *record) error {
+		r.inStep = false
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("record that the mirror may lack a write: %w", err)
+	}
+	return nil
+}
+
+// ForgetWitness leaves a stopped store, whose backends are both in its own folder, as if it had never had room for a witness. It is for tests.
+func ForgetWitness(fsys disk.FS, dir string) error {
+	b, err := disk.ReadFile(fsys, filepath.Join(dir, recordName))
+	if err != nil {
+		return err
+	}
+	r, err := decodeRecord(b)
+	if err != nil || !r.inStep {
+		return cmp.Or(err, fsys.Remove(filepath.Join(dir, witnessName)))
+	}
+	r.inStep = false
+	return disk.ReplaceFile(fsys, filepath.Join(dir, recordName), r.encode())
+}
+
+// renewInStep brings the sync number in STORE up to date while the flag is set. A failure costs only evidence.
+func (s *Store) renewInStep() {
+	r, now := s.current(), s.options.Now()
+	s.mu.Lock()
+	due := r.inStep && r.sequence < s.sequence && now >= s.renewInStepAt
+	if due {
+		s.renewInStepAt = now + reachedInterval
+	}
+	s.mu.Unlock()
+	if !due {
+		return
+	}
+	if err := s.amend(func(*record) error { return nil }); err != nil {
+		s.log.Debug("could not note how far the authority has come", "err", err)
+	}
+}
