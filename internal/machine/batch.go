@@ -47,6 +47,8 @@ type commandBatch struct {
 	// owners has one element for each command.
 	owners []owner
 	bytes  int
+	// spare is the buffer for the commands of kinds with ReuseData.
+	spare []byte
 }
 
 // owner is who wants a command's result. Either pointer may be nil.
@@ -60,7 +62,19 @@ type owner struct {
 var batches = sync.Pool{New: func() any { return new(commandBatch) }}
 
 func (b *commandBatch) reset() {
-	*b = commandBatch{commands: emptied(b.commands), pointers: emptied(b.pointers), owners: emptied(b.owners)}
+	*b = commandBatch{commands: emptied(b.commands), pointers: emptied(b.pointers), owners: emptied(b.owners), spare: b.spare}
+}
+
+// maxSpareBytes is the largest buffer that is kept, since steady traffic would keep a huge one alive for ever.
+const maxSpareBytes = 2 << 20
+
+// buffer returns room for a copy of the batch's commands.
+func (b *commandBatch) buffer(reuse bool) []byte {
+	if !reuse || b.bytes > maxSpareBytes {
+		return make([]byte, 0, b.bytes)
+	}
+	b.spare = slices.Grow(b.spare, b.bytes)
+	return b.spare
 }
 
 func emptied[T any](s []T) []T {
@@ -133,13 +147,45 @@ func (m *Machine) gather(b *commandBatch, e *backend.Entry, outcome *Outcome) er
 		return nil
 	}
 	id, data, err := DecodeRequest(e)
-	if err != nil {
+	if err != nil || e.Data[0]&flagTime != 0 && e.Level.Protocol < raft.LevelTime { // Earlier builds refuse that flag.
 		outcome.set(nil, Malformed)
 		return nil
 	}
+	m.sessions.time = max(m.sessions.time, timeOf(e.Data))
+	screening, err := m.screen(data)
+	switch {
+	case err != nil:
+		return err
+	case screening.Declined != nil && (id.Client == 0 || !m.sessions.mayHaveRun(m.inTable(id, screening.Origin))): // Otherwise the session table answers, and runs nothing.
+		outcome.set(slices.Clone(screening.Declined), NotRefused)
+		return nil
+	case screening.Alone:
+		return m.runAlone(b, e, id, data, outcome)
+	}
+	return m.add(b, e, id, screening.Origin, data, outcome)
+}
+
+// runAlone is add for a command that has a batch of its own, and may export or import the session table.
+func (m *Machine) runAlone(b *commandBatch, e *backend.Entry, id RequestID, data []byte, outcome *Outcome) error {
+	if err := m.flush(b); err != nil {
+		return err
+	}
+	if err := m.add(b, e, id, 0, data, outcome); err != nil || len(b.commands) == 0 {
+		return err
+	}
+	b.commands[0].Requests = requests{m, e.Index}
+	return m.flush(b)
+}
+
+// add adds an entry's command to the batch, unless the session table knows that it is not to run.
+func (m *Machine) add(b *commandBatch, e *backend.Entry, id RequestID, origin backend.GroupID, data []byte, outcome *Outcome) error {
+	at, level := backend.Position{Index: e.Index, Term: e.Term}, m.levels.Active.App
 	var s *session
 	if id.Client != 0 {
-		m.sessions.reserves = m.kind.ReserveLevel != 0 && level >= m.kind.ReserveLevel
+		m.sessions.reserves = m.reserves()
+		if id = m.inTable(id, origin); origin != 0 {
+			m.leapPast(id.After, e.Index)
+		}
 		var earlier []byte
 		var refusal Refusal
 		if s, earlier, refusal = m.sessions.begin(id, data, e.Index); refusal == ResultLost && outcome != nil {
@@ -158,7 +204,7 @@ func (m *Machine) gather(b *commandBatch, e *backend.Entry, outcome *Outcome) er
 		if err := m.checkLevel(m.levels.Active.App, e.Index); err != nil {
 			return err
 		}
-		b.commands = append(b.commands, statemachine.Command{Index: e.Index, Level: level, Stamp: m.pointAt(at, level).Stamp, Data: data})
+		b.commands = append(b.commands, statemachine.Command{Index: e.Index, Term: e.Term, Time: m.now(), Level: level, Base: m.sessions.base, Stamp: m.pointAt(at, level).Stamp, Data: data})
 		b.owners = append(b.owners, owner{session: s, seq: id.Seq, outcome: outcome})
 		b.bytes += len(data)
 	}
@@ -183,7 +229,7 @@ func (m *Machine) flush(b *commandBatch) error {
 		return nil
 	}
 	// The log's own bytes may still be on their way to the disk or to a follower, so the machine gets a copy.
-	copies := make([]byte, 0, b.bytes)
+	copies := b.buffer(m.kind.ReuseData)
 	for i := range b.commands {
 		c, start := &b.commands[i], len(copies)
 		copies = append(copies, c.Data...)
@@ -197,6 +243,9 @@ func (m *Machine) flush(b *commandBatch) error {
 	m.lastCommand = last
 	// A result may be a part of the machine's state, or a constant that it gives to everyone. So nobody else gets those very bytes.
 	for i, o := range b.owners {
+		if b.commands[i].Requests == nil { // Which results an export has depends on where batches have ended.
+			m.results.add(b.commands[i].Index, b.commands[i].Result)
+		}
 		if o.session != nil {
 			m.sessions.end(o.session, o.seq, slices.Clone(b.commands[i].Result))
 		}
@@ -206,4 +255,9 @@ func (m *Machine) flush(b *commandBatch) error {
 	}
 	b.reset()
 	return nil
+}
+
+// reserves reports whether the group is at its kind's ReserveLevel.
+func (m *Machine) reserves() bool {
+	return m.kind.ReserveLevel != 0 && m.levels.Active.App >= m.kind.ReserveLevel
 }

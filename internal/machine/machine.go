@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -29,6 +30,10 @@ type Machine struct {
 	// sm is nil while the machine is closed.
 	sm       statemachine.StateMachine
 	sessions *sessions
+	// requestBase is a copy of the session table's base, for other goroutines.
+	requestBase atomic.Uint64
+	// results covers the commands that the state machine has run since it was opened or restored.
+	results resultTrail
 	// layout is held shared by each concurrent query, and exclusively by the Sync that may convert the files.
 	layout sync.RWMutex
 	// levels are the group's as of the last applied entry.
@@ -39,8 +44,13 @@ type Machine struct {
 	kept Stamp
 	// lastCommand is the index of the last command or snapshot that the state machine was given since it was opened, or 0.
 	lastCommand uint64
+	// draft and capturedAt serve a Sync that lags: see lag.go.
+	draft      *draft
+	capturedAt uint64
 	// firstTentative, unless 0, is the first entry that only a forced recovery counts as committed.
 	firstTentative uint64
+	// recovering is set while the origin of a forced recovery is captured.
+	recovering bool
 	// dissolved means that the machine has passed the entry that ends its group.
 	dissolved bool
 	// isOrigin means that the group's first snapshot was made from the state machine's present files.

@@ -17,8 +17,9 @@ func (m *Machine) WriteOrigin(w io.Writer) error {
 	if err := m.Open(); err != nil {
 		return err
 	}
+	m.recovering = m.firstTentative != 0
 	write, err := m.Capture(false)
-	if err != nil {
+	if m.recovering = false; err != nil {
 		return err
 	}
 	return write(w)

@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // MaxCommandBytes is the largest command that a group accepts.
@@ -31,31 +33,42 @@ type Request struct {
 	Compress bool
 	// Frees says that the command deletes data and adds none.
 	Frees bool
+	// Time, unless zero, moves the group's time up to it. It needs raft.LevelTime.
+	Time time.Time
 }
 
 // RequestID makes a write take effect once. Package afloat gives the rules.
 type RequestID struct{ Client, Seq, Done, After uint64 }
 
 // maxIDBytes is the most that appendID adds.
-const maxIDBytes = 1 + 8 + 3*binary.MaxVarintLen64
+const maxIDBytes = 1 + timeBytes + 8 + 3*binary.MaxVarintLen64
 
 // The first byte of a command entry's data has these flags.
 const (
 	flagID = 1 << iota // a request id follows
 	flagFrees
+	flagTime // a time follows, before any request id
 	allFlags = 1<<iota - 1
 )
 
-// appendID starts a command entry's data: its flags, and its request id if it has one.
-func appendID(b []byte, id RequestID, frees bool) []byte {
+// appendID starts a command entry's data: its flags, and its time and request id if it has those.
+func appendID(b []byte, id RequestID, frees bool, unixNanos int64) []byte {
 	var flags byte
 	if frees {
 		flags = flagFrees
 	}
-	if id.Client == 0 {
-		return append(b, flags)
+	if id.Client != 0 {
+		flags |= flagID
 	}
-	b = binary.LittleEndian.AppendUint64(append(b, flags|flagID), id.Client)
+	if unixNanos == 0 {
+		b = append(b, flags)
+	} else {
+		b = binary.LittleEndian.AppendUint64(append(b, flags|flagTime), uint64(unixNanos))
+	}
+	if id.Client == 0 {
+		return b
+	}
+	b = binary.LittleEndian.AppendUint64(b, id.Client)
 	return field.AppendUint(field.AppendUint(field.AppendUint(b, id.Seq), id.Seq-id.Done), id.After)
 }
 
@@ -65,10 +78,28 @@ func HasID(data []byte) bool { return len(data) > 0 && data[0]&flagID != 0 }
 // Frees reports whether a command entry's data is that of a request with Frees set.
 func Frees(data []byte) bool { return len(data) > 0 && data[0]&flagFrees != 0 }
 
+const timeBytes = 8
+
+// timeOf returns the time in a command entry's data, in nanoseconds since 1970, or 0.
+func timeOf(data []byte) int64 {
+	if len(data) <= timeBytes || data[0]&flagTime == 0 {
+		return 0
+	}
+	return int64(binary.LittleEndian.Uint64(data[1:]))
+}
+
+// now returns the group's time.
+func (m *Machine) now() time.Time {
+	if m.sessions.time == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, m.sessions.time).UTC()
+}
+
 // WithID returns a copy of a command entry's data with another request id, or with none if id is zero.
 func WithID(data []byte, id RequestID) []byte {
 	_, command, _ := DecodeRequest(&backend.Entry{Data: data}) // A compressed command stays compressed.
-	return append(appendID(make([]byte, 0, maxIDBytes+len(command)), id, Frees(data)), command...)
+	return append(appendID(make([]byte, 0, maxIDBytes+len(command)), id, Frees(data), timeOf(data)), command...)
 }
 
 // IsCommand reports whether an entry holds a request.
@@ -92,8 +123,12 @@ func EncodeRequest(req *Request) (backend.Entry, error) {
 			e.Kind, command = backend.EntryCompressed, packed
 		}
 	}
+	var unixNanos int64
+	if !req.Time.IsZero() {
+		e.Level.Protocol, unixNanos = raft.LevelTime, req.Time.UnixNano()
+	}
 	var scratch [maxIDBytes]byte
-	header := appendID(scratch[:0], req.ID, req.Frees)
+	header := appendID(scratch[:0], req.ID, req.Frees, unixNanos)
 	e.Data = append(append(make([]byte, 0, len(header)+len(command)), header...), command...)
 	return e, nil
 }
@@ -101,7 +136,11 @@ func EncodeRequest(req *Request) (backend.Entry, error) {
 // DecodeRequest returns the request id and the command in an entry.
 func DecodeRequest(e *backend.Entry) (id RequestID, command []byte, err error) {
 	r := field.NewReader(e.Data)
-	if r.UpTo(allFlags)&flagID != 0 {
+	flags := r.UpTo(allFlags)
+	if flags&flagTime != 0 {
+		r.Take(timeBytes)
+	}
+	if flags&flagID != 0 {
 		if client := r.Take(8); client != nil {
 			id.Client = binary.LittleEndian.Uint64(client)
 		}

@@ -3,6 +3,7 @@ package machine
 import (
 	"cmp"
 	"container/list"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,6 +25,10 @@ type sessions struct {
 	order    list.List // of *session, least recently used first
 	// forgotten is the highest index of any request in a session that was evicted.
 	forgotten uint64
+	// base is added to an index of the log, to give the table's own. It is 0 until an import: see handover.go.
+	base uint64
+	// time is the latest that any request has carried, in nanoseconds since 1970, or 0. The table's rules do not use it.
+	time int64
 	// records and resultBytes are the totals over all sessions. surplus counts the records beyond each session's share.
 	records, surplus int
 	resultBytes      int
@@ -63,6 +68,7 @@ type record struct {
 // and the result counts as lost until end is called. Otherwise it returns no session, and either the result of the
 // request's earlier run, which the caller must not change, or a refusal.
 func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session, earlier []byte, _ Refusal) {
+	index += t.base
 	if id.After >= index {
 		return nil, nil, AfterAhead // A request that ran at or before its After could be forgotten unnoticed.
 	}
@@ -109,13 +115,12 @@ func (t *sessions) end(s *session, seq uint64, result []byte) {
 	}
 }
 
-// resultOf returns the result of the request in an entry, if that has run and its result is kept.
-func (t *sessions) resultOf(e *backend.Entry) (result []byte, found bool) {
-	id, command, err := DecodeRequest(e)
-	if r := t.spilled[[2]uint64{id.Client, id.Seq}]; err == nil && r != nil && r.sum == xxhash.Sum64(command) {
+// resultOf returns the result of a request, if that has run and its result is kept.
+func (t *sessions) resultOf(id RequestID, command []byte) (result []byte, found bool) {
+	if r := t.spilled[[2]uint64{id.Client, id.Seq}]; r != nil && r.sum == xxhash.Sum64(command) {
 		return r.result, true
 	}
-	if element := t.byClient[id.Client]; err == nil && element != nil {
+	if element := t.byClient[id.Client]; element != nil {
 		s := sessionOf(element)
 		if at, ran := s.find(id.Seq); ran && !s.records[at].lost && s.records[at].sum == xxhash.Sum64(command) {
 			return s.records[at].result, true
@@ -185,6 +190,7 @@ func (t *sessions) forget(s *session, n int) {
 
 // forgetUpTo makes the table assume that requests which it has no record of may have run, up to an index.
 func (t *sessions) forgetUpTo(index uint64) {
+	index += t.base
 	t.forgotten = max(t.forgotten, index)
 	for e := t.order.Front(); e != nil; e = e.Next() {
 		s := sessionOf(e)
@@ -254,6 +260,12 @@ func (t *sessions) appendTo(b []byte) []byte {
 			}
 		}
 	}
+	if t.time != 0 || t.base != 0 { // That is never so below level 3.
+		b = field.AppendUint(b, t.time)
+	}
+	if t.base != 0 {
+		b = field.AppendUint(b, t.base)
+	}
 	return b
 }
 
@@ -277,6 +289,17 @@ func decodeSessions(b []byte, limits *raft.Limits) (*sessions, error) {
 		t.add(s)
 		t.surplus += t.surplusOf(s)
 	}
+	if r.Len() > 0 {
+		t.time = int64(r.UpTo(math.MaxInt64))
+		last := uint64(t.time)
+		if r.Len() > 0 {
+			t.base = r.Uint()
+			last = t.base
+		}
+		if last == 0 {
+			r.Fail()
+		}
+	}
 	return t, r.End()
 }
 
@@ -295,7 +318,12 @@ func (m *Machine) HasDroppedResults() bool { return m.sessions.spilled != nil }
 // ResultOf returns the result of the request in an entry, if that request has run and its result is kept.
 // The caller must not change the result.
 func (m *Machine) ResultOf(e *backend.Entry) (result []byte, found bool) {
-	return m.sessions.resultOf(e)
+	id, command, err := DecodeRequest(e)
+	if err != nil {
+		return nil, false
+	}
+	screening, _ := m.screen(command) // If that fails, so will Apply.
+	return m.sessions.resultOf(m.inTable(id, screening.Origin), command)
 }
 
 // Remembered returns how many requests the machine has a record of, and how many records it keeps

@@ -3,11 +3,14 @@ package machine
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/statemachine"
 )
 
 // A snapshot begins with the session table, after its length. In a full snapshot the application's bytes follow.
@@ -20,20 +23,29 @@ var ErrLacksState = fmt.Errorf("the state machine has lost state that it had mad
 // the machine goes on applying. The caller must call that function once, so that the application can release its capture.
 func (m *Machine) Capture(thin bool) (write func(io.Writer) error, fault error) {
 	head := field.AppendBytes(nil, m.sessions.appendTo(nil))
-	if thin {
-		durable, fault := m.sync()
-		if fault != nil {
-			return nil, fault
-		}
-		return func(w io.Writer) error {
-			_, err := w.Write(field.AppendUint(field.AppendUint(head, durable.Index), durable.Term))
-			return err
-		}, nil
+	if m.capturedAt = m.applied; thin {
+		return m.captureThin(head)
 	}
 	writeRest, fault := m.CaptureState()
 	if fault != nil {
 		return nil, fault
 	}
+	return withHead(head, writeRest), nil
+}
+
+// CaptureAtCut is Capture for the state that the application has kept from one of its cuts. The session table has requests that this
+// state lacks, and must not call them done. So the snapshot gets a table that has forgotten every request.
+func (m *Machine) CaptureAtCut(cut uint64) (write func(io.Writer) error, fault error) {
+	table := &sessions{forgotten: m.sessions.base + m.applied, base: m.sessions.base, time: m.sessions.time}
+	writeRest, fault := captureBy("Snapshot", func() func(io.Writer) error { return m.kind.SnapshotAtCut(m.sm, cut) })
+	if fault != nil {
+		return nil, fault
+	}
+	return withHead(field.AppendBytes(nil, table.appendTo(nil)), writeRest), nil
+}
+
+// withHead returns a function that writes an encoded session table, and then the application's bytes.
+func withHead(head []byte, writeRest func(io.Writer) error) func(io.Writer) error {
 	return func(w io.Writer) error {
 		_, err := w.Write(head)
 		// This is called even after an error, so that the state machine can release its capture.
@@ -42,32 +54,38 @@ func (m *Machine) Capture(thin bool) (write func(io.Writer) error, fault error) 
 			return restErr
 		}
 		return err
-	}, nil
+	}
 }
 
 // CaptureState is Capture for the application's bytes alone.
 func (m *Machine) CaptureState() (write func(io.Writer) error, fault error) {
+	return captureBy("Snapshot", func() func(io.Writer) error { return m.sm.Snapshot(m.point()) })
+}
+
+// captureBy guards a call into the application that captures its state, and the function that the call returns.
+func captureBy(call string, capture func() func(io.Writer) error) (write func(io.Writer) error, fault error) {
 	var unguarded func(io.Writer) error
-	fault = guard("Snapshot", func() error {
-		unguarded = m.sm.Snapshot(m.point())
+	fault = guard(call, func() error {
+		unguarded = capture()
 		return nil
 	})
 	if fault != nil {
 		return nil, fault
 	}
-	return func(w io.Writer) error { return guard("Snapshot", func() error { return unguarded(w) }) }, nil
+	return func(w io.Writer) error { return guard(call, func() error { return unguarded(w) }) }, nil
 }
 
 // sync makes the state machine durable. It returns the earliest entry that the files can end with when they are next opened.
 func (m *Machine) sync() (durable backend.Position, fault error) {
 	fault = guard("Sync", func() error {
 		encoded, err := m.kind.Sync(m.sm, m.point())
-		if err != nil {
+		lags := errors.Is(err, statemachine.ErrLags)
+		if err != nil && !lags {
 			return err
 		}
 		s, err := m.readStamp(encoded)
 		holds := max(m.lastCommand, m.kept.Index)
-		if durable = s.Position; err != nil || s.Index < holds || s.Index > m.applied {
+		if durable = s.Position; err != nil || (s.Index < holds && !lags) || s.Index > m.applied {
 			return fmt.Errorf("it did not return the last stamp that it was given or opened with, but one for entry %d, when it has entry %d and its log is applied up to %d",
 				s.Index, holds, m.applied)
 		}
@@ -94,6 +112,7 @@ func (m *Machine) Restore(header *backend.Snapshot, from io.Reader) error {
 	}
 	if err == nil {
 		m.applied, m.appliedTerm, m.levels = header.Index, header.Term, header.Levels
+		m.results = resultTrail{exact: m.results.exact} // The machine has not seen the results of the commands in the snapshot.
 	}
 	return err
 }
@@ -111,7 +130,7 @@ func (m *Machine) readSnapshot(header *backend.Snapshot, from io.Reader) error {
 	if m.sessions, err = decodeSessions(table, m.sessions.limits); err != nil {
 		return fmt.Errorf("the snapshot's session table: %w", err)
 	}
-	if header.Thin {
+	if m.requestBase.Store(m.sessions.base); header.Thin {
 		return m.checkPromise(r)
 	}
 	if header.Index <= m.kept.Index {
@@ -124,13 +143,46 @@ func (m *Machine) readSnapshot(header *backend.Snapshot, from io.Reader) error {
 	return guard("Restore", func() error { return m.sm.Restore(m.pointAt(header.Position, header.Levels.Active.App), r) })
 }
 
+// ErrHasState means that [Machine.Fill] has found files with a stamp, and has changed nothing.
+var ErrHasState = errors.New("the state machine has state already")
+
+// maxSessionBytes is more than any session table takes in a snapshot.
+const maxSessionBytes = 1 << 28
+
+// Fill restores a state machine on disk, which has no state yet, from a full snapshot that is stored nowhere. It makes the files
+// durable, writes the thin snapshot that they stand in for, and closes the machine. The reader must fail before its end if the bytes are wrong.
+func (m *Machine) Fill(header *backend.Snapshot, from io.Reader, thin io.Writer) (err error) {
+	defer func() { err = errors.Join(err, m.Close(false)) }()
+	if err := m.OpenUpTo(math.MaxUint64); err != nil {
+		return err
+	}
+	if !m.isUnstamped() {
+		return ErrHasState
+	}
+	full := *header
+	full.Thin, full.Size = false, maxSessionBytes
+	if err = m.Restore(&full, from); err == nil {
+		_, err = io.Copy(io.Discard, from)
+	}
+	if err != nil { // The state machine may have stamped bytes that nobody has checked.
+		return errors.Join(err, m.SetFilesAside(err))
+	}
+	write, err := m.Capture(true)
+	if err != nil {
+		return err
+	}
+	return write(thin)
+}
+
 // checkPromise reads the rest of a thin snapshot, and checks that the state machine's files still hold the entry that it names.
-func (m *Machine) checkPromise(r io.ByteReader) error {
+func (m *Machine) checkPromise(r *bufio.Reader) error {
 	index, err := binary.ReadUvarint(r)
 	term, termErr := binary.ReadUvarint(r)
 	switch {
 	case err != nil || termErr != nil:
 		return fmt.Errorf("the thin snapshot's entry: %w", field.ErrMalformed)
+	case index == voidIndex:
+		return m.restoreVoid(r)
 	case m.kept.Index < index:
 		return fmt.Errorf("it has applied %d, and not %d: %w", m.kept.Index, index, ErrLacksState)
 	}

@@ -95,7 +95,7 @@ func (m *Machine) readStamp(encoded statemachine.Stamp) (Stamp, error) {
 
 // pointAt describes an entry to the state machine.
 func (m *Machine) pointAt(at backend.Position, level uint16) statemachine.Point {
-	p := statemachine.Point{Index: at.Index, Level: level}
+	p := statemachine.Point{Index: at.Index, Level: level, Recovered: m.history.Incarnation.Epoch() > 0, Recovering: m.recovering}
 	if m.kind.Open != nil {
 		p.Stamp = Stamp{m.history, at, level, m.isTentative(at.Index)}.Encode()
 	}
@@ -130,7 +130,7 @@ func (m *Machine) SetFilesAside(why error) error {
 		return err
 	}
 	if errors.Is(why, errUnstamped) { // That is so with every new replica.
-		m.log.Info("the state machine has no stamp yet, so its files, if it has any, are being set aside", "group", m.history.Group)
+		m.log.Info("the state machine starts empty, as every new replica does; it has no stamp yet, so any files that it has are being set aside", "group", m.history.Group)
 	} else {
 		m.log.Warn("the state machine's files are being set aside, and will be refilled", "group", m.history.Group, "why", why)
 	}

@@ -1,0 +1,63 @@
+package machine
+
+import (
+	"io"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/afloat-raft/afloat/status"
+)
+
+// resultTrail lets replicas compare the results of all their commands in little memory. It keeps a running sum of the results' hashes,
+// and marks of what that sum was at earlier entries. Which marks stay depends only on their indexes, so replicas keep the same ones.
+type resultTrail struct {
+	marks []status.ResultMark
+	// exact is how many of the newest entries keep their marks. Beyond those, half as many marks stay for each doubling of the age.
+	exact uint32
+	// thinned is how many marks the last thinning left.
+	thinned uint32
+}
+
+// add notes the result of the command at an index, which is later than every mark.
+func (t *resultTrail) add(index uint64, result []byte) {
+	var last status.ResultMark
+	if len(t.marks) > 0 {
+		last = t.marks[len(t.marks)-1]
+	}
+	if last.Index != index-1 { // Another replica's trail may begin just before this command.
+		t.marks = append(t.marks, status.ResultMark{Index: index - 1, Sum: last.Sum})
+	}
+	hash := (xxhash.Sum64(result) ^ index) * 0x9e3779b97f4a7c15 >> 32
+	t.marks = append(t.marks, status.ResultMark{Index: index, Sum: last.Sum + uint32(hash)})
+	if len(t.marks) > 2*int(t.thinned+t.exact) {
+		t.thin(index)
+	}
+}
+
+// thin keeps the first mark, and each other whose index is a multiple of a power of two that grows with its age.
+func (t *resultTrail) thin(newest uint64) {
+	kept, scale := 1, bits.Len32(t.exact/2)
+	for _, mark := range t.marks[1:] {
+		if bits.TrailingZeros64(mark.Index) >= bits.Len64((newest-mark.Index)>>scale) {
+			t.marks[kept] = mark
+			kept++
+		}
+	}
+	t.marks, t.thinned = t.marks[:kept], uint32(kept)
+}
+
+// KeepResults says how many of the newest entries keep a mark of their results. That must be a power of two.
+func (m *Machine) KeepResults(exact uint32) { m.results.exact = exact }
+
+// Results returns a copy of the marks of the machine's results.
+func (m *Machine) Results() []status.ResultMark { return slices.Clone(m.results.marks) }
+
+// CaptureChecksum is CaptureState for the bytes by which replicas compare their states.
+func (m *Machine) CaptureChecksum() (write func(io.Writer) error, fault error) {
+	if m.kind.Checksum == nil {
+		return m.CaptureState()
+	}
+	return captureBy("Checksum", func() func(io.Writer) error { return m.kind.Checksum(m.sm, m.point()) })
+}

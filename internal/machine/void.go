@@ -1,0 +1,54 @@
+package machine
+
+import (
+	"bytes"
+	"io"
+	"math"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// A void snapshot takes the place of a state that was set aside. It is a thin snapshot that names an entry which no files can hold.
+// So every build finds that it lacks the state, starts nothing from it, and offers it to no peer. Its explanation follows the entry, where f88932a2 does not look.
+
+// voidIndex is the entry that a void snapshot names.
+const voidIndex = math.MaxUint64
+
+// VoidError is what Restore returns for a void snapshot. It matches [ErrLacksState].
+type VoidError struct {
+	// Build names the program that computed the state, and Reason says what was wrong with that state.
+	Build, Reason string
+}
+
+func (e *VoidError) Error() string { return "its state has diverged, and was set aside: " + e.Reason }
+func (e *VoidError) Unwrap() error { return ErrLacksState }
+
+// Snapshot returns the bytes of the void snapshot for which Restore returns this error.
+func (e *VoidError) Snapshot() []byte {
+	return field.AppendBytes(field.AppendBytes(voidPrefix(), e.Build), e.Reason)
+}
+
+// IsVoid reports whether the thin snapshot that begins with these bytes is void.
+func IsVoid(thin []byte) bool { return bytes.HasPrefix(thin, voidPrefix()) }
+
+func voidPrefix() []byte {
+	b := field.AppendBytes(nil, new(sessions).appendTo(nil))
+	return field.AppendUint(field.AppendUint(b, uint64(voidIndex)), 0)
+}
+
+// restoreVoid reads the explanation in a void snapshot. It sets the state machine's own files aside, unless that has been done.
+func (m *Machine) restoreVoid(from io.Reader) error {
+	rest, err := io.ReadAll(from)
+	if err != nil {
+		return err
+	}
+	r := field.NewReader(rest)
+	void := &VoidError{Build: string(r.Bytes()), Reason: string(r.Bytes())}
+	if m.kept != (Stamp{}) {
+		if err := m.SetFilesAside(void); err != nil {
+			return err
+		}
+		m.kept = Stamp{}
+	}
+	return void
+}
