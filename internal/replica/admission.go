@@ -77,6 +77,7 @@ func (r *replica) shed() {
 	} else if r.held[0].overdue { // the others wait behind a follower's backlog
 		r.excuse(r.held[0])
 	}
+	h.Policy.NoteQueue()
 	limit := r.backlog + r.distance + s.pace(raft.QueueTime)
 	r.held = slices.DeleteFunc(r.held, func(p *Proposal) bool {
 		waits := p.overdue || s.wall.Now-p.arrivedAt < limit

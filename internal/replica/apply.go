@@ -34,6 +34,8 @@ type applier struct {
 	queryable  machine.Querier
 	queries    []*queryJob // those that run so
 	overlapped []*queryJob // those that have returned, and wait for the job that ran beside them
+	// costlyReads is nil unless reads have lately had to queue, or had large results.
+	costlyReads *costlyReads
 	reopening
 }
 
@@ -45,13 +47,12 @@ type applyJob struct {
 	// applied, or the shard once it has waited for too long. Each read belongs to whoever counts it in
 	// readsAnswered, since any one query may hang.
 	winners       []*Proposal
-	reads         []waitingRead
+	reads         []Read
 	answered      atomic.Bool
 	readsAnswered atomic.Int64
-	// yields tells the job to leave its remaining reads for a later one, since entries wait for the machine.
-	yields atomic.Bool
-	// queryingAt, unless 0, is when the shard first saw the job at its reads.
-	queryingAt time.Duration
+	// The job leaves the rest of its reads once it is overdue, or largeBytes of their results are too many: see read_turns.go.
+	overdue    atomic.Bool
+	largeBytes int
 	// outcomes has one element for each of the winners.
 	outcomes  []machine.Outcome
 	startedAt time.Duration
@@ -59,6 +60,8 @@ type applyJob struct {
 	capture, checksum bool
 	// thin says that the snapshot leaves the state out: see thin.go.
 	thin bool
+	// cut, unless 0, is the one at which a backup wants the state.
+	cut uint64
 	// replays means that the entries were read back from the store, so that applying them is background work.
 	replays bool
 
@@ -69,7 +72,7 @@ type applyJob struct {
 // feedMachine gives the state machine its next job, if it is free and there is one.
 func (r *replica) feedMachine() {
 	r.startQueries()
-	if r.busy || r.awaitsReopening() || r.node.BlankOnDisk() {
+	if r.busy || r.holdsDivergedState() || r.awaitsReopening() || r.node.BlankOnDisk() {
 		return // a founding may yet be thrown away, so it must leave no stamp
 	}
 	kind := r.machine.Kind()
@@ -104,8 +107,9 @@ func (r *replica) feedMachine() {
 		j.reads = r.readyReads(upTo, math.MaxInt, j.reads)
 	}
 	j.checksum = atMarker && r.beginChecksum(upTo)
-	j.capture = r.beginSnapshot(upTo)
-	j.thin = j.capture && r.taking.header.Thin
+	if j.capture = r.beginSnapshot(upTo); j.capture {
+		j.thin, j.cut = r.taking.header.Thin, r.cutOfCapture()
+	}
 	if len(j.entries) > 0 || len(j.reads) > 0 || j.capture {
 		for _, p := range j.winners {
 			j.outcomes = append(j.outcomes, machine.Outcome{Result: Result{Index: p.entry.Index}})
@@ -124,7 +128,7 @@ func (r *replica) putOffApplying() bool {
 	if r.applyBy == 0 {
 		r.applyBy = r.node.PutOffUntil()
 	}
-	if now < r.applyBy && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(r.shard.host.Limits.PutOffBytes) {
+	if now < min(r.applyBy, r.usedUntil) && !r.machine.Kind().ApplyAtOnce && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(r.shard.host.Limits.PutOffBytes) {
 		return true
 	}
 	r.applyBy = 0
@@ -171,15 +175,18 @@ func (j *applyJob) Run() {
 			if j.fault == nil {
 				p.answer(j.outcomes[i].Result, refusals[j.outcomes[i].Refusal])
 			} else {
+				p.countError(ErrStopped)
 				p.done(Result{}, unknown(j.fault))
 			}
 		}
 		j.runQueries()
 	}
-	if j.capture && j.fault == nil && !m.IsDissolved() {
+	if j.cut != 0 && j.fault == nil && !m.IsDissolved() {
+		j.captured, j.fault = m.CaptureAtCut(j.cut)
+	} else if j.capture && j.fault == nil && !m.IsDissolved() {
 		j.captured, j.fault = m.Capture(j.thin)
 	} else if j.checksum && j.fault == nil && !m.IsDissolved() {
-		j.captured, j.fault = m.CaptureState()
+		j.captured, j.fault = m.CaptureChecksum()
 	}
 }
 
@@ -201,8 +208,8 @@ func (j *applyJob) runQueries() {
 		if !j.readsAnswered.CompareAndSwap(int64(i), int64(i+1)) {
 			return
 		}
-		j.replica.shard.answerRead(&j.reads[i].Read, Result{Data: data, Index: m.Applied()}, err)
-		if j.yields.Load() && j.fault == nil {
+		j.replica.shard.answerRead(&j.reads[i], Result{Data: data, Index: m.Applied()}, err)
+		if j.endsTurn(&j.reads[i], len(data)) && j.fault == nil {
 			return
 		}
 	}
@@ -215,11 +222,12 @@ func (j *applyJob) abandon(err error) {
 	}
 	if j.answered.CompareAndSwap(false, true) {
 		for _, p := range j.winners {
+			p.countError(err)
 			p.done(Result{}, unknown(err))
 		}
 	}
 	for _, q := range j.reads[j.readsAnswered.Swap(int64(len(j.reads))):] {
-		q.Done(Result{}, err)
+		j.replica.shard.failRead(&q, err)
 	}
 }
 
@@ -229,18 +237,6 @@ func (j *applyJob) dropCapture() {
 		var unwanted taking
 		unwanted.cancelled.Store(true)
 		_ = j.captured(&unwanted)
-	}
-}
-
-// cutQueriesShort has a job leave its remaining reads if entries have been committed behind it, once its queries have run for as long
-// as it took to come to them. It is called at each beat.
-func (r *replica) cutQueriesShort() {
-	switch j, now := &r.job, r.shard.host.Now; {
-	case j.replica == nil || j.readsAnswered.Load() == 0:
-	case j.queryingAt == 0:
-		j.queryingAt = now
-	case now-j.queryingAt >= j.queryingAt-j.startedAt && r.node.Commit() > r.applied+uint64(len(j.entries)):
-		j.yields.Store(true)
 	}
 }
 
@@ -264,21 +260,15 @@ func (j *applyJob) Finish() {
 	r.recentBytes += int(r.logBytes - logBytes)
 	if len(j.entries) > 0 {
 		r.shard.movedAt = r.shard.host.Now
+		r.timeBatch(j)
 	}
 	if j.capture {
 		r.writeSnapshot(j.captured)
 	} else if j.checksum {
 		r.hashState(j.captured)
 	}
-	switch {
-	case r.gone:
-		j.abandon(ErrNoReplica)
-	case r.failure != nil:
-		j.abandon(r.refusal())
-	default:
-		r.takeBackReads(j.reads[j.readsAnswered.Load():])
-	}
 	fault, upTo := j.fault, r.applied+uint64(len(j.entries))
+	r.takeBackReads(j, upTo)
 	*j = applyJob{winners: emptied(j.winners), reads: emptied(j.reads), outcomes: emptied(j.outcomes)}
 	r.machineReturned(fault, upTo)
 	r.answerOverlapped()

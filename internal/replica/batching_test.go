@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/batching"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -74,13 +75,15 @@ func (c *trio) settle() {
 	}
 }
 
-func (c *trio) write(bytes int) {
+func (c *trio) write(bytes int) { c.hosts[0].shard.Propose(c.proposal(bytes)) }
+
+func (c *trio) proposal(bytes int) *Proposal {
 	p, _ := NewProposal(1, Request{Command: make([]byte, bytes)}, func(_ Result, err error) {
 		if err == nil {
 			c.answered++
 		}
 	})
-	c.hosts[0].shard.Propose(p)
+	return p
 }
 
 // putOff leaves host 2 with a write that it knows is committed, and has not applied.
@@ -106,6 +109,32 @@ func TestAFollowerAppliesWhatItPutOffThoughItHearsNoMore(t *testing.T) {
 	}
 }
 
+func TestAFollowerPutsNothingOffForAKindThatAppliesAtOnce(t *testing.T) {
+	c := newTrio(t)
+	r := c.replica(2)
+	r.machine.Kind().ApplyAtOnce = true
+	before := r.node.Commit()
+	for range 3 {
+		c.write(1)
+		if c.settle(); r.applied != r.node.Commit() {
+			t.Fatalf("it has applied %d of %d", r.applied, r.node.Commit())
+		}
+	}
+	if r.applied < before+2 {
+		t.Fatalf("it has learned of only %d commits", r.applied-before)
+	}
+}
+
+func TestAReadAtAMinimumIndexDoesNotWaitForAHeartbeat(t *testing.T) {
+	c := newTrio(t)
+	r, readAt := c.putOff(t), uint64(0)
+	written := c.replica(1).node.Commit()
+	r.shard.Read(Read{Group: 1, Stale: true, MinIndex: written, Done: func(result Result, _ error) { readAt = result.Index }})
+	if c.settle(); readAt != written {
+		t.Fatalf("the read saw entry %d of %d", readAt, written)
+	}
+}
+
 func TestNeitherAReadNorAHandoverWaitsForWhatAFollowerPutOff(t *testing.T) {
 	c := newTrio(t)
 	r, readAt := c.putOff(t), uint64(0)
@@ -126,23 +155,43 @@ func TestWritesWaitForOneAnotherOnlyOnACrowdedDisk(t *testing.T) {
 	const writes = 100
 	appendsAfter := func(firstBytes int) int {
 		c := newTrio(t)
-		c.write(firstBytes)
-		c.step(0)
-		for range writes / 2 {
-			c.write(1)
-			c.write(1)
-			c.write(1)
-			c.step(0)
-			c.write(1)
+		intake := Intake{Shard: c.hosts[0].shard, Batcher: new(batching.Host).NewBatcher()}
+		round := func(proposals ...*Proposal) {
+			intake.Take(proposals, nil, false)
 			c.step(0)
 		}
-		if c.settle(); c.answered != 2*writes+1 {
+		round(c.proposal(firstBytes))
+		for range writes / 2 {
+			round(c.proposal(1), c.proposal(1), c.proposal(1))
+			round(c.proposal(1))
+		}
+		for range 20 {
+			round()
+		}
+		if c.answered != 2*writes+1 {
 			t.Fatalf("%d writes are answered", c.answered)
 		}
 		return c.sent[raft.MsgAppend] - 1
 	}
 	if calm, crowded := appendsAfter(1), appendsAfter(100<<10); calm != writes || crowded > writes*3/4 {
 		t.Fatalf("%d rounds with writes took %d appends, and %d on a crowded disk", writes, calm, crowded)
+	}
+}
+
+func TestAShardReportsAQueueOnlyWhileItsOwnWritesCrowdTheDisk(t *testing.T) {
+	for bytes, crowded := range map[int]bool{1: false, 100 << 10: true} {
+		c := newTrio(t)
+		leader, follower := c.hosts[0].shard, c.hosts[1].shard
+		c.write(bytes)
+		leader.Flush()
+		queued := leader.QueuedBytes()
+		c.step(0)
+		if follower.Flush(); queued > 0 != crowded || follower.unsyncedBytes < bytes || follower.QueuedBytes() != 0 {
+			t.Errorf("after a write of %d bytes the leader has a queue of %d, and a follower one of %d", bytes, queued, follower.QueuedBytes())
+		}
+		if c.settle(); c.answered != 1 || leader.QueuedBytes() != 0 {
+			t.Errorf("%d writes are answered, and %d bytes still queue", c.answered, leader.QueuedBytes())
+		}
 	}
 }
 

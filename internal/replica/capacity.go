@@ -23,14 +23,15 @@ const (
 // capacity returns how many groups the shard can carry at its full pace.
 func (s *Shard) capacity() int { return int(pacedGroups * s.config.ElectionTimeout.Seconds()) }
 
-// takesNoGroup reports whether the shard refuses to found another group.
-func (s *Shard) takesNoGroup() bool {
-	return len(s.ordered) >= max(leastGroups, int(mostGroups*s.config.ElectionTimeout.Seconds()))
+// takesNoGroup reports whether the shard refuses to found another group at some level. One that can sleep is bounded by the host's Capacity alone.
+func (s *Shard) takesNoGroup(level backend.Level) bool {
+	crowded := len(s.ordered) >= max(leastGroups, int(mostGroups*s.config.ElectionTimeout.Seconds()))
+	return crowded && !level.Covers(raft.LevelSleep) || !s.config.Capacity.hasRoomAt(level)
 }
 
 func tooManyGroups(host backend.HostID) error {
 	return fmt.Errorf("host %d has as many groups as it can carry; choose other founders, give it more Config.Shards, "+
-		"or give all hosts a longer Config.ElectionTimeout: %w", host, ErrInvalid)
+		"or give all hosts a longer Config.ElectionTimeout: %w: %w", host, ErrTooManyGroups, ErrInvalid)
 }
 
 // Flushed says how long the last Flush took.

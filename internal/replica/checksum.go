@@ -1,15 +1,20 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // Replicas' states can be compared only at one index, which none of them stops at in a busy group. So the leader appends a
@@ -21,10 +26,13 @@ const checksumMarker = "checksum"
 // maxYields is how many snapshots in a row are given up, so that checksums cannot keep a log growing.
 const maxYields = 3
 
-// StateChecksum is the SHA-256 of what a state machine's Snapshot wrote at an index.
-type StateChecksum struct {
-	Index uint64
-	Sum   [sha256.Size]byte
+// exactResults returns for how many of its newest entries a new state machine keeps marks of its results. The marks take up to
+// some 20 KiB, so only a shard's first replicas get the full number. The rest compare as many results, but cannot say as nearly where they differ.
+func (s *Shard) exactResults() uint32 {
+	if len(s.ordered) < 512 {
+		return 64
+	}
+	return 2
 }
 
 // cutAtMarker returns entries up to the first marker among them, and whether there is one.
@@ -44,7 +52,7 @@ func (r *replica) holdsMarker(index uint64) bool {
 		return false
 	}
 	asked := r.pendingNeed().index != 0 || r.wrongForm() || r.repairDue(index)
-	if !t.cancelled.Load() && t.purpose != captureToHash && !asked && r.yields < maxYields && r.shard.space.Pressure == 0 {
+	if !t.cancelled.Load() && (t.purpose == captureToWeigh || t.purpose == captureToStore) && !asked && r.yields < maxYields && r.shard.space.Pressure == 0 {
 		r.cancelSnapshot()
 		r.yields, r.heldUntil = r.yields+1, h.In(raft.MarkerTime)
 		r.freed = r.freed || t.afterDeletes // so that it is weighed again
@@ -68,6 +76,7 @@ func (r *replica) beginChecksum(index uint64) bool {
 // hashState hashes a capture while the group goes on. write is nil if the capture has failed.
 func (r *replica) hashState(write func(io.Writer) error) {
 	t, err := r.taking, errCancelled
+	sum := &status.Checksum{Index: t.header.Index, ByKind: r.machine.Kind().Checksum != nil, Results: r.machine.Results()}
 	r.background(func() {
 		if write != nil {
 			err = write(r.stream(nil, t, t.place))
@@ -76,7 +85,7 @@ func (r *replica) hashState(write func(io.Writer) error) {
 		r.taking = nil
 		t.place.Leave()
 		if err == nil {
-			r.checksum = StateChecksum{Index: t.header.Index, Sum: [sha256.Size]byte(t.hash.Sum(nil))}
+			sum.State, r.checksum = [sha256.Size]byte(t.hash.Sum(nil)), sum
 		} else if machine.NeedsReopening(err) {
 			r.machineFailed(err, r.applied)
 		}
@@ -84,17 +93,23 @@ func (r *replica) hashState(write func(io.Writer) error) {
 }
 
 // StartChecksum appends a marker, and stores its index once it is committed.
+// A marker that waited for the leader's own snapshot would hold up the answers to writes. So that snapshot is given some time to end first.
 func StartChecksum(index *atomic.Uint64) Task {
 	var marker backend.Position
+	var waitsUntil time.Duration
 	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		h := &r.shard.host
+		waitsUntil = cmp.Or(waitsUntil, h.In(raft.QuietTime))
 		switch {
 		case !r.node.Leads() || (started && r.node.Term() != marker.Term):
 			return raft.Waiting, r.notLeader()
 		case started && r.node.Commit() >= marker.Index:
 			index.Store(marker.Index)
 			return raft.Done, nil
-		case started || !r.node.Accepting():
+		case started || !r.node.Accepting() || r.taking != nil && h.Now < waitsUntil:
 			return raft.Waiting, nil
+		case r.taking == nil:
+			r.heldUntil = h.In(raft.MarkerTime) // No snapshot begins before the marker is applied.
 		}
 		marker = r.node.Propose(backend.EntryNoop, backend.FirstLevel, []byte(checksumMarker))
 		return raft.Appended, nil
@@ -102,11 +117,18 @@ func StartChecksum(index *atomic.Uint64) Task {
 }
 
 // AwaitChecksum stores the checksum for the marker at an index. A replica keeps only its last.
-func AwaitChecksum(index uint64, result *atomic.Pointer[StateChecksum]) Task {
+func AwaitChecksum(index uint64, result *atomic.Pointer[status.Checksum]) Task {
+	var question uint64
 	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+		if question == 0 && r.node.Commit() < index {
+			question = r.node.AskRead() // The followers of an idle group would otherwise hear of the commit only with the next heartbeat.
+		}
 		switch {
-		case r.checksum.Index == index && index != 0:
-			checksum := r.checksum
+		case r.applied < index && r.job.replica != nil && r.shard.host.Now-r.job.startedAt >= r.shard.config.RequestTimeout:
+			return raft.Waiting, stoppedBy(errors.New("its state machine hangs"))
+		case r.checksum != nil && r.checksum.Index == index:
+			checksum := *r.checksum
+			checksum.Results = slices.Clone(checksum.Results)
 			result.Store(&checksum)
 			return raft.Done, nil
 		case r.applied < index || (r.taking != nil && r.taking.purpose == captureToHash && r.taking.header.Index == index):

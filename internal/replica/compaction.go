@@ -63,6 +63,8 @@ const (
 	captureToWeigh
 	captureToStore
 	captureToHash
+	captureToStream
+	captureToBackUp
 )
 
 // usualKeepBytes is how much of its newest log a replica keeps for followers, on a disk with room.
@@ -149,6 +151,7 @@ func (r *replica) snapshotDue() bool {
 func (r *replica) nextCapture() capture {
 	due := r.snapshotDue()
 	switch {
+	case r.outflow != nil && !r.shard.space.Full:
 	case due && r.snapshotFits():
 		return captureToStore
 	case r.shard.host.Now >= r.weighAt && (due || r.freed || r.reweigh && r.quiet()):

@@ -8,7 +8,29 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/tombstones"
 )
+
+// tombstone is what remains of a replica that was removed from its group.
+type tombstone = tombstones.Tombstone
+
+// grave returns a group's tombstone, or the zero one.
+func (s *Shard) grave(group backend.GroupID) tombstone {
+	grave, _ := s.tombstones.Get(group)
+	return grave
+}
+
+// WasRemoved reports whether this host has a tombstone of a group.
+func (s *Shard) WasRemoved(group backend.GroupID) bool {
+	_, removed := s.tombstones.Get(group)
+	return removed
+}
+
+func (s *Shard) logClose(group backend.GroupID, err error) {
+	if err != nil {
+		s.config.Logger.Error("the state machine could not be closed", "group", group, "err", err, "stack", string(machine.StackOf(err)))
+	}
+}
 
 // undeleted is a replica that has left a tombstone, and whose state machine has yet to delete its files.
 type undeleted struct {
@@ -56,8 +78,8 @@ func (r *replica) stoppedForRecovery() bool {
 
 // saveTombstone stores a tombstone. That names the group's kind for as long as the state machine may have files to delete.
 func (s *Shard) saveTombstone(group backend.GroupID, kind string) {
-	grave := s.tombstones[group]
-	state := &backend.State{Group: group, Incarnation: grave.incarnation, Kind: kind, Removed: grave.index}
+	grave := s.grave(group)
+	state := &backend.State{Group: group, Incarnation: grave.Incarnation, Kind: kind, Removed: grave.Index}
 	s.next.write.Updates = append(s.next.write.Updates, backend.Update{Group: group, Erase: true, State: state})
 	s.afterSync(func() {}) // or the batch would wait for another write
 }
@@ -69,7 +91,7 @@ func (s *Shard) resumeDeletion(stored *backend.Replica) {
 		m.ResumeDeletion(stored.Removed)
 		r := &replica{shard: s, group: stored.Group, kind: stored.Kind, gone: true, hadFiles: true}
 		r.machine = m
-		s.undeleted = append(s.undeleted, undeleted{replica: r, grave: s.tombstones[r.group], backOff: raft.Beat})
+		s.undeleted = append(s.undeleted, undeleted{replica: r, grave: s.grave(r.group), backOff: raft.Beat})
 	}
 }
 
@@ -84,7 +106,7 @@ func (r *replica) jobEnded() {
 
 func (r *replica) closeDeparted(backOff raft.Ticks) {
 	s := r.shard
-	grave, removed := s.tombstones[r.group] // without one, its files may be all that is left of some history
+	grave, removed := s.tombstones.Get(r.group) // without one, its files may be all that is left of some history
 	s.leaving[r.group] = true
 	// Old disks go on under the same incarnation, so the group's next replica here would take such files for its own, and overwrite them.
 	setsFilesAside := r.hadFiles && errors.Is(r.failure, ErrRemovalInDoubt)
@@ -96,7 +118,7 @@ func (r *replica) closeDeparted(backOff raft.Ticks) {
 			} else {
 				err = r.machine.Close(removed)
 			}
-			r.logClose(err)
+			s.logClose(r.group, err)
 		},
 		finish: func() {
 			if delete(s.leaving, r.group); errors.Is(err, machine.ErrNotDeleted) {
@@ -115,7 +137,7 @@ func (s *Shard) tickDeparted() {
 	}
 	s.forgetDeletions(s.host.Now)
 	s.undeleted = slices.DeleteFunc(s.undeleted, func(u undeleted) bool {
-		if s.tombstones[u.group] != u.grave { // a later replica has taken the files over
+		if s.grave(u.group) != u.grave { // a later replica has taken the files over
 			return true
 		}
 		due := s.host.Elapsed(u.backOff, u.failedAt) && !s.leaving[u.group]
@@ -129,7 +151,7 @@ func (s *Shard) tickDeparted() {
 // forgetDeletions keeps a start from repeating those that are durable by some time.
 func (s *Shard) forgetDeletions(by time.Duration) {
 	for ; len(s.deletions) > 0 && s.deletions[0].durableAt <= by; s.deletions = s.deletions[1:] {
-		if d := s.deletions[0]; s.tombstones[d.group] == d.grave {
+		if d := s.deletions[0]; s.grave(d.group) == d.grave {
 			s.saveTombstone(d.group, "")
 		}
 	}

@@ -14,7 +14,7 @@ var (
 	ErrRefused          = errors.New("this attempt had no effect")
 	ErrNotApplied error = &outcome{"not applied", []error{ErrRefused}}
 	ErrUnknown          = errors.New("outcome unknown: retry only with the same request id")
-	ErrResultLost       = errors.New("applied earlier, but the result was not kept")
+	ErrResultLost       = errors.New("the command ran earlier, and its result, which may have been a refusal, was not kept")
 
 	ErrBusy        = refusal("overloaded, try again shortly")
 	ErrUnavailable = refusal("no leader with a quorum answered in time, try again")
@@ -31,6 +31,12 @@ var (
 		"the group no longer remembers whether it ran this request id, and did not run it now (outcome unknown)",
 		[]error{ErrRefused, ErrUnknown},
 	}
+)
+
+// These are causes of ErrStopped.
+var (
+	ErrProbation = errors.New("the replica is on probation, and its leader cannot run this read in its place")
+	ErrDiverged  = errors.New("its state has diverged")
 )
 
 var errAfterAhead = fmt.Errorf("the After of the request id is an index that the group has not reached: %w", ErrInvalid)

@@ -28,6 +28,7 @@ func (r *replica) announce() {
 	// A membership is never changed in place, so one at the same address is the same.
 	if members := r.node.Members(); len(members) > 0 && (len(members) != len(r.latest) || &members[0] != &r.latest[0]) {
 		r.latest, r.uncommitted = members, true
+		r.countMembers(members)
 		r.shard.announceAddresses(members) // it takes effect at once, and so must its addresses
 	}
 	if r.uncommitted && r.node.MembersCommitted() {
@@ -53,7 +54,7 @@ func (r *replica) announceMembers(members backend.Membership) {
 
 // announceStop says when the replica stops serving, and when it serves again.
 func (r *replica) announceStop() {
-	stopped := r.failure != nil || r.broken != nil || r.blocked()
+	stopped := r.failure != nil || r.broken != nil || r.blocked() || r.diverged != nil
 	if on := r.shard.config.OnStopped; on != nil && (stopped != r.saidStopped || r.failure != nil) {
 		on(r.group, r.stopped())
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -27,10 +28,23 @@ func (s *Shard) syncHasWaited(t raft.Ticks) bool {
 	return len(s.syncing) > 0 && s.host.Elapsed(t, s.syncing[0].sentAt)
 }
 
+// backlogBytes is an amount of entries that may by itself explain a slow sync.
+const backlogBytes = 256 << 10
+
+// diskIsBackedUp reports whether much is waiting for the disk, and has been for long.
+func (s *Shard) diskIsBackedUp() bool {
+	return s.unsyncedBytes > backlogBytes && s.syncHasWaited(raft.SlowDisk)
+}
+
 // judgeFitness decides whether this host is a good place for a leader. One that is
 // only slow, or catching up, keeps the leaderships that it has while they make progress.
 func (s *Shard) judgeFitness() {
 	h := &s.host
+	patience := raft.Patience
+	if s.diskIsBackedUp() && !s.diskBehind() { // The disk may only be overloaded, as any other would be.
+		patience = raft.QuietTime
+		h.Policy.NoteDiskBacklog()
+	}
 	copying := s.store.Copying()
 	switch {
 	case s.draining:
@@ -39,13 +53,47 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Full
 	case h.Policy.DiskIsSlow() || s.syncHasWaited(raft.SlowDisk):
 		h.Fitness = raft.Stalled
-	case copying || h.Now < s.replayingUntil || s.scheduler.Count(background.Restore, background.Pull, background.Refill) > 0:
+	case copying || s.store.Switching() || h.Now < s.replayingUntil || s.scheduler.Count(background.Restore, background.Pull, background.Refill) > 0:
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit
 	}
 	h.Policy.SetCopying(copying)
-	h.Policy.SetLeaving(s.draining || s.space.Full || copying || s.syncHasWaited(raft.Patience))
+	h.Policy.SetLeaving(s.draining || s.space.Full || copying || s.syncHasWaited(patience))
+}
+
+// answerTime is what a job is allowed for each request that it answers.
+const answerTime = 20 * time.Microsecond
+
+// timeBatch tells the policy what a job has taken for its entries. It leaves out the work that any other leader would have too.
+func (r *replica) timeBatch(j *applyJob) {
+	if len(j.reads) == 0 || r.costlyReads == nil {
+		r.node.NoteBatch(r.shard.host.Now - j.startedAt - answerTime*time.Duration(len(j.winners)+len(j.reads)))
+	}
+}
+
+// TransferUnlessSlower is Transfer, but first asks the voter what it would cost as leader.
+func TransferUnlessSlower(to backend.HostID) Task {
+	transfer, approved := Transfer(to), false
+	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		if member, _ := r.node.Members().Find(to); !approved && r.node.Leads() && to != r.shard.host.ID && member.Role != backend.Learner {
+			switch slower, known := r.node.WouldBeSlower(to); {
+			case !known:
+				return raft.Waiting, nil
+			case slower:
+				return raft.Waiting, fmt.Errorf("host %d would be a much slower leader: %w", to, ErrInvalid)
+			}
+			approved = true
+		}
+		return transfer.step(r, started)
+	}}
+}
+
+func (r *replica) nodeOrNil() *raft.Node {
+	if r == nil {
+		return nil
+	}
+	return r.node
 }
 
 func (s *Shard) logVerdict(group backend.GroupID, v raft.Verdict) {

@@ -102,11 +102,13 @@ func (r *replica) findForwarded(number uint64) (int, bool) {
 	})
 }
 
-// giveID makes this boot of the replica the proposal's client.
+// giveID makes this boot of the replica the proposal's client. A host's replicas may share their boot, and
+// the ids of one key's writes in two groups may come to be in one session table. So the client's id also depends on the group.
 func (r *replica) giveID(p *Proposal) {
 	r.open = append(r.open, true)
 	p.forward.seq = r.finishedSeq + uint64(len(r.open))
-	id := RequestID{Client: r.boot, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.HeardCommit()}
+	client := max(1, r.boot+uint64(r.group)*0x9e3779b97f4a7c15)
+	id := RequestID{Client: client, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.HeardCommit() + r.machine.RequestBase()}
 	p.entry.Data = machine.WithID(p.entry.Data, id)
 }
 
@@ -139,7 +141,8 @@ func (r *replica) recallForwarded() {
 
 // Lost says that messages to or from a host may have been lost.
 func (s *Shard) Lost(host backend.HostID) {
-	for _, r := range s.ordered {
+	s.host.Lost(host)
+	for r := range s.awake() {
 		if r.forwardedTo.leader == host && len(r.forwarded) > 0 {
 			r.recallForwarded()
 			s.touch(r)
@@ -209,7 +212,7 @@ func (r *replica) answerFromOwnMachine() {
 		return
 	}
 	defer r.machine.EndAwait()
-	if r.broken != nil || len(r.forwarded) == 0 || r.lookedUpAt == r.applied {
+	if r.broken != nil || len(r.forwarded) == 0 || r.withholds() || r.lookedUpAt == r.applied {
 		return
 	}
 	if !r.machine.HasDroppedResults() && !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) {

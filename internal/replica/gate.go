@@ -15,6 +15,20 @@ type Gate struct {
 	mu    sync.Mutex
 	held  []heldAnswer
 	ended error
+	// failedWrites counts the writes that the host has taken on, and ended for a cause that is not the caller's.
+	// A write that was passed on counts at its leader too, since a rollout judges a host by this.
+	failedWrites atomic.Uint64
+	// errors counts each failed write or read once, on the host that its caller asked.
+	errors errorCounts
+}
+
+// FailedWrites returns how many writes have ended by overload, a timeout, a full disk or a replica that stopped.
+func (g *Gate) FailedWrites() uint64 { return g.failedWrites.Load() }
+
+func (g *Gate) countFailure(err error) {
+	if g != nil && causeOf(err) >= 0 {
+		g.failedWrites.Add(1)
+	}
 }
 
 type heldAnswer struct {
@@ -103,5 +117,6 @@ func (g *Gate) pass(a heldAnswer) {
 
 // answerRead gives what a query has returned.
 func (s *Shard) answerRead(q *Read, result Result, err error) {
+	s.config.Gate.CountError(err)
 	s.config.Gate.pass(heldAnswer{group: q.Group, result: result, err: err, done: q.Done})
 }

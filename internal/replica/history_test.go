@@ -148,12 +148,15 @@ func TestAHostTellsEveryoneWhoAsksThatAGroupWasDissolved(t *testing.T) {
 	c.hold = func(m *raft.Message) bool { return m.To == 3 }
 	c.finish(t, c.start(1, Dissolve())).want(t, nil)
 	c.hold = nil
-	c.await(t, "the replica that missed it has gone", func() bool { return c.hosts[2].shard.tombstones[1].index == backend.Dissolved })
+	c.await(t, "the replica that missed it has gone", func() bool {
+		grave, _ := c.hosts[2].shard.tombstones.Get(1)
+		return grave.Index == backend.Dissolved
+	})
 }
 
 func TestOnlyTheLeaderOfARecoveredGroupHasAReplicaSetAside(t *testing.T) {
 	for typ := raft.MsgAppend; typ <= raft.LastType; typ++ {
-		if typ == raft.MsgFound || typ == raft.MsgFoundReply { // they ask about a founding, and are of no replica
+		if typ == raft.MsgFound || typ == raft.MsgFoundReply || typ == raft.MsgPulse || typ == raft.MsgPulseReply { // they are of no replica
 			continue
 		}
 		c := newTrio(t)

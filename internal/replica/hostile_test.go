@@ -30,6 +30,7 @@ var blankKind = Kind{Name: "blank", New: func(backend.GroupID) StateMachine { re
 type inline struct{ posted []func() }
 
 func (*inline) Send(backend.HostID, []raft.Message) {}
+func (e *inline) PostAndRun(f func())               { e.Post(f) }
 func (e *inline) Post(f func())                     { e.posted = append(e.posted, f) }
 func (e *inline) Yield()                            {}
 func (e *inline) Background(job Job)                { job.Run(); e.Post(job.Finish) }

@@ -41,5 +41,7 @@ func findKind(kinds []Kind, name string) *Kind {
 
 func (s *Shard) newMachine(kind string, group backend.GroupID, incarnation backend.Incarnation) *machine.Machine {
 	history := machine.History{Cluster: s.store.ClusterID(), Group: group, Incarnation: incarnation}
-	return machine.New(findKind(s.config.Kinds, kind), history, &s.host.Limits, s.config.Logger)
+	m := machine.New(findKind(s.config.Kinds, kind), history, &s.host.Limits, s.config.Logger)
+	m.KeepResults(s.exactResults())
+	return m
 }

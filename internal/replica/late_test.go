@@ -170,6 +170,7 @@ func TestRequestsForChunksBeyondTheLimitWaitTheirTurnOneForEachPeer(t *testing.T
 	c.wantListed(t, 3, "a", "b")
 	leader, slow := c.replica(1), c.delayJobs(1)
 	leader.shard.host.Limits.ServedChunks = 1
+	leader.shard.host.Limits.PullChunks = 1
 	pull := func(from backend.HostID, chunk uint64) raft.Message {
 		return raft.Message{
 			Type: raft.MsgPull, Group: 1, Incarnation: leader.node.Incarnation(), From: from, To: 1, Token: leader.node.Snapshot().Blob, Index: chunk,

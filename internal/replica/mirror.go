@@ -23,7 +23,7 @@ func (r *replica) compactForMirror() (done bool) {
 	current := *r.node.Snapshot()
 	r.shard.touch(r)
 	switch {
-	case r.broken != nil, r.job.replica != nil && r.shard.host.Now-r.job.startedAt >= r.shard.config.RequestTimeout:
+	case r.broken != nil, r.diverged != nil, r.job.replica != nil && r.shard.host.Now-r.job.startedAt >= r.shard.config.RequestTimeout:
 		r.askedForMirror = false
 		return true // no snapshot will come while its state machine fails or hangs
 	case r.taking != nil || r.pendingNeed().urgent:

@@ -17,6 +17,7 @@ type path struct {
 	freeAt    time.Duration // of the data lane
 	arrivesAt time.Duration // its last message, which none overtakes if the latency falls
 	byteTime  time.Duration // if that is more than the group's and the hosts'
+	latency   time.Duration // besides the group's
 	blocked   bool
 	blockedAt time.Duration
 	detector  transport.Detector
@@ -32,6 +33,7 @@ func (g *strained) transmit(m raft.Message) {
 		return
 	}
 	p, back, at := &g.paths[m.From][m.To], &g.paths[m.To][m.From], g.now
+	latency := g.latency + p.latency
 	data, lost := m.Type == 0 || transport.OnDataLane(&m), g.lose != nil && g.lose(&m)
 	if data {
 		back.signs.UsedData = back.signs.UsedData || m.Type != 0
@@ -41,12 +43,12 @@ func (g *strained) transmit(m raft.Message) {
 		if lost = p.blocked; !lost {
 			byteTime := max(p.byteTime, g.byteTime, g.hosts[m.From-1].linkByteTime, g.hosts[m.To-1].linkByteTime)
 			p.freeAt = max(p.freeAt, g.now) + byteTime*time.Duration(raft.SizeOf(m.Entries))
-			p.arrivesAt = max(p.arrivesAt, p.freeAt+g.latency)
-			at = p.arrivesAt - g.latency
+			p.arrivesAt = max(p.arrivesAt, p.freeAt+latency)
+			at = p.arrivesAt - latency
 		}
 	}
 	if !lost {
-		g.onWire = append(g.onWire, timed[raft.Message]{at + g.latency, m})
+		g.onWire = append(g.onWire, timed[raft.Message]{at + latency, m})
 	}
 }
 

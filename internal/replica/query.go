@@ -24,7 +24,6 @@ type queryJob struct {
 	answered bool
 	cancel   context.CancelFunc
 
-	index     uint64 // what was applied when it started
 	startedAt time.Duration
 	// These are the job's until it finishes.
 	data       []byte
@@ -37,7 +36,7 @@ func (r *replica) startQueries() {
 		return
 	}
 	for _, q := range r.readyReads(r.applied, r.shard.host.Limits.Queries-len(r.queries)-len(r.overlapped), nil) {
-		j := &queryJob{replica: r, querier: r.queryable, read: q.Read, index: r.applied, startedAt: r.shard.host.Now}
+		j := &queryJob{replica: r, querier: r.queryable, read: q, startedAt: r.shard.host.Now}
 		j.read.Context, j.cancel = context.WithCancel(q.Context)
 		r.queries = append(r.queries, j)
 		r.jobStarted()
@@ -70,6 +69,9 @@ func (j *queryJob) Finish() {
 	j.cancel()
 	r.queries = slices.DeleteFunc(r.queries, func(other *queryJob) bool { return other == j })
 	r.overlapped = append(r.overlapped, j)
+	if r.costlyReads != nil {
+		r.costlyReads.noteAnswer(&j.read)
+	}
 	if j.fault != nil {
 		r.machineFailed(j.fault, r.applied)
 	}
@@ -80,9 +82,10 @@ func (j *queryJob) Finish() {
 }
 
 // answerOverlapped answers the queries that have returned. If the machine has failed, they have been abandoned.
+// The answer's index covers the entries that were applied while a query ran, since it may have seen those.
 func (r *replica) answerOverlapped() {
 	for _, j := range r.overlapped {
-		j.answer(Result{Data: j.data, Index: j.index}, j.err)
+		j.answer(Result{Data: j.data, Index: r.applied}, j.err)
 	}
 	r.overlapped = emptied(r.overlapped)
 }

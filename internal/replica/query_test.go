@@ -52,6 +52,15 @@ func TestAQueryIsAnsweredOnceTheApplyBesideItHasSucceeded(t *testing.T) {
 	}
 }
 
+func TestTheIndexOfAQueryCoversTheApplyBesideIt(t *testing.T) {
+	c, read, apply := overlap(t, nil)
+	apply.Finish()
+	later := c.readThrough(1)
+	if c.settle(); later.result.Index == 0 || read.result.Index != later.result.Index {
+		t.Fatalf("two reads of one state have the indexes %d and %d", read.result.Index, later.result.Index)
+	}
+}
+
 func TestAQueryBesideAnApplyThatFailsIsNotAnsweredFromWhatThatLeft(t *testing.T) {
 	_, read, apply := overlap(t, io.ErrShortWrite)
 	if apply.Finish(); !errors.Is(read.err, ErrStopped) {

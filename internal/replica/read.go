@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // Read is a query on its way.
@@ -15,8 +16,12 @@ type Read struct {
 	Group   backend.GroupID
 	Query   []byte
 	Done    func(Result, error)
-	// Stale answers from whatever is applied, without asking anyone.
-	Stale bool
+	// Stale answers from whatever is applied, without asking anyone, once that reaches MinIndex.
+	Stale    bool
+	MinIndex uint64
+
+	startedAt time.Duration
+	readTurn
 }
 
 // Bytes is what the read counts for against MaxPendingBytes.
@@ -24,7 +29,6 @@ func (q *Read) Bytes() int { return len(q.Query) + 128 }
 
 type waitingRead struct {
 	Read
-	startedAt time.Duration
 	// question is the one that must be answered; then it is 0, and index is what must be applied.
 	question, index uint64
 }
@@ -36,19 +40,32 @@ func (s *Shard) Read(q Read) {
 	case err != nil:
 	case q.Stale && r.node.Standing() == backend.Stale:
 		err = ErrUnavailable
-	case !r.hasRoom():
+	case !r.admitRead(&q):
 		err = ErrBusy
 	}
 	if err != nil {
-		q.Done(Result{}, err)
+		s.failRead(&q, err)
 		return
 	}
 	if q.Context == nil {
 		q.Context = context.Background()
 	}
-	w := waitingRead{Read: q, startedAt: s.host.Now}
+	if r.withholds() {
+		r.readAtLeader(q)
+	} else {
+		r.readHere(q)
+	}
+}
+
+// readHere has a read wait for this replica's own state machine.
+func (r *replica) readHere(q Read) {
+	q.startedAt = r.shard.host.Now
+	r.countRequests(requestCounts{reads: 1})
+	w := waitingRead{Read: q, index: q.MinIndex}
 	if !q.Stale {
 		w.question = r.node.AskRead()
+	} else if q.MinIndex > r.node.Commit() {
+		r.node.AskRead() // Nothing waits for the answer, but it brings the commit index sooner than the next heartbeat would.
 	}
 	r.charge(q.Bytes())
 	r.reads = append(r.reads, w)
@@ -56,39 +73,45 @@ func (s *Shard) Read(q Read) {
 
 // readyReads takes up to limit of the reads that may be answered once an index is applied.
 // A linearizable one also waits until the log has borne out the state machine's own files.
-func (r *replica) readyReads(applied uint64, limit int, ready []waitingRead) []waitingRead {
+func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
 	if len(r.reads) == 0 || r.node.Standing() == backend.Stale {
 		return ready
 	}
+	if ready = r.takeReady(false, applied, limit, ready); r.costlyReads != nil { // see read_turns.go
+		ready = r.takeReady(true, applied, min(limit, len(ready)+r.shard.host.Limits.Queries+2*r.costlyReads.lastTurn), ready)
+	}
+	return ready
+}
+
+func (r *replica) takeReady(costly bool, applied uint64, limit int, ready []Read) []Read {
 	answered, index := r.node.ReadAnswer()
 	waiting := r.reads[:0]
 	for _, w := range r.reads {
 		if w.question != 0 && w.question <= answered {
 			w.question, w.index = 0, index
 		}
-		if w.question == 0 && w.index <= applied && (w.Stale || r.kept.Index <= applied) && len(ready) < limit {
-			r.charge(-w.Bytes())
-			ready = append(ready, w)
-		} else {
-			waiting = append(waiting, w)
+		if w.costly == costly && w.question == 0 && w.index <= applied && (w.Stale || r.kept.Index <= applied) {
+			if len(ready) < limit {
+				r.charge(-w.Bytes())
+				ready = append(ready, w.Read)
+				continue
+			}
+			r.queueRead(&w.Read)
 		}
+		waiting = append(waiting, w)
 	}
 	clear(r.reads[len(waiting):])
 	r.reads = waiting
 	return ready
 }
 
-// takeBackReads puts the reads that a job has left at the head of the queue.
-func (r *replica) takeBackReads(left []waitingRead) {
-	for i := range left {
-		r.charge(left[i].Bytes())
-	}
-	r.reads = slices.Insert(r.reads, 0, left...)
-}
-
 func (r *replica) expireReads() {
+	r.paceReads()
 	if s := r.shard; len(r.reads) > 0 {
-		r.failReads(ErrUnavailable, func(w *waitingRead) bool { return s.host.Now-w.startedAt >= s.config.RequestTimeout })
+		r.failReads(ErrUnavailable, func(w *waitingRead) bool {
+			// A replica that lags gives up early, since another may have the index.
+			return s.host.Now-w.startedAt >= s.config.RequestTimeout || w.MinIndex > r.applied && s.host.Elapsed(raft.Timeout, w.startedAt)
+		})
 	}
 	for _, j := range slices.Concat(r.queries, r.overlapped) {
 		if r.shard.host.Now-j.startedAt >= r.shard.config.RequestTimeout {
@@ -103,7 +126,7 @@ func (r *replica) failReads(err error, pick func(*waitingRead) bool) {
 			return false
 		}
 		r.charge(-w.Bytes())
-		w.Done(Result{}, err)
+		r.shard.failRead(&w.Read, err)
 		return true
 	})
 }

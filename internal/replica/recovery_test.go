@@ -389,7 +389,7 @@ func TestNoGroupIsRecoveredFromALogThatEndsBeforeARemovalOfAHostThatAnswers(t *t
 	c.replica(2).remove(c.replica(3).node.Last() + 1)
 	c.cutOff(1)
 	c.wantRefused(t, 3, "host 2 has a newer log")
-	c.hosts[1].shard.tombstones[1] = tombstone{c.replica(3).node.Incarnation(), c.replica(3).node.Last()}
+	c.hosts[1].shard.tombstones.Put(tombstone{Group: 1, Incarnation: c.replica(3).node.Incarnation(), Index: c.replica(3).node.Last()})
 	c.finish(t, c.start(3, Recover(5, time.Time{}))).want(t, nil)
 }
 
@@ -397,7 +397,7 @@ func TestATombstoneOfAnotherHistoryDoesNotRefuseARecovery(t *testing.T) {
 	c := newTrio(t)
 	c.cutOff(1)
 	c.replica(2).remove(99)
-	c.hosts[1].shard.tombstones[1] = tombstone{c.replica(3).node.Incarnation() + 1, 99}
+	c.hosts[1].shard.tombstones.Put(tombstone{Group: 1, Incarnation: c.replica(3).node.Incarnation() + 1, Index: 99})
 	c.finish(t, c.start(3, Recover(5, time.Time{}))).want(t, nil)
 }
 

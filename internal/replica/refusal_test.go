@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/status"
 )
 
 func TestReadsThatWaitAreBoundedAndGiveTheirRoomBackHoweverTheyEnd(t *testing.T) {
@@ -75,8 +77,8 @@ func TestATransferSucceedsOnlyIfTheHostThatItNamesLeads(t *testing.T) {
 func TestAChecksumIsOfItsOwnMarkerAndOfNothingAfterIt(t *testing.T) {
 	c := newListingTrio(t)
 	var first, second atomic.Uint64
-	sum := func(host int, marker *atomic.Uint64) (*StateChecksum, error) {
-		var result atomic.Pointer[StateChecksum]
+	sum := func(host int, marker *atomic.Uint64) (*status.Checksum, error) {
+		var result atomic.Pointer[status.Checksum]
 		err := c.perform(t, host, AwaitChecksum(marker.Load(), &result))
 		return result.Load(), err
 	}
@@ -86,11 +88,11 @@ func TestAChecksumIsOfItsOwnMarkerAndOfNothingAfterIt(t *testing.T) {
 	c.deaf = 0
 	leaders, leadersErr := sum(1, &first)
 	followers, followersErr := sum(3, &first)
-	if err = errors.Join(err, leadersErr, followersErr); err != nil || *leaders != *followers {
+	if err = errors.Join(err, leadersErr, followersErr); err != nil || !reflect.DeepEqual(leaders, followers) {
 		t.Fatalf("the checksums are %v and %v: %v", leaders, followers, err)
 	}
 	err = c.perform(t, 1, StartChecksum(&second))
-	if next, nextErr := sum(1, &second); err != nil || nextErr != nil || next.Sum == leaders.Sum {
+	if next, nextErr := sum(1, &second); err != nil || nextErr != nil || next.State == leaders.State {
 		t.Fatalf("after a write the checksum is %v: %v, %v", next, err, nextErr)
 	}
 	if late, err := sum(1, &first); !errors.Is(err, ErrBusy) {
@@ -117,7 +119,7 @@ func (c *trio) checksumBeside(t *testing.T, slow *tardy) error {
 	if err := c.perform(t, 1, StartChecksum(&marker)); err != nil {
 		t.Fatal(err)
 	}
-	sum := c.start(2, AwaitChecksum(marker.Load(), new(atomic.Pointer[StateChecksum])))
+	sum := c.start(2, AwaitChecksum(marker.Load(), new(atomic.Pointer[status.Checksum])))
 	c.await(t, "host 2 answers", func() bool {
 		if t := c.replica(2).taking; t != nil && (t.cancelled.Load() || t.purpose == captureToHash) {
 			for _, job := range slow.ended {

@@ -68,7 +68,7 @@ func (r *replica) awaitsReopening() bool {
 				err = r.machine.Close(false)
 			}
 		}, func() {
-			r.logClose(err)
+			r.shard.logClose(r.group, err)
 			r.resetMachine()
 			r.busy, r.mustClose = false, false
 		})
@@ -91,11 +91,5 @@ func (r *replica) checkReopened() {
 	if r.broken != nil && r.applied >= r.brokenAt {
 		r.shard.config.Logger.Info("the state machine was reopened, and the replica serves again", "group", r.group)
 		r.broken = nil
-	}
-}
-
-func (r *replica) logClose(err error) {
-	if err != nil {
-		r.shard.config.Logger.Error("the state machine could not be closed", "group", r.group, "err", err, "stack", string(machine.StackOf(err)))
 	}
 }

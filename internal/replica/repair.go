@@ -133,13 +133,15 @@ func (r *replica) askForSnapshot() {
 		return
 	}
 	for _, member := range r.node.Members() {
-		if member.Host != r.shard.host.ID && (p == nil || member.Host == p.from) {
-			raft.Repair{Index: r.damage.Index}.Pack(r.node.Envelope(member.Host))
+		if may, sole := r.mayBeRepairedBy(member.Host); may && member.Host != r.shard.host.ID && (p == nil || member.Host == p.from) {
+			raft.Repair{Index: r.damage.Index, Sole: sole}.Pack(r.node.Envelope(member.Host))
 		}
 	}
 	// A leader that has removed itself stays until some voter can take over.
 	if _, member := r.node.Members().Find(r.leader); !member && r.leader != 0 && !r.node.Leads() && (p == nil || r.leader == p.from) {
-		raft.Repair{Index: r.damage.Index}.Pack(r.node.Envelope(r.leader))
+		if may, _ := r.mayBeRepairedBy(r.leader); may {
+			raft.Repair{Index: r.damage.Index}.Pack(r.node.Envelope(r.leader))
+		}
 	}
 }
 
@@ -150,10 +152,10 @@ func (r *replica) onRepair(m *raft.Message) {
 		r.node.WasApplied(r.kept.Position)
 	}
 	switch {
-	case needed > r.node.Commit():
+	case needed > r.node.Commit() || !r.sharesSnapshots():
 	case (needed > current.Index && r.thins()) || current.Thin:
 		// A full snapshot is dear, so while there is a leader that can, only the leader takes one.
-		if r.node.Leads() || r.leader == 0 || r.leader == m.From {
+		if r.node.Leads() || r.leader == 0 || r.leader == m.From || m.Repair().Sole {
 			r.peerNeeds = max(r.peerNeeds, needed)
 			r.requestSnapshot(need{full: true})
 		}

@@ -13,33 +13,45 @@ import (
 // This file is what replicas do when the store says that its disk is full. Package raft
 // has the leader's side in room.go, and compaction.go gives up log before it comes to this.
 
-// watchRoom tells the store what room compaction needs, and wakes the replicas that
-// have compaction to do although nothing is written. While the disk has plenty of room,
-// once an election timeout is enough.
+// watchRoom tells the store what room compaction needs. While the disk has plenty of room, once an election timeout is enough.
+// A dense shard leaves its idle replicas to the patrol.
 func (s *Shard) watchRoom() {
-	var largest int64
-	for _, r := range s.ordered {
-		if !r.alive() {
-			continue
+	watched, largest := s.ordered, int64(0)
+	if s.dense() {
+		watched = s.beating.next
+	}
+	for _, r := range watched {
+		if r.alive() {
+			largest = max(largest, r.watchRoom())
 		}
-		bound := r.snapshotBound()
-		if t := r.taking; t != nil && t.writer != nil {
-			bound = cmp.Or(t.bound, bound)
-		}
-		largest = max(largest, bound)
-		r.ageLog()
+	}
+	if s.dense() {
+		s.lap.largestSnapshot = max(s.lap.largestSnapshot, largest)
+		largest = max(s.lap.largestSnapshot, s.lastLap.largestSnapshot)
 	}
 	s.store.ExpectSnapshot(s, largest)
+}
+
+// watchRoom lets the log age although nothing is written, and returns the most that the replica's next snapshot may take.
+func (r *replica) watchRoom() int64 {
+	r.ageLog()
+	if t := r.taking; t != nil && t.writer != nil {
+		return cmp.Or(t.bound, r.snapshotBound())
+	}
+	return r.snapshotBound()
 }
 
 // refusesForRoom reports whether a leader must refuse a proposal. A full leader whose
 // followers have room refuses nothing: it is about to hand over to one of them.
 func (r *replica) refusesForRoom(p *Proposal) bool {
 	s := r.shard
+	if !r.node.OutOfRoom() {
+		return false
+	}
 	// A compaction may be about to make room, so a delete waits a while.
 	noRoomAtAll := s.space.Exhausted && s.host.Now-p.startedAt >= s.config.RequestTimeout/2 ||
 		r.node.OutOfReserve() && s.host.Now-p.startedAt >= min(s.config.RequestTimeout/2, s.host.Span(raft.Memory))
-	return (!machine.Frees(p.entry.Data) || noRoomAtAll) && r.node.OutOfRoom()
+	return !machine.Frees(p.entry.Data) || noRoomAtAll
 }
 
 // lacksRoomFor reports whether a follower must drop an append. It still takes the

@@ -97,7 +97,7 @@ func TestASoleVoterWhoseDiskHangsDoesNotResign(t *testing.T) {
 // The links are only full: they carry the entries of another shard.
 func TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign(t *testing.T) {
 	g := newLoaded(t, load{groups: 1, leaders: 1})
-	g.hosts[0].linkByteTime = timeout / 50_000
+	g.byteTime = timeout / 50_000
 	otherShard := g.every(timeout, func() {
 		g.hosts[0].shard.config.Carried.add(2, 1)
 		g.hosts[0].shard.config.Carried.add(3, 1)

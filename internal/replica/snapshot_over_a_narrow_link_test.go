@@ -44,7 +44,7 @@ func (l *bulkLaneTo) take(m *raft.Message) bool {
 	}
 	l.carried += len(m.Data)
 	l.freeAt = max(l.freeAt, l.g.now) + time.Second*time.Duration(len(m.Data))/time.Duration(l.bytesPerSecond)
-	l.queue = append(l.queue, timed[raft.Message]{l.freeAt, *m})
+	l.queue = append(l.queue, timed[raft.Message]{l.freeAt + l.g.latency, *m})
 	return true
 }
 
@@ -105,6 +105,27 @@ func TestASnapshotCrossesANarrowLinkInTheTimeThatItsBytesTake(t *testing.T) {
 			took := g.now - began
 			if t.Logf("after %v, %d groups are behind, and %d MiB were sent; the link needs %v for the %d MiB", took, behind(), lane.carried>>20, needed, bytes>>20); took > 2*needed+3*timeout {
 				t.Fail()
+			}
+		})
+	}
+}
+
+// The window must fill a long link, and yet leave a short queue on a narrow one, and fit the transport's queue of 16 MiB.
+func TestAPullUsesHalfOfALongLinkAndQueuesLittleOnANarrowOne(t *testing.T) {
+	for _, c := range []struct{ groups, mebibytes, bytesPerSecond, mostQueued int }{
+		{1, 64, 125_000_000, 12}, {2, 32, 125_000_000, 13}, {1, 16, 2_500_000, 3},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			g := leftBehindASnapshot(t, c.groups, int64(c.mebibytes)<<20)
+			lane := &bulkLaneTo{g: g, host: 3, bytesPerSecond: c.bytesPerSecond}
+			g.lose, g.latency = lane.take, 25*time.Millisecond
+			for end := g.now + 3*timeout; lane.carried == 0 && g.now < end; {
+				g.pass(time.Millisecond)
+			}
+			bytes, queued := c.groups*c.mebibytes<<20, 0
+			g.pass(2*time.Second*time.Duration(bytes)/time.Duration(c.bytesPerSecond), lane.deliver, func() { queued = max(queued, len(lane.queue)) })
+			if lane.carried>>20 != bytes>>20 || len(lane.queue) > 0 || queued > c.mostQueued {
+				t.Errorf("in twice the time that the bytes need, %d MiB were sent, and up to %d chunks were on their way", lane.carried>>20, queued)
 			}
 		})
 	}

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -24,6 +26,12 @@ func (s *Shard) Status(group backend.GroupID) (Status, error) {
 	return r.status(), nil
 }
 
+// Replicas returns how many replicas the shard has.
+func (s *Shard) Replicas() int { return len(s.ordered) }
+
+// Groups yields the groups of which the shard has a replica, in any order.
+func (s *Shard) Groups() iter.Seq[backend.GroupID] { return maps.Keys(s.replicas) }
+
 // Statuses describes every replica.
 func (s *Shard) Statuses() []Status {
 	all := make([]Status, len(s.ordered))
@@ -41,7 +49,15 @@ func (s *Shard) Count(c *Counts) {
 		}
 	}
 	for _, r := range s.ordered {
-		c.Total++
+		if c.Total++; r.dormant && r.leader != 0 && !r.dirty { // It sleeps, and so has none of the troubles below.
+			c.Asleep++
+			count(&c.OnProbation, r.onProbation)
+			count(&c.Leading, r.leader == s.host.ID)
+			continue
+		}
+		awaited := r.node.AwaitsAcceptance()
+		c.AwaitsAcceptance = withHosts(c.AwaitsAcceptance, awaited)
+		count(&c.Asleep, r.node.Asleep())
 		count(&c.Leading, r.node.ServingLeader() == s.host.ID)
 		count(&c.Leaderless, r.node.ServingLeader() == 0)
 		count(&c.Unproven, r.node.Standing() == backend.Unproven)
@@ -49,11 +65,12 @@ func (s *Shard) Count(c *Counts) {
 		count(&c.Stopped, r.stopped() != nil)
 		count(&c.Removed, errors.Is(r.failure, ErrRemovalInDoubt))
 		count(&c.Behind, r.node.HeardCommit() > r.node.Last())
+		count(&c.OnProbation, r.onProbation)
+		count(&c.Diverged, r.diverged != nil)
 		count(&c.OtherHistory, len(r.strangerHosts()) > 0)
-		count(&c.Waiting, r.node.AwaitsAcceptance() != nil)
+		count(&c.Waiting, awaited != nil)
 		c.ApplyLag += r.node.Commit() - min(r.node.Commit(), r.applied)
 	}
-	c.AwaitsAcceptance = s.addAwaited(c.AwaitsAcceptance)
 	c.Draining = s.draining
 	if c.Elections == nil {
 		c.Elections = map[string]uint64{}
@@ -63,23 +80,22 @@ func (s *Shard) Count(c *Counts) {
 	}
 }
 
-// addAwaited adds the hosts whose acceptance some replica waits for to a sorted list.
-func (s *Shard) addAwaited(hosts []backend.HostID) []backend.HostID {
-	for _, r := range s.ordered {
-		hosts = append(hosts, r.node.AwaitsAcceptance()...)
+// withHosts adds more hosts to a sorted list.
+func withHosts(hosts, more []backend.HostID) []backend.HostID {
+	for _, host := range more {
+		if at, found := slices.BinarySearch(hosts, host); !found {
+			hosts = slices.Insert(hosts, at, host)
+		}
 	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts)
+	return hosts
 }
 
 // sayWhatIsAwaited logs what an operator must do for the replicas that wait for a seat, whenever that changes.
 func (s *Shard) sayWhatIsAwaited() {
-	hosts := s.addAwaited(nil)
-	if len(hosts) > 0 && !slices.Equal(hosts, s.awaited) {
+	if hosts := s.lap.awaited; len(hosts) > 0 && !slices.Equal(hosts, s.lastLap.awaited) {
 		s.config.Logger.Warn("replicas wait, since too many of their groups' other voters are on stores that nobody has accepted; "+
 			"if those hosts are on their real volumes, accept their stores; if not, read afloat status before you mount one", "command", raft.AcceptCommand(hosts))
 	}
-	s.awaited = hosts
 }
 
 // AwaitsOwnAcceptance reports whether some replica that counts, and has a leader, does not yet know that its seat is accepted.
@@ -93,11 +109,15 @@ func (s *Shard) HasUnacceptedSeat() bool {
 }
 
 func (r *replica) status() Status {
+	r.node.Recall()
 	st := r.node.Status()
-	st.OtherHistory, st.Files = r.strangerHosts(), r.filesBeyondLog()
+	st.OtherHistory, st.Files, st.Rates = r.strangerHosts(), r.filesBeyondLog(), r.rates()
 	st.SnapshotBytes, st.LogBytes = r.node.Snapshot().Size, r.logBytes-r.bytesAtSnapshot
 	if p := r.pull; p != nil {
-		st.PulledBytes = min(int64(p.next)*r.shard.host.Limits.ChunkBytes, p.header.Size)
+		st.PulledBytes = p.pulledBytes(r.shard.host.Limits.ChunkBytes)
+	}
+	if st.OnProbation = r.onProbation; r.diverged != nil {
+		st.Diverged = r.diverged.Reason
 	}
 	if err := r.stopped(); err != nil {
 		st.Stopped, st.Recovery = err.Error(), r.recoveryPhase()

@@ -70,6 +70,8 @@ type slowHost struct {
 	// has no round, and messages wait in its inbox.
 	sendByteTime, freeAt, roundAt time.Duration
 	inbox                         []raft.Message
+	// throttled means that the processor is slow, and not starved.
+	throttled bool
 	// sendEntryTime is what it takes to send an entry, besides its bytes.
 	sendEntryTime time.Duration
 	// linkByteTime is what a byte takes on this host's links, if that is more than on the rest.
@@ -110,11 +112,27 @@ func (h *slowHost) start(id backend.HostID) {
 	h.distant, h.jobs, h.syncs = distant{}, nil, nil
 	h.shard = NewShard(Config{
 		Host: id, Boot: uint64(id)<<56 + uint64(h.group.now), Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
-		ElectionTimeout: timeout, RequestTimeout: 20 * timeout, MaxPendingBytes: 64 << 20, KeepLogBytes: 1 << 30,
+		ElectionTimeout: timeout, RequestTimeout: 20 * timeout, MaxPendingBytes: 64 << 20, KeepLogBytes: 1 << 30, Processor: h,
 	}, h, st)
 	for _, stored := range st.Replicas() {
 		h.shard.Restart(stored)
 	}
+}
+
+// Starvation takes a processor that needs more than a nanosecond for a byte to be starved by as much, unless it is throttled.
+func (h *slowHost) Starvation() float64 {
+	if h.throttled {
+		return 1
+	}
+	return float64(max(h.sendByteTime, 1))
+}
+
+// Pace is what a throttled processor takes for a thousand bytes.
+func (h *slowHost) Pace() time.Duration {
+	if h.throttled {
+		return 1000 * h.sendByteTime
+	}
+	return time.Microsecond
 }
 
 func (h *slowHost) Background(job Job) {

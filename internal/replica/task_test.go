@@ -14,7 +14,7 @@ func TestTasksThatEndTogetherDoNotStallTheirShard(t *testing.T) {
 	var index atomic.Uint64
 	ended := 0
 	for range tasks {
-		c.hosts[0].shard.Run(1, CommitIndex(&index), func() error { return nil }, func(error) { ended++ })
+		c.hosts[0].shard.Run(1, CommitIndex(&index, new(atomic.Uint64)), func() error { return nil }, func(error) { ended++ })
 	}
 	began := time.Now()
 	c.step(0)

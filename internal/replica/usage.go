@@ -21,3 +21,6 @@ func (s *Shard) Usage() Usage {
 		PendingBytes: s.pendingBytes, UnsyncedBytes: s.unsyncedBytes,
 	}
 }
+
+// Advances returns how often the shard has advanced a replica. Together with the messages, that is a measure of its work.
+func (s *Shard) Advances() int { return s.advances }

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/machine"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// A replica has diverged if it has computed another state than its group's reference. Its owner finds that out, and has the state set aside.
+// The replica stops answering at once. The store then keeps a copy of its snapshot and log if it has room, and a void snapshot
+// (machine/void.go) replaces its own. From then on no build can start from the diverged state, or pass it to a peer.
+//
+// To every build, a void snapshot is damage that repair.go mends with a peer's snapshot. So the argument there holds here too: the term, the
+// vote, the seat and the log stay as they are, and the replica goes on voting and acknowledging. Only the build that computed the state
+// waits for Refill, since it would most likely diverge again. Any other build refills the replica as soon as it starts.
+
+// divergence is what a replica knows of its diverged state, until it has been refilled.
+type divergence struct {
+	*machine.VoidError
+	stage divergenceStage
+	// failure is why the last attempt to set the state aside has failed, or nil.
+	failure error
+	// sources, unless empty, are the only peers that may refill the replica.
+	sources []backend.HostID
+}
+
+type divergenceStage uint8
+
+const (
+	stillInPlace divergenceStage = iota // The store has the diverged snapshot, and the state machine is given nothing more.
+	voided                              // The void snapshot is durable. The state machine's own files are set aside as it is reopened.
+	awaitsRefill
+	refilling
+)
+
+// SetStateAside stops a replica's service, and ends once its state is durably set aside. That goes on even if the task is cancelled.
+func SetStateAside(reason string) Task {
+	return Task{needsNoMachine: true, step: func(r *replica, started bool) (raft.Progress, error) {
+		switch d := r.diverged; {
+		case d == nil && started, d != nil && d.stage >= awaitsRefill:
+			return raft.Done, nil
+		case d != nil:
+			return raft.Appended, d.failure
+		case len(r.node.Members()) < 2:
+			return raft.Waiting, fmt.Errorf("the group has no other replica that could refill this one: %w", ErrInvalid)
+		case r.node.Commit() <= 1: // No peer offers a snapshot for the group's first entry.
+			return raft.Waiting, nil
+		}
+		r.diverge(reason)
+		return raft.Appended, nil
+	}}
+}
+
+// diverge ends all that would give out the replica's state.
+func (r *replica) diverge(reason string) {
+	r.shard.config.Logger.Error("the replica has diverged, and answers nothing until it is refilled", "group", r.group, "reason", reason)
+	r.diverged = &divergence{VoidError: &machine.VoidError{Build: r.shard.config.Build, Reason: reason}}
+	r.failProposals(r.refusal(), func(*Proposal) bool { return true })
+	r.failReads(r.refusal(), func(*waitingRead) bool { return true })
+	r.stopQueries(r.refusal())
+	r.cancelSnapshot()
+	r.endTransfers()
+	r.shard.touch(r)
+}
+
+// Refill has a replica whose state was set aside take a snapshot from one of some peers, or from any if none is named. It ends once the replica serves.
+func Refill(sources []backend.HostID) Task {
+	return Task{needsNoMachine: true, step: func(r *replica, _ bool) (raft.Progress, error) {
+		for _, host := range sources {
+			if _, member := r.node.Members().Find(host); !member || host == r.shard.host.ID {
+				return raft.Waiting, fmt.Errorf("host %d holds no other replica of the group: %w", host, ErrInvalid)
+			}
+		}
+		d := r.diverged
+		if d == nil {
+			return raft.Done, nil
+		}
+		if d.stage >= awaitsRefill {
+			d.stage, d.sources = refilling, sources
+		}
+		return raft.Waiting, d.failure
+	}}
+}
+
+// holdsDivergedState reports whether the state machine must be left as it is. It begins to void the snapshot once nothing else writes one.
+func (r *replica) holdsDivergedState() bool {
+	d := r.diverged
+	if d == nil || d.stage != stillInPlace {
+		return false
+	}
+	if r.taking != nil || r.pull != nil || !r.mayCreateSnapshot() {
+		return true
+	}
+	if place := r.enter(background.Snapshot, true); place != nil {
+		r.voidSnapshot(d, place)
+	}
+	return true
+}
+
+// voidSnapshot has the store copy the replica, and then replaces the snapshot. It keeps the log.
+func (r *replica) voidSnapshot(d *divergence, place *background.Place) {
+	contents := d.Snapshot()
+	writer := r.createSnapshot(place, int64(len(contents)))
+	if writer == nil {
+		return
+	}
+	r.busy = true
+	keepsCopy := r.shard.takeRoomForCopy(r.storedBytes())
+	var written backend.Snapshot
+	var path string
+	var err error
+	r.background(func() {
+		if keepsCopy {
+			path, err = r.shard.store.SetAside(r.group)
+		}
+		if err == nil {
+			_, err = writer.Write(contents)
+		}
+		if err == nil {
+			err = writer.Finish(&written)
+		}
+	}, func() {
+		place.Leave()
+		r.shard.afterSync(writer.Release) // By then the state names the blob, or never will.
+		if d.failure = err; err != nil {
+			r.busy = false
+			r.createLater(err)
+			return
+		}
+		header := r.node.HeaderAt(r.node.Commit())
+		header.Blob, header.Size, header.Sum, header.Thin = written.Blob, written.Size, written.Sum, true
+		r.node.Compact(header, r.expendable, true)
+		r.shard.afterSync(func() {
+			r.shard.config.Logger.Warn("the diverged replica's snapshot has been voided", "group", r.group, "room_for_a_copy", keepsCopy, "copy", path)
+			d.stage, r.busy, r.mustClose = voided, false, true
+			r.shard.touch(r)
+		})
+	})
+}
+
+// takeRoomForCopy reports whether the store should keep a copy of a diverged replica of so many bytes. A copy is only evidence,
+// and the refill needs as much room again. So a shard's copies take no more than an eighth of the room that is free.
+func (s *Shard) takeRoomForCopy(bytes int64) bool {
+	if s.divergedBytes+bytes > s.space.SnapshotBytes/8 {
+		return false
+	}
+	s.divergedBytes += bytes
+	return true
+}
+
+// noteRestore follows each attempt to restore the state machine from a snapshot that could be read.
+func (r *replica) noteRestore(fault error) {
+	if d := r.diverged; d != nil && d.stage == stillInPlace {
+		return // The attempt began before the replica was found to have diverged.
+	}
+	if void, ok := errors.AsType[*machine.VoidError](fault); ok {
+		if r.diverged = (&divergence{VoidError: void, stage: refilling}); void.Build == r.shard.config.Build {
+			r.diverged.stage = awaitsRefill
+		}
+	} else if fault == nil {
+		r.diverged = nil
+	}
+}
+
+// mayBeRepairedBy reports whether a damaged replica may ask a peer for a snapshot, and whether it asks no other.
+func (r *replica) mayBeRepairedBy(peer backend.HostID) (may, sole bool) {
+	d := r.diverged
+	if d == nil {
+		return true, false
+	}
+	return d.stage == refilling && (len(d.sources) == 0 || slices.Contains(d.sources, peer)), len(d.sources) == 1
+}
+
+// refusal says why a diverged replica takes no request.
+func (d *divergence) refusal() error {
+	if d.stage == refilling {
+		return fmt.Errorf("%w, and is being refilled: %s", ErrDiverged, d.Reason)
+	}
+	return fmt.Errorf("%w: %s", ErrDiverged, d.Reason)
+}

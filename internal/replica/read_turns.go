@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// What a query costs shows only once it has run, and committed writes wait for the job that runs it. So a job's turn
+// ends once its results are large, or it has lasted for a beat. The reads that are left over are costly, and so is any read whose
+// query has lately had a large result. Costly reads queue behind the writes and the other reads. They are refused as writes
+// are (admission.go): the first after it has queued for too long, and from then on at once, unless the queue is short.
+
+const (
+	// turnFactor times Limits.ApplyBytes of large results end a job's turn.
+	turnFactor = 4
+	// knownQueries bounds the queries with large results that a replica remembers.
+	knownQueries = 4096
+	// queuedBeats is how many beats' worth of costly reads an overloaded replica holds.
+	queuedBeats = 3
+)
+
+// readTurn is a read's place among the costly ones.
+type readTurn struct {
+	costly bool
+	// large is set by the job that has answered the read.
+	large bool
+	// queuedAt, unless 0, is when the read was first ready, and had to wait for others.
+	queuedAt time.Duration
+}
+
+// costlyReads is what a replica knows of them. It has one only while they keep coming.
+type costlyReads struct {
+	// large has the checksums of the queries whose last result was large.
+	large map[uint32]bool
+	// lastTurn is how many reads the last job answered. The next is given about twice as many costly ones.
+	lastTurn int
+	// answered counts the costly reads since the last beat. Until overloadedUntil, only allowance more are taken before the next.
+	answered, allowance     int
+	usedAt, overloadedUntil time.Duration
+}
+
+func (r *replica) noteCostlyReads() *costlyReads {
+	if r.costlyReads == nil {
+		r.costlyReads = &costlyReads{large: map[uint32]bool{}}
+	}
+	r.costlyReads.usedAt = r.shard.host.Now
+	return r.costlyReads
+}
+
+// admitRead reports whether the replica takes a read, and marks it if it is known to be costly.
+// Where no result is large, the queries take time, and nothing tells the costly ones from the rest.
+func (r *replica) admitRead(q *Read) bool {
+	if c, h := r.costlyReads, &r.shard.host; c != nil {
+		q.costly = c.large[crc32.ChecksumIEEE(q.Query)]
+		if h.Now < c.overloadedUntil && (q.costly || len(c.large) == 0) {
+			if q.costly, c.allowance = true, c.allowance-1; c.allowance < 0 {
+				c.overloadedUntil = h.In(raft.Timeout)
+				return false
+			}
+		}
+	}
+	return r.hasRoom()
+}
+
+// queueRead notes that a read is ready, and has to wait for others.
+func (r *replica) queueRead(q *Read) {
+	if q.queuedAt == 0 {
+		q.costly, q.queuedAt = true, r.noteCostlyReads().usedAt
+	}
+}
+
+// endsTurn counts the result of a job's read, and reports whether the job should leave its other reads. The job calls it.
+func (j *applyJob) endsTurn(q *Read, resultBytes int) bool {
+	limits := &j.replica.shard.host.Limits
+	if q.large = resultBytes > limits.WindowBytes; q.large {
+		j.largeBytes += resultBytes
+	}
+	return j.largeBytes >= turnFactor*limits.ApplyBytes || j.overdue.Load()
+}
+
+// takeBackReads learns from the reads that a job has answered, and queues the rest again, for the index that they were ready at.
+func (r *replica) takeBackReads(j *applyJob, index uint64) {
+	n := int(j.readsAnswered.Load())
+	if j.largeBytes > 0 || n < len(j.reads) {
+		r.noteCostlyReads()
+	}
+	c := r.costlyReads
+	if c == nil {
+		return
+	}
+	c.lastTurn = n
+	for i := range j.reads[:n] {
+		c.noteAnswer(&j.reads[i])
+	}
+	var oldest []waitingRead
+	for _, q := range j.reads[n:] {
+		queued := q.costly
+		r.queueRead(&q)
+		if r.charge(q.Bytes()); queued {
+			oldest = append(oldest, waitingRead{Read: q, index: index})
+		} else {
+			r.reads = append(r.reads, waitingRead{Read: q, index: index})
+		}
+	}
+	r.reads = slices.Insert(r.reads, 0, oldest...)
+	switch every := func(*waitingRead) bool { return true }; {
+	case r.gone:
+		r.failReads(ErrNoReplica, every)
+	case r.stopped() != nil:
+		r.failReads(r.refusal(), every)
+	case j.overdue.Load(): // The last beat has not seen these reads.
+		r.shedReads()
+	}
+}
+
+func (c *costlyReads) noteAnswer(q *Read) {
+	if q.costly {
+		c.answered++
+	}
+	if len(c.large) >= knownQueries {
+		clear(c.large)
+	}
+	if q.large {
+		c.large[crc32.ChecksumIEEE(q.Query)] = true
+	} else if q.costly {
+		delete(c.large, crc32.ChecksumIEEE(q.Query))
+	}
+}
+
+// paceReads runs on each beat.
+func (r *replica) paceReads() {
+	h, c := &r.shard.host, r.costlyReads
+	if j := &r.job; j.replica != nil && h.Elapsed(raft.Beat, j.startedAt) {
+		j.overdue.Store(true)
+	}
+	if c == nil {
+		return
+	}
+	waiting := r.shedReads()
+	c.allowance, c.answered = max(queuedBeats*c.answered, 1)-waiting, 0
+	if waiting == 0 && h.Elapsed(raft.Memory, max(c.usedAt, c.overloadedUntil)) {
+		r.costlyReads = nil
+	}
+}
+
+// shedReads refuses the reads that have queued for too long, and returns how many costly ones are left.
+func (r *replica) shedReads() (waiting int) {
+	h, limit := &r.shard.host, r.shard.pace(raft.QueueTime)
+	r.failReads(ErrBusy, func(w *waitingRead) bool {
+		late := w.queuedAt != 0 && h.Now-w.queuedAt >= limit
+		if late {
+			r.noteCostlyReads().overloadedUntil = h.In(raft.Timeout)
+		} else if w.costly {
+			waiting++
+		}
+		return late
+	})
+	return waiting
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// A replica on probation passes its reads to the leader, which runs each as it would one of its own. The read begins there after it
+// began here, and ends there before it ends here, so it is as linearizable as any. A read changes nothing, so it may be sent any number of times.
+// A leader whose build cannot take such a read is never sent one. The reader is then told to turn to another host.
+
+// The outcomes of a MsgQueryReply. The numbers are on the wire.
+const (
+	queryAnswered = iota
+	queryFailed   // The result is the text of the state machine's error.
+	queryShed
+	queryTooLarge
+)
+
+// maxRemoteReadBytes bounds a query and its result, so that each fits a message.
+const maxRemoteReadBytes = 16 << 20
+
+// remoteRead is a read that waits for the leader's answer.
+type remoteRead struct {
+	Read
+	number            uint64
+	sentTo            leadership
+	startedAt, sentAt time.Duration
+	reply             *raft.QueryReply
+}
+
+// remoteReads are those of a shard's replicas, by number.
+type remoteReads struct {
+	lastRemoteRead uint64
+	remoteRead     map[uint64]*remoteRead
+}
+
+// readAtLeader takes on a read that this replica may not answer from its own state.
+func (r *replica) readAtLeader(q Read) {
+	s := r.shard
+	if s.lastRemoteRead++; s.remoteRead == nil {
+		s.remoteRead = map[uint64]*remoteRead{}
+	}
+	read := &remoteRead{Read: q, number: s.lastRemoteRead, startedAt: s.host.Now}
+	s.remoteRead[read.number] = read
+	r.charge(q.Bytes())
+	r.tasks = append(r.tasks, runningTask{Task: Task{step: read.step}, cancelled: func() error { return nil }, done: func(err error) {
+		delete(s.remoteRead, read.number)
+		if r.charge(-q.Bytes()); err != nil {
+			s.failRead(&q, err)
+		} else {
+			read.finish(r)
+		}
+	}})
+}
+
+// step sends the read to each new leader, and again if it may have been lost. It is Done once the read has a reply, or needs none.
+func (q *remoteRead) step(r *replica, _ bool) (raft.Progress, error) {
+	s, leader := r.shard, leadership{r.leader, r.term}
+	switch {
+	case r.stopped() != nil:
+		return raft.Waiting, r.refusal()
+	case q.reply != nil || !r.withholds():
+		return raft.Done, nil
+	case s.host.Now-q.startedAt >= s.config.RequestTimeout || q.Context.Err() != nil:
+		return raft.Waiting, ErrUnavailable
+	case r.leader == 0 || r.leader == s.host.ID:
+	case !s.takesQueries(r.leader) || len(q.Query) > maxRemoteReadBytes:
+		return raft.Waiting, stoppedBy(ErrProbation)
+	case leader != q.sentTo || s.host.Elapsed(raft.Timeout, q.sentAt):
+		q.sentTo, q.sentAt = leader, s.host.Now
+		m := r.node.Envelope(r.leader)
+		// A minimum index was committed before the read began, so a linearizable read covers it.
+		raft.Query{Number: q.number, Stale: q.Stale && q.MinIndex == 0, Query: q.Query}.Pack(m)
+		m.Require(r.kind, raft.LevelQuery)
+	}
+	return raft.Waiting, nil
+}
+
+func (q *remoteRead) finish(r *replica) {
+	local := q.Read
+	local.Query = slices.Clone(q.Query) // The transport may still be sending the first copy, and a state machine may change what it is given.
+	switch {
+	case q.reply == nil:
+		r.readHere(local)
+	case q.reply.Outcome == queryAnswered:
+		r.shard.answerRead(&q.Read, Result{Data: q.reply.Result, Index: q.reply.Index}, nil)
+	case q.reply.Outcome == queryFailed:
+		// Only an error's text can travel, and the reader may test it with errors.Is. This replica's own error will do, if it says the same.
+		local.Done = func(_ Result, err error) {
+			if text := string(q.reply.Result); err == nil || err.Error() != text {
+				err = errors.New(text)
+			}
+			q.Done(Result{}, err)
+		}
+		r.readHere(local)
+	case q.reply.Outcome == queryShed:
+		r.shard.failRead(&q.Read, ErrBusy)
+	default:
+		r.shard.failRead(&q.Read, stoppedBy(ErrProbation))
+	}
+}
+
+// onQuery runs a peer's read. If this replica cannot, it says nothing: the peer turns to the next leader, or gives up at about the same time.
+func (r *replica) onQuery(m *raft.Message) {
+	ask, from, boot := m.Query(), m.From, m.Boot
+	if _, member := r.node.Members().Find(from); !member {
+		return
+	}
+	r.shard.Read(Read{Group: r.group, Query: slices.Clone(ask.Query), Stale: ask.Stale, Done: func(result Result, err error) {
+		reply := raft.QueryReply{Number: ask.Number, AskerBoot: boot, Index: result.Index, Result: result.Data}
+		switch {
+		case errors.Is(err, ErrBusy):
+			reply.Outcome = queryShed
+		case errors.Is(err, ErrRefused):
+			return
+		case err != nil:
+			reply.Outcome, reply.Result = queryFailed, []byte(err.Error())
+		}
+		if len(reply.Result) > maxRemoteReadBytes {
+			reply.Outcome, reply.Result = queryTooLarge, nil
+		}
+		r.shard.env.Post(func() {
+			m := r.node.Envelope(from)
+			reply.Pack(m)
+			m.Require(r.kind, raft.LevelQuery)
+		})
+	}})
+}
+
+func (r *replica) onQueryReply(m *raft.Message) {
+	reply := m.QueryReply()
+	if q := r.shard.remoteRead[reply.Number]; q != nil && q.Group == r.group && reply.AskerBoot == r.boot && q.reply == nil {
+		reply.Result = slices.Clone(reply.Result)
+		q.reply = &reply
+	}
+}
+
+// takesQueries reports whether this host and another can exchange a MsgQuery and its reply.
+func (s *Shard) takesQueries(peer backend.HostID) bool {
+	needed := raft.LevelQuery.Protocol
+	return s.config.Protocol >= needed && (s.config.ProtocolOf == nil || s.config.ProtocolOf(peer) >= needed)
+}

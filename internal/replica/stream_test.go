@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// streamedState takes many chunks of streamChunkBytes.
+const streamChunkBytes = 4
+
+var streamedState = strings.Repeat("0123456789", 20)
+
+// newStreamingTrio returns a group on disk at a protocol level. Host 3 is deaf, and the others have dropped the log that it lacks.
+func newStreamingTrio(t *testing.T, level uint16) (*trio, map[int]*folder) {
+	c, folders := onDisk(t, true)
+	for _, h := range c.hosts {
+		config := &h.shard.config
+		config.Protocol, config.Limits = 3, raft.DefaultLimits()
+		config.Limits.ChunkBytes = streamChunkBytes
+		c.crash(t, config.Host)
+	}
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	must(t, c.perform(t, 1, Upgrade(backend.Level{Protocol: level, App: 1})))
+	c.writeThrough(1, streamedState[:10])
+	c.wantState(t, folders, streamedState[:10])
+	c.deaf = 3
+	c.request(1, Request{Command: []byte(streamedState[10:]), ID: RequestID{Client: 9, Seq: 1}})
+	c.pass(200 * time.Millisecond)
+	must(t, errors.Join(c.perform(t, 1, TakeSnapshot()), c.perform(t, 2, TakeSnapshot())))
+	t.Cleanup(func() {
+		for _, h := range c.hosts {
+			h.shard.CancelStreams()
+		}
+	})
+	return c, folders
+}
+
+// renew brings host 3 back with an empty store, and no files.
+func (c *trio) renew(t *testing.T, f *folder) {
+	*f = folder{}
+	c.wipe(t, 3)
+	c.deaf = 0
+}
+
+// holdChunksFrom stops the stream at a chunk.
+func (c *trio) holdChunksFrom(t *testing.T, chunk uint64) {
+	c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgChunk && m.Index >= chunk }
+	c.await(t, "the stream is under way", func() bool { return len(c.held) > 0 })
+}
+
+// refill waits until host 3 has the state, and reports whether any store held a copy of that meanwhile.
+func (c *trio) refill(t *testing.T, folders map[int]*folder, state string) (copied bool) {
+	t.Helper()
+	c.await(t, "host 3 has the state", func() bool {
+		for host := 1; host <= 3; host++ {
+			copied = copied || c.replica(host) != nil && c.replica(host).holdsCopy()
+		}
+		return folders[3].state == state && c.replica(3) != nil && c.replica(3).applied > 0
+	})
+	c.wantState(t, folders, state)
+	c.await(t, "nothing is left of the stream", func() bool {
+		return !slices.ContainsFunc(c.hosts[:], func(h *distant) bool {
+			r := h.shard.replicas[1]
+			return r.outflow != nil || r.coroutine != nil || r.taking != nil || r.running > 0 || h.shard.Usage() != Usage{}
+		})
+	})
+	return copied
+}
+
+func TestANewReplicaGetsTheStateWithoutACopyInAnyStoreFromLevel3(t *testing.T) {
+	for level := uint16(2); level <= 3; level++ {
+		c, folders := newStreamingTrio(t, level)
+		c.renew(t, folders[3])
+		if copied := c.refill(t, folders, streamedState); copied != (level == 2) {
+			t.Errorf("at level %d, a store held a copy: %t", level, copied)
+		}
+		c.crash(t, 3)
+		c.request(1, Request{Command: []byte(streamedState[10:]), ID: RequestID{Client: 9, Seq: 1}}) // The sessions have come too.
+		if c.wantState(t, folders, streamedState); folders[3].restores != 1 {
+			t.Errorf("at level %d, host 3 was restored %d times", level, folders[3].restores)
+		}
+	}
+}
+
+func TestAReplicaWithStateIsNeverRestoredFromAStream(t *testing.T) {
+	for _, storeLost := range []bool{false, true} {
+		c, folders := newStreamingTrio(t, 3)
+		if c.deaf = 0; storeLost {
+			c.wipe(t, 3)
+		}
+		c.holdChunksFrom(t, 30)
+		if c.pass(time.Second); folders[3].state != streamedState[:10] || len(folders[3].aside) > 0 || c.replica(3).coroutine != nil {
+			t.Fatalf("half way through the transfer, its files are %+v", folders[3])
+		}
+		if c.hold = nil; !c.refill(t, folders, streamedState) {
+			t.Error("it was refilled without a stored snapshot")
+		}
+	}
+}
+
+func TestAStreamThatIsCutShortIsMadeAgain(t *testing.T) {
+	restart := func(t *testing.T, c *trio, host backend.HostID) {
+		s := c.hosts[host-1].shard
+		s.Stop()
+		s.Close(func(closing func()) { closing() })
+		if left := s.replicas[1].coroutine; left != nil && !left.done {
+			t.Error("the state machine was closed in the midst of a call")
+		}
+		c.crash(t, host)
+	}
+	for name, cut := range map[string]func(*testing.T, *trio){
+		"chunks are lost":      func(*testing.T, *trio) {},
+		"the leader changes":   func(t *testing.T, c *trio) { c.transfer(t, 1, 2) },
+		"the leader restarts":  func(t *testing.T, c *trio) { restart(t, c, 1) },
+		"the replica restarts": func(t *testing.T, c *trio) { restart(t, c, 3) },
+	} {
+		for _, chunk := range []uint64{0, 5, 40} {
+			t.Run(fmt.Sprint(name, " at chunk ", chunk), func(t *testing.T) {
+				c, folders := newStreamingTrio(t, 3)
+				c.renew(t, folders[3])
+				c.holdChunksFrom(t, chunk)
+				cut(t, c)
+				if c.hold = nil; c.refill(t, folders, streamedState) {
+					t.Error("a store held a copy")
+				}
+			})
+		}
+	}
+}
+
+func TestAStreamThatFailsGivesWayToAStoredSnapshot(t *testing.T) {
+	for name, spoil := range map[string]func(*trio, map[int]*folder){
+		"in Snapshot": func(_ *trio, f map[int]*folder) { f[1].failing, f[1].failure = "Snapshot", syscall.EIO },
+		"in Restore":  func(_ *trio, f map[int]*folder) { f[3].failing, f[3].failure = "Restore", syscall.EIO },
+		"in Sync":     func(_ *trio, f map[int]*folder) { f[3].failing, f[3].failure = "Sync", syscall.EIO },
+		"a byte is wrong": func(c *trio, _ map[int]*folder) {
+			c.hold = func(m *raft.Message) bool {
+				if m.Type == raft.MsgChunk && m.Index == 40 && c.replica(1).outflow != nil {
+					m.Data[0]++
+				}
+				return false
+			}
+		},
+		"the log outgrows it": func(c *trio, _ map[int]*folder) {
+			c.hosts[0].shard.host.Limits.MaxKeepBytes = 1
+			c.holdChunksFrom(t, 5)
+			for range 10 {
+				c.writeThrough(1, "")
+			}
+			c.hold = nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, folders := newStreamingTrio(t, 3)
+			c.renew(t, folders[3])
+			if spoil(c, folders); !c.refill(t, folders, streamedState) {
+				t.Error("it was refilled without a stored snapshot")
+			}
+		})
+	}
+}
+
+func TestALeaderKeepsTheLogThatIsWrittenDuringAStream(t *testing.T) {
+	c, folders := newStreamingTrio(t, 3)
+	c.hosts[0].shard.config.KeepLogBytes = 1
+	c.renew(t, folders[3])
+	c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgChunk && m.Chunk().Last }
+	c.await(t, "the last chunk is made", func() bool { return len(c.held) > 0 })
+	for range 50 {
+		c.writeThrough(1, "x")
+		c.pass(5 * time.Millisecond)
+	}
+	if c.hold = nil; c.refill(t, folders, streamedState+strings.Repeat("x", 50)) || folders[3].restores != 1 {
+		t.Errorf("it needed a second snapshot, and was restored %d times", folders[3].restores)
+	}
+}

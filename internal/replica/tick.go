@@ -1,0 +1,246 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/machine"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// This file decides which replicas run their timers, and when. A replica is on no list unless it has a timer to run:
+//
+//   - One that sleeps, or waits for a permit to campaign, is dormant, and is not ticked at all.
+//   - Any other is ticked on each beat. But a dense shard, which has more than Limits.SweepReplicas, ticks its idle replicas only when
+//     heartbeats are due.
+//   - One whose timer may fire before the next beat is ticked between the beats too.
+//
+// A long list is worked through in slices, spread over its period. So the answers to one slice's heartbeats are read before the next
+// slice asks for more, and no request waits for more than a few slices.
+
+// sweep is a list of replicas that are each ticked once in a period.
+type sweep struct {
+	// due is this period's list, of which done have been ticked since it began. next is the list for the next period.
+	due, next []*replica
+	done      int
+	began     time.Duration
+	period    time.Duration
+}
+
+// slicesPerRound bounds how far a sweep that is late catches up in one round.
+const slicesPerRound = 4
+
+// begin starts a period. The replicas that the last one has not come to go first.
+func (w *sweep) begin(h *raft.Host, period raft.Ticks) {
+	w.due = append(dropDone(w.due, w.done), w.next...)
+	w.next, w.done, w.began, w.period = emptied(w.next), 0, h.Now, h.Span(period)
+}
+
+func dropDone(list []*replica, done int) []*replica {
+	left := copy(list, list[done:])
+	clear(list[left:])
+	return list[:left]
+}
+
+// nextAt returns when the next slice is due, or else never.
+func (w *sweep) nextAt(never time.Duration) time.Duration {
+	if w.done == len(w.due) {
+		return never
+	}
+	return w.began + w.period/time.Duration(len(w.due))*time.Duration(w.done)
+}
+
+// take returns the slices that are due.
+func (w *sweep) take(h *raft.Host) []*replica {
+	first := w.done
+	for i := 0; i < slicesPerRound && w.nextAt(h.Now+1) <= h.Now; i++ {
+		w.done = min(w.done+h.Limits.SweepReplicas, len(w.due))
+	}
+	return w.due[first:w.done]
+}
+
+// timers are a shard's.
+type timers struct {
+	beating, resting sweep
+	// ticking has the replicas to tick before the next beat.
+	ticking            []*replica
+	nextTick, nextBeat time.Duration
+}
+
+// tickState is a replica's part in that.
+type tickState struct {
+	// These say whether the replica is in the shard's lists of the same names.
+	beating, resting, ticking bool
+	dormant                   bool
+	// onlyBeats means that the replica is an idle one of a dense shard, and that its last advance left it nothing to do but heartbeats.
+	onlyBeats bool
+	// usedUntil is a while after the replica last had a request, or heard of one. They have followed each other closely since usedSince.
+	usedSince, usedUntil time.Duration
+}
+
+func (s *Shard) dense() bool { return len(s.ordered) > s.host.Limits.SweepReplicas }
+
+// servesRequest reports whether some client of the sender's waits for what a message brings or asks.
+func servesRequest(m *raft.Message) bool {
+	if m.Type == raft.MsgAppend {
+		return len(m.Entries) > 0 && m.Token != raft.Background && machine.IsCommand(&m.Entries[len(m.Entries)-1])
+	}
+	return m.Type == raft.MsgForward || m.Type == raft.MsgRead || m.Type == raft.MsgChange
+}
+
+// noteUse expects more requests for as long again as they have been coming, within bounds. So a lone one wakes a group only briefly.
+func (r *replica) noteUse() {
+	h := &r.shard.host
+	if h.Elapsed(raft.Patience, r.usedUntil) {
+		r.usedSince = h.Now
+	}
+	r.usedUntil = h.Now + min(max(h.Now-r.usedSince, h.Span(raft.PutOffTime)), h.Span(raft.Patience))
+}
+
+// inUse reports whether the group is busy, as opposed to idle.
+func (r *replica) inUse() bool { return r.hasRequests() || r.shard.host.Now < r.usedUntil }
+
+func (r *replica) hasRequests() bool { return r.pendingBytes > 0 || len(r.tasks) > 0 }
+
+// idle reports whether the replica can wait for the next beat.
+func (r *replica) idle() bool { return r.node.Idle() && len(r.tasks) == 0 && !r.seeksSuccessor() }
+
+// hasTimers reports whether anything but the protocol needs the replica to be ticked.
+func (r *replica) hasTimers() bool {
+	return r.hasRequests() || r.running > 0 || r.pull != nil || r.outflow != nil || len(r.served) > 0 ||
+		r.broken != nil || r.damage != nil || r.diverged != nil || r.freed || r.reweigh ||
+		r.shard.host.Now < max(r.retryAt, r.createAt, r.fullUntil) || len(r.strangerHosts()) > 0
+}
+
+// schedule ends each advance, and puts the replica on the lists that it needs to be on. It leaves a list when it is next ticked.
+func (r *replica) schedule() {
+	s, n := r.shard, r.node
+	r.onlyBeats = false
+	waits := n.Asleep() || n.WantsPermit() && n.Leader() == 0
+	if r.dormant = waits && r.failure == nil && !r.hasTimers(); r.dormant {
+		r.recentBytes = 0
+		return
+	}
+	dense := s.dense()
+	r.onlyBeats = dense && !r.maySleep() && !r.inUse() && !r.hasTimers() && n.Rest()
+	if !r.beating && (!dense || r.permit != noLine || r.inUse()) {
+		r.beating, s.beating.next = true, append(s.beating.next, r)
+	}
+	if !r.resting && dense {
+		r.resting, s.resting.next = true, append(s.resting.next, r)
+	}
+	if r.ticking || waits || r.idle() {
+		return
+	}
+	// Those for which there is no room run their timers late, and so repeat their questions less often.
+	if room := s.host.Limits.SweepReplicas; len(s.ticking) < room/8 || len(s.ticking) < room && (!dense || r.inUse()) {
+		r.ticking, s.ticking = true, append(s.ticking, r)
+	}
+}
+
+// restsOn reports whether a beat or a heartbeat has left a replica as it was, so that it need not be advanced.
+func (r *replica) restsOn() bool {
+	return r.onlyBeats && r.node.Leader() == r.leader && r.node.Term() == r.term && r.node.Rest()
+}
+
+// tick runs the timers that are due.
+func (s *Shard) tick() {
+	h := &s.host
+	if h.Now < s.nextTimer() {
+		return
+	}
+	s.judgeFitness()
+	beat := h.Now >= s.nextBeat
+	if beat {
+		s.beat()
+	}
+	for _, r := range s.beating.take(h) {
+		r.beating = false
+		r.beat(h.HeartbeatsDue() && !r.resting)
+	}
+	for _, r := range s.resting.take(h) {
+		r.resting = false
+		r.beat(true)
+	}
+	if !beat && h.Now < s.nextTick {
+		return
+	}
+	for _, r := range s.ticking {
+		r.ticking = false
+		r.node.Tick(false)
+		s.touch(r)
+	}
+	s.ticking, s.nextTick = emptied(s.ticking), h.In(raft.Tick)
+}
+
+// longestStep returns how far the shard's clock may move in one round. It does not run more than a beat ahead of the sweep of idle
+// replicas. So hosts that have no time for all their heartbeats wait longer for each other too, and do not add elections to their work.
+func (s *Shard) longestStep() time.Duration {
+	h := &s.host
+	limit := h.In(raft.LongestStep)
+	return max(0, min(limit, s.resting.nextAt(limit)+h.Span(raft.Beat))-h.Now)
+}
+
+// nextTimer returns when tick next has something to do.
+func (s *Shard) nextTimer() time.Duration {
+	next := min(s.nextBeat, s.beating.nextAt(s.nextBeat), s.resting.nextAt(s.nextBeat))
+	if len(s.ticking) > 0 {
+		next = min(next, s.nextTick)
+	}
+	return next
+}
+
+// beat does the shard's own work of a beat, and begins the sweeps.
+func (s *Shard) beat() {
+	h := &s.host
+	s.nextBeat = h.In(raft.Beat)
+	h.Beats++
+	h.BeatIsLate, s.beatAt = s.wall.Elapsed(raft.LongestStep, s.beatAt), s.wall.Now
+	h.Policy.Beat(s.config.Carried.add)
+	h.KeepInTouch()
+	s.pollDamage()
+	s.compactForMirror()
+	s.patrol()
+	s.tickDeparted()
+	s.tickAnnouncements()
+	eachTimeout := h.Beats%uint64(raft.Timeout/raft.Beat) == 1
+	if s.tickFoundings(eachTimeout); eachTimeout {
+		s.scheduler.Sweep()
+		s.announcePeers()
+	}
+	if eachTimeout || s.space.Pressure > 0 {
+		s.watchRoom()
+	}
+	if s.beating.begin(h, raft.Beat); h.HeartbeatsDue() {
+		s.resting.begin(h, raft.HeartbeatTime)
+	}
+}
+
+// beat runs the replica's timers. With heartbeats, a leader sends its regular ones.
+func (r *replica) beat(heartbeats bool) {
+	if r.gone {
+		return
+	}
+	r.expirePermit()
+	if r.node.Beat(heartbeats); r.failure != nil {
+		r.giveUpOnMachine()
+		r.askIfDissolved()
+		if !r.gone && r.node.DoubtsRemoval() {
+			r.setAside()
+		}
+		r.schedule()
+		return
+	}
+	if r.restsOn() {
+		if s := r.shard; !r.resting {
+			r.resting, s.resting.next = true, append(s.resting.next, r)
+		}
+		return
+	}
+	r.recentBytes /= 2
+	r.shard.touch(r)
+	r.expireProposals()
+	r.expireReads()
+	r.refuseStarvedReads()
+	r.shedBehindLeader()
+	r.tickTransfer()
+}
