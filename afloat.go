@@ -26,6 +26,7 @@ package afloat
 
 import (
 	"errors"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/machine"
@@ -91,6 +92,12 @@ type Request struct {
 	// So a full group can be relieved; that is no matter of speed, and was not measured. It is off because the command uses the disk's
 	// reserve, and only the caller knows what it does. Set it for deletes alone. See journal/design/space.md.
 	Frees bool
+	// Timed moves the group's time up to [Group.Now] before the command runs, and the state machine reads it from [Command].Time.
+	// It needs protocol level 3.
+	//
+	// It gives a time that one wrong clock cannot move far. It is off because it adds 8 bytes to the entry, and a round trip to the first write
+	// after a quiet second. Set it for commands that start or check a deadline. See journal/design/replicated-time.md.
+	Timed bool
 }
 
 // RequestID makes a write take effect once, however often it is sent. A [Session]
@@ -109,8 +116,8 @@ type RequestID struct {
 	After uint64
 }
 
-func (r *Request) internal() replica.Request {
-	return replica.Request{Command: r.Command, ID: replica.RequestID(r.ID), Level: r.Level, Compress: r.Compress, Frees: r.Frees}
+func (r *Request) internal(at time.Time) replica.Request {
+	return replica.Request{Command: r.Command, ID: replica.RequestID(r.ID), Level: r.Level, Compress: r.Compress, Frees: r.Frees, Time: at}
 }
 
 // Change is a change of membership.
@@ -145,7 +152,8 @@ var (
 	ErrNotApplied = replica.ErrNotApplied
 	// ErrUnknown means that the write may have taken effect, or may yet.
 	ErrUnknown = replica.ErrUnknown
-	// ErrResultLost means that the request took effect earlier, but its result was not kept.
+	// ErrResultLost means that the state machine ran the command earlier, and that its result was not kept.
+	// It is no success: the result may have been a refusal, so read the state to learn the outcome.
 	ErrResultLost = replica.ErrResultLost
 )
 
@@ -177,6 +185,8 @@ var (
 	ErrInvalid = replica.ErrInvalid
 	// ErrExists means that the cluster or the group was founded before.
 	ErrExists = replica.ErrExists
+	// ErrTooManyGroups means that a founder of a new group holds as many replicas as [Config].MaxReplicas allows.
+	ErrTooManyGroups = replica.ErrTooManyGroups
 	// ErrNoCluster means that this host has neither founded a cluster nor joined one.
 	ErrNoCluster = replica.ErrNoCluster
 	// ErrStopped means that this replica, or the whole host, has stopped. It also matches

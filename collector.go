@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/timerslack"
 )
 
 // Go lets a heap double between collections. That is too little for a small host,
@@ -54,3 +56,10 @@ func gcPercent(liveBytes, scannedBytes uint64) int {
 	garbage := max(garbageBytes, min(garbagePerScannedByte*scannedBytes, liveBytes/4))
 	return int(min(max(100*garbage/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }
+
+// RelaxTimers lets the kernel fire every timer of the process up to a millisecond late, so that Go's runtime wakes far fewer threads.
+// No request waits for a timer while all is well. It needs Linux and a program built without cgo, and otherwise returns [errors.ErrUnsupported].
+//
+// Under a light load it saves about a quarter of a host's processor time, and shortens writes and reads. The setting is the whole process's, and its
+// children's, so a host never makes it unasked. Call it unless the program needs timers that are more exact. See journal/design/timer-slack.md.
+func RelaxTimers() error { return timerslack.Relax() }

@@ -27,7 +27,7 @@ func ImportStore(c Config, to string, r io.Reader) error {
 // Never name the live cluster in a rehearsal: its replicas stop when they meet a recovery of their group.
 func ImportStoreInto(cluster ClusterID, c Config, to string, r io.Reader) error {
 	return c.importStore(to, r, func(source ClusterID) (ClusterID, error) {
-		if cluster == 0 || cluster != source && !cluster.isForkOf(source) {
+		if cluster == 0 || cluster != source && !cluster.IsForkOf(source) {
 			return 0, fmt.Errorf("the backup is of cluster %s, and %s is neither that nor a new cluster made from it; nothing was changed: %w", source, cluster, ErrInvalid)
 		}
 		return cluster, nil
@@ -82,4 +82,5 @@ func (id ClusterID) fork(random uint64) ClusterID {
 	return ClusterID(drawn | binary.BigEndian.Uint64(sum[:])>>(64-forkCheckBits))
 }
 
-func (id ClusterID) isForkOf(source ClusterID) bool { return id == source.fork(uint64(id)) }
+// IsForkOf reports whether [ClusterID.Fork] has drawn the id from source. One in a million other ids passes too.
+func (id ClusterID) IsForkOf(source ClusterID) bool { return id == source.fork(uint64(id)) }

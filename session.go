@@ -40,6 +40,8 @@ type Session struct {
 	// index is one that the group had committed at indexAt.
 	index   uint64
 	indexAt time.Time
+	// base is the last that the group was known to have: see [statemachine.Requests].
+	base atomic.Uint64
 }
 
 // NewSession returns a session that writes to the group through this host.
@@ -71,10 +73,11 @@ func (s *Session) Do(ctx context.Context, req Request) (Result, error) {
 			return res, err
 		}
 		// No attempt has had any effect, so if the id was at fault, another one is safe.
-		afterIsAhead := res.Index != 0 && res.Index <= prepared.ID.After
+		afterIsAhead := res.Index != 0 && res.Index+s.base.Load() <= prepared.ID.After
 		if !errors.Is(err, ErrTooOld) && !afterIsAhead {
 			return res, replica.OfAllAttempts(err)
 		}
+		_ = s.group.run(ctx, replica.CommitIndex(new(atomic.Uint64), &s.base)) // If this fails, so will the next attempt.
 	}
 }
 
@@ -109,7 +112,7 @@ func (s *Session) Prepare(ctx context.Context, req Request) (Request, error) {
 	s.mu.Unlock()
 	if !fresh {
 		var index atomic.Uint64
-		if err := s.group.run(ctx, replica.CommitIndex(&index)); ctx.Err() != nil {
+		if err := s.group.run(ctx, replica.CommitIndex(&index, &s.base)); ctx.Err() != nil {
 			return req, fmt.Errorf("%w: %w", ctx.Err(), ErrUnavailable)
 		} else if err != nil {
 			return req, err
@@ -123,7 +126,7 @@ func (s *Session) Prepare(ctx context.Context, req Request) (Request, error) {
 		s.release(s.released + 1)
 	}
 	s.inUse = append(s.inUse, true)
-	req.ID = RequestID{Client: s.client, Seq: s.released + uint64(len(s.inUse)), Done: s.released + 1, After: s.index}
+	req.ID = RequestID{Client: s.client, Seq: s.released + uint64(len(s.inUse)), Done: s.released + 1, After: s.index + s.base.Load()}
 	return req, nil
 }
 

@@ -14,8 +14,9 @@ import (
 // is on its way whenever it leaves jobs waiting. If its own are quick, that one finds
 // nothing left to do. If one blocks, that one takes over the rest, in the same manner.
 type workers struct {
-	finish  func(...replica.Job)
-	running *sync.WaitGroup
+	// finish and finishAndRun give jobs back to the shard. The second may call add.
+	finish, finishAndRun func(...replica.Job)
+	running              *sync.WaitGroup
 
 	mu      sync.Mutex
 	arrived sync.Cond
@@ -52,10 +53,19 @@ func (w *workers) summon() {
 func (w *workers) work() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	var done []replica.Job
 	for {
 		w.summoned = false
 		for w.next < len(w.queue) {
 			w.runNext()
+		}
+		if len(w.done) > 0 && !w.summoned {
+			done, w.done, w.summoned = w.done, done, true // this worker will take the jobs that the round adds
+			w.mu.Unlock()
+			w.finishAndRun(done...)
+			done = emptied(done)
+			w.mu.Lock()
+			continue
 		}
 		w.report()
 		if w.parked || w.summoned || w.stopped {

@@ -1,0 +1,206 @@
+// Package replay runs the log in a backup through two builds of an application, and finds the first command on which they differ.
+// It needs no cluster, so it can be run before any rollout.
+//
+// Each build is a process of its own, which is started with the one argument [Argument], and then calls [Serve].
+// [Compare] starts the two, and is what `afloat replay` runs.
+package replay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Argument is the one argument with which [Compare] starts a program.
+const Argument = "serve-replay"
+
+// request is one line of JSON to a program. The first names the backup. Each later one asks for a group's outcome at an index.
+// Builds of different ages exchange these, so no field may change its meaning.
+type request struct {
+	Backup string          `json:"backup,omitempty"`
+	Group  backend.GroupID `json:"group,omitempty"`
+	Index  uint64          `json:"index,omitempty"`
+}
+
+type reply struct {
+	Error string `json:"error,omitempty"`
+	// Groups answers the first request. It has the groups of the kinds that the program knows.
+	Groups []Group `json:"groups,omitempty"`
+	outcome
+	// Command is the one at the index, if that entry has one.
+	Command []byte `json:"command,omitempty"`
+}
+
+// outcome is what a build has made of a group's snapshot, and of its log up to some entry.
+type outcome struct {
+	// State is the checksum of the state, and Results is the sum of the hashes of all results so far.
+	State   string `json:"state,omitempty"`
+	ByKind  bool   `json:"by_kind,omitempty"`
+	Results uint32 `json:"results,omitempty"`
+	// Failure says why the state machine has not come that far.
+	Failure string `json:"failure,omitempty"`
+}
+
+// Group is what came of replaying one group.
+type Group struct {
+	Group backend.GroupID `json:"group"`
+	// The backup has a snapshot of the entries up to Snapshot, and the log from there to Last.
+	Snapshot uint64 `json:"snapshot"`
+	Last     uint64 `json:"last"`
+	// Uncompared says what could not be compared, and why. It is "" as a rule.
+	Uncompared string `json:"uncompared,omitempty"`
+	// Difference is "" if the builds agree. Otherwise it says how they differ at the entry at Index, whose command is Command.
+	// If Index is Snapshot, they differ as soon as they have restored that.
+	Difference string `json:"difference,omitempty"`
+	Index      uint64 `json:"index,omitempty"`
+	Command    []byte `json:"command,omitempty"`
+}
+
+// Compare replays each group in a backup through two programs, which write their messages to stderr.
+// Each program keeps a copy of the backup in the folder for temporary files meanwhile.
+func Compare(ctx context.Context, backup, oldProgram, newProgram string, stderr io.Writer) ([]Group, error) {
+	var builds pair
+	for i, program := range []string{oldProgram, newProgram} {
+		p, err := start(ctx, program, stderr)
+		if err != nil {
+			return nil, err
+		}
+		defer p.stop()
+		builds[i] = p
+	}
+	opened, err := builds.ask(request{Backup: backup})
+	if err != nil {
+		return nil, err
+	}
+	groups := opened[0].Groups
+	if len(groups) == 0 {
+		return nil, fmt.Errorf("%s has no group of a kind that %s knows", backup, oldProgram)
+	}
+	for i := range groups {
+		g := &groups[i]
+		if !slices.ContainsFunc(opened[1].Groups, func(other Group) bool { return other.Group == g.Group }) {
+			g.Difference, g.Index = "the new build does not know the group's kind", g.Snapshot
+		} else if err := builds.compare(g); err != nil {
+			return nil, fmt.Errorf("group %d: %w", g.Group, err)
+		}
+	}
+	return groups, nil
+}
+
+// pair is the old build and the new one.
+type pair [2]*process
+
+func (p pair) ask(req request) (replies [2]reply, err error) {
+	var both errgroup.Group
+	for i := range p {
+		both.Go(func() (err error) {
+			replies[i], err = p[i].ask(req)
+			return err
+		})
+	}
+	err = both.Wait()
+	return replies, err
+}
+
+// compare looks at the end of a group's log, and if the builds differ there, bisects it.
+func (p pair) compare(g *Group) error {
+	end, err := p.ask(request{Group: g.Group, Index: g.Last})
+	if err != nil {
+		return err
+	}
+	if end[0].Failure != "" {
+		return errors.New("the old build fails: " + end[0].Failure)
+	}
+	if end[0].outcome == end[1].outcome {
+		return nil
+	}
+	// What the old build does not repeat itself cannot be held against the new one.
+	again, err := p[0].ask(request{Group: g.Group, Index: g.Last})
+	if err != nil {
+		return err
+	}
+	states, results := again.State == end[0].State && end[0].ByKind == end[1].ByKind, again.Results == end[0].Results
+	if !results {
+		g.Uncompared = "the old build gives other results each time"
+	} else if !states {
+		g.Uncompared = "the old build writes another snapshot each time, or only one build has a Kind.Checksum"
+	}
+	difference := func(at [2]reply) string {
+		switch {
+		case at[1].Failure != "":
+			return "the new build fails: " + at[1].Failure
+		case states && at[0].State != at[1].State:
+			return "the states differ"
+		case results && at[0].Results != at[1].Results:
+			return "the results differ"
+		}
+		return ""
+	}
+	if difference(end) == "" {
+		return nil
+	}
+	g.Index = g.Last
+	for low := g.Snapshot; low < g.Index; {
+		middle := low + (g.Index-low)/2
+		at, err := p.ask(request{Group: g.Group, Index: middle})
+		if err != nil {
+			return err
+		}
+		if difference(at) == "" {
+			low = middle + 1
+		} else {
+			g.Index, end = middle, at
+		}
+	}
+	g.Difference, g.Command = difference(end), end[0].Command
+	return nil
+}
+
+// process is a program that runs [Serve].
+type process struct {
+	cmd     *exec.Cmd
+	in      io.WriteCloser
+	replies *json.Decoder
+}
+
+func start(ctx context.Context, program string, stderr io.Writer) (*process, error) {
+	cmd := exec.CommandContext(ctx, program, Argument)
+	cmd.Stderr = stderr
+	in, inErr := cmd.StdinPipe()
+	out, outErr := cmd.StdoutPipe()
+	if err := errors.Join(inErr, outErr); err != nil {
+		return nil, err
+	}
+	cmd.Cancel, cmd.WaitDelay = in.Close, stopTime // The end of its input lets the program delete its copy of the backup.
+	return &process{cmd, in, json.NewDecoder(out)}, cmd.Start()
+}
+
+// stopTime is how long a program has to end by itself once the comparison is cancelled.
+const stopTime = 5 * time.Second
+
+func (p *process) ask(req request) (r reply, err error) {
+	if err = json.NewEncoder(p.in).Encode(req); err == nil {
+		err = p.replies.Decode(&r)
+	}
+	switch {
+	case err != nil:
+		return r, fmt.Errorf("%s gives no answer; it must call replay.Serve when it is started with %s, which no build up to f88932a2 does: %w", p.cmd.Path, Argument, err)
+	case r.Error != "":
+		return r, fmt.Errorf("%s: %s", p.cmd.Path, r.Error)
+	}
+	return r, nil
+}
+
+func (p *process) stop() {
+	_ = p.in.Close()
+	_ = p.cmd.Wait() // Whatever has gone wrong has shown in a reply.
+}
