@@ -17,8 +17,13 @@ import (
 // move to Directory.Groups, by which clients are routed. So a group that is lost before that held no write.
 
 // AddGroups founds groups in a running fleet until it has total of them, and returns once they are in the directory. They take the next
-// numbers, and go to the cells that hold least. No group that exists is touched. What the new ones are for is up to the application.
+// numbers, and go to the cells that hold least. No group that exists is touched. They have the kind that the fleet was founded with.
 func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) error {
+	return c.addGroups(ctx, "", total, onEvent, func(dir *Directory) int { return len(dir.Groups) + len(dir.Pending) })
+}
+
+// addGroups founds groups of a kind, or with "" of the fleet's first, until count would give the total.
+func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent func(Event), count func(*Directory) int) error {
 	if total < 0 || total >= int(DirectoryGroup) {
 		return fmt.Errorf("%w: a fleet has from 0 to %d groups", ErrRefused, DirectoryGroup-1)
 	}
@@ -27,7 +32,14 @@ func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) 
 		if err != nil {
 			return err
 		}
-		planned, err := s.placeNew(total)
+		if kind == s.dir.Kind {
+			kind = ""
+		} else if kind != "" {
+			if err := s.checkOtherKind(kind); err != nil {
+				return err
+			}
+		}
+		planned, err := s.placeNew(min(len(s.dir.Groups)+len(s.dir.Pending)+total-count(s.dir), int(DirectoryGroup)-1))
 		if err != nil {
 			return err
 		}
@@ -37,7 +49,7 @@ func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) 
 		if err := d.checkNeverUsed(ctx, s, planned); err != nil {
 			return fmt.Errorf("no group was added: %w", err)
 		}
-		if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned}); err != nil {
+		if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned, Kind: kind}); err != nil {
 			return err
 		}
 		pending := d.known.Load().Pending
@@ -185,17 +197,18 @@ func (a *Agent) createPending(ctx context.Context, o order) error {
 		return fmt.Errorf("%w: the directory has no group %d that is still to be founded", ErrRefused, o.Group)
 	}
 	a.meetPeers(dir)
-	return a.create(ctx, dir.Pending[i], dir.Kind)
+	return a.create(ctx, dir.Pending[i], dir.KindOf(o.Group))
 }
 
 // planGroups takes those of some placements that continue the numbering. Others are from a command that was repeated.
-func (r *registry) planGroups(placements []Placement) error {
+func (r *registry) planGroups(placements []Placement, kind string) error {
 	next := r.Directory.next()
 	next.Pending = slices.Clone(next.Pending)
 	for _, p := range placements {
 		if int(p.Group) == len(next.Groups)+len(next.Pending)+1 {
 			p.Founded = false
 			next.Pending = append(next.Pending, p)
+			next.noteKind(p.Group, kind)
 		}
 	}
 	return r.install(next)

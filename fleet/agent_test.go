@@ -51,7 +51,7 @@ func TestListedHostsFoundTheFleetFromAJoinAddressAlone(t *testing.T) {
 			f.options[id] = Options{Cluster: Cluster{Name: f.file.Name}, Join: []string{f.file.Hosts[0].Admin}}
 		}
 		f.up("v1").awaitHealth()
-		f.must(retry(f.ctx, forever, f.agent(3).ready))
+		f.must(retry(f.ctx, forever, func() error { return f.agent(3).Ready(f.ctx) }))
 	})
 }
 
@@ -207,7 +207,7 @@ func TestADamagedCacheIsFetchedAgain(t *testing.T) {
 		f.stop(4)
 		f.must(os.WriteFile(filepath.Join(f.file.Hosts[3].Data, "notes", cacheNote), []byte(`{"version": 99, "cluster": "test"}`), 0o600))
 		f.must(f.start(4, "v1"))
-		f.must(retry(f.ctx, forever, f.agent(4).ready))
+		f.must(retry(f.ctx, forever, func() error { return f.agent(4).Ready(f.ctx) }))
 		if dir := f.agent(4).Directory(); dir.Version == 99 || len(dir.Groups) != 2 {
 			t.Fatalf("the directory is %+v", dir)
 		}

@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -11,49 +10,22 @@ import (
 
 // A migration begins by replacing long logs with snapshots. A host that takes those before its
 // restart is also down for less time, since it has little to replay. And a snapshot takes no replica
-// out of service, so the next wave can take its own while this one migrates.
+// out of service, so the next wave can take its own during this one.
 //
 // All of this only saves time, so no failure of it stops a rollout. An old release may not know the order.
 
-// lookahead knows when the next wave may take its snapshots: once no host of this one has a restart left.
-type lookahead struct {
-	orders sync.WaitGroup
-
-	mu        sync.Mutex
-	waveSize  int
-	migrating map[afloat.HostID]bool
-	// next is the next wave, until it has been given the order.
-	next []afloat.HostID
-}
-
-func (l *lookahead) begin(waveSize int, later [][]afloat.HostID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waveSize = waveSize
-	l.migrating, l.next = map[afloat.HostID]bool{}, nil
-	if len(later) > 0 {
-		l.next = later[0]
-	}
-}
-
-// migrates notes that a host has begun to migrate. For the last of its wave, it returns the next wave.
-func (l *lookahead) migrates(id afloat.HostID) (next []afloat.HostID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.migrating[id] = true; len(l.migrating) == l.waveSize {
-		next, l.next = l.next, nil
-	}
-	return next
-}
-
-// prepareNextWave is called as a host's migration begins. It does not wait.
-func (j *hostJob) prepareNextWave(ctx context.Context) {
-	if j.course.action != actionForward || !j.report.runs(j.goal) {
+// snapshotAhead has the first hosts of the next wave take their snapshots. It is called once every host of this wave has begun, and does not wait.
+func (r *roller) snapshotAhead(ctx context.Context, next []afloat.HostID) {
+	if r.course.action != actionForward {
 		return
 	}
-	next := j.ahead.migrates(j.id)
-	for _, id := range next[:min(len(next), j.Limit)] {
-		j.ahead.orders.Go(func() { _ = j.order(ctx, id, "snapshot", order{holder: j.holder}) })
+	for _, id := range next[:min(len(next), r.Limit)] {
+		r.ahead.Go(func() {
+			report := r.Client.surveyOf(ctx, []afloat.HostID{id}).reports[id]
+			if report != nil && report.Storage.Authority != r.course.goalOf(r.known.Load(), id, report).Backend {
+				_ = r.order(ctx, id, "snapshot", order{holder: r.holder})
+			}
+		})
 	}
 }
 

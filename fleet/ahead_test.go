@@ -28,7 +28,8 @@ func TestAHostTakesItsSnapshotsBeforeItsRestartAndAWaveAhead(t *testing.T) {
 
 		f.slow.Lock() // so the first host stays in its migration
 		first, thaw := f.freezeAt(PhaseDraining, false)
-		for id := afloat.HostID(1); id <= 3; id++ {
+		second, third := first%3+1, (first+1)%3+1
+		for _, id := range []afloat.HostID{first, third} {
 			if taken := status(id).Snapshot >= written; taken != (id == first) {
 				t.Errorf("as host %d is drained, host %d is at %+v", first, id, status(id))
 			}
@@ -38,8 +39,7 @@ func TestAHostTakesItsSnapshotsBeforeItsRestartAndAWaveAhead(t *testing.T) {
 		}
 		ended := make(chan error, 1)
 		go func() { ended <- thaw() }()
-		second, third := first%3+1, (first+1)%3+1
-		f.awaitStatus("the next host has its snapshot", func(Status) bool { return status(second).Snapshot >= written })
+		f.awaitStatus("the next host has its snapshot", func(Status) bool { return status(second).Snapshot >= written && f.restartCount() > 0 })
 		if f.restartCount() != 1 || status(third).Snapshot >= written {
 			t.Errorf("%d restarts, and the last host is at %+v; want one, and no snapshot", f.restartCount(), status(third))
 		}

@@ -66,7 +66,7 @@ func (a *ailments) observe(s *survey, groups []Placement, now time.Time, long ti
 			if is.since.IsZero() || is != a.seen[id] {
 				is.since = now
 			}
-			if a.seen[id] = is; now.Sub(is.since) >= long {
+			if a.seen[id] = is; now.Sub(is.since) >= long || r.Findings.Differences[p.Group] != "" { // a diverged replica does not mend by itself
 				s.ailing[id] = s.goingBack || a.found[id]
 			}
 		}

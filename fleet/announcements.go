@@ -173,7 +173,7 @@ func (s *survey) followAnnouncements(ctx context.Context, c *Client, asked []Hos
 	for _, h := range asked {
 		if r := s.reports[h.ID]; r != nil && r.Announced != s.dir.announced() && !fetched[r.Announced] && len(fetched) <= bystanders {
 			fetched[r.Announced] = true
-			s.dir = c.learn(s.dir.withAnnouncementsOf(c.hear(ctx, h, "", nil).dir))
+			s.dir = c.learn(s.dir.withAnnouncementsOf(c.hear(ctx, h, question{base: s.dir}).dir))
 		}
 	}
 	for _, h := range asked {

@@ -63,7 +63,7 @@ func TestABackupIsPartialWhileTheDirectoryCannotConfirmTheHostsGroups(t *testing
 	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 1, 3, "v1")
 		f.join(4, "", "v1")
-		f.must(retry(f.ctx, forever, f.agent(4).ready))
+		f.must(retry(f.ctx, forever, func() error { return f.agent(4).Ready(f.ctx) }))
 		f.must(f.Backup(f.ctx, 4, io.Discard)) // a spare should hold nothing
 		f.stop(1, 2, 3)
 		f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup, "the directory has not confirmed")

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -32,18 +33,11 @@ type homecoming struct {
 // returnLeaders hands each group that this host leads to its preferred leader, when that is fit.
 func (a *Agent) returnLeaders() {
 	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
-	var (
-		dir    *Directory
-		held   []Placement
-		groups map[afloat.GroupID]homecoming
-	)
+	var groups map[afloat.GroupID]homecoming
 	for round := 1; sleep(a.ctx, timeout/4) == nil; round++ {
-		if newest := a.edition.Load().dir; newest != dir {
-			dir, held = newest, newest.HeldBy(a.self.ID)
-		}
 		last, returned, failovers := groups, 0, sync.OnceValue(a.failovers)
 		groups = map[afloat.GroupID]homecoming{}
-		for _, p := range held {
+		for _, p := range a.edition.Load().held {
 			g, h := a.host.Group(p.Group), last[p.Group]
 			if p.Hosts[0] == a.self.ID || g.Leader() != a.self.ID {
 				if h.round != 0 && round-h.round < longestSteadyRounds {
@@ -59,20 +53,23 @@ func (a *Agent) returnLeaders() {
 				h.steady = 0
 			} else if h.steady >= h.wait && returned < returnsPerRound {
 				h = homecoming{wait: h.wait, round: round, failovers: failovers()}
-				a.returnLeader(p, timeout)
-				returned++
+				if err := a.returnLeader(p, timeout); !errors.Is(err, afloat.ErrInvalid) { // That one would be much slower, and was only asked.
+					returned++
+				}
 			}
 			groups[p.Group] = h
 		}
 	}
 }
 
-func (a *Agent) returnLeader(p Placement, limit time.Duration) {
+func (a *Agent) returnLeader(p Placement, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(a.ctx, limit)
 	defer cancel()
-	if err := a.host.Group(p.Group).Transfer(ctx, p.Hosts[0]); err != nil {
+	err := a.host.Group(p.Group).TransferUnlessSlower(ctx, p.Hosts[0])
+	if err != nil {
 		a.log.Debug("leadership could not be returned", "group", p.Group, "to", p.Hosts[0], "err", err)
 	}
+	return err
 }
 
 // failovers counts this host's elections that no leader has asked for.
@@ -102,15 +99,9 @@ func (a *Agent) yieldWithoutDirectory() {
 		}
 	}
 	if a.yielding.Load() {
-		_ = a.host.Undrain(a.ctx)
+		_ = a.endBriefDrain(a.ctx)
 		a.yielding.Store(false)
 	}
-}
-
-// drain is on an operator's order, so it is reported, and outlasts the coming of a directory.
-func (a *Agent) drain(ctx context.Context) error {
-	a.yielding.Store(false)
-	return a.host.Drain(ctx)
 }
 
 // fitToLead counts no entries: a leader hears what a follower has applied only a few times a

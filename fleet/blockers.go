@@ -38,7 +38,7 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	if c.action == actionBack {
 		found = append(found, s.unequipped(p, r)...)
 	} else {
-		note(replicaID{}, s.mismatch())
+		note(replicaID{}, cmp.Or(s.mismatch(), s.difference(c.hasDivergedOnGoal)))
 		for _, id := range sortedKeys(s.reports) {
 			if r := s.reports[id]; !r.fellBack(c.goal) || !s.triesAgain(c) {
 				note(replicaID{host: id}, c.earlierCrash(s.dir.Rollout, r))
@@ -88,7 +88,7 @@ func (s *survey) foreseeing(c course) *survey {
 	ahead.reports = map[afloat.HostID]*Report{}
 	claim := s.claim()
 	for id, r := range s.reports {
-		if ahead.reports[id] = r; claim != nil && slices.Contains(claim.Hosts, id) {
+		if ahead.reports[id] = r; claim != nil && slices.Contains(claim.Hosts, id) && !r.StaysDrained {
 			undrained := *r
 			undrained.Replicas.Draining, ahead.reports[id] = false, &undrained
 		}

@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // Checksums compares the states of a group's replicas at one index.
@@ -28,6 +31,17 @@ type ReplicaChecksum struct {
 	Index    uint64        `json:"index"`
 	Checksum string        `json:"checksum,omitempty"`
 	Error    string        `json:"error,omitempty"`
+	// ByKind means that the kind's own Checksum was hashed, and not a snapshot. Build is the host's release and build, or "" on f88932a2.
+	ByKind bool   `json:"by_kind,omitempty"`
+	Build  string `json:"build,omitempty"`
+	// OnProbation is [Report.OnProbation].
+	OnProbation bool `json:"on_probation,omitempty"`
+	// Returned means that the host has come back from another build, and may have a state which that build has computed.
+	Returned bool `json:"returned,omitempty"`
+	// Waived means that the host was rolled with [Rollout.NoCompare], so that it is compared only with others that were.
+	Waived bool `json:"waived,omitempty"`
+	// Results are as in [status.Checksum]. [Client.Checksum] leaves them out.
+	Results []status.ResultMark `json:"results,omitempty"`
 }
 
 // Differ reports whether two replicas gave different checksums.
@@ -43,22 +57,31 @@ var errMissed = errors.New("it missed the checksum")
 // is hashed. It fails only if the group has no leader: a replica that gives no checksum has its reason in the result.
 // If the replicas differ, the fleet is not healthy until another call has found them equal.
 func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums, error) {
-	s, err := c.surveyAll(ctx)
+	s, p, err := c.surveyGroup(ctx, group)
 	if err != nil {
 		return Checksums{}, err
-	}
-	p, ok := s.dir.placement(group)
-	if !ok {
-		p = Placement{Group: group, Hosts: s.unlistedGroups()[group]}
-	}
-	if len(p.Hosts) == 0 {
-		return Checksums{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}
 	sums, err := c.compare(ctx, s, p, false)
 	if errors.Is(err, errMissed) && ctx.Err() == nil {
 		return sums, nil
 	}
 	return sums, err
+}
+
+// surveyGroup surveys the fleet, and finds the hosts of a group, whether or not the directory lists it.
+func (c *Client) surveyGroup(ctx context.Context, group afloat.GroupID) (*survey, Placement, error) {
+	s, err := c.surveyAll(ctx)
+	if err != nil {
+		return nil, Placement{}, err
+	}
+	p, ok := s.dir.placement(group)
+	if !ok {
+		p = Placement{Group: group, Hosts: s.unlistedGroups()[group]}
+	}
+	if len(p.Hosts) == 0 {
+		return nil, p, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
+	}
+	return s, p, nil
 }
 
 // compare gets a group's checksums, and tells its voters the outcome. With needsAll, a replica that gives none is an error, unless the others differ.
@@ -125,7 +148,7 @@ func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.
 			return answer, err
 		}
 		for start := time.Now(); ; { // a large state takes longer to hash than one request may last
-			err = c.call(ctx, h, orderTimeout+callTimeout, "/v1/group/checksum", checksumRequest{Group: lead.Group, Index: index}, &answer)
+			err = c.call(ctx, h, checksumTimeout+callTimeout, "/v1/group/checksum", checksumRequest{Group: lead.Group, Index: index}, &answer)
 			if !errors.Is(err, errSlow) || time.Since(start) >= patience {
 				return answer, err
 			}
@@ -145,12 +168,53 @@ func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.
 		}
 	})
 	err = errors.Join(errs...)
-	sums.Equal = err == nil && !sums.Differ()
+	sums.Index, sums.Equal = sums.Replicas[0].Index, err == nil && !sums.Differ()
 	if errors.Is(err, errMissed) && !sums.Differ() {
 		return sums, errMissed
 	}
 	return sums, nil
 }
+
+// gatherChecksums has a leader start a checksum, and returns the answer or the error of each of some hosts.
+//
+// With results, the first host is asked first, although all of them hash at once. The others then send only the marks
+// that it can share, and are not waited for much longer than it took.
+func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, leader afloat.HostID, hosts []afloat.HostID, results bool,
+) ([]ReplicaChecksum, []error, error) {
+	path, timeout := "/v1/group/checksum", checksumTimeout+callTimeout
+	ask := func(id afloat.HostID, index uint64, timeout time.Duration) (answer ReplicaChecksum, err error) {
+		h, err := c.find(ctx, id)
+		if err == nil {
+			err = c.call(ctx, h, timeout, path, checksumRequest{Group: group, Index: index}, &answer)
+		}
+		if answer.Host = id; err != nil {
+			answer = ReplicaChecksum{Host: id, Index: index, Error: err.Error()}
+		}
+		return answer, err
+	}
+	began := time.Now()
+	started, err := ask(leader, 0, 2*callTimeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	sums, errs, asked := make([]ReplicaChecksum, len(hosts)), make([]error, len(hosts)), 0
+	if results { // A host of f88932a2 would refuse another field in the body, but it ignores the query.
+		path += "?results_from="
+		if sums[0], errs[0] = ask(hosts[0], started.Index, timeout); errs[0] != nil {
+			return nil, nil, errs[0]
+		}
+		from := started.Index + 1
+		if len(sums[0].Results) > 0 {
+			from = sums[0].Results[0].Index
+		}
+		path, timeout, asked = path+strconv.FormatUint(from, 10), min(timeout, callTimeout+4*time.Since(began)), 1
+	}
+	fanOut(len(hosts)-asked, func(i int) { sums[asked+i], errs[asked+i] = ask(hosts[asked+i], started.Index, timeout) })
+	return sums, errs, nil
+}
+
+// checksumTimeout is how long a replica may take to hash its state. It is below the admin API's writeTimeout.
+const checksumTimeout = 100 * time.Second
 
 // checksumRequest asks a replica for its checksum at Index. Without one, it asks the leader to start a checksum, and for its index.
 type checksumRequest struct {
@@ -158,23 +222,46 @@ type checksumRequest struct {
 	Index uint64         `json:"index,omitzero"`
 }
 
-func (a *Agent) serveChecksum(r *http.Request) (any, error) {
-	var req checksumRequest
+// readChecksumRequest refuses a host that is no member of the group, since the hash of a result says something about that result.
+func (a *Agent) readChecksumRequest(r *http.Request) (req checksumRequest, err error) {
 	if err := readBody(r, maxOrderBytes, &req); err != nil {
+		return req, err
+	}
+	caller, err := a.caller(r)
+	if err != nil || caller.Role == certs.Operator {
+		return req, err
+	}
+	st, err := a.host.Group(req.Group).Status(r.Context())
+	if err == nil && !slices.ContainsFunc(st.Members, func(m afloat.MemberStatus) bool { return caller.Role == certs.Host && m.Host == caller.Host }) {
+		err = fmt.Errorf("%w: %s holds no replica of %s", ErrDenied, caller, groupName(req.Group))
+	}
+	return req, err
+}
+
+func (a *Agent) serveChecksum(r *http.Request) (any, error) {
+	req, err := a.readChecksumRequest(r)
+	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
+	ctx, cancel := context.WithTimeout(r.Context(), checksumTimeout)
 	defer cancel()
 	g := a.host.Group(req.Group)
 	if req.Index == 0 {
 		index, err := g.StartChecksum(ctx)
 		return ReplicaChecksum{Host: a.self.ID, Index: index}, err
 	}
-	sum, err := g.Checksum(ctx, req.Index)
+	sum, err := g.ChecksumWithResults(ctx, req.Index)
 	if errors.Is(err, afloat.ErrBusy) {
 		err = fmt.Errorf("%w: %w", errMissed, err)
 	} else if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w; if its state is large, give a longer patience: %w", errSlow, err)
 	}
-	return ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: hex.EncodeToString(sum)}, err
+	answer := ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: hex.EncodeToString(sum.State[:]), ByKind: sum.ByKind}
+	answer.Build, answer.OnProbation, answer.Waived = a.identity, a.probation.on.Load(), a.isWaived()
+	answer.Returned = a.probation.touched.Load()
+	if query := r.URL.Query(); query.Has("results_from") {
+		from, _ := strconv.ParseUint(query.Get("results_from"), 10, 64) // Without a number it means all.
+		answer.Results = slices.DeleteFunc(sum.Results, func(m status.ResultMark) bool { return m.Index < from })
+	}
+	return answer, err
 }

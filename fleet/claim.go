@@ -28,7 +28,7 @@ type Claim struct {
 	Beat uint64    `json:"beat"`
 	Seen time.Time `json:"seen"`
 
-	// Action is "forward", "back", "commit", "restart", or a change of membership.
+	// Action is "forward", "back", "commit", "restart", "automatic repair", or a change of membership.
 	Action string `json:"action"`
 	Goal   Goal   `json:"goal,omitzero"`
 	// Wave counts from 1 to Waves. Hosts are in it, and no other may be restarted.
@@ -86,6 +86,8 @@ type driver struct {
 	blamed  map[afloat.HostID]Phase // the hosts whose failure halts the run; see crashes.go
 	joining replicaSet              // the learners that the claim records; see learners.go
 
+	displaced *Claim // set by a healer, which puts it back; see healer_claim.go
+
 	// These say what the operator has asked for, and are set before a move begins.
 	chosen  afloat.HostID   // the host that was named to get votes, even where it holds the application's learners
 	leaving []afloat.HostID // the hosts that were named to leave, with any learners that they hold
@@ -103,7 +105,7 @@ func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent fu
 func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, goal Goal, onEvent func(Event),
 	work func(context.Context, *driver) error,
 ) error {
-	claim, err := c.takeClaim(ctx, outset, Claim{Driver: driverName(), Held: true, Action: action, Goal: goal})
+	claim, err := c.takeClaim(ctx, outset, Claim{Driver: c.driverName(), Held: true, Action: action, Goal: goal})
 	if err != nil {
 		return err
 	}
@@ -135,12 +137,18 @@ func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, g
 // lease. The lease is only manners: taking over from a live driver is safe.
 func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Claim, error) {
 	last, held, err := c.watchClaim(ctx)
+	if held && last.automatic() && !next.automatic() {
+		// This command has itself paused the healer, and that has taken epochs. An operator's pause shows in the claim that the healer has put back.
+		if last, held, err = c.awaitHealer(ctx); !last.Paused || last.automatic() {
+			outset = nil
+		}
+	}
 	switch {
 	case err != nil:
 		return Claim{}, err
 	case last.pausedSince(outset):
 		return Claim{}, errPausedEarly
-	case held:
+	case held && last.Held: // A healer changes the epoch as it lets go.
 		return Claim{}, last.taken()
 	case last.mayHidePause(outset) && last.Epoch != c.lastEpoch.Load(): // a caller may carry out several plans in a row
 		return Claim{}, fmt.Errorf("%w: other commands have run since this one began, and one may have been a pause; nothing was changed. Run it again to go on", ErrRefused)
@@ -244,10 +252,16 @@ func (c *Client) watchClaim(ctx context.Context) (claim Claim, held bool, err er
 	return now.Claim, false, err
 }
 
-func driverName() string {
+func (c *Client) driverName() string {
+	if c.self != 0 {
+		return healerName(c.self) + rand.Text()[:6]
+	}
 	machine, _ := os.Hostname()
 	return fmt.Sprintf("%s/%d/%s", cmp.Or(machine, "unknown"), os.Getpid(), rand.Text()[:6])
 }
+
+// beatGap is the least time between two beats that only show progress, for each host of the wave.
+const beatGap = 2 * time.Millisecond
 
 func (d *driver) keepBeating(ctx context.Context) {
 	tick := time.NewTicker(d.lease / 6)
@@ -265,6 +279,8 @@ func (d *driver) keepBeating(ctx context.Context) {
 			d.halt(err)
 			return
 		}
+		// Each step of each host asks for a beat, and a beat names every host of the wave. The pause keeps their product from growing with the square of the wave.
+		_ = sleep(ctx, min(time.Duration(len(d.inherited()))*beatGap, d.lease/6))
 	}
 }
 
@@ -305,6 +321,10 @@ func (d *driver) confirm(ctx context.Context) error {
 func (d *driver) letGo(ctx context.Context, outcome error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.lease)
 	defer cancel()
+	if d.displaced != nil && (outcome == nil || errors.Is(outcome, ErrPaused)) {
+		_ = d.putBack(ctx) // if this fails, the next healer does it
+		return
+	}
 	_ = d.beat(ctx, func(c *Claim) { // if this fails, the lease runs out
 		c.Held, c.Working = false, d.blamed
 		if outcome != nil {

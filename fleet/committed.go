@@ -168,13 +168,25 @@ func (s *survey) pinned() []afloat.HostID {
 	var hosts []afloat.HostID
 	for _, id := range sortedKeys(s.reports) {
 		for kind, floor := range s.reports[id].Storage.Floors {
-			if !s.dir.Commit.level(kind).Covers(floor) {
+			if !s.dir.Commit.level(kind).Join(s.foundingLevel(id, kind)).Covers(floor) {
 				hosts = append(hosts, id)
 				break
 			}
 		}
 	}
 	return hosts
+}
+
+// foundingLevel returns the level that a host pins by founding any group of a kind. That closes no way back, unless the program on which the host
+// began the open rollout is known not to support it. It then returns zero.
+func (s *survey) foundingLevel(id afloat.HostID, kind string) afloat.Level {
+	level := s.reports[id].FoundsAt[kind]
+	if open := s.dir.Rollout; open != nil {
+		if supported, known := s.dir.abilitiesOf(open.start(id)).Supports[kind]; known && !supported.Covers(level) {
+			return afloat.Level{}
+		}
+	}
+	return level
 }
 
 // reversible is false after a commit until the next rollout begins, and also once

@@ -18,7 +18,7 @@ func TestADirectoryWithoutANumberOfReplicasGoesByItsGroups(t *testing.T) {
 		if added, err := s.placeNew(2); err != nil || len(added) != 1 || len(added[0].Hosts) != 3 {
 			t.Errorf("the new groups are %v (%v)", added, err)
 		}
-		_, err = s.rebalanced(Rebalance{Replicas: 1})
+		_, _, err = s.rebalanced(Rebalance{Replicas: 1})
 		f.mustFail(err, ErrRefused, "fewer than three")
 	})
 }

@@ -2,10 +2,12 @@ package fleet
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -22,8 +24,9 @@ type Directory struct {
 	Cluster     string             `json:"cluster"`
 	ClusterID   afloat.ClusterID   `json:"cluster_id,omitzero"`
 	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
-	// Kind is the state machine of Groups.
-	Kind string `json:"kind"`
+	// Kind is the state machine of Groups, except of those that OtherKinds names. See [Directory.KindOf].
+	Kind       string      `json:"kind"`
+	OtherKinds []KindRange `json:"other_kinds,omitempty"`
 	// Hosts are in the order of their ids.
 	Hosts []Host `json:"hosts"`
 	// Retired hosts are refused by all, and their ids are never used again.
@@ -41,6 +44,8 @@ type Directory struct {
 	// Added counts the last of Groups, which the fleet was not founded with. Pending are being added, and are not in service.
 	Added   int         `json:"added,omitempty"`
 	Pending []Placement `json:"pending,omitempty"`
+	// ReadOnly has, for each host with read-only replicas, their groups in order. No [Placement] names them.
+	ReadOnly map[afloat.HostID][]afloat.GroupID `json:"read_only,omitempty"`
 	// Rollout is the one that is open. It is nil before the first, and from a commit until the next.
 	Rollout *Ends `json:"rollout,omitempty"`
 	// Restart is nil unless a rolling restart is unfinished.
@@ -53,10 +58,14 @@ type Directory struct {
 
 // Host finds a host by its id.
 func (d *Directory) Host(id afloat.HostID) (Host, bool) {
-	if i, ok := slices.BinarySearchFunc(d.Hosts, Host{ID: id}, byID); ok {
+	if i, ok := d.hostIndex(id); ok {
 		return d.Hosts[i], true
 	}
 	return Host{}, false
+}
+
+func (d *Directory) hostIndex(id afloat.HostID) (int, bool) {
+	return sort.Find(len(d.Hosts), func(i int) int { return cmp.Compare(id, d.Hosts[i].ID) })
 }
 
 // InitialGroups returns those that the fleet was founded with. An application that divides its keys by the number of groups must use these.
@@ -85,11 +94,23 @@ func (d *Directory) slot(group afloat.GroupID) *Placement {
 
 // founded reports whether the directory is written, and every group in it has had a leader. Only then are clients routed by it.
 func (d *Directory) founded() bool {
-	return d.Version > 0 && !slices.ContainsFunc(d.Groups, func(p Placement) bool { return !p.Founded })
+	return d.Version > 0 && !d.Restoring() && !d.hasNewGroups()
 }
 
-// beingFounded reports whether the directory is written, and some group in it has yet to have a leader. It may be called on a nil directory.
-func (d *Directory) beingFounded() bool { return d != nil && d.Version > 0 && !d.founded() }
+func (d *Directory) hasNewGroups() bool {
+	return slices.ContainsFunc(d.Groups, func(p Placement) bool { return !p.Founded })
+}
+
+// Restoring reports whether [Client.Restore] has founded the cluster, and has not yet put its groups into service.
+//
+// Until then the directory's own placement is not marked as founded, and those of the groups are. So a host
+// of f88932a2, which knows nothing of restores, founds no group empty, and keeps the mark in its copies and snapshots.
+func (d *Directory) Restoring() bool { return d.Version > 0 && !d.Own.Founded && !d.hasNewGroups() }
+
+// beingFounded reports whether the directory is written, and the hosts have yet to found some group in it. It may be called on a nil directory.
+func (d *Directory) beingFounded() bool {
+	return d != nil && d.Version > 0 && !d.Restoring() && !d.founded()
+}
 
 // all returns every group, the directory's last.
 func (d *Directory) all() []Placement { return append(slices.Clip(d.Groups), d.Own) }
@@ -97,10 +118,13 @@ func (d *Directory) all() []Placement { return append(slices.Clip(d.Groups), d.O
 // HeldBy returns the groups that a host holds, the directory's too.
 func (d *Directory) HeldBy(host afloat.HostID) []Placement {
 	var held []Placement
-	for _, p := range d.all() {
+	for _, p := range d.Groups {
 		if p.Has(host) {
 			held = append(held, p)
 		}
+	}
+	if d.Own.Has(host) {
+		held = append(held, d.Own)
 	}
 	return held
 }
@@ -153,10 +177,28 @@ func (d *Directory) knowing(releases map[string]Abilities) *Directory {
 	return next
 }
 
+func parseDirectory(data []byte, cluster string) (*Directory, error) {
+	dir := new(Directory)
+	if err := json.Unmarshal(data, dir); err != nil {
+		return nil, err
+	}
+	return dir, dir.validateFor(cluster)
+}
+
+// validateFor is validate, which also checks the cluster's name.
+func (d *Directory) validateFor(cluster string) error {
+	if d.Cluster != cluster {
+		return fmt.Errorf("the directory is that of cluster %q, not %q", d.Cluster, cluster)
+	}
+	return d.validate()
+}
+
 // validate checks what the rest of the package relies on. Every directory that
 // comes from a disk or from the network goes through it.
 func (d *Directory) validate() error {
+	known := make(map[afloat.HostID]bool, len(d.Hosts))
 	for i, h := range d.Hosts {
+		known[h.ID] = true
 		if h.ID == 0 || (i > 0 && d.Hosts[i-1].ID >= h.ID) {
 			return errors.New("the directory's hosts are out of order")
 		}
@@ -173,7 +215,7 @@ func (d *Directory) validate() error {
 			return fmt.Errorf("%s is not placed", groupName(want))
 		}
 		for j, id := range p.Hosts {
-			if _, ok := d.Host(id); !ok || slices.Contains(p.Hosts[:j], id) {
+			if !known[id] || slices.Contains(p.Hosts[:j], id) {
 				return fmt.Errorf("%s is placed on host %d, which is unknown or named twice", groupName(want), id)
 			}
 		}

@@ -50,7 +50,7 @@ func (a answer) dismisses(id afloat.HostID) bool {
 // What was heard earlier is weighed with their answers, unless the same host now shows a directory.
 func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, error) {
 	self := a.config.ID
-	have := []*Directory{known}
+	have := []*Directory{known, a.outline} // so that a host on an empty folder places no groups in order to answer
 	for _, old := range earlier {
 		have = append(have, old.dir)
 	}

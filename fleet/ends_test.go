@@ -242,3 +242,18 @@ func TestACommitSaysSoBeforeItRestartsAHost(t *testing.T) {
 		f.expectCommitted()
 	})
 }
+
+func TestAFleetThatWasFoundedAboveTheFirstLevelCanGoBack(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.amend = func(k *afloat.Kind) { k.MinProtocol, k.MinLevel = 3, 2 }
+		f.up("v2")
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{Release: "v2.1", Backend: "flat"}}))
+		if st := f.expectAll("v2.1", "flat", ""); !st.Reversible || st.Groups.MinProtocolLevel != 3 {
+			t.Fatalf("reversible is %t, and the groups are %+v", st.Reversible, st.Groups)
+		}
+		f.must(f.Back(f.ctx, Rollout{}))
+		f.expectAll("v2", "flat", "")
+	})
+}

@@ -21,6 +21,7 @@ const (
 	PhaseCopying      Phase = "copying"
 	PhaseVerifying    Phase = "verifying"
 	PhaseSwitching    Phase = "switching"
+	PhaseComparing    Phase = "comparing"   // its replicas are compared with the others
 	PhasePassedOver   Phase = "passed-over" // the others go back without it
 	PhaseDone         Phase = "done"
 )

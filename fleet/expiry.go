@@ -119,7 +119,7 @@ func (l expiringListener) Accept() (net.Conn, error) {
 
 // dialExpiring makes a TLS connection that ends with the host's certificate.
 func dialExpiring(ctx context.Context, addr string, config *tls.Config) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := dialTCP(ctx, addr)
 	if err != nil {

@@ -68,6 +68,8 @@ func init() {
 
 // testFleet runs hosts in this process, on real disks, and is their supervisor. It belongs inside testenv.Run.
 type testFleet struct {
+	logger *slog.Logger // nil unless a test reads the hosts' log
+
 	*Client
 	t       *testing.T
 	ctx     context.Context //nolint:containedctx // the test's
@@ -77,6 +79,8 @@ type testFleet struct {
 	file    Cluster
 	skewed  afloat.HostID      // its counters start at one
 	amend   func(*afloat.Kind) // unless nil, it changes every host's counters
+	// amendRelease changes the counters of some releases.
+	amendRelease map[string]func(*afloat.Kind)
 
 	mu         sync.Mutex
 	agents     map[afloat.HostID]*Agent
@@ -191,19 +195,24 @@ func (f *testFleet) dialTLS(address string, config *tls.Config) (*tls.Conn, erro
 }
 
 func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
-	kind := afloat.Kind{Name: "counter", Level: 1, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) }}
+	kind := afloat.Kind{Name: "counter", Level: 1, EqualSnapshots: true, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) }}
 	if id == f.skewed {
 		kind.New = func(afloat.GroupID) afloat.StateMachine { return &counter{n: 1} }
 	}
 	if f.amend != nil {
 		f.amend(&kind)
 	}
+	if amend := f.amendRelease[release]; amend != nil {
+		amend(&kind)
+	}
 	c := afloat.Config{
 		ID: id, Dir: filepath.Join(f.root, fmt.Sprint("host-", id)), RuntimeDir: filepath.Join(f.runtime, fmt.Sprint("run-", id)),
 		Release: afloat.V1(flat.Driver(flat.SegmentBytes(256 << 10))), Shards: 1, Logger: slog.New(slog.DiscardHandler),
 	}
 	c.Budget.Off = !testenv.RealClock // backends wait for the budget while they hold mutexes, which stops a fake clock
-	if os.Getenv("AFLOAT_LOG") != "" {
+	if f.logger != nil {
+		c.Logger = f.logger
+	} else if os.Getenv("AFLOAT_LOG") != "" {
 		c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	if major := uint16(release[1] - '0'); major > 1 { // a fix, such as v2.1, differs from v2 only in its name
@@ -283,7 +292,7 @@ func (f *testFleet) startInstead(id afloat.HostID, release, failed string) error
 // restart is the supervisor's work. It fails the test if a host that shares a group is restarting too.
 func (f *testFleet) restart(id afloat.HostID, former, next string) {
 	f.mu.Lock()
-	for _, p := range f.agents[id].Directory().HeldBy(id) {
+	for _, p := range cmp.Or(f.agents[id].Directory(), &Directory{}).HeldBy(id) {
 		for _, other := range p.Hosts {
 			if f.restarting[other] || f.agents[other] == nil {
 				f.t.Errorf("host %d restarts while host %d, which is also in group %d, is away", id, other, p.Group)

@@ -54,6 +54,15 @@ func (c *Client) Init(ctx context.Context, token ...string) (founded bool, err e
 
 // orderInit founds the directory on hosts that a survey has found empty. A host that has restarted since then refuses its order.
 func (c *Client) orderInit(ctx context.Context, s *survey, id afloat.ClusterID) error {
+	if err := c.orderJoin(ctx, s, id); err != nil {
+		return err
+	}
+	first := s.dir.Own.Hosts[0]
+	return c.order(ctx, first, "init", order{ClusterID: id, Boot: s.reports[first].Boot})
+}
+
+// orderJoin has such hosts take a new cluster's id, and accept their stores.
+func (c *Client) orderJoin(ctx context.Context, s *survey, id afloat.ClusterID) error {
 	tell := func(what string, hosts ...afloat.HostID) error {
 		return forHosts(hosts, func(i int) error {
 			return c.order(ctx, hosts[i], what, order{ClusterID: id, Boot: s.reports[hosts[i]].Boot})
@@ -66,10 +75,7 @@ func (c *Client) orderInit(ctx context.Context, s *survey, id afloat.ClusterID) 
 	if err := tell("init/join", first); err != nil {
 		return err
 	}
-	if err := tell("init/join", except(hosts, first)...); err != nil {
-		return err
-	}
-	return tell("init", first)
+	return tell("init/join", except(hosts, first)...)
 }
 
 // founding says what keeps a new fleet from serving. Founding a group takes all of its hosts, and most of them on accepted stores.
@@ -92,6 +98,9 @@ func (s *survey) founding() (pending, obstacle error) {
 func (c *Client) checkExisting(ctx context.Context, s *survey) error {
 	if err := s.otherClusters(); err != nil {
 		return err
+	}
+	if s.dir.Restoring() {
+		return final(errRestoring)
 	}
 	if _, err := c.headOnce(ctx); err == nil {
 		return nil
@@ -204,16 +213,17 @@ func (a *Agent) joinNew(ctx context.Context, o order) error {
 	return a.host.Accept(ctx)
 }
 
-// initialize founds the directory. It checks the hosts of its own cluster file, since the operator's may list only some of them.
-func (a *Agent) initialize(ctx context.Context, o order) error {
+func (a *Agent) initialize(ctx context.Context, o order) error { return a.foundDirectory(ctx, o, nil) }
+
+// foundDirectory founds the directory on that of a restore, or with nil on the draft.
+// It checks the hosts of its own cluster file, since the operator's may list only some of them.
+func (a *Agent) foundDirectory(ctx context.Context, o order, restored *Directory) error {
 	if a.newest().Version > 0 {
 		return nil
 	}
 	if err := a.checkBoot(ctx, o); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // so that Init looks again, and names a host that has stopped
-	defer cancel()
 	draft := a.options.Cluster.draft()
 	if draft == nil {
 		var err error
@@ -227,12 +237,14 @@ func (a *Agent) initialize(ctx context.Context, o order) error {
 	if _, err := s.checkEmpty(); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // so that Init looks again, and names a host that has stopped
+	defer cancel()
 	a.meetPeers(draft)
 	if err := a.create(ctx, draft.Own, directoryKind); err != nil {
 		return err
 	}
-	first := draft.next()
-	first.ClusterID, first.Own.Founded = a.host.ClusterID(), true
+	first := cmp.Or(restored, draft).next()
+	first.ClusterID, first.Own.Founded = a.host.ClusterID(), restored == nil
 	_, err := a.propose(ctx, command{Op: opFound, Directory: first})
 	return err
 }

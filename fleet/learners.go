@@ -68,9 +68,14 @@ func withJoining(working map[afloat.HostID]Phase, joining replicaSet) map[afloat
 	return all
 }
 
-// applicationLearners returns the learners that the application has added to the directory's groups.
+// applicationLearners returns the learners that the application has added to the directory's groups, and the read-only replicas.
 func (s *survey) applicationLearners() replicaSet {
 	learners, joining := replicaSet{}, s.claim().joining()
+	for host, groups := range s.dir.ReadOnly {
+		for _, group := range groups {
+			learners[replicaID{host, group}] = true
+		}
+	}
 	for _, p := range s.dir.all() {
 		if lead := s.leads[p.Group]; lead != nil {
 			for _, host := range except(lead.Learners, p.Hosts...) {
@@ -97,21 +102,23 @@ func (s *survey) surplus(lead *Replica, placed Placement, leaving []afloat.HostI
 	if len(learners) > 0 {
 		joining := s.claim().joining()
 		learners = slices.DeleteFunc(learners, func(host afloat.HostID) bool {
-			return !joining[replicaID{host, placed.Group}] && !slices.Contains(leaving, host)
+			return (!joining[replicaID{host, placed.Group}] || s.dir.isReadOnly(host, placed.Group)) && !slices.Contains(leaving, host)
 		})
 	}
 	return append(except(lead.Voters, placed.Hosts...), learners...)
 }
 
-// learnerNotices names the application's learners, since no command looks after them.
+// learnerNotices names the read-only replicas, and the application's learners, since no command looks after them.
 func (s *survey) learnerNotices() []string {
-	groups := s.applicationLearners().byHost()
+	learners := s.applicationLearners()
+	maps.DeleteFunc(learners, func(id replicaID, _ bool) bool { return s.dir.isReadOnly(id.host, id.group) })
+	groups := learners.byHost()
 	if len(groups) == 0 {
-		return nil
+		return s.readOnlyNotices()
 	}
 	hosts := sortedKeys(groups)
-	return []string{fmt.Sprintf("learners that no command has on record are on %s, such as on host %d in %s; they are left as they are. "+
-		"`afloat group add-replica` gives one a vote, and `afloat group remove-replica` deletes it", listed("host", hosts), hosts[0], listed("group", groups[hosts[0]]))}
+	return append(s.readOnlyNotices(), fmt.Sprintf("learners that no command has on record are on %s, such as on host %d in %s; they are left as they are. "+
+		"`afloat group add-replica` gives one a vote, and `afloat group remove-replica` deletes it", listed("host", hosts), hosts[0], listed("group", groups[hosts[0]])))
 }
 
 // mayDrop reports whether this driver may remove a learner.
@@ -124,7 +131,7 @@ func (d *driver) added(id replicaID) bool {
 	placed, _ := d.known.Load().placement(id.group)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.joining[id] || placed.Has(id.host)
+	return d.joining[id] && !d.known.Load().isReadOnly(id.host, id.group) || placed.Has(id.host)
 }
 
 // prepareLearners is the step before [driver.grow]. It removes the fleet's learners that a placement has no use for, refuses to
@@ -135,6 +142,9 @@ func (d *driver) prepareLearners(ctx context.Context, p Placement, st afloat.Gro
 	}
 	lead, fresh := briefly(&st), replicaSet{}
 	for _, host := range except(p.Hosts, lead.Voters...) {
+		if err := d.known.Load().refuseReadOnly(host, p.Group); err != nil {
+			return err
+		}
 		switch id := (replicaID{host, p.Group}); {
 		case d.added(id):
 		case !slices.Contains(lead.Learners, host):

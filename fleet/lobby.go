@@ -10,7 +10,7 @@ import (
 
 type guestKey struct{}
 
-// withGuest is the server's ConnContext. Each connection is a stranger until it has made a request as an operator or a host.
+// withGuest is the server's ConnContext. Each connection is a stranger until it has made a request as an operator, a viewer or a host.
 func withGuest(ctx context.Context, conn net.Conn) context.Context {
 	if guest := lobby.GuestOf(conn); guest != nil {
 		return context.WithValue(ctx, guestKey{}, guest)
@@ -21,7 +21,7 @@ func withGuest(ctx context.Context, conn net.Conn) context.Context {
 // receive serves any request. A stranger, such as a health probe, gets one answer, and cannot keep its connection.
 // No connection is admitted sooner than this, since a certificate is checked before its key is proved.
 func (a *Agent) receive(w http.ResponseWriter, r *http.Request) {
-	if guest, ok := r.Context().Value(guestKey{}).(*lobby.Guest); ok && a.admit(r, HostsToo) == nil {
+	if guest, ok := r.Context().Value(guestKey{}).(*lobby.Guest); ok && a.admit(r, HostsAndViewers) == nil {
 		guest.Admit()
 	} else {
 		w.Header().Set("Connection", "close")

@@ -17,7 +17,7 @@ var errTooOld = errors.New("a build from before f88932a2, such as ea7e7c7, canno
 // reportOf asks one host for its report.
 func (c *Client) reportOf(ctx context.Context, h Host, timeout time.Duration, query string) (*Report, error) {
 	r := new(Report)
-	if err := c.call(ctx, h, timeout, "/v1/report"+query, nil, r); err != nil {
+	if err := c.inquire(ctx, h, timeout, "/v1/report"+query, r); err != nil {
 		return r, err
 	}
 	if !r.RecordsRecoveries {

@@ -41,15 +41,28 @@ type order struct {
 	Add     []afloat.HostID `json:"add,omitzero"`
 	Promote []afloat.HostID `json:"promote,omitzero"`
 	Remove  []afloat.HostID `json:"remove,omitzero"`
+
+	// These are for setting a replica aside, refilling it, ending a probation, and recording what was compared.
+	Reason   string          `json:"reason,omitzero"`
+	From     []afloat.HostID `json:"from,omitzero"`
+	Waived   bool            `json:"waived,omitzero"`
+	Findings Findings        `json:"findings,omitzero"`
 }
 
 type action func(context.Context, order) error
 
 func (a *Agent) mountOrders() {
 	mount := func(path string, act action) {
-		a.Mount("POST /v1/"+path, OperatorsOnly, answering(func(r *http.Request) (any, error) {
+		who := OperatorsOnly
+		if slices.Contains(healersOrders, path) {
+			who = HostsToo
+		}
+		a.Mount("POST /v1/"+path, who, answering(func(r *http.Request) (any, error) {
 			var o order
 			if err := readBody(r, maxOrderBytes, &o); err != nil {
+				return nil, err
+			}
+			if err := a.mayOrder(r, o); err != nil {
 				return nil, err
 			}
 			ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
@@ -67,8 +80,8 @@ func (a *Agent) mountOrders() {
 		mount("storage/"+path, a.alone(a.fenced(act)))
 	}
 	for path, act := range map[string]action{
-		"drain":   func(ctx context.Context, _ order) error { return a.drain(ctx) },
-		"undrain": func(ctx context.Context, _ order) error { return a.host.Undrain(ctx) },
+		"drain":   a.obeyDrain,
+		"undrain": a.obeyUndrain,
 		"vouch":   func(ctx context.Context, _ order) error { return a.host.Vouch(ctx) },
 		"restart": a.restart,
 		"init":    a.initialize,
@@ -92,6 +105,11 @@ func (a *Agent) mountOrders() {
 		"group/recover-empty": func(ctx context.Context, o order) error {
 			return a.host.RecoverEmpty(ctx, DirectoryGroup, directoryKind, o.Incarnation)
 		},
+
+		"group/set-aside": func(ctx context.Context, o order) error { return a.host.Group(o.Group).SetStateAside(ctx, o.Reason) },
+		"group/refill":    func(ctx context.Context, o order) error { return a.host.Group(o.Group).Refill(ctx, o.From...) },
+		"probation/end":   a.endProbation,
+		"findings":        a.takeFindings,
 	} {
 		mount(path, a.fenced(act))
 	}
@@ -138,9 +156,9 @@ func (a *Agent) fenced(act action) action {
 	}
 }
 
-// head reads the directory linearizably, and lets this host's copy catch up with it.
+// head reads the directory linearizably, and lets this host's copy catch up with it. The claim lacks its driver's progress.
 func (a *Agent) head(ctx context.Context) (head, error) {
-	h, err := a.client.headOnce(ctx)
+	h, err := a.client.askDirectory(ctx, "/v1/directory/head?brief", nil)
 	if err == nil {
 		var dir *Directory
 		if dir, err = a.client.directoryAt(ctx, h.revision()); err == nil {
@@ -191,7 +209,7 @@ func (a *Agent) checkBoot(ctx context.Context, o order) error {
 }
 
 func (a *Agent) restart(ctx context.Context, o order) error {
-	if a.options.Restart == nil || !slices.Contains(a.options.Releases, o.Release) {
+	if !slices.Contains(a.installed(), o.Release) {
 		return notInstalled(a.self.ID, o.Release)
 	}
 	if err := a.client.certificate().refusal(a.self.ID); err != nil {
@@ -210,7 +228,7 @@ func (a *Agent) restart(ctx context.Context, o order) error {
 		return err
 	}
 	if err := a.options.Restart(o.Release); err != nil {
-		return final(errors.Join(err, a.host.Undrain(ctx)))
+		return final(errors.Join(err, a.endBriefDrain(ctx)))
 	}
 	a.restarting.Store(&o.Release)
 	return nil

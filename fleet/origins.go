@@ -118,6 +118,14 @@ type candidate struct {
 // history returns the one whose log the candidate counts for.
 func (c *candidate) history() afloat.Incarnation { return cmp.Or(c.origin.From, c.status.Incarnation) }
 
+// doubt is 1 for a replica on probation, so that among equal logs a trusted state goes first.
+func (c *candidate) doubt() int {
+	if c.status.OnProbation {
+		return 1
+	}
+	return 0
+}
+
 func (c *candidate) usable() bool { return isUsable(c.status) }
 
 // mayLack reports whether the origin of a survivor is unknown, and a replica of an earlier history may have gone beyond it.
@@ -170,7 +178,7 @@ func (s *survey) rank(p Placement, views map[afloat.HostID]afloat.GroupStatus) (
 		if order := s.dir.compareLogs(b, a); order != 0 || a.history() != b.history() {
 			return order
 		}
-		return cmp.Compare(b.status.Incarnation, a.status.Incarnation)
+		return cmp.Or(cmp.Compare(b.status.Incarnation, a.status.Incarnation), cmp.Compare(a.doubt(), b.doubt()))
 	})
 	return ranked, nil
 }

@@ -39,7 +39,7 @@ func (s *Supervisor) inspect() (missing, replaced []string) {
 		return nil, nil
 	}
 	if os.Getppid() != s.parent {
-		return slices.Clone(s.releases), nil
+		return slices.Clone(s.installed()), nil
 	}
 	var files map[string]ProgramFile
 	_ = json.Unmarshal([]byte(os.Getenv(SupervisorFilesEnv)), &files)

@@ -22,6 +22,18 @@ type readiness struct {
 	asking    singleflight.Group
 }
 
+// Ready returns nil if each of the host's groups can count on it, and otherwise the reason. It is the answer of /readyz.
+func (a *Agent) Ready(ctx context.Context) error {
+	verdict := make(chan error, 1)
+	go func() { verdict <- a.ready() }()
+	select {
+	case err := <-verdict:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // ready fails unless the host is in the directory, knows a leader for each of its application groups, and can be counted on.
 func (a *Agent) ready() error {
 	ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // not the probe's, which may give up sooner than a silent peer is given up
@@ -60,6 +72,8 @@ func (a *Agent) serving(ctx context.Context) (Report, error) {
 	switch {
 	case err != nil:
 		return r, err
+	case r.StaysDrained:
+		return r, errors.New("the host is drained, until `afloat host undrain`")
 	case r.Replicas.Draining:
 		return r, errors.New("the host is drained")
 	case r.Storage.DiskFull:

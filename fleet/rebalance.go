@@ -38,16 +38,17 @@ func (c *Client) planRebalance(ctx context.Context, r Rebalance) (Relocation, er
 	if err != nil {
 		return Relocation{}, err
 	}
-	target, err := s.rebalanced(r)
+	target, loads, err := s.rebalanced(r)
 	if err != nil {
 		return Relocation{}, err
 	}
 	plan := s.relocation(target.all(), nil)
-	plan.Accept = s.toAcceptForMoves(plan.Placements...)
+	plan.Accept, plan.Leaders = s.toAcceptForMoves(plan.Placements...), loads
 	return plan, nil
 }
 
 // Rebalance gives the fleet the shape that a new one on the same hosts would have: cells, in which replicas and leaders are even.
+// Within each cell it also spreads the leaders by their present load, if that clearly relieves the busiest host.
 // It keeps the cells, and the replicas, that it can, and leaves the application's learners as they are. Groups serve throughout. If it is cut off, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 	outset := c.outset(ctx, &Plan{outset: cmp.Or(r.Planned, &Relocation{}).outset})
@@ -59,7 +60,7 @@ func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 		if err != nil {
 			return err
 		}
-		target, err := s.rebalanced(r)
+		target, loads, err := s.rebalanced(r)
 		if err != nil {
 			return err
 		}
@@ -77,14 +78,17 @@ func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 				return err
 			}
 		}
-		return d.move(ctx, target.all())
+		if err := d.move(ctx, target.all()); err != nil {
+			return err
+		}
+		return d.awaitSpread(ctx, loads)
 	})
 }
 
-// rebalanced returns the directory that a rebalance aims at, or why there can be none now.
-func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
+// rebalanced returns the directory that a rebalance aims at and what that does to the leaders' loads, or why there can be none now.
+func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
 	if groups := s.leaderless(); len(groups) > 0 {
-		return nil, fmt.Errorf("%w: no leader: %s; mend that first", ErrRefused, listed("group", groups))
+		return nil, nil, fmt.Errorf("%w: no leader: %s; mend that first", ErrRefused, listed("group", groups))
 	}
 	var hosts []Host
 	takes := s.takers()
@@ -92,10 +96,10 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
 		if takes(h.ID) {
 			hosts = append(hosts, h)
 		} else if len(s.dir.HeldBy(h.ID)) > 0 {
-			return nil, fmt.Errorf("%w: host %d is down, full, or on a release that the commit left behind; mend it, "+
+			return nil, nil, fmt.Errorf("%w: host %d is down, full, or on a release that the commit left behind; mend it, "+
 				"or move its replicas with `afloat repair` or `afloat host remove`", ErrRefused, h.ID)
 		} else if s.reports[h.ID] != nil && !s.fit(h.ID) {
-			return nil, fmt.Errorf("%w: host %d would get no share, since it is full, or on a release that the commit left behind; "+
+			return nil, nil, fmt.Errorf("%w: host %d would get no share, since it is full, or on a release that the commit left behind; "+
 				"see `afloat status`, and mend or stop it", ErrRefused, h.ID)
 		}
 	}
@@ -103,14 +107,14 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
 	target := s.dir.following(policy, r.Replicas)
 	switch most := mostWanted(target.all()); {
 	case r.Replicas < 0 || (r.Replicas != 0 && r.Replicas < min(3, s.dir.replicas())):
-		return nil, fmt.Errorf("%w: fewer than three replicas cannot outvote an old disk", ErrRefused)
+		return nil, nil, fmt.Errorf("%w: fewer than three replicas cannot outvote an old disk", ErrRefused)
 	case most > len(hosts):
-		return nil, fmt.Errorf("%w: %d replicas of a group need as many hosts, and %d are up; add hosts, or lower --replicas", ErrRefused, most, len(hosts))
+		return nil, nil, fmt.Errorf("%w: %d replicas of a group need as many hosts, and %d are up; add hosts, or lower --replicas", ErrRefused, most, len(hosts))
 	case most > maxReplicas:
-		return nil, fmt.Errorf("%w: a group can have at most %d replicas", ErrRefused, maxReplicas)
+		return nil, nil, fmt.Errorf("%w: a group can have at most %d replicas", ErrRefused, maxReplicas)
 	}
 	if err := policy.Validate(mostWanted(target.Groups)); err != nil {
-		return nil, final(err)
+		return nil, nil, final(err)
 	}
 	target.rebalance(hosts)
 	learners := s.applicationLearners()
@@ -119,12 +123,15 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
 		if slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return learners[replicaID{id, p.Group}] }) {
 			others := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return learners[replicaID{h.ID, p.Group}] })
 			if present.Replicas = p.Replicas; len(others) < p.wanted() {
-				return nil, fmt.Errorf("%w: %s has too few hosts besides those of the application's learners", ErrRefused, groupName(p.Group))
+				return nil, nil, fmt.Errorf("%w: %s has too few hosts besides those of the application's learners", ErrRefused, groupName(p.Group))
 			}
 			*p = newLayout(others, nil).settle(present, others) // which keeps the hosts that it has
 		}
 	}
-	return target, nil
+	if policy.Leaders == LeadersConcentrated {
+		return target, nil, nil
+	}
+	return target, s.spreadLoad(target.Groups), nil
 }
 
 // following returns the next version, with another policy and, unless that is 0, another number of replicas. No group has moved yet.

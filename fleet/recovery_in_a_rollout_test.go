@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,4 +54,38 @@ func TestARolloutGoesBackAndForwardAfterAForcedRecoveryInItsMidst(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestARecoveryPrefersATrustedReplicaAndSaysIfItKeepsOneOnProbation(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f, verify := startWithFlawedV2(t, 5, withFlaw(wrongAmount))
+		verify()
+		ctx, kill := context.WithCancel(f.ctx)
+		defer kill()
+		f.mustFail(f.Forward(ctx, Rollout{To: Goal{"v2", "flat"}, OnEvent: func(e Event) {
+			if e.Phase == PhaseComparing {
+				kill()
+			}
+		}}), context.Canceled)
+		want, err := f.add(1, afloat.RequestID{})
+		f.must(err)
+		f.must(retry(f.ctx, forever, func() error {
+			views, err := f.Replicas(f.ctx, 1)
+			if lead := views[views[2].Leader]; err != nil || lead.Last == 0 || views[1].Last != lead.Last || views[2].Last != lead.Last {
+				return errAgain
+			}
+			return nil
+		}))
+		f.stop(3, 4, 5)
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 3, 4, 5)))
+		f.must(f.Recover(f.ctx, f.planRecovery(1, 3, 4, 5)))
+		if got, err := f.count(1); err != nil || got != want {
+			t.Fatalf("the counter is %d (%v), want %d", got, err, want)
+		}
+		f.stop(2)
+		if plan := f.planRecovery(2, 2, 3, 4, 5).String(); !strings.Contains(plan, "Host 1 is on probation") {
+			t.Fatalf("the plan says %s", plan)
+		}
+	})
 }

@@ -73,6 +73,7 @@ func (c *Client) planRecoveryNow(ctx context.Context, group afloat.GroupID, dead
 
 func (r *Recovery) keep(c *candidate) {
 	r.Survivor, r.Standing, r.Rebuilt = c.host, c.status.Standing, r.survey.dir.isCutOff(c.host, c.status)
+	r.OnProbation = c.status.OnProbation
 	r.Last, r.Commit = cmp.Or(c.status.Files.Index, c.status.Last), max(c.status.Files.Index, c.status.Commit)
 	if r.Rebuilt && !c.offRecord {
 		r.Last = presumedOrigin(c.status).Last.Index

@@ -18,6 +18,8 @@ type Relocation struct {
 	Removals map[afloat.HostID][]afloat.GroupID `json:"removals,omitempty"`
 	// Loads has each host whose number of replicas changes.
 	Loads []LoadChange `json:"loads"`
+	// Leaders is nil unless this is a rebalance, and leaders are to be spread.
+	Leaders *LeaderLoads `json:"leaders,omitempty"`
 	// Lost hosts do not answer, and their replicas go to others. Those in Dead are then retired.
 	Lost []afloat.HostID `json:"lost,omitempty"`
 	Dead []afloat.HostID `json:"dead,omitempty"`
@@ -131,6 +133,9 @@ func (r Relocation) String() string {
 	}
 	if len(loads) > mostListed {
 		fmt.Fprintf(&b, "  and %d more hosts\n", len(loads)-mostListed)
+	}
+	if r.Leaders != nil {
+		b.WriteString(r.Leaders.String())
 	}
 	for _, host := range sortedKeys(r.Removals) {
 		fmt.Fprintf(&b, "  host %d: loses its replicas of %s, which the directory does not place there\n", host, listed("group", r.Removals[host]))

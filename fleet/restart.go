@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -14,7 +15,7 @@ var errNotUp = errors.New("did not come up")
 // changeRelease restarts the host on the goal's release. If that does not come
 // up or catch up, the host returns to the one that it ran, and the rollout halts.
 func (j *hostJob) changeRelease(ctx context.Context) error {
-	former := j.report.place()
+	former, formerBuild := j.report.place(), j.report.identity()
 	if j.report.runs(j.goal) && !j.course.restart.awaits(j.report) {
 		return nil
 	}
@@ -27,6 +28,9 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.snapshotFirst(ctx); err != nil {
 		return err
 	}
+	if err := j.setAsideBeforeGoingBack(ctx); err != nil {
+		return err
+	}
 	j.probePeers(ctx, j.spared.probesFor(j.id)) // the look after the drain has the outcome
 	err := j.restartOn(ctx, j.goal)
 	if err == nil && (j.course.action == actionForward || j.course.action == actionRestart) {
@@ -35,11 +39,15 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 		}
 	}
 	if err == nil {
+		j.changedBuild, j.startedAt = j.report.identity() != formerBuild, time.Now()
 		err = j.awaitCaughtUp(ctx)
 	}
 	// Only a start shows which build a program's name stands for.
 	if now := j.report; err == nil && j.course.action == actionForward && j.known.Load().hasMoved(j.id) && now.exactPlace().takesNoAnnouncement() {
 		err = fmt.Errorf("host %d %w to stay on %s: %w", j.id, errNotUp, now.exactPlace().describeProgram(), movedError(j.id))
+	}
+	if before := j.spared.reports[j.id]; err == nil && j.changedBuild && before != nil {
+		err = j.awaitRefilled(ctx, sortedKeys(before.Findings.Differences))
 	}
 	otherOldBuild := j.course.action == actionBack && errors.Is(err, errOtherBuild) // which is nearer to the start than the program that it has left
 	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) || otherOldBuild || former.name() == j.goal.name() {

@@ -177,7 +177,7 @@ func TestADirectoryInWhichARetiredHostIsBackIsNotTakenFromAnyHost(t *testing.T) 
 		})
 		for _, forged := range []*Directory{later, recovered} {
 			shown.Store(forged)
-			_, err := f.agent(4).Client().fetchDirectory(f.ctx, misled, nil)
+			err := f.agent(4).Client().hear(f.ctx, misled, question{}).err
 			f.mustFail(err, nil, "lacks the retirement of host 2")
 		}
 	})

@@ -43,7 +43,7 @@ func (r revision) replaces(old revision) bool {
 	return r.version > old.version
 }
 
-// query asks a host for a copy that replaces r: see [Agent.serveDirectory].
+// query asks a host for a copy that replaces r: see [Agent.awaitEdition].
 func (r revision) query() string {
 	return fmt.Sprintf("?after=%d&incarnation=%d", r.version, r.incarnation)
 }

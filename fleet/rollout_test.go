@@ -80,11 +80,11 @@ func TestSixHundredHostsRollInFiveWavesAndACanary(t *testing.T) {
 func (f *testFleet) expectCommitted() {
 	f.t.Helper()
 	st := f.expectAll("v2", "pebble", "")
-	if g := st.Groups; st.Reversible || g.MinProtocolLevel != 2 || g.MinAppLevel != 2 {
+	if g := st.Groups; st.Reversible || g.MinProtocolLevel != 3 || g.MinAppLevel != 2 {
 		f.t.Fatalf("after the commit: reversible %v, groups %+v", st.Reversible, g)
 	}
 	dir, err := f.agent(st.DirectoryLeader).Host().Group(DirectoryGroup).Status(f.ctx)
-	if want := (afloat.Level{Protocol: 2, App: 1}); err != nil || dir.Level != want {
+	if want := (afloat.Level{Protocol: 3, App: 1}); err != nil || dir.Level != want {
 		f.t.Fatalf("the directory is at level %s (%v), want %s", dir.Level, err, want)
 	}
 }
@@ -241,6 +241,8 @@ func TestARolloutNeverTakesASecondReplica(t *testing.T) {
 		}
 		f.must(f.start(4, "v1"))
 		f.awaitStatus("status gives the reason", func(st Status) bool { return strings.Contains(st.Next, "forward halted") })
+		f.mustFail(hasty.Forward(f.ctx, Rollout{}), nil, "host 4", "drained")
+		f.must(f.Undrain(f.ctx, 4))
 		f.must(f.Forward(f.ctx, Rollout{}))
 	})
 }

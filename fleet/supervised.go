@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -22,8 +23,13 @@ import (
 // After SupervisorAgain and status 0, it chooses a release as it did when it began.
 // After SupervisorUnfit and a failure, it revives the host on the next release of its list.
 // After SupervisorRetired and a failure, it closes the host's client port.
-// SupervisorRunningEnv has the name under which the host was started.
+// SupervisorRunningEnv has the name under which the host was started. SupervisorGuessedEnv is "true" if nobody
+// chose that release, and no other has come up. SupervisorInstallationEnv has an [Installation], as JSON.
+// A supervisor of f88932a2 sets none of these three.
 const (
+	SupervisorInstallationEnv = "AFLOAT_INSTALLATION"
+	SupervisorGuessedEnv      = "AFLOAT_RELEASE_GUESSED"
+
 	SupervisorRunningEnv = "AFLOAT_RUNNING_RELEASE"
 	SupervisorFailedEnv  = "AFLOAT_FAILED_RELEASE"
 	SupervisorEnv        = "AFLOAT_RELEASES"
@@ -38,9 +44,10 @@ const (
 // Supervisor is a host's line to the `afloat supervise` that started it. A nil
 // Supervisor stands for none.
 type Supervisor struct {
-	releases []string
-	pipe     *os.File
-	parent   int // its process id. A host whose supervisor has died has another parent
+	releases     []string     // as they were when this process started
+	installation Installation // zero if the supervisor has not said
+	pipe         *os.File
+	parent       int // its process id. A host whose supervisor has died has another parent
 }
 
 // Supervised returns this process's supervisor, or nil if it has none.
@@ -52,16 +59,29 @@ var supervisor = sync.OnceValue(func() *Supervisor {
 		return nil
 	}
 	syscall.CloseOnExec(supervisorFD)
-	return &Supervisor{releases: strings.Split(names, ","), pipe: os.NewFile(supervisorFD, "supervisor"), parent: os.Getppid()}
+	s := &Supervisor{releases: strings.Split(names, ","), pipe: os.NewFile(supervisorFD, "supervisor"), parent: os.Getppid()}
+	_ = json.Unmarshal([]byte(os.Getenv(SupervisorInstallationEnv)), &s.installation) // It stays zero if there is none.
+	return s
 })
 
-// Releases names those that are installed.
+// Releases names those that were installed when this process started. A host that is given them as [Options.Releases] sees later changes too.
 func (s *Supervisor) Releases() []string {
 	if s == nil {
 		return nil
 	}
 	return slices.Clone(s.releases)
 }
+
+// installed names the releases that the supervisor has now. Some may not start: see inspect.
+func (s *Supervisor) installed() []string {
+	if in := s.installation; len(in.Listed) > 0 || in.Folder != "" {
+		return in.names()
+	}
+	return s.releases
+}
+
+// guessed reports whether this release runs only because it is the first of the supervisor's list.
+func (s *Supervisor) guessed() bool { return s != nil && os.Getenv(SupervisorGuessedEnv) == "true" }
 
 // Failed returns the value for [Options.Failed].
 func (s *Supervisor) Failed() string {
@@ -116,9 +136,9 @@ func (s *Supervisor) ask(release string) error {
 	case s == nil:
 		return fmt.Errorf("this host has no supervisor to start release %q: run it under `afloat supervise`, "+
 			"or give the rollout a restart command", release)
-	case !slices.Contains(s.releases, release):
+	case !s.gone() && !slices.Contains(s.installed(), release):
 		return fmt.Errorf("release %q is not installed on this host, only %s: add it to `afloat supervise`",
-			release, strings.Join(s.releases, " and "))
+			release, strings.Join(s.installed(), " and "))
 	}
 	return s.say(SupervisorNext + release)
 }

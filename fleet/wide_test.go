@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"net"
-	"net/http"
 	"reflect"
 	"runtime"
 	"slices"
@@ -38,9 +37,9 @@ func TestAHostStartsWithoutPlacingGroups(t *testing.T) {
 				t.Errorf("the start of host %d made %d allocations in a fleet of %d groups", h.ID, n, f.file.Groups)
 			}
 		}
-		draft, err := f.newClient(ClientOptions{}).fetchDirectory(f.ctx, f.file.Hosts[0], nil)
-		if f.must(err); len(draft.Groups) != f.file.Groups {
-			t.Errorf("a caller is sent a draft of %d groups", len(draft.Groups))
+		draft := f.newClient(ClientOptions{}).hear(f.ctx, f.file.Hosts[0], question{})
+		if f.must(draft.err); len(draft.dir.Groups) != f.file.Groups {
+			t.Errorf("a caller is sent a draft of %d groups", len(draft.dir.Groups))
 		}
 	})
 }
@@ -99,7 +98,10 @@ func TestSkippingCellsSavesWorkAndChangesNoLayout(t *testing.T) {
 }
 
 // adminTraffic counts what passes through the admin ports of a fleet.
-type adminTraffic struct{ copies, marks atomic.Int64 }
+type adminTraffic struct {
+	copies       atomic.Int64 // whole, or as changes
+	whole, marks atomic.Int64
+}
 
 type watchedListener struct {
 	net.Listener
@@ -118,6 +120,7 @@ type watchedConn struct {
 
 func (c watchedConn) Write(p []byte) (int, error) {
 	c.seen.copies.Add(int64(bytes.Count(p, []byte(`"own":{`))))
+	c.seen.whole.Add(int64(bytes.Count(p, []byte(`"groups":[{`))))
 	return c.Conn.Write(p)
 }
 
@@ -164,13 +167,6 @@ func TestAStartingHostIsSentTheDirectoryOnlyIfItDiffers(t *testing.T) {
 			t.Errorf("the host was sent %d copies, and has version %d with the record %v; want one, and %d with %v", n, got.Version, got.Recoveries, dir.Version, dir.Recoveries)
 		}
 	})
-}
-
-func TestAReplyThatNamesAnUnknownCopyIsAnError(t *testing.T) {
-	held := holding(Cluster{Hosts: hostsIn(3, 3)}.draft().next())
-	if dir, err := held.read(&http.Response{StatusCode: http.StatusNotModified}, "afloat"); err == nil {
-		t.Errorf("it is taken for %+v", dir)
-	}
 }
 
 // beginInit writes the first directory while some hosts are away, so that the groups of their cells cannot be founded.

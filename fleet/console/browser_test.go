@@ -104,6 +104,12 @@ func TestSixHundredHostsFitOneScreenAndStayUpToDate(t *testing.T) {
 	b.has(1, `#obstacles a[href="#/host/5"]`)
 	b.await("document.querySelector('#hosts').getBoundingClientRect().bottom <= innerHeight")
 
+	b.reads("#latency", "Collecting")
+	b.reads("#writes", "150,000")
+	b.reads("#errors", "Unknown on 1 more host")
+	b.reads("#connections", "does not count them")
+	b.has(1, `#hottest a[href="#/group/7"]`)
+
 	b.do(chromedp.Focus(chromedp.CSS(`.tile[href="#/host/600"]`)))
 	s.after(5*time.Second, func(st *fleet.Status) { st.Hosts[0].Latency.Commit.Counts[12] = 100 })
 	b.reads("#commit_p50_ns", "918 µs")
@@ -137,6 +143,8 @@ func TestAHostsPageLeadsToItsGroupsAndBack(t *testing.T) {
 	b.reads(".tile.copying", "copying 40%")
 	b.do(chromedp.Click(chromedp.CSS(".tile.copying")))
 	b.reads("h1", "Host 3")
+	b.reads("#release", "build f88932a")
+	b.reads("#writes", "Unknown")
 	b.reads("#store", "pebble")
 	b.reads("#store", "afloat host accept --host 3")
 	b.reads("#peers", "Dialect 2")

@@ -28,13 +28,13 @@ type Source interface {
 	Replicas(context.Context, afloat.GroupID) (map[afloat.HostID]afloat.GroupStatus, error)
 }
 
-// Mount serves the console at the root of an agent's admin port, to operators.
+// Mount serves the console at the root of an agent's admin port, to operators and viewers.
 // It gathers with the host's own credential, which may read other hosts'
 // reports and give no order, so no host ever needs the operator's key.
 func Mount(agent *fleet.Agent) {
 	h := Handler(agent.Client())
-	agent.Mount("GET /{$}", fleet.OperatorsOnly, h)
-	agent.Mount("GET /console/", fleet.OperatorsOnly, h)
+	agent.Mount("GET /{$}", fleet.ViewersToo, h)
+	agent.Mount("GET /console/", fleet.ViewersToo, h)
 }
 
 // Handler serves the console at / and /console/. It admits anybody.

@@ -38,6 +38,8 @@ type tile struct {
 	Doing string `json:"doing,omitempty"`
 	// Percent is how far its copy has come.
 	Percent int64 `json:"percent,omitempty"`
+	// Measured means that it reports its traffic.
+	Measured bool `json:"measured,omitempty"`
 	// Arrived means that it is where the last rollout was to take it, and the driver has done with it.
 	Arrived bool `json:"arrived,omitempty"`
 }
@@ -87,7 +89,7 @@ func courseOf(st *fleet.Status) course {
 }
 
 func (c course) tile(h *fleet.HostStatus) tile {
-	t := tile{ID: h.ID, Zone: h.Zone}
+	t := tile{ID: h.ID, Zone: h.Zone, Measured: h.Traffic != nil}
 	phase := h.Phase
 	if !c.driven || phase == fleet.PhaseDone {
 		phase = ""

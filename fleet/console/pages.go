@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -16,11 +17,13 @@ type hostPage struct {
 	afloat.HostStatus
 	Installed []string         `json:"installed"`
 	Store     fleet.StorePlace `json:"store"`
+	// Traffic is nil if its build measures none.
+	Traffic *fleet.Traffic `json:"traffic"`
 	// The quantiles are of all the time since it started.
 	CommitP50 time.Duration `json:"commit_p50_ns"`
 	CommitP99 time.Duration `json:"commit_p99_ns"`
 	SyncP99   time.Duration `json:"sync_p99_ns"`
-	// Groups has those in trouble first.
+	// Groups has those in trouble first, and then the busiest.
 	Groups []replicaRow `json:"groups"`
 }
 
@@ -38,6 +41,7 @@ func (c *console) host(ctx context.Context, id uint64) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	slices.SortStableFunc(groups, func(a, b afloat.GroupStatus) int { return cmp.Compare(b.Rates.Total(), a.Rates.Total()) })
 	var ailing, sound []replicaRow
 	for _, g := range groups {
 		if row := rowOf(g); row.Trouble != "" {
@@ -47,7 +51,7 @@ func (c *console) host(ctx context.Context, id uint64) (any, error) {
 		}
 	}
 	return hostPage{
-		HostStatus: r.HostStatus, Installed: r.Installed, Store: r.Store, Groups: slices.Concat(ailing, sound)[:min(len(groups), maxRows)],
+		HostStatus: r.HostStatus, Installed: r.Installed, Store: r.Store, Traffic: r.Traffic, Groups: slices.Concat(ailing, sound)[:min(len(groups), maxRows)],
 		CommitP50: r.Latency.Commit.Quantile(0.5), CommitP99: r.Latency.Commit.Quantile(0.99), SyncP99: r.Latency.Sync.Quantile(0.99),
 	}, nil
 }

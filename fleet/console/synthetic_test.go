@@ -11,6 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/status"
 )
 
 var (
@@ -37,6 +38,8 @@ func midRollout(hosts int) *synthetic {
 		Problems: []string{"down: host 5; start or replace"},
 		Groups:   fleet.GroupSummary{Total: 4000, Degraded: 33, MinProtocolLevel: 1, MaxProtocolLevel: 1, MinAppLevel: 1, MaxAppLevel: 1},
 	}
+	st.Traffic.WritesPerSecond, st.Traffic.Unknown = 150_000, []afloat.HostID{5}
+	st.Traffic.Hottest = []fleet.GroupLoad{{Group: 7, Leader: 2, Rates: &status.Rates{WritesPerSecond: 9000}}}
 	for i := range hosts {
 		h := fleet.HostStatus{ID: afloat.HostID(i + 1), Zone: string(rune('a' + i%5)), Up: true, Accepted: true, Release: "v1", Authority: "flat"}
 		zone, place := i%5, i/5
@@ -85,7 +88,7 @@ func (s *synthetic) Report(_ context.Context, id afloat.HostID) (fleet.Report, e
 		return fleet.Report{}, errors.New("host 5: connection refused")
 	}
 	return fleet.Report{HostStatus: afloat.HostStatus{
-		ID: id, Release: "v2", Replicas: afloat.ReplicaCounts{Total: 4000},
+		ID: id, Release: "v2", Build: "f88932a", Replicas: afloat.ReplicaCounts{Total: 4000},
 		Peers:   []afloat.PeerStatus{{Host: 1, Connected: true, Dialect: 2}, {Host: 5}},
 		Storage: afloat.StorageStatus{Authority: "flat", Mirror: "pebble", Stage: afloat.StorageCopying, DoneBytes: 40, TotalBytes: 100},
 	}}, nil

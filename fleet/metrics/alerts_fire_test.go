@@ -59,3 +59,11 @@ func TestARepairThatGetsNowhereDoesNotMuteTheAlertsAboutItsGroups(t *testing.T) 
 		"afloat_rollout_beats_total" + labels:     "0+180x60",
 	})
 }
+
+func TestSomebodyIsPagedWhileRequestsKeepFailing(t *testing.T) {
+	expectAlert(t, `alertname="AfloatRequestsFail"`, map[string]string{
+		`afloat_writes_total{job="afloat",instance="host1",kind="kv"}`:            "0+6000x60",
+		`afloat_reads_total{job="afloat",instance="host1",kind="kv"}`:             "0x60",
+		`afloat_request_errors_total{job="afloat",instance="host1",cause="busy"}`: "0+120x60",
+	})
+}

@@ -25,13 +25,17 @@ import (
 
 const scrapeTimeout = 5 * time.Second
 
-// Mount serves /metrics on an agent's admin port to the given callers, and
+// hotRanks is how many of its busiest groups a host shows.
+const hotRanks = 5
+
+// Mount serves /metrics, and the list of hosts at /metrics/targets, on an agent's admin port to the given callers, and
 // /debug/pprof/ to operators alone. An application can add its own metrics to
 // the registry that is returned.
 func Mount(agent *fleet.Agent, scrapers fleet.Access) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(Collector(agent), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	agent.Mount("GET /metrics", scrapers, sharedScrapes(registry))
+	agent.Mount("GET /metrics/targets", scrapers, serveTargets(agent))
 	agent.Mount("GET /debug/pprof/{profile...}", fleet.OperatorsOnly, http.HandlerFunc(serveProfile))
 	return registry
 }
@@ -69,16 +73,43 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s.gauge("host_info", "The host's id, zone, release and build. Always 1.", 1,
 		"id", fmt.Sprint(r.ID), "zone", c.agent.Self().Zone, "release", r.Release, "build", r.Build)
+	s.traffic(&r)
 	s.latency(r.Latency)
 	s.replicas(r.Replicas)
+	s.gauge("groups_differing", "Groups in which this host's replica has diverged, or in which it has found replicas to differ.", float64(len(r.Findings.Differences)))
 	s.groups(r.Led)
 	s.gauge("groups_diverged", "Groups of this host whose replicas differed when they were last compared.", float64(len(r.Diverged)))
 	s.peers(r.Peers)
 	s.identity(&r.HostStatus)
 	s.certificate(r.Certificate)
+	s.backup(c.agent.LastBackup())
 	s.storage(r.Storage)
 	s.mirror(r.Storage)
 	s.rollout(r.Claim)
+	s.gauge("repair_held_back", "1 while automatic repair holds back, because much of the fleet is out of reach.", truth(r.Healing.HeldBack))
+	s.gauge("repair_blocked", "1 while a dead host's replicas are due to be made again, and some cannot be.", truth(r.Healing.Blocked))
+}
+
+func (s scrape) traffic(r *fleet.Report) {
+	for kind, n := range r.Requests.Writes {
+		s.counter("writes_total", "Commands that this host has appended as a leader, by the kind of their group.", float64(n), "kind", kind)
+	}
+	for kind, n := range r.Requests.Reads {
+		s.counter("reads_total", "Queries that this host's replicas have taken on, by the kind of their group.", float64(n), "kind", kind)
+	}
+	for cause, n := range r.Requests.Errors {
+		s.counter("request_errors_total", "Writes and reads that failed through no fault of the caller's, by cause.", float64(n), "cause", cause)
+	}
+	if open := r.Traffic.Connections; open != nil {
+		s.gauge("client_connections", "Connections that the application's clients have open.", float64(*open))
+	}
+	// A group's id is a value, because as a label it would begin a new series whenever the ranking changed.
+	var hottest [hotRanks]fleet.ReplicaRates
+	copy(hottest[:], r.Active)
+	for i, g := range hottest {
+		s.gauge("hot_group_id", "The group that has this rank among the host's busiest, or 0.", float64(g.Group), "rank", strconv.Itoa(i+1))
+		s.gauge("hot_group_requests_per_second", "That group's writes and reads on this host, in the last five to ten seconds.", g.Total(), "rank", strconv.Itoa(i+1))
+	}
 }
 
 func (s scrape) latency(l fleet.Latency) {
@@ -93,7 +124,9 @@ func (s scrape) replicas(c afloat.ReplicaCounts) {
 	}
 	s.gauge("replicas_leading", "Replicas that lead their group.", float64(c.Leading))
 	s.gauge("replicas_leaderless", "Replicas that know of no leader.", float64(c.Leaderless))
+	s.gauge("replicas_asleep", "Replicas of idle groups, which send no heartbeats.", float64(c.Asleep))
 	s.gauge("replicas_stopped", "Replicas that have stopped for a fault.", float64(c.Stopped))
+	s.gauge("replicas_on_probation", "Replicas of a new build that have not been compared with the others yet.", float64(c.OnProbation))
 	s.gauge("apply_lag_entries", "Entries that are committed and not yet applied.", float64(c.ApplyLag))
 	s.gauge("draining", "1 while the host gives its leadership away.", truth(c.Draining))
 	for cause, n := range c.Elections {
@@ -164,6 +197,14 @@ func (s scrape) certificate(c fleet.Certificate) {
 	s.gauge("certificate_unusable", "1 if the files of the host's certificate cannot be loaded, so that it goes on with earlier ones.", truth(c.Error != ""))
 }
 
+func (s scrape) backup(began time.Time) {
+	age := math.Inf(1)
+	if !began.IsZero() {
+		age = time.Since(began).Seconds()
+	}
+	s.gauge("backup_age_seconds", "The time since the last good backup of the fleet began, or infinite if this host knows of none. Take the minimum over the fleet.", age)
+}
+
 func (s scrape) storage(st afloat.StorageStatus) {
 	s.gauge("store_info", "The store's authority and mirror. Always 1.", 1, "authority", st.Authority, "mirror", st.Mirror)
 	s.gauge("store_bytes", "Disk space that the authority uses.", float64(st.DiskBytes))
@@ -171,6 +212,7 @@ func (s scrape) storage(st afloat.StorageStatus) {
 	s.gauge("store_reserve_bytes", "Disk space held in the reserve file, which is given up when the disk is full.", float64(st.ReserveBytes))
 	s.gauge("store_space_pressure", "From 0 to 1: how much of their usual log the replicas do without, for want of room.", st.SpacePressure)
 	s.gauge("store_full", "1 while the host takes no more data, because its disk is full.", truth(st.DiskFull))
+	s.gauge("anchor_failing", "1 while the host cannot keep its anchor up to date.", truth(st.AnchorError != ""))
 	s.gauge("store_protocol_floor", "The protocol level below which no release may open this store.", float64(st.ProtocolFloor))
 	s.gauge("budget_bytes_per_second", "What bulk work may now use of the disk, or 0 if it is not paced.", float64(st.BudgetBytesPerSecond))
 }

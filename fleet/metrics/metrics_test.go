@@ -59,7 +59,7 @@ func startFleetWithRegistry(t *testing.T, groups int) (*fleet.Agent, *prometheus
 		agent, err := fleet.Start(afloat.Config{
 			ID: h.ID, Dir: dir + "/store", RuntimeDir: afloattest.RuntimeDir(t), Listener: listeners[h.Raft],
 			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kv.Kind(1)}, Logger: slog.New(slog.DiscardHandler),
-		}, fleet.Options{Cluster: cluster, Listener: listeners[h.Admin]})
+		}, fleet.Options{Cluster: cluster, Listener: listeners[h.Admin], Connections: func() int { return 7 }})
 		check(t, err)
 		t.Cleanup(func() { agent.Close() })
 		agents = append(agents, agent)
@@ -124,6 +124,7 @@ func TestTheMetricsFollowWhatHappens(t *testing.T) {
 	for name, least := range map[string]float64{
 		"afloat_commit_seconds_count": 10, `afloat_commit_seconds_bucket{le="17.179869184"}`: 10, "afloat_sync_seconds_count": 10,
 		"afloat_synced_bytes_total": 10_000, "afloat_peer_sent_bytes_total": 10_000, "afloat_draining": 1,
+		`afloat_writes_total{kind="kv"}`: 10, `afloat_hot_group_requests_per_second{rank="1"}`: 0.1,
 	} {
 		if rise := after[name] - before[name]; rise < least {
 			t.Errorf("%s rose by %v, want at least %v", name, rise, least)
@@ -132,6 +133,7 @@ func TestTheMetricsFollowWhatHappens(t *testing.T) {
 	for name, want := range map[string]float64{
 		`afloat_host_info{build="` + buildinfo.Name() + `",id="1",release="v2",zone="z0"}`: 1, `afloat_store_info{authority="flat",mirror=""}`: 1,
 		`afloat_peers_connected{dialect="2"}`: 1, "afloat_replicas_leading": 0,
+		"afloat_client_connections": 7, `afloat_hot_group_id{rank="1"}`: float64(led.ID()), `afloat_hot_group_id{rank="2"}`: 0,
 	} {
 		if got, ok := after[name]; !ok || got != want {
 			t.Errorf("%s is %v (present: %v), want %v", name, got, ok, want)

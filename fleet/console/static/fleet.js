@@ -2,6 +2,7 @@
 import {h} from './dom.js';
 import {chart} from './chart.js';
 import {card, count, doing, facts, figure, hostLink, plural, prose, sentence} from './parts.js';
+import {hottest, trafficRow} from './traffic.js';
 
 const stages = ['new', 'copying', 'halfway', 'restarting', 'old', 'trouble', 'down'];
 const stageNames = {copying: 'migrating', restarting: 'restarting', trouble: 'in trouble', down: 'down'};
@@ -11,8 +12,15 @@ const roomyHosts = 60;
 export const fleetPage = fleet => [
   h('div', {class: 'row four'}, progress(fleet), wayBack(fleet), health(fleet), levels(fleet)),
   card('Hosts', {id: 'hosts'}, tally(fleet.hosts), grid(fleet)),
+  traffic(fleet),
   h('div', {class: 'row wide-left'}, card('Latency', {id: 'latency'}, chart(fleet.latency)), next(fleet)),
+  hottest(fleet.traffic),
 ];
+
+function traffic({traffic, hosts}) {
+  const unknown = traffic.unknown_hosts?.length ?? 0;
+  return trafficRow(unknown < hosts.length ? traffic : null, unknown);
+}
 
 function groupBy(items, keyOf) {
   const groups = new Map();

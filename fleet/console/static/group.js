@@ -1,6 +1,7 @@
 // The page of one group.
 import {h} from './dom.js';
 import {badge, card, count, directoryGroup, figure, heading, hostLink, level, prose, table, warning} from './parts.js';
+import {rateCells} from './traffic.js';
 
 export const groupHeading = id => heading(id === directoryGroup ? 'The directory' : `Group ${id}`);
 
@@ -19,7 +20,7 @@ export function groupPage({best, views}, fleet) {
       figure('level', 'Level', raising ? 'warn' : '', [best.level.protocol, h('small', {}, ' protocol '), best.level.app, h('small', {}, ` ${best.kind}`)],
         raising ? prose(`Rising to ${level(best.pending)}${best.blockers ? `; waits for hosts ${best.blockers.join(', ')}` : ''}`) : 'No raise is under way')),
     card('Members', {id: 'members'},
-      table(['Host', 'Zone', 'Runs', 'Role', 'Standing', 'Term', 'Log', 'Applied', ''],
+      table(['Host', 'Zone', 'Runs', 'Role', 'Standing', 'Term', 'Log', 'Applied', 'Writes/s', 'Reads/s', ''],
         best.members.map(m => member(m, best, views[m.host], fleet.hosts.find(host => host.id === m.host))))),
   ];
 }
@@ -27,8 +28,8 @@ export function groupPage({best, views}, fleet) {
 function member(m, best, view, tile) {
   const role = view?.leader !== m.host ? m.role : view.term < best.term ? 'former leader' : h('b', {}, 'leader');
   const known = [hostLink(m.host), tile?.zone, tile && badge(tile), role];
-  if (!view) return [...known, '', '', '', '', warning('does not answer')];
+  if (!view) return [...known, '', '', '', '', '', '', warning('does not answer')];
   const trouble = m.parked ? 'its release cannot read what comes next' : m.standing && !m.healthy ? 'behind' : view.stopped;
   return [...known, view.standing, view.term, view.last < view.first ? 'empty' : `${count(view.first)} to ${count(view.last)}`,
-    count(view.applied), warning(trouble)];
+    count(view.applied), ...rateCells(tile?.measured, view.rates), warning(trouble)];
 }

@@ -1,6 +1,7 @@
 // The page of one host.
 import {h} from './dom.js';
 import {badge, bytes, card, count, duration, facts, figure, groupLink, heading, hostLink, level, prose, table, warning} from './parts.js';
+import {rateCells, trafficRow} from './traffic.js';
 
 export function hostHeading(id, fleet) {
   const tile = fleet.hosts.find(host => host.id === id);
@@ -11,13 +12,14 @@ export function hostPage(host) {
   const r = host.replicas, behind = r.stale + r.unproven + r.stopped;
   return [
     h('div', {class: 'row four'},
-      figure('release', 'Release', '', host.release, `Installed: ${host.installed?.join(', ') ?? 'not supervised'}`),
+      figure('release', 'Release', '', [host.release, host.build && h('small', {}, ` build ${host.build}`)], `Installed: ${host.installed?.join(', ') ?? 'not supervised'}`),
       figure('leads', 'Leads', '', [count(r.leading), h('small', {}, ` of ${count(r.total)} groups`)],
         r.draining ? 'Draining' : `${count(r.apply_lag)} entries wait to be applied`),
       figure('standing', 'Proven replicas', behind ? 'warn' : 'good', count(r.total - r.stale - r.unproven),
         `${r.unproven} unproven, ${r.stale} stale, ${r.stopped} stopped`),
       figure('commit', 'Commit p99 since its start', '', duration(host.commit_p99_ns),
         `p50 ${duration(host.commit_p50_ns)}; sync p99 ${duration(host.sync_p99_ns)}`)),
+    trafficRow(host.traffic),
     h('div', {class: 'row'}, store(host), peers(host.peers ?? [], host.strangers ?? [])),
     replicas(host),
   ];
@@ -51,12 +53,12 @@ function peers(all, strangers) {
     ['Received', bytes(all.reduce((sum, peer) => sum + peer.bytes_received, 0))]));
 }
 
-function replicas({id, groups, replicas: {total}}) {
+function replicas({id, groups, traffic, replicas: {total}}) {
   const rows = (groups ?? []).map(g => [
     groupLink(g.group), g.leader === id ? h('b', {}, 'this host') : hostLink(g.leader), g.term, g.standing,
-    count(g.commit), count(g.applied), level(g.level), warning(g.trouble),
+    ...rateCells(traffic, g.rates), count(g.commit), count(g.applied), level(g.level), warning(g.trouble),
   ]);
   return card('Replicas', {id: 'replicas'},
-    table(['Group', 'Leader', 'Term', 'Standing', 'Committed', 'Applied', 'Level', ''], rows),
-    total > rows.length && h('p', {class: 'note'}, `${count(total - rows.length)} more are not listed. Those in trouble come first.`));
+    table(['Group', 'Leader', 'Term', 'Standing', 'Writes/s', 'Reads/s', 'Committed', 'Applied', 'Level', ''], rows),
+    total > rows.length && h('p', {class: 'note'}, `${count(total - rows.length)} more are not listed. Those in trouble come first, and then the busiest.`));
 }

@@ -1,0 +1,117 @@
+package archive
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+const draftPrefix = ".unfinished-backup-"
+
+// Draft is a backup that is being written. WriteGroup may be called for several groups at once.
+type Draft struct {
+	folder, path string
+	// earlier are the drafts that were in the folder when this one began.
+	earlier []string
+}
+
+// Begin starts a backup in a folder of backups, which it makes if need be. It refuses if the last backup there is of another
+// cluster: a restore takes the last, and neither a drill nor a cluster that was founded by mistake may put its own in that place.
+func Begin(folder string, cluster afloat.ClusterID) (*Draft, error) {
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(folder, sumFile)); err == nil {
+		return nil, fmt.Errorf("%s is itself a backup; name the folder above it", folder)
+	}
+	// A damaged backup must not prevent the next.
+	if last, err := Open(folder); err == nil && last.ClusterID != cluster {
+		return nil, fmt.Errorf("%s has backups of cluster %s, and this is cluster %s; choose another folder", folder, last.ClusterID, cluster)
+	}
+	entries, err := os.ReadDir(folder)
+	if err != nil {
+		return nil, err
+	}
+	d := &Draft{folder: folder}
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), draftPrefix) {
+			d.earlier = append(d.earlier, filepath.Join(folder, e.Name()))
+		}
+	}
+	d.path, err = os.MkdirTemp(folder, draftPrefix)
+	return d, err
+}
+
+// WriteGroup durably writes the file of a group, in place of any earlier attempt.
+func (d *Draft) WriteGroup(group afloat.GroupID, write func(io.Writer) error) error {
+	return writeFile(groupFile(d.path, group), write)
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = write(&syncingFile{file: f}); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
+// syncBytes is how much of a file may be unsynced. One sync of a whole group would stall any host that shares the disk.
+const syncBytes = 1 << 20
+
+type syncingFile struct {
+	file     *os.File
+	unsynced int
+}
+
+func (s *syncingFile) Write(p []byte) (int, error) {
+	n, err := s.file.Write(p)
+	if s.unsynced += n; err == nil && s.unsynced >= syncBytes {
+		s.unsynced, err = 0, s.file.Sync()
+	}
+	return n, err
+}
+
+// Finish writes the manifest, and gives the backup its name. It then deletes the drafts of runs that began earlier, and were killed or overtaken.
+func (d *Draft) Finish(m Manifest) (*Backup, error) {
+	m.Format = format
+	data, err := json.MarshalIndent(m, "", " ")
+	if err != nil {
+		return nil, err
+	}
+	for name, content := range map[string][]byte{manifestFile: data, sumFile: sumLine(data)} {
+		if err := writeFile(filepath.Join(d.path, name), func(w io.Writer) error { _, err := w.Write(content); return err }); err != nil {
+			return nil, err
+		}
+	}
+	_, last, err := lastIn(d.folder)
+	if err := errors.Join(err, disk.OS().SyncDir(d.path)); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(d.folder, fmt.Sprintf("backup-%06d-%s", last+1, m.Began.UTC().Format("20060102T150405Z")))
+	if err := os.Rename(d.path, path); err != nil {
+		return nil, err
+	}
+	if err := disk.OS().SyncDir(d.folder); err != nil {
+		return nil, err
+	}
+	for _, earlier := range d.earlier {
+		// A run that is still at work then fails, and cannot finish a folder that has lost files.
+		if doomed := earlier + "-x"; os.Rename(earlier, doomed) == nil {
+			_ = os.RemoveAll(doomed) // The next backup tries again.
+		}
+	}
+	return &Backup{Manifest: m, Path: path, ID: idOf(data)}, nil
+}
+
+// Discard deletes the draft. After Finish it does nothing.
+func (d *Draft) Discard() { _ = os.RemoveAll(d.path) }

@@ -1,0 +1,313 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet/archive"
+)
+
+// A backup reads so many groups at once, and so many of those that one host leads. Each host paces its own.
+const backupsAtOnce, backupsPerHost = 64, 2
+
+// BackupFleet saves one copy of every group, and the directory, as a new backup in a folder of backups. The fleet serves meanwhile.
+// If it succeeds, the backup has every write that was acknowledged before the call. That takes a quorum of each group, and no other host.
+// If it fails, it leaves the folder as it was. progress may be nil.
+func (c *Client) BackupFleet(ctx context.Context, folder string, progress func(CopyProgress)) (*archive.Backup, error) {
+	began := time.Now()
+	dir, err := c.Directory(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was saved: %w", err)
+	}
+	if !dir.founded() {
+		return nil, fmt.Errorf("%w: nothing was saved, since the fleet is still being founded or restored", ErrRefused)
+	}
+	draft, err := archive.Begin(folder, dir.ClusterID)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was saved: %w", err)
+	}
+	defer draft.Discard()
+	b := &backupRun{Client: c, draft: draft, meter: copyMeter{report: progress}, cuts: map[string]uint64{}, saved: map[afloat.GroupID]archive.Group{}}
+	b.versioned, b.versions = map[string]bool{}, map[afloat.GroupID]uint64{}
+	manifest, err := b.saveAll(ctx)
+	if b.releaseCuts(ctx); err != nil {
+		return nil, fmt.Errorf("no backup was made, and earlier ones are untouched: %w", err)
+	}
+	manifest.Began = began.UTC()
+	saved, err := draft.Finish(manifest)
+	if err != nil {
+		return nil, fmt.Errorf("finish the backup: %w", err)
+	}
+	up := sortedKeys(b.survey.reports)
+	_ = forHosts(up, func(i int) error { // A host that does not hear of the backup only reports an older one.
+		return b.ask(ctx, up[i], "done", &backupRequest{Age: time.Since(began)})
+	})
+	return saved, nil
+}
+
+// backupRun is one call of BackupFleet.
+type backupRun struct {
+	*Client
+	draft *archive.Draft
+	meter copyMeter
+	// survey and cuts change only while no group is being saved. cuts has each kind's, which is 0 for most.
+	survey *survey
+	cuts   map[string]uint64
+	// versioned has the kinds with a [Version], and changes with cuts.
+	versioned map[string]bool
+
+	mu    sync.Mutex
+	saved map[afloat.GroupID]archive.Group
+	// versions has each group's from before it was saved.
+	versions map[afloat.GroupID]uint64
+	// failed are the hosts that have failed to give some group. They are asked last, since a frozen one costs the whole patience.
+	failed []afloat.HostID
+}
+
+// saveAll goes on until it has seen a directory, all of whose groups were saved before that was read. So no saved state can refer to a group that the backup lacks.
+func (b *backupRun) saveAll(ctx context.Context) (archive.Manifest, error) {
+	for {
+		if _, err := b.Directory(ctx); err != nil {
+			return archive.Manifest{}, err
+		}
+		s, err := b.surveyPatiently(ctx)
+		if err != nil {
+			return archive.Manifest{}, err
+		}
+		b.survey = s
+		unsaved := slices.DeleteFunc(s.groupsToSave(), func(p Placement) bool { return b.saved[p.Group].Group != 0 })
+		if len(unsaved) == 0 {
+			return b.manifest()
+		}
+		b.meter.TotalGroups += len(unsaved)
+		for _, p := range unsaved {
+			if err := b.beginCut(ctx, p); err != nil {
+				return archive.Manifest{}, err
+			}
+		}
+		if err := byFirstHost(ctx, unsaved, backupsAtOnce, backupsPerHost, b.save); err != nil {
+			return archive.Manifest{}, err
+		}
+		if err := byFirstHost(ctx, s.groupsToSave(), backupsAtOnce, backupsAtOnce, b.forgetIfChanged); err != nil {
+			return archive.Manifest{}, err
+		}
+	}
+}
+
+func (b *backupRun) manifest() (m archive.Manifest, err error) {
+	dir := b.survey.dir
+	m = archive.Manifest{Cluster: dir.Cluster, ClusterID: dir.ClusterID, Backend: b.survey.common().Backend}
+	if dir.Commit != nil {
+		m.Backend = dir.Commit.Goal.Backend
+	} else if dir.Rollout != nil {
+		m.Backend = dir.Rollout.From.Backend
+	}
+	for _, group := range sortedKeys(b.saved) {
+		m.Groups = append(m.Groups, b.saved[group])
+	}
+	m.Directory, err = json.Marshal(dir)
+	return m, err
+}
+
+// groupsToSave returns the directory's groups and the application's own, each with its leader first.
+func (s *survey) groupsToSave() []Placement {
+	groups := slices.Clone(s.dir.Groups)
+	for group, holders := range s.unlistedGroups() {
+		groups = append(groups, Placement{Group: group, Hosts: holders})
+	}
+	for i, p := range groups {
+		if lead := s.leads[p.Group]; lead != nil {
+			groups[i] = Placement{Group: p.Group, Hosts: lead.Voters}.preferring(lead.Leader)
+		}
+	}
+	return groups
+}
+
+// kindOf asks a group's hosts for its kind, unless the survey has it.
+func (b *backupRun) kindOf(ctx context.Context, p Placement) (string, error) {
+	if lead := b.survey.leads[p.Group]; lead != nil {
+		return lead.Kind, nil
+	}
+	views := b.views(ctx, p.Group, except(p.Hosts, sortedKeys(b.survey.down)...))
+	if len(views) == 0 {
+		return "", fmt.Errorf("no replica of group %d answers; start %s", p.Group, listed("host", p.Hosts))
+	}
+	return views[sortedKeys(views)[0]].Kind, nil
+}
+
+// beginCut has one of a group's hosts begin the cut for the group's kind, unless that is done.
+func (b *backupRun) beginCut(ctx context.Context, p Placement) error {
+	kind, err := b.kindOf(ctx, p)
+	if _, begun := b.cuts[kind]; begun || err != nil {
+		return err
+	}
+	return b.fromAny(ctx, p, func(id afloat.HostID) error {
+		req := backupRequest{Kind: kind}
+		err := b.ask(ctx, id, "cut", &req)
+		b.cuts[kind], b.versioned[kind] = req.Cut, req.Versioned
+		return err
+	})
+}
+
+// releaseCuts tells the groups that it can soon reach, even if ctx has ended.
+func (b *backupRun) releaseCuts(ctx context.Context) {
+	if len(b.cuts) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*callTimeout)
+	defer cancel()
+	groups := sortedKeys(b.survey.leads)
+	fanOut(len(groups), func(i int) {
+		if lead := b.survey.leads[groups[i]]; b.cuts[lead.Kind] != 0 {
+			_ = b.ask(ctx, cmp.Or(b.saved[lead.Group].Host, lead.Leader), "release", &backupRequest{Group: lead.Group, Kind: lead.Kind, Cut: b.cuts[lead.Kind]})
+		}
+	})
+}
+
+// ask sends a request, and replaces it with the answer.
+func (b *backupRun) ask(ctx context.Context, id afloat.HostID, what string, req *backupRequest) error {
+	h, err := b.find(ctx, id)
+	if err != nil {
+		return err
+	}
+	return b.call(ctx, h, callTimeout, "/v1/backup/"+what, req, req)
+}
+
+// fromAny tries a group's hosts in turn, until one succeeds or all have failed for the client's patience.
+func (b *backupRun) fromAny(ctx context.Context, p Placement, try func(afloat.HostID) error) error {
+	return b.insist(ctx, b.patience, func() error {
+		b.mu.Lock()
+		sound := except(except(p.Hosts, b.failed...), sortedKeys(b.survey.down)...)
+		b.mu.Unlock()
+		var errs []error
+		for _, id := range slices.Concat(sound, except(p.Hosts, sound...)) {
+			if r := b.survey.reports[id]; r != nil && !r.BacksUpGroups {
+				errs = append(errs, fmt.Errorf("host %d runs a build that has only `afloat storage backup`", id))
+				continue
+			}
+			err := try(id)
+			if _, isOfFile := errors.AsType[*fs.PathError](err); isOfFile {
+				return final(err)
+			} else if err == nil {
+				return nil
+			}
+			errs = append(errs, err)
+			b.mu.Lock()
+			b.failed = append(except(b.failed, id), id)
+			b.mu.Unlock()
+		}
+		return fmt.Errorf("no host has given group %d; see `afloat status`:\n%w", p.Group, errors.Join(errs...))
+	})
+}
+
+func (b *backupRun) save(ctx context.Context, p Placement) error {
+	saved := archive.Group{Voters: len(p.Hosts)}
+	kind, err := b.kindOf(ctx, p)
+	var version uint64
+	if err == nil {
+		version, err = b.version(ctx, p, kind)
+	}
+	if err == nil {
+		p.Hosts, err = b.agreeingHosts(ctx, p)
+	}
+	if err != nil {
+		return err
+	}
+	err = b.fromAny(ctx, p, func(id afloat.HostID) error {
+		return b.draft.WriteGroup(p.Group, func(w io.Writer) (err error) {
+			saved.Host = id
+			saved.GroupBackup, err = b.fetch(ctx, id, backupRequest{Group: p.Group, Kind: kind, Cut: b.cuts[kind]}, w)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	b.meter.groupDone(saved.Bytes)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.saved[p.Group], b.versions[p.Group] = saved, version
+	return nil
+}
+
+// version returns a group's [Version], or 0 if its kind has none.
+func (b *backupRun) version(ctx context.Context, p Placement, kind string) (uint64, error) {
+	if !b.versioned[kind] {
+		return 0, nil
+	}
+	req := backupRequest{Group: p.Group, Kind: kind}
+	err := b.fromAny(ctx, p, func(id afloat.HostID) error { return b.ask(ctx, id, "version", &req) })
+	return req.Version, err
+}
+
+// forgetIfChanged has a group saved again, if it may have given or taken data since it was saved.
+func (b *backupRun) forgetIfChanged(ctx context.Context, p Placement) error {
+	b.mu.Lock()
+	kind := b.saved[p.Group].Kind
+	b.mu.Unlock()
+	version, err := b.version(ctx, p, kind)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if version != b.versions[p.Group] {
+		delete(b.saved, p.Group)
+	}
+	return err
+}
+
+// agreeingHosts returns the hosts that a group may be saved from. A replica that was set aside refuses by itself. But a comparison
+// may have found a difference and set none aside, and then only those count whose state is that of a majority.
+func (b *backupRun) agreeingHosts(ctx context.Context, p Placement) ([]afloat.HostID, error) {
+	if !slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool {
+		r := b.survey.reports[id]
+		return r != nil && r.Findings.Differences[p.Group] != ""
+	}) {
+		return p.Hosts, nil
+	}
+	sums, err := b.Checksum(ctx, p.Group)
+	agreeing := map[string][]afloat.HostID{}
+	for _, r := range sums.Replicas {
+		if agreeing[r.Checksum] = append(agreeing[r.Checksum], r.Host); r.Checksum != "" && 2*len(agreeing[r.Checksum]) > len(sums.Replicas) {
+			return agreeing[r.Checksum], nil
+		}
+	}
+	return nil, cmp.Or(err, fmt.Errorf("group %d: %w, and no majority agrees; see docs/comparing.md, and meanwhile save its hosts with `afloat storage backup`", p.Group, ErrDiffers))
+}
+
+// fetch copies one host's backup of a group, and checks that all of it has arrived.
+func (b *backupRun) fetch(ctx context.Context, id afloat.HostID, req backupRequest, w io.Writer) (afloat.GroupBackup, error) {
+	h, err := b.find(ctx, id)
+	if err != nil {
+		return afloat.GroupBackup{}, err
+	}
+	ctx, flow := watchFlow(ctx, b.patience)
+	defer flow.stop()
+	resp, err := b.open(ctx, h, "/v1/backup/group", req)
+	if err != nil {
+		return afloat.GroupBackup{}, err
+	}
+	defer resp.Body.Close()
+	var outcome groupOutcome
+	hash := sha256.New()
+	_, err = io.Copy(io.MultiWriter(w, hash, flow), resp.Body)
+	switch {
+	case err != nil:
+	case json.Unmarshal([]byte(resp.Trailer.Get(groupTrailer)), &outcome) != nil:
+		err = errors.New("the end of the group's backup has not arrived")
+	case outcome.Error != "":
+		err = errors.New(outcome.Error)
+	case outcome.SHA256 != hex.EncodeToString(hash.Sum(nil)):
+		err = errors.New("the group's backup was damaged on its way")
+	}
+	return outcome.GroupBackup, h.wrap(err)
+}

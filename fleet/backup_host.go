@@ -1,0 +1,124 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// This file is a host's part in [Client.BackupFleet].
+
+// Cuts is for a kind whose groups exchange messages, so that a backup must have them all at one consistent cut. Package kit has one.
+// The kind also sets [afloat.Kind.SnapshotAtCut]. Each method may be called on any host, and more than once.
+type Cuts interface {
+	// Begin returns the number of a cut that no group has passed before the call. It is not 0.
+	Begin(ctx context.Context) (cut uint64, err error)
+	// Pass commits a command with which a group's replicas keep their state as that of the cut, unless they have passed it already.
+	Pass(ctx context.Context, group afloat.GroupID, cut uint64) error
+	// Release lets the group's replicas drop that state. It is not called if the backup's process is killed.
+	Release(ctx context.Context, group afloat.GroupID, cut uint64) error
+}
+
+// Version linearizably reads a number that rises with each step by which a group gives data to another, or takes some.
+// A backup saves a group again until it has seen no version change since the saves. All of them are then as they were at one moment.
+type Version func(context.Context, *afloat.Group) (uint64, error)
+
+// backupRequest is the body of each request of a backup.
+type backupRequest struct {
+	Group afloat.GroupID `json:"group,omitzero"`
+	Kind  string         `json:"kind,omitzero"`
+	Cut   uint64         `json:"cut,string,omitzero"`
+	// Versioned and Version are answers: whether the kind has a [Version], and the group's.
+	Versioned bool   `json:"versioned,omitzero"`
+	Version   uint64 `json:"version,omitzero"`
+	// Age is how long ago a backup began that has now succeeded. It is no time of day, since the operator's clock may differ from the host's.
+	Age time.Duration `json:"age_ns,omitzero"`
+}
+
+// groupTrailer follows the bytes of a group, with a groupOutcome. Without it they count for nothing.
+const groupTrailer = "Afloat-Group-Backup"
+
+type groupOutcome struct {
+	afloat.GroupBackup
+	Error string `json:"error,omitempty"`
+}
+
+// backupNote is the name under which the store keeps the time of the last backup.
+const backupNote = "backup"
+
+func (a *Agent) mountBackups() {
+	a.Mount("POST /v1/backup/group", OperatorsOnly, http.HandlerFunc(a.serveGroupBackup))
+	for path, act := range map[string]func(context.Context, *backupRequest) error{"cut": a.beginCut, "release": a.releaseCut, "version": a.readVersion, "done": a.noteBackup} {
+		a.Mount("POST /v1/backup/"+path, OperatorsOnly, answering(func(r *http.Request) (any, error) {
+			req := new(backupRequest)
+			if err := readBody(r, maxOrderBytes, req); err != nil {
+				return nil, err
+			}
+			return req, act(r.Context(), req)
+		}))
+	}
+}
+
+// beginCut leaves the request's cut at 0 if its kind has no cuts.
+func (a *Agent) beginCut(ctx context.Context, req *backupRequest) (err error) {
+	req.Versioned = a.options.Versions[req.Kind] != nil
+	if cuts := a.options.Cuts[req.Kind]; cuts != nil {
+		req.Cut, err = cuts.Begin(ctx)
+	}
+	return err
+}
+
+func (a *Agent) readVersion(ctx context.Context, req *backupRequest) (err error) {
+	version := a.options.Versions[req.Kind]
+	if version == nil {
+		return fmt.Errorf("%w: this host has no version for kind %q", ErrRefused, req.Kind)
+	}
+	req.Version, err = version(ctx, a.host.Group(req.Group))
+	return err
+}
+
+func (a *Agent) releaseCut(ctx context.Context, req *backupRequest) error {
+	if cuts := a.options.Cuts[req.Kind]; cuts != nil {
+		return cuts.Release(ctx, req.Group, req.Cut)
+	}
+	return nil
+}
+
+func (a *Agent) noteBackup(_ context.Context, req *backupRequest) error {
+	return a.host.Storage().SaveNote(backupNote, time.Now().Add(-req.Age).AppendFormat(nil, time.RFC3339Nano))
+}
+
+// LastBackup returns when the last backup of the fleet began, of those that succeeded while this host was up. It is zero if there was none.
+func (a *Agent) LastBackup() time.Time {
+	note, _ := a.host.Storage().Note(backupNote)
+	began, _ := time.Parse(time.RFC3339Nano, string(note))
+	return began
+}
+
+func (a *Agent) serveGroupBackup(w http.ResponseWriter, r *http.Request) {
+	var req backupRequest
+	err := readBody(r, maxOrderBytes, &req)
+	if cuts := a.options.Cuts[req.Kind]; err == nil && cuts != nil && req.Cut != 0 {
+		err = cuts.Pass(r.Context(), req.Group, req.Cut)
+	}
+	if err != nil {
+		reply(w, nil, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Trailer", groupTrailer)
+	out := &steadyWriter{w: w, control: http.NewResponseController(w)}
+	_ = out.control.SetReadDeadline(time.Time{})
+	_ = out.control.SetWriteDeadline(time.Time{})
+	var outcome groupOutcome
+	if outcome.GroupBackup, err = a.host.Group(req.Group).Backup(r.Context(), out, req.Cut); err != nil {
+		outcome.Error = err.Error()[:min(len(err.Error()), maxTrailerBytes/6)] // JSON takes at most six bytes for one.
+	}
+	trailer, _ := json.Marshal(outcome) //nolint:errchkjson // plain values
+	_, _ = out.Write(nil)               // This sends the header, if no byte has.
+	w.Header().Set(groupTrailer, string(trailer))
+}

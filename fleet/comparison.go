@@ -1,0 +1,224 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A kind may write different snapshots of equal states, as when it walks a Go map. If the state is small, most replicas can then agree
+// by chance, and one seem to have diverged. But a state that is wrong stays wrong. So a difference between states counts only if more than
+// three in four of many checksums show the very same one. Large states, which take long to hash, do not agree by chance, and get fewer.
+const (
+	mostChecksums, fewestChecksums = 12, 3
+	repeatTime                     = 3 * time.Second
+)
+
+// comparison is what came of comparing one group's replicas.
+type comparison struct {
+	group afloat.GroupID
+	kind  string
+	panel
+	state, results verdict
+	index          uint64
+	trails         trails
+	// scattered means that replicas of the old build, or of the only one, have different states without any reference.
+	scattered bool
+	// doubtful means that a replica was busy with a snapshot, and that its checksum might have changed the verdict.
+	doubtful bool
+	// complete means that every member has taken part.
+	complete bool
+	// entries is how much of the log the first replica has run commands from, since it started.
+	entries uint64
+}
+
+// worst returns the graver of the two verdicts.
+func (c *comparison) worst() verdict {
+	if c.results.agreement > c.state.agreement {
+		return c.results
+	}
+	return c.state
+}
+
+// String describes a difference.
+func (c *comparison) String() string {
+	v, what := c.worst(), "computed another state"
+	if v.agreement > c.state.agreement {
+		what = "gave other results"
+	}
+	text := fmt.Sprintf("in %s, %s %s than %s, %s", groupName(c.group), c.describe(v.dissenters), what, c.describe(v.reference), c.trails.firstDifference(v, c.index))
+	if v.agreement == disputed && len(v.reference) == 1 {
+		text += ", and one replica alone is no reference"
+	}
+	return text
+}
+
+// discountChance takes back the differences that prove nothing, since the replicas of one build differ in the same way in another group of that kind.
+func discountChance(all []*comparison) {
+	states, results := map[string]bool{}, map[string]bool{}
+	for _, c := range all {
+		states[c.kind] = states[c.kind] || c.scattered
+		results[c.kind] = results[c.kind] || c.results.agreement == incomparable && c.state.agreement <= incomparable
+	}
+	for _, c := range all {
+		if states[c.kind] && c.state.agreement > incomparable {
+			c.state = verdict{agreement: incomparable}
+		}
+		if results[c.kind] && c.results.agreement > incomparable {
+			c.results = verdict{agreement: incomparable}
+		}
+	}
+}
+
+// comparer compares groups on behalf of one host, the subject, whose replica must take part. It is safe for concurrent use.
+type comparer struct {
+	*Client
+	subject afloat.HostID
+	// persistence is how long a checksum that fails is tried again.
+	persistence time.Duration
+	// returned are hosts that are known to have run the new build, whatever they say: see [panel].
+	returned []afloat.HostID
+	// skipsProbation leaves out the replicas of hosts that are on probation.
+	skipsProbation bool
+
+	mu sync.Mutex
+	// builds has the identities of the hosts of f88932a2, whose checksums do not name their build.
+	builds map[afloat.HostID]string
+	// silent has the hosts that are not asked, since each question would wait for its timeout.
+	silent map[afloat.HostID]bool
+}
+
+func (c *Client) comparerFor(subject afloat.HostID) *comparer {
+	return &comparer{Client: c, subject: subject, persistence: c.patience, builds: map[afloat.HostID]string{}, silent: map[afloat.HostID]bool{}}
+}
+
+// errAlone means that no replica but the subject's has given a checksum.
+var errAlone = errors.New("no other replica gives a checksum")
+
+// compare compares a group's replicas, as often as it takes to be sure of a difference. lead is a recent view of the group's leader, or nil.
+func (c *comparer) compare(ctx context.Context, p Placement, lead *Replica) (*comparison, error) {
+	seen, began := map[string]int{}, time.Now()
+	var commonest *comparison
+	for n, most := 1, 0; ; n++ {
+		var last *comparison
+		asked := time.Now()
+		err := c.insist(ctx, c.persistence, func() (err error) {
+			if last, err = c.compareOnce(ctx, p, lead); err != nil {
+				lead = nil
+			} else if last.doubtful && time.Since(asked) < c.persistence/2 {
+				return errMissed
+			}
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s could not be compared: %w", groupName(p.Group), err)
+		}
+		if last.state.agreement == incomparable || n == 1 && last.state.agreement == agreed {
+			return last, nil
+		}
+		key := fmt.Sprint(last.state.agreement, last.state.dissenters)
+		if seen[key]++; seen[key] > most {
+			if most++; commonest == nil || key != fmt.Sprint(commonest.state.agreement, commonest.state.dissenters) {
+				commonest = last // The earliest says best where the difference began.
+			}
+		}
+		if n == mostChecksums || n >= fewestChecksums && time.Since(began) >= repeatTime {
+			if 4*most <= 3*n {
+				commonest.state = verdict{agreement: incomparable}
+			}
+			return commonest, nil
+		}
+	}
+}
+
+func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) (*comparison, error) {
+	if lead == nil || lead.Leader == 0 {
+		st, err := c.leaderOf(ctx, p.Group, c.worthAsking(p.Hosts))
+		if err != nil {
+			return nil, err
+		}
+		lead = new(briefly(&st))
+	}
+	hosts := append([]afloat.HostID{c.subject}, c.worthAsking(except(lead.members(), c.subject))...)
+	answers, errs, err := c.gatherChecksums(ctx, p.Group, lead.Leader, hosts, true)
+	if err != nil {
+		return nil, err
+	}
+	result := &comparison{group: p.Group, kind: lead.Kind, index: answers[0].Index, panel: panel{
+		voters: lead.Voters, builds: map[afloat.HostID]string{}, ends: cmp.Or(c.known.Load(), &Directory{}).Rollout, returned: slices.Clone(c.returned),
+	}}
+	var sums []ReplicaChecksum
+	for i, sum := range answers {
+		if errs[i] == nil {
+			result.builds[sum.Host], errs[i] = c.buildOf(ctx, sum)
+		}
+		if errs[i] == nil {
+			if sums = append(sums, sum); sum.Returned {
+				result.returned = append(result.returned, sum.Host)
+			}
+		} else if i > 0 && errors.Is(errs[i], context.DeadlineExceeded) {
+			c.giveUpOn(sum.Host)
+		}
+	}
+	switch {
+	case errs[0] != nil:
+		return nil, errs[0]
+	case len(sums) < 2:
+		return nil, errors.Join(errAlone, errors.Join(errs...))
+	}
+	sums = slices.DeleteFunc(sums, func(sum ReplicaChecksum) bool { return c.skipsProbation && sum.OnProbation && sum.Host != c.subject })
+	if result.complete = len(sums) == len(lead.members()); len(sums) < 2 {
+		return nil, final(errAlone)
+	}
+	sums = slices.DeleteFunc(sums, func(sum ReplicaChecksum) bool { return sum.Waived != answers[0].Waived })
+	result.trails = sharedTrails(sums)
+	result.state, result.results = result.judgeStates(sums), result.judgeResults(result.trails)
+	result.scattered = result.state.agreement == incomparable && result.trustedBuildDiffers(sums)
+	if own := sums[0].Results; len(own) > 0 {
+		result.entries = own[len(own)-1].Index - own[0].Index
+	}
+	withoutOld := result.mayHaveOld() && !slices.ContainsFunc(result.state.reference, result.isOld)
+	result.doubtful = errors.Is(errors.Join(errs...), errMissed) && (result.worst().agreement != agreed || withoutOld)
+	return result, nil
+}
+
+func (c *comparer) giveUpOn(hosts ...afloat.HostID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mark(c.silent, hosts)
+}
+
+// worthAsking leaves out the silent hosts, unless that leaves none to compare with.
+func (c *comparer) worthAsking(hosts []afloat.HostID) []afloat.HostID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if left := except(hosts, sortedKeys(c.silent)...); len(except(left, c.subject)) > 0 {
+		return left
+	}
+	return hosts
+}
+
+// buildOf returns the identity of the program that has computed a checksum.
+func (c *comparer) buildOf(ctx context.Context, sum ReplicaChecksum) (string, error) {
+	c.mu.Lock()
+	build := cmp.Or(sum.Build, c.builds[sum.Host])
+	c.mu.Unlock()
+	if build != "" {
+		return build, nil
+	}
+	s := c.surveyOf(ctx, []afloat.HostID{sum.Host})
+	r := s.reports[sum.Host]
+	if r == nil {
+		return "", fmt.Errorf("host %d does not say which build it runs", sum.Host)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.builds[sum.Host] = r.identity()
+	return r.identity(), nil
+}

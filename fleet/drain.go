@@ -1,0 +1,79 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// There are two sorts of drain. A driver's prepares a restart, and ends with the process. An operator's, which is an order
+// that names no claim, is noted in the store, and lasts until an operator ends it: neither a restart nor a driver does.
+
+// drainNote is the name of the store's note, which is empty unless an operator has drained the host.
+const drainNote = "drained"
+
+// Drain has a host give away its leaderships, until [Client.Undrain]. That lasts through restarts, except on a host of f88932a2.
+// Meanwhile the host is not ready, no rollout restarts its peers, and the fleet gives it no replicas by itself.
+func (c *Client) Drain(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "drain", order{})
+}
+
+// Undrain lets a host lead again.
+func (c *Client) Undrain(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "undrain", order{})
+}
+
+// obeyDrain drains the host even if it cannot note that, since a failing disk is a common reason for the order.
+func (a *Agent) obeyDrain(ctx context.Context, o order) error {
+	var unsaved error
+	if o.Epoch == 0 {
+		a.staysDrained.Store(true)
+		if err := a.host.Storage().SaveNote(drainNote, []byte("by an operator")); err != nil {
+			unsaved = fmt.Errorf("the drain will end if the host restarts, since its store cannot note it: %w", err)
+		}
+	}
+	return errors.Join(a.drain(ctx), unsaved)
+}
+
+func (a *Agent) obeyUndrain(ctx context.Context, o order) error {
+	if o.Epoch == 0 && a.staysDrained.Load() {
+		if err := a.host.Storage().SaveNote(drainNote, nil); err != nil && a.drainIsNoted() {
+			return fmt.Errorf("the host stays drained, since its store cannot note the end of that: %w", err)
+		}
+		a.staysDrained.Store(false)
+	}
+	return a.endBriefDrain(ctx)
+}
+
+// drain is on somebody's order, so it is reported, and outlasts the coming of a directory.
+func (a *Agent) drain(ctx context.Context) error {
+	a.yielding.Store(false)
+	return a.host.Drain(ctx)
+}
+
+// endBriefDrain ends any drain but an operator's.
+func (a *Agent) endBriefDrain(ctx context.Context) error {
+	if a.staysDrained.Load() {
+		return nil
+	}
+	return a.host.Undrain(ctx)
+}
+
+func (a *Agent) drainIsNoted() bool {
+	note, err := a.host.Storage().Note(drainNote)
+	return err == nil && len(note) > 0
+}
+
+// resumeDrain goes on with an operator's drain as the host starts. It does not wait for any leadership to move.
+func (a *Agent) resumeDrain() {
+	if !a.drainIsNoted() {
+		return
+	}
+	a.staysDrained.Store(true)
+	ended, cancel := context.WithCancel(a.ctx)
+	cancel()
+	_ = a.host.Drain(ended) // The drain begins all the same.
+	a.log.Info("the host is still drained, until `afloat host undrain`")
+}

@@ -1,0 +1,139 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A request for a host's copy of the directory may carry these headers. A host of f88932a2 sends none of them, and answers with its whole copy whatever it is sent.
+const (
+	// sinceHeader names the incarnation and version that the caller has, as in sinceFormat. The reply may then be 226, with [changes].
+	sinceHeader, sinceFormat = "Afloat-Since", "%d/%d"
+	// With preferHeader set to tagOnly, the reply is 204, and has only the copy's tag.
+	preferHeader, tagOnly = "Prefer", "return=minimal"
+	// unlessHeader has a tag. A long poll goes on waiting while the host's copy has that tag.
+	unlessHeader = "Afloat-Unless"
+)
+
+// compressFromBytes is the size from which a whole copy is compressed.
+const compressFromBytes = 16 << 10
+
+// edition is a directory that the host has acted on. What callers are sent of it is worked out once, however many ask.
+type edition struct {
+	dir     *Directory
+	founded bool        // dir.founded()
+	held    []Placement // the groups that dir places on this host
+	index   changeIndex
+
+	encoded, compressed func() []byte
+	tag                 func() string
+	outdated            chan struct{} // closed when the next is out
+}
+
+// newEdition makes an edition whose callers are sent what whole returns.
+func newEdition(dir *Directory, self afloat.HostID, whole func() *Directory) *edition {
+	e := &edition{dir: dir, founded: dir.founded(), held: dir.HeldBy(self), tag: sync.OnceValue(dir.tag), outdated: make(chan struct{})}
+	e.encoded = sync.OnceValue(func() []byte {
+		data, _ := json.Marshal(whole()) //nolint:errchkjson // plain values
+		return data
+	})
+	e.compressed = sync.OnceValue(func() []byte {
+		var out bytes.Buffer
+		w := gzip.NewWriter(&out)
+		_, _ = w.Write(e.encoded()) // a buffer takes all
+		_ = w.Close()
+		return out.Bytes()
+	})
+	return e
+}
+
+// draftEdition stands in until there is a directory, so that hosts and operators can find one another. The host itself goes by the outline, which may be nil.
+// Callers are sent the whole draft, since one that has no cluster file may found the cluster from it. The first of them waits for the placement.
+func draftEdition(c Cluster, outline *Directory, self afloat.HostID) *edition {
+	return newEdition(cmp.Or(outline, &Directory{}), self, c.draft)
+}
+
+// followedBy returns the edition that comes after e on a host.
+func (e *edition) followedBy(dir *Directory, self afloat.HostID) *edition {
+	next := newEdition(dir, self, func() *Directory { return dir })
+	next.index = e.index.following(e.dir, dir)
+	return next
+}
+
+// serveDirectory sends this host's copy: whole, as changes, or only its tag.
+func (a *Agent) serveDirectory(w http.ResponseWriter, r *http.Request) {
+	e := a.awaitEdition(r)
+	a.takeSignOfLife(r)
+	switch {
+	case e == nil:
+		w.WriteHeader(http.StatusNoContent)
+		return
+	case len(e.dir.Hosts) == 0:
+		reply(w, nil, errors.New("this host has not heard of the directory yet"))
+		return
+	case r.Header.Get(preferHeader) == tagOnly:
+		w.Header().Set("Etag", e.tag())
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	var base revision // zero if the caller names none
+	_, _ = fmt.Sscanf(r.Header.Get(sinceHeader), sinceFormat, &base.incarnation, &base.version)
+	if c := e.changesSince(base); c != nil {
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusIMUsed)
+		_ = json.NewEncoder(w).Encode(c) //nolint:errchkjson // a caller that has gone away needs no telling
+		return
+	}
+	data := e.encoded()
+	if len(data) >= compressFromBytes && strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+		w.Header().Set("Content-Encoding", "gzip")
+		data = e.compressed()
+	}
+	reply(w, json.RawMessage(data), nil)
+}
+
+// awaitEdition returns the edition that a request is for. With ?after=VERSION&incarnation=N it waits for one that replaces that revision,
+// and returns nil if none comes. If &recoveries=N is given too, that same revision will do once it has more of them on record,
+// and likewise with &announced=N.
+func (a *Agent) awaitEdition(r *http.Request) *edition {
+	e, query := a.edition.Load(), r.URL.Query()
+	version, err := strconv.ParseUint(query.Get("after"), 10, 64)
+	if err != nil {
+		return e
+	}
+	after := revision{cluster: e.dir.ClusterID, incarnation: e.dir.Incarnation, version: version}
+	if n, err := strconv.ParseUint(query.Get("incarnation"), 10, 64); err == nil {
+		after.incarnation = afloat.Incarnation(n)
+	}
+	recorded, err := strconv.Atoi(query.Get("recoveries"))
+	announced, unasked := strconv.ParseInt(query.Get("announced"), 10, 64)
+	fuller := func(dir *Directory) bool {
+		return dir.revision() == after && (err == nil && dir.recorded() > recorded || unasked == nil && dir.announced() != announced)
+	}
+	unless := r.Header.Get(unlessHeader)
+	ctx, cancel := context.WithTimeout(r.Context(), longPoll)
+	defer cancel()
+	for !e.dir.revision().replaces(after) && !fuller(e.dir) || unless != "" && unless == e.tag() {
+		select {
+		case <-e.outdated:
+			e = a.edition.Load()
+			after.cluster = e.dir.ClusterID
+		case <-ctx.Done():
+			return nil
+		case <-a.ctx.Done():
+			return nil
+		}
+	}
+	return e
+}

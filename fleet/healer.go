@@ -1,0 +1,213 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// The fleet heals by itself. The host that leads the directory makes a dead host's replicas again, and gives an empty host its share.
+// It does that as a driver, under the claim and with the moves of any other, so a mistake in who is dead costs a copy and never a write.
+// It retires no host, accepts no store and recovers no group. See journal/design/self-healing.md.
+
+// DefaultRepairAfter is the default of [Options.RepairAfter]. A machine reboots well within it.
+const DefaultRepairAfter = 5 * time.Minute
+
+// mostRepaired is how many of a fleet's hosts with replicas may be out of reach before nothing is repaired. With more, the cause is
+// probably one that they share, such as a switch, and they will be back sooner than the rest could copy them.
+func mostRepaired(hosts int) int { return max(2, hosts/20) }
+
+// Healing is what the host that leads the directory says of automatic repair. It is zero while no host with replicas is out of reach.
+type Healing struct {
+	// HeldBack means that too many hosts are out of reach. Blocked means that a repair is due, and cannot be made in full.
+	HeldBack bool `json:"held_back,omitempty"`
+	Blocked  bool `json:"blocked,omitempty"`
+	// Detail says what it is doing, or waiting for.
+	Detail string `json:"detail,omitempty"`
+}
+
+// healer is one host's part in that. Only [Agent.heal] uses it.
+type healer struct {
+	*Agent
+	after time.Duration
+	// repairAt and shareAt are the earliest times for the next attempts, each of which asks every host.
+	repairAt, shareAt time.Time
+	// owed are the hosts whose share was cut short. They no longer ask for one, since they hold something.
+	owed []afloat.HostID
+	// former is the last claim that was not a healer's, and stirred is when that was first seen as it is.
+	former  *Claim
+	stirred time.Time
+}
+
+// heal runs for as long as the agent does.
+func (a *Agent) heal() {
+	h := &healer{Agent: a, after: cmp.Or(a.options.RepairAfter, DefaultRepairAfter)}
+	for h.after > 0 && sleep(a.ctx, min(max(h.after/10, 10*time.Millisecond), longPoll)) == nil {
+		if dir := a.Directory(); dir != nil && dir.Own.Has(a.self.ID) {
+			h.look(dir)
+		} else {
+			h.say(Healing{})
+		}
+	}
+}
+
+// look asks the hosts that have fallen quiet, and acts if this host leads the directory. Its other hosts ask too, so that a new leader need not begin the wait again.
+func (h *healer) look(dir *Directory) {
+	holders := sortedKeys(cellsOf(dir.all()))
+	quiet := min(h.after/2, 2*time.Duration(len(dir.Own.Hosts))*longPoll)
+	asked := h.client.surveyOf(h.ctx, h.rollCall.quietFor(quiet, except(dir.hostIDs(), h.self.ID)))
+	h.rollCall.observe(asked)
+	down := slices.DeleteFunc(slices.Clone(holders), func(id afloat.HostID) bool { return asked.down[id] == nil })
+	tooMany := holdBack(down, len(holders))
+	if tooMany != nil {
+		h.rollCall.forgive(down) // Those that are slow to return get their full time afterwards.
+	}
+	if h.host.Group(DirectoryGroup).Leader() != h.self.ID {
+		h.say(Healing{})
+		return
+	}
+	claim := h.watchClaim()
+	work := healingWork{dead: h.rollCall.missedFor(h.after, down), unfinished: claim.automatic() && (claim.Held || claim.Halted != "")}
+	switch {
+	case tooMany != nil:
+		h.say(Healing{HeldBack: true, Detail: tooMany.Error()})
+	case len(work.dead) > 0 || work.unfinished:
+		if !time.Now().Before(h.repairAt) {
+			h.repair(claim, work)
+		}
+	case len(down) > 0:
+		h.say(Healing{Detail: fmt.Sprintf("begins once %s has been out of reach for %v", listed("host", down), h.after)})
+	default:
+		h.say(Healing{})
+		h.share(dir, claim, except(h.rollCall.wishingFor(h.after, dir.hostIDs()), sortedKeys(asked.down)...))
+	}
+}
+
+// errHeldBack marks a repair that is not made because much of the fleet is out of reach.
+var errHeldBack = errors.New("holds back")
+
+func holdBack(down []afloat.HostID, holders int) error {
+	if most := mostRepaired(holders); len(down) > most {
+		return fmt.Errorf("%w, since more than %d hosts are out of reach (%s); find the cause, or run `afloat repair`", errHeldBack, most, listed("host", down))
+	}
+	return nil
+}
+
+// watchClaim returns the claim as this host's replica has it.
+func (h *healer) watchClaim() Claim {
+	claim := cmp.Or(h.peekClaim(h.ctx), &Claim{})
+	if claim.Epoch != 0 && !claim.automatic() {
+		if h.former == nil || h.former.holder() != claim.holder() || h.former.Beat != claim.Beat {
+			h.stirred = time.Now()
+		}
+		h.former = claim
+	}
+	return *claim
+}
+
+func (h *healer) repair(claim Claim, work healingWork) {
+	err := h.carryOut(claim, work)
+	switch h.repairAt = time.Now().Add(h.after / 5); {
+	case err == nil:
+		h.say(Healing{})
+	case errors.Is(err, ErrPaused):
+		h.repairAt = time.Now().Add(h.after)
+		h.say(Healing{Detail: fmt.Sprintf("has given way to an operator, for %v", h.after)})
+	case errors.Is(err, errHeldBack):
+		h.say(Healing{HeldBack: true, Detail: err.Error()})
+	default:
+		h.say(Healing{Blocked: true, Detail: "is blocked: " + err.Error()})
+	}
+}
+
+// share gives some hosts their share. That is never urgent, so it also waits while the operator has paused something.
+func (h *healer) share(dir *Directory, claim Claim, wishing []afloat.HostID) {
+	if time.Now().Before(h.shareAt) || claim.Paused && claim.Halted != "" || len(wishing)+len(h.owed) == 0 {
+		return
+	}
+	work := healingWork{wishing: wishing, owed: h.owed}
+	if len(dir.shares(slices.Concat(wishing, h.owed))) == 0 {
+		h.owed = nil
+	} else if err := h.carryOut(claim, work); err != nil && h.ctx.Err() == nil {
+		h.log.Warn("empty hosts have not been given their share yet", "err", err)
+	}
+	h.shareAt = time.Now().Add(h.after)
+}
+
+// carryOut plans some work, and takes the claim only if there is something to do. It returns what is left undone.
+func (h *healer) carryOut(claim Claim, work healingWork) error {
+	if claim.Held && !claim.automatic() && time.Since(h.stirred) < h.after { // A driver whose machine has only stalled is not superseded.
+		return fmt.Errorf("%s is running %q", claim.Driver, claim.Action)
+	}
+	var s *survey
+	var plan healingPlan
+	replan := func(ctx context.Context) (err error) {
+		if s, err = h.client.surveySettled(ctx); err == nil {
+			plan, err = s.planHealing(work, h.secure)
+		}
+		return err
+	}
+	if err := replan(h.ctx); err != nil {
+		return err
+	}
+	if len(plan.moves) == 0 && !work.unfinished {
+		h.owed = except(h.owed, work.owed...)
+		return plan.blocked
+	}
+	err := h.client.drive(h.ctx, actionHeal, Goal{}, nil, func(ctx context.Context, d *driver) error {
+		d.displaced = cmp.Or(h.former, &Claim{Driver: d.holder.Driver, Action: actionHeal})
+		if err := replan(ctx); err != nil {
+			return err
+		}
+		if h.owed = append(except(h.owed, plan.sharing...), plan.sharing...); len(work.dead) > 0 {
+			blocked := h.healing.Load() != nil && h.healing.Load().Blocked // Attempts that keep failing must keep their alert.
+			h.say(Healing{Blocked: blocked, Detail: "is replacing the replicas of " + listed("host", work.dead)})
+		}
+		h.log.Info("moving replicas unasked", "groups", len(plan.moves), "dead", work.dead, "empty", plan.sharing)
+		if err := d.moveAll(ctx, s, plan.moves); err != nil {
+			return err
+		}
+		h.owed = except(h.owed, plan.sharing...)
+		h.log.Info("the replicas have been moved", "groups", len(plan.moves))
+		return nil
+	})
+	return cmp.Or(err, plan.blocked)
+}
+
+// say shows a state in the host's report, and logs it if it is news.
+func (h *healer) say(state Healing) {
+	if last := h.healing.Swap(&state); state.Detail != "" && (last == nil || *last != state) && h.ctx.Err() == nil {
+		h.log.Warn(actionHeal, "state", state.Detail)
+	}
+}
+
+// healingNotices passes on what the directory's leader says, and names the step that it leaves to the operator.
+func (s *survey) healingNotices() (notices []string) {
+	for _, id := range sortedKeys(s.reports) {
+		if detail := s.reports[id].Healing.Detail; detail != "" {
+			notices = append(notices, actionHeal+" "+detail)
+		}
+	}
+	holders := cellsOf(s.dir.all())
+	if emptied := slices.DeleteFunc(s.lost(), func(id afloat.HostID) bool { return holders[id] != 0 }); len(emptied) > 0 && s.dir.founded() {
+		notices = append(notices, fmt.Sprintf("down, with no replicas: %s; if that is for good, run `afloat repair --dead %s`", listed("host", emptied), commaList(emptied)))
+	}
+	return notices
+}
+
+// wantsShare reports whether this host holds nothing, and is to be given replicas unasked. An unaccepted store may be
+// the folder beneath a missing volume, so no sound replica is given up for one there. Only a rollout may bring a build on probation to more groups.
+func (a *Agent) wantsShare() bool {
+	e := a.edition.Load()
+	placed := len(e.held)+len(e.dir.ReadOnly[a.self.ID]) > 0
+	if !e.founded || placed || a.options.Spare || len(a.options.Cluster.Placement.Groups) > 0 || a.probation.on.Load() {
+		return false
+	}
+	st, err := a.host.Status(a.ctx)
+	return err == nil && st.Accepted && st.Replicas.Total == 0 && !st.Replicas.Draining
+}

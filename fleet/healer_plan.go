@@ -1,0 +1,115 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// healingWork is what a healer has found to be due. Its plan touches no other group, so a group that an operator has left short stays so.
+type healingWork struct {
+	// dead have long been out of reach.
+	dead []afloat.HostID
+	// unfinished means that a healer was cut off, and may have left moves half done.
+	unfinished bool
+	// wishing have long asked for a share, and owed have been given only part of one.
+	wishing, owed []afloat.HostID
+}
+
+// healingPlan is what can be done of that now.
+type healingPlan struct {
+	moves   []Placement
+	sharing []afloat.HostID // the hosts that are given a share
+	blocked error           // why some replica of a dead host is left, or nil
+}
+
+// planHealing returns an error if nothing at all may be done. secure means that the fleet has certificates.
+func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, err error) {
+	holders := cellsOf(s.dir.all())
+	down := slices.DeleteFunc(sortedKeys(s.down), func(id afloat.HostID) bool { return holders[id] == 0 })
+	if err := holdBack(down, len(holders)); err != nil {
+		return plan, err
+	}
+	// A host of f88932a2 obeys no other host's certificate.
+	deaf := func(id afloat.HostID) bool { return secure && s.reports[id] != nil && !s.reports[id].Compares }
+	takers := s.takers()
+	takes := func(id afloat.HostID) bool {
+		return takers(id) && !deaf(id) && !s.reports[id].Replicas.Draining && !s.reports[id].OnProbation
+	}
+	plan.sharing = slices.DeleteFunc(append(except(work.wishing, work.owed...), work.owed...), func(id afloat.HostID) bool {
+		return !takes(id) || !s.reports[id].WantsShare && !slices.Contains(work.owed, id)
+	})
+	groups := s.dir.all()
+	plan.blocked = s.replaceDead(groups, work.dead, takes, deaf)
+	s.giveShares(groups, plan.sharing, deaf)
+	s.dir.evenLeadersOfChanged(groups)
+	for i, placed := range s.dir.all() {
+		if !groups[i].equal(placed) || work.unfinished && s.misplaced(placed) {
+			plan.moves = append(plan.moves, groups[i])
+		}
+	}
+	return plan, nil
+}
+
+// replaceDead changes the placements that have a dead host, and returns what keeps it from changing the rest of those.
+func (s *survey) replaceDead(groups []Placement, dead []afloat.HostID, takes, deaf func(afloat.HostID) bool) error {
+	dead = except(dead, sortedKeys(s.reports)...)
+	heard := except(dead, s.lost()...)
+	dead = except(dead, heard...)
+	heirs, accept, left := s.successionAmong(takes, dead), map[afloat.HostID]bool{}, map[string][]afloat.GroupID{}
+	for i, p := range groups {
+		leave := func(why string) { left[why] = append(left[why], p.Group) }
+		switch {
+		case !slices.ContainsFunc(dead, p.Has):
+		case s.leads[p.Group] == nil:
+			leave("there is no leader in %s")
+		case slices.ContainsFunc(p.Hosts, deaf):
+			leave("hosts of f88932a2 obey only an operator, so run `afloat repair` for %s")
+		default:
+			next := heirs.replace(p)
+			if unaccepted := s.toAcceptForMoves(next); len(unaccepted) > 0 {
+				mark(accept, unaccepted)
+			} else if groups[i] = next; slices.ContainsFunc(dead, next.Has) {
+				leave("no host has the disk and memory for another replica of %s; start one with --join")
+			}
+		}
+	}
+	errs := []error{notAccepted(sortedKeys(accept))}
+	if len(heard) > 0 {
+		errs = append(errs, fmt.Errorf("leaders still hear from %s, so only its admin port is silent", listed("host", heard)))
+	}
+	for _, why := range sortedKeys(left) {
+		errs = append(errs, fmt.Errorf(why, listed("group", left[why])))
+	}
+	return errors.Join(errs...)
+}
+
+// giveShares changes the placements of the groups that some hosts are to have. It passes over one that has any trouble, or does not fit.
+func (s *survey) giveShares(groups []Placement, hosts []afloat.HostID, deaf func(afloat.HostID) bool) {
+	room, learners := s.room(), s.applicationLearners()
+	for _, next := range s.dir.shares(hosts) {
+		p := groups[next.Group-1]
+		newcomers := except(next.Hosts, p.Hosts...)
+		unfit := func(id afloat.HostID) bool { return learners[replicaID{id, p.Group}] || !room.fits(id, p.Group) }
+		if s.whole([]Placement{p}) != nil || s.misplaced(p) || slices.ContainsFunc(p.Hosts, deaf) || slices.ContainsFunc(newcomers, unfit) {
+			continue
+		}
+		groups[next.Group-1] = next
+		for _, id := range newcomers {
+			room.take(id, p.Group)
+		}
+	}
+}
+
+// shares returns the placements that change if each of some hosts gets its share of one cell, as from [Client.AddHost].
+func (d *Directory) shares(hosts []afloat.HostID) []Placement {
+	groups := slices.Clone(d.Groups)
+	for _, id := range hosts {
+		if _, ok := d.Host(id); ok {
+			newLayout(d.Hosts, groups).fill(groups, id, cellsOf(groups))
+		}
+	}
+	return slices.DeleteFunc(groups, func(p Placement) bool { return p.equal(d.Groups[p.Group-1]) })
+}

@@ -1,0 +1,97 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
+)
+
+// A store keeps the name of its cluster for good, and is made on one release's backend. So a host that joins learns
+// the cluster's name, and the release that the fleet is committed to, before it makes its store.
+
+// learnName finds the cluster's name for a host that has only join addresses. Unless that is given, it is in its certificate, in its store, or with those hosts.
+func (a *Agent) learnName(credential *certs.Credential) (name string, err error) {
+	switch given := a.options.Cluster.Name; {
+	case credential != nil && given != "" && given != credential.Identity().Cluster:
+		return "", fmt.Errorf("the host's certificate is of cluster %q, not %q", credential.Identity().Cluster, given)
+	case credential != nil:
+		return credential.Identity().Cluster, nil
+	case given != "":
+		return given, nil
+	}
+	var cached Directory
+	if note, err := afloat.ReadNote(a.config, cacheNote); err == nil && json.Unmarshal(note, &cached) == nil && cached.Cluster != "" {
+		return cached.Cluster, nil
+	}
+	if store, err := afloat.InspectStore(a.config); err == nil { // This takes longer than the note, since it opens the backend.
+		return store.Cluster, nil
+	}
+	c := newClient(Cluster{}, nil, ClientOptions{})
+	defer c.Close()
+	names, errs := make([]string, len(a.options.Join)), make([]error, len(a.options.Join))
+	err = retry(a.ctx, c.patience, func() error {
+		fanOut(len(names), func(i int) { names[i], errs[i] = c.clusterNameAt(a.ctx, a.options.Join[i]) })
+		if name = cmp.Or(names...); name == "" {
+			return errors.Join(errs...)
+		}
+		if i := slices.IndexFunc(names, func(other string) bool { return other != "" && other != name }); i >= 0 {
+			return final(fmt.Errorf("they serve both %q and %q", name, names[i]))
+		}
+		return nil
+	})
+	if err != nil {
+		return "", fmt.Errorf("the join addresses do not tell the cluster's name, so no store was made; check them, or name the cluster: %w", err)
+	}
+	return name, nil
+}
+
+// clusterNameAt sends the one request that names no cluster.
+func (c *Client) clusterNameAt(ctx context.Context, admin string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.scheme+"://"+admin+"/v1/directory", nil)
+	if err != nil {
+		return "", final(err)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return "", err
+	}
+	defer resp.Body.Close()
+	var dir Directory
+	if json.NewDecoder(io.LimitReader(resp.Body, maxReplyBytes)).Decode(&dir) != nil || dir.Cluster == "" {
+		return "", fmt.Errorf("%s answers %s, with no directory; if its cluster has certificates, this host needs one too", admin, resp.Status)
+	}
+	return dir.Cluster, nil
+}
+
+// settledProgram names the program on which a host without a store is to come up, or returns "" if the fleet has never chosen one.
+// While a rollout is open, that is the program to which it would go back. The host then needs no probation, and is rolled like any other.
+func (d *Directory) settledProgram(id afloat.HostID) string {
+	switch {
+	case d == nil:
+		return ""
+	case d.Rollout != nil:
+		return d.Rollout.start(id).name()
+	case d.Commit != nil:
+		return d.Commit.Goal.name()
+	}
+	return ""
+}
+
+// yieldToSettledProgram has the supervisor start the fleet's program in place of one that nobody chose. It returns an error if this process is to end for that.
+func (a *Agent) yieldToSettledProgram(dir *Directory) error {
+	s, settled := a.ownSupervisor(), dir.settledProgram(a.config.ID)
+	if !s.guessed() || settled == s.running() || !slices.Contains(s.installed(), settled) {
+		return nil
+	}
+	return cmp.Or(s.ask(settled), fmt.Errorf("a new host of this fleet runs %s, so the supervisor starts that in place of %s", settled, s.running()))
+}

@@ -1,0 +1,58 @@
+package fleet
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// markGap is how long one of the directory's hosts gathers marks of founded groups before it proposes them as one command.
+// Nearly every host of a new fleet sends marks, and each command costs the directory's replicas a pass over all groups.
+const markGap = 50 * time.Millisecond
+
+// markBatches is safe for concurrent use.
+type markBatches struct {
+	mu   sync.Mutex
+	open *markBatch // nil unless marks are being gathered
+}
+
+type markBatch struct {
+	groups []afloat.GroupID
+	done   chan struct{} // closed once head and err are set
+	head   head
+	err    error
+}
+
+// proposeMarks marks groups as founded, together with those that other hosts send meanwhile.
+func (a *Agent) proposeMarks(ctx context.Context, groups []afloat.GroupID) (head, error) {
+	// The directory refuses a whole command for one unknown group, and that must not be other hosts' answer.
+	dir := a.newest()
+	if slices.ContainsFunc(groups, func(g afloat.GroupID) bool { return dir.slot(g) == nil }) {
+		return a.propose(ctx, command{Op: opFounded, Groups: groups})
+	}
+	m := &a.marks
+	m.mu.Lock()
+	first := m.open == nil
+	if first {
+		m.open = &markBatch{done: make(chan struct{})}
+	}
+	batch := m.open
+	batch.groups = append(batch.groups, groups...)
+	m.mu.Unlock()
+
+	if first {
+		ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // the others need the answer even if this caller has gone
+		defer cancel()
+		_ = sleep(ctx, markGap)
+		m.mu.Lock()
+		m.open = nil
+		m.mu.Unlock()
+		batch.head, batch.err = a.propose(ctx, command{Op: opFounded, Groups: batch.groups})
+		close(batch.done)
+	}
+	<-batch.done
+	return batch.head, batch.err
+}

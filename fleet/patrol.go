@@ -1,0 +1,118 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Outside rollouts too, each host compares the groups that it leads, one after another. That finds rot, and code that is not deterministic.
+// No host takes another's word that it has diverged. It is only asked to compare the group for itself, and sets aside no replica but its own.
+
+const (
+	defaultCompareInterval = 10 * time.Minute
+	// The wait after a comparison is this many times as long as the comparison took, and at least a second.
+	patrolIdleFactor = 500
+)
+
+// patrol runs for as long as the agent does.
+func (a *Agent) patrol() {
+	a.checkInheritedState()
+	interval := cmp.Or(a.options.CompareInterval, defaultCompareInterval)
+	if interval < 0 {
+		return
+	}
+	for pause := min(interval, time.Minute); sleep(a.ctx, pause/2+rand.N(pause)) == nil; {
+		groups := a.findings.unsettled()
+		for _, p := range a.newest().HeldBy(a.self.ID) {
+			if p.Group != DirectoryGroup && len(p.Hosts) >= 3 && a.host.Group(p.Group).Leader() == a.self.ID {
+				groups = append(groups, p.Group)
+			}
+		}
+		rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] }) // A dense host may restart before it is through.
+		for _, group := range groups {
+			began := time.Now()
+			_, err := a.compareOwn(a.ctx, group, onPatrol)
+			took := time.Since(began)
+			if err != nil {
+				a.log.Debug("a group's replicas could not be compared", "group", group, "err", err)
+			}
+			// A comparison that has waited for a dead peer has cost nothing, so it must not put the next one off for hours.
+			if sleep(a.ctx, max(interval/time.Duration(len(groups)), min(interval, max(time.Second, patrolIdleFactor*took)))) != nil {
+				return
+			}
+		}
+	}
+}
+
+// occasion is why a host compares a group by itself.
+type occasion uint8
+
+const (
+	onPatrol occasion = iota // It has the other replicas that have diverged compare the group too.
+	forAPeer
+	forInheritedState
+)
+
+// promisesEqualBytes reports whether a kind says that equal states give equal checksums. Without that promise, a replica that differs may only have restarted.
+func (a *Agent) promisesEqualBytes(kind string) bool {
+	return slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == kind && (k.EqualSnapshots || k.Checksum != nil) })
+}
+
+// compareOwn compares one of this host's groups, and sets its own replica aside if that has diverged.
+// It returns no comparison for a replica that was set aside already. Hosts on probation are left to the driver, which may have been told not to compare them.
+func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasion) (*comparison, error) {
+	own := a.host.Group(group)
+	st, err := own.Status(ctx)
+	if err != nil || st.Diverged != "" || a.probation.on.Load() {
+		return nil, err
+	}
+	view := briefly(&st)
+	comparer := a.client.comparerFor(a.self.ID)
+	comparer.skipsProbation = true
+	c, err := comparer.compare(ctx, Placement{Group: group, Hosts: view.members()}, &view)
+	if err != nil {
+		return nil, err
+	}
+	if a.findings.discountChance(c); c.state.agreement > incomparable && why != forInheritedState && !a.promisesEqualBytes(c.kind) {
+		c.state = verdict{agreement: incomparable}
+	}
+	v := c.worst()
+	settled := v.agreement == diverged
+	for _, id := range v.dissenters {
+		if v.agreement == diverged && id != a.self.ID && why == onPatrol && a.client.askToCompare(ctx, id, group) != nil {
+			settled = false
+		}
+	}
+	if a.findings.update(c, settled); v.agreement == diverged && slices.Contains(v.dissenters, a.self.ID) {
+		err = own.SetStateAside(ctx, c.String())
+	}
+	return c, err
+}
+
+func (c *Client) askToCompare(ctx context.Context, id afloat.HostID, group afloat.GroupID) error {
+	h, err := c.find(ctx, id)
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, h, writeTimeout, "/v1/group/compare", checksumRequest{Group: group}, nil)
+}
+
+func (a *Agent) serveCompare(r *http.Request) (any, error) {
+	req, err := a.readChecksumRequest(r)
+	if err != nil {
+		return nil, err
+	}
+	if !a.comparing.CompareAndSwap(false, true) {
+		return nil, fmt.Errorf("host %d is comparing another group", a.self.ID)
+	}
+	defer a.comparing.Store(false)
+	_, err = a.compareOwn(r.Context(), req.Group, forAPeer)
+	return "ok", err
+}

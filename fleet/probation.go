@@ -1,0 +1,142 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A host that starts on a new build while a rollout is going forward is on probation ([afloat.Config.Probation]), until the driver has
+// compared its replicas with the others. The host works that out from the directory before it starts any replica, so a probation
+// outlasts a crash or a lost disk. A note in the store says that it has ended. The directory's group is exempt, since the driver works through it.
+
+// probationNote is the name under which the store keeps a probationRecord.
+const probationNote = "probation"
+
+// probationRecord says how far one build's probation on this host has come.
+type probationRecord struct {
+	Build  string `json:"build"`
+	Passed bool   `json:"passed,omitempty"`
+	// Waived means that the operator has asked for this build not to be compared with the old one.
+	Waived bool `json:"waived,omitempty"`
+	// Withdrawn means that the rollout is being taken back, so that the record holds for no later one. The old build could not note that.
+	Withdrawn bool `json:"withdrawn,omitempty"`
+}
+
+// hostProbation is an agent's part in that.
+type hostProbation struct {
+	on atomic.Bool
+	// inherits means that the last build on this host has never passed: see inherited_state.go.
+	inherits bool
+	// touched means that another build has run here in the open rollout. wentBack means that this process has seen that rollout taken back.
+	touched  atomic.Bool
+	wentBack bool
+	// kinds are the application's.
+	kinds []string
+	// startedBlind means that the host has started without any directory, as after a restore of the whole fleet. It routes no client until it
+	// has one, so its probation can begin then.
+	startedBlind bool
+	// since is the directory by which the probation began. An earlier one does not end it.
+	since revision
+	// record is what the store has for this build, or else zero. The lock is held while that is saved.
+	longLock
+	record probationRecord
+}
+
+// isNewBuild reports whether a host has begun the open rollout on another build than this one. It may be called on nil.
+// A driver of f88932a2 records no build, and would never end a probation either.
+func (e *Ends) isNewBuild(id afloat.HostID, identity string) bool {
+	return e != nil && e.start(id).build() != "" && e.start(id).build() != identity
+}
+
+// beginProbation puts the host on probation before it starts, if it should be. dir may be nil. Going back, a probation goes on, but none begins.
+func (a *Agent) beginProbation(dir *Directory) {
+	c, p := &a.config, &a.probation
+	a.identity = c.Release.Identity()
+	var stored probationRecord
+	if data, err := afloat.ReadNote(*c, probationNote); err == nil && json.Unmarshal(data, &stored) == nil && stored.Build == a.identity {
+		p.record = stored
+	}
+	if dir != nil && dir.Rollout.isNewBuild(c.ID, a.identity) {
+		begins := dir.Rollout.Stage == GoingForward && (!p.record.Passed || p.record.Withdrawn)
+		goesOn := dir.Rollout.Stage == GoingBack && p.record == probationRecord{Build: a.identity}
+		p.since = dir.revision()
+		p.on.Store(begins || goesOn)
+	}
+	p.touched.Store(stored != p.record)
+	p.inherits = !p.on.Load() && stored != p.record && !stored.Passed
+	for _, kind := range c.Kinds {
+		if kind.Name != directoryKind {
+			p.kinds = append(p.kinds, kind.Name)
+		}
+	}
+	if p.startedBlind = dir.revision().version == 0; p.on.Load() || p.inherits {
+		c.Probation = p.kinds
+	}
+}
+
+// followRollout keeps the record up to date, and ends a probation that no driver will end.
+func (a *Agent) followRollout(dir *Directory) {
+	p := &a.probation
+	p.Lock()
+	defer p.Unlock()
+	record := p.record
+	switch e := dir.Rollout; {
+	case p.since.replaces(dir.revision()):
+	case e == nil || e.Stage != GoingForward && e.Stage != GoingBack:
+		if p.wentBack = e != nil && e.Stage == WentBack; p.on.Swap(false) {
+			_ = a.host.EndProbation(a.ctx) // It fails only if the host is stopping.
+			record = probationRecord{}
+		}
+	case p.startedBlind && e.Stage == GoingForward && e.isNewBuild(a.self.ID, a.identity) && !record.Passed && !p.on.Swap(true):
+		_ = a.host.BeginProbation(a.ctx, p.kinds...) // It fails only if the host is stopping.
+		fallthrough
+	case p.on.Load():
+		record = probationRecord{Build: a.identity}
+	case e.Stage == GoingForward && p.wentBack && !p.inherits && p.touched.Swap(false): // A new rollout begins.
+		record = probationRecord{Build: a.identity, Passed: true, Withdrawn: true}
+	case e.Stage == GoingBack && record.Passed:
+		record.Withdrawn = true
+	}
+	if err := a.saveProbation(record); err != nil {
+		a.log.Warn("the store could not note how far this build's probation has come", "err", err)
+	}
+}
+
+// saveProbation needs the probation's lock.
+func (a *Agent) saveProbation(record probationRecord) error {
+	data, err := json.Marshal(record)
+	if err == nil && record != a.probation.record {
+		err = a.host.Storage().SaveNote(probationNote, data)
+	}
+	if err == nil {
+		a.probation.record = record
+	}
+	return err
+}
+
+// isWaived reports whether this build is not to be compared with the old one of the open rollout.
+func (a *Agent) isWaived() bool {
+	a.probation.Lock()
+	defer a.probation.Unlock()
+	return a.probation.record.Waived && a.newest().Rollout.isNewBuild(a.self.ID, a.identity)
+}
+
+// endProbation is a driver's order. It names the start of this host whose replicas that driver has compared.
+func (a *Agent) endProbation(ctx context.Context, o order) error {
+	if err := a.checkBoot(ctx, o); err != nil {
+		return err
+	}
+	a.probation.Lock()
+	defer a.probation.Unlock()
+	if err := a.saveProbation(probationRecord{Build: a.identity, Passed: true, Waived: o.Waived}); err != nil {
+		return err
+	}
+	if o.Waived {
+		a.findings.replace(Findings{})
+	}
+	defer a.probation.on.Store(false)
+	return a.host.EndProbation(context.WithoutCancel(ctx))
+}

@@ -1,0 +1,93 @@
+package fleet
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+// withReadOnly starts two groups on hosts 1 to 3, at protocol level 3. Host 4 has a read-only replica of each.
+func withReadOnly(f *testFleet) *testFleet {
+	f.up("v2").join(4, "c", "v2")
+	f.mustFail(f.AddReadOnly(f.ctx, 4, nil, nil), ErrRefused, "rollout commit")
+	f.accept(4)
+	f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
+	f.must(f.Commit(f.ctx, Rollout{}))
+	f.must(f.AddReadOnly(f.ctx, 4, nil, nil))
+	return f
+}
+
+func TestAReadOnlyReplicaGetsNoVoteAndIsDeletedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := withReadOnly(newFleet(t, 3, 2, 3))
+		f.must(f.AddReadOnly(f.ctx, 4, nil, nil))
+		f.mustFail(f.AddReadOnly(f.ctx, 3, []afloat.GroupID{1}, nil), ErrRefused, "votes in group 1")
+		f.mustFail(f.AddReadOnly(f.ctx, 4, []afloat.GroupID{3}, nil), ErrRefused, "no group 3")
+		f.mustFail(f.RemoveReadOnly(f.ctx, 3, []afloat.GroupID{1}, nil), ErrRefused, "votes in group 1")
+		f.mustFail(f.AddReplica(f.ctx, 1, 4), ErrRefused, "read-only")
+		f.mustFail(f.RemoveReplica(f.ctx, 1, 4), ErrRefused, "read-only")
+		f.mustFail(f.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil), ErrRefused, "read-only")
+		f.must(f.Rebalance(f.ctx, Rebalance{}))
+		f.stop(3)
+		_, err := f.repairAsPlanned()
+		f.mustFail(err, nil, "no running host is left")
+		f.expectMembers(1, "1,2,3", "4")
+		f.expectMembers(2, "1,2,3", "4")
+
+		f.stop(4)
+		f.must(f.RemoveReadOnly(f.ctx, 4, []afloat.GroupID{2}, nil))
+		f.expectMembers(1, "1,2,3", "4")
+		f.expectMembers(2, "1,2,3", "")
+
+		f.join(5, "c", "v2")
+		f.must(f.ReplaceHost(f.ctx, 4, Host{ID: 5}, nil))
+		f.expectMembers(1, "1,2,3", "5")
+		if dir := f.known.Load(); len(dir.ReadOnly) != 1 || !slices.Equal(dir.ReadOnly[5], []afloat.GroupID{1}) {
+			t.Errorf("the directory records %v", dir.ReadOnly)
+		}
+	})
+}
+
+func TestARolloutComparesAReadOnlyReplicaAndTheWayBackRefillsIt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v2.1": withFlaw(wrongAmount)}
+		verify := withReadOnly(f).write()
+		f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{"v2.1", "flat"}, Hosts: []afloat.HostID{4}}), ErrDiffers, "host 4")
+		f.must(f.Back(f.ctx, Rollout{}))
+		f.must(retry(f.ctx, forever, func() error {
+			if sums, err := f.Checksum(f.ctx, 1); err != nil || !sums.Equal || len(sums.Replicas) != 4 {
+				return errAgain
+			}
+			return nil
+		}))
+		f.expectMembers(1, "1,2,3", "4")
+		verify()
+	})
+}
+
+func TestStatusNamesTheReadOnlyReplicasThatARecoveryHasLeftOut(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := withReadOnly(newFleet(t, 3, 2, 3))
+		f.stop(4)
+		f.stop(2, 3)
+		for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+			f.must(retry(f.ctx, forever, func() error {
+				plan, err := f.PlanRecovery(f.ctx, group, []afloat.HostID{2, 3})
+				if err != nil {
+					return errAgain
+				}
+				return f.Recover(f.ctx, plan)
+			}))
+		}
+		f.must(f.start(4, "v2"))
+		f.awaitStatus("the replica is missed", func(st Status) bool { return mentions(st.Notices, "add-read-only --host 4 --groups 1`") })
+		f.must(f.AddReadOnly(f.ctx, 4, []afloat.GroupID{1}, nil))
+		f.expectMembers(1, "1", "4")
+	})
+}

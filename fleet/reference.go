@@ -1,0 +1,203 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// This file decides, from one checksum of each replica, which of them have the right value. It asks no host anything.
+//
+// The reference is the value that at least two replicas of the old build have, if they are most of that build's. Failing that, it is the value of a
+// majority of the voters, as long as that majority does not go against the old build. One replica alone is never a reference. See docs/comparing.md.
+
+// agreement is how a group's replicas stand to each other.
+type agreement uint8
+
+const (
+	agreed       agreement = iota
+	incomparable           // Replicas of one build differ without any pattern, or too few give the same sort of checksum.
+	disputed               // Two builds differ, and there is no reference.
+	diverged               // Some replicas differ from the reference.
+)
+
+// verdict is the judgement on one set of values. In a dispute, reference has the one replica of the old build.
+type verdict struct {
+	agreement
+	reference, dissenters []afloat.HostID
+}
+
+// panel is what is known of a group's replicas, apart from their values.
+type panel struct {
+	voters []afloat.HostID
+	// builds has the identity of each replica's program, as in [Report.identity]. It lacks the replicas that have not answered.
+	builds map[afloat.HostID]string
+	// ends is the open rollout, or nil.
+	ends *Ends
+	// returned has the hosts that have run the new build, and may be back on the old one with the state that the new one has computed.
+	returned []afloat.HostID
+}
+
+// isOld reports whether a host runs the build on which it began the open rollout.
+func (p panel) isOld(id afloat.HostID) bool {
+	return p.ends != nil && p.builds[id] != "" && p.builds[id] == p.ends.start(id).build()
+}
+
+// mayHaveOld reports whether some voter runs the old build, or may do so unseen.
+func (p panel) mayHaveOld() bool {
+	return slices.ContainsFunc(p.voters, func(id afloat.HostID) bool {
+		return p.isOld(id) || p.builds[id] == "" && p.ends != nil && p.ends.Stage != WentForward
+	})
+}
+
+// commonest returns the largest set of some hosts that have one value.
+func commonest(hosts []afloat.HostID, values map[afloat.HostID]string) (most []afloat.HostID) {
+	holders := map[string][]afloat.HostID{}
+	for _, id := range hosts {
+		if holders[values[id]] = append(holders[values[id]], id); len(holders[values[id]]) > len(most) {
+			most = holders[values[id]]
+		}
+	}
+	return most
+}
+
+// consensus returns those of some hosts that have one value, if they are at least two and more than half.
+func consensus(hosts []afloat.HostID, values map[afloat.HostID]string) []afloat.HostID {
+	if most := commonest(hosts, values); len(most) >= 2 && 2*len(most) > len(hosts) {
+		return most
+	}
+	return nil
+}
+
+// judge lets no number of replicas that have run the new build outvote one that never has.
+func (p panel) judge(values map[afloat.HostID]string) verdict {
+	v := p.count(values)
+	touched := func(id afloat.HostID) bool { return !p.isOld(id) || slices.Contains(p.returned, id) }
+	untouched := func(hosts []afloat.HostID) []afloat.HostID { return slices.DeleteFunc(slices.Clone(hosts), touched) }
+	if v.agreement == diverged && len(untouched(v.reference)) == 0 && len(untouched(v.dissenters)) > 0 {
+		return verdict{disputed, untouched(v.dissenters), v.reference}
+	}
+	return v
+}
+
+func (p panel) count(values map[afloat.HostID]string) verdict {
+	all := sortedKeys(values)
+	newer := slices.DeleteFunc(slices.Clone(all), p.isOld)
+	old, most := except(all, newer...), commonest(all, values)
+	ofOld, ofNewer := consensus(old, values), consensus(newer, values)
+	isMajority := 2*len(except(p.voters, most...)) < len(p.voters)
+	switch {
+	case len(all) < 2:
+		return verdict{agreement: incomparable}
+	case len(most) == len(all):
+		return verdict{agreed, all, nil}
+	case ofOld != nil && len(newer) > 0:
+		reference := slices.DeleteFunc(slices.Clone(all), func(id afloat.HostID) bool { return values[id] != values[ofOld[0]] })
+		return verdict{diverged, reference, except(all, reference...)}
+	case len(most) >= 2 && isMajority && (slices.ContainsFunc(most, p.isOld) || !p.mayHaveOld()):
+		return verdict{diverged, most, except(all, most...)}
+	case len(old) == 1 && (len(newer) == 1 || ofNewer != nil && values[ofNewer[0]] != values[old[0]]):
+		return verdict{disputed, old, slices.DeleteFunc(newer, func(id afloat.HostID) bool { return values[id] == values[old[0]] })}
+	}
+	return verdict{agreement: incomparable}
+}
+
+// judgeStates compares the replicas that give the same sort of checksum as the first.
+func (p panel) judgeStates(sums []ReplicaChecksum) verdict {
+	values := map[afloat.HostID]string{}
+	for _, sum := range sums {
+		if sum.ByKind == sums[0].ByKind {
+			values[sum.Host] = sum.Checksum
+		}
+	}
+	return p.judge(values)
+}
+
+// trustedBuildDiffers reports whether two replicas of the old build have different checksums, or two of any one build if no old replica is left.
+func (p panel) trustedBuildDiffers(sums []ReplicaChecksum) bool {
+	ofBuild := map[string]string{}
+	return slices.ContainsFunc(sums, func(sum ReplicaChecksum) bool {
+		build := p.builds[sum.Host]
+		ofBuild[build] = cmp.Or(ofBuild[build], sum.Checksum)
+		return ofBuild[build] != sum.Checksum && (p.isOld(sum.Host) || !p.mayHaveOld())
+	})
+}
+
+// trails has the marks of results of some replicas, cut down to the entries for which all of them have a mark.
+type trails map[afloat.HostID][]status.ResultMark
+
+func sharedTrails(sums []ReplicaChecksum) trails {
+	shared, holders := trails{}, map[uint64]int{}
+	for _, sum := range sums {
+		for _, mark := range sum.Results {
+			shared[sum.Host] = sum.Results
+			holders[mark.Index]++
+		}
+	}
+	for id, marks := range shared {
+		shared[id] = slices.DeleteFunc(slices.Clone(marks), func(m status.ResultMark) bool { return holders[m.Index] < len(shared) })
+	}
+	return shared
+}
+
+// upTo returns the sum of a replica's results from the first shared mark to the one at an index.
+func (t trails) upTo(id afloat.HostID, index uint64) uint32 {
+	i, _ := slices.BinarySearchFunc(t[id], index, func(m status.ResultMark, index uint64) int { return cmp.Compare(m.Index, index) })
+	return t[id][min(i, len(t[id])-1)].Sum - t[id][0].Sum
+}
+
+// judgeResults compares the results of the commands that all replicas with a trail have run. A result cannot be asked for again, so a
+// chance difference cannot be told from a lasting one. Results therefore count only between builds, and only if the reference's build agrees with itself.
+func (p panel) judgeResults(t trails) verdict {
+	values := map[afloat.HostID]string{}
+	for id, marks := range t {
+		if len(marks) >= 2 {
+			values[id] = fmt.Sprint(t.upTo(id, marks[len(marks)-1].Index))
+		}
+	}
+	if len(values) < 2 {
+		return verdict{agreement: agreed} // No command was run, or the other replicas' build keeps no results.
+	}
+	v := p.judge(values)
+	for _, id := range v.dissenters {
+		sameBuild := func(other afloat.HostID) bool { return p.builds[other] == p.builds[id] }
+		if p.isOld(id) || !slices.ContainsFunc(v.reference, p.isOld) && slices.ContainsFunc(v.reference, sameBuild) {
+			return verdict{agreement: incomparable}
+		}
+	}
+	return v
+}
+
+// firstDifference says where a verdict's two sides began to differ, as nearly as is known. They differ at index.
+func (t trails) firstDifference(v verdict, index uint64) string {
+	hasTrail := func(id afloat.HostID) bool { return len(t[id]) > 0 }
+	right, wrong := slices.IndexFunc(v.reference, hasTrail), slices.IndexFunc(v.dissenters, hasTrail)
+	if right >= 0 && wrong >= 0 {
+		a, b := v.reference[right], v.dissenters[wrong]
+		for i, mark := range t[a] {
+			switch {
+			case t.upTo(a, mark.Index) == t.upTo(b, mark.Index):
+			case i <= 1: // The difference may be older than the trails.
+				return fmt.Sprintf("at or before entry %d", mark.Index)
+			case t[a][i-1].Index+1 == mark.Index:
+				return fmt.Sprintf("first at entry %d", mark.Index)
+			default:
+				return fmt.Sprintf("first among entries %d to %d", t[a][i-1].Index+1, mark.Index)
+			}
+		}
+	}
+	return fmt.Sprintf("at or before entry %d", index)
+}
+
+// describe names some hosts and their builds.
+func (p panel) describe(hosts []afloat.HostID) string {
+	builds := map[string]bool{}
+	for _, id := range hosts {
+		builds[p.builds[id]] = true
+	}
+	return fmt.Sprintf("%s (%s)", listed("host", hosts), strings.Join(sortedKeys(builds), ", "))
+}

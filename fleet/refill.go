@@ -1,0 +1,172 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Refill replaces the state of a host's replica with the reference's, and returns once the replica serves again. The former state is set aside.
+// The replica keeps its log, and votes throughout. If from is 0, at least two other replicas must agree on the state. Otherwise from is the
+// host whose replica the operator takes to be right.
+func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from afloat.HostID) error {
+	s, p, err := c.surveyGroup(ctx, group)
+	if err != nil {
+		return err
+	}
+	lead := s.leaderOf(group)
+	switch {
+	case lead == nil:
+		return fmt.Errorf("%w: %s; nothing was changed", ErrRefused, s.unled(p))
+	case !slices.Contains(lead.members(), host):
+		return fmt.Errorf("%w: host %d holds no replica of %s", ErrRefused, host, groupName(group))
+	}
+	sources, err := c.sourcesOfRefill(ctx, s, p, host, from)
+	if err != nil {
+		return fmt.Errorf("%w; nothing was changed", err)
+	}
+	if err := c.setAside(ctx, holder{}, host, group, fmt.Sprintf("in %s, an operator has asked for host %d to be refilled", groupName(group), host)); err != nil {
+		return err
+	}
+	for err = errSlow; errors.Is(err, errSlow); {
+		if err = c.order(ctx, host, "group/refill", order{Group: group, From: sources}); errors.Is(err, errSlow) && c.onWait != nil {
+			c.onWait(fmt.Errorf("host %d waits for the state of %s", host, listed("host", sources)))
+		}
+	}
+	for _, id := range lead.members() {
+		if r := s.reports[id]; err == nil && r != nil && r.Findings.Differences[group] != "" && s.adrift(id, group) == nil {
+			_ = c.askToCompare(ctx, id, group) // The host has noted a dispute. It also compares the group again by itself.
+		}
+	}
+	return err
+}
+
+// sourcesOfRefill returns the replicas from which a host's may be refilled.
+func (c *Client) sourcesOfRefill(ctx context.Context, s *survey, p Placement, host, from afloat.HostID) ([]afloat.HostID, error) {
+	lead := s.leaderOf(p.Group)
+	sound := slices.DeleteFunc(except(lead.members(), host), func(id afloat.HostID) bool {
+		return s.reports[id] == nil || s.adrift(id, p.Group) != nil || s.reports[id].OnProbation && p.Group != DirectoryGroup
+	})
+	switch {
+	case slices.Contains(sound, from):
+		return []afloat.HostID{from}, nil
+	case from != 0:
+		return nil, fmt.Errorf("%w: host %d has no other replica of %s that serves, and is not on probation", ErrRefused, from, groupName(p.Group))
+	case len(sound) > 0:
+		result, err := c.comparerFor(sound[0]).compare(ctx, p, lead)
+		if err != nil {
+			return nil, err
+		}
+		if v := result.state; (v.agreement == agreed || v.agreement == diverged) && len(except(v.reference, host)) >= 2 {
+			return except(v.reference, host), nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %s has no reference without host %d; name the replica that is right with --from", ErrRefused, groupName(p.Group), host)
+}
+
+// setAside returns once a replica's state is durably set aside.
+func (c *Client) setAside(ctx context.Context, by holder, host afloat.HostID, group afloat.GroupID, reason string) error {
+	return retry(ctx, c.patience, func() error {
+		if r := c.surveyOf(ctx, []afloat.HostID{host}).reports[host]; r != nil && !r.Compares {
+			return fmt.Errorf("%w: the build of host %d cannot set a replica aside; back the host up, start it on an empty folder, and accept that", ErrRefused, host)
+		}
+		err := errSlow
+		for errors.Is(err, errSlow) {
+			err = c.order(ctx, host, "group/set-aside", order{holder: by, Group: group, Reason: reason})
+		}
+		return err
+	})
+}
+
+// Going back needs no refill of its own. The old build refills every replica that the new one has set aside, as soon as it starts.
+
+// setAsideBeforeGoingBack compares a host's replicas with the old build's, where any of those are left, and sets aside the ones that have diverged.
+// A dispute keeps the host where it is: the old build would take the disputed state for its own, and could not always be refilled.
+// A build that is known to be faulty may spoil any other replica between its comparison and the restart. So all of those are then set aside.
+// A comparison that fails holds nothing up, since going back must work whatever the new build has broken.
+func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) error {
+	s := j.spared
+	if j.course.action != actionBack || j.NoCompare || !j.report.Compares || !s.hasLeftStart(j.id) {
+		return nil
+	}
+	groups := slices.DeleteFunc(j.applicationGroups(s), func(p Placement) bool {
+		unfit := func(id afloat.HostID) bool { return s.reports[id] == nil || s.unfit(replicaID{id, p.Group}) }
+		old := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return unfit(id) || s.hasLeftStart(id) })
+		return len(p.Hosts) > 1 && (len(old) == 0 || s.adrift(j.id, p.Group) != nil || s.givenUp(j.id, p.Group) || s.leads[p.Group] == nil)
+	})
+	if len(groups) == 0 {
+		return nil
+	}
+	j.enter(PhaseComparing)
+	results, err := j.compareGroups(ctx, s, groups)
+	if err != nil {
+		j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: "going on, although " + err.Error()})
+	}
+	differences, _ := j.settle(ctx, s, results) // What has failed for this host is tried again below.
+	for _, c := range results {
+		if v := c.worst(); v.agreement == disputed && slices.Contains(v.dissenters, j.id) {
+			return final(fmt.Errorf("%w: %s; if host %d is right, run `afloat group refill --group %d --host %d --from %[3]d`, or go back with this state by --no-compare",
+				ErrDiffers, c, v.reference[0], c.group, j.id))
+		}
+		if differences[c.group] != "" {
+			j.emit(Event{Host: j.id, Phase: PhaseComparing, Detail: differences[c.group]})
+		}
+		if v := c.worst(); v.agreement == diverged && slices.ContainsFunc(v.dissenters, s.hasLeftStart) {
+			j.faulty.Store(true)
+		}
+	}
+	if j.faulty.Load() {
+		if err := j.setAllAside(ctx, results); err != nil {
+			j.undrain(ctx)
+			return err
+		}
+	}
+	return j.untilSpare(ctx, j.objection)
+}
+
+// setAllAside sets aside each of the host's replicas that two replicas of the old build can refill.
+func (j *hostJob) setAllAside(ctx context.Context, results []*comparison) error {
+	if err := j.drain(ctx); err != nil {
+		return err
+	}
+	errs := make([]error, len(results))
+	fanOut(len(results), func(i int) {
+		c := results[i]
+		if old := slices.DeleteFunc(slices.Clone(c.worst().reference), func(id afloat.HostID) bool { return !c.isOld(id) }); len(old) >= 2 {
+			reason := fmt.Sprintf("in %s, %s runs a build that has diverged", groupName(c.group), c.describe([]afloat.HostID{j.id}))
+			errs[i] = j.setAside(ctx, j.holder, j.id, c.group, reason)
+		}
+	})
+	return cmp.Or(errs...)
+}
+
+// awaitRefilled waits until a host that has restarted serves the groups whose replicas were set aside. It gives up if they get nowhere for long.
+func (j *hostJob) awaitRefilled(ctx context.Context, groups []afloat.GroupID) error {
+	var last [2]int64
+	for began, moved := time.Now(), time.Now(); len(groups) > 0; {
+		s := j.surveyOf(ctx, []afloat.HostID{j.id})
+		groups = slices.DeleteFunc(groups, func(g afloat.GroupID) bool {
+			own := s.adrift(j.id, g)
+			return s.reports[j.id] != nil && (own == nil || own.Stopped == "")
+		})
+		progress := [2]int64{int64(len(groups))}
+		for _, g := range groups {
+			progress[1] += cmp.Or(s.adrift(j.id, g), &Replica{}).PulledBytes
+		}
+		if progress != last {
+			last, moved = progress, time.Now()
+		}
+		if len(groups) > 0 && time.Since(moved) >= j.StartTimeout {
+			return fmt.Errorf("host %d has not been refilled in %s; see `afloat status`", j.id, listed("group", groups))
+		}
+		if err := cmp.Or(j.paused(), sleep(ctx, pollGap(began))); err != nil {
+			return err
+		}
+	}
+	return nil
+}

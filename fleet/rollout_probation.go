@@ -1,0 +1,186 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// This file is the driver's side of a probation: it compares the replicas of a host that runs a new build, and lets the host pass or halts.
+
+const (
+	// Without a soak, the canary stays on probation until it has run so many entries, or for so long. One that has run no command passes at once.
+	canaryEntries = 1000
+	canaryTime    = 2 * time.Second
+
+	// A host hashes one replica at a time, or up to sixteen that have less than this many bytes together.
+	// More at once would take all of its processors, and those of its peers, from the writes.
+	hashedBytes = 2 << 20
+	// While the fleet soaks, the wait between two comparisons is this many times as long as the last one took.
+	soakIdleFactor = 50
+)
+
+// endProbation compares the replicas of a host that runs a new build, and lets it lead and answer if they match.
+func (j *hostJob) endProbation(ctx context.Context) error {
+	switch action := j.course.action; {
+	case action == actionForward && (j.report.OnProbation || j.changedBuild): // A build may be too old to know probation.
+	case action == actionRestart && j.report.OnProbation && j.changedBuild: // A file was replaced while a rollout was halted.
+	default:
+		return nil
+	}
+	j.leaveSlot() // A host on probation takes nothing from its groups, so the next one need not wait for it.
+	if !j.NoCompare {
+		j.enter(PhaseComparing)
+		if err := j.compareUnderTraffic(ctx); err != nil {
+			return err
+		}
+	}
+	if !j.report.OnProbation {
+		return nil
+	}
+	return retry(ctx, j.patience, func() error {
+		err := j.order(ctx, j.id, "probation/end", order{holder: j.holder, Boot: j.report.Boot, Waived: j.NoCompare})
+		if err != nil && j.hasRestarted(ctx) {
+			return final(err)
+		}
+		return err
+	})
+}
+
+func (j *hostJob) hasRestarted(ctx context.Context) bool {
+	r := j.surveyOf(ctx, []afloat.HostID{j.id}).reports[j.id]
+	return r != nil && r.Boot != j.report.Boot
+}
+
+// compareUnderTraffic compares the host's replicas once, and the canary's again after its soak.
+func (j *hostJob) compareUnderTraffic(ctx context.Context) error {
+	began := time.Now()
+	entries, err := j.compareAndHalt(ctx)
+	switch {
+	case err != nil || j.id != j.canary:
+		return err
+	case j.Soak > 0:
+		j.soaked = true
+		err = j.soak(ctx, []afloat.HostID{j.id})
+	case entries == 0 || entries >= canaryEntries:
+		return nil
+	default:
+		err = sleep(ctx, canaryTime-time.Since(cmp.Or(j.startedAt, began)))
+	}
+	if err == nil {
+		_, err = j.compareAndHalt(ctx)
+	}
+	return err
+}
+
+// compareAndHalt compares all of the host's replicas, and returns an error if any differ. It also returns how many entries the host has run.
+func (j *hostJob) compareAndHalt(ctx context.Context) (entries uint64, err error) {
+	s := j.look(ctx)
+	groups := slices.DeleteFunc(j.applicationGroups(s), func(p Placement) bool {
+		// A replica that ailed before the run began is no fault of this build, and ailing peers have nothing to compare with.
+		sound := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.excused(id, p.Group) })
+		return len(sound) < len(p.Hosts) && (len(sound) < 2 || !slices.Contains(sound, j.id) || s.leads[p.Group] == nil)
+	})
+	results, failure := j.compareGroups(ctx, s, groups)
+	differences, err := j.settle(ctx, s, results)
+	for _, c := range results {
+		entries += c.entries
+	}
+	return entries, cmp.Or(s.dir.differenceError(differences), failure, err)
+}
+
+// applicationGroups returns the host's groups that can have a reference. A group that the directory does not list is placed on this host alone.
+func (j *hostJob) applicationGroups(s *survey) []Placement {
+	groups := slices.Clone(j.held)
+	for _, group := range s.dir.ReadOnly[j.id] {
+		p, _ := s.dir.placement(group)
+		groups = append(groups, p.with(j.id))
+	}
+	groups = slices.DeleteFunc(groups, func(p Placement) bool { return p.Group == DirectoryGroup || len(p.Hosts) < 3 })
+	for group, holders := range s.unlistedGroups() {
+		if lead := s.leads[group]; slices.Contains(holders, j.id) && s.adrift(j.id, group) == nil && (lead == nil || len(lead.members()) >= 3) {
+			groups = append(groups, Placement{Group: group, Hosts: []afloat.HostID{j.id}})
+		}
+	}
+	return groups
+}
+
+// compareGroups returns the comparisons that it could make. It stops at the first group that it cannot compare.
+func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placement) ([]*comparison, error) {
+	comparer, room := j.comparerFor(j.id), semaphore.NewWeighted(hashedBytes)
+	if comparer.giveUpOn(sortedKeys(s.down)...); j.course.action == actionBack {
+		comparer.persistence, comparer.returned = min(j.patience, callTimeout), j.rolled
+	}
+	results := make([]*comparison, len(groups))
+	work, ctx := errgroup.WithContext(ctx)
+	for i, p := range groups {
+		lead, bytes := s.leads[p.Group], int64(hashedBytes)
+		if lead != nil {
+			bytes = min(max(lead.SnapshotBytes+lead.LogBytes, hashedBytes/16), hashedBytes)
+		}
+		if err := cmp.Or(j.paused(), room.Acquire(ctx, bytes)); err != nil {
+			work.Go(func() error { return err })
+			break
+		}
+		work.Go(func() (err error) {
+			defer room.Release(bytes)
+			results[i], err = comparer.compare(ctx, p, lead)
+			return err
+		})
+	}
+	err := work.Wait()
+	results = slices.DeleteFunc(results, func(c *comparison) bool { return c == nil })
+	discountChance(results)
+	return results, err
+}
+
+// settle has each diverged replica set aside, and tells the host what else was found. It describes every difference.
+func (j *hostJob) settle(ctx context.Context, s *survey, results []*comparison) (map[afloat.GroupID]string, error) {
+	var findings Findings
+	differences, errs := map[afloat.GroupID]string{}, make([]error, len(results))
+	fanOut(len(results), func(i int) {
+		if v := results[i].worst(); v.agreement == diverged {
+			for _, id := range v.dissenters {
+				errs[i] = cmp.Or(j.setAside(ctx, j.holder, id, results[i].group, results[i].String()), errs[i])
+			}
+		}
+	})
+	for i, c := range results {
+		if findings.add(c, c.worst().agreement == diverged && errs[i] == nil); c.worst().agreement >= disputed {
+			differences[c.group] = c.String()
+		}
+	}
+	if r := s.reports[j.id]; r != nil && r.Compares && len(findings.Differences)+len(findings.Uncompared)+len(r.Findings.Differences)+len(r.Findings.Uncompared) > 0 {
+		errs = append(errs, j.order(ctx, j.id, "findings", order{holder: j.holder, Findings: findings}))
+	}
+	return differences, cmp.Or(errs...)
+}
+
+// compareWhileSoaking returns a function that compares the replicas of some hosts again, if it is time to.
+func (r *roller) compareWhileSoaking(ctx context.Context, hosts []afloat.HostID) func() error {
+	due := time.Now().Add(canaryTime)
+	return func() error {
+		if r.course.action != actionForward || r.NoCompare || time.Now().Before(due) {
+			return nil
+		}
+		began, s := time.Now(), r.surveyOf(ctx, hosts)
+		errs := make([]error, len(hosts))
+		fanOut(len(hosts), func(i int) {
+			if !s.hasLeftStart(hosts[i]) {
+				return
+			}
+			if _, err := r.jobFor(hosts[i]).compareAndHalt(ctx); errors.Is(err, ErrDiffers) { // The soak has its own checks for any other trouble.
+				errs[i] = err
+			}
+		})
+		due = time.Now().Add(max(canaryTime, soakIdleFactor*time.Since(began)))
+		return cmp.Or(errs...)
+	}
+}
