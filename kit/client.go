@@ -1,0 +1,129 @@
+package kit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// groupsAtOnce is how many groups a client works on at a time, when it needs them all.
+const groupsAtOnce = 16
+
+// Client reaches every key of a service. It is safe for concurrent use, and need not be closed.
+type Client struct {
+	groups groups
+	admin  *fleet.Client // nil in a sandbox
+	// moves has what refusals have told of moved slots. Two calls may overwrite each other's news, which costs one more refusal.
+	moves atomic.Pointer[route.Moves]
+}
+
+// groups is what a client needs of a [route.Client].
+type groups interface {
+	Map(context.Context) (route.Map, error)
+	Groups(context.Context) ([]afloat.GroupID, error)
+	Write(context.Context, afloat.GroupID, afloat.Request) ([]byte, error)
+	Read(context.Context, afloat.GroupID, []byte) ([]byte, error)
+	Do(context.Context, afloat.GroupID, afloat.Request) (afloat.Result, error)
+	Peek(ctx context.Context, group afloat.GroupID, minIndex uint64, query []byte) (afloat.Result, error)
+	SetZone(string)
+}
+
+// Dial returns a client for a process that is no host. It needs only some of the cluster's hosts, and calls their admin ports,
+// with the operator's certificate if the cluster has any. A host has a faster one: see [Host.Client].
+func Dial(ctx context.Context, cluster fleet.Cluster) (*Client, error) {
+	admin, err := fleet.NewClient(cluster, fleet.ClientOptions{})
+	if err != nil {
+		return nil, err
+	}
+	groups, err := route.Dial(ctx, admin)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{groups: groups, admin: admin}, nil
+}
+
+// The pause before a group is asked again is a quarter of the time for which it has refused, within these bounds.
+const minRefusedPause, maxRefusedPause = 2 * time.Millisecond, 250 * time.Millisecond
+
+// atKey sends a call to the group that has a key, and returns its outcome. It follows the key's slot if that has moved,
+// and waits while the slot is frozen or an outbox is full. If ctx ends meanwhile, the error matches gaveUp.
+func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp error, send func(afloat.GroupID) ([]byte, error)) ([]byte, error) {
+	slot := route.SlotOf(key)
+	for waited := time.Duration(0); ; {
+		if known := c.moves.Load(); known != nil {
+			slots.Moves = *known
+		}
+		group := slots.GroupOf(slot)
+		outcome, err := state.Outcome(send(group))
+		switch {
+		case errors.Is(err, state.ErrElsewhere):
+			if learned := move.Learn(slots.Moves, group, outcome); !slices.Equal(learned, slots.Moves) {
+				c.moves.Store(&learned)
+				slots.Moves = learned
+			}
+		case waited > 0 && ctx.Err() != nil && errors.Is(err, afloat.ErrNotApplied): // An attempt may have run before the slot was frozen.
+			return nil, fmt.Errorf("%w: %s: %w", ctx.Err(), err.Error(), gaveUp)
+		case !errors.Is(err, state.ErrOutboxFull):
+			return outcome, err
+		}
+		pause := min(max(waited/4, minRefusedPause), maxRefusedPause)
+		if waited += pause; slots.GroupOf(slot) != group && waited < maxRefusedPause {
+			continue
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("group %d: %w: %w: %w", group, err, ctx.Err(), gaveUp)
+		}
+	}
+}
+
+// Undelivered counts the messages between groups that are not yet known to have arrived. If it returns 0, every message
+// that was sent before the call has arrived. Alert if it keeps growing: some group is down, or cannot keep up.
+func (c *Client) Undelivered(ctx context.Context) (uint64, error) {
+	slots, before, err := c.survey(ctx)
+	for err == nil {
+		var total atomic.Uint64
+		err = eachGroup(ctx, before, func(ctx context.Context, group afloat.GroupID) error {
+			queued, err := state.Number(c.groups.Read(ctx, group, state.Queued(slots)))
+			total.Add(queued)
+			return err
+		})
+		if err != nil || total.Load() > 0 {
+			return total.Load(), err
+		}
+		var after move.Layout // A message may have moved to a group that was counted already.
+		if _, after, err = c.survey(ctx); maps.EqualFunc(before, after, func(a, b move.State) bool { return a.Version == b.Version }) {
+			break
+		}
+		before = after
+	}
+	return 0, err
+}
+
+// eachGroup calls f for every group of a layout, until one call fails.
+func eachGroup(ctx context.Context, layout move.Layout, f func(context.Context, afloat.GroupID) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(groupsAtOnce)
+	for group := range layout {
+		all.Go(func() error {
+			if err := f(ctx, group); err != nil {
+				return fmt.Errorf("group %d: %w", group, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}

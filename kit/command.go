@@ -1,0 +1,198 @@
+package kit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// MaxCallBytes is the most that a command or a query may take, together with its key and its id. A command with a larger result is refused.
+const MaxCallBytes = 1 << 20
+
+const errResultTooLarge = Refusal("the result would take more than 1 MiB")
+
+// Refusal is a handler's no, such as "insufficient funds". Refusals with the same text are equal, so a constant
+// that a handler returns or wraps matches by [errors.Is] in any client. A handler's other errors become refusals with their text.
+// Use [errors.As] to tell refusals, which are final, from failures to get an answer.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// wrappedRefusal is a handler's error that has said more than the refusal in it.
+type wrappedRefusal struct {
+	text    string
+	refusal Refusal
+}
+
+func (w *wrappedRefusal) Error() string { return w.text }
+func (w *wrappedRefusal) Unwrap() error { return w.refusal }
+
+func encodeResult[R any](result R, err error) []byte {
+	if err == nil {
+		return append(field.AppendBool(nil, false), encode(result)...)
+	}
+	refusal, _ := errors.AsType[Refusal](err)
+	return append(field.AppendBytes(field.AppendBool(nil, true), refusal), err.Error()...)
+}
+
+func decodeResult[R any](data []byte, err error) (result R, _ error) {
+	if err != nil {
+		return result, err
+	}
+	r := field.NewReader(data)
+	if refused := r.Bool(); !refused {
+		err = resultDecoder.Unmarshal(r.Rest(), &result)
+		return result, err
+	}
+	refusal, text := Refusal(r.Bytes()), string(r.Rest())
+	if refusal == "" || string(refusal) == text {
+		return result, Refusal(text)
+	}
+	return result, &wrappedRefusal{text, refusal}
+}
+
+// newCall encodes a command or a query. It makes sure that the replicas can decode it, since one that they cannot would stop them all.
+func newCall[T any](name, key, id string, value T) (state.Call, error) {
+	payload, err := encoder.Marshal(&value)
+	if size := len(key) + len(id) + len(payload); size > MaxCallBytes {
+		err = fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxCallBytes)
+	}
+	if err == nil {
+		_, err = decode[T](payload)
+	}
+	if err != nil {
+		return state.Call{}, fmt.Errorf("%s: %w: %w", name, err, afloat.ErrInvalid)
+	}
+	return state.Call{Key: key, ID: id, Name: name, Payload: payload}, nil
+}
+
+// Command is a kind of write, which takes a C and answers with an R.
+type Command[C, R any] struct {
+	service *Service
+	name    string
+	level   uint16
+}
+
+// NewCommand declares a kind of write. If the handler returns an error, all that it did is undone, and the client gets a [Refusal].
+func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error)) *Command[C, R] {
+	checkType[C]()
+	checkType[R]()
+	declare(s, &s.commands, "command", name, commandHandler{
+		check: func(payload []byte) error {
+			_, err := decode[C](payload)
+			return err
+		},
+		run: func(tx *state.Tx, payload []byte) ([]byte, bool, error) {
+			command, err := decode[C](payload)
+			if err != nil {
+				return nil, false, err
+			}
+			result, refusal := handle(&Tx{tx}, command)
+			if refusal == nil {
+				refusal = tx.Err()
+			}
+			if encoded := encodeResult(result, refusal); len(encoded) <= MaxCallBytes {
+				return encoded, refusal != nil, nil
+			}
+			return encodeResult(result, errResultTooLarge), true, nil
+		},
+	})
+	return &Command[C, R]{service: s, name: name}
+}
+
+// Since says that the command came with an application level, and returns c. Call it where the command is declared.
+// Until a rollout's commit has raised the group to that level, [Command.Do] fails with [afloat.ErrLevel].
+func (c *Command[C, R]) Since(level uint16) *Command[C, R] {
+	c.level = level
+	return c
+}
+
+// Do runs the command at a key, and returns once its effect is durable. It rides out elections, restarts, moves and overload, so give ctx a deadline.
+//
+// The id is the caller's idempotency key, and must not be empty. For [Service.KeepIDs], any call with the same key and id, from
+// any process, gets the first one's result or refusal, and does nothing more. With another command it gets [afloat.ErrIDReused].
+// So after any error but a [Refusal], call Do again with the same id, and never with a new one: the command may have run.
+func (c *Command[C, R]) Do(ctx context.Context, client *Client, key, id string, command C) (result R, err error) {
+	return c.do(ctx, client, key, id, command, client.groups.Write)
+}
+
+func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, command C,
+	write func(context.Context, afloat.GroupID, afloat.Request) ([]byte, error),
+) (result R, err error) {
+	slots, err := client.groups.Map(ctx)
+	if err != nil {
+		return result, err
+	}
+	req, err := c.request(slots, key, id, command)
+	if err != nil {
+		return result, err
+	}
+	// An attempt must not come so late that the group has forgotten an earlier one.
+	if deadline, has := ctx.Deadline(); !has || time.Until(deadline) > c.service.keepIDs()/2 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.service.keepIDs()/2)
+		defer cancel()
+	}
+	return decodeResult[R](client.atKey(ctx, slots, key, afloat.ErrUnknown, func(group afloat.GroupID) ([]byte, error) {
+		return write(ctx, group, req)
+	}))
+}
+
+// Request returns what [Command.Do] would write in a fleet of one group. It is for package machinetest, and panics if the command is invalid.
+func (c *Command[C, R]) Request(key, id string, command C) afloat.Request {
+	return must(c.request(route.Map{Founded: 1}, key, id, command))
+}
+
+func (c *Command[C, R]) request(slots route.Map, key, id string, command C) (afloat.Request, error) {
+	call, err := newCall(c.name, key, id, command)
+	if id == "" {
+		err = fmt.Errorf("%s needs an id, so that it can be retried safely: %w", c.name, afloat.ErrInvalid)
+	}
+	call.Keep = c.service.keepIDs()
+	return afloat.Request{Command: call.Command(slots), Level: c.level, Timed: true}, err
+}
+
+// Query is a kind of read, which takes a Q and answers with an R.
+type Query[Q, R any] struct{ name string }
+
+// NewQuery declares a kind of read. Its handlers run beside each other and beside writes. An error reaches the client as a [Refusal].
+func NewQuery[Q, R any](s *Service, name string, handle func(View, Q) (R, error)) *Query[Q, R] {
+	checkType[Q]()
+	checkType[R]()
+	declare(s, &s.queries, "query", name, func(v *state.View, payload []byte) ([]byte, error) {
+		query, err := decode[Q](payload)
+		if err != nil {
+			return nil, err
+		}
+		return encodeResult(handle(queryView{v}, query)), nil
+	})
+	return &Query[Q, R]{name}
+}
+
+// Ask runs the query at a key. It is linearizable: it sees every command at that key that was answered before the call.
+// It rides out elections and restarts, so give ctx a deadline.
+func (q *Query[Q, R]) Ask(ctx context.Context, client *Client, key string, query Q) (result R, err error) {
+	return q.ask(ctx, client, key, query, client.groups.Read)
+}
+
+func (q *Query[Q, R]) ask(ctx context.Context, client *Client, key string, query Q,
+	read func(context.Context, afloat.GroupID, []byte) ([]byte, error),
+) (result R, err error) {
+	slots, err := client.groups.Map(ctx)
+	if err != nil {
+		return result, err
+	}
+	call, err := newCall(q.name, key, "", query)
+	if err != nil {
+		return result, err
+	}
+	return decodeResult[R](client.atKey(ctx, slots, key, afloat.ErrNotApplied, func(group afloat.GroupID) ([]byte, error) {
+		return read(ctx, group, call.Query(slots))
+	}))
+}

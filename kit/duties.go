@@ -1,0 +1,45 @@
+package kit
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/courier"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/kit/move"
+)
+
+// duties does what a host owes the groups that it leads.
+type duties struct {
+	courier *courier.Courier
+	mover   *move.Mover
+}
+
+func newDuties(log *slog.Logger) duties { return duties{courier.New(log), move.NewMover(log)} }
+
+func (d duties) report(group afloat.GroupID, w state.Work) {
+	if d.courier.Report(group, w); w.Moves != nil {
+		d.mover.Report(w.Moves)
+	}
+}
+
+func (d duties) setLeads(group afloat.GroupID, leads bool) {
+	d.courier.SetLeads(group, leads)
+	d.mover.SetLeads(group, leads)
+}
+
+// dutiesFleet is the way to the groups that both the courier and the mover need.
+type dutiesFleet interface {
+	courier.Fleet
+	groups
+}
+
+// run works until ctx ends.
+func (d duties) run(ctx context.Context, f dutiesFleet) {
+	var moving sync.WaitGroup
+	moving.Go(func() { d.mover.Run(ctx, movingGroups{f}) })
+	d.courier.Run(ctx, f)
+	moving.Wait()
+}

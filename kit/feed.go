@@ -1,0 +1,195 @@
+package kit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// ErrFellBehind means that a group has dropped events of a feed which a consumer had not handled. See [Feed.Skip].
+var ErrFellBehind = errors.New("the consumer has fallen off the feed")
+
+// A group without news is asked again after a pause, which doubles from minPoll to maxPoll.
+const minPoll, maxPoll = 10 * time.Millisecond, time.Second
+
+// Feed is a record of events, which handlers publish and consumers outside the service follow.
+// Each group keeps the newest 64 MiB of a feed, whether or not anybody has read them. [Feed.Retain] changes that.
+type Feed[E any] struct{ name string }
+
+// Event is what a handler has published.
+type Event[E any] struct {
+	// Group and Number name the event. Each group numbers its events from 1, without gaps.
+	Group  afloat.GroupID `json:"group"`
+	Number uint64         `json:"number"`
+	// Time, Key and ID are what the handler's [Tx] had.
+	Time  time.Time `json:"time"`
+	Key   string    `json:"key"`
+	ID    string    `json:"id,omitempty"`
+	Value E         `json:"value"`
+}
+
+// NewFeed declares a feed.
+func NewFeed[E any](s *Service, name string) *Feed[E] {
+	checkType[E]()
+	declare(s, &s.feeds, "feed", name, struct{}{})
+	return &Feed[E]{name}
+}
+
+// Publish adds an event of up to 4 MiB to the feed. A command that is refused publishes nothing, and nor does a retry.
+func (f *Feed[E]) Publish(tx *Tx, event E) { tx.tx.Publish(f.name, encode(event)) }
+
+// Follow calls handle with the events that a consumer has not handled yet, until ctx ends, handle fails, or the consumer has fallen behind
+// ([ErrFellBehind]). The calls come one at a time. Each has events of one group, in order. Each key's events are in order too, even if its slot has moved.
+//
+// The groups keep a cursor under the consumer's name, and move it after handle has returned nil. A new consumer begins with the oldest
+// events that are kept. After a crash, or while two processes follow under one name, some events come again: recognise them by Group and Number.
+// Follow asks each quiet group once a second, so the first event after a pause can be that late.
+func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, handle func([]Event[E]) error) error {
+	slots, err := client.groups.Map(ctx)
+	if err != nil {
+		return err
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	turn := make(chan struct{}, 1)
+	inTurn := func(events []Event[E]) error {
+		select {
+		case turn <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		err := handle(events)
+		if err == nil { // After an error nobody else gets a turn.
+			<-turn
+		}
+		return err
+	}
+	var followed sync.Map
+	var follow func(afloat.GroupID)
+	follow = func(group afloat.GroupID) {
+		if _, known := followed.LoadOrStore(group, true); !known {
+			all.Go(func() error { return followGroup(ctx, cursor{client, slots, group, f.name, consumer}, follow, inTurn) })
+		}
+	}
+	for group := range afloat.GroupID(slots.Founded) {
+		follow(group + 1)
+	}
+	return all.Wait()
+}
+
+// cursor is one consumer's place in one group's part of a feed.
+type cursor struct {
+	client         *Client
+	slots          route.Map
+	group          afloat.GroupID
+	feed, consumer string
+}
+
+func (c cursor) unread(ctx context.Context) (state.Unread, error) {
+	return state.UnreadIn(c.client.groups.Read(ctx, c.group, state.UnreadQuery(c.slots, c.feed, c.consumer)))
+}
+
+func (c cursor) advance(ctx context.Context, past uint64) error {
+	_, err := state.Outcome(c.client.groups.Write(ctx, c.group, afloat.Request{Command: state.Advance(c.slots, c.feed, c.consumer, past)}))
+	return err
+}
+
+// await returns once the consumer has handled the events of other groups that come before its next ones here.
+func (c cursor) await(ctx context.Context, waits []state.Wait) error {
+	for pause := minPoll; len(waits) > 0; {
+		c.group = waits[0].Group
+		u, err := c.unread(ctx)
+		if err == nil && u.After-u.Lost >= waits[0].Number {
+			waits = waits[1:]
+		} else if err = cmp.Or(err, rest(ctx, &pause)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rest waits for a pause, and doubles it.
+func rest(ctx context.Context, pause *time.Duration) error {
+	select {
+	case <-time.After(*pause):
+		*pause = min(2**pause, maxPoll)
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// followGroup follows one group's part of a feed, and calls follow for each group that has taken slots from it.
+func followGroup[E any](ctx context.Context, c cursor, follow func(afloat.GroupID), handle func([]Event[E]) error) error {
+	for pause := minPoll; ; {
+		u, err := c.unread(ctx)
+		if err != nil {
+			return err
+		} else if u.Lost > 0 {
+			return fmt.Errorf("%w: group %d has dropped events %d to %d", ErrFellBehind, c.group, u.After-u.Lost+1, u.After)
+		}
+		for _, taker := range u.Takers {
+			follow(taker)
+		}
+		if err := c.await(ctx, u.Waits); err != nil {
+			return err
+		}
+		events := make([]Event[E], len(u.Events))
+		for i, e := range u.Events {
+			events[i] = Event[E]{Group: c.group, Number: u.After + 1 + uint64(i), Time: time.Unix(0, int64(e.Time)).UTC(), Key: e.Key, ID: e.ID}
+			if events[i].Value, err = decode[E](e.Payload); err != nil {
+				return err
+			}
+		}
+		if len(events) > 0 {
+			pause, err = minPoll, handle(events)
+		}
+		if err == nil && (len(events) > 0 || u.New) { // Only a consumer with a cursor can be told that it has fallen behind.
+			if err = c.advance(ctx, u.After+uint64(len(events))); err == nil {
+				continue
+			}
+		}
+		if err == nil {
+			err = rest(ctx, &pause)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Skip moves a consumer that has fallen behind to the oldest events that are kept. It never gets those that were dropped.
+func (f *Feed[E]) Skip(ctx context.Context, client *Client, consumer string) error {
+	slots, layout, err := client.survey(ctx)
+	if err != nil {
+		return err
+	}
+	return eachGroup(ctx, layout, func(ctx context.Context, group afloat.GroupID) error {
+		c := cursor{client, slots, group, f.name, consumer}
+		u, err := c.unread(ctx)
+		if err != nil {
+			return err
+		}
+		return c.advance(ctx, u.After)
+	})
+}
+
+// Retain sets how many bytes of the feed each group keeps from now on. The groups store that, so one call is enough.
+func (f *Feed[E]) Retain(ctx context.Context, client *Client, bytes uint64) error {
+	slots, layout, err := client.survey(ctx)
+	if err != nil {
+		return err
+	}
+	return eachGroup(ctx, layout, func(ctx context.Context, group afloat.GroupID) error {
+		_, err := state.Outcome(client.groups.Write(ctx, group, afloat.Request{Command: state.Retain(slots, f.name, bytes)}))
+		return err
+	})
+}

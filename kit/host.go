@@ -1,0 +1,145 @@
+package kit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+// Storage says where a host keeps the state of its groups.
+type Storage struct {
+	// Dir is the folder of the database that they share. It is required, and must not be in the store's folder.
+	Dir string
+	// CacheBytes is the memory for rows that are read again. The default is 256 MiB. Writes take half as much again, up to 256 MiB.
+	CacheBytes int64
+	// FS replaces the real disk, for tests.
+	FS vfs.FS
+}
+
+// protocolWithTime is the protocol level that brings [afloat.Request.Timed].
+const protocolWithTime = 3
+
+func (s *Service) open(storage Storage, log *slog.Logger, report func(afloat.GroupID, state.Work)) (afloat.Kind, *state.DB, error) {
+	if s.Name == "" || storage.Dir == "" || storage.CacheBytes < 0 {
+		return afloat.Kind{}, nil, errors.New("kit: Service.Name and Storage.Dir are required, and Storage.CacheBytes must not be negative")
+	}
+	s.inUse.Store(true)
+	db, err := state.OpenDB(cmp.Or(storage.FS, vfs.Default), storage.Dir, cmp.Or(storage.CacheBytes, 256<<20), log)
+	if err != nil {
+		return afloat.Kind{}, nil, fmt.Errorf("kit: %w", err)
+	}
+	return afloat.Kind{
+		Name: s.Name, Level: s.Level, MinLevel: s.MinLevel, MinProtocol: protocolWithTime, ConcurrentQueries: true, SetAside: db.SetAside,
+		OpenDisk: func(_ context.Context, r statemachine.Replica) (statemachine.OnDisk, afloat.Stamp, error) {
+			return db.Open(r.Group, rules{s}, report)
+		},
+		Checksum: func(sm afloat.StateMachine, _ afloat.Point) func(io.Writer) error {
+			return sm.(*state.Machine).Checksum()
+		},
+		SnapshotAtCut: func(sm afloat.StateMachine, cut uint64) func(io.Writer) error {
+			return sm.(*state.Machine).SnapshotAtCut(cut)
+		},
+	}, db, nil
+}
+
+// Kind opens the service's database by itself, and returns its state machine, and the database to close afterwards.
+// It is for package machinetest. Only [Start] delivers messages between groups, and fires timers while no command comes.
+func (s *Service) Kind(storage Storage) (afloat.Kind, io.Closer, error) {
+	return s.open(storage, slog.Default(), func(afloat.GroupID, state.Work) {})
+}
+
+// Host is one process's part of a service. It is safe for concurrent use.
+type Host struct {
+	agent    *fleet.Agent
+	db       *state.DB
+	client   *Client
+	done     chan struct{}
+	closeErr error
+}
+
+// Start starts a host of a service, as [fleet.Start] does. It adds the service to config.Kinds, which may be empty.
+// The fleet is then founded, watched, repaired and rolled out like any other. Its keys are spread over the groups that it is founded with, until [Client.Split] adds more.
+func Start(s *Service, storage Storage, config afloat.Config, options fleet.Options) (*Host, error) {
+	log := cmp.Or(config.Logger, slog.Default()).With("host", config.ID)
+	duties := newDuties(log)
+	kind, db, err := s.open(storage, log, duties.report)
+	if err != nil {
+		return nil, err
+	}
+	config.Kinds = append([]afloat.Kind{kind}, config.Kinds...)
+	self, onLeader := config.ID, config.Events.Leader
+	config.Events.Leader = func(group afloat.GroupID, leader afloat.HostID, term uint64) {
+		if duties.setLeads(group, leader == self); onLeader != nil {
+			onLeader(group, leader, term)
+		}
+	}
+	ownCuts, otherCuts := new(cuts), options.Cuts
+	options.Cuts = map[string]fleet.Cuts{s.Name: ownCuts}
+	maps.Copy(options.Cuts, otherCuts)
+	agent, err := fleet.Start(config, options)
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	groups := route.Serve(agent, s.admit)
+	h := &Host{agent: agent, db: db, client: &Client{groups: groups, admin: agent.Client()}, done: make(chan struct{})}
+	ownCuts.client.Store(h.client)
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		defer stop()
+		select {
+		case <-agent.Done():
+		case <-db.Failed():
+			log.Error("the host stops", "err", db.Err())
+		}
+	}()
+	go func() {
+		defer close(h.done)
+		duties.run(ctx, hostFleet{groups, db, agent.Host()})
+		h.closeErr = errors.Join(agent.Close(), db.Close())
+	}()
+	return h, nil
+}
+
+// hostFleet is the courier's view of a host.
+type hostFleet struct {
+	*route.Client
+	*state.DB
+	host *afloat.Host
+}
+
+func (f hostFleet) Now(ctx context.Context, group afloat.GroupID) (time.Time, error) {
+	return f.host.Group(group).Now(ctx)
+}
+
+// Client returns a client that reaches every key through this host.
+func (h *Host) Client() *Client { return h.client }
+
+// Agent returns the fleet's part of the host, for the console, metrics and [afloat.Host.Drain].
+func (h *Host) Agent() *fleet.Agent { return h.agent }
+
+// Done is closed once the host has stopped: by [Host.Close], or by itself.
+func (h *Host) Done() <-chan struct{} { return h.done }
+
+// Err says why the host has stopped by itself, if it has. End the process then, and start it again.
+// If the database was damaged, that start sets it aside, and the host's groups are refilled from their peers.
+func (h *Host) Err() error { return cmp.Or(h.db.Err(), h.agent.Err()) }
+
+// Close stops the host. Drain it first, so that no group has to elect a leader.
+func (h *Host) Close() error {
+	_ = h.agent.Close() // Its error is part of closeErr.
+	<-h.done
+	return h.closeErr
+}

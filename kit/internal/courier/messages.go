@@ -1,0 +1,262 @@
+package courier
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+const (
+	// A lane takes no more messages beyond laneBytes, and a delivery no more lanes beyond deliveryBytes.
+	laneBytes, deliveryBytes = 32 << 10, 256 << 10
+	// forgetPause is how long delivered messages are gathered, and maxForgotten how many one entry takes out of an outbox.
+	forgetPause, maxForgotten = 50 * time.Millisecond, 4096
+)
+
+// source is a group that this host leads, and whose outbox is not empty.
+type source struct {
+	group afloat.GroupID
+	// seq and cut are from the group's last report.
+	seq, cut uint64
+	// A source lasts for one tenure at most, so owned never changes.
+	tenure uint64
+	owned  []route.Range
+	// Every message up to dealt has been offered to its lane.
+	dealt uint64
+	lanes map[afloat.GroupID]*lane
+	// hungry are the lanes that are empty, and have turned messages away.
+	hungry []*lane
+	// delivered has the messages that may leave the outbox, and receiversCut is the highest cut that a receiver has answered with.
+	delivered    []state.Ref
+	receiversCut uint64
+
+	reading, forgetting, dropped bool
+}
+
+// lane has the next messages from a source to one group. Its queue never skips a message that is undelivered, and never ends between two with one number.
+type lane struct {
+	source *source
+	to     afloat.GroupID
+	queue  []state.Message
+	bytes  int
+	// last is the last message that the lane has taken. If it is behind, it has turned a later one away, and must read on from the outbox.
+	last   uint64
+	behind bool
+	// listed means that its destination has it, waiting or on its way.
+	listed bool
+}
+
+// destination has the lanes that wait for a delivery to one group, in their turns.
+type destination struct{ waiting []*lane }
+
+func (c *Courier) dropSource(group afloat.GroupID) {
+	if s := c.sources[group]; s != nil {
+		s.dropped = true
+		delete(c.sources, group)
+	}
+}
+
+func (c *Courier) takeMessages(group afloat.GroupID, w state.Work) {
+	if !w.Queued {
+		c.dropSource(group)
+		return
+	}
+	s := c.sources[group]
+	if s == nil || s.tenure != w.Tenure {
+		c.dropSource(group)
+		s = &source{group: group, tenure: w.Tenure, owned: w.Owned, lanes: map[afloat.GroupID]*lane{}}
+		if c.sources[group] = s; w.WasEmpty {
+			s.dealt = w.SentAfter
+		}
+	}
+	if s.seq, s.cut = w.Seq, w.Cut; s.dealt != w.SentAfter || s.reading {
+		c.startReading(s)
+		return
+	}
+	for _, m := range w.Sent {
+		c.deal(s, m)
+	}
+	s.dealt = w.Seq
+}
+
+// deal offers a message to its lane.
+func (c *Courier) deal(s *source, m state.Message) {
+	to := c.slots.GroupOf(m.To)
+	l := s.lanes[to]
+	if l == nil {
+		l = &lane{source: s, to: to}
+		s.lanes[to] = l
+	}
+	if l.behind = l.behind || l.bytes >= laneBytes && m.Seq != l.last; !l.behind {
+		c.enqueue(l, m)
+	}
+}
+
+func (c *Courier) enqueue(l *lane, m state.Message) {
+	l.queue, l.bytes, l.last = append(l.queue, m), l.bytes+len(m.Row), m.Seq
+	if l.listed {
+		return
+	}
+	d := c.destinations[l.to]
+	if d == nil {
+		d = new(destination)
+		c.destinations[l.to] = d
+		c.spawn(func() { c.serve(l.to, d) })
+	}
+	l.listed, d.waiting = true, append(d.waiting, l)
+}
+
+// startReading has one goroutine read from the outbox what no report has brought, and what lanes have turned away.
+// Nothing else deals messages meanwhile.
+func (c *Courier) startReading(s *source) {
+	if s.reading {
+		return
+	}
+	s.reading = true
+	c.spawn(func() {
+		for !s.dropped && (s.dealt < s.seq || len(s.hungry) > 0) {
+			if s.dealt < s.seq {
+				messages, reached := c.read(s, s.dealt, s.seq, 0)
+				for _, m := range messages {
+					c.deal(s, m)
+				}
+				s.dealt = reached
+			}
+			if len(s.hungry) > 0 {
+				c.feed(s)
+			}
+		}
+		s.reading = false
+	})
+}
+
+// feed fills the lane that has been hungry for longest.
+func (c *Courier) feed(s *source) {
+	l := s.hungry[0]
+	messages, reached := c.read(s, l.last, s.dealt, l.to)
+	for _, m := range messages {
+		c.enqueue(l, m)
+	}
+	if l.behind = reached < s.dealt; l.listed || !l.behind {
+		s.hungry = s.hungry[1:]
+	}
+}
+
+// read returns about a lane's worth of the messages between two numbers, and how far it has come.
+// It takes only those for one group, unless that is 0.
+func (c *Courier) read(s *source, after, upTo uint64, only afloat.GroupID) (messages []state.Message, reached uint64) {
+	reached, bytes, slots := upTo, 0, c.slots
+	if !c.try("read the outbox", s.group, func(context.Context) error {
+		return c.fleet.Outbox(s.group, s.tenure, after, upTo, func(m state.Message) bool {
+			if m.Seq > reached {
+				return false
+			}
+			if only == 0 || slots.GroupOf(m.To) == only {
+				messages, bytes = append(messages, m), bytes+len(m.Row)
+			}
+			if bytes >= laneBytes {
+				reached = m.Seq
+			}
+			return true
+		})
+	}) {
+		return nil, after
+	}
+	return messages, reached
+}
+
+// serve makes one delivery to a group at a time. Each takes what has gathered meanwhile, from all of this host's sources.
+func (c *Courier) serve(to afloat.GroupID, d *destination) {
+	for len(d.waiting) > 0 {
+		var lanes []*lane
+		for bytes := 0; len(d.waiting) > 0 && bytes < deliveryBytes; d.waiting = d.waiting[1:] {
+			if l := d.waiting[0]; !l.source.dropped {
+				lanes, bytes = append(lanes, l), bytes+l.bytes
+			}
+		}
+		if len(lanes) > 0 {
+			c.deliver(to, lanes)
+		}
+		for _, l := range lanes {
+			if l.listed = len(l.queue) > 0; l.listed {
+				d.waiting = append(d.waiting, l)
+			} else if s := l.source; l.behind {
+				s.hungry = append(s.hungry, l)
+				c.startReading(s)
+			}
+		}
+	}
+	delete(c.destinations, to)
+}
+
+func (c *Courier) deliver(to afloat.GroupID, lanes []*lane) {
+	parcels, req := make([]state.Parcel, len(lanes)), afloat.Request{Timed: true}
+	var cut uint64
+	for i, l := range lanes {
+		parcels[i] = state.Parcel{From: l.source.owned, Messages: l.queue}
+		// The receiver takes a message only once it is at the level at which the message was sent.
+		cut, req.Level = max(cut, l.source.cut), max(req.Level, l.queue[len(l.queue)-1].Level)
+	}
+	slots := c.slots
+	if !c.try("deliver messages", to, func(ctx context.Context) error {
+		req.Command = state.Deliver(slots, cut, slots.RangesOf(to), parcels)
+		result, err := c.fleet.Write(ctx, to, req)
+		if refusal, err := state.Outcome(result, err); errors.Is(err, state.ErrElsewhere) {
+			c.learn(to, refusal)
+		}
+		cut, err = state.Number(result, err)
+		return err
+	}) {
+		return
+	}
+	for i, l := range lanes {
+		s := l.source
+		for _, m := range parcels[i].Messages {
+			s.delivered, l.bytes = append(s.delivered, m.Ref), l.bytes-len(m.Row)
+		}
+		l.queue = slices.Delete(l.queue, 0, len(parcels[i].Messages))
+		if s.receiversCut = max(s.receiversCut, cut); !s.forgetting {
+			s.forgetting = true
+			c.spawn(func() { c.forget(s) })
+		}
+	}
+}
+
+// learn takes a group's refusal of a delivery. If slots have moved, every outbox is dealt to its lanes again.
+func (c *Courier) learn(refuser afloat.GroupID, refusal []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	moves := move.Learn(c.slots.Moves, refuser, refusal)
+	if slices.Equal(moves, c.slots.Moves) {
+		return
+	}
+	c.slots.Moves = moves
+	for group, w := range c.work {
+		c.dropSource(group)
+		c.attend(group, w)
+	}
+}
+
+// forget takes delivered messages out of their outbox.
+func (c *Courier) forget(s *source) {
+	for !s.dropped && len(s.delivered) > 0 {
+		if len(s.delivered) < maxForgotten {
+			c.unlocked(func() { sleep(c.ctx, forgetPause) })
+		}
+		n := min(len(s.delivered), maxForgotten)
+		req := afloat.Request{Command: state.Forget(c.slots, s.receiversCut, s.delivered[:n])}
+		if c.try("empty the outbox", s.group, func(ctx context.Context) error {
+			_, err := state.Outcome(c.fleet.Write(ctx, s.group, req))
+			return err
+		}) {
+			s.delivered = s.delivered[n:]
+		}
+	}
+	s.forgetting = false
+}

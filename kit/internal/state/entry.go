@@ -1,0 +1,130 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// op is the first byte of an entry or a query. The number of groups that the fleet was founded with follows it.
+type op byte
+
+const (
+	opCommand op = iota + 1
+	opTick
+	opDeliver
+	opForget
+	opCut
+	opRelease
+	opRetain
+	opAdvance
+	opMove
+)
+
+// These are queries.
+const (
+	opQuery op = iota + 64
+	opQueued
+	opUnread
+	opMoves
+)
+
+func (o op) begin(m route.Map) []byte {
+	return field.AppendUint(append(make([]byte, 0, 128), byte(o)), m.Founded)
+}
+
+func readOp(r *field.Reader) (_ op, founded uint64) {
+	o := op(r.UpTo(0x7f))
+	if founded = r.UpTo(route.Slots); founded == 0 {
+		r.Fail()
+	}
+	return o, founded
+}
+
+// Call is a command or a query of the application. A query has neither ID nor Keep.
+type Call struct {
+	Key, Name string
+	Payload   []byte
+	// ID is the idempotency key, and Keep is how long it is remembered.
+	ID   string
+	Keep time.Duration
+}
+
+// MaxKeep is the longest that an idempotency key can be remembered.
+const MaxKeep = 100 * 365 * 24 * time.Hour
+
+// Command returns the entry that runs the call.
+func (c *Call) Command(m route.Map) []byte { return c.appendTo(opCommand.begin(m)) }
+
+// Query returns the query that runs the call.
+func (c *Call) Query(m route.Map) []byte { return c.appendTo(opQuery.begin(m)) }
+
+func (c *Call) appendTo(b []byte) []byte {
+	b = field.AppendUint(field.AppendBytes(field.AppendBytes(b, c.Key), c.ID), c.Keep/time.Second)
+	return append(field.AppendBytes(b, c.Name), c.Payload...)
+}
+
+func readCall(r *field.Reader) Call {
+	return Call{
+		Key: string(r.Bytes()), ID: string(r.Bytes()), Keep: time.Duration(r.UpTo(uint64(MaxKeep/time.Second))) * time.Second,
+		Name: string(r.Bytes()), Payload: r.Rest(),
+	}
+}
+
+// CommandIn returns the application's command in an entry, if it holds one.
+func CommandIn(entry []byte) (_ Call, found bool) {
+	r := field.NewReader(entry)
+	if o, _ := readOp(&r); o != opCommand {
+		return Call{}, false
+	}
+	call := readCall(&r)
+	return call, r.Err() == nil
+}
+
+// Tick returns the entry that only brings the group's time up, and so runs what is due.
+func Tick(m route.Map) []byte { return opTick.begin(m) }
+
+// verdict is the first byte of a result.
+type verdict byte
+
+const (
+	done verdict = iota
+	malformed
+	wrongGroup
+	idReused
+	elsewhere // The group's encoded part in moves follows.
+	outboxFull
+)
+
+func (v verdict) result() []byte { return []byte{byte(v)} }
+
+// A group does not remember these refusals, so the same entry may run later.
+var (
+	// ErrElsewhere comes with an outcome for [move.Learn].
+	ErrElsewhere = errors.New("the slot has moved to another group, or is moving")
+	// ErrOutboxFull is for an entry that would add to a backlog: see backlog.go.
+	ErrOutboxFull = errors.New("too many messages wait for a group that is down or slow")
+)
+
+var verdictErrors = [...]error{
+	malformed:  fmt.Errorf("the entry is none of the kit's: %w", afloat.ErrInvalid),
+	wrongGroup: fmt.Errorf("the fleet was founded with another number of groups: %w", afloat.ErrNoReplica),
+	idReused:   fmt.Errorf("the idempotency key was used for another command: %w", afloat.ErrIDReused),
+	elsewhere:  ErrElsewhere,
+	outboxFull: ErrOutboxFull,
+}
+
+// Outcome returns what an entry or a query has answered, or why the group has not run it. It passes an error on.
+func Outcome(result []byte, err error) ([]byte, error) {
+	switch {
+	case err != nil:
+		return nil, err
+	case len(result) == 0 || int(result[0]) >= len(verdictErrors):
+		return nil, errors.New("the group's answer is none of the kit's")
+	}
+	return result[1:], verdictErrors[result[0]]
+}

@@ -1,0 +1,210 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// Each group numbers the events of a feed from 1, without gaps, and keeps the newest of them up to a size.
+// Events and cursors belong to the group, and not to a slot: they say what has happened there.
+//
+// So a key that has moved has its earlier events in one group, and its later ones in another. To keep those in order, a group that takes
+// slots notes a wait behind its last event: a consumer must have handled the giver's events up to the freeze before it reads on.
+
+// These decide what an entry does, so they are part of the format.
+const (
+	defaultRetention = 64 << 20
+	// maxDropped is how many old events one new event may push out.
+	maxDropped = 64
+)
+
+func (s space) ofFeed(name string) []byte { return field.AppendBytes(s.key(), name) }
+
+func eventKey(feed string, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(eventSpace.ofFeed(feed), number)
+}
+
+func cursorKey(feed, consumer string) []byte { return append(cursorSpace.ofFeed(feed), consumer...) }
+
+// Wait says that a consumer must have handled a group's events up to a number.
+type Wait struct {
+	Group  afloat.GroupID
+	Number uint64
+}
+
+// waitKey is the key of the wait for a group, behind the event with some number.
+func waitKey(feed string, behind uint64, group afloat.GroupID) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(waitSpace.ofFeed(feed), behind), uint64(group))
+}
+
+// appendWaits appends a count, and the waits behind the events from one number to another.
+func appendWaits(b []byte, from reader, feed string, first, last uint64) ([]byte, error) {
+	var waits []byte
+	count := 0
+	err := from.scan(waitKey(feed, first, 0), waitKey(feed, last+1, 0), func(key, number []byte) bool {
+		waits, count = append(field.AppendUint(waits, binary.BigEndian.Uint64(key[len(key)-numberBytes:])), number...), count+1
+		return true
+	})
+	return append(field.AppendUint(b, count), waits...), err
+}
+
+func readWaits(r *field.Reader) (waits []Wait) {
+	for range r.Count(2) {
+		waits = append(waits, Wait{afloat.GroupID(r.Uint()), r.Uint()})
+	}
+	return waits
+}
+
+// extent says which events of a feed a group has: those after dropped, up to last.
+type extent struct{ dropped, last, bytes, retention uint64 }
+
+func extentOf(from reader, feed string) (extent, error) {
+	row, err := from.get(extentSpace.ofFeed(feed))
+	if row == nil {
+		return extent{retention: defaultRetention}, err
+	}
+	r := field.NewReader(row)
+	return extent{r.Uint(), r.Uint(), r.Uint(), r.Uint()}, nil
+}
+
+func (m *Machine) putExtent(feed string, e extent) error {
+	var row []byte
+	for _, n := range [...]uint64{e.dropped, e.last, e.bytes, e.retention} {
+		row = field.AppendUint(row, n)
+	}
+	return m.set(extentSpace.ofFeed(feed), row)
+}
+
+// Publish adds an event to a feed.
+func (tx *Tx) Publish(feed string, payload []byte) {
+	m := tx.machine
+	e, err := extentOf(m, feed)
+	must(err)
+	row := append(field.AppendBytes(field.AppendBytes(field.AppendUint(nil, m.head.time), tx.key), tx.id), payload...)
+	tx.checkSize(feed, len(row))
+	for range maxDropped {
+		if e.dropped == e.last || e.bytes+uint64(len(row)) <= e.retention {
+			break
+		}
+		e.dropped++
+		key := eventKey(feed, e.dropped)
+		oldest, err := m.get(key)
+		must(err)
+		m.replace(key, oldest, nil)
+		e.bytes -= uint64(len(oldest))
+	}
+	e.last, e.bytes = e.last+1, e.bytes+uint64(len(row))
+	m.replace(eventKey(feed, e.last), nil, row)
+	must(m.putExtent(feed, e))
+}
+
+// Retain returns the entry that sets how many bytes of a feed a group keeps.
+func Retain(m route.Map, feed string, bytes uint64) []byte {
+	return field.AppendUint(field.AppendBytes(opRetain.begin(m), feed), bytes)
+}
+
+// Advance returns the entry that moves a consumer's cursor past an event. No cursor moves back.
+func Advance(m route.Map, feed, consumer string, past uint64) []byte {
+	return append(field.AppendUint(field.AppendBytes(opAdvance.begin(m), feed), past), consumer...)
+}
+
+func (m *Machine) changeFeed(o op, r *field.Reader) ([]byte, error) {
+	feed, number, consumer := string(r.Bytes()), r.Uint(), string(r.Rest())
+	e, err := extentOf(m, feed)
+	switch {
+	case err != nil || r.Err() != nil:
+		return malformed.result(), err
+	case o == opRetain:
+		e.retention = number
+		return done.result(), m.putExtent(feed, e)
+	}
+	cursor, _, err := cursorOf(m, feed, consumer)
+	if err != nil {
+		return nil, err
+	}
+	return done.result(), m.set(cursorKey(feed, consumer), field.AppendUint(nil, max(cursor, min(number, e.last))))
+}
+
+func cursorOf(from reader, feed, consumer string) (cursor uint64, known bool, err error) {
+	row, err := from.get(cursorKey(feed, consumer))
+	cursor, _ = binary.Uvarint(row)
+	return cursor, row != nil, err
+}
+
+// Event is one of a feed.
+type Event struct {
+	Time    uint64
+	Key, ID string
+	Payload []byte
+}
+
+// Unread are a consumer's next events in one group.
+type Unread struct {
+	// The events follow the one numbered After. Lost counts those before them that were dropped before the consumer had read them.
+	After, Lost uint64
+	Events      []Event
+	// New means that the group has no cursor for the consumer.
+	New bool
+	// Waits must be met before the events are handled. Takers are the groups that have taken slots from this one.
+	Waits  []Wait
+	Takers []afloat.GroupID
+}
+
+// UnreadQuery returns the query for a consumer's next events. [UnreadIn] reads its outcome.
+func UnreadQuery(m route.Map, feed, consumer string) []byte {
+	return append(field.AppendBytes(opUnread.begin(m), feed), consumer...)
+}
+
+func unread(from reader, moves []byte, r *field.Reader) ([]byte, error) {
+	feed, consumer := string(r.Bytes()), string(r.Rest())
+	e, err := extentOf(from, feed)
+	if err != nil {
+		return nil, err
+	}
+	cursor, known, err := cursorOf(from, feed, consumer)
+	if err != nil {
+		return nil, err
+	}
+	after, lost := max(cursor, e.dropped), uint64(0)
+	if known {
+		lost = after - cursor
+	}
+	b, err := appendWaits(field.AppendBool(field.AppendUint(field.AppendUint(done.result(), after), lost), !known), from, feed, cursor, after)
+	if err != nil {
+		return nil, err
+	}
+	b, last := field.AppendBytes(b, moves), e.last
+	err = from.scan(waitKey(feed, after+1, 0), waitKey(feed, e.last+1, 0), func(key, _ []byte) bool {
+		last = binary.BigEndian.Uint64(key[len(key)-2*numberBytes:])
+		return false
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = from.scan(eventKey(feed, after+1), eventKey(feed, last+1), func(_, row []byte) bool {
+		b = field.AppendBytes(b, row)
+		return len(b) < pageBytes
+	})
+	return b, err
+}
+
+// UnreadIn is [Outcome] for an [UnreadQuery].
+func UnreadIn(result []byte, err error) (Unread, error) {
+	if result, err = Outcome(result, err); err != nil {
+		return Unread{}, err
+	}
+	r := field.NewReader(result)
+	u := Unread{After: r.Uint(), Lost: r.Uint(), New: r.Bool(), Waits: readWaits(&r)}
+	moves, err := move.Decode(r.Bytes())
+	u.Takers = moves.Takers
+	for r.Len() > 0 {
+		row := field.NewReader(r.Bytes())
+		u.Events = append(u.Events, Event{row.Uint(), string(row.Bytes()), string(row.Bytes()), row.Rest()})
+	}
+	return u, errors.Join(err, r.Err())
+}

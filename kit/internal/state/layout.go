@@ -1,0 +1,245 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// space is the first byte of a row's key. In the database, the group's id comes before that.
+type space byte
+
+// The spaces. Those of values, timers and ids begin with a slot, and every message and mark names its slots.
+// The two queues only index other rows. So all that belongs to a range of slots can be picked out, and moved.
+const (
+	headSpace   space = 0
+	extentSpace space = 'F'
+	idQueue     space = 'I'
+	timerQueue  space = 'T'
+	cursorSpace space = 'c'
+	eventSpace  space = 'f'
+	idSpace     space = 'i'
+	markSpace   space = 'm'
+	outbox      space = 'o'
+	timerSpace  space = 't'
+	valueSpace  space = 'v'
+	waitSpace   space = 'w'
+	endSpace    space = 0xff
+)
+
+func (s space) key() []byte { return append(make([]byte, 0, 64), byte(s)) }
+
+// of begins the keys of the rows that an application's key has in a space.
+func (s space) of(key string) []byte {
+	return field.AppendBytes(s.ofSlot(route.SlotOf(key)), key)
+}
+
+// named is the key of a value or a timer.
+func (s space) named(key, name, id string) []byte {
+	return append(field.AppendBytes(s.of(key), name), id...)
+}
+
+// at begins the keys of the messages with one number, or the keys in a queue that are due at one time.
+func (s space) at(n uint64) []byte { return binary.BigEndian.AppendUint64(s.key(), n) }
+
+const numberBytes = 8
+
+// ofSlot begins the keys of the rows that a slot has in a space.
+func (s space) ofSlot(slot route.Slot) []byte {
+	return binary.BigEndian.AppendUint16(s.key(), uint16(slot))
+}
+
+// slotOf returns the slot that a row moves with, unless the row stays with its group, or follows from another.
+func slotOf(key []byte) (_ route.Slot, moves bool) {
+	switch s := space(key[0]); {
+	case (s == idSpace || s == timerSpace || s == valueSpace) && len(key) > 3:
+		return route.Slot(binary.BigEndian.Uint16(key[1:])), true
+	case s == outbox && len(key) == 3+numberBytes:
+		return route.Slot(binary.BigEndian.Uint16(key[1+numberBytes:])), true
+	}
+	return 0, false
+}
+
+func numberIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+// after returns the least key that is above all those with a prefix, which begins with a space.
+func after(prefix []byte) []byte {
+	end := slices.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+// hashOf is a row's part of [head.sum]. An absent row has none.
+func hashOf(key, value []byte) uint64 {
+	if value == nil {
+		return 0
+	}
+	var both [16]byte
+	binary.LittleEndian.PutUint64(both[:], xxhash.Sum64(key))
+	binary.LittleEndian.PutUint64(both[8:], xxhash.Sum64(value))
+	return xxhash.Sum64(both[:])
+}
+
+// headFormat is the first byte of a head, and so of a snapshot.
+const headFormat = 1
+
+// head is the part of a group's state that is in no row.
+type head struct {
+	// founded is how many groups first shared the slots, and owned are those that this group serves. The group's first entry sets both.
+	founded uint64
+	owned   []route.Range
+	// tenure counts the changes of owned since, and moves is the group's part in moves, as package move encodes it.
+	tenure uint64
+	moves  []byte
+	// time is the group's, in nanoseconds since 1970.
+	time uint64
+	// seq numbers the last message that was put in the outbox. queued counts the messages there.
+	seq, queued uint64
+	// cut is the last cut that the group has passed: see cut.go.
+	cut uint64
+	// sum adds up the hashes of all rows.
+	sum uint64
+}
+
+func (h *head) numbers() [7]*uint64 {
+	return [...]*uint64{&h.founded, &h.time, &h.seq, &h.queued, &h.tenure, &h.cut, &h.sum}
+}
+
+func (h *head) appendTo(b []byte) []byte {
+	b = append(b, headFormat)
+	for _, n := range h.numbers() {
+		b = field.AppendUint(b, *n)
+	}
+	return field.AppendBytes(appendRanges(b, h.owned), h.moves)
+}
+
+func decodeHead(b []byte) (h head, err error) {
+	r := field.NewReader(b)
+	if format := r.Uint(); format != headFormat {
+		return h, fmt.Errorf("the state has format %d, and this build knows only %d", format, headFormat)
+	}
+	for _, n := range h.numbers() {
+		*n = r.Uint()
+	}
+	h.owned, h.moves = readRanges(&r), r.Bytes()
+	return h, r.End()
+}
+
+func (h *head) owns(s route.Slot) bool { return h.covers(route.Range{First: s, Last: s}) }
+
+func (h *head) covers(slots route.Range) bool {
+	return slices.ContainsFunc(h.owned, func(r route.Range) bool { return r.Covers(slots) })
+}
+
+// meet gives a new group its slots, and reports whether the caller divides the slots as the group does.
+func (h *head) meet(group afloat.GroupID, founded uint64) bool {
+	if h.founded == 0 {
+		if h.founded = founded; h.tenure == 0 { // Otherwise a forced recovery has put its slots in doubt.
+			h.owned = route.Map{Founded: int(founded)}.RangesOf(group)
+		}
+	}
+	return h.founded == founded
+}
+
+func appendRange(b []byte, r route.Range) []byte {
+	return field.AppendUint(field.AppendUint(b, r.First), r.Last)
+}
+
+func appendRanges(b []byte, ranges []route.Range) []byte {
+	b = field.AppendUint(b, len(ranges))
+	for _, r := range ranges {
+		b = appendRange(b, r)
+	}
+	return b
+}
+
+func readSlot(r *field.Reader) route.Slot { return route.Slot(r.UpTo(route.Slots - 1)) }
+
+func readRange(r *field.Reader) route.Range {
+	return route.Range{First: readSlot(r), Last: readSlot(r)}
+}
+
+func readRanges(r *field.Reader) (ranges []route.Range) {
+	for range r.Count(2) {
+		ranges = append(ranges, readRange(r))
+	}
+	return ranges
+}
+
+// stored reads one group's rows from the database, or from a snapshot of it.
+type stored struct {
+	from  pebble.Reader
+	group afloat.GroupID
+}
+
+func (s stored) fullKey(key []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, numberBytes+len(key)), uint64(s.group)), key...)
+}
+
+// get returns nil if there is no such row.
+func (s stored) get(key []byte) ([]byte, error) {
+	if space(key[0]) == idSpace {
+		return s.getIfAny(key)
+	}
+	value, closer, err := s.from.Get(s.fullKey(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+// getIfAny is get for a row that as a rule does not exist. Pebble's own Get skips the filters of the bottom level, and would read a block there.
+func (s stored) getIfAny(key []byte) ([]byte, error) {
+	it, err := s.from.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, err
+	}
+	if !it.SeekPrefixGE(s.fullKey(key)) { // With the default comparer, a key's prefix is the whole key.
+		return nil, it.Close()
+	}
+	value, err := it.ValueAndErr()
+	value = append([]byte{}, value...)
+	return value, errors.Join(err, it.Close())
+}
+
+// scan visits the rows from lower to just below upper in order, until visit returns false. The bytes are valid only during the call.
+func (s stored) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	it, err := s.from.NewIter(&pebble.IterOptions{LowerBound: s.fullKey(lower), UpperBound: s.fullKey(upper)})
+	if err != nil {
+		return err
+	}
+	defer it.Close()
+	for it.First(); it.Valid(); it.Next() {
+		value, err := it.ValueAndErr()
+		if value == nil {
+			value = []byte{}
+		}
+		if err != nil || !visit(it.Key()[numberBytes:], value) {
+			return err
+		}
+	}
+	return it.Error()
+}
+
+// head returns the zero head and stamp if the group has no state.
+func (s stored) head() (h head, stamp afloat.Stamp, err error) {
+	value, err := s.get(headSpace.key())
+	if value == nil {
+		return h, stamp, err
+	}
+	h, err = decodeHead(value[copy(stamp[:], value):])
+	return h, stamp, err
+}

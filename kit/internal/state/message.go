@@ -1,0 +1,332 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// A message stays in its sender's outbox until the receiver's log has it. Whoever leads the sender reads the outbox
+// in order, and writes parcels to the receivers. That may happen any number of times, and from several hosts at once.
+//
+// A parcel has, in order, every message from some slots to some others up to its last, but for those that were delivered before.
+// So after a parcel the receiver notes one mark: from those slots to these, every message up to that number has been run.
+// It skips any message that a mark covers. So each message runs exactly once, and those from one slot to another run in order.
+//
+// Marks speak of slots, and never of groups. They stay true when slots move, if the slots' messages and marks
+// go along, and the group that takes the slots first raises its own numbers above those of the group that gave them.
+// A parcel speaks only for the slots that its group served when the parcel was read, so none speaks for a slot beyond its freeze.
+// Two slots' messages may then share a number in one outbox, and no parcel ends between those.
+//
+// A message's number is also no less than the time at which it was sent. So a sender that a forced
+// recovery has taken back does not use a number again, and its new messages are not mistaken for old ones.
+
+// maxLocal is how many messages one handler and those that it leads to may have run at once, without the outbox.
+// It keeps an endless exchange from holding up the group. It decides what an entry does, so it is part of the format.
+const maxLocal = 256
+
+// Ref names a message by its number, and by the slot that has sent it.
+type Ref struct {
+	Seq  uint64
+	From route.Slot
+}
+
+func (r Ref) key() []byte { return binary.BigEndian.AppendUint16(outbox.at(r.Seq), uint16(r.From)) }
+
+// Message is one that waits in an outbox.
+type Message struct {
+	Ref
+	// To is the slot that it is for, and Level is the application level at which it was sent.
+	To    route.Slot
+	Level uint16
+	// Row is its value in the outbox.
+	Row []byte
+}
+
+// messageIn returns the message in a row of an outbox. It shares the row's bytes, which its receiver checks.
+func messageIn(key, row []byte) Message {
+	l, _ := decodeLetter(row)
+	return Message{Ref: Ref{numberIn(key), l.from}, To: route.SlotOf(l.key), Level: l.level, Row: row}
+}
+
+// letter is what a message says.
+type letter struct {
+	from      route.Slot
+	level     uint16
+	key, name string
+	payload   []byte
+}
+
+func (l *letter) encode() []byte {
+	b := field.AppendUint(field.AppendUint(make([]byte, 0, 16+len(l.key)+len(l.name)+len(l.payload)), l.from), l.level)
+	return append(field.AppendBytes(field.AppendBytes(b, l.key), l.name), l.payload...)
+}
+
+func decodeLetter(row []byte) (letter, error) {
+	r := field.NewReader(row)
+	l := letter{from: readSlot(&r), level: uint16(r.Uint()), key: string(r.Bytes()), name: string(r.Bytes()), payload: r.Rest()}
+	return l, r.Err()
+}
+
+// post is a machine's part in messages.
+type post struct {
+	// local has the messages for the group's own slots that the present entry is to run.
+	local []letter
+	// sent has the messages that the present batch has put in the outbox.
+	sent    []Message
+	marks   []mark
+	backlog backlog
+	// addedToBacklog is set when a message is sent to a slot for which many wait.
+	addedToBacklog bool
+}
+
+// Send sends a message to a key.
+func (tx *Tx) Send(key, name string, payload []byte) {
+	m, to := tx.machine, route.SlotOf(key)
+	tx.checkSize(name, len(key)+len(payload))
+	l, h := letter{route.SlotOf(tx.key), m.level, key, name, payload}, &m.head
+	if h.owns(to) && !m.backlog.has(l.from, to) && len(m.local) < maxLocal { // It must not overtake a message in the outbox.
+		m.local = append(m.local, l)
+		return
+	}
+	h.seq, m.addedToBacklog = max(h.seq+1, h.time), m.addedToBacklog || m.backlog.crowded(to)
+	sent := Message{Ref: Ref{h.seq, l.from}, To: to, Level: m.level, Row: l.encode()}
+	m.enqueue(sent)
+	m.sent = append(m.sent, sent)
+}
+
+func (m *Machine) enqueue(message Message) {
+	m.replace(message.key(), nil, message.Row)
+	m.head.queued++
+	m.backlog.count(message, 1)
+}
+
+func (m *Machine) dequeue(key, row []byte) {
+	m.replace(key, row, nil)
+	m.head.queued--
+	m.backlog.count(messageIn(key, row), -1)
+}
+
+// unsend takes back all but the first so many messages of the batch, whose rows have been rolled back.
+func (m *Machine) unsend(keep int) {
+	for _, message := range m.sent[keep:] {
+		m.backlog.count(message, -1)
+	}
+	m.sent, m.local = m.sent[:keep], m.local[:0]
+}
+
+// deliverLocal runs the messages that a handler has sent within the group, and those that they lead to.
+func (m *Machine) deliverLocal() error {
+	for i := 0; i < len(m.local); i++ {
+		l := m.local[i]
+		if err := m.rules.Message(m.begin(l.key), l.name, l.payload); err != nil {
+			return err
+		}
+	}
+	clear(m.local)
+	m.local = m.local[:0]
+	return nil
+}
+
+// mark says that every message from some slots to some others has been run, up to a number.
+type mark struct {
+	from, to route.Range
+	seq      uint64
+}
+
+func (k mark) key() []byte {
+	b := markSpace.key()
+	for _, s := range [...]route.Slot{k.to.First, k.to.Last, k.from.First, k.from.Last} {
+		b = binary.BigEndian.AppendUint16(b, uint16(s))
+	}
+	return b
+}
+
+func (k mark) value() []byte { return binary.BigEndian.AppendUint64(nil, k.seq) }
+
+func (k mark) implies(other mark) bool {
+	return k.from.Covers(other.from) && k.to.Covers(other.to) && k.seq >= other.seq
+}
+
+func (m *Machine) loadMarks() error {
+	m.marks = nil
+	return m.scan(markSpace.key(), after(markSpace.key()), func(key, value []byte) bool {
+		slots := func(b []byte) route.Range {
+			return route.Range{First: route.Slot(binary.BigEndian.Uint16(b)), Last: route.Slot(binary.BigEndian.Uint16(b[2:]))}
+		}
+		m.marks = append(m.marks, mark{to: slots(key[1:]), from: slots(key[5:]), seq: binary.BigEndian.Uint64(value)})
+		return true
+	})
+}
+
+func (m *Machine) marked(k mark) bool {
+	return slices.ContainsFunc(m.marks, func(old mark) bool { return old.implies(k) })
+}
+
+// addMark adds a mark, and drops those that it implies.
+func (m *Machine) addMark(k mark) {
+	if m.marked(k) {
+		return
+	}
+	for i := len(m.marks) - 1; i >= 0; i-- {
+		if old, last := m.marks[i], len(m.marks)-1; k.implies(old) {
+			m.replace(old.key(), old.value(), nil)
+			m.marks[i], m.marks = m.marks[last], m.marks[:last]
+		}
+	}
+	m.replace(k.key(), nil, k.value())
+	m.marks = append(m.marks, k)
+}
+
+// Parcel has the next messages from one group's slots. It is never empty.
+type Parcel struct {
+	From     []route.Range
+	Messages []Message
+}
+
+// Deliver returns the entry that runs the messages of some parcels, which are for the given slots. Their senders
+// have passed no later cut than the given one. The entry's outcome is read by [Number], and is the receiver's cut.
+func Deliver(m route.Map, cut uint64, to []route.Range, parcels []Parcel) []byte {
+	b := field.AppendUint(appendRanges(field.AppendUint(opDeliver.begin(m), cut), to), len(parcels))
+	for _, p := range parcels {
+		b = field.AppendUint(appendRanges(b, p.From), len(p.Messages))
+		var last uint64
+		for _, message := range p.Messages {
+			b, last = field.AppendBytes(field.AppendUint(b, message.Seq-last), message.Row), message.Seq
+		}
+	}
+	return b
+}
+
+func readParcels(r *field.Reader) []Parcel {
+	parcels := make([]Parcel, r.Count(2))
+	for i := range parcels {
+		p := Parcel{From: readRanges(r), Messages: make([]Message, r.Count(2))}
+		var last uint64
+		for j := range p.Messages {
+			last += r.Uint()
+			p.Messages[j] = Message{Ref: Ref{Seq: last}, Row: r.Bytes()}
+		}
+		if parcels[i] = p; len(p.Messages) == 0 {
+			r.Fail()
+		}
+	}
+	return parcels
+}
+
+func (m *Machine) deliver(r *field.Reader) ([]byte, error) {
+	cut, to, parcels := r.Uint(), readRanges(r), readParcels(r)
+	switch {
+	case r.End() != nil:
+		return malformed.result(), nil
+	case slices.ContainsFunc(to, func(slots route.Range) bool { return !m.head.covers(slots) }):
+		return m.head.elsewhere(), nil
+	}
+	m.pass(cut)
+	for _, p := range parcels { // No message arrives before it was sent.
+		m.head.time = max(m.head.time, p.Messages[len(p.Messages)-1].Seq)
+	}
+	if err := m.fireTimers(); err != nil {
+		return nil, err
+	}
+	for _, p := range parcels {
+		if goOn, err := m.receiveParcel(p, to); err != nil || !goOn {
+			return outboxFull.result(), err
+		}
+	}
+	return field.AppendUint(done.result(), m.head.cut), nil
+}
+
+// receiveParcel runs a parcel's messages, and marks them. It stops early if their handlers add to a backlog that is beyond relayBytes.
+func (m *Machine) receiveParcel(p Parcel, to []route.Range) (goOn bool, _ error) {
+	var last uint64
+	goOn = true
+	for _, message := range p.Messages {
+		if !goOn && message.Seq != last {
+			break
+		}
+		last, m.addedToBacklog = message.Seq, false
+		if err := m.receive(message); err != nil {
+			return false, err
+		}
+		goOn = goOn && (!m.addedToBacklog || m.backlog.bytes <= relayBytes)
+	}
+	for _, from := range p.From {
+		for _, to := range to {
+			m.addMark(mark{from, to, last})
+		}
+	}
+	return goOn, nil
+}
+
+// receive runs a message, unless it has been run.
+func (m *Machine) receive(message Message) error {
+	l, err := decodeLetter(message.Row)
+	to := route.SlotOf(l.key)
+	if err != nil || m.marked(mark{route.Range{First: l.from, Last: l.from}, route.Range{First: to, Last: to}, message.Seq}) {
+		return err
+	}
+	m.local = append(m.local, l)
+	return m.deliverLocal()
+}
+
+// Forget returns the entry that takes delivered messages out of the outbox. Their receivers had passed no later cut than the given one.
+func Forget(m route.Map, cut uint64, delivered []Ref) []byte {
+	b := field.AppendUint(opForget.begin(m), cut)
+	var last uint64
+	for _, ref := range slices.SortedFunc(slices.Values(delivered), func(a, b Ref) int { return cmp.Compare(a.Seq, b.Seq) }) {
+		b, last = field.AppendUint(field.AppendUint(b, ref.Seq-last), ref.From), ref.Seq
+	}
+	return b
+}
+
+func (m *Machine) forget(r *field.Reader) ([]byte, error) {
+	m.pass(r.Uint())
+	for seq := uint64(0); r.Len() > 0; {
+		seq += r.Uint()
+		key := Ref{seq, readSlot(r)}.key()
+		if row, err := m.get(key); err != nil {
+			return nil, err
+		} else if row != nil {
+			m.dequeue(key, row)
+		}
+	}
+	return done.result(), nil
+}
+
+// ErrStaleTenure means that a group's slots or its whole state have changed since the report by which its outbox is read.
+var ErrStaleTenure = errors.New("the group's state has changed since its last report")
+
+// Outbox visits in order the undelivered messages of the slots that a group serves, from after one number up to another, until visit returns false.
+// It fails unless the machine is in the given tenure, and has come as far as that number.
+func (db *DB) Outbox(group afloat.GroupID, tenure, after, upTo uint64, visit func(Message) bool) error {
+	snapshot := db.engine.NewSnapshot()
+	defer snapshot.Close()
+	from := stored{snapshot, group}
+	h, _, err := from.head()
+	if err != nil || h.seq < upTo || h.tenure != tenure {
+		return cmp.Or(err, ErrStaleTenure)
+	}
+	return from.scan(outbox.at(after+1), outbox.at(upTo+1), func(key, row []byte) bool {
+		sender, _ := slotOf(key)
+		return !h.owns(sender) || visit(messageIn(key, slices.Clone(row)))
+	})
+}
+
+// Queued returns the query that counts a group's undelivered messages. Its outcome is read by [Number].
+func Queued(m route.Map) []byte { return opQueued.begin(m) }
+
+// Number is [Outcome] for an answer that is one number.
+func Number(result []byte, err error) (uint64, error) {
+	if result, err = Outcome(result, err); err != nil {
+		return 0, err
+	}
+	r := field.NewReader(result)
+	n := r.Uint()
+	return n, r.End()
+}

@@ -1,0 +1,239 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// A slot's values, timers, idempotency keys and undelivered messages move as rows. A group may hold such rows of slots that it does
+// not serve: before it is given them, while they are frozen, and until they are swept. None of those is read, fires, expires or is delivered.
+//
+// The baggage has the giver's time and last message's number, its marks for the slots, and where each of its feeds stands.
+
+// sweepRows is how many rows one sweep looks at. It decides what an entry does, so it is part of the format.
+const sweepRows = 1024
+
+// Move returns the entry for a step of a move.
+func Move(m route.Map, step []byte) []byte { return append(opMove.begin(m), step...) }
+
+// Moves returns the query for a group's encoded part in moves.
+func Moves(m route.Map) []byte { return opMoves.begin(m) }
+
+func (h *head) elsewhere() []byte { return append(elsewhere.result(), h.moves...) }
+
+func (m *Machine) move(step []byte) ([]byte, error) {
+	result, err := m.moves.Apply(m.level, step)
+	m.head.moves = m.moves.Encoded()
+	if s := m.moves.State(); s.Version > 0 && !slices.Equal(s.Serving(), m.head.owned) {
+		m.head.owned = s.Serving()
+		m.head.tenure++
+		m.timers.reconsider()
+		m.ids.reconsider()
+	}
+	return append(done.result(), result...), err
+}
+
+// tellMover passes on the changes that have just been written.
+func (m *Machine) tellMover(changed []string) {
+	if !m.moves.Watched() {
+		return
+	}
+	for _, name := range changed {
+		key := []byte(name)
+		if slot, moves := slotOf(key); moves {
+			m.moves.Changed(slot, key, m.cells[name].value)
+		}
+	}
+}
+
+// walk visits the rows of some slots from a cursor on, and also the messages of other slots, which lie between theirs.
+// It returns the key at which visit has returned false, or nil.
+func walk(from reader, slots route.Range, cursor []byte, visit func(row move.Row, theirs bool) bool) (next []byte, err error) {
+	for _, s := range [...]space{idSpace, outbox, timerSpace, valueSpace} {
+		lower, upper := s.ofSlot(slots.First), s.ofSlot(slots.Last+1)
+		if s == outbox {
+			lower, upper = s.key(), after(s.key())
+		}
+		if bytes.Compare(cursor, upper) >= 0 {
+			continue
+		} else if bytes.Compare(cursor, lower) > 0 {
+			lower = cursor
+		}
+		err = from.scan(lower, upper, func(key, value []byte) bool {
+			if slot, _ := slotOf(key); !visit(move.Row{Key: key, Value: value}, slots.Has(slot)) {
+				next = slices.Clone(key)
+			}
+			return next == nil
+		})
+		if err != nil || next != nil {
+			break
+		}
+	}
+	return next, err
+}
+
+func cloneRow(r move.Row) move.Row {
+	return move.Row{Key: slices.Clone(r.Key), Value: slices.Clone(r.Value)}
+}
+
+// store implements [move.Store].
+type store struct{ *Machine }
+
+func (s store) Scan(slots route.Range, cursor []byte) (rows []move.Row, next []byte, err error) {
+	size := 0
+	next, err = walk(s.stored, slots, cursor, func(row move.Row, theirs bool) bool {
+		if size >= move.PageBytes {
+			return false
+		} else if theirs {
+			rows, size = append(rows, cloneRow(row)), size+row.Bytes()
+		}
+		return true
+	})
+	return rows, next, err
+}
+
+func (s store) Put(slots route.Range, rows []move.Row) error {
+	for _, row := range rows {
+		if !fits(row, slots) {
+			continue
+		}
+		old, err := s.get(row.Key)
+		if err != nil {
+			return err
+		}
+		s.change(row.Key, old, row.Value)
+	}
+	return nil
+}
+
+// fits reports whether a row could be one of some slots. No mover sends any other.
+func fits(row move.Row, slots route.Range) bool {
+	if !isRowKey(row.Key) {
+		return false
+	}
+	slot, moves := slotOf(row.Key)
+	leastBytes := [...]int{idSpace: 2 * numberBytes, timerSpace: numberBytes, valueSpace: 0}
+	return moves && slots.Has(slot) && (row.Value == nil || len(row.Value) >= leastBytes[row.Key[0]])
+}
+
+// change is [rows.replace] for a row that moves. It also changes all that follows from the row.
+func (s store) change(key, old, value []byte) {
+	switch in := space(key[0]); {
+	case old == nil && value == nil:
+	case in == idSpace:
+		s.ids.replace(&s.rows, key, old, value)
+	case in == timerSpace:
+		s.timers.replace(&s.rows, key, old, value)
+	case in != outbox:
+		s.replace(key, old, value)
+	case old == nil:
+		s.enqueue(messageIn(key, value))
+	case value == nil: // A message is never changed.
+		s.dequeue(key, old)
+	}
+}
+
+func (s store) Sweep(slots route.Range, cursor []byte) ([]byte, error) {
+	seen, size := 0, 0
+	return walk(&s.rows, slots, cursor, func(row move.Row, theirs bool) bool {
+		if seen == sweepRows || size >= 4*move.PageBytes {
+			return false
+		}
+		if seen, size = seen+1, size+row.Bytes(); theirs {
+			s.change(row.Key, row.Value, nil)
+		}
+		return true
+	})
+}
+
+func (s store) Pass(cut uint64) uint64 {
+	s.pass(cut)
+	return s.head.cut
+}
+
+func (s store) Pack(slots route.Range) ([]byte, error) {
+	var marks []mark
+	for _, k := range s.marks {
+		if k.to.Overlaps(slots) {
+			k.to = route.Range{First: max(k.to.First, slots.First), Last: min(k.to.Last, slots.Last)}
+			marks = append(marks, k)
+		}
+	}
+	// Replicas keep their marks in different orders.
+	slices.SortFunc(marks, func(a, b mark) int {
+		return bytes.Compare(append(a.key(), a.value()...), append(b.key(), b.value()...))
+	})
+	b := field.AppendUint(field.AppendUint(field.AppendUint(nil, s.head.time), s.head.seq), len(marks))
+	for _, k := range marks {
+		b = field.AppendUint(appendRange(appendRange(b, k.from), k.to), k.seq)
+	}
+	var packErr error
+	err := s.scan(extentSpace.key(), after(extentSpace.key()), func(key, _ []byte) bool {
+		name := field.NewReader(key[1:])
+		b, packErr = s.packFeed(b, string(name.Bytes()))
+		return packErr == nil
+	})
+	return b, errors.Join(err, packErr)
+}
+
+func (s store) Unpack(giver afloat.GroupID, baggage []byte) (err error) {
+	r := field.NewReader(baggage)
+	s.head.time, s.head.seq = max(s.head.time, r.Uint()), max(s.head.seq, r.Uint())
+	for range r.Count(5) {
+		s.addMark(mark{readRange(&r), readRange(&r), r.Uint()})
+	}
+	for r.Len() > 0 && err == nil {
+		err = s.unpackFeed(giver, &r)
+	}
+	return err
+}
+
+// packFeed appends a feed's name, retention and last number, the waits behind that number, and its consumers.
+func (s store) packFeed(b []byte, feed string) ([]byte, error) {
+	e, extentErr := extentOf(s, feed)
+	b, waitsErr := appendWaits(field.AppendUint(field.AppendUint(field.AppendBytes(b, feed), e.retention), e.last), s, feed, e.last, e.last)
+	var consumers []byte
+	prefix := cursorKey(feed, "")
+	err := s.scan(prefix, after(prefix), func(key, _ []byte) bool {
+		consumers = field.AppendBytes(consumers, key[len(prefix):])
+		return true
+	})
+	return field.AppendBytes(b, consumers), errors.Join(extentErr, waitsErr, err)
+}
+
+// unpackFeed has a feed's consumers wait for the giver's events. It gives each a cursor, so that one which falls behind here is told.
+func (s store) unpackFeed(giver afloat.GroupID, r *field.Reader) error {
+	feed, retention, last := string(r.Bytes()), r.Uint(), r.Uint()
+	e, err := extentOf(s, feed)
+	if e == (extent{retention: defaultRetention}) {
+		e.retention = retention
+	}
+	for _, w := range append(readWaits(r), Wait{giver, last}) {
+		if w.Group != s.stored.group && w.Number > 0 {
+			err = errors.Join(err, s.raise(waitKey(feed, e.last, w.Group), w.Number))
+		}
+	}
+	for consumers := field.NewReader(r.Bytes()); consumers.Len() > 0 && err == nil; {
+		key := cursorKey(feed, string(consumers.Bytes()))
+		var cursor []byte
+		if cursor, err = s.get(key); cursor == nil {
+			s.replace(key, nil, field.AppendUint(nil, e.dropped))
+		}
+	}
+	return errors.Join(err, s.putExtent(feed, e))
+}
+
+// raise makes the number in a row at least n.
+func (s store) raise(key []byte, n uint64) error {
+	row, err := s.get(key)
+	old, _ := binary.Uvarint(row)
+	s.replace(key, row, field.AppendUint(nil, max(old, n)))
+	return err
+}

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/move"
+)
+
+// A snapshot is the head, each row in order, and an empty key. So equal states give equal bytes.
+
+var errWrongSum = errors.New("the rows do not add up to the checksum in their head")
+
+func appendRow(b, key, value []byte) []byte {
+	return field.AppendBytes(field.AppendBytes(b, key), value)
+}
+
+func isRowKey(key []byte) bool {
+	return len(key) > 0 && space(key[0]) != headSpace && space(key[0]) != endSpace
+}
+
+// writeTo writes a snapshot, and returns the sum of the rows that it has read.
+func (s stored) writeTo(w io.Writer, h head) (sum uint64, err error) {
+	b := field.AppendBytes(nil, h.appendTo(nil))
+	var writeErr error
+	err = s.scan(after(headSpace.key()), endSpace.key(), func(key, value []byte) bool {
+		if b, sum = appendRow(b, key, value), sum+hashOf(key, value); len(b) >= pageBytes {
+			_, writeErr = w.Write(b)
+			b = b[:0]
+		}
+		return writeErr == nil
+	})
+	if err = errors.Join(err, writeErr); err == nil {
+		_, err = w.Write(append(b, 0))
+	}
+	return sum, err
+}
+
+// Snapshot implements [afloat.StateMachine]. It checks the rows against the running sum, so that no damage spreads to a peer.
+func (m *Machine) Snapshot(at afloat.Point) func(io.Writer) error {
+	snapshot, h := m.db.engine.NewSnapshot(), m.head
+	if at.Recovering {
+		h.owned, h.tenure, h.moves = nil, h.tenure+1, move.Doubt(h.moves, int(h.founded))
+	}
+	return func(w io.Writer) error {
+		defer snapshot.Close()
+		sum, err := stored{snapshot, m.stored.group}.writeTo(w, h)
+		if err == nil && sum != h.sum {
+			return fmt.Errorf("%w: %w", errWrongSum, afloat.ErrStateDamaged)
+		}
+		return err
+	}
+}
+
+// Checksum captures the head alone, whose running sum stands for the rows.
+func (m *Machine) Checksum() func(io.Writer) error {
+	encoded := m.head.appendTo(nil)
+	return func(w io.Writer) error {
+		_, err := w.Write(encoded)
+		return err
+	}
+}
+
+// Restore implements [afloat.StateMachine]. The head goes first and comes back last, so a crash leaves the old state, none, or the new one.
+func (m *Machine) Restore(at afloat.Point, from io.Reader) error {
+	m.moves.Close()
+	r := bufio.NewReader(from)
+	encoded, err := ReadField(r, nil)
+	if err != nil {
+		return err
+	}
+	if m.head, err = decodeHead(encoded); err != nil {
+		return err
+	}
+	if err := m.db.clear(m.stored.group); err != nil {
+		return err
+	}
+	if err := m.restoreRows(r); err != nil {
+		return err
+	}
+	if err := errors.Join(m.write(at.Stamp, pebble.NoSync), m.rebuild()); err != nil {
+		return err
+	}
+	m.reportWork(m.head)
+	return nil
+}
+
+func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
+	var key, value []byte
+	var sum uint64
+	b := m.db.engine.NewBatch()
+	for {
+		if key, err = ReadField(r, key); err != nil || !isRowKey(key) {
+			break
+		}
+		if value, err = ReadField(r, value); err != nil {
+			break
+		}
+		sum += hashOf(key, value)
+		if _ = b.Set(m.stored.fullKey(key), value, nil); b.Len() >= pageBytes {
+			if err := m.db.commit(b, pebble.NoSync); err != nil {
+				return err
+			}
+			b = m.db.engine.NewBatch()
+		}
+	}
+	if err == nil && sum != m.head.sum {
+		err = errWrongSum
+	}
+	return errors.Join(err, m.db.commit(b, pebble.NoSync))
+}
+
+// ReadField reads a length and that many bytes, into buf if that has room. Without an error, the bytes are not nil.
+func ReadField(r *bufio.Reader, buf []byte) ([]byte, error) {
+	size, err := binary.ReadUvarint(r)
+	if err == nil && size > afloat.MaxCommandBytes {
+		err = field.ErrMalformed
+	}
+	if err == nil {
+		buf = slices.Grow(buf[:0], int(size)+1)[:size]
+		_, err = io.ReadFull(r, buf)
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return buf, err
+}
+
+// clear durably deletes a group's head and rows, in one step.
+func (db *DB) clear(group afloat.GroupID) error {
+	s, empty := stored{db.engine, group}, true
+	err := s.scan(nil, endSpace.key(), func(_, _ []byte) bool {
+		empty = false
+		return false
+	})
+	if err != nil || empty { // A deleted range slows every read down until it is compacted.
+		return err
+	}
+	b := db.engine.NewBatch()
+	_ = b.DeleteRange(s.fullKey(nil), s.fullKey(endSpace.key()), nil)
+	return db.commit(b, pebble.Sync)
+}
+
+// SetAside moves a group's state out of the database, into a file of its own that holds a snapshot.
+func (db *DB) SetAside(group afloat.GroupID) error {
+	s := stored{db.engine, group}
+	h, stamp, err := s.head()
+	if err != nil || stamp == (afloat.Stamp{}) {
+		return err
+	}
+	label := fmt.Sprint("group-", group)
+	err = db.writeFile(func(w io.Writer) error {
+		_, err := s.writeTo(w, h)
+		return err
+	}, label+".tmp")
+	if err == nil {
+		err = db.setAside(label+".tmp", label)
+	}
+	if err != nil {
+		return err
+	}
+	return db.clear(group)
+}

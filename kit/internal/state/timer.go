@@ -1,0 +1,126 @@
+package state
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// Never is later than every deadline.
+const Never = math.MaxUint64
+
+// maxDue is how many rows of a queue one entry takes. It decides what an entry does, so it is part of the format.
+const maxDue = 256
+
+// queue indexes the rows of another space by their deadlines. Each of those rows begins with its deadline.
+type queue struct {
+	space space
+	// next is no later than the first deadline. It only saves looking, so replicas need not agree on it.
+	next uint64
+	// Rows of slots that the group does not serve are never due. skipped is no later than the deadline of any that next has left out.
+	skipped uint64
+}
+
+func (q *queue) keyOf(key, value []byte) []byte {
+	return append(append(q.space.key(), value[:numberBytes]...), key...)
+}
+
+// replace is [rows.replace] for a row with a deadline.
+func (q *queue) replace(r *rows, key, old, value []byte) {
+	r.replace(key, old, value)
+	if old != nil {
+		r.replace(q.keyOf(key, old), []byte{}, nil)
+	}
+	if value != nil {
+		r.replace(q.keyOf(key, value), nil, []byte{})
+		q.note(r, key, binary.BigEndian.Uint64(value))
+	}
+}
+
+// note takes account of a row's deadline.
+func (q *queue) note(r *rows, key []byte, deadline uint64) {
+	if slot, _ := slotOf(key); r.head.owns(slot) {
+		q.next = min(q.next, deadline)
+	} else {
+		q.skipped = min(q.skipped, deadline)
+	}
+}
+
+// reconsider follows a change of the slots that the group serves.
+func (q *queue) reconsider() { q.next, q.skipped = min(q.next, q.skipped), Never }
+
+// due returns the keys of up to so many rows whose deadlines have come, earliest first. The caller must delete or postpone them all.
+func (q *queue) due(r *rows, limit int) (keys [][]byte, err error) {
+	from := q.next
+	if from > r.head.time {
+		return nil, nil
+	}
+	q.next = Never
+	err = r.scan(q.space.at(from), after(q.space.key()), func(key, _ []byte) bool {
+		deadline, row := numberIn(key), key[1+numberBytes:]
+		if deadline > r.head.time || len(keys) == limit {
+			q.next = deadline
+			return false
+		}
+		if slot, _ := slotOf(row); r.head.owns(slot) {
+			keys = append(keys, slices.Clone(row))
+		} else {
+			q.skipped = min(q.skipped, deadline)
+		}
+		return true
+	})
+	return keys, err
+}
+
+// expire deletes the rows that are due, and calls expired after each.
+func (q *queue) expire(r *rows, expired func(key []byte) error) error {
+	keys, err := q.due(r, maxDue)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		var row []byte
+		// An earlier timer may have stopped or postponed this one.
+		if row, err = r.get(keys[i]); row != nil && binary.BigEndian.Uint64(row) <= r.head.time {
+			q.replace(r, keys[i], row, nil)
+			err = expired(keys[i])
+		}
+	}
+	return err
+}
+
+// SetTimer starts a timer, in place of any with the same name and id.
+func (tx *Tx) SetTimer(name, id string, at time.Time) {
+	sinceEpoch := max(at.Sub(time.Unix(0, 0)), 0) // Sub saturates, where UnixNano would wrap around.
+	tx.putTimer(name, id, binary.BigEndian.AppendUint64(nil, uint64(sinceEpoch)))
+}
+
+// StopTimer stops a timer, if there is one.
+func (tx *Tx) StopTimer(name, id string) { tx.putTimer(name, id, nil) }
+
+func (tx *Tx) putTimer(name, id string, row []byte) {
+	m, key := tx.machine, timerSpace.named(tx.key, name, id)
+	tx.checkSize(name, len(key))
+	old, err := m.get(key)
+	if must(err); old != nil || row != nil {
+		m.timers.replace(&m.rows, key, old, row)
+	}
+}
+
+func (m *Machine) fireTimers() error {
+	return m.timers.expire(&m.rows, func(row []byte) error {
+		r := field.NewReader(row[3:]) // The space and the slot come first.
+		key, name, id := string(r.Bytes()), string(r.Bytes()), string(r.Rest())
+		if err := m.rules.Timer(m.begin(key), name, id); err != nil {
+			return err
+		}
+		return m.deliverLocal()
+	})
+}
+
+func (m *Machine) tick() error {
+	if err := m.fireTimers(); err != nil {
+		return err
+	}
+	return m.ids.expire(&m.rows, func([]byte) error { return nil })
+}

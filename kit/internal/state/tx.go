@@ -1,0 +1,129 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// MaxRowBytes bounds a row or a message with its keys, so that each fits in an entry beside a batch of others.
+const MaxRowBytes = 4 << 20
+
+// reader is stored rows, with or without changes.
+type reader interface {
+	get(key []byte) ([]byte, error)
+	scan(lower, upper []byte, visit func(key, value []byte) bool) error
+}
+
+// must panics if the database has failed. A handler could do nothing with that error, and the host stops the replica for a panic.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// View reads the values of one key.
+type View struct {
+	from reader
+	key  string
+}
+
+// Key returns the application's key.
+func (v *View) Key() string { return v.key }
+
+// Get returns a value, or nil.
+func (v *View) Get(table, id string) []byte {
+	value, err := v.from.get(valueSpace.named(v.key, table, id))
+	must(err)
+	return value
+}
+
+// Scan visits a table's values in order, from an id on, until visit returns false.
+func (v *View) Scan(table, from string, visit func(id string, value []byte) bool) {
+	prefix := valueSpace.named(v.key, table, "")
+	must(v.from.scan(valueSpace.named(v.key, table, from), after(prefix), func(key, value []byte) bool {
+		return visit(string(key[len(prefix):]), value)
+	}))
+}
+
+// Tx reads and changes what belongs to one key.
+type Tx struct {
+	View
+	machine *Machine
+	id      string
+	err     error
+}
+
+func (m *Machine) begin(key string) *Tx { return &Tx{View: View{&m.rows, key}, machine: m} }
+
+// Now returns the group's time.
+func (tx *Tx) Now() time.Time { return time.Unix(0, int64(tx.machine.head.time)).UTC() }
+
+// Level returns the group's application level.
+func (tx *Tx) Level() uint16 { return tx.machine.level }
+
+// ID returns the idempotency key of the command that is running, or "" in any other handler.
+func (tx *Tx) ID() string { return tx.id }
+
+// Err is not nil once something was too large to be stored or sent. The changes must not be kept then.
+func (tx *Tx) Err() error { return tx.err }
+
+func (tx *Tx) checkSize(name string, bytes int) {
+	if bytes > MaxRowBytes {
+		tx.err = fmt.Errorf("%q has %d bytes, and the limit is %d", name, bytes, MaxRowBytes)
+	}
+}
+
+// Put stores a value, which the caller must not change afterwards. With nil it deletes one.
+func (tx *Tx) Put(table, id string, value []byte) {
+	key := valueSpace.named(tx.key, table, id)
+	tx.checkSize(table, len(key)+len(value))
+	must(tx.machine.set(key, value))
+}
+
+// command runs one of the application's commands, unless its idempotency key is remembered.
+// The row of such a key has its deadline, a hash of the command, and the result.
+func (m *Machine) command(r *field.Reader) ([]byte, error) {
+	call := readCall(r)
+	switch {
+	case r.Err() != nil:
+		return malformed.result(), nil
+	case !m.head.owns(route.SlotOf(call.Key)):
+		return m.head.elsewhere(), nil
+	}
+	if err := m.fireTimers(); err != nil {
+		return nil, err
+	}
+	key, hash := append(idSpace.of(call.Key), call.ID...), hashOf([]byte(call.Name), call.Payload)
+	earlier, err := m.get(key)
+	switch {
+	case err != nil:
+		return nil, err
+	case earlier != nil && binary.BigEndian.Uint64(earlier[numberBytes:]) != hash:
+		return idReused.result(), nil
+	case earlier != nil:
+		return earlier[2*numberBytes:], nil
+	}
+
+	tx, before, sent, full := m.begin(call.Key), m.savepoint(), len(m.sent), m.backlog.bytes > outboxBytes
+	tx.id, m.addedToBacklog = call.ID, false
+	result, refused, err := m.rules.Command(tx, call.Name, call.Payload)
+	if err != nil {
+		return nil, err
+	}
+	if refused || full && m.addedToBacklog {
+		m.rollBack(before)
+		if m.unsend(sent); !refused {
+			return outboxFull.result(), nil
+		}
+	}
+	// The deadline is rounded up to a second, so that one tick forgets many keys.
+	deadline := ((m.head.time+uint64(call.Keep))/uint64(time.Second) + 1) * uint64(time.Second)
+	row := binary.BigEndian.AppendUint64(make([]byte, 0, 2*numberBytes+1+len(result)), deadline)
+	row = append(append(binary.BigEndian.AppendUint64(row, hash), byte(done)), result...)
+	m.ids.replace(&m.rows, key, nil, row)
+	return row[2*numberBytes:], m.deliverLocal()
+}

@@ -1,0 +1,141 @@
+// Package kit builds a sharded, durable service on Afloat from its rules alone. It brings the storage, idempotency keys,
+// time, timers, messages between groups, feeds, routing and backups. docs/kit.md is the tutorial, and examples/payments a whole program.
+//
+// # Keys
+//
+// All state belongs to some key, such as an account's name. A handler runs at one key, alone and atomically, and reaches only that
+// key's state. It affects another key by sending a [Message]. So a service works the same however its keys are spread over groups.
+// What must change together belongs under one key, in a [Table] if there is much of it.
+//
+// # A service
+//
+// Make one [Service], and declare its parts before any host starts, as a rule in package variables:
+//
+//	[NewValue], [NewTable]  what each key stores
+//	[NewCommand]            what clients can do, exactly once
+//	[NewQuery]              what clients can ask
+//	[NewMessage]            what one key can tell another, exactly once and in order
+//	[NewTimer]              what happens at a deadline
+//	[NewFeed]               what other systems can follow
+//
+// Each host process calls [Start]. Commands and queries go through a [Client], which a host has, and any other process gets from [Dial].
+//
+// # Rules for handlers
+//
+// Every replica runs every handler, so a handler must be deterministic. It may use only its arguments and its [Tx]: no [time.Now],
+// no random numbers, no order of a Go map, and no variable that changes. A handler that panics stops its group until a mended build runs.
+//
+// Values, commands and messages are stored as CBOR, by the names of their fields. Their types may hold booleans, numbers, strings,
+// [time.Time], slices, arrays, maps, pointers, structs whose fields are all exported, and types that implement [encoding.BinaryMarshaler].
+// A declaration panics for any other type, and for a name that another part of the same sort has. Names of parts and of fields are stored, so never change one.
+//
+// While two builds run side by side, they must do the same. Put new behaviour behind [Tx.Level] or [Command.Since], and tag a new field `cbor:",omitzero"`.
+// A replica that meets a name or a field which its build lacks stops, and does not guess. Package machinetest checks one build against another.
+package kit
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat/kit/internal/state"
+)
+
+// Service is an application's rules. Its fields must not change once a part is declared.
+type Service struct {
+	// Name is that of the groups' kind. It is stored, so it must never change.
+	Name string
+	// Level and MinLevel are the highest and lowest application levels that this build supports, as in [statemachine.Kind]. 0 means 1.
+	Level, MinLevel uint16
+	// KeepIDs is how long a command's idempotency key and result are remembered, at least. The default is 24 hours, and the least is a minute.
+	// It travels with each command, so any build may change it.
+	KeepIDs time.Duration
+
+	tables, feeds map[string]struct{}
+	commands      map[string]commandHandler
+	queries       map[string]func(*state.View, []byte) ([]byte, error)
+	messages      map[string]func(*state.Tx, []byte) error
+	timers        map[string]func(*Tx, string)
+	// inUse is set once a database has been opened for the service.
+	inUse atomic.Bool
+}
+
+type commandHandler struct {
+	check func(payload []byte) error
+	run   func(tx *state.Tx, payload []byte) (result []byte, refused bool, err error)
+}
+
+func (s *Service) keepIDs() time.Duration {
+	return min(max(cmp.Or(s.KeepIDs, 24*time.Hour), time.Minute), state.MaxKeep)
+}
+
+// declare adds a part to one of a service's lists.
+func declare[T any](s *Service, parts *map[string]T, what, name string, part T) {
+	if s.inUse.Load() {
+		panic(fmt.Sprintf("kit: the %s %q is declared after its service has started", what, name))
+	}
+	if _, taken := (*parts)[name]; taken || name == "" {
+		panic(fmt.Sprintf("kit: each %s needs a name of its own, and %q is not one", what, name))
+	}
+	if *parts == nil {
+		*parts = map[string]T{}
+	}
+	(*parts)[name] = part
+}
+
+func find[T any](parts map[string]T, what, name string) (T, error) {
+	part, found := parts[name]
+	if !found {
+		return part, fmt.Errorf("this build has no %s %.100q; a build that adds one must keep it behind an application level", what, name)
+	}
+	return part, nil
+}
+
+// rules is a service, as the state machine calls it.
+type rules struct{ *Service }
+
+func (r rules) Command(tx *state.Tx, name string, payload []byte) ([]byte, bool, error) {
+	handler, err := find(r.commands, "command", name)
+	if err != nil {
+		return nil, false, err
+	}
+	return handler.run(tx, payload)
+}
+
+func (r rules) Query(v *state.View, name string, payload []byte) ([]byte, error) {
+	handle, err := find(r.queries, "query", name)
+	if err != nil {
+		return nil, err
+	}
+	return handle(v, payload)
+}
+
+func (r rules) Message(tx *state.Tx, name string, payload []byte) error {
+	handle, err := find(r.messages, "message", name)
+	if err == nil {
+		err = handle(tx, payload)
+	}
+	return cmp.Or(err, tx.Err())
+}
+
+func (r rules) Timer(tx *state.Tx, name, id string) error {
+	handle, err := find(r.timers, "timer", name)
+	if err == nil {
+		handle(&Tx{tx}, id)
+	}
+	return cmp.Or(err, tx.Err())
+}
+
+// admit refuses another process's command if this build could not run it, since that would stop the group.
+func (s *Service) admit(entry []byte) error {
+	call, found := state.CommandIn(entry)
+	if !found {
+		return nil
+	}
+	handler, err := find(s.commands, "command", call.Name)
+	if err != nil {
+		return err
+	}
+	return handler.check(call.Payload)
+}

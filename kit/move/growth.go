@@ -1,0 +1,110 @@
+package move
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// takersAtOnce is how many groups are given slots at a time.
+const takersAtOnce = 4
+
+// Growth spreads the slots of a fleet's founding kind over more groups.
+type Growth struct {
+	Operator
+	Fleet *fleet.Client
+}
+
+// Plan is the groups to add to a fleet, and the moves to make then. A plan that was cut off is finished by planning again.
+type Plan struct {
+	Add   []afloat.GroupID
+	Moves []Move
+}
+
+// settle returns the layout of all groups of the service, and the id that a new group would get.
+func (g Growth) settle(ctx context.Context) (_ Layout, next afloat.GroupID, _ error) {
+	dir, err := g.Fleet.Directory(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	layout, err := g.Settled(ctx, GroupsIn(dir)...)
+	return layout, afloat.GroupID(len(dir.Groups) + 1), err
+}
+
+// GroupsIn returns the groups of a fleet that can have slots, which are those of the kind that it was founded with.
+func GroupsIn(dir *fleet.Directory) (groups []afloat.GroupID) {
+	for _, p := range dir.GroupsOf(dir.Kind) {
+		groups = append(groups, p.Group)
+	}
+	return groups
+}
+
+// PlanSplit plans to move the upper half of a group's slots to a group that has none. It adds one only if there is no such group.
+func (g Growth) PlanSplit(ctx context.Context, group afloat.GroupID) (Plan, error) {
+	layout, next, err := g.settle(ctx)
+	if err != nil {
+		return Plan{}, err
+	} else if n := layout.Count(group); n < 2 {
+		return Plan{}, fmt.Errorf("group %d has %d of the service's slots, and a split takes 2 or more: %w", group, n, afloat.ErrInvalid)
+	}
+	groups := layout.Groups()
+	if i := slices.IndexFunc(groups, func(group afloat.GroupID) bool { return layout.Count(group) == 0 }); i >= 0 {
+		return Plan{Moves: layout.Halve(group, groups[i])}, nil
+	}
+	return Plan{[]afloat.GroupID{next}, layout.Halve(group, next)}, nil
+}
+
+// PlanEven plans to spread the slots evenly over so many groups, which must be no fewer than the service has.
+func (g Growth) PlanEven(ctx context.Context, groups int) (plan Plan, _ error) {
+	layout, next, err := g.settle(ctx)
+	if err != nil {
+		return plan, err
+	} else if groups < len(layout) || groups > route.Slots {
+		return plan, fmt.Errorf("the service has %d groups, so it can grow to between that and %d: %w", len(layout), route.Slots, afloat.ErrInvalid)
+	}
+	for ; len(layout) < groups; next++ {
+		layout[next], plan.Add = State{}, append(plan.Add, next)
+	}
+	plan.Moves = layout.Even()
+	return plan, nil
+}
+
+// Run carries a plan out. If onMoved is not nil, it is called after each move, and never twice at once, with what [Operator.Do] has returned.
+func (g Growth) Run(ctx context.Context, plan Plan, onMoved func(m Move, frozen time.Duration)) error {
+	if len(plan.Add) > 0 {
+		if err := g.Fleet.AddGroups(ctx, int(slices.Max(plan.Add)), nil); err != nil {
+			return err
+		}
+	}
+	byTaker := map[afloat.GroupID][]Move{}
+	for _, m := range plan.Moves {
+		byTaker[m.To] = append(byTaker[m.To], m)
+	}
+	var telling sync.Mutex
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(takersAtOnce)
+	for _, moves := range byTaker {
+		all.Go(func() error {
+			for _, m := range moves {
+				frozen, err := g.Do(ctx, m)
+				if err != nil {
+					return err
+				} else if onMoved != nil {
+					telling.Lock()
+					onMoved(m, frozen)
+					telling.Unlock()
+				}
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}

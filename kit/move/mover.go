@@ -1,0 +1,158 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// Groups is the way to a service's groups.
+type Groups interface {
+	// Step writes a request to a group, in such a way that its state machine gives the command to [Replica.Apply]. It may do so more than once.
+	Step(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error)
+	// State reads a group's [Replica.Encoded] linearizably.
+	State(ctx context.Context, group afloat.GroupID) ([]byte, error)
+	// Map and Groups are those of [route.Client].
+	Map(ctx context.Context) (route.Map, error)
+	Groups(ctx context.Context) ([]afloat.GroupID, error)
+}
+
+const (
+	// The pause after an attempt that has failed doubles from minPause to maxPause.
+	minPause, maxPause = 5 * time.Millisecond, time.Second
+	// maxFailures is how many attempts one host makes before it undoes a move.
+	maxFailures = 6
+)
+
+// Mover carries out the moves of the groups that its host leads, and has them delete the rows that they no longer own.
+// Nothing in it bears on safety but the order of the steps in an attempt. It is safe for concurrent use.
+type Mover struct {
+	log     *slog.Logger
+	running sync.WaitGroup
+
+	mu sync.Mutex
+	// ctx and groups are set by Run.
+	ctx    context.Context
+	groups Groups
+	// pending has the replicas with a move or a sweep under way, and working has a way to stop the work on each of those that this host leads.
+	pending map[afloat.GroupID]*Replica
+	leads   map[afloat.GroupID]bool
+	working map[afloat.GroupID]context.CancelFunc
+}
+
+// NewMover returns a mover that only takes notes until [Mover.Run] is called.
+func NewMover(log *slog.Logger) *Mover {
+	return &Mover{log: log, pending: map[afloat.GroupID]*Replica{}, leads: map[afloat.GroupID]bool{}, working: map[afloat.GroupID]context.CancelFunc{}}
+}
+
+// Run works until ctx ends, and returns once all of its goroutines have.
+func (m *Mover) Run(ctx context.Context, groups Groups) {
+	m.mu.Lock()
+	m.ctx, m.groups = ctx, groups
+	for group := range m.pending {
+		m.attend(group)
+	}
+	m.mu.Unlock()
+	<-ctx.Done()
+	m.mu.Lock()
+	m.ctx = nil
+	m.mu.Unlock()
+	m.running.Wait()
+}
+
+// Report takes note of a replica on this host that was opened or closed, or whose [Replica.Written] has asked for that. It does not block.
+func (m *Mover) Report(r *Replica) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if old := m.pending[r.group]; old != nil && old != r { // A machine in memory may be dropped without being closed.
+		delete(m.pending, r.group)
+		m.attend(r.group)
+	}
+	if s := r.written.Load(); s != nil && (s.InDoubt || s.Out.Phase != Idle || len(s.Trash) > 0) {
+		m.pending[r.group] = r
+	} else {
+		delete(m.pending, r.group)
+	}
+	m.attend(r.group)
+}
+
+// SetLeads says whether this host leads a group. It does not block.
+func (m *Mover) SetLeads(group afloat.GroupID, leads bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if delete(m.leads, group); leads {
+		m.leads[group] = true
+	}
+	m.attend(group)
+}
+
+// attend starts or stops the work on a group.
+func (m *Mover) attend(group afloat.GroupID) {
+	r, stop := m.pending[group], m.working[group]
+	switch wanted := m.ctx != nil && r != nil && m.leads[group]; {
+	case wanted && stop == nil:
+		ctx, stop := context.WithCancel(m.ctx)
+		m.working[group] = stop
+		m.running.Go(func() { m.work(ctx, r) })
+	case !wanted && stop != nil:
+		stop()
+		delete(m.working, group)
+	}
+}
+
+// work takes a group's steps until ctx ends, which it does once there are no more.
+func (m *Mover) work(ctx context.Context, r *Replica) {
+	failures, pause := 0, minPause
+	var undoFor error
+	for s := r.written.Load(); s != nil && ctx.Err() == nil; s = r.written.Load() {
+		if s.InDoubt && len(s.Trash) == 0 {
+			m.settle(ctx, r.group)
+			continue
+		}
+		a := attempt{writer: writer{groups: m.groups}, replica: r}
+		var err error
+		if s.InDoubt || s.Out.Phase == Idle || len(s.Trash) > 0 && s.Out.Phase != Frozen && s.Out.Phase != Given {
+			_, err = a.write(ctx, r.group, entry{Step: sweep})
+		} else if err = a.run(ctx, undoFor); err == nil {
+			failures, undoFor = 0, nil
+		}
+		if err == nil || ctx.Err() != nil {
+			pause = minPause
+			continue
+		}
+		if !errors.Is(err, errBusy) {
+			m.log.Warn("an attempt to move slots has failed", "group", r.group, "err", err)
+			if failures++; failures >= maxFailures {
+				undoFor = err
+			}
+		}
+		if s = r.written.Load(); s != nil && s.Out.Phase == Frozen { // The next attempt thaws the slots.
+			pause = minPause
+		}
+		sleep(ctx, pause)
+		pause = min(2*pause, maxPause)
+	}
+}
+
+func (m *Mover) settle(ctx context.Context, group afloat.GroupID) {
+	w := writer{groups: m.groups}
+	switch before, after, err := w.settle(ctx, group); {
+	case err == nil && before.InDoubt:
+		m.log.Warn("a recovered group has learned which slots are its own", "group", group, "had", before.Owned, "has", after.Owned)
+	case err != nil && ctx.Err() == nil:
+		m.log.Warn("a recovered group serves no slot until every other group has answered it", "group", group, "err", err)
+		sleep(ctx, maxPause)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,53 @@
+package kit
+
+import (
+	"context"
+	"errors"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// Position is a point in the history of a key. It may be stored, or passed to another process.
+// It does not hold across a restore or a forced recovery.
+type Position struct {
+	Group afloat.GroupID `json:"group"`
+	Index uint64         `json:"index"`
+}
+
+// DoWithPosition is [Command.Do], and also returns a position that covers the command, for [Query.Peek].
+func (c *Command[C, R]) DoWithPosition(ctx context.Context, client *Client, key, id string, command C) (result R, at Position, err error) {
+	result, err = c.do(ctx, client, key, id, command, func(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
+		res, err := client.groups.Do(ctx, group, req)
+		at = Position{group, res.Index}
+		return res.Data, err
+	})
+	return result, at, err
+}
+
+// Peek runs the query on the nearest replica, which may be a read-only one: see [route.Client.Peek]. It sees all that a position
+// of the same key covers, and may miss anything later. With the zero position its answer may be arbitrarily old.
+//
+// It returns a position that covers what it saw. Give that to the next call, and the key's state never seems to go back.
+func (q *Query[Q, R]) Peek(ctx context.Context, client *Client, key string, atLeast Position, query Q) (result R, at Position, err error) {
+	at, refused := atLeast, false
+	result, err = q.ask(ctx, client, key, query, func(ctx context.Context, group afloat.GroupID, query []byte) ([]byte, error) {
+		// An index of another group says nothing here, and a replica that lags may not know where the key is. A linearizable read covers both.
+		minIndex := atLeast.Index
+		if refused || atLeast.Group != group && atLeast.Group != 0 {
+			minIndex = route.Latest
+		}
+		res, err := client.groups.Peek(ctx, group, minIndex, query)
+		if refused = true; err == nil {
+			at = Position{group, res.Index}
+		}
+		return res.Data, err
+	})
+	if _, isAnswer := errors.AsType[Refusal](err); err != nil && !isAnswer {
+		at = atLeast
+	}
+	return result, at, err
+}
+
+// SetZone says where a client from [Dial] is, so that [Query.Peek] prefers the replicas in that zone.
+func (c *Client) SetZone(zone string) { c.groups.SetZone(zone) }

@@ -1,0 +1,37 @@
+package kit
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// watchedPeeks notes the index that the last peek has asked for, and answers each at index 100.
+type watchedPeeks struct {
+	groups
+	asked uint64
+}
+
+func (w *watchedPeeks) Peek(ctx context.Context, group afloat.GroupID, minIndex uint64, query []byte) (afloat.Result, error) {
+	res, err := w.groups.Peek(ctx, group, minIndex, query)
+	w.asked, res.Index = minIndex, 100
+	return res, err
+}
+
+func TestAPositionFromBeforeAMoveMakesAPeekLinearizable(t *testing.T) {
+	s := &Service{Name: "positions"}
+	query := NewQuery(s, "nothing", func(View, int) (int, error) { return 0, nil })
+	box := NewSandbox(s, time.Now())
+	defer box.Close()
+	client, group := box.Client(), sandboxSlots.GroupOf(route.SlotOf("key"))
+	peeks := &watchedPeeks{groups: client.groups}
+	client.groups = peeks
+	for position, want := range map[Position]uint64{{}: 0, {group, 7}: 7, {group + 1, 7}: route.Latest} {
+		if _, at, err := query.Peek(t.Context(), client, "key", position, 0); err != nil || peeks.asked != want || at != (Position{group, 100}) {
+			t.Errorf("a peek at %+v asked for index %d, and gave %+v, %v", position, peeks.asked, at, err)
+		}
+	}
+}

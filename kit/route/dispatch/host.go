@@ -1,0 +1,83 @@
+package dispatch
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// PingGap is the least time between two pings of a suspect host.
+const PingGap = 100 * time.Millisecond
+
+// Wire carries operations to one host. Its methods never block.
+type Wire[O, R any] interface {
+	// Send sends an operation, and keeps no pointer to it. After an error, nothing was sent and w is not called.
+	// Otherwise w is called once, on another goroutine.
+	Send(op *O, id afloat.RequestID, w Waiter[O, R]) error
+	// Ping sends anything that the host will answer.
+	Ping()
+}
+
+// Waiter is told what came of an operation.
+type Waiter[O, R any] interface {
+	Answered(from *Host[O, R], a Answer[R])
+}
+
+// Host is what a client knows of one host's health. All groups share it. Its [Wire] must call [Host.Heard] and [Host.Failed].
+type Host[O, R any] struct {
+	wire  Wire[O, R]
+	epoch time.Time // lets a monotonic time be kept in an atomic integer
+
+	suspect       atomic.Bool
+	heard, pinged atomic.Int64 // since epoch
+}
+
+// NewHost returns a host that is reached over a wire.
+func NewHost[O, R any](wire Wire[O, R]) *Host[O, R] {
+	return &Host[O, R]{wire: wire, epoch: time.Now()}
+}
+
+// Wire returns what the host is reached over.
+func (h *Host[O, R]) Wire() Wire[O, R] { return h.wire }
+
+// Heard notes that the host has answered something.
+func (h *Host[O, R]) Heard() {
+	h.heard.Store(int64(time.Since(h.epoch)))
+	if h.suspect.Load() { // A store would take the line of memory from every sender.
+		h.suspect.Store(false)
+	}
+}
+
+// Failed notes that a connection to the host has broken, or could not be made.
+func (h *Host[O, R]) Failed() {
+	h.pinged.Store(int64(time.Since(h.epoch)))
+	h.suspect.Store(true)
+}
+
+// Suspect reports whether the host has failed or fallen silent since it last answered.
+func (h *Host[O, R]) Suspect() bool { return h.suspect.Load() }
+
+// Usable reports whether the host is not suspect. It gives a suspect host the chance to clear itself, at no cost to any request.
+func (h *Host[O, R]) Usable() bool {
+	if !h.suspect.Load() {
+		return true
+	}
+	now, pinged := time.Since(h.epoch), h.pinged.Load()
+	if now-time.Duration(pinged) >= PingGap && h.pinged.CompareAndSwap(pinged, int64(now)) {
+		h.wire.Ping()
+	}
+	return false
+}
+
+// silentSince reports whether the host has said nothing since then, not even for other groups.
+func (h *Host[O, R]) silentSince(then time.Time) bool {
+	return time.Duration(h.heard.Load()) < then.Sub(h.epoch)
+}
+
+// doubt suspects a host that has been silent.
+func (h *Host[O, R]) doubt(since time.Time) {
+	if h.silentSince(since) {
+		h.suspect.Store(true)
+	}
+}

@@ -1,0 +1,94 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A write that is sent twice is applied once, but logged twice. So the client does not
+// send one again merely because it is slow, which would feed an overload. When a group
+// has served nothing for a while, it sends its other members a scout: a read of no
+// consequence, which costs the log nothing. A member holds a read until the group has
+// a leader, so the answer comes just as an election ends, and names the winner.
+// Only such news moves a call.
+
+// patienceWith is how long to wait for a host. One that has answered nothing at all for a while gets less.
+func (g *Group[O, R]) patienceWith(host *Host[O, R], now time.Time) time.Duration {
+	patience := g.options.Patience
+	if host != nil && host.silentSince(now.Add(-patience/4)) {
+		return patience / 4
+	}
+	return patience
+}
+
+// scout sends one more, if the group is stalled, to the next member that has none.
+func (g *Group[O, R]) scout(now time.Time) {
+	patience := g.patienceWith(g.first.latest, now)
+	if now.Sub(g.first.began) < patience || now.Sub(g.served) < patience {
+		return
+	}
+	for range g.members {
+		g.scoutTurn++
+		to := g.members[g.scoutTurn%len(g.members)].Host
+		if to == g.first.latest || slices.Contains(g.scouting, to) {
+			continue
+		}
+		if to.wire.Send(new(g.protocol.Probe(&g.first.Op, false)), afloat.RequestID{}, scoutOf[O, R]{g}) == nil {
+			g.scouting = append(g.scouting, to)
+			return
+		}
+	}
+	g.protocol.Doubt()
+}
+
+// scoutOf waits for the answer to a group's scout.
+type scoutOf[O, R any] struct{ group *Group[O, R] }
+
+func (s scoutOf[O, R]) Answered(from *Host[O, R], a Answer[R]) {
+	g := s.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.scouting = slices.DeleteFunc(g.scouting, func(l *Host[O, R]) bool { return l == from })
+	if a.Refusal != nil || a.Lost != nil {
+		g.protocol.Doubt()
+		return
+	}
+	g.follow(from, a.Leader)
+	if g.first != nil {
+		// Not at once: a follower that held calls through the election is about to answer them.
+		g.watchdog.Reset(g.options.Patience / 25)
+	}
+}
+
+// stranded reports whether the group has been working, but not through the host that has the call.
+func (c *call[O, R]) stranded(now time.Time) bool {
+	g := c.group
+	// The wait doubles, so that hosts that are all slow do not pass a call to and fro.
+	patience := g.options.Patience << min(c.moves, 2)
+	if c.moves == 0 && g.leader != c.latest {
+		patience = g.patienceWith(c.latest, now)
+	}
+	switch {
+	case g.servedBy == c.latest || !g.served.After(c.sent):
+		return false
+	case c.latest.suspect.Load() && c.moves == 0:
+		return true
+	case now.Sub(c.sent) < patience:
+		return false
+	}
+	// A leader that we still hear is only slow, and any other member would pass the call back to it.
+	return g.leader != c.latest || c.latest.silentSince(now.Add(-patience))
+}
+
+// move makes another attempt. The earlier one stays open, and may yet answer first.
+func (c *call[O, R]) move(now time.Time) {
+	g := c.group
+	c.moves++
+	c.latest.doubt(now.Add(-g.patienceWith(c.latest, now)))
+	if g.target == c.latest {
+		g.target = g.servedBy
+	}
+	c.attempt()
+}

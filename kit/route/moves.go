@@ -1,0 +1,95 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Moved says to which group some slots have moved. Each move of a slot has a higher epoch than the one before it.
+type Moved struct {
+	Slots Range          `json:"slots"`
+	Group afloat.GroupID `json:"group"`
+	Epoch uint64         `json:"epoch"`
+}
+
+// Moves has the latest known move of each slot that has moved. Its ranges are in order, and do not overlap. It is never changed.
+type Moves []Moved
+
+// GroupOf returns the group to which a slot has last moved, or 0 if no move of it is known.
+func (m Moves) GroupOf(s Slot) afloat.GroupID { return m.find(s).Group }
+
+func (m Moves) find(s Slot) Moved {
+	if i := sort.Search(len(m), func(i int) bool { return m[i].Slots.Last >= s }); i < len(m) && m[i].Slots.First <= s {
+		return m[i]
+	}
+	return Moved{}
+}
+
+// Merge returns the later of each slot's moves in two lists.
+func (m Moves) Merge(other Moves) (merged Moves) {
+	var edges []Slot
+	for _, moved := range slices.Concat(m, other) {
+		if moved.Slots.Valid() {
+			edges = append(edges, moved.Slots.First, moved.Slots.Last+1)
+		}
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	for i := 1; i < len(edges); i++ {
+		first, last := edges[i-1], edges[i]-1
+		next := m.find(first)
+		if theirs := other.find(first); theirs.Epoch > next.Epoch {
+			next = theirs
+		}
+		switch n := len(merged) - 1; {
+		case next.Group == 0:
+		case n >= 0 && merged[n].Slots.Last+1 == first && merged[n].Group == next.Group && merged[n].Epoch == next.Epoch:
+			merged[n].Slots.Last = last
+		default:
+			merged = append(merged, Moved{Range{first, last}, next.Group, next.Epoch})
+		}
+	}
+	return merged
+}
+
+// RangesOf returns a group's slots in order, given those that it was founded with.
+func (m Moves) RangesOf(group afloat.GroupID, founding []Range) []Range {
+	for _, moved := range m {
+		if moved.Group == group {
+			founding = With(founding, moved.Slots)
+		} else if slices.ContainsFunc(founding, moved.Slots.Overlaps) {
+			founding = Without(founding, moved.Slots)
+		}
+	}
+	return founding
+}
+
+// Without returns a copy of some ranges that lacks the slots of one.
+func Without(ranges []Range, gone Range) (left []Range) {
+	for _, r := range ranges {
+		if r.First < gone.First {
+			left = append(left, Range{r.First, min(r.Last, gone.First-1)})
+		}
+		if r.Last > gone.Last {
+			left = append(left, Range{max(r.First, gone.Last+1), r.Last})
+		}
+	}
+	return left
+}
+
+// With returns a copy of some ranges that has the slots of one more. It is in order, and ranges that touch are joined.
+func With(ranges []Range, added Range) (joined []Range) {
+	all := append(Without(ranges, added), added)
+	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+	for _, r := range all {
+		if n := len(joined) - 1; n >= 0 && joined[n].Last+1 == r.First {
+			joined[n].Last = r.Last
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}

@@ -1,0 +1,154 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
+)
+
+// Package dispatch follows the leaders, numbers the writes and retries. This file tells it where the groups are, and what their errors mean.
+
+type (
+	request   = dispatch.Request[op, afloat.Result]
+	judgement = dispatch.Judgement[op, afloat.Result]
+	host      = dispatch.Host[op, afloat.Result]
+)
+
+// op is a call, with the context that ends its attempts.
+type op struct {
+	ctx context.Context //nolint:containedctx // attempts run on other goroutines
+	call
+}
+
+// way is how a client reaches one group. Peeks have a way of their own, since they go to other replicas.
+type way struct {
+	*dispatch.Group[op, afloat.Result]
+	wayID
+	// laid is what the members and the favourite were last taken from. It changes only while mu is held.
+	laid atomic.Pointer[layout]
+	mu   sync.Mutex
+	// relaying means that a goroutine is about to bring laid up to date.
+	relaying atomic.Bool
+}
+
+type wayID struct {
+	group afloat.GroupID
+	peek  bool
+}
+
+type layout struct {
+	dir  *fleet.Directory
+	zone *string
+	// nearest is the replica to use in place of the leader, or nil.
+	nearest *wire
+}
+
+// protocol is the client, as its dispatcher sees it.
+type protocol struct{ *Client }
+
+func (p protocol) GroupOf(o *op) *dispatch.Group[op, afloat.Result] {
+	id := wayID{o.Group, o.Peek}
+	found, ok := p.ways.Load(id)
+	if !ok {
+		found, _ = p.ways.LoadOrStore(id, p.newWay(id))
+	}
+	w := found.(*way) //nolint:forcetypeassert // nothing else is put there
+	if l := w.laid.Load(); (l.dir != p.knownDirectory() || l.zone != p.zone.Load()) && !w.relaying.Swap(true) {
+		go p.lay(w) // The caller may hold the group's lock.
+	}
+	return w.Group
+}
+
+func (c *Client) newWay(id wayID) *way {
+	w := &way{wayID: id}
+	w.Group = c.calls.NewGroup(dispatch.GroupOptions[op, afloat.Result]{Favourite: func(leader afloat.HostID) *host {
+		// This host's replica can pass a request on only while it hears the leader.
+		if nearest := w.laid.Load().nearest; nearest != nil && (id.peek || c.agent.Host().Group(id.group).Leader() == leader) {
+			return nearest.Host
+		}
+		return nil
+	}})
+	c.lay(w)
+	return w
+}
+
+// lay takes a way's members from the directory.
+func (c *Client) lay(w *way) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer w.relaying.Store(false)
+	l := &layout{dir: c.knownDirectory(), zone: c.zone.Load()}
+	defer w.laid.Store(l)
+	if l.dir == nil || w.group < 1 || w.group > afloat.GroupID(len(l.dir.Groups)) {
+		return
+	}
+	hosts := l.dir.Groups[w.group-1].Hosts
+	if id := c.nearest(l, w.wayID); id != 0 {
+		l.nearest = c.wireTo(l.dir, id)
+		hosts = append([]afloat.HostID{id}, slices.DeleteFunc(slices.Clone(hosts), func(other afloat.HostID) bool { return other == id })...)
+	}
+	members := make([]dispatch.Member[op, afloat.Result], len(hosts))
+	for i, id := range hosts {
+		members[i].ID, members[i].Host = id, c.wireTo(l.dir, id).Host
+	}
+	w.SetMembers(members)
+}
+
+// nearest returns the host to use in place of a group's leader, or 0. Among equals it draws lots, so that clients share the load.
+func (c *Client) nearest(l *layout, id wayID) afloat.HostID {
+	voters, readOnly := l.dir.Groups[id.group-1].Hosts, l.dir.ReadOnlyHosts(id.group)
+	if c.agent != nil && slices.Contains(slices.Concat(voters, readOnly), c.agent.Self().ID) {
+		return c.agent.Self().ID
+	}
+	inZone := func(hosts []afloat.HostID) []afloat.HostID {
+		return slices.DeleteFunc(slices.Clone(hosts), func(id afloat.HostID) bool {
+			h, _ := l.dir.Host(id)
+			return *l.zone == "" || h.Zone != *l.zone
+		})
+	}
+	for _, equals := range [][]afloat.HostID{inZone(readOnly), inZone(voters), readOnly} {
+		if id.peek && len(equals) > 0 {
+			return equals[rand.IntN(len(equals))]
+		}
+	}
+	return 0
+}
+
+func (protocol) Probe(near *op, _ bool) op {
+	return op{context.Background(), call{Group: near.Group, Peek: near.Peek, Probe: true}}
+}
+
+func (protocol) Closed() error { return nil }
+
+// Doubt reads the directory again in the background, since a group may have moved. A host's agent does that by itself.
+func (p protocol) Doubt() {
+	if p.agent != nil || p.refreshing.Swap(true) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), attemptTime)
+		defer cancel()
+		_ = p.refresh(ctx) // The last copy stays.
+		time.AfterFunc(refreshGap, func() { p.refreshing.Store(false) })
+	}()
+}
+
+func (protocol) Judge(req *request, a dispatch.Answer[afloat.Result]) judgement {
+	j := judgement{Verdict: dispatch.Unavailable, Err: fmt.Errorf("group %d: %w", req.Op.Group, cmp.Or(a.Refusal, a.Lost))}
+	if refusal, ok := errors.AsType[*hostError](a.Refusal); ok {
+		j.Verdict = refusal.verdict
+	} else if req.Op.ctx.Err() != nil { // The caller has given up, which is no fault of the host.
+		j.Verdict = dispatch.Failed
+	}
+	return j
+}

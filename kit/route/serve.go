@@ -1,0 +1,172 @@
+package route
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
+)
+
+const endpoint = "/v1/route"
+
+// call is a write or a read, as it travels to a host.
+type call struct {
+	Group afloat.GroupID  `json:"group"`
+	Write *afloat.Request `json:"write,omitempty"`
+	Query []byte          `json:"query,omitempty"`
+	// Peek has the query answered once MinIndex is applied, and needs no leader.
+	Peek     bool   `json:"peek,omitempty"`
+	MinIndex uint64 `json:"min_index,omitempty"`
+	// Probe asks only for the leader, and for an index that is committed.
+	Probe bool `json:"probe,omitempty"`
+}
+
+func (c *call) run(ctx context.Context, g *afloat.Group) (res afloat.Result, err error) {
+	switch {
+	case c.Write != nil:
+		return g.Do(ctx, *c.Write)
+	case c.Probe:
+		prepared, err := g.NewSession().Prepare(ctx, afloat.Request{})
+		return afloat.Result{Index: prepared.ID.After}, err
+	case c.Peek && c.MinIndex == Latest: // Read would not tell the index. The host's own timeout ends this wait.
+		answered := make(chan struct{})
+		g.SubmitRead(c.Query, func(r afloat.Result, e error) {
+			res, err = r, e
+			close(answered)
+		})
+		<-answered
+		return res, err
+	case c.Peek:
+		return g.PeekAfter(ctx, c.MinIndex, c.Query)
+	}
+	res.Data, err = g.Read(ctx, c.Query)
+	return res, err
+}
+
+// answer is what came of a call.
+type answer struct {
+	Data    []byte        `json:"data,omitempty"`
+	Index   uint64        `json:"index,omitempty"`
+	Leader  afloat.HostID `json:"leader,omitempty"`
+	Failure failure       `json:"failure,omitempty"`
+	Message string        `json:"message,omitempty"`
+}
+
+// failure is as much of an error as a client acts on.
+type failure string
+
+const (
+	invalid failure = "invalid"
+	failed  failure = "failed" // The state machine has failed a query.
+)
+
+// cause is the error that a failure stands for, and what a client does about it.
+type cause struct {
+	failure failure
+	is      error
+	verdict dispatch.Verdict
+}
+
+// Of causes, the first that matches counts. The refusal of a write with a request id matches ErrUnknown too, for the sake of earlier attempts.
+// The client keeps its own account of those, so refusals come first.
+var causes = []cause{
+	{invalid, afloat.ErrInvalid, dispatch.Invalid},
+	{"id_reused", afloat.ErrIDReused, dispatch.Failed},
+	{"level", afloat.ErrLevel, dispatch.Failed},
+	{"result_lost", afloat.ErrResultLost, dispatch.Answered},
+	{"too_old", afloat.ErrTooOld, dispatch.TooOld},
+	{"busy", afloat.ErrBusy, dispatch.Busy},
+	{"refused", afloat.ErrNoReplica, dispatch.Misrouted},
+	{"unavailable", afloat.ErrRefused, dispatch.Unavailable},
+	{"unknown", afloat.ErrUnknown, dispatch.Unknown},
+}
+
+func (a *answer) fail(c *call, err error) {
+	if a.Failure, a.Message = failed, err.Error(); c.Write != nil {
+		err = errors.Join(err, afloat.ErrUnknown) // Only an error that says so means that a write had no effect.
+	}
+	for _, cause := range causes {
+		if errors.Is(err, cause.is) {
+			a.Failure = cause.failure
+			return
+		}
+	}
+}
+
+// hostError is an error that a host has answered with.
+type hostError struct {
+	message string
+	cause
+}
+
+func (e *hostError) Error() string { return e.message }
+
+// Is leaves it to the dispatcher to say whether the outcome is unknown.
+func (e *hostError) Is(target error) bool {
+	return target != afloat.ErrUnknown && errors.Is(e.is, target)
+}
+
+func (a *answer) err() error {
+	if a.Failure == "" {
+		return nil
+	}
+	for _, cause := range causes {
+		if cause.failure == a.Failure {
+			return &hostError{a.Message, cause}
+		}
+	}
+	if a.Failure == failed {
+		return &hostError{a.Message, cause{verdict: dispatch.FailedHere}}
+	}
+	return &hostError{a.Message, cause{verdict: dispatch.Unknown}} // A later build may know more failures.
+}
+
+// Serve has a host answer other processes' clients on its admin port, and returns the host's own client. Call it once on every host.
+// Hosts and operators can then write and read the application's groups. admit, unless nil, is given their commands for the kind that the fleet
+// was founded with. One for which it returns an error is refused with [afloat.ErrInvalid], and never reaches the log.
+func Serve(agent *fleet.Agent, admit func(command []byte) error) *Client {
+	c := newClient(agent.Client(), agent)
+	c.SetZone(agent.Self().Zone)
+	agent.Mount("POST "+endpoint, fleet.HostsToo, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var a answer
+		var call call
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 2*afloat.MaxCommandBytes)).Decode(&call); err != nil {
+			a.Failure, a.Message = invalid, err.Error()
+		} else {
+			a = c.answer(r.Context(), &call, admit)
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(a) // A caller that has gone away needs no telling.
+	}))
+	return c
+}
+
+// answer runs a call on this host. It lets none through to the directory's group, which has rules of its own for who may write. admit may be nil.
+func (c *Client) answer(ctx context.Context, call *call, admit func([]byte) error) (a answer) {
+	var err error
+	switch dir := c.knownDirectory(); {
+	case dir == nil:
+		err = c.notFounded()
+	case call.Group < 1 || call.Group > afloat.GroupID(len(dir.Groups)):
+		err = afloat.ErrNoReplica
+	case call.Write != nil && admit != nil && dir.KindOf(call.Group) == dir.Kind:
+		if err = admit(call.Write.Command); err != nil {
+			err = fmt.Errorf("%w: %w", err, afloat.ErrInvalid)
+		}
+	}
+	if err == nil {
+		var res afloat.Result
+		g := c.agent.Host().Group(call.Group)
+		res, err = call.run(ctx, g)
+		a = answer{Data: res.Data, Index: res.Index, Leader: g.Leader()}
+	}
+	if err != nil {
+		a.fail(call, err)
+	}
+	return a
+}

@@ -1,0 +1,98 @@
+package kit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/kit/route"
+)
+
+// Slots says which group has which slots. It asks every group, and waits for the moves that are under way.
+// A key's group is then GroupOf([route.SlotOf](key)).
+func (c *Client) Slots(ctx context.Context) (route.Map, error) {
+	slots, err := c.groups.Map(ctx)
+	if err != nil {
+		return slots, err
+	}
+	layout, err := c.operator(slots).Settled(ctx)
+	for _, s := range layout {
+		slots.Moves = slots.Moves.Merge(s.Moves)
+	}
+	return slots, err
+}
+
+// Move moves slots from one group to another, with their values, idempotency keys, timers and undelivered messages. The giver serves them while they
+// are copied. They are then frozen for a few commits, during which their calls wait. Move returns how long that was, or 0 if a fault has hidden it.
+//
+// The hosts carry the move out, so it goes on if ctx ends or the caller dies. If it keeps failing it is undone, with [move.ErrUndone].
+func (c *Client) Move(ctx context.Context, m move.Move) (frozen time.Duration, err error) {
+	slots, err := c.groups.Map(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if c.admin != nil { // A sandbox has none, and refuses a group that it lacks by itself.
+		dir, err := c.admin.Directory(ctx)
+		if err != nil {
+			return 0, err
+		} else if all := move.GroupsIn(dir); !slices.Contains(all, m.From) || !slices.Contains(all, m.To) {
+			return 0, fmt.Errorf("move %v: the service has no such group: %w", m, afloat.ErrInvalid)
+		}
+	}
+	return c.operator(slots).Do(ctx, m)
+}
+
+// Split moves the upper half of a group's slots to a group that has none, as [Client.Move] does, and returns that group. It adds one to the fleet
+// if it must, which takes the operator's certificate. If the call fails or is cut off, see with [Client.Slots] whether the group is split before you call again.
+func (c *Client) Split(ctx context.Context, group afloat.GroupID) (afloat.GroupID, error) {
+	slots, err := c.groups.Map(ctx)
+	if err != nil {
+		return 0, err
+	} else if c.admin == nil {
+		return 0, fmt.Errorf("kit: a sandbox cannot add a group: %w", afloat.ErrInvalid)
+	}
+	growth := move.Growth{Operator: c.operator(slots), Fleet: c.admin}
+	plan, err := growth.PlanSplit(ctx, group)
+	if err != nil {
+		return 0, err
+	}
+	return plan.Moves[0].To, growth.Run(ctx, plan, nil)
+}
+
+func (c *Client) operator(slots route.Map) move.Operator {
+	return move.Operator{Groups: movingGroups{c.groups}, Founded: slots.Founded}
+}
+
+// survey finds every group that has or has had slots.
+func (c *Client) survey(ctx context.Context) (route.Map, move.Layout, error) {
+	slots, err := c.groups.Map(ctx)
+	if err != nil {
+		return slots, nil, err
+	}
+	layout, err := c.operator(slots).Survey(ctx)
+	return slots, layout, err
+}
+
+// movingGroups implements [move.Groups].
+type movingGroups struct{ groups }
+
+func (g movingGroups) Step(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
+	slots, err := g.Map(ctx)
+	if err != nil {
+		return nil, err
+	}
+	req.Command = state.Move(slots, req.Command)
+	return state.Outcome(g.Write(ctx, group, req))
+}
+
+func (g movingGroups) State(ctx context.Context, group afloat.GroupID) ([]byte, error) {
+	slots, err := g.Map(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state.Outcome(g.Read(ctx, group, state.Moves(slots)))
+}

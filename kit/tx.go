@@ -1,0 +1,127 @@
+package kit
+
+import (
+	"iter"
+	"time"
+
+	"github.com/afloat-raft/afloat/kit/internal/state"
+)
+
+// Tx is a handler's access to its key's state. All that the handler does through it, messages and timers
+// included, takes effect together or not at all. It is valid only until the handler returns, and only on that goroutine.
+type Tx struct{ tx *state.Tx }
+
+// Key returns the key at which the handler runs.
+func (tx *Tx) Key() string { return tx.tx.Key() }
+
+// ID returns the idempotency key of the command that is running, which makes a good name for what the command creates.
+// It is "" in the handler of a message or a timer.
+func (tx *Tx) ID() string { return tx.tx.ID() }
+
+// Now returns the time, in UTC. It is the same on every replica, never goes back, and is no earlier than when a message that has
+// arrived was sent. One host's wrong clock puts it ahead by two election timeouts at most: see [afloat.Group.Now].
+func (tx *Tx) Now() time.Time { return tx.tx.Now() }
+
+// Level returns the group's application level, which rises when an operator commits a rollout.
+// A message arrives only at the level at which it was sent, or a higher one.
+func (tx *Tx) Level() uint16 { return tx.tx.Level() }
+
+func (tx *Tx) view() *state.View { return &tx.tx.View }
+
+// View is read access to one key's state. A query's handler is given one, and a [*Tx] is one too.
+type View interface {
+	// Key returns the key whose state this is.
+	Key() string
+	view() *state.View
+}
+
+type queryView struct{ *state.View }
+
+func (v queryView) view() *state.View { return v.View }
+
+// Table is a map from ids to values, in the order of the ids' bytes. Each key has its own.
+type Table[V any] struct{ name string }
+
+// NewTable declares a table. A value may take up to 4 MiB. Beyond that a command is refused, and any other handler stops its group.
+func NewTable[V any](s *Service, name string) *Table[V] {
+	checkType[V]()
+	declare(s, &s.tables, "table or value", name, struct{}{})
+	return &Table[V]{name}
+}
+
+// Get returns a copy of the value with an id, or the zero V if there is none.
+func (t *Table[V]) Get(v View, id string) (value V, found bool) {
+	data := v.view().Get(t.name, id)
+	if data == nil {
+		return value, false
+	}
+	return must(decode[V](data)), true
+}
+
+// Put stores a copy of a value under an id.
+func (t *Table[V]) Put(tx *Tx, id string, value V) { tx.tx.Put(t.name, id, encode(value)) }
+
+// Delete deletes the value with an id, if there is one.
+func (t *Table[V]) Delete(tx *Tx, id string) { tx.tx.Put(t.name, id, nil) }
+
+// From yields the ids and values in order, from an id on. With "" it yields them all.
+// The loop may change the table, and sees it as it was when the loop began.
+func (t *Table[V]) From(v View, id string) iter.Seq2[string, V] {
+	return func(yield func(string, V) bool) {
+		v.view().Scan(t.name, id, func(id string, data []byte) bool { return yield(id, must(decode[V](data))) })
+	}
+}
+
+// Value is one value, such as a balance. Each key has its own.
+type Value[V any] struct{ table *Table[V] }
+
+// NewValue declares a value. It has the limit of [NewTable].
+func NewValue[V any](s *Service, name string) *Value[V] { return &Value[V]{NewTable[V](s, name)} }
+
+// Get returns a copy of the value, or the zero V if there is none.
+func (x *Value[V]) Get(v View) (value V, found bool) { return x.table.Get(v, "") }
+
+// Put stores a copy of the value.
+func (x *Value[V]) Put(tx *Tx, value V) { x.table.Put(tx, "", value) }
+
+// Delete deletes the value, if there is one.
+func (x *Value[V]) Delete(tx *Tx) { x.table.Delete(tx, "") }
+
+// Message is a kind of message that one key can send to another.
+type Message[M any] struct{ name string }
+
+// NewMessage declares a kind of message, whose handler runs at the key that it was sent to. The handler cannot refuse,
+// since the sender has already acted. To decline a payment, send it back in another message.
+func NewMessage[M any](s *Service, name string, handle func(*Tx, M)) *Message[M] {
+	checkType[M]()
+	declare(s, &s.messages, "message", name, func(tx *state.Tx, payload []byte) error {
+		message, err := decode[M](payload)
+		if err == nil {
+			handle(&Tx{tx}, message)
+		}
+		return err
+	})
+	return &Message[M]{name}
+}
+
+// Send sends a message of up to 4 MiB to a key. It arrives exactly once, after the sending handler has returned, and after all
+// earlier messages of any kind from the same key to the same key. Within a group that is as a rule before the command is answered.
+// Between groups it takes one more commit, or as long as the other group is down.
+func (m *Message[M]) Send(tx *Tx, to string, message M) { tx.tx.Send(to, m.name, encode(message)) }
+
+// Timer is a kind of timer. Each key can have any number of them running, under different ids.
+type Timer struct{ name string }
+
+// NewTimer declares a kind of timer, whose handler runs at the key that has set it, and is given the timer's id.
+func NewTimer(s *Service, name string, handle func(tx *Tx, id string)) *Timer {
+	declare(s, &s.timers, "timer", name, handle)
+	return &Timer{name}
+}
+
+// Set starts a timer, in place of any with the same id. It fires exactly once, when [Tx.Now] has reached the deadline.
+// It fires before any later command or message, unless more than 256 of the group's timers are due at once.
+// So a command that must not succeed after a deadline should also compare that with [Tx.Now].
+func (t *Timer) Set(tx *Tx, id string, deadline time.Time) { tx.tx.SetTimer(t.name, id, deadline) }
+
+// Stop stops the timer with an id, if it is running.
+func (t *Timer) Stop(tx *Tx, id string) { tx.tx.StopTimer(t.name, id) }
