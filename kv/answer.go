@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
@@ -16,25 +17,24 @@ import (
 const maxReplyBytes = 8 << 20
 
 // answer is what came of sending one tagged command.
-type answer struct {
-	reply   Reply
-	failure string // an error reply
-	index   uint64
-	leader  afloat.HostID
+type answer dispatch.Answer[Reply]
 
-	// lost is why there was no reply. Unless sent, the command never left the client.
-	lost error
-	sent bool
+// failure returns the text of an error reply, or "".
+func (a *answer) failure() string {
+	if a.Refusal == nil {
+		return ""
+	}
+	return a.Refusal.Error()
 }
 
 func (a *answer) err() error {
 	switch {
-	case a.failure == "":
-		return a.lost
-	case strings.HasPrefix(a.failure, "NOAUTH"), strings.HasPrefix(a.failure, "WRONGPASS"):
+	case a.Refusal == nil:
+		return a.Lost
+	case strings.HasPrefix(a.failure(), "NOAUTH"), strings.HasPrefix(a.failure(), "WRONGPASS"):
 		return ErrAuth
 	}
-	return errors.New(a.failure)
+	return a.Refusal
 }
 
 // readAnswer reads the reply to a tagged command: the tag, an index, the leader, and the reply itself.
@@ -52,7 +52,7 @@ func readAnswer(in *bufio.Reader) (tag uint64, a answer, err error) {
 			return 0, a, err
 		}
 	}
-	a.index, a.leader = head[1], afloat.HostID(head[2])
+	a.Index, a.Leader = head[1], afloat.HostID(head[2])
 	err = a.readReply(in)
 	return head[0], a, err
 }
@@ -69,8 +69,8 @@ func (a *answer) readReply(in *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	a.reply = Reply{OK: true, Value: make([]byte, length)}
-	return resp.ReadBody(in, a.reply.Value)
+	a.Reply = Reply{OK: true, Value: make([]byte, length)}
+	return resp.ReadBody(in, a.Reply.Value)
 }
 
 // readLine reports whether a line is a whole reply.
@@ -79,12 +79,12 @@ func (a *answer) readLine(line []byte) (whole bool) {
 	case len(line) < 2:
 		return false
 	case line[0] == '+':
-		a.reply.OK = true
+		a.Reply.OK = true
 	case line[0] == '-':
-		a.failure = string(line[1:])
+		a.Refusal = errors.New(string(line[1:]))
 	case line[0] == ':':
-		a.reply.N, whole = command.ParseInt(line[1:])
-		a.reply.OK = a.reply.N != 0
+		a.Reply.N, whole = command.ParseInt(line[1:])
+		a.Reply.OK = a.Reply.N != 0
 		return whole
 	default:
 		return string(line) == "$-1"

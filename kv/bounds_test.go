@@ -35,14 +35,14 @@ func TestALinkWhoseBacklogIsFullTakesNoMoreAndForgetsNothing(t *testing.T) {
 		op          Op
 		maxInFlight int
 	}{"requests": {Del(keyOne), 10}, "bytes": {Set(keyOne, make([]byte, MaxValueBytes)), 1000}} {
-		s := &session{wake: make(chan struct{}, 1), waiting: map[uint64]waiter{}}
+		s := &session{wake: make(chan struct{}, 1)}
 		l := &link{client: &Client{options: ClientOptions{MaxInFlight: c.maxInFlight}}, session: s}
 		taken := 0
-		for taken < 50 && l.send(&c.op, afloat.RequestID{}, waiterFunc(func(answer) {})) == nil {
+		for taken < 50 && l.Send(&c.op, afloat.RequestID{}, waiterFunc(func(answer) {})) == nil {
 			taken++
 		}
-		if taken < 20 || taken == 50 || len(s.waiting) != taken || strings.Count(string(s.unsent), "TAG") != taken {
-			t.Errorf("by %s: %d were taken, %d wait, and %d bytes are unsent", name, taken, len(s.waiting), len(s.unsent))
+		if taken < 20 || taken == 50 || s.waiting.count != taken || strings.Count(string(s.unsent), "TAG") != taken {
+			t.Errorf("by %s: %d were taken, %d wait, and %d bytes are unsent", name, taken, s.waiting.count, len(s.unsent))
 		}
 	}
 }
@@ -204,7 +204,7 @@ func TestEveryRequestOnABrokenConnectionIsSentAgainAndTheHostIsTrustedOnceItAnsw
 		s.succeeds(call)
 		lost[i].fail(afloat.ErrUnknown)
 	}
-	eventually(t, "host 1 is used again", c.linkTo(s.topology.Hosts[1]).usable)
+	eventually(t, "host 1 is used again", c.linkTo(s.topology.Hosts[1]).Usable)
 }
 
 // The client may by then have sent them again on another connection, which they must not overtake.

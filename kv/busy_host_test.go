@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
 )
 
 // A host must read a write before it can refuse it, so large writes that come again at once keep a busy host busy.
@@ -83,9 +84,9 @@ func TestADoorPassesOnARefusalAsOverloadOnceAnotherAttemptMightNotEndInTime(t *t
 // fillWindow fills a door's window of writes, and sends one more on a connection that it returns. The rest are answered when finish is called.
 func (s *stage) fillWindow() (late *terminal, answerNewest, finish func()) {
 	_, addr := s.door()
-	s.network.terminal(s.t, addr).send(slices.Repeat([]string{"TAG 1 INCR b"}, writeWindow)...)
+	s.network.terminal(s.t, addr).send(slices.Repeat([]string{"TAG 1 INCR b"}, dispatch.WriteWindow)...)
 	var writes []asked
-	for range writeWindow {
+	for range dispatch.WriteWindow {
 		writes = append(writes, s.nextWrite())
 	}
 	answerNewest = func() {

@@ -17,15 +17,19 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-const (
-	// refreshGap is the least time between two fetches of the topology.
-	refreshGap = 500 * time.Millisecond
-	// checkHostsEvery is how often a host is asked which hosts there are. By the first failure, all that the client knows may have been replaced.
-	checkHostsEvery = 5 * time.Second
-)
+// Two fetches of the topology are at least refreshGap apart, or refreshGapPerGroup for each group if that is longer.
+// A fetch costs both ends time for each group, and throughout a rollout every client has a reason for one.
+const refreshGap, refreshGapPerGroup = 500 * time.Millisecond, time.Millisecond
+
+// retryPause follows a try to reach the hosts in which none has told the topology.
+const retryPause = 50 * time.Millisecond
+
+// checkHostsEvery is how often a host is asked which hosts there are. By the first failure, all that the client knows may have been replaced.
+const checkHostsEvery = 5 * time.Second
 
 var (
 	// ErrAuth means that a server refused the password, or wanted one.
@@ -41,6 +45,8 @@ type ClientOptions struct {
 	// TLS and Password must match the servers'.
 	TLS      *tls.Config
 	Password string
+	// Passwords, if set, takes the place of Password. Each new connection tries what it returns, in order. It must not block: see package kv/password.
+	Passwords func() []string
 	// Cluster, if set, is the only cluster whose hosts the client uses. Otherwise that is the first that it reaches.
 	Cluster afloat.ClusterID
 
@@ -64,11 +70,10 @@ type ClientOptions struct {
 // It stays with the cluster that it first reached. A host of another, at whatever address, counts as down.
 type Client struct {
 	options   ClientOptions
-	id        uint64
+	calls     *dispatch.Dispatcher[Op, Reply]
 	cluster   atomic.Uint64 // the afloat.ClusterID that it was given or first heard, or 0
-	topology  atomic.Pointer[Topology]
-	routes    []*route // one for each of the topology's groups
-	inFlight  atomic.Int64
+	routing   atomic.Pointer[routing]
+	adopting  sync.Mutex    // held while routing is replaced
 	epoch     time.Time     // lets a monotonic time be kept in an atomic integer
 	indexLife time.Duration // what each route begins with
 	local     *link         // to the host in this process, if the client is that host's door's
@@ -89,7 +94,7 @@ func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.connect(ctx); err != nil {
+	if err := c.connect(ctx, c.options.Addrs); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -114,23 +119,23 @@ func newClient(life context.Context, o ClientOptions, local *Server) (*Client, e
 	if o.Dial == nil {
 		o.Dial = dialTCP
 	}
-	c := &Client{options: o, id: rand.Uint64()>>1 + 1, epoch: time.Now(), indexLife: freshFor, stale: make(chan struct{}, 1), links: map[string]*link{}}
+	c := &Client{options: o, epoch: time.Now(), stale: make(chan struct{}, 1), links: map[string]*link{}}
 	c.life, c.end = context.WithCancel(life)
+	c.calls = dispatch.New(protocol{c}, dispatch.Options{Name: "kv", Patience: o.Patience, MaxInFlight: o.MaxInFlight})
+	c.routing.Store(&routing{topology: new(Topology)})
 	c.cluster.Store(uint64(o.Cluster))
+	c.topologyAsks.Store(uint64(rand.Uint32()))
 	if local != nil {
-		c.local = &link{client: c, addr: localAddr, local: local}
+		c.local = c.newLink(localAddr, local)
 	}
 	return c, nil
 }
 
-// connect fetches the first topology.
-func (c *Client) connect(ctx context.Context) error {
-	t, err := c.fetchTopology(ctx, c.options.Addrs)
+// connect fetches the first topology from one of some hosts.
+func (c *Client) connect(ctx context.Context, addrs []string) error {
+	t, err := c.fetchTopology(ctx, addrs)
 	if err != nil {
 		return fmt.Errorf("kv: no host told the topology: %w", err)
-	}
-	for range t.Groups {
-		c.routes = append(c.routes, newRoute(c))
 	}
 	c.adopt(t)
 	c.spawn(c.followTopology)
@@ -142,50 +147,27 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // Topology returns the groups and hosts as the client last heard of them. It must not be changed.
-func (c *Client) Topology() *Topology { return c.topology.Load() }
+func (c *Client) Topology() *Topology { return c.routing.Load().topology }
 
 // Do runs an operation, and waits for its answer.
 func (c *Client) Do(ctx context.Context, op Op) (reply Reply, err error) {
-	answered := make(chan struct{})
-	call := c.start(ctx, op, func(r Reply, e error) {
-		reply, err = r, e
-		close(answered)
-	})
-	select {
-	case <-answered:
-	case <-ctx.Done():
-		if call != nil {
-			call.giveUp(ctx.Err())
-		}
-		<-answered
+	if err := op.check(); err != nil {
+		return Reply{}, err
 	}
-	return reply, err
+	req := op.request()
+	return c.calls.Do(ctx, &req)
 }
 
 // Submit is Do without waiting, and without a goroutine. It calls done exactly
 // once, perhaps before it returns. done must not block, but may call Submit.
 // The end of ctx is noticed within a quarter of ClientOptions.Patience.
-func (c *Client) Submit(ctx context.Context, op Op, done func(Reply, error)) { c.start(ctx, op, done) }
-
-func (c *Client) start(ctx lifetime, op Op, done func(Reply, error)) *call {
-	err := op.invalid
-	switch inFlight := c.inFlight.Add(1); {
-	case err != nil:
-	case op.entry == nil:
-		err = fmt.Errorf("kv: the Op is empty: %w", afloat.ErrInvalid)
-	case ctx.Err() != nil:
-		err = fmt.Errorf("kv: %w: %w", ctx.Err(), afloat.ErrNotApplied)
-	case inFlight > int64(c.options.MaxInFlight):
-		err = fmt.Errorf("kv: %d requests are in flight: %w", c.options.MaxInFlight, afloat.ErrBusy)
-	}
-	if err != nil {
-		c.inFlight.Add(-1)
+func (c *Client) Submit(ctx context.Context, op Op, done func(Reply, error)) {
+	if err := op.check(); err != nil {
 		done(Reply{}, err)
-		return nil
+		return
 	}
-	call := &call{route: c.routes[c.Topology().IndexOf(op.slot)], ctx: ctx, op: op, done: done}
-	call.begin()
-	return call
+	req := op.request()
+	c.calls.Submit(ctx, &req, done)
 }
 
 // Close ends every request under way, and the connections. It must not be called from a Submit callback.
@@ -193,8 +175,8 @@ func (c *Client) Close() error {
 	c.mu.Lock()
 	c.end()
 	c.mu.Unlock()
-	for _, r := range c.routes {
-		r.watch()
+	for _, r := range c.routing.Load().routes {
+		r.Close()
 	}
 	c.running.Wait()
 	return nil
@@ -218,16 +200,15 @@ func (c *Client) linkTo(addr string) *link {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.links[addr] == nil {
-		c.links[addr] = &link{client: c, addr: addr}
+		c.links[addr] = c.newLink(addr, nil)
 	}
 	return c.links[addr]
 }
 
-func (c *Client) doubtTopology() {
-	select {
-	case c.stale <- struct{}{}:
-	default:
-	}
+func (c *Client) newLink(addr string, local *Server) *link {
+	l := &link{client: c, addr: addr, local: local}
+	l.Host = dispatch.NewHost(l)
+	return l
 }
 
 func (c *Client) followTopology() {
@@ -242,7 +223,7 @@ func (c *Client) followTopology() {
 		}
 		c.refresh(c.life)
 		select {
-		case <-time.After(refreshGap):
+		case <-time.After(max(refreshGap, time.Duration(len(c.Topology().Groups))*refreshGapPerGroup)):
 		case <-c.life.Done():
 		}
 	}
@@ -250,38 +231,45 @@ func (c *Client) followTopology() {
 
 // checkHosts has the topology fetched again if its hosts have changed. That is far cheaper than a fetch, which lists every group.
 func (c *Client) checkHosts() {
-	r := c.routes[0]
-	r.mu.Lock()
-	host := r.pick()
-	r.mu.Unlock()
+	host := c.routeOf(0).Target()
 	compare := waiterFunc(func(a answer) {
 		var hosts map[afloat.HostID]string
-		if json.Unmarshal(a.reply.Value, &hosts) != nil || !maps.Equal(hosts, c.Topology().Hosts) { // An older host cannot say.
-			c.doubtTopology()
+		if json.Unmarshal(a.Reply.Value, &hosts) != nil || !maps.Equal(hosts, c.Topology().Hosts) { // An older host cannot say.
+			protocol{c}.Doubt()
 		}
 	})
-	if host == nil || host.send(&Op{words: []string{"CLUSTER", "HOSTS"}}, afloat.RequestID{}, compare) != nil {
-		c.doubtTopology()
+	if host == nil || host.Wire().Send(&Op{words: []string{"CLUSTER", "HOSTS"}}, afloat.RequestID{}, compare) != nil {
+		protocol{c}.Doubt()
 	}
 }
 
 // refresh fetches the topology again. If it cannot, the last one stays.
 func (c *Client) refresh(ctx context.Context) {
 	addrs := slices.AppendSeq(slices.Clone(c.options.Addrs), maps.Values(c.Topology().Hosts))
-	if t, err := c.fetchTopology(ctx, addrs); err == nil && len(t.Groups) == len(c.routes) {
+	if t, err := c.fetchTopology(ctx, addrs); err == nil {
 		c.adopt(t)
 	}
 }
 
+// adopt takes a topology, unless it has fewer groups than the last. Groups are only ever added, at the end.
 func (c *Client) adopt(t *Topology) {
-	c.topology.Store(t)
-	for i, g := range t.Groups {
-		var members []member
-		for _, id := range t.leaderFirst(g) {
-			members = append(members, member{id, c.linkTo(t.Hosts[id])})
-		}
-		c.routes[i].setMembers(members)
+	c.adopting.Lock()
+	defer c.adopting.Unlock()
+	routes := slices.Clip(c.routing.Load().routes)
+	if len(t.Groups) < len(routes) {
+		return
 	}
+	for i, g := range t.Groups {
+		if i == len(routes) {
+			routes = append(routes, &groupRoute{Group: c.calls.NewGroup(dispatch.GroupOptions[Op, Reply]{IndexLife: c.indexLife})})
+		}
+		var members []dispatch.Member[Op, Reply]
+		for _, id := range t.leaderFirst(g) {
+			members = append(members, dispatch.Member[Op, Reply]{ID: id, Host: c.linkTo(t.Hosts[id]).Host})
+		}
+		routes[i].SetMembers(members)
+	}
+	c.routing.Store(&routing{t, routes})
 }
 
 // fetchTopology asks one host after another, without giving up on the slow ones.
@@ -297,9 +285,9 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 	last := errSilent
 	for i := 0; ; i++ {
 		// A call goes on where the last one gave up, or a silent host could use up the time of each.
-		next := (c.id + c.topologyAsks.Add(1)) % uint64(len(addrs))
-		if err := c.linkTo(addrs[next]).send(&ask, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
-			deliver(answer{lost: err})
+		next := c.topologyAsks.Add(1) % uint64(len(addrs))
+		if err := c.linkTo(addrs[next]).Send(&ask, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
+			deliver(answer{Lost: err})
 		}
 		select {
 		case a := <-answers:
@@ -308,7 +296,7 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 				return t, err
 			}
 			if last = err; i >= len(addrs) {
-				time.Sleep(maxBackoff)
+				time.Sleep(retryPause)
 			}
 		case <-time.After(c.options.Patience):
 		case <-ctx.Done():
@@ -324,7 +312,7 @@ func (a *answer) topology() (*Topology, error) {
 		return nil, err
 	}
 	t := new(Topology)
-	if err := json.Unmarshal(a.reply.Value, t); err != nil || !t.usable() {
+	if err := json.Unmarshal(a.Reply.Value, t); err != nil || !t.usable() {
 		return nil, fmt.Errorf("%w: the topology cannot be read", resp.ErrProtocol)
 	}
 	return t, nil

@@ -136,7 +136,7 @@ func TestAWriteThatNeverLeftTheClientIsNotApplied(t *testing.T) {
 		return net.Dial("tcp", addr)
 	}})
 	cut(s.servers[1])
-	eventually(t, "the client noticed", c.linkTo(s.topology.Hosts[1]).suspect.Load)
+	eventually(t, "the client noticed", c.linkTo(s.topology.Hosts[1]).Suspect)
 	failed := make(chan outcome, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	c.Submit(ctx, Del(keyOne), func(_ Reply, err error) { failed <- outcome{err: err} })
@@ -182,7 +182,7 @@ func TestDoneNeverPassesARequestThatMayBeSentAgain(t *testing.T) {
 		call := background(t.Context(), c, Del(keyOne))
 		a := s.next()
 		a.answer(":0\r\n")
-		if want.Client = c.id; a.ID != want {
+		if want.Client = c.routeOf(Slot(keyOne)).ClientID(); a.ID != want {
 			t.Errorf("sent %+v, want %+v", a.ID, want)
 		}
 		s.succeeds(call)

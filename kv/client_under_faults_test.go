@@ -169,11 +169,9 @@ func TestTheClientKeepsItsWordThroughAFaultyNetwork(t *testing.T) {
 		for ; !stop.Load(); time.Sleep(rand.N(2 * time.Second)) {
 			c, key := connect(), fmt.Sprint("crowd", rand.IntN(100))
 			_, _, _ = c.Get(s.context(), key)
-			route := c.routes[c.Topology().IndexOf(Slot(key))]
+			route := c.routeOf(Slot(key))
 			_ = c.Close()
-			route.mu.Lock()
-			after := route.index
-			route.mu.Unlock()
+			after := route.Index()
 			pipe := crowd.Pipeline()
 			for i := range 4500 {
 				pipe.Do(t.Context(), "TAG", i, "ONCE", 1+rand.Uint64()>>1, 1, 0, after, "INCRBY", key, 1)

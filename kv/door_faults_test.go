@@ -17,6 +17,7 @@ import (
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/internal/testenv"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
 )
 
 // model is what one connection's keys must hold, given that nobody else writes them.
@@ -140,7 +141,7 @@ func TestEachOf600DoorsWritesToAQuietGroupInOneRoundTrip(t *testing.T) {
 			clients = append(clients, inMemory.terminal(t, addr).send("GET a").expect("$-1"))
 		}
 		requests := func() (n uint64) {
-			time.Sleep(2 * freshFor)
+			time.Sleep(2 * dispatch.FreshFor)
 			for _, server := range servers {
 				n += server.Stats().Reads + server.Stats().Writes
 			}

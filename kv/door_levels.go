@@ -20,14 +20,15 @@ const probeBatchesEvery = 2 * time.Second
 
 // probeMSet starts an MSET once its group has been found to take those. The probe claims to follow an index that
 // no group reaches, so it never runs: it gets FEATURE below the level, and ERR from then on.
-func (d doorBackend) probeMSet(f *front.Flight, group *route) {
-	r := &relay{flight: f}
-	near := readNear(d.client.Topology(), f.Slot, indexPrefix)
+func (d doorBackend) probeMSet(f *front.Flight, group *groupRoute) {
+	r := &relay{client: d.client, flight: f}
+	near := readIn(f.Slot, indexPrefix)
 	op := opOf(near.slot, command.Entry(command.MSet, command.Key(near.entry), nil))
-	op.own, op.heard = afloat.RequestID{Client: d.client.id, Seq: math.MaxInt64, After: math.MaxInt64}, &r.heard
-	d.client.start(r, op, func(_ Reply, err error) {
-		if err != nil && !strings.HasPrefix(r.heard.failure, "ERR ") {
-			f.Land(r.explain(errors.Join(err, afloat.ErrNotApplied)), r.heard.index, r.heard.leader)
+	req := op.request()
+	req.ID, req.Heard = afloat.RequestID{Client: group.ClientID(), Seq: math.MaxInt64, After: math.MaxInt64}, &r.heard
+	d.client.calls.Submit(r, &req, func(_ Reply, err error) {
+		if err != nil && !strings.HasPrefix((*answer)(&r.heard).failure(), "ERR ") {
+			f.Land(r.explain(errors.Join(err, afloat.ErrNotApplied)), r.heard.Index, r.heard.Leader)
 			return
 		}
 		group.msets.Store(true)
@@ -40,7 +41,7 @@ func (d doorBackend) CanBatch(slot int) bool {
 	if !d.isConnected() {
 		return false
 	}
-	r := d.client.routes[d.client.Topology().IndexOf(slot)]
+	r := d.client.routeOf(slot)
 	if r.batches.Load() {
 		return true
 	}
@@ -49,7 +50,7 @@ func (d doorBackend) CanBatch(slot int) bool {
 		d.client.spawn(func() {
 			ctx, cancel := context.WithTimeout(d.client.life, probeBatchesEvery)
 			defer cancel()
-			near := readNear(d.client.Topology(), slot, indexPrefix)
+			near := readIn(slot, indexPrefix)
 			if _, err := d.client.Do(ctx, opOf(near.slot, command.Entry(command.Batch, command.Key(near.entry)))); err == nil {
 				r.batches.Store(true)
 			}

@@ -22,6 +22,6 @@ func TestADoorTakesAnMSetAsSoonAsItsLevelIsActiveAndItsProbeLeavesNoKey(t *testi
 	_, addr := openDoor(t, loopback, DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}})
 	dialTerminal(t, addr).named("node-redis").send("MSET b 1").expect("-FEATURE")
 	s.raise()
-	probed := string(command.Key(readNear(&s.topology, Slot("b"), indexPrefix).entry))
+	probed := string(command.Key(readIn(Slot("b"), indexPrefix).entry))
 	dialTerminal(t, addr).named("node-redis").send("MSET b 2", "GET b", "GET "+probed).expect("+OK", "$1", "2", "$-1")
 }

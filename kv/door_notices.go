@@ -96,7 +96,7 @@ func (d doorBackend) SendNotices() {
 		return
 	}
 	for _, host := range r.asked {
-		_ = host.send(noticesOp(resend.News{Notices: own.Notices, Deaf: true}), afloat.RequestID{}, waiterFunc(func(answer) {}))
+		_ = host.Send(noticesOp(resend.News{Notices: own.Notices, Deaf: true}), afloat.RequestID{}, waiterFunc(func(answer) {}))
 	}
 }
 
@@ -118,7 +118,7 @@ func (d *Door) beginRound() *round {
 			x.byLink[host] = new(keeper)
 		}
 		// A host that has restarted is suspect until it is next asked, and has what the other doors have posted since.
-		if k := x.byLink[host]; !k.silent && time.Since(k.refusedAt) > askAgainAfter && (host.usable() || time.Since(k.lostAt) > askAgainAfter) {
+		if k := x.byLink[host]; !k.silent && time.Since(k.refusedAt) > askAgainAfter && (host.Usable() || time.Since(k.lostAt) > askAgainAfter) {
 			r.next = append(r.next, host)
 		}
 		if len(r.next) == maxAsked {
@@ -164,10 +164,10 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 			count()
 		}
 	})
-	err := host.send(op, afloat.RequestID{}, waiterFunc(func(a answer) {
+	err := host.Send(op, afloat.RequestID{}, waiterFunc(func(a answer) {
 		slow.Stop()
 		var news resend.News
-		answered := a.err() == nil && json.Unmarshal(a.reply.Value, &news) == nil
+		answered := a.err() == nil && json.Unmarshal(a.Reply.Value, &news) == nil
 		x.mu.Lock()
 		defer x.mu.Unlock()
 		if k.silent && answered && len(board.Since(own.Position).Notices) > 0 { // It has missed a round.
@@ -182,7 +182,7 @@ func (d *Door) exchangeWith(host *link, k *keeper, r *round) {
 			if k.heard, k.told = news.Position, own.Position; toldTo != 0 && toldTo != news.Board { // The host has restarted.
 				k.told = resend.Position{}
 			}
-		case a.lost == nil:
+		case a.Lost == nil:
 			k.refusedAt = time.Now()
 		default:
 			k.lostAt = time.Now()

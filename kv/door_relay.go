@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/front"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
@@ -24,8 +25,9 @@ type doorBackend struct{ *Door }
 
 // relay is one flight on its way through the Client.
 type relay struct {
+	client *Client
 	flight *front.Flight
-	heard  answer // the last
+	heard  dispatch.Answer[Reply] // the last
 }
 
 // Err ends the retries at the flight's deadline.
@@ -41,22 +43,43 @@ func (d doorBackend) Start(f *front.Flight) {
 		go d.startWhenReady(f)
 		return
 	}
-	// A read from every group gives the Client their indexes, so that not even the first write to a group must ask for one.
-	d.warmUp.Do(func() { d.client.spawn(func() { d.checkQuorum() }) })
+	d.warmUp.Do(func() { d.client.spawn(d.readIndexes) })
 	if f.Entry[0] == command.MSet {
-		if group := d.client.routes[d.client.Topology().IndexOf(f.Slot)]; !group.msets.Load() && !group.batches.Load() {
+		if group := d.client.routeOf(f.Slot); !group.msets.Load() && !group.batches.Load() {
 			d.probeMSet(f, group)
 			return
 		}
 	}
-	r := &relay{flight: f}
+	r := &relay{client: d.client, flight: f}
 	op := opOf(f.Slot, f.Entry)
-	op.own, op.heard = f.ID, &r.heard
+	op.endsAtOverload = f.Tagged && f.Reads() // Its client retries by itself, and could not back off if the door hid the refusal.
+	req := op.request()
+	req.ID, req.Heard = f.ID, &r.heard
 	now := time.Now()
-	if op.lastTurn = now.Add(f.Deadline.Sub(now) / 2); f.Tagged {
-		op.lastTurn = now.Add(taggedTurn)
+	if req.LastTurn = now.Add(f.Deadline.Sub(now) / 2); f.Tagged {
+		req.LastTurn = now.Add(taggedTurn)
 	}
-	d.client.start(r, op, r.ended)
+	d.client.calls.Submit(r, &req, r.ended)
+}
+
+// readIndexes reads from every group once, so that not even the first write to a group must ask for its index.
+// Beyond the first few groups it is paced, so that it takes no larger a share of the machine in a larger fleet.
+func (d *Door) readIndexes() {
+	t, life := d.client.Topology(), d.client.life
+	for group, ranges := range t.ranges() {
+		if len(ranges) == 0 {
+			continue
+		}
+		if group >= quorumReads {
+			select {
+			case <-time.After(quorumLifePerGroup):
+			case <-life.Done():
+				return
+			}
+		}
+		ctx, cancel := context.WithTimeout(life, quorumPatience)
+		d.client.Submit(ctx, readIn(int(ranges[0].First), indexPrefix), func(Reply, error) { cancel() })
+	}
 }
 
 func (d doorBackend) startWhenReady(f *front.Flight) {
@@ -83,12 +106,17 @@ func (r *relay) ended(reply Reply, err error) {
 	default:
 		text = resp.OK
 	}
-	r.flight.Land(text, r.heard.index, r.heard.leader)
+	if f := r.flight; err == nil && f.Tagged && f.MovedTo != r.client.movedTo(f.Slot) { // Its client takes the slot for another group's.
+		f.Land(text, 0, 0)
+		return
+	}
+	r.flight.Land(text, r.heard.Index, r.heard.Leader)
 }
 
 // explain passes on a host's refusal only if no attempt can have taken effect.
 func (r *relay) explain(err error) []byte {
-	switch word, _, _ := strings.Cut(r.heard.failure, " "); {
+	failure := (*answer)(&r.heard).failure()
+	switch word, _, _ := strings.Cut(failure, " "); {
 	case errors.Is(err, afloat.ErrResultLost):
 		return replyResultLost
 	case !errors.Is(err, afloat.ErrNotApplied):
@@ -96,7 +124,7 @@ func (r *relay) explain(err error) []byte {
 	case errors.Is(err, ErrAuth):
 		return resp.Error("ERR not run: the hosts refuse the door's password")
 	case word == "ERR", word == "FEATURE", word == "DISKFULL", word == "TOOOLD":
-		return resp.Error(r.heard.failure)
+		return resp.Error(failure)
 	case word == "TRYAGAIN", errors.Is(err, afloat.ErrBusy):
 		return front.ReplyBusy
 	}

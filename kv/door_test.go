@@ -137,8 +137,8 @@ func TestAGoClientWorksThroughADoor(t *testing.T) {
 			t.Fatalf("addition %d gave %d, %v", i, sum, err)
 		}
 	}
-	if err := c.MSet(s.context(), map[string][]byte{"k": nil}); !errors.Is(err, afloat.ErrLevel) || c.routes[0].index == 0 {
-		t.Errorf("MSet gave %v, and the client has heard of index %d", err, c.routes[0].index)
+	if err := c.MSet(s.context(), map[string][]byte{"k": nil}); !errors.Is(err, afloat.ErrLevel) || c.routeOf(0).Index() == 0 {
+		t.Errorf("MSet gave %v, and the client has heard of index %d", err, c.routeOf(0).Index())
 	}
 }
 

@@ -65,7 +65,7 @@ func withLateAnswers(t *testing.T, o ServerOptions, test func(*testing.T, entran
 // doorWith opens a door that has the given options towards its clients.
 func (s *stage) doorWith(o ServerOptions) entrance {
 	door, addr := openDoor(s.t, s.network, DoorOptions{
-		Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: o.TLS, Password: o.Password,
+		Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: o.TLS, Password: o.Password, Passwords: o.Passwords,
 		MaxConnections: o.MaxConnections, MaxBufferedBytes: o.MaxBufferedBytes, StallTimeout: o.StallTimeout,
 	})
 	return entrance{s, addr, door.Stats}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
@@ -24,10 +25,8 @@ func TestAWriteWaitsForARecentIndexFromWhicheverMemberHasOne(t *testing.T) {
 			t.Errorf("sent %+v after the index %d", write.ID, index)
 		}
 		s.succeeds(call)
-		r := c.routes[0]
-		r.mu.Lock()
-		r.indexAt = time.Now().Add(-2 * freshFor)
-		r.mu.Unlock()
+		r := c.routeOf(0)
+		r.SetIndex(r.Index(), time.Now().Add(-2*dispatch.FreshFor))
 	}
 }
 
@@ -46,8 +45,8 @@ func TestAWriteThatEndsWhileItIsHeldIsNotApplied(t *testing.T) {
 	c.Submit(t.Context(), Del(keyOne), func(_ Reply, err error) { closed <- outcome{err: err} })
 	second := s.nextScout() // the read that was given up has brought no index
 	_ = c.Close()
-	if err := receive(t, closed).err; !errors.Is(err, ErrClosed) || !errors.Is(err, afloat.ErrNotApplied) || c.inFlight.Load() != 0 {
-		t.Errorf("got %v, with %d in flight", err, c.inFlight.Load())
+	if err := receive(t, closed).err; !errors.Is(err, ErrClosed) || !errors.Is(err, afloat.ErrNotApplied) || c.calls.InFlight() != 0 {
+		t.Errorf("got %v, with %d in flight", err, c.calls.InFlight())
 	}
 	first.answer("$-1\r\n")
 	second.answer("$-1\r\n")
@@ -57,7 +56,7 @@ func TestWritesBeyondTheWindowWaitInOrderForTheOldest(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})
-	const all = writeWindow + 100
+	const all = dispatch.WriteWindow + 100
 	ended := make(chan outcome, all)
 	for range all {
 		c.Submit(t.Context(), Del(keyOne), func(_ Reply, err error) { ended <- outcome{err: err} })
@@ -65,10 +64,10 @@ func TestWritesBeyondTheWindowWaitInOrderForTheOldest(t *testing.T) {
 	oldest := s.next()
 	for seq := uint64(2); seq <= all; seq++ {
 		a := s.next()
-		if a.answer(":1\r\n"); a.ID.Seq != seq || a.ID.Seq-a.ID.Done >= writeWindow {
+		if a.answer(":1\r\n"); a.ID.Seq != seq || a.ID.Seq-a.ID.Done >= dispatch.WriteWindow {
 			t.Fatalf("write %d was sent as %+v", seq, a.ID)
 		}
-		if s.succeeds(ended); seq == writeWindow {
+		if s.succeeds(ended); seq == dispatch.WriteWindow {
 			oldest.answer(":1\r\n")
 			s.succeeds(ended)
 		}

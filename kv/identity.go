@@ -22,7 +22,7 @@ func (c *Client) recognize(stream net.Conn, in *bufio.Reader) error {
 	switch a := exchange(stream, in, "CLUSTER", "ID"); {
 	case a.err() != nil:
 		return a.err()
-	case theirs.UnmarshalText(a.reply.Value) != nil || theirs == 0:
+	case theirs.UnmarshalText(a.Reply.Value) != nil || theirs == 0:
 		return fmt.Errorf("%w: the cluster's id cannot be read", resp.ErrProtocol)
 	}
 	c.cluster.CompareAndSwap(0, uint64(theirs))

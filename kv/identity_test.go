@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
 )
 
 // One host is gone, and a host of another cluster now has its address. The client may fail or go elsewhere,
@@ -31,7 +32,7 @@ func TestAClientIsNotServedByAnotherClusterAtAnOldAddress(t *testing.T) {
 	for i := range keys {
 		if i%4 == 0 { // connections break now and then, and the client tries another member
 			cut(ours.servers[afloat.HostID(2+i/4%3)])
-			time.Sleep(2 * probeGap)
+			time.Sleep(2 * dispatch.PingGap)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		if _, found, err := c.Get(ctx, fmt.Sprint("old", i)); err == nil && !found {
@@ -96,7 +97,7 @@ func TestAClientKnowsItsOwnHostsFromOthers(t *testing.T) {
 				defer link.mu.Unlock()
 				return link.session == nil
 			})
-			link.suspect.Store(false) // as if it had never needed that host
+			link.Heard() // as if it had never needed that host
 
 			call := background(t.Context(), client, Get(keyOne))
 			select {

@@ -12,12 +12,15 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"sync"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/statemachine"
 )
 
 const (
@@ -29,6 +32,8 @@ const (
 	LevelBatch = command.LevelBatch
 	// LevelReserve is the application level from which no client's writes make a group forget another of its last 4,096.
 	LevelReserve = 4
+	// LevelMove is the application level at which slots move between groups.
+	LevelMove = command.LevelMove
 
 	// MaxKeyBytes is the length of the longest key.
 	MaxKeyBytes = command.MaxKeyBytes
@@ -36,13 +41,37 @@ const (
 	MaxValueBytes = resp.MaxArgumentBytes
 )
 
-// Kind returns the state machine, for a release that supports application levels up to level.
-func Kind(level uint16) afloat.Kind {
+// Kind returns the state machine, for a release that supports application levels up to level. For slots that move, use [Mover.Kind].
+func Kind(level uint16) afloat.Kind { return kind(level, nil) }
+
+// hooks are the methods that a machine has for its kind, with a planted fault or without.
+// A machine that a program has wrapped lacks them, and so refuses every step of a move.
+type hooks interface {
+	screen(entry []byte) statemachine.Screening
+	close()
+}
+
+func kind(level uint16, mover *Mover) afloat.Kind {
 	return afloat.Kind{
-		Name:         KindName,
-		Level:        min(level, LevelReserve),
-		ReserveLevel: LevelReserve,
-		New:          func(afloat.GroupID) afloat.StateMachine { return &machine{table: newTable()} },
+		Name:           KindName,
+		Level:          min(level, LevelMove),
+		ReserveLevel:   LevelReserve,
+		ReuseData:      true,
+		EqualSnapshots: true,
+		New: func(group afloat.GroupID) afloat.StateMachine {
+			return withPlantedFault(&machine{group: group, mover: mover, table: newTable()})
+		},
+		Screen: func(sm afloat.StateMachine, entry []byte) (s statemachine.Screening) {
+			if m, ok := sm.(hooks); ok {
+				s = m.screen(entry)
+			}
+			return s
+		},
+		Close: func(sm afloat.StateMachine, _ bool) {
+			if m, ok := sm.(hooks); ok {
+				m.close()
+			}
+		},
 	}
 }
 
@@ -54,9 +83,21 @@ var (
 )
 
 // machine is one replica's keys. A query is a key.
-type machine struct{ table *table }
+type machine struct {
+	group afloat.GroupID
+	mover *Mover // may be nil
+	// mu is held while the table changes, and while a mover scans it.
+	mu    sync.Mutex
+	table *table
+	moving
+}
 
-func (m *machine) Query(_ context.Context, key []byte) ([]byte, error) { return m.get(key), nil }
+func (m *machine) Query(_ context.Context, key []byte) ([]byte, error) {
+	if m.refusal != nil && !m.serves(route.Slot(Slot(key))) {
+		return m.refusal, nil
+	}
+	return m.get(key), nil
+}
 
 func (m *machine) get(key []byte) []byte {
 	value, found := m.table.get(key)
@@ -66,7 +107,18 @@ func (m *machine) get(key []byte) []byte {
 	return resp.Bulk(value)
 }
 
-func (m *machine) Apply(batch []*afloat.Command) error {
+func (m *machine) Apply(batch []*afloat.Command) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if cmd := batch[0]; cmd.Requests != nil && cmd.Level >= LevelMove { // Only a step of a move runs alone.
+		cmd.Result, err = m.step(*cmd)
+		return err
+	}
+	if base := batch[len(batch)-1].Base; base > m.base && m.replica != nil {
+		if m.base = base; m.mover != nil {
+			m.mover.bases.Store(m.group, base)
+		}
+	}
 	for _, cmd := range batch {
 		cmd.Result = m.apply(*cmd)
 	}
@@ -134,7 +186,7 @@ func (m *machine) applyBatch(level uint16, entries [][]byte) []byte {
 
 func (m *machine) setAll(pairs [][]byte) []byte {
 	for ; len(pairs) > 0; pairs = pairs[2:] {
-		m.table.set(pairs[0], pairs[1])
+		m.set(pairs[0], pairs[1])
 	}
 	return resp.OK
 }
@@ -142,7 +194,7 @@ func (m *machine) setAll(pairs [][]byte) []byte {
 func (m *machine) deleteAll(keys [][]byte) []byte {
 	var deleted int64
 	for _, key := range keys {
-		if m.table.delete(key) {
+		if m.delete(key) {
 			deleted++
 		}
 	}
@@ -162,6 +214,6 @@ func (m *machine) incrBy(key, amount []byte) []byte {
 		return command.ReplyOverflow
 	}
 	reply := redcon.AppendInt(make([]byte, 0, 24), sum+add)
-	m.table.set(key, reply[1:len(reply)-2])
+	m.set(key, reply[1:len(reply)-2])
 	return reply
 }

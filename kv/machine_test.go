@@ -168,9 +168,9 @@ func TestEverySlotIsInExactlyOneGroup(t *testing.T) {
 	t.Parallel()
 	for _, groups := range []int{1, 3, 64, 4000, Slots} {
 		topology, slot := Topology{Groups: make([]Group, groups)}, 0
-		for i := range groups {
-			first, last := topology.slotRange(i)
-			if first != slot || last < first || topology.IndexOf(first) != i || topology.IndexOf(last) != i {
+		for i, ranges := range topology.ranges() {
+			first, last := int(ranges[0].First), int(ranges[0].Last)
+			if len(ranges) != 1 || first != slot || last < first || topology.IndexOf(first) != i || topology.IndexOf(last) != i {
 				t.Fatalf("group %d of %d has slots %d to %d", i, groups, first, last)
 			}
 			slot = last + 1

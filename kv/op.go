@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/tidwall/redcon"
 
@@ -22,23 +21,29 @@ type Op struct {
 	write bool
 	// alwaysOK says that the reply is known, once the write is known to be applied.
 	alwaysOK bool
+	// endsAtOverload says that a refusal for overload is not retried.
+	endsAtOverload bool
 	// entry is a read or a write, in the form of the log. Any other command has words instead.
 	entry   []byte
 	words   []string
 	invalid error
-
-	// skips is how many request numbers are left out before its own: see resultBytesPerNumber.
-	skips uint64
-	// own is the request id that a door's client has given. The Client then neither numbers the write nor holds it.
-	own afloat.RequestID
-	// heard, if set, is given each answer as it comes.
-	heard *answer
-	// lastTurn, if set, is when an overload that still keeps the operation back ends it with afloat.ErrBusy.
-	lastTurn time.Time
 }
 
-// numbered reports whether the Client gives the operation a request id.
-func (op *Op) numbered() bool { return op.write && op.own.Seq == 0 }
+func (op *Op) request() request {
+	req := request{Op: *op, Write: op.write, Bytes: len(op.entry)}
+	if op.entry[0] == command.Batch {
+		req.ResultBytes = command.MaxBatchResultBytes(op.entry)
+	}
+	return req
+}
+
+// check returns why the operation cannot be sent, if it cannot.
+func (op *Op) check() error {
+	if op.invalid == nil && op.entry == nil {
+		return fmt.Errorf("kv: the Op is empty: %w", afloat.ErrInvalid)
+	}
+	return op.invalid
+}
 
 // Reply is the answer to an Op.
 type Reply struct {
@@ -102,15 +107,11 @@ func newOp(code byte, key string, rest ...[]byte) Op {
 
 // opOf returns the operation for an entry that is well formed.
 func opOf(slot int, entry []byte) Op {
-	op := Op{slot: slot, entry: entry, write: entry[0] != command.Get, alwaysOK: entry[0] == command.Set || entry[0] == command.MSet}
-	if entry[0] == command.Batch {
-		op.skips = uint64(command.MaxBatchResultBytes(entry) / resultBytesPerNumber)
-	}
-	return op
+	return Op{slot: slot, entry: entry, write: entry[0] != command.Get, alwaysOK: entry[0] == command.Set || entry[0] == command.MSet}
 }
 
-// appendTagged appends the command, with its request id if it has one.
-func (op *Op) appendTagged(out []byte, tag uint64, id afloat.RequestID) []byte {
+// appendTagged appends the command, with its request id if it has one. The tag names the group to which the slot has moved, unless that is 0.
+func (op *Op) appendTagged(out []byte, tag uint64, movedTo afloat.GroupID, id afloat.RequestID) []byte {
 	if op.entry == nil {
 		out = appendNumber(redcon.AppendBulkString(redcon.AppendArray(out, 2+len(op.words)), "TAG"), tag)
 		return resp.AppendStrings(out, op.words...)
@@ -120,7 +121,12 @@ func (op *Op) appendTagged(out []byte, tag uint64, id afloat.RequestID) []byte {
 	if id.Seq != 0 {
 		count += 5
 	}
-	out = appendNumber(redcon.AppendBulkString(redcon.AppendArray(out, count), "TAG"), tag)
+	if out = redcon.AppendBulkString(redcon.AppendArray(out, count), "TAG"); movedTo == 0 {
+		out = appendNumber(out, tag)
+	} else {
+		var text [41]byte
+		out = redcon.AppendBulk(out, strconv.AppendUint(append(strconv.AppendUint(text[:0], tag, 10), '@'), uint64(movedTo), 10))
+	}
 	if id.Seq != 0 {
 		out = redcon.AppendBulkString(out, "ONCE")
 		for _, n := range [...]uint64{id.Client, id.Seq, id.Done, id.After} {

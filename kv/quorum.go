@@ -26,21 +26,24 @@ type quorumCheck struct {
 func newQuorumCheck() *quorumCheck { return &quorumCheck{turn: make(chan struct{}, 1)} }
 
 // run returns how many slots were found to have no quorum. It asks no more groups once one has failed, so there may be others.
-// read reports whether the group at a position in t.Groups served a read before ctx ended.
-func (q *quorumCheck) run(t *Topology, read func(ctx context.Context, group int) bool) (failedSlots int) {
+// read reports whether the group at a position in t.Groups, which has a given slot, served a read before ctx ended.
+func (q *quorumCheck) run(t *Topology, read func(ctx context.Context, group, slot int) bool) (failedSlots int) {
 	q.turn <- struct{}{}
 	defer func() { <-q.turn }()
 	if time.Now().Before(q.expires) {
 		return q.failedSlots
 	}
+	ranges := t.ranges()
 	var next, failed atomic.Int64
 	var readers sync.WaitGroup
 	for range min(quorumReads, len(t.Groups)) {
 		readers.Go(func() {
 			for i := int(next.Add(1) - 1); i < len(t.Groups) && failed.Load() == 0; i = int(next.Add(1) - 1) {
 				ctx, cancel := context.WithTimeout(context.Background(), quorumPatience)
-				if first, last := t.slotRange(i); !read(ctx, i) {
-					failed.Add(int64(last - first + 1))
+				if len(ranges[i]) > 0 && !read(ctx, i, int(ranges[i][0].First)) {
+					for _, r := range ranges[i] {
+						failed.Add(int64(r.Len()))
+					}
 				}
 				cancel()
 			}

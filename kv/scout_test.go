@@ -25,10 +25,8 @@ func (s *stage) incrementImpatiently() (<-chan outcome, asked) {
 		return dialTCP(ctx, addr)
 	}
 	client := s.dial(o)
-	for _, r := range client.routes {
-		r.mu.Lock()
-		r.indexAt = time.Now().Add(time.Hour)
-		r.mu.Unlock()
+	for _, r := range client.routing.Load().routes {
+		r.SetIndex(0, time.Now().Add(time.Hour))
 	}
 	call := background(s.t.Context(), client, IncrBy(keyOne, 1))
 	return call, s.next()
@@ -74,30 +72,10 @@ func TestAWriteIsSentAgainOnlyOnceThereIsANewLeaderAndThenToIt(t *testing.T) {
 	s.refuseTheRest()
 }
 
-func TestACallStaysWithALeaderThatIsOnlySlow(t *testing.T) {
-	t.Parallel()
-	const patience, long = time.Second, time.Minute
-	epoch := time.Now()
-	now, client := epoch.Add(time.Hour), &Client{options: ClientOptions{Patience: patience}, epoch: epoch}
-	leader, follower := &link{client: client}, &link{client: client}
-	r := &route{client: client, leader: leader, servedBy: follower, served: now}
-	c := &call{route: r, latest: leader, sent: now.Add(-long)}
-	if leader.heard.Store(int64(now.Sub(epoch))); c.stranded(now) {
-		t.Error("it left a leader that is heard")
-	}
-	if r.leader = follower; !c.stranded(now) {
-		t.Error("it stayed with a host that was deposed")
-	}
-	if r.leader = leader; !c.stranded(now.Add(2 * patience)) {
-		t.Error("it stayed with a leader that the client cannot reach")
-	}
-}
-
 func TestEveryGroupHasAScoutKey(t *testing.T) {
 	t.Parallel()
-	topology := &Topology{Groups: make([]Group, Slots)}
 	for slot := range Slots {
-		if got := readNear(topology, slot, scoutPrefix).slot; got != slot {
+		if got := readIn(slot, scoutPrefix).slot; got != slot {
 			t.Fatalf("the scout for slot %d goes to slot %d", slot, got)
 		}
 	}

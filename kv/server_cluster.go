@@ -37,13 +37,22 @@ func (s serverBackend) Cluster(subcommand string, from front.Asker) []byte {
 	}
 }
 
+// topology returns the topology that the server is given, with the moves that its host knows of. It may not be usable.
+func (s *Server) topology() (t Topology) {
+	if given := s.options.Topology(); given != nil {
+		t = *given
+	}
+	t.Moves = *s.options.Mover.moves.Load()
+	return t
+}
+
 // Topology returns the groups, with the leaders that this host's replicas know of; or nil while it is not known.
 func (s *Server) Topology() *Topology {
-	given := s.options.Topology()
+	given := s.topology()
 	if !given.usable() {
 		return nil
 	}
-	t := &Topology{Groups: slices.Clone(given.Groups), Hosts: given.Hosts}
+	t := &Topology{Groups: slices.Clone(given.Groups), Added: given.Added, Moves: given.Moves, Hosts: given.Hosts}
 	for i := range t.Groups {
 		if g := &t.Groups[i]; s.holds(g) {
 			g.Leader = cmp.Or(s.replica(g.ID).Leader(), s.self) // This host will hold commands until there is a leader.
@@ -66,7 +75,7 @@ func (s *Server) otherMembers(t *Topology, g *Group) []afloat.HostID {
 
 // checkQuorum returns how many slots were found to have no quorum, of those that this host holds.
 func (s *Server) checkQuorum(t *Topology) int {
-	return s.quorum.run(t, func(ctx context.Context, group int) bool {
+	return s.quorum.run(t, func(ctx context.Context, group, _ int) bool {
 		g := &t.Groups[group]
 		if !s.holds(g) {
 			return true

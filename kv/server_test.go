@@ -284,7 +284,7 @@ func FuzzReadAnswer(f *testing.F) {
 		f.Add([]byte("*4\r\n:1\r\n:2\r\n:3\r\n" + reply + "\r\n"))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if _, a, err := readAnswer(bufio.NewReader(bytes.NewReader(input))); err == nil && len(a.reply.Value) > len(input) {
+		if _, a, err := readAnswer(bufio.NewReader(bytes.NewReader(input))); err == nil && len(a.Reply.Value) > len(input) {
 			t.Fatal("a value came from nowhere")
 		}
 	})
@@ -293,7 +293,7 @@ func FuzzReadAnswer(f *testing.F) {
 func FuzzTopology(f *testing.F) {
 	f.Add([]byte(`{"groups":[{"id":1,"members":[1,2],"leader":2},{"id":2}],"hosts":{"1":"a:1"}}`), uint16(Slots-1))
 	f.Fuzz(func(t *testing.T, data []byte, slot uint16) {
-		a := answer{reply: Reply{Value: data}}
+		a := answer{Reply: Reply{Value: data}}
 		topology, err := a.topology()
 		if err != nil {
 			return

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv/internal/front"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
@@ -39,33 +40,36 @@ func (t *Topology) reply() []byte {
 
 func (t *Topology) replySlots() []byte {
 	var out []byte
-	ranges := 0
-	for i, g := range t.Groups {
-		ids := t.leaderFirst(g)
+	count := 0
+	for i, ranges := range t.ranges() {
+		ids := t.leaderFirst(t.Groups[i])
 		if len(ids) == 0 {
 			continue
 		}
-		ranges++
-		out = t.appendRange(redcon.AppendArray(out, 2+len(ids)), i)
-		for _, id := range ids {
-			host, port := splitAddress(t.Hosts[id])
-			out = redcon.AppendInt(resp.AppendStrings(redcon.AppendArray(out, 3), host), int64(port))
-			out = resp.AppendStrings(out, nodeID(id))
+		for _, r := range ranges {
+			out, count = appendRange(redcon.AppendArray(out, 2+len(ids)), r), count+1
+			for _, id := range ids {
+				host, port := splitAddress(t.Hosts[id])
+				out = redcon.AppendInt(resp.AppendStrings(redcon.AppendArray(out, 3), host), int64(port))
+				out = resp.AppendStrings(out, nodeID(id))
+			}
 		}
 	}
-	return append(redcon.AppendArray(nil, ranges), out...)
+	return append(redcon.AppendArray(nil, count), out...)
 }
 
-func (t *Topology) appendRange(out []byte, group int) []byte {
-	first, last := t.slotRange(group)
-	return redcon.AppendInt(redcon.AppendInt(out, int64(first)), int64(last))
+func appendRange(out []byte, r route.Range) []byte {
+	return redcon.AppendInt(redcon.AppendInt(out, int64(r.First)), int64(r.Last))
 }
 
 func (t *Topology) replyShards(resp3 bool) []byte {
 	out := redcon.AppendArray(nil, len(t.Groups))
-	for i, g := range t.Groups {
-		ids, role := t.leaderFirst(g), "master"
-		out = t.appendRange(redcon.AppendArray(resp.AppendStrings(resp.AppendMap(out, 2, resp3), "slots"), 2), i)
+	for i, ranges := range t.ranges() {
+		ids, role := t.leaderFirst(t.Groups[i]), "master"
+		out = redcon.AppendArray(resp.AppendStrings(resp.AppendMap(out, 2, resp3), "slots"), 2*len(ranges))
+		for _, r := range ranges {
+			out = appendRange(out, r)
+		}
 		out = redcon.AppendArray(resp.AppendStrings(out, "nodes"), len(ids))
 		for _, id := range ids {
 			host, port := splitAddress(t.Hosts[id])
@@ -103,10 +107,11 @@ func splitAddress(addr string) (host string, port int) {
 // say that a host leads some slots and follows others.
 func clusterNodes(t *Topology, self afloat.HostID) string {
 	led := map[afloat.HostID][]byte{}
-	for i, g := range t.Groups {
-		if ids := t.leaderFirst(g); len(ids) > 0 {
-			first, last := t.slotRange(i)
-			led[ids[0]] = fmt.Appendf(led[ids[0]], " %d-%d", first, last)
+	for i, ranges := range t.ranges() {
+		if ids := t.leaderFirst(t.Groups[i]); len(ids) > 0 {
+			for _, r := range ranges {
+				led[ids[0]] = fmt.Appendf(led[ids[0]], " %d-%d", r.First, r.Last)
+			}
 		}
 	}
 	var text strings.Builder

@@ -9,17 +9,27 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/move"
 )
 
 // A snapshot is snapshotMagic; then in key order, for each key, a byte 1, the
-// key and the value, each with its length; then a byte 0. It is the same at
-// every level, and equal states give equal bytes.
+// key and the value, each with its length; then a byte 0. Equal states give equal bytes.
+// In a group that has taken part in a move, that last byte is a 3, and its part in moves and its base of request ids follow.
 const snapshotMagic = "afloat kv 1\n"
 
 var errBadSnapshot = errors.New("it is damaged, or of an unknown format")
 
-func (m *machine) Snapshot(afloat.Point) func(io.Writer) error {
-	contents := m.table.freeze()
+func (m *machine) Snapshot(at afloat.Point) func(io.Writer) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	contents, end := m.table.freeze(), []byte{0}
+	moves := m.encodedMoves()
+	if at.Recovering && m.mover != nil {
+		moves = m.mover.doubt(moves)
+	}
+	if moves != nil {
+		end = binary.AppendUvarint(appendString([]byte{3}, moves), m.base)
+	}
 	return func(to io.Writer) error {
 		w := bufio.NewWriterSize(to, 32<<10)
 		head := []byte(snapshotMagic)
@@ -31,15 +41,18 @@ func (m *machine) Snapshot(afloat.Point) func(io.Writer) error {
 			}
 			head = head[:0]
 		}
-		_, _ = w.Write(append(head, 0))
+		_, _ = w.Write(append(head, end...))
 		return w.Flush()
 	}
 }
 
 // Restore drops the old state first: there may be no room for both.
 func (m *machine) Restore(_ afloat.Point, from io.Reader) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.close()
 	m.table = newTable()
-	if err := m.load(bufio.NewReader(from)); err != nil {
+	if err := m.load(bufio.NewReaderSize(from, 32<<10)); err != nil {
 		return fmt.Errorf("kv: restore a snapshot: %w", err)
 	}
 	return nil
@@ -53,12 +66,19 @@ func (m *machine) load(r *bufio.Reader) error {
 	if string(magic) != snapshotMagic {
 		return errBadSnapshot
 	}
+	fill := filler{table: m.table}
+	defer fill.flush()
 	var key, value []byte
 	for {
+		if !loadBuffered(r, &fill) {
+			return errBadSnapshot
+		}
 		more, err := r.ReadByte()
 		switch {
 		case err != nil || more == 0:
 			return err
+		case more == 3:
+			return m.loadMoves(r)
 		case more != 1:
 			return errBadSnapshot
 		}
@@ -68,8 +88,51 @@ func (m *machine) load(r *bufio.Reader) error {
 		if value, err = readSized(r, value); err != nil {
 			return err
 		}
-		m.table.set(key, value)
+		if !fill.add(key, value) {
+			return errBadSnapshot
+		}
 	}
+}
+
+func (m *machine) loadMoves(r *bufio.Reader) error {
+	encoded, err := readSized(r, nil)
+	if err == nil {
+		m.base, err = binary.ReadUvarint(r)
+	}
+	if err == nil {
+		m.replica, err = move.Open(m.group, store{m}, encoded)
+	}
+	if err == nil {
+		m.moved()
+	}
+	return err
+}
+
+// loadBuffered adds the records that lie whole in the reader's buffer, without copying them out first. It reports false if one is out of order.
+func loadBuffered(r *bufio.Reader, fill *filler) bool {
+	unread, _ := r.Peek(r.Buffered())
+	for len(unread) > 0 && unread[0] == 1 {
+		key, rest, _ := cutSized(unread[1:])
+		value, rest, whole := cutSized(rest)
+		if !whole {
+			break
+		}
+		if !fill.add(key, value) {
+			return false
+		}
+		unread = rest
+	}
+	_, _ = r.Discard(r.Buffered() - len(unread)) // Those bytes are in the buffer.
+	return true
+}
+
+// cutSized cuts a length and that many bytes off the start of b, if it has them all.
+func cutSized(b []byte) (sized, rest []byte, whole bool) {
+	size, n := binary.Uvarint(b)
+	if n <= 0 || size > uint64(len(b)-n) {
+		return nil, nil, false
+	}
+	return b[n:][:size], b[n:][size:], true
 }
 
 // readSized reads a length and that many bytes, into buf if they fit.

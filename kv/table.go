@@ -83,6 +83,48 @@ func (t *table) set(key, value []byte) {
 	}
 }
 
+// filler fills an empty table from keys that come in order. It builds each page once, where set would search and copy it for each key.
+type filler struct {
+	table *table
+	// next is the page that is being built, and last is its last key. It is empty only before the first key.
+	next page
+	last []byte
+}
+
+// add copies key and value. It reports false if the key does not follow the last one.
+func (f *filler) add(key, value []byte) bool {
+	p := &f.next
+	if p.count > 0 && bytes.Compare(key, f.last) <= 0 {
+		return false
+	}
+	// A quarter of each page stays free, so that the next few keys split none.
+	if p.count >= pageRecords*3/4 || len(p.records) >= pageBytes*3/4 {
+		f.flush()
+	}
+	if p.count == 0 {
+		p.start = bytes.Clone(key)
+	}
+	p.count++
+	p.records = appendString(p.records, key)
+	f.last = p.records[len(p.records)-len(key):]
+	if p.records = appendLength(p.records, value); len(value) <= inlineBytes {
+		p.records = append(p.records, value...)
+	} else {
+		p.large = append(p.large, bytes.Clone(value))
+	}
+	return true
+}
+
+// flush adds the page that is being built to the table.
+func (f *filler) flush() {
+	if p := &f.next; p.count > 0 {
+		f.table.pages.ReplaceOrInsert(&page{
+			start: p.start, epoch: f.table.epoch, count: p.count, records: slices.Clone(p.records), large: slices.Clone(p.large),
+		})
+		p.records, p.large, p.count = p.records[:0], p.large[:0], 0
+	}
+}
+
 func (t *table) delete(key []byte) (found bool) {
 	p := t.pageOf(key)
 	if p == nil {
@@ -116,6 +158,25 @@ func (t *table) freeze() iter.Seq2[[]byte, []byte] {
 				}
 			}
 		}
+	}
+}
+
+// from yields the keys from one on, in order. The table must not change meanwhile, but may be read.
+func (t *table) from(first []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		start := &page{start: first}
+		t.pages.DescendLessOrEqual(start, func(p *page) bool {
+			start = p
+			return false
+		})
+		t.pages.AscendGreaterOrEqual(start, func(p *page) bool {
+			for r := (record{}); p.next(&r); {
+				if (p != start || bytes.Compare(r.key, first) >= 0) && !yield(r.key, r.value) {
+					return false
+				}
+			}
+			return true
+		})
 	}
 }
 
@@ -163,8 +224,12 @@ func (p *page) next(r *record) bool {
 }
 
 func (p *page) lengthAt(at int) (end, length int) {
-	v, n := binary.Uvarint(p.records[at:])
-	return at + n, int(v)
+	for shift := 0; ; shift += 7 { // This is binary.Uvarint without its checks, and so can be inlined.
+		b := p.records[at]
+		if at, length = at+1, length|int(b&0x7f)<<shift; b < 0x80 {
+			return at, length
+		}
+	}
 }
 
 func (p *page) find(key []byte) (r record, found bool) {

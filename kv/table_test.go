@@ -2,17 +2,28 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"testing/iotest"
+
+	"github.com/afloat-raft/afloat"
 )
 
 func TestTableActsAsAMapAndFrozenCopiesNeverChange(t *testing.T) {
+	t.Run("one table", func(t *testing.T) { compareTableWithMap(t, false) })
+	t.Run("with restores", func(t *testing.T) { compareTableWithMap(t, true) })
+}
+
+func compareTableWithMap(t *testing.T, restores bool) {
 	random := rand.New(rand.NewPCG(1, 2))
 	sizes := []int{0, 1, 20, inlineBytes, inlineBytes + 1, 2 * pageBytes}
 	table, model := newTable(), map[string][]byte{}
@@ -38,10 +49,28 @@ func TestTableActsAsAMapAndFrozenCopiesNeverChange(t *testing.T) {
 		}
 		frozen, want := table.freeze(), maps.Clone(model)
 		go func() { checked <- sameContents(frozen, want) }()
+		if restores && round%3 == 0 { // The next rounds change pages that a restore has built.
+			m := &machine{table: table}
+			if err := m.Restore(afloat.Point{}, strings.NewReader(snapshotOf(t, m))); err != nil {
+				t.Fatal(err)
+			}
+			table = m.table
+		}
 	}
 	for range cap(checked) {
 		if err := <-checked; err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestASnapshotWhoseKeysAreOutOfOrderIsRefused(t *testing.T) {
+	for _, second := range []string{"a", "b"} {
+		snapshot := snapshotMagic + "\x01\x01b\x00\x01\x01" + second + "\x00\x00"
+		for _, r := range []io.Reader{strings.NewReader(snapshot), iotest.OneByteReader(strings.NewReader(snapshot))} {
+			if err := new(machine).Restore(afloat.Point{}, r); !errors.Is(err, errBadSnapshot) {
+				t.Errorf("with %q after \"b\", the error is %v", second, err)
+			}
 		}
 	}
 }
@@ -130,5 +159,23 @@ func BenchmarkFreeze(b *testing.B) {
 	table, _ := filled(1<<20, 8)
 	for b.Loop() {
 		table.freeze()
+	}
+}
+
+func BenchmarkRestore(b *testing.B) {
+	for _, valueBytes := range []int{8, 64, 256, 4096} {
+		table, _ := filled(min(1<<20, 128<<20/valueBytes), valueBytes)
+		var snapshot bytes.Buffer
+		if err := (&machine{table: table}).Snapshot(afloat.Point{})(&snapshot); err != nil {
+			b.Fatal(err)
+		}
+		b.Run(strconv.Itoa(valueBytes), func(b *testing.B) {
+			b.SetBytes(int64(snapshot.Len()))
+			for b.Loop() {
+				if err := new(machine).Restore(afloat.Point{}, bytes.NewReader(snapshot.Bytes())); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }

@@ -1,22 +1,48 @@
 package kv
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 )
 
 // Slots is the number of hash slots, and so the most groups that a service can have.
 const Slots = command.Slots
 
-// Topology says where keys live. The slots are spread evenly over Groups, in
-// order, so that list must keep its length and order for the life of the data.
-// Everything else in it is a routing hint: a stale one costs time, never an answer.
+// Topology says where keys live. At first the slots are spread evenly over the groups that the service was founded with, in order.
+// So those must keep their number and order for the life of the data. Everything else is a routing hint: a stale one costs time, never an answer.
 type Topology struct {
-	Groups []Group `json:"groups"`
+	Groups []Group
+	// Added counts the last of Groups, which the service was not founded with.
+	Added int
+	// Moves has the slots that are known to have moved. A server takes them from its [Mover].
+	Moves route.Moves
 	// Hosts gives the address on which each host serves clients.
-	Hosts map[afloat.HostID]string `json:"hosts"`
+	Hosts map[afloat.HostID]string
+}
+
+// topologyJSON lists the added groups apart, since a client that knows of no moves spreads the slots over all of "groups".
+type topologyJSON struct {
+	Groups []Group                  `json:"groups"`
+	Hosts  map[afloat.HostID]string `json:"hosts"`
+	Added  []Group                  `json:"added,omitempty"`
+	Moves  route.Moves              `json:"moves,omitempty"`
+}
+
+// MarshalJSON writes what CLUSTER TOPOLOGY answers.
+func (t Topology) MarshalJSON() ([]byte, error) {
+	return json.Marshal(topologyJSON{t.Groups[:t.founded()], t.Hosts, t.Groups[t.founded():], t.Moves})
+}
+
+// UnmarshalJSON reads what MarshalJSON has written.
+func (t *Topology) UnmarshalJSON(text []byte) error {
+	var j topologyJSON
+	err := json.Unmarshal(text, &j)
+	*t = Topology{Groups: append(j.Groups, j.Added...), Added: len(j.Added), Moves: j.Moves, Hosts: j.Hosts}
+	return err
 }
 
 // Group is one group's place in a Topology.
@@ -27,16 +53,36 @@ type Group struct {
 	Leader afloat.HostID `json:"leader"`
 }
 
-// slotRange returns the first and last slot of Groups[i].
-func (t *Topology) slotRange(i int) (first, last int) {
-	n := len(t.Groups)
-	return i * Slots / n, (i+1)*Slots/n - 1
-}
+func (t *Topology) founded() int { return len(t.Groups) - t.Added }
 
 // IndexOf returns the position in Groups of the group that holds a slot.
-func (t *Topology) IndexOf(slot int) int { return ((slot+1)*len(t.Groups) - 1) / Slots }
+func (t *Topology) IndexOf(slot int) int {
+	if id := t.movedTo(slot); id != 0 {
+		if i := int(id) - 1; i >= 0 && i < len(t.Groups) && t.Groups[i].ID == id { // A fleet numbers its groups from 1.
+			return i
+		} else if i := slices.IndexFunc(t.Groups, func(g Group) bool { return g.ID == id }); i >= 0 {
+			return i
+		}
+	}
+	return int(route.Map{Founded: t.founded()}.GroupOf(route.Slot(slot))) - 1
+}
 
-func (t *Topology) usable() bool { return t != nil && len(t.Groups) > 0 && len(t.Groups) <= Slots }
+func (t *Topology) movedTo(slot int) afloat.GroupID { return t.Moves.GroupOf(route.Slot(slot)) }
+
+// ranges returns the slots of each of Groups. A group may have none.
+func (t *Topology) ranges() [][]route.Range {
+	all := make([][]route.Range, len(t.Groups))
+	for first, slot := 0, 1; slot <= Slots; slot++ {
+		if i := t.IndexOf(first); slot == Slots || t.IndexOf(slot) != i {
+			all[i], first = append(all[i], route.Range{First: route.Slot(first), Last: route.Slot(slot - 1)}), slot
+		}
+	}
+	return all
+}
+
+func (t *Topology) usable() bool {
+	return t != nil && t.Added >= 0 && t.founded() > 0 && t.founded() <= Slots
+}
 
 // leaderFirst lists the members that have an address, the likeliest leader first.
 func (t *Topology) leaderFirst(g Group) []afloat.HostID {

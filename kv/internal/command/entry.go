@@ -24,10 +24,11 @@ const (
 	MSet    = 6 // keys and values in turn
 	Batch   = 7 // a key that names the slot, and then entries
 	Get     = 8 // key; it reaches a log only within a batch
+	Move    = 9 // no arguments, but the bytes of a step of a move; no client can send it
 )
 
-// LevelMSet and LevelBatch are the application levels that bring those entries.
-const LevelMSet, LevelBatch = 2, 3
+// LevelMSet, LevelBatch and LevelMove are the application levels that bring those entries.
+const LevelMSet, LevelBatch, LevelMove = 2, 3, 5
 
 // MaxKeyBytes is the length of the longest key.
 const MaxKeyBytes = 16 << 10

@@ -14,6 +14,8 @@ type Command struct {
 	Entry []byte
 	// ID is the request id that the client gave with ONCE, or zero.
 	ID afloat.RequestID
+	// MovedTo is the group that the client's tag has named as the slot's, or 0.
+	MovedTo afloat.GroupID
 	// Counted says that OK and nil are to be answered as 1 and 0.
 	Counted bool
 	// Space, if there is any, is used for Entry.

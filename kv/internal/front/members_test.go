@@ -11,7 +11,7 @@ import (
 
 func TestStreamsWithoutAnEndShareOneBoundOnTheWritesThatAreKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := New(Options{Limits: NewLimits(1, 1<<20), Password: "sesame"})
+		f := New(Options{Limits: NewLimits(1, 1<<20), Passwords: func() []string { return []string{"sesame"} }})
 		var open []*queue
 		// stream opens a connection with one pipeline of so many writes, and returns how many of them it keeps.
 		stream := func(writes int) int {

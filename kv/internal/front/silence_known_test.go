@@ -26,7 +26,7 @@ func TestTheSilenceAheadOfAConnectionsFirstInputCountsFromItsOpening(t *testing.
 	}
 	defer socket.Close()
 	time.Sleep(shortTimeout + 100*time.Millisecond) // The kernel's clock cannot be faked.
-	c := newConn(New(Options{Limits: NewLimits(1, 1<<20), Password: "sesame"}), nil, socket, session{})
+	c := newConn(New(Options{Limits: NewLimits(1, 1<<20), Passwords: func() []string { return []string{"sesame"} }}), nil, socket, session{})
 	c.Authenticated = true
 	if c.queue.inputArrived([]byte("*2\r\n$4\r\nincr\r\n$1\r\na\r\n")); c.queue.gathering.closeWait == 0 {
 		t.Error("its write does not wait for a close")

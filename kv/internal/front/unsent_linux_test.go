@@ -27,7 +27,7 @@ func cutOff(t *testing.T) *conn {
 			break
 		}
 	}
-	c := newConn(New(Options{Limits: NewLimits(1, 1<<20), Password: "sesame"}), nil, socket, session{})
+	c := newConn(New(Options{Limits: NewLimits(1, 1<<20), Passwords: func() []string { return []string{"sesame"} }}), nil, socket, session{})
 	c.arrived = time.Now().Add(-time.Minute)
 	c.queue.lastInput = c.arrived
 	return c

@@ -88,7 +88,7 @@ func (q *queue) awaitEnd() {
 			hold -= g.Timeout * 2 / 5
 		}
 	}
-	if d := q.conn.front.departure.Load(); d != nil && d.give == nil { // Its end may never be read.
+	if d := q.conn.departure(); d != nil && d.give == nil { // Its end may never be read.
 		hold = gatherTime
 	}
 	switch {

@@ -1,0 +1,117 @@
+package front
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+// recheckEvery is how often the open connections are checked against the passwords in force.
+const recheckEvery = 500 * time.Millisecond
+
+// Evictions begin evictionGap apart, or closer if they would otherwise take longer than evictionSpread in all.
+const evictionGap, evictionSpread = 400 * time.Millisecond, 5 * time.Second
+
+// digest is the SHA-256 of a password. Only digests are compared, so that the time taken shows nothing of a password, not even its length.
+type digest [sha256.Size]byte
+
+// digests returns those of the passwords in force. An empty password never counts.
+func (f *Front) digests() (all []digest) {
+	for _, password := range f.Passwords() {
+		if password != "" {
+			all = append(all, sha256.Sum256([]byte(password)))
+		}
+	}
+	return all
+}
+
+func (d *digest) among(all []digest) bool {
+	found := 0
+	for i := range all {
+		found |= subtle.ConstantTimeCompare(d[:], all[i][:])
+	}
+	return found == 1
+}
+
+// authenticate leaves the connection as it was if the password is wrong, as Redis does.
+func (c *conn) authenticate(user, password []byte) []byte {
+	if c.front.Passwords != nil {
+		given := digest(sha256.Sum256(password))
+		if !given.among(c.front.digests()) || string(user) != "default" {
+			c.guessed = true
+			return replyWrongPassword
+		}
+		c.admittedBy.Store(&given)
+	}
+	c.Authenticated = true
+	c.guest.Admit()
+	return resp.OK
+}
+
+// evictWithdrawn evicts each connection whose password is no longer in force, until emptied is closed.
+func (f *Front) evictWithdrawn(emptied <-chan struct{}) {
+	for ticks := time.Tick(recheckEvery); ; {
+		select {
+		case <-emptied:
+			return
+		case <-ticks:
+		}
+		var due []evictee
+		inForce := f.digests()
+		f.eachConn(func(c *conn) {
+			if given := c.admittedBy.Load(); given != nil && !given.among(inForce) && !c.evictionDue.Swap(true) {
+				due = append(due, evictee{c, c.lastInput.Load()})
+			}
+		})
+		if len(due) > 0 {
+			f.Logger.Info("closing connections whose password was withdrawn", "connections", len(due))
+			go f.evictInTurn(due, emptied)
+		}
+	}
+}
+
+type evictee struct {
+	conn      *conn
+	lastInput int64
+}
+
+// evictInTurn leaves a pause after each connection, and begins with those that were used last. A client's pool then loses the connection
+// that it is using, and retries on one that still works. If all ended together, the retries of one command could all meet closed connections.
+func (f *Front) evictInTurn(due []evictee, emptied <-chan struct{}) {
+	slices.SortFunc(due, func(a, b evictee) int { return cmp.Compare(b.lastInput, a.lastInput) })
+	began, gap := time.Now(), min(evictionGap, evictionSpread/time.Duration(len(due)))
+	for i, e := range due {
+		select {
+		case <-emptied:
+			return
+		case <-time.After(time.Duration(i)*gap - time.Since(began)):
+		}
+		if c := e.conn; c.admittedBy.Load().among(f.digests()) { // It has given another password meanwhile, or its own is in force again.
+			c.evictionDue.Store(false)
+		} else {
+			c.eviction.Store(&departure{began: time.Now()})
+			go c.seeOut(began.Add(lastReadTime + cutTime))
+		}
+	}
+}
+
+// seeOut ends an evicted connection as a stop would: between two pipelines, with every command answered that was read, so that
+// a client which connects again repeats nothing. A client that goes on sending is cut off.
+func (c *conn) seeOut(deadline time.Time) {
+	limit := time.After(time.Until(deadline))
+	for ticks := time.Tick(wakeEvery); ; {
+		c.interrupt()
+		select {
+		case <-c.readerEnded:
+			return
+		case <-limit:
+			c.cut()
+			return
+		case <-ticks:
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+// A slot's keys move as rows, and the baggage is the group's record of request ids.
+// A group that has taken part in no move does not know its slots, and serves any: no server sends it another's.
+
+// The table is in the order of its keys, so a scan or a sweep must look at all of them. One call looks at walkKeys at most,
+// and one sweep deletes sweepKeys at most. That decides what an entry does, so both are part of the format.
+const walkKeys, sweepKeys = 16384, 2048
+
+// replyMoving begins the result for a slot that the group does not serve. The group's encoded part in moves follows it, for the server.
+var replyMoving = resp.Error("TRYAGAIN the slot is moving to another group, and this attempt did not run")
+
+// moving is a machine's part in moves.
+type moving struct {
+	// replica is nil until the group takes part in a move. Then serving are the slots that it serves, and refusal is the result for any other.
+	replica *move.Replica
+	serving []route.Range
+	refusal []byte
+	// base is that of the group's request ids, as of its last command.
+	base uint64
+	// requests is set while a step is applied.
+	requests statemachine.Requests
+}
+
+func (m *machine) serves(slot route.Slot) bool {
+	return slices.ContainsFunc(m.serving, func(r route.Range) bool { return r.Has(slot) })
+}
+
+// screen implements [afloat.Kind.Screen]. The first argument of every entry but a move's is a key of its slot.
+func (m *machine) screen(entry []byte) (s statemachine.Screening) {
+	if s.Alone = len(entry) > 0 && entry[0] == command.Move; !s.Alone && m.refusal != nil && len(entry) > 0 {
+		key, _, _ := cutSized(entry[1:])
+		slot := route.Slot(Slot(key))
+		if s.Origin = (route.Map{Founded: m.replica.State().Founded}).GroupOf(slot); !m.serves(slot) {
+			s.Declined = m.refusal
+		}
+	}
+	return s
+}
+
+// step applies a step of a move. An empty one changes nothing, and answers with the group's encoded part in moves.
+func (m *machine) step(cmd afloat.Command) (result []byte, err error) {
+	if len(cmd.Data) == 1 {
+		return m.encodedMoves(), nil
+	}
+	if m.replica == nil {
+		m.replica, _ = move.Open(m.group, store{m}, nil) // There is nothing to decode.
+	}
+	m.requests = cmd.Requests
+	result, err = m.replica.Apply(cmd.Level, cmd.Data[1:])
+	if m.requests = nil; m.replica.Written() {
+		m.moved()
+	}
+	return result, err
+}
+
+func (m *machine) encodedMoves() []byte {
+	if m.replica == nil {
+		return nil
+	}
+	return m.replica.Encoded()
+}
+
+// moved follows a change of the group's part in moves.
+func (m *machine) moved() {
+	m.serving, m.refusal = m.replica.State().Serving(), slices.Concat(replyMoving, m.replica.Encoded())
+	if m.mover != nil {
+		m.mover.report(m.group, m.replica, m.base)
+	}
+}
+
+// close forgets the group's part in moves, before its keys are dropped.
+func (m *machine) close() {
+	if m.replica != nil {
+		if m.replica.Close(); m.mover != nil {
+			m.mover.report(m.group, m.replica, 0)
+		}
+	}
+	m.moving = moving{}
+}
+
+func (m *machine) set(key, value []byte) {
+	m.table.set(key, value)
+	m.changed(key, value)
+}
+
+func (m *machine) delete(key []byte) (found bool) {
+	if found = m.table.delete(key); found {
+		m.changed(key, nil)
+	}
+	return found
+}
+
+func (m *machine) changed(key, value []byte) {
+	if m.replica != nil && m.replica.Watched() {
+		m.replica.Changed(route.Slot(Slot(key)), key, value)
+	}
+}
+
+// store implements [move.Store]. A cursor is the next key.
+type store struct{ *machine }
+
+// walk visits the next keys of some slots, until visit returns false.
+func (s store) walk(slots route.Range, cursor []byte, visit func(key, value []byte) bool) (next []byte) {
+	seen, more := 0, true
+	for key, value := range s.table.from(cursor) {
+		if seen++; !more || seen > walkKeys {
+			return bytes.Clone(key)
+		}
+		more = !slots.Has(route.Slot(Slot(key))) || visit(key, value)
+	}
+	return nil
+}
+
+func (s store) Scan(slots route.Range, cursor []byte) (rows []move.Row, next []byte, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size := 0
+	next = s.walk(slots, cursor, func(key, value []byte) bool {
+		both := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+		rows = append(rows, move.Row{Key: both[:len(key)], Value: both[len(key):]})
+		size += rows[len(rows)-1].Bytes()
+		return size < move.PageBytes
+	})
+	return rows, next, nil
+}
+
+func (s store) Put(slots route.Range, rows []move.Row) error {
+	for _, row := range rows {
+		switch {
+		case !slots.Has(route.Slot(Slot(row.Key))) || len(row.Key) > MaxValueBytes || len(row.Value) > MaxValueBytes: // No mover sends that.
+		case row.Value == nil:
+			s.table.delete(row.Key)
+		default:
+			s.table.set(row.Key, row.Value)
+		}
+	}
+	return nil
+}
+
+func (s store) Sweep(slots route.Range, cursor []byte) ([]byte, error) {
+	var keys [][]byte
+	next := s.walk(slots, cursor, func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) < sweepKeys
+	})
+	for _, key := range keys {
+		s.table.delete(key)
+	}
+	return next, nil
+}
+
+func (s store) Pack(route.Range) ([]byte, error) { return s.requests.Export(), nil }
+
+// Unpack leaves out baggage that cannot be read, which no mover sends. An error would stop every replica.
+func (s store) Unpack(_ afloat.GroupID, baggage []byte) error {
+	s.base, _ = s.requests.Import(baggage)
+	return nil
+}
+
+func (store) Pass(uint64) uint64 { return 0 }

@@ -1,0 +1,225 @@
+package kv
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+)
+
+const (
+	movesEndpoint = "/v1/kv/moves"
+	// A host that knows of any move tells one other host every gossipEvery, and gossipFanout others at once when it has news.
+	gossipEvery, gossipFanout = time.Second, 4
+	// maxGossipBytes fits a move of every slot.
+	maxGossipBytes = 2 << 20
+)
+
+// Mover is one host's part in moving slots between a fleet's groups. It carries out the moves of the groups that the host leads,
+// and learns where slots have gone: from the host's own replicas, and from the other hosts.
+//
+// Register [Mover.Kind], call [Mover.SetLeads] from the host's leader event, set [ServerOptions.Mover], give the fleet [SlotsVersion], and call [Mover.Run].
+// Every host of a fleet must do so before [NewGrowth] is used on it.
+type Mover struct {
+	mover *move.Mover
+	// bases has the base of request ids for each group of this host that has one.
+	bases sync.Map // afloat.GroupID to uint64
+	news  chan struct{}
+	agent atomic.Pointer[fleet.Agent]
+
+	learning sync.Mutex
+	moves    atomic.Pointer[route.Moves]
+}
+
+// NewMover returns a mover for a host that is yet to start.
+func NewMover(log *slog.Logger) *Mover {
+	m := &Mover{mover: move.NewMover(log), news: make(chan struct{}, 1)}
+	m.moves.Store(new(route.Moves))
+	return m
+}
+
+// Kind is [Kind], for state machines that report to the mover.
+func (m *Mover) Kind(level uint16) afloat.Kind { return kind(level, m) }
+
+// SetLeads says whether the host leads a group. It does not block.
+func (m *Mover) SetLeads(group afloat.GroupID, leads bool) { m.mover.SetLeads(group, leads) }
+
+// Run adds the endpoints of moves to the host's admin port, and works until ctx ends.
+func (m *Mover) Run(ctx context.Context, agent *fleet.Agent) {
+	m.agent.Store(agent)
+	agent.Mount("POST "+movesEndpoint, fleet.HostsToo, http.HandlerFunc(m.hear))
+	var gossiping sync.WaitGroup
+	gossiping.Go(func() { m.gossip(ctx, agent) })
+	m.mover.Run(ctx, movingGroups{route.Serve(agent, admitMoves)})
+	gossiping.Wait()
+}
+
+// doubt is [move.Doubt], unless the fleet has never grown. No slot has moved there, so a recovered group need not wait for any other.
+// The host has read the directory to check the order for the recovery.
+func (m *Mover) doubt(moves []byte) []byte {
+	var dir *fleet.Directory
+	if agent := m.agent.Load(); agent != nil {
+		dir = agent.Directory()
+	}
+	if dir == nil || !allowsMoves(dir) {
+		return moves
+	}
+	if founded := len(dir.InitialGroups()); moves != nil || len(move.GroupsIn(dir)) > founded {
+		return move.Doubt(moves, founded)
+	}
+	return nil
+}
+
+func allowsMoves(dir *fleet.Directory) bool {
+	return dir.Commit != nil && dir.Commit.Levels[KindName].App >= LevelMove
+}
+
+func admitMoves(entry []byte) error {
+	if len(entry) == 0 || entry[0] != command.Move {
+		return errors.New("the admin port takes only the steps of moves; write keys on the client port")
+	}
+	return nil
+}
+
+func (m *Mover) report(group afloat.GroupID, r *move.Replica, base uint64) {
+	if base == 0 {
+		m.bases.Delete(group)
+	} else {
+		m.bases.Store(group, base)
+	}
+	m.merge(r.State().Moves)
+	m.mover.Report(r)
+}
+
+// after turns an index of a group into one that a request id can give as its After.
+func (m *Mover) after(group afloat.GroupID, index uint64) uint64 {
+	if base, found := m.bases.Load(group); found && index != 0 {
+		return index + base.(uint64) //nolint:forcetypeassert // nothing else is stored
+	}
+	return index
+}
+
+func (m *Mover) merge(heard route.Moves) {
+	m.learn(func(known route.Moves) route.Moves { return known.Merge(heard) })
+}
+
+func (m *Mover) learn(with func(known route.Moves) route.Moves) {
+	m.learning.Lock()
+	defer m.learning.Unlock()
+	known := *m.moves.Load()
+	if next := with(known); !slices.Equal(next, known) {
+		m.moves.Store(&next)
+		select {
+		case m.news <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// hear takes the moves that another host knows, and answers with this one's.
+func (m *Mover) hear(w http.ResponseWriter, r *http.Request) {
+	var heard route.Moves
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxGossipBytes)).Decode(&heard); err != nil {
+		http.Error(w, "the moves cannot be read", http.StatusBadRequest)
+		return
+	}
+	m.merge(heard)
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(m.moves.Load()) //nolint:errchkjson // A caller that has gone away needs no telling.
+}
+
+// gossip spreads what the host knows. That only spares clients a redirection, since a group refuses every slot that it does not serve.
+func (m *Mover) gossip(ctx context.Context, agent *fleet.Agent) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for again := (<-chan time.Time)(nil); ; again = time.After(gossipEvery) {
+		fanout := 1
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.news:
+			fanout = gossipFanout
+		case <-again:
+		}
+		dir := agent.Directory()
+		if dir == nil {
+			continue
+		}
+		others := slices.DeleteFunc(rand.Perm(len(dir.Hosts)), func(i int) bool { return dir.Hosts[i].ID == agent.Self().ID })
+		for _, i := range others[:min(fanout, len(others))] {
+			calls.Go(func() {
+				var heard route.Moves
+				if agent.Client().Call(ctx, dir.Hosts[i], gossipEvery, movesEndpoint, m.moves.Load(), &heard) == nil {
+					m.merge(heard)
+				}
+			})
+		}
+	}
+}
+
+// NewGrowth returns the means to spread a fleet's slots over more groups. Below [LevelMove] it fails with [afloat.ErrLevel].
+func NewGrowth(ctx context.Context, admin *fleet.Client) (move.Growth, error) {
+	dir, err := admin.Directory(ctx)
+	switch {
+	case err != nil:
+		return move.Growth{}, err
+	case dir.Kind != KindName:
+		return move.Growth{}, fmt.Errorf("the fleet's groups are of kind %q, and not the reference service's: %w", dir.Kind, afloat.ErrInvalid)
+	case !allowsMoves(dir):
+		return move.Growth{}, fmt.Errorf("slots move only from application level %d on; roll every host to this build, and run `afloat rollout commit`: %w", LevelMove, afloat.ErrLevel)
+	}
+	groups, err := route.Dial(ctx, admin)
+	return move.Growth{Operator: move.Operator{Groups: grownGroups{movingGroups{groups}}, Founded: len(dir.InitialGroups())}, Fleet: admin}, err
+}
+
+// SlotsVersion is the service's [fleet.Version]. With it, a backup that overlaps a move has each slot exactly once.
+func SlotsVersion(ctx context.Context, group *afloat.Group) (uint64, error) {
+	result, err := group.Do(ctx, readMoves)
+	if errors.Is(err, afloat.ErrLevel) {
+		return 0, nil
+	}
+	s, malformed := move.Decode(result.Data)
+	return s.Version, errors.Join(err, malformed)
+}
+
+// readMoves reads a group's part in moves. It goes through the log, since every query is a key. A full disk must not prevent it.
+var readMoves = afloat.Request{Command: []byte{command.Move}, Level: LevelMove, Frees: true}
+
+// movingGroups implements [move.Groups].
+type movingGroups struct{ *route.Client }
+
+func (g movingGroups) Step(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
+	req.Command, req.Level = append([]byte{command.Move}, req.Command...), max(req.Level, LevelMove)
+	return g.Write(ctx, group, req)
+}
+
+// grownGroups begins no move in a fleet that has only the groups of its founding. [Mover.doubt] relies on that.
+type grownGroups struct{ movingGroups }
+
+func (g grownGroups) Step(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
+	all, groupsErr := g.Groups(ctx)
+	slots, err := g.Map(ctx)
+	if err = errors.Join(groupsErr, err); err != nil {
+		return nil, err
+	} else if len(all) <= slots.Founded {
+		return nil, fmt.Errorf("the reference service moves slots only once a group has been added: %w", afloat.ErrInvalid)
+	}
+	return g.movingGroups.Step(ctx, group, req)
+}
+
+func (g movingGroups) State(ctx context.Context, group afloat.GroupID) ([]byte, error) {
+	return g.Write(ctx, group, readMoves)
+}

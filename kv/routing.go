@@ -1,0 +1,149 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/route/dispatch"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/front"
+)
+
+// Package dispatch follows the leaders, numbers the writes and retries. This file tells it what kv's replies mean.
+
+type (
+	request   = dispatch.Request[Op, Reply]
+	judgement = dispatch.Judgement[Op, Reply]
+)
+
+// These begin the keys that are read only to learn who leads, or for the sake of the index that comes with the answer.
+const scoutPrefix, indexPrefix = "afloat-scout-", "afloat-index-"
+
+// routing is a topology, with a route for each of its groups. It never changes, and a group keeps its route in every later one.
+type routing struct {
+	topology *Topology
+	routes   []*groupRoute
+}
+
+// groupRoute is a client's dealings with one group.
+type groupRoute struct {
+	*dispatch.Group[Op, Reply]
+	// batches is set once the group is known to take batches, and probedAt is when it was last asked, counted from the client's epoch.
+	batches  atomic.Bool
+	probedAt atomic.Int64
+	// msets is set once the group is known to take MSET.
+	msets atomic.Bool
+}
+
+func (c *Client) routeOf(slot int) *groupRoute {
+	r := c.routing.Load()
+	return r.routes[r.topology.IndexOf(slot)]
+}
+
+// movedTo returns the group to which the client knows a slot to have moved, or 0.
+func (c *Client) movedTo(slot int) afloat.GroupID {
+	if r := c.routing.Load(); r != nil && r.topology != nil {
+		return r.topology.movedTo(slot)
+	}
+	return 0
+}
+
+// protocol is the client, as its dispatcher sees it.
+type protocol struct{ *Client }
+
+func (p protocol) GroupOf(op *Op) *dispatch.Group[Op, Reply] { return p.routeOf(op.slot).Group }
+
+func (p protocol) Doubt() {
+	select {
+	case p.stale <- struct{}{}:
+	default:
+	}
+}
+
+func (p protocol) Closed() error {
+	if p.life.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+func (p protocol) Probe(near *Op, forIndex bool) Op {
+	if forIndex {
+		return readIn(near.slot, indexPrefix)
+	}
+	return readIn(near.slot, scoutPrefix)
+}
+
+// readIn reads a key of a slot, which is unlikely to have a value.
+func readIn(slot int, prefix string) Op {
+	return Get(prefix + "{" + strconv.Itoa(int(tagOfSlot()[slot])) + "}")
+}
+
+// tagOfSlot has a number for each slot, which as a key's hash tag gives that slot.
+var tagOfSlot = sync.OnceValue(func() *[Slots]uint32 {
+	var tags [Slots]uint32
+	for n, left := 1, Slots; left > 0; n++ {
+		if slot := Slot(strconv.Itoa(n)); tags[slot] == 0 {
+			tags[slot], left = uint32(n), left-1
+		}
+	}
+	return &tags
+})
+
+func (p protocol) Judge(req *request, heard dispatch.Answer[Reply]) judgement {
+	a := answer(heard)
+	err := a.err()
+	switch word, detail, _ := strings.Cut(a.failure(), " "); {
+	case errors.Is(err, ErrAuth) && a.Lost != nil: // A host that refused the connection may be another cluster's.
+		return judgement{Verdict: dispatch.FailedHere, Err: err}
+	case errors.Is(err, ErrAuth):
+		return judgement{Verdict: dispatch.Failed, Err: err}
+	case word == "UNKNOWN":
+		return judgement{Verdict: dispatch.Unknown, Err: err}
+	case a.Lost != nil, word == "CLUSTERDOWN":
+		return judgement{Verdict: dispatch.Unavailable, Err: err}
+	case p.meetsOldBuild(req, &a):
+		return judgement{Verdict: dispatch.Misrouted, Err: err}
+	case req.Op.endsAtOverload && a.failure() == front.Overloaded:
+		return judgement{Verdict: dispatch.Failed, Err: err}
+	case a.failure() == front.Overloaded:
+		return judgement{Verdict: dispatch.Overloaded, Err: err}
+	case word == "TRYAGAIN":
+		return judgement{Verdict: dispatch.Busy, Err: err}
+	case word == "MOVED":
+		_, addr, _ := strings.Cut(detail, " ")
+		return judgement{Verdict: dispatch.Misrouted, Err: err, To: p.linkTo(addr).Host}
+	case word == "TOOOLD":
+		p.Doubt() // The answer may be that of a group to which the slot has moved.
+		return judgement{Verdict: dispatch.TooOld, Err: err}
+	case word == "RESULTLOST" && req.Op.alwaysOK:
+		return judgement{Verdict: dispatch.Answered, Reply: Reply{OK: true}}
+	case word == "RESULTLOST":
+		return judgement{Verdict: dispatch.Answered, Err: fmt.Errorf("kv: %w", afloat.ErrResultLost)}
+	case word == "FEATURE":
+		return judgement{Verdict: dispatch.Failed, Err: fmt.Errorf("%w: %w", err, afloat.ErrLevel)}
+	case word == "DISKFULL":
+		return judgement{Verdict: dispatch.Failed, Err: fmt.Errorf("%w: %w", err, afloat.ErrDiskFull)}
+	case isMachineError(a.failure()):
+		return judgement{Verdict: dispatch.Refused, Err: fmt.Errorf("%w: %w", err, afloat.ErrInvalid)}
+	case word == "ERR":
+		return judgement{Verdict: dispatch.Invalid, Err: fmt.Errorf("%w: %w", err, afloat.ErrInvalid)}
+	}
+	return judgement{Verdict: dispatch.Failed, Err: fmt.Errorf("%w: %w", err, afloat.ErrInvalid)}
+}
+
+// meetsOldBuild reports whether a batch has come to a host that knows none, and so finds no write behind ONCE.
+// Its group takes batches, so that host has no replica of it.
+func (p protocol) meetsOldBuild(req *request, a *answer) bool {
+	return p.routeOf(req.Op.slot).batches.Load() && req.Numbered() && strings.HasPrefix(a.failure(), "ERR the form is ONCE")
+}
+
+func isMachineError(failure string) bool {
+	reply := "-" + failure + "\r\n"
+	return reply == string(command.ReplyNotInteger) || reply == string(command.ReplyOverflow)
+}
