@@ -91,6 +91,8 @@ func (s *benchSettings) declare(f *pflag.FlagSet) {
 
 	f.BoolVar(&s.watch, "watch", true, "poll the fleet's status, for phases, touched groups and elections")
 	f.DurationVar(&s.WatchEvery, "watch-every", 500*time.Millisecond, "time between polls, each of which asks every host")
+	// load.Options.SecondHistograms says what it gains, why it is off and when to use it. See journal/testing/full-size.md.
+	f.BoolVar(&s.SecondHistograms, "histograms", false, "keep each second's write latencies in the report, for percentiles of any span")
 	f.BoolVar(&s.quiet, "quiet", false, "do not print each second's figures on standard error")
 	s.reportSettings.declare(f)
 }
@@ -161,11 +163,11 @@ func (s *benchSettings) parseSizes() error {
 
 // dialService connects to the reference service, with the operator's certificate if the cluster has any.
 func dialService(ctx context.Context, cluster fleet.Cluster, passwordFile string) (*kv.Client, error) {
-	password, err := readPassword(passwordFile)
+	passwords, err := watchPasswords(ctx, passwordFile, nil)
 	if err != nil {
 		return nil, err
 	}
-	o := kv.ClientOptions{Addrs: clientAddrs(cluster), Password: password}
+	o := kv.ClientOptions{Addrs: clientAddrs(cluster), Passwords: passwords}
 	if cluster.Certs != "" {
 		credential, err := certs.Load(fleet.OperatorCerts(cluster.Certs))
 		if err != nil {
@@ -175,7 +177,11 @@ func dialService(ctx context.Context, cluster fleet.Cluster, passwordFile string
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	return kv.Dial(ctx, o)
+	client, err := kv.Dial(ctx, o)
+	if errors.Is(err, kv.ErrAuth) && passwordFile == "" {
+		return nil, errors.New("the hosts want a password; name its file with --password-file")
+	}
+	return client, err
 }
 
 func benchMergeCommand() *cobra.Command {

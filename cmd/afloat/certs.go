@@ -7,7 +7,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,17 +24,23 @@ func certsCommand() *cobra.Command {
 		Use:   "certs --cluster FILE --dir DIR",
 		Short: "Make or renew the certificates of a cluster",
 		Long: `Writes a folder for each party: host-N for every host, operator, and client.
-Give each machine only its own, and keep the folder named authority to yourself.
-Then name DIR as "certs" in the cluster file, or pass it as --certs.
+Keep the folder named authority to yourself. Copy host-N to its machine, into the
+folder that the cluster file names as "certs". --certs names either of the two.
 
-Running this again renews them under the same authority, also those of hosts that
-only DIR has, each for the addresses that it had. Hosts pick up new files without
+--operator and --viewer make operator-NAME and viewer-NAME, and nothing else. Their
+holders pass that folder as --certs. Hosts log every order with its caller's name.
+A viewer sees status, metrics, the console and dry runs, but no data, and can
+change nothing.
+
+Running this again renews all under the same authority, also those that only DIR
+has, each host's for the addresses that it had. Hosts pick up new files without
 a restart. It makes an authority only if neither DIR nor the cluster file's
 folder has certificates, and never replaces those of another authority.
 An authority that would end before the new certificates is extended, with the same
 key, so the new folders can be handed out in any order.`,
 		Example: `  afloat certs --cluster cluster.json --dir certs
   afloat certs --cluster cluster.json --dir certs --host 11 --address 10.0.0.11
+  afloat certs --cluster cluster.json --dir certs --operator ana,ben --viewer prometheus
   redis-cli -c -p 7001 --tls --cacert certs/client/ca.crt --cert certs/client/tls.crt --key certs/client/tls.key`,
 		Args: cobra.NoArgs,
 	}
@@ -41,6 +49,12 @@ key, so the new folders can be handed out in any order.`,
 	dir := f.String("dir", "", "the `folder` to write (default: the cluster file's certs)")
 	only := f.Uint64("host", 0, "make only this `id`'s certificate; the cluster file need not list it")
 	addresses := f.StringSlice("address", nil, "further DNS `names` or IP addresses by which clients reach the hosts")
+	named := map[certs.Role]*[]string{
+		certs.Operator: f.StringSlice("operator", nil, "make only the certificates of operators with these `names`"),
+		certs.Viewer:   f.StringSlice("viewer", nil, "make only the read-only certificates with these `names`"),
+	}
+	cmd.MarkFlagsMutuallyExclusive("host", "operator")
+	cmd.MarkFlagsMutuallyExclusive("host", "viewer")
 	life := f.Duration("valid-for", 365*24*time.Hour, "how long the certificates last")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *life <= 0 {
@@ -54,11 +68,20 @@ key, so the new folders can be handed out in any order.`,
 		if root == "" {
 			return errors.New("where to? Name a folder with --dir")
 		}
+		if _, err := os.Stat(filepath.Join(root, "tls.crt")); err == nil {
+			return fmt.Errorf("%s has one party's certificate; name the folder that holds them all with --dir", root)
+		}
+		requests, err := namedRequests(root, named)
+		if err != nil {
+			return err
+		}
 		authority, err := openAuthority(cmd, cluster, root)
 		if err != nil {
 			return err
 		}
-		requests := certificateRequests(cluster, root, afloat.HostID(*only), *addresses)
+		if len(requests) == 0 {
+			requests = certificateRequests(cluster, root, afloat.HostID(*only), *addresses)
+		}
 		folders := slices.Sorted(maps.Keys(requests))
 		for _, folder := range folders { // before any is written
 			if err := authority.MayIssue(folder); err != nil {
@@ -112,6 +135,26 @@ func hasAuthorityFile(dir string) bool {
 	return err == nil
 }
 
+// holderName is what can be part of a folder's name anywhere.
+var holderName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,47}$`)
+
+// namedRequests says what goes into the folders of operators and viewers that have names.
+func namedRequests(root string, named map[certs.Role]*[]string) (map[string]certs.Request, error) {
+	requests := map[string]certs.Request{}
+	for role, names := range named {
+		if *names != nil && len(*names) == 0 { // A script's unset variable must not renew everybody's.
+			return nil, fmt.Errorf("--%s needs a name; nothing was written", role)
+		}
+		for _, name := range *names {
+			if !holderName.MatchString(name) {
+				return nil, fmt.Errorf("--%s %q: a name is up to 48 letters and digits, and may have . _ @ - after the first; nothing was written", role, name)
+			}
+			requests[filepath.Join(root, string(role)+"-"+name)] = certs.Request{Role: role, Name: name}
+		}
+	}
+	return requests, nil
+}
+
 // certificateRequests says what goes into which folder: everybody's certificate, or only one host's.
 func certificateRequests(cluster fleet.Cluster, root string, only afloat.HostID, addresses []string) map[string]certs.Request {
 	requests, hosts := map[string]certs.Request{}, slices.Clone(cluster.Hosts)
@@ -120,6 +163,10 @@ func certificateRequests(cluster fleet.Cluster, root string, only afloat.HostID,
 		requests[filepath.Join(root, "client")] = certs.Request{Role: certs.Client}
 		folders, _ := os.ReadDir(root) // the cluster file need not list a host that has joined later
 		for _, folder := range folders {
+			role, name, _ := strings.Cut(folder.Name(), "-")
+			if role := certs.Role(role); folder.IsDir() && name != "" && (role == certs.Operator || role == certs.Viewer) {
+				requests[filepath.Join(root, folder.Name())] = certs.Request{Role: role, Name: name}
+			}
 			var id afloat.HostID
 			_, _ = fmt.Sscanf(folder.Name(), "host-%d", &id)
 			if _, listed := cluster.Host(id); id != 0 && !listed && fleet.HostCerts(root, id) == filepath.Join(root, folder.Name()) {

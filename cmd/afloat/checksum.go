@@ -37,7 +37,7 @@ If they differ, the fleet is not healthy until they have been found equal.`,
 			return err
 		case sums.Differ():
 			return errors.New("the replicas differ. Unless this application writes different snapshots of equal states, " +
-				"back up the host that is the odd one out, and start it again on an empty folder")
+				"run `afloat group refill` for the one that is the odd one out")
 		}
 		return errors.New("not every replica gave a checksum; mend those that did not, and run this again")
 	})

@@ -18,7 +18,7 @@ type clusterFlags struct{ file, certs string }
 
 func (c *clusterFlags) declare(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&c.file, "cluster", "", "the cluster `file` (default $"+clusterEnv+")")
-	cmd.Flags().StringVar(&c.certs, "certs", "", "`folder` of certificates, in place of the cluster file's")
+	cmd.Flags().StringVar(&c.certs, "certs", "", "the `folder` with your certificate, or the one that afloat certs wrote (default: the cluster file's)")
 	cobra.CheckErr(cmd.MarkFlagFilename("cluster", "json"))
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/signal"
@@ -19,6 +20,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/load"
 	"github.com/afloat-raft/afloat/internal/cli/local"
+	"github.com/afloat-raft/afloat/internal/cli/supervise"
 	"github.com/afloat-raft/afloat/kv"
 )
 
@@ -27,6 +29,8 @@ type demo struct {
 	rate float64
 	// beat is the pause between waves. The work itself would be too quick to watch.
 	beat time.Duration
+	// faulty, unless it is "", is a program with a planted fault, which the demo tries to roll out first.
+	faulty string
 
 	cluster *local.Cluster
 	client  *kv.Client
@@ -46,9 +50,14 @@ afloat and afloat-v1 side by side, as make build leaves them.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// However often it is interrupted, and even with its output gone, it cleans up.
-			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
+			// A write to the killed host's socket raises SIGPIPE too. So that signal is only caught, and a failed write shows that the output is gone.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+			ctx, interrupt := context.WithCancel(ctx)
+			defer interrupt()
 			d.view = newDemoView(cmd.OutOrStdout())
+			d.view.out = watchedWriter{d.view.out, interrupt}
 			err := d.run(ctx)
 			if ctx.Err() != nil {
 				return errors.New("interrupted; the hosts are stopped, and their files removed")
@@ -57,12 +66,31 @@ afloat and afloat-v1 side by side, as make build leaves them.`,
 		},
 	}
 	cmd.Flags().Float64Var(&d.rate, "rate", float64(min(2000, 250*runtime.NumCPU())), "requests a second")
-	cmd.Flags().DurationVar(&d.beat, "beat", 3*time.Second, "pause between waves, for the eye")
+	cmd.Flags().DurationVar(&d.beat, "beat", 2500*time.Millisecond, "pause between waves, for the eye")
+	cmd.Flags().StringVar(&d.faulty, "faulty", "", "first try to roll out this `program`, which has a planted fault; make demo builds one")
 	return cmd
 }
 
+// watchedWriter calls failed after each write that fails.
+type watchedWriter struct {
+	io.Writer
+	failed func()
+}
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	if err != nil {
+		w.failed()
+	}
+	return n, err
+}
+
 func (d *demo) run(ctx context.Context) (err error) {
-	releases, err := local.FindReleases(thisRelease().Name)
+	var extra []supervise.Release
+	if d.faulty != "" {
+		extra = append(extra, supervise.Release{Name: faultyProgram, Path: d.faulty})
+	}
+	releases, err := local.FindReleases(thisRelease().Name, extra...)
 	if err != nil {
 		return err
 	}
@@ -128,24 +156,46 @@ func (d *demo) underLoad(ctx context.Context) error {
 
 func (d *demo) story(ctx context.Context) error {
 	operator := d.cluster.Fleet()
-	rollout := fleet.Rollout{Soak: d.beat, OnEvent: d.view.event}
+	rollout := fleet.Rollout{To: d.cluster.Spec().FirstRollout.To, Soak: d.beat, OnEvent: d.view.event}
 	for _, act := range []struct {
 		phase, title string
 		play         func() error
 	}{
 		{load.Rest, "At rest, on the old release and its flat log files.", func() error { return d.pause(ctx, 2) }},
+		{faultyProgram, "A build that takes a cent from every payment is rolled out by mistake.", func() error { return d.catchFaultyBuild(ctx, rollout) }},
 		{"forward", "Rolling forward: restart on v2, mirror to Pebble, verify, switch.", func() error { return d.forwardWithAKill(ctx, rollout) }},
 		{"on v2", "Every host runs v2, but nothing new is on until the commit.", func() error { return d.tryMSet(ctx, false) }},
 		{"back", "Second thoughts. Rolling back, onto the same flat files.", func() error { return operator.Back(ctx, rollout) }},
 		{"forward again", "Rolling forward again.", func() error { return operator.Forward(ctx, rollout) }},
-		{"commit", "Committing: the groups go to level 2, and the flat files are deleted.", func() error { return operator.Commit(ctx, rollout) }},
+		{"commit", "Committing: the groups go to level 3, and the flat files are deleted.", func() error { return operator.Commit(ctx, rollout) }},
 		{"committed", "The way back is closed, and the new features are on.", func() error { return d.tryMSet(ctx, true) }},
 	} {
+		if act.phase == faultyProgram && d.faulty == "" {
+			continue
+		}
 		d.view.begin(act.phase, act.title)
 		if err := act.play(); err != nil {
 			return fmt.Errorf("%s: %w", act.phase, err)
 		}
 	}
+	return nil
+}
+
+// faultyProgram is the supervisors' name for the program with the planted fault.
+const faultyProgram = "faulty"
+
+// catchFaultyBuild rolls out a build that must not get past its canary, and takes it back.
+func (d *demo) catchFaultyBuild(ctx context.Context, r fleet.Rollout) error {
+	r.To = fleet.Goal{Release: faultyProgram}
+	err := d.cluster.Fleet().Forward(ctx, r)
+	if !errors.Is(err, fleet.ErrDiffers) {
+		return errors.Join(errors.New("the faulty build was not caught"), err)
+	}
+	d.view.say("Halted at the canary, which has answered no client. %v.", err)
+	if err := cmp.Or(d.pause(ctx, 1), d.cluster.Fleet().Back(ctx, r)); err != nil {
+		return err
+	}
+	d.view.say("The canary is back on v1, and its replicas are refilled from the others.")
 	return nil
 }
 

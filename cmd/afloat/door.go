@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +23,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/clientport"
 	"github.com/afloat-raft/afloat/kv"
 	kvmetrics "github.com/afloat-raft/afloat/kv/metrics"
+	"github.com/afloat-raft/afloat/kv/password"
 )
 
 // doorSettings are the flags of `afloat door`.
@@ -30,6 +33,7 @@ type doorSettings struct {
 	passwordFile, hostPasswordFile string
 	certFile, keyFile, clientCA    string
 	logLevel                       slog.Level
+	watched                        []*password.File
 }
 
 func doorCommand() *cobra.Command {
@@ -57,7 +61,7 @@ loopback.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			defer takeDoorSignals(&s.DoorOptions)()
 			s.Door.Logger = runAsDaemon(cmd, s.logLevel)
-			if err := cmp.Or(s.resolveHosts(), s.resolveClients(), s.checkLending()); err != nil {
+			if err := cmp.Or(s.resolveHosts(cmd.Context()), s.resolveClients(cmd.Context()), s.checkLending()); err != nil {
 				return err
 			}
 			s.MetricsOf, s.Outdated = doorMetrics, s.passwordsChanged
@@ -68,7 +72,7 @@ loopback.`,
 	f.SortFlags = false
 	s.cluster.declare(cmd)
 	f.StringVar(&s.Listen, "listen", "127.0.0.1:6379", "`address` that clients dial")
-	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password that clients must give")
+	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password that clients must give, and FILE.next with a second; both are read every second")
 	f.StringVar(&s.hostPasswordFile, "host-password-file", "", "`file` with the hosts' password (default: that of --password-file)")
 	f.StringVar(&s.certFile, "tls-cert", "", "PEM `file` with the door's certificate; turns on TLS for clients")
 	f.StringVar(&s.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
@@ -92,7 +96,7 @@ func takeDoorSignals(o *clientport.DoorOptions) (undo func()) {
 	return outlastSignals()
 }
 
-func (s *doorSettings) resolveHosts() error {
+func (s *doorSettings) resolveHosts(ctx context.Context) error {
 	cluster, err := s.cluster.load()
 	if err != nil {
 		return err
@@ -102,10 +106,10 @@ func (s *doorSettings) resolveHosts() error {
 		return errors.New(`the cluster file gives no host a "client" address`)
 	}
 	s.Door.Insecure = s.Door.Insecure || cluster.Insecure
-	if hosts.Password, err = readPassword(cmp.Or(s.hostPasswordFile, s.passwordFile)); err != nil || cluster.Certs == "" {
+	if hosts.Passwords, err = s.watchPasswords(ctx, cmp.Or(s.hostPasswordFile, s.passwordFile)); err != nil || cluster.Certs == "" {
 		return err
 	}
-	credential, err := certs.Load(clientCerts(cluster.Certs))
+	credential, err := certs.Load(certs.Folder(cluster.Certs, "client"))
 	if err != nil {
 		return fmt.Errorf("the door needs the client's certificate, which `afloat certs` makes: %w", err)
 	}
@@ -113,8 +117,8 @@ func (s *doorSettings) resolveHosts() error {
 	return nil
 }
 
-func (s *doorSettings) resolveClients() (err error) {
-	switch s.Door.Password, err = readPassword(s.passwordFile); {
+func (s *doorSettings) resolveClients(ctx context.Context) (err error) {
+	switch s.Door.Passwords, err = s.watchPasswords(ctx, s.passwordFile); {
 	case err != nil:
 		return err
 	case s.Listen == "":
@@ -139,7 +143,7 @@ func (s *doorSettings) resolveClients() (err error) {
 
 // checkLending refuses a door that would let every user of its machine into a cluster that asks for a credential.
 func (s *doorSettings) checkLending() error {
-	if d := &s.Door; (d.Hosts.TLS != nil || d.Hosts.Password != "") && d.Password == "" && s.clientCA == "" && !d.Insecure {
+	if d := &s.Door; (d.Hosts.TLS != nil || d.Hosts.Passwords != nil) && d.Passwords == nil && s.clientCA == "" && !d.Insecure {
 		return errors.New("every user of this machine could use the door's credentials at the hosts; give it --password-file or --tls-client-ca, or allow that with --insecure")
 	}
 	return nil
@@ -168,10 +172,22 @@ func (s *doorSettings) verifyClient(state tls.ConnectionState) error {
 	return err
 }
 
+// passwordsChanged reports whether a new process would take a password that this one has not.
 func (s *doorSettings) passwordsChanged() bool {
-	own, ownErr := readPassword(s.passwordFile)
-	hosts, hostsErr := readPassword(cmp.Or(s.hostPasswordFile, s.passwordFile))
-	return ownErr == nil && own != s.Door.Password || hostsErr == nil && hosts != s.Door.Hosts.Password
+	return slices.ContainsFunc(s.watched, (*password.File).Outdated)
+}
+
+// watchPasswords follows a password file, and returns nil if none is named.
+func (s *doorSettings) watchPasswords(ctx context.Context, file string) (passwords func() []string, err error) {
+	if file == "" {
+		return passwords, nil
+	}
+	watched, err := password.Watch(ctx, file, s.Door.Logger)
+	if err != nil {
+		return nil, err
+	}
+	s.watched = append(s.watched, watched)
+	return watched.Passwords, nil
 }
 
 func doorMetrics(door *kv.Door) http.Handler {

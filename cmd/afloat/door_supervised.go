@@ -53,20 +53,19 @@ func supervisedDoorCommand() *cobra.Command {
 				return err
 			}
 			s.config.Logger = runAsDaemon(cmd, s.logLevel).With("door", s.config.ID)
-			if o.Door, _, err = s.doorOptions(); err != nil {
+			if o.Door, _, err = s.doorOptions(cmd.Context()); err != nil {
 				return err
 			}
 			o.Door.Hosts.Addrs = append(clientAddrs(s.cluster), s.self.Client)
 			o.ShowsHostCertificate = s.showsHostCertificate(o.Door)
-			password := o.Door.Password
 			o.Listen, o.Name, o.Attended = s.listenClient, s.doorName(), os.Getenv(local.KeepDoorEnv) == ""
 			o.Outdated = func() bool {
 				now, err := readHostArgs(args)
 				if err != nil {
 					return false
 				}
-				newPassword, err := readPassword(now.passwordFile)
-				return err == nil && (newPassword != password || now.cluster.Certs != s.cluster.Certs || now.self.Client != s.self.Client)
+				otherPassword := now.passwordFile != s.passwordFile || s.passwords != nil && s.passwords.Outdated()
+				return otherPassword || now.cluster.Certs != s.cluster.Certs || now.self.Client != s.self.Client
 			}
 			if !o.Attended {
 				o.PIDFile = os.Getenv(local.KeepDoorEnv) + ".pid"

@@ -33,7 +33,7 @@ func TestADoorChecksOpenConnectionsAgainstItsAuthoritiesAsTheyAreNow(t *testing.
 	s := doorSettings{certFile: dir + "/tls.crt", keyFile: dir + "/tls.key", clientCA: dir + "/clients.crt"}
 	s.Listen = "127.0.0.1:0"
 	check(os.WriteFile(s.clientCA, append(removedAuthority, keptAuthority...), 0o600))
-	check(s.resolveClients())
+	check(s.resolveClients(t.Context()))
 	admits := func(state tls.ConnectionState) bool {
 		return s.Door.TLS.VerifyConnection == nil || s.Door.TLS.VerifyConnection(state) == nil
 	}

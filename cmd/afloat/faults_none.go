@@ -1,4 +1,4 @@
-//go:build !afloat_lab
+//go:build !afloat_lab && !afloat_faulty
 
 package main
 

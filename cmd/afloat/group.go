@@ -15,7 +15,7 @@ import (
 func groupCommand() *cobra.Command {
 	return family(&cobra.Command{
 		Use:     "group",
-		Short:   "Add groups, or check or change one group's replicas",
+		Short:   "List or add groups, or check or change one group's replicas",
 		Example: "  afloat group transfer --cluster cluster.json --group 7 --host 3",
 	},
 		replicaCommand("add-replica", "Give a group a replica on a host, and wait until it votes",
@@ -24,7 +24,8 @@ func groupCommand() *cobra.Command {
 			(*fleet.Client).RemoveReplica, "Group %d has no replica on host %d."),
 		replicaCommand("transfer", "Hand a group's leadership to a host",
 			(*fleet.Client).Transfer, "Group %d is led by host %d."),
-		recoverCommand(), checksumCommand(), addGroupsCommand())
+		addReadOnlyCommand(), removeReadOnlyCommand(),
+		listGroupsCommand(), recoverCommand(), checksumCommand(), refillCommand(), addGroupsCommand())
 }
 
 func replicaCommand(name, short string, call func(*fleet.Client, context.Context, afloat.GroupID, afloat.HostID) error, outcome string) *cobra.Command {
@@ -41,16 +42,20 @@ func replicaCommand(name, short string, call func(*fleet.Client, context.Context
 
 func addGroupsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "add --total N",
+		Use:   "add --total N [--kind K]",
 		Short: "Found more groups, until the fleet has so many",
 		Long: `The new groups take the next numbers, and go to the cells that hold least. This is
-for applications that can use them. The reference service cannot: its slots stay
-with the groups that it was founded with.`,
+for applications that can use them. For the reference service, ` + "`afloat grow`" + `
+adds groups and also moves slots to them.`,
 		Example: "  afloat group add --cluster cluster.json --total 128",
 	}
 	total := cmd.Flags().Int("total", 0, "how many `groups` the fleet is to have")
+	kind := cmd.Flags().String("kind", "", "the `name` of their state machine; --total then counts only groups of that kind")
 	require(cmd, "total")
 	return operate(cmd, func(ctx context.Context, op operator) error {
+		if *kind != "" {
+			return op.conclude(op.AddGroupsOf(ctx, *kind, *total, op.printEvent), "The fleet has at least %d groups of the kind %q.", *total, *kind)
+		}
 		return op.conclude(op.AddGroups(ctx, *total, op.printEvent), "The fleet has at least %d groups.", *total)
 	})
 }
@@ -67,6 +72,9 @@ Name with --dead each host of the group that does not answer, its learners' too.
 The command refuses while any replica hears a leader, or the survivor reaches a
 majority. The replicas that it replaces are set aside in their stores' folders,
 and not deleted. If it is cut off, run it again, or start the lost hosts.
+
+If slots have moved, the group serves once every other group has answered it. Keys
+that came to it in a move that the survivor missed are lost, however old they are.
 
 The survivor's store must be accepted. If the directory has lost its majority too,
 it is recovered first, in the same way. That takes a host with a cached copy of it.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,10 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/fleet/jsonfile"
+	"github.com/afloat-raft/afloat/internal/cli/anchorurl"
 	"github.com/afloat-raft/afloat/kv"
+	"github.com/afloat-raft/afloat/kv/password"
 )
 
 // hostSettings are the flags of `afloat host`.
@@ -28,13 +32,18 @@ type hostSettings struct {
 	join        []string
 
 	listenClient, listenAdmin string
-	passwordFile              string
+	passwordFile, anchorURL   string
 	dialect                   int
 	newFlags                  bool
 	pacing, openMetrics       bool
 	drainTimeout              time.Duration
+	spare                     bool
+	repairAfter               time.Duration
 	logLevel                  slog.Level
 	faults                    faultHooks
+
+	// passwords follows passwordFile, once doorOptions has been called. It is nil if there is no such file.
+	passwords *password.File
 }
 
 func hostCommand() *cobra.Command {
@@ -48,12 +57,13 @@ clients, and the admin API for operators.
 
 The founding hosts all take the same --cluster file, which gives their addresses.
 On empty folders they wait until ` + "`afloat init`" + ` founds the cluster.
-A later host takes --join, its own addresses, and --cluster-name if the cluster
-file has a name. Any flag can also come from the --config file,
-a JSON object such as {"id": 3, "keep-log": "8MiB"}.
+A later host takes --join, and its own addresses as flags. It is given its share
+some minutes after its store is accepted. Any flag can also come from the --config
+file, a JSON object such as {"id": 3, "keep-log": "8MiB"}.
 
 On SIGTERM the host hands over its groups, answers the requests that it has read,
-and exits. It listens beyond loopback only with certificates, or with --insecure.`,
+and exits. It serves on after SIGHUP, and whatever happens to its log's reader.
+It listens beyond loopback only with certificates, or with --insecure.`,
 		Example: `  afloat host --cluster cluster.json --id 3 --data /var/lib/afloat/store
   afloat host --id 11 --cluster-name pay --zone a --data /var/lib/afloat/store --certs /etc/afloat/certs \
       --join 10.0.0.1:7201 --raft 10.0.0.11:7101 --client 10.0.0.11:7001 --admin 10.0.0.11:7201`,
@@ -62,7 +72,7 @@ and exits. It listens beyond loopback only with certificates, or with --insecure
 			if err := setFlagsFrom(file, cmd.Flags()); err != nil {
 				return err
 			}
-			s.newFlags = cmd.Flags().Changed("cluster-id") || cmd.Flags().Changed("anchor-dir")
+			s.newFlags = slices.ContainsFunc([]string{"cluster-id", "anchor-dir", "anchor", "spare", "prefer-leading", "repair-after"}, cmd.Flags().Changed)
 			s.config.Logger = runAsDaemon(cmd, s.logLevel)
 			return serveAcrossMounts(cmd.Context(), s)
 		},
@@ -78,9 +88,12 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.Uint64Var((*uint64)(&s.config.ID), "id", 0, "this host's `id`")
 	f.StringVar(&s.clusterFile, "cluster", "", "the cluster `file`")
 	f.StringSliceVar(&s.join, "join", nil, "admin `addresses` of running hosts, for a host that the cluster file does not list")
-	f.StringVar(&s.cluster.Name, "cluster-name", "", "the cluster's `name`, if there is no cluster file")
+	f.StringVar(&s.cluster.Name, "cluster-name", "", "the cluster's `name` (default: from the cluster file, the certificate or the hosts of --join)")
 	f.TextVar(&s.config.ClusterID, "cluster-id", afloat.ClusterID(0), "`id` of the only cluster that it may join, for an empty host in a restore")
 	f.StringVar(&s.self.Zone, "zone", "", "`name` of what fails together with this host")
+	// Keeps a whole host free for a repair; there is no gain to measure. Off because a host is as a rule added to take load.
+	// For one host in each zone, and for one that is to replace another. See journal/design/self-healing.md.
+	f.BoolVar(&s.spare, "spare", false, "while this host holds nothing, keep it for a repair, and give it no share unasked")
 	f.StringVar(&s.self.Data, "data", "", "`folder` for the store")
 	f.StringVar(&s.config.RuntimeDir, "runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")
 	// Makes a reboot no worse than a restart, and shows any old disk. Off because it needs such a folder, and a second sync for each
@@ -94,13 +107,13 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.listenClient, "listen-client", "", "`address` to listen on, if not the one that clients dial")
 	f.StringVar(&s.listenAdmin, "listen-admin", "", "`address` to listen on, if not the one that operators dial")
 
-	f.StringVar(&s.cluster.Certs, "certs", "", "`folder` made by afloat certs; turns on TLS on every port")
-	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password for AUTH; without one, clients need a certificate")
+	f.StringVar(&s.cluster.Certs, "certs", "", "this host's `folder` host-N from afloat certs, or the one that holds it; turns on TLS on every port")
+	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password for AUTH, and FILE.next with a second; both are read every second. Without one, clients need a certificate")
 	// Saves certificates, and 1.4 µs of CPU a write. Off because whoever reaches a port can then change any group.
 	// For a network that nobody else can reach. See journal/testing/lab-program.md.
 	f.BoolVar(&s.cluster.Insecure, "insecure", false, "allow listening beyond loopback without certificates")
-	// Saves giving a scraper a key, all of which can write; there is no gain to measure. Off because whoever reaches the admin port
-	// can then read the metrics. For a scraper that is not trusted with the data. See journal/bugs/service/service-13-a-key-for-scrapers.md.
+	// Saves giving a scraper a viewer's certificate; there is no gain to measure. Off because whoever reaches the admin port
+	// can then read the metrics. For a scraper that cannot show one. See journal/bugs/service/service-13-a-key-for-scrapers.md.
 	f.BoolVar(&s.openMetrics, "open-metrics", false, "serve /metrics to callers that have no certificate")
 
 	f.IntVar(&s.dialect, "dialect", 0, "speak no wire dialect above this `version`")
@@ -108,11 +121,15 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.BoolVar(&s.pacing, "pacing", true, "make copies, snapshots and compaction yield to the log")
 	f.Var((*byteSize)(&s.config.Budget.MinBytesPerSecond), "pacing-floor", "bytes a second that they get even so, which bounds a migration's time (default: 8MiB)")
 	f.DurationVar(&s.config.ScrubInterval, "scrub-interval", 24*time.Hour, "how often all that is stored is read back, to find damage early; negative for never")
+	f.BoolVar(&s.config.PreferLeading, "prefer-leading", false, "keep and draw leaderships however far this host is from their quorums")
+	// afloat.Config.Anchor says what it gains, why it is off and when to set it. See journal/design/anchor.md.
+	f.StringVar(&s.anchorURL, "anchor", "", "`URL` in etcd or Kubernetes that proves the disk after a planned reboot; the store then needs it, and f88932a2 cannot open the store")
 	// Saves the wait for every voter or a vouching after reboots, which was not measured. Off because an old disk can then lose
 	// writes. For disks that can never be restored, copied or mounted wrongly. See journal/design/old-and-empty-disks.md.
 	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")
 	f.DurationVar(&s.config.ElectionTimeout, "election-timeout", time.Second, "how long a silent leader is waited for; two hosts that differ go by the longer")
 	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")
+	f.DurationVar(&s.repairAfter, "repair-after", fleet.DefaultRepairAfter, "how long until a dead host's replicas are made again, or an empty host gets its share; 0 for never")
 	f.IntVar(&s.config.Shards, "shards", 0, "goroutines that share the groups (default: by GOMAXPROCS)")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	s.faults.declare(f)
@@ -129,7 +146,8 @@ func setFlagsFrom(file string, flags *pflag.FlagSet) error {
 		return err
 	}
 	var values map[string]json.RawMessage
-	if err := json.Unmarshal(data, &values); err != nil {
+	lines, err := jsonfile.Decode(data, &values)
+	if err != nil {
 		return fmt.Errorf("%s is not a JSON object of flags: %w", file, err)
 	}
 	for name, raw := range values {
@@ -144,7 +162,7 @@ func setFlagsFrom(file string, flags *pflag.FlagSet) error {
 			text = strings.Join(list, ",")
 		}
 		if err := flags.Set(name, text); err != nil {
-			return fmt.Errorf("%s: %w; see `afloat host --help`", file, err)
+			return fmt.Errorf("%s: %w; see `afloat host --help`", file, lines.At("/"+name, err))
 		}
 	}
 	return nil
@@ -179,17 +197,20 @@ func (s *hostSettings) resolveAddresses() error {
 }
 
 // resolve completes the host's configuration.
-func (s *hostSettings) resolve() error {
+func (s *hostSettings) resolve() (err error) {
 	if err := s.resolveAddresses(); err != nil {
 		return err
 	}
 	s.config.Dir, s.config.Advertise, s.config.Listen = s.self.Data, s.self.Raft, cmp.Or(s.config.Listen, s.self.Raft)
 	s.config.Insecure, s.config.Budget.Off = s.cluster.Insecure, !s.pacing
-	s.config.Release, s.config.Kinds = thisRelease(), []afloat.Kind{kv.Kind(serviceLevel)}
+	s.config.Release = thisRelease()
 	if dialects := s.config.Release.Dialects; s.dialect > 0 {
 		s.config.Release.Dialects = dialects[:min(s.dialect, len(dialects))] // they are numbered from 1
 	}
 	if err := checkGroups(s.cluster.Groups); err != nil {
+		return err
+	}
+	if s.config.Anchor, err = anchorurl.Open(s.anchorURL); err != nil {
 		return err
 	}
 	return s.faults.attach(&s.config)

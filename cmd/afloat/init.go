@@ -46,7 +46,8 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 				`nothing was founded. Add "groups", such as 64, to the file of every host, and restart the hosts`)
 		}
 		if !plan.Exists && (*dryRun || !cmd.Flags().Changed("token") && isTerminal(cmd.InOrStdin())) {
-			op.printEmptyStores(plan.Hosts)
+			fmt.Fprintln(op.out, "A new, empty cluster would be founded in these folders. If this cluster has run before, mount its volumes instead.")
+			op.printStores(plan.Hosts)
 			if *dryRun {
 				return op.conclude(nil, "token: %s", plan.Token)
 			}
@@ -72,8 +73,8 @@ func foundsNoSlots(plan fleet.InitPlan) bool {
 	})
 }
 
-// printEmptyStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.
-func (op operator) printEmptyStores(reports []fleet.Report) {
+// printStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.
+func (op operator) printStores(reports []fleet.Report) {
 	const named = 8
 	var places []fleet.StorePlace
 	hosts := map[fleet.StorePlace]hostList{}
@@ -84,7 +85,6 @@ func (op operator) printEmptyStores(reports []fleet.Report) {
 		}
 		hosts[place] = append(hosts[place], reports[i].ID)
 	}
-	fmt.Fprintln(op.out, "A new, empty cluster would be founded in these folders. If this cluster has run before, mount its volumes instead.")
 	for _, place := range places {
 		all := hosts[place]
 		first := all[:min(len(all), named)]

@@ -58,8 +58,8 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	}
 	section("Try it", demoCommand(), localCommand())
 	section("Run a host", hostCommand(), superviseCommand(), doorCommand(), certsCommand(), storeCommand())
-	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(),
-		storageCommand(), groupCommand())
+	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(), growCommand(),
+		fleetBackupCommand(), restoreCommand(), storageCommand(), groupCommand(), replayCommand(), serveReplayCommand())
 	section("Measure", benchCommand())
 	eachCommand(root, func(cmd *cobra.Command) { readInDecimal(cmd.Flags()) })
 	return root

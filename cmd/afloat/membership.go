@@ -17,7 +17,7 @@ func hostSubcommands() []*cobra.Command {
 		operateOnHost(&cobra.Command{
 			Use:   "add --host N",
 			Short: "Give a new host its share of the replicas",
-			Long:  "Start the host first, with --join. It then holds nothing until this is run.",
+			Long:  "Start the host first, with --join. Unless it is a --spare, the fleet does this by itself\nsome minutes after its store is accepted.",
 			Example: `  afloat host --id 11 --zone a --join 10.0.0.1:7201 ...
   afloat host add --cluster cluster.json --host 11`,
 		}, func(ctx context.Context, op operator, id afloat.HostID) error {
@@ -33,8 +33,10 @@ func hostSubcommands() []*cobra.Command {
 		}),
 		replaceCommand(), acceptCommand(), vouchCommand(),
 		operateOnHost(&cobra.Command{
-			Use:     "drain --host N",
-			Short:   "Have a host lead nothing, until it restarts or is undrained",
+			Use:   "drain --host N",
+			Short: "Have a host lead nothing, until it is undrained",
+			Long: `The drain lasts through restarts, except on a host of build f88932a2. Meanwhile the
+host still votes, but it is not ready, and no rollout restarts its peers.`,
 			Example: "  afloat host drain --cluster cluster.json --host 3",
 		}, hostAction((*fleet.Client).Drain, "leads nothing")),
 		operateOnHost(&cobra.Command{

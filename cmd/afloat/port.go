@@ -1,14 +1,14 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
-	"os"
+	"log/slog"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +19,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/handoff"
 	"github.com/afloat-raft/afloat/kv"
 	kvmetrics "github.com/afloat-raft/afloat/kv/metrics"
+	"github.com/afloat-raft/afloat/kv/password"
 )
 
 // clientPort is where a host serves the Redis protocol.
@@ -29,15 +30,15 @@ type clientPort struct {
 }
 
 // newClientPort opens nothing, unless the process before this one left the port open.
-func newClientPort(s *hostSettings) (*clientPort, error) {
-	door, credential, err := s.doorOptions()
+func newClientPort(ctx context.Context, s *hostSettings, mover *kv.Mover) (*clientPort, error) {
+	door, credential, err := s.doorOptions(ctx)
 	if err != nil {
 		return nil, err
 	}
 	p := &clientPort{Port: clientport.Port{Addr: s.listenClient, Name: s.doorName(), Door: door}}
 	p.ShowsHostCertificate, p.Seeds = s.showsHostCertificate(door), clientAddrs(s.cluster)
-	o := kv.ServerOptions{Topology: p.topology.Load, Waiting: p.waiting, Password: door.Password, Insecure: door.Insecure, Logger: door.Logger}
-	if o.TLS = door.TLS; credential != nil && door.Password == "" {
+	o := kv.ServerOptions{Topology: p.topology.Load, Waiting: p.waiting, Mover: mover, Passwords: door.Passwords, Insecure: door.Insecure, Logger: door.Logger}
+	if o.TLS = door.TLS; credential != nil && door.Passwords == nil {
 		o.TLS = p.admitDoors(credential)
 	}
 	p.Door.Local = kv.NewStandby(s.config.ID, o)
@@ -116,17 +117,22 @@ func (s *hostSettings) doorName() string {
 
 // doorOptions describes the door on the host's client port, and returns the host's credential if it has one.
 // With certificates, a client needs the password if there is one, and otherwise a certificate of its own.
-func (s *hostSettings) doorOptions() (o kv.DoorOptions, credential *certs.Credential, err error) {
+func (s *hostSettings) doorOptions(ctx context.Context) (o kv.DoorOptions, credential *certs.Credential, err error) {
 	o = kv.DoorOptions{Self: s.self.Client, AtHosts: true, Insecure: s.cluster.Insecure, Logger: s.config.Logger}
-	if o.Password, err = readPassword(s.passwordFile); err != nil || s.cluster.Certs == "" {
-		o.Hosts.Password = o.Password
-		return o, nil, err
+	if s.passwordFile != "" {
+		if s.passwords, err = password.Watch(ctx, s.passwordFile, o.Logger); err != nil {
+			return o, nil, err
+		}
+		o.Passwords, o.Hosts.Passwords = s.passwords.Passwords, s.passwords.Passwords
+	}
+	if s.cluster.Certs == "" {
+		return o, nil, nil
 	}
 	if credential, err = certs.Load(fleet.HostCerts(s.cluster.Certs, s.config.ID)); err != nil {
 		return o, nil, err
 	}
-	o.Hosts.TLS, o.Hosts.Password, o.TLS = credential.ClientConfig(), o.Password, credential.OpenServerConfig()
-	if o.Password == "" {
+	o.Hosts.TLS, o.TLS = credential.ClientConfig(), credential.OpenServerConfig()
+	if o.Passwords == nil {
 		o.TLS = credential.ServerConfig(certs.Client, certs.Operator)
 		preferClientCertificate(o.Hosts.TLS, o.TLS, s.cluster.Certs)
 	}
@@ -161,7 +167,7 @@ func validClientCertificate(port *tls.Config, dir string) *tls.Certificate {
 
 // showsHostCertificate returns nil unless hosts admit a door by its certificate.
 func (s *hostSettings) showsHostCertificate(door kv.DoorOptions) func() bool {
-	if door.TLS == nil || door.Password != "" {
+	if door.TLS == nil || door.Passwords != nil {
 		return nil
 	}
 	return func() bool { return validClientCertificate(door.TLS, s.cluster.Certs) == nil }
@@ -178,15 +184,14 @@ func clientAddrs(cluster fleet.Cluster) (addrs []string) {
 	return addrs
 }
 
-// readPassword returns "" if no file is named.
-func readPassword(file string) (string, error) {
+// watchPasswords follows a password file until ctx ends. It returns nil if no file is named.
+func watchPasswords(ctx context.Context, file string, log *slog.Logger) (passwords func() []string, err error) {
 	if file == "" {
-		return "", nil
+		return passwords, nil
 	}
-	text, err := os.ReadFile(file)
-	password := strings.TrimSpace(string(text))
-	if err == nil && password == "" {
-		err = fmt.Errorf("%s is empty; put the password in it, or name no password file", file)
+	watched, err := password.Watch(ctx, file, log)
+	if err != nil {
+		return nil, err
 	}
-	return password, err
+	return watched.Passwords, nil
 }

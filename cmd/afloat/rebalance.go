@@ -12,10 +12,14 @@ import (
 func rebalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebalance",
-		Short: "Even out replicas and leaders, and move groups into cells",
+		Short: "Even out replicas, spread leaders by load, and move groups into cells",
 		Long: `Gives the fleet the shape that a new one on the same hosts would have, and keeps
 the replicas that it can. Every host that is up gets a share, spares too, and a
 placement that was made by hand is not kept. Groups serve throughout.
+
+Within a cell, hosts swap the leadership of busy groups for that of quiet ones, if
+that takes a tenth off the busiest host. The load is that of the last five to ten
+seconds, so run this under typical traffic. The plan says what it would gain.
 
 The fleet remembers --cell-size, --leaders and --replicas.`,
 		Example: `  afloat rebalance --cluster cluster.json --dry-run
@@ -39,7 +43,7 @@ The fleet remembers --cell-size, --leaders and --replicas.`,
 			return plan.Blocked()
 		}
 		if len(plan.Placements) > 0 && !*yes {
-			if err := op.confirm(ctx, "Move those replicas?"); err != nil {
+			if err := op.confirm(ctx, "Make those changes?"); err != nil {
 				return err
 			}
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // serviceLevel is the highest level of the reference service that this release applies.
-const serviceLevel = 4
+const serviceLevel = 5
 
 // thisRelease is the new one. Flat comes first, so that until the fleet commits
 // even a store that is made afresh can go back to the old release.

@@ -19,11 +19,12 @@ func repairCommand() *cobra.Command {
 lacks. A replica stays in its zone if it can. It goes to a host that holds nothing,
 else to one of its cell, else to one host that the cell borrows from another.
 
-No write is lost, even if a host was only cut off: it returns as a spare. Hosts
+No write is lost, even if a host was only cut off: it returns empty. Hosts
 that you name with --dead are retired instead, and are refused if they return.
 
-With --watch it keeps running, and repairs by itself once a host has been down for
---after. It never retires a host, and does nothing while many are down at once.`,
+The hosts do this by themselves once a host has been out of reach for five minutes,
+but they retire none, and hold back while many are down. Hosts of f88932a2 do not.
+For those, --watch keeps running, and repairs once a host has been down for --after.`,
 		Example: `  afloat repair --cluster cluster.json --dry-run
   afloat repair --cluster cluster.json --dead 3,8
   afloat repair --cluster cluster.json --watch --after 10m`,
@@ -34,8 +35,8 @@ With --watch it keeps running, and repairs by itself once a host has been down f
 	dryRun := f.Bool("dry-run", false, "print the plan, and change nothing")
 	yes := f.Bool("yes", false, "do not ask before giving a host up")
 	var auto fleet.AutoRepair
-	// Replaces a dead host's replicas with nobody on call; the time saved was not measured. Off because it moves data unasked, and must keep
-	// the operator's key in a running process. For a fleet whose dead hosts would otherwise wait for long. See journal/design/repair.md.
+	// Replaces a dead host's replicas with nobody on call; the time saved was not measured. Off because the hosts do that themselves, and it must keep
+	// the operator's key in a running process. For a fleet with hosts of f88932a2. See journal/design/repair.md.
 	watch := f.Bool("watch", false, "keep running, and repair without asking")
 	f.DurationVar(&auto.After, "after", 10*time.Minute, "with --watch, how long a host must have been down")
 	f.IntVar(&auto.MaxHosts, "max-hosts", 2, "with --watch, do nothing while more `hosts` than this are down")

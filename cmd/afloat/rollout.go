@@ -100,6 +100,14 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	} else {
 		s.declareEnds(f, &r)
 	}
+	if !s.inPlace && !s.final {
+		// fleet.Rollout.NoCompare says what it gains, why it is off and when to use it. See journal/design/probation.md.
+		f.BoolVar(&r.NoCompare, "no-compare", false, "do not compare the new build with the old one, in what it computes or how well it serves")
+	}
+	if s.begins {
+		// fleet.Rollout.AutoBack says what it gains, why it is off and when to use it. See journal/design/probation.md.
+		f.BoolVar(&r.AutoBack, "auto-back", false, "go back at once if the new build computes something else, or serves much worse")
+	}
 	if s.begins || s.inPlace {
 		f.StringVar(&r.StartedAs, "started-as", "", "the supervisors' `name` for the program that runs now, where hosts or supervisors of f88932a2 do not say (default: its release)")
 	}

@@ -67,8 +67,14 @@ func serve(ctx context.Context, s hostSettings) error {
 	defer stop()
 	context.AfterFunc(patience, stop)
 	go afloat.TuneCollector(ctx)
+	_ = afloat.RelaxTimers() // Where the system cannot, the host only takes more processor time.
 
-	port, err := newClientPort(&s)
+	mover := kv.NewMover(s.config.Logger.With("host", s.config.ID))
+	s.config.Kinds = []afloat.Kind{mover.Kind(serviceLevel)}
+	s.config.Events.Leader = func(group afloat.GroupID, leader afloat.HostID, _ uint64) {
+		mover.SetLeads(group, leader == s.config.ID)
+	}
+	port, err := newClientPort(ctx, &s, mover)
 	if err != nil {
 		return err
 	}
@@ -79,15 +85,20 @@ func serve(ctx context.Context, s hostSettings) error {
 	}
 	supervisor := fleet.Supervised()
 	name := cmp.Or(os.Getenv(fleet.SupervisorRunningEnv), s.config.Release.Name)
-	agent, err := fleet.Start(s.config, fleet.Options{
-		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin, NewFlags: s.newFlags,
+	agent, err := startWithAnchor(ctx, s.config, fleet.Options{
+		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin, NewFlags: s.newFlags, Spare: s.spare, RepairAfter: cmp.Or(s.repairAfter, -1),
+		Versions: map[string]fleet.Version{kv.KindName: kv.SlotsVersion},
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
 		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failedBefore(s.config.Dir, name, supervisor), KnowsCrashes: true,
+		Connections: port.Connections,
 	})
 	if err != nil {
 		return supervisor.NotStarted(err)
 	}
 	s.mountViews(agent, port)
+	moving, stopMoving := context.WithCancel(patience) // Slots that this host has frozen must not wait for its drain.
+	defer stopMoving()
+	go mover.Run(moving, agent)
 	if err := port.attach(agent); err != nil {
 		return errors.Join(err, agent.Close())
 	}
@@ -121,7 +132,7 @@ func serve(ctx context.Context, s hostSettings) error {
 
 // mountViews adds to the admin port all that only looks on.
 func (s *hostSettings) mountViews(agent *fleet.Agent, port *clientPort) {
-	scrapers := fleet.HostsToo
+	scrapers := fleet.HostsAndViewers
 	if s.openMetrics {
 		scrapers = fleet.Anyone
 	}
@@ -139,13 +150,15 @@ func drain(ctx context.Context, host *afloat.Host, timeout time.Duration, log *s
 	}
 }
 
-// topologyOf gives group n the n-th range of slots. Groups that were added later get none, since keys cannot move between groups.
+// topologyOf gives group n the n-th range of slots. Groups that were added later have those that have moved to them.
 func topologyOf(dir *fleet.Directory) *kv.Topology {
 	t := &kv.Topology{Hosts: make(map[afloat.HostID]string, len(dir.Hosts))}
 	for _, h := range dir.Hosts {
 		t.Hosts[h.ID] = h.Client
 	}
-	for _, p := range dir.InitialGroups() {
+	groups := dir.GroupsOf(dir.Kind)
+	t.Added = len(groups) - len(dir.InitialGroups())
+	for _, p := range groups {
 		t.Groups = append(t.Groups, kv.Group{ID: p.Group, Members: p.Hosts, Leader: p.Hosts[0]})
 	}
 	return t

@@ -82,6 +82,7 @@ func printSummary(out io.Writer, st fleet.Status) error {
 	if len(st.Notices) > 0 {
 		fmt.Fprintf(w, "Notice\t%s\n", strings.Join(st.Notices, "\n\t"))
 	}
+	printTraffic(w, st)
 	var tallies []string
 	for _, t := range st.Progress {
 		tallies = append(tallies, fmt.Sprintf("%d of %d hosts run %s", t.Hosts, len(st.Hosts), t.Goal))
@@ -102,18 +103,18 @@ func levelText(g fleet.GroupSummary) string {
 
 func printHosts(out io.Writer, hosts []fleet.HostStatus, all bool) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "HOST\tZONE\tRELEASE\tBUILD\tAUTHORITY\tMIRROR\tREPLICAS\tLEADS\tSTORED\tNOTE")
+	fmt.Fprintln(w, "HOST\tZONE\tRELEASE\tBUILD\tAUTHORITY\tMIRROR\tREPLICAS\tLEADS\tSTORED\tWRITES/S\tREADS/S\tERRORS/S\tCONNS\tNOTE")
 	quiet := 0
 	for _, h := range hosts {
 		switch note := hostNote(h); {
 		case !h.Up:
-			fmt.Fprintf(w, "%d\t%s\t-\t-\t-\t-\t-\t-\t-\t%s\n", h.ID, h.Zone, note)
+			fmt.Fprintf(w, "%d\t%s\t-\t-\t-\t-\t-\t-\t-\t-\t-\t-\t-\t%s\n", h.ID, h.Zone, note)
 		case all || note != "":
 			if h.Program != h.Release {
 				h.Release += " as " + h.Program
 			}
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", h.ID, h.Zone, h.Release, h.Build, h.Authority, cmp.Or(h.Mirror, "-"),
-				h.Replicas.Total, h.Replicas.Leading, bytesText(h.Storage.DiskBytes), note)
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", h.ID, h.Zone, h.Release, h.Build, h.Authority, cmp.Or(h.Mirror, "-"),
+				h.Replicas.Total, h.Replicas.Leading, bytesText(h.Storage.DiskBytes), trafficCells(h.Traffic), note)
 		default:
 			quiet++
 		}
@@ -145,13 +146,17 @@ func hostNote(h fleet.HostStatus) string {
 	for _, k := range h.Storage.Kept {
 		notes = append(notes, fmt.Sprintf("keeps its former authority on %s, because %s", k.Backend, k.Why))
 	}
-	note(h.TrustDisk, "--trust-disk: an old disk can lose writes")
+	note(h.TrustDisk && !h.Storage.Anchored, "--trust-disk: an old disk can lose writes")
+	note(h.TrustDisk && h.Storage.Anchored, "--trust-disk, with an anchor")
+	note(h.Storage.AnchorError != "", "ANCHOR FAILS: "+h.Storage.AnchorError)
 	note(!h.Accepted, "store not accepted")
 	note(h.Replicas.Draining, "drained")
 	note(h.Replicas.Stale > 0, fmt.Sprint(h.Replicas.Stale, " stale"))
 	note(h.Replicas.Waiting > 0, fmt.Sprint(h.Replicas.Waiting, " waiting for acceptance"))
 	note(h.Replicas.Unproven > 0, fmt.Sprint(h.Replicas.Unproven, " unproven"))
 	note(h.Replicas.Stopped > 0, fmt.Sprint(h.Replicas.Stopped, " stopped"))
+	note(h.Replicas.Diverged > 0, fmt.Sprint(h.Replicas.Diverged, " DIVERGED"))
+	note(h.Replicas.OnProbation > 0, "on probation")
 	note(h.Replicas.OtherHistory > 0, fmt.Sprint(h.Replicas.OtherHistory, " met another history"))
 	note(len(h.Strangers) > 0, "has refused strangers")
 	return strings.Join(notes, "; ")

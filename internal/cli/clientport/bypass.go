@@ -27,8 +27,8 @@ import (
 const (
 	// probeEvery is how often one host is tried, and probeTime is how long it has to answer.
 	probeEvery, probeTime = time.Second, time.Second
-	// probesAtOnce bounds a sweep over all hosts.
-	probesAtOnce = 32
+	// A sweep tries sweptHosts at most, since every door makes one as it starts, and probesAtOnce at a time.
+	sweptHosts, probesAtOnce = 64, 32
 )
 
 // bypass finds out whether some host refuses a door's certificate. A nil bypass is never in use.
@@ -36,7 +36,7 @@ type bypass struct {
 	door      kv.DoorOptions
 	addrs     []string // of the hosts; it belongs to the goroutine that watches
 	refusedBy atomic.Pointer[string]
-	// swept is closed once all hosts have been tried, or that has taken too long for a client to wait.
+	// swept is closed once the first sweep is over, or has taken too long for a client to wait.
 	swept <-chan struct{}
 }
 
@@ -96,7 +96,7 @@ func (b *bypass) set(refuser *string) {
 	}
 }
 
-// sweep tries the hosts until one refuses. It is complete if most of them answered.
+// sweep tries hosts at random until one refuses. It is complete if most of them answered.
 func (b *bypass) sweep(ctx context.Context) (refuser *string, complete bool) {
 	var topology kv.Topology
 	if b.probe(ctx, b.door.Self, &topology) == nil && len(topology.Hosts) > 0 {
@@ -107,7 +107,8 @@ func (b *bypass) sweep(ctx context.Context) (refuser *string, complete bool) {
 	var answered atomic.Int64
 	var probes errgroup.Group
 	probes.SetLimit(probesAtOnce)
-	for i := 0; i < len(b.addrs) && found.Load() == nil; i++ {
+	tried := min(len(b.addrs), sweptHosts)
+	for i := 0; i < tried && found.Load() == nil; i++ {
 		addr := b.addrs[i]
 		probes.Go(func() error {
 			if err := b.probe(ctx, addr, nil); err == nil {
@@ -119,7 +120,7 @@ func (b *bypass) sweep(ctx context.Context) (refuser *string, complete bool) {
 		})
 	}
 	_ = probes.Wait()
-	return found.Load(), len(topology.Hosts) > 0 && 2*int(answered.Load()) > len(b.addrs)
+	return found.Load(), len(topology.Hosts) > 0 && 2*int(answered.Load()) > tried
 }
 
 // probe returns nil if the host at addr admits the door. It fills in topology, if that is not nil and the host knows it.

@@ -36,6 +36,8 @@ type Port struct {
 	host    atomic.Pointer[afloat.Host] // nil until Attach
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	// doorConnections is what a door in another process has last reported.
+	doorConnections atomic.Int64
 
 	// These are nil unless the door is inside.
 	listener net.Listener
@@ -62,6 +64,8 @@ func (p *Port) Attach(host *afloat.Host) error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
+	go p.pollConnections(ctx) // A shutdown does not wait for this, since a frozen door would hold it up.
+
 	line, _ := call(p.Name, callHost) // before the host says that it serves
 	p.running.Go(func() {
 		for {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/afloat-raft/afloat/kv"
 	"github.com/afloat-raft/afloat/lobby"
@@ -15,16 +16,23 @@ import (
 func guardMetrics(door kv.DoorOptions, l net.Listener, metrics http.Handler) (net.Listener, http.Handler) {
 	const scrapers, descriptorShare = 64, 16
 	l = lobby.New(scrapers, descriptorShare).Listener(l)
-	if door.TLS != nil && (door.Password != "" || door.TLS.ClientAuth != tls.NoClientCert) {
+	passwords := door.Passwords
+	if passwords == nil && door.Password != "" {
+		passwords = func() []string { return []string{door.Password} }
+	}
+	if door.TLS != nil && (passwords != nil || door.TLS.ClientAuth != tls.NoClientCert) {
 		l = tls.NewListener(l, lobby.Paced(door.TLS))
 	}
-	if door.Password == "" {
+	if passwords == nil {
 		return l, metrics
 	}
-	want := sha256.Sum256([]byte(door.Password))
 	return l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, password, _ := r.BasicAuth()
-		if got := sha256.Sum256([]byte(password)); subtle.ConstantTimeCompare(got[:], want[:]) == 1 {
+		got := sha256.Sum256([]byte(password))
+		if slices.ContainsFunc(passwords(), func(inForce string) bool {
+			want := sha256.Sum256([]byte(inForce))
+			return inForce != "" && subtle.ConstantTimeCompare(got[:], want[:]) == 1
+		}) {
 			metrics.ServeHTTP(w, r)
 			return
 		}

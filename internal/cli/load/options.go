@@ -44,6 +44,9 @@ type Options struct {
 	WatchEvery time.Duration
 	// OnSecond is given each second's figures, in order, soon after its end.
 	OnSecond func(Second)
+	// SecondHistograms fills Second.Latencies, from which merged reports give the percentiles of any span. It is off because it keeps
+	// some 4 kB for each second. Turn it on for a run of several generators that lasts hours at most. See journal/testing/full-size.md.
+	SecondHistograms bool
 }
 
 // Mix weighs the operations. The default is 6, 1, 2 and 1.

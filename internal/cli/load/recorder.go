@@ -29,6 +29,8 @@ type recorder struct {
 	timeout  time.Duration
 	topology func() *kv.Topology
 
+	secondHistograms bool
+
 	// mu is all that a request waits for.
 	mu      sync.Mutex
 	waiting []waitingWrites
@@ -68,11 +70,10 @@ type openSecond struct {
 }
 
 func newRecorder(o Options, topology func() *kv.Topology, now time.Time) *recorder {
-	groups := len(topology().Groups)
 	return &recorder{
-		timeout: o.Timeout, topology: topology, waiting: make([]waitingWrites, groups), touches: make([]touch, groups),
+		timeout: o.Timeout, topology: topology, waiting: make([]waitingWrites, kv.Slots), touches: make([]touch, kv.Slots), // The service may grow.
 		booked: now, report: &Report{Started: now, Generators: 1, Rate: o.Rate}, windows: map[*Phase]*windows{},
-		second: openSecond{Second: Second{At: now.Unix(), Phase: Rest}},
+		second: openSecond{Second: Second{At: now.Unix(), Phase: Rest}}, secondHistograms: o.SecondHistograms,
 	}
 }
 
@@ -206,8 +207,12 @@ func (r *recorder) add(s sample, phase *Phase) {
 		phase.Touched.Record(latency)
 		r.second.touched.Record(latency)
 	}
-	phase.notePause(Millis(s.pause), r.topology().Groups[s.group].ID)
-	r.second.LongestPause = max(r.second.LongestPause, Millis(s.pause))
+	if r.secondHistograms {
+		r.second.Latencies.record(latency)
+	}
+	group := r.topology().Groups[s.group].ID
+	phase.notePause(Millis(s.pause), group)
+	r.second.notePause(Millis(s.pause), group)
 }
 
 // advance closes the seconds that ended before now.

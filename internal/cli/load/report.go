@@ -76,6 +76,10 @@ type Second struct {
 	P99          Millis `json:"p99_ms"`
 	TouchedP99   Millis `json:"touched_p99_ms"`
 	LongestPause Millis `json:"longest_pause_ms"`
+	// PausedGroup is the group that had the longest pause.
+	PausedGroup afloat.GroupID `json:"paused_group"`
+	// Latencies are those of the writes, if Options.SecondHistograms is set.
+	Latencies Buckets `json:"latencies_us,omitempty"`
 }
 
 func (s Second) String() string {
@@ -181,8 +185,15 @@ func (c *Checks) merge(other Checks) {
 func (s Second) merged(o Second) Second {
 	s.Writes, s.Touched, s.Reads, s.Failed = s.Writes+o.Writes, s.Touched+o.Touched, s.Reads+o.Reads, s.Failed+o.Failed
 	s.P50, s.P99, s.TouchedP99 = max(s.P50, o.P50), max(s.P99, o.P99), max(s.TouchedP99, o.TouchedP99)
-	s.LongestPause = max(s.LongestPause, o.LongestPause)
+	s.notePause(o.LongestPause, o.PausedGroup)
+	s.Latencies = s.Latencies.plus(o.Latencies)
 	return s
+}
+
+func (s *Second) notePause(pause Millis, group afloat.GroupID) {
+	if pause > s.LongestPause {
+		s.LongestPause, s.PausedGroup = pause, group
+	}
 }
 
 // WriteText writes a table of the phases, and the verdict if that is good. Otherwise see Err.

@@ -83,7 +83,7 @@ type Cluster struct {
 func Up(ctx context.Context, o Options) (*Cluster, error) {
 	c, err := Open(o.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		c, err = create(o)
+		c, err = Create(o)
 	} else if err == nil {
 		err = c.matches(o)
 	}
@@ -133,7 +133,7 @@ func (c *Cluster) bringUp(ctx context.Context, hosts []fleet.Host) error {
 		err = c.Fleet().Commit(ctx, fleet.Rollout{})
 	}
 	if err != nil {
-		return fmt.Errorf("raise the new cluster to level 2: %w", err)
+		return fmt.Errorf("raise the level of the new cluster: %w", err)
 	}
 	return nil
 }
@@ -177,8 +177,8 @@ func Open(dir string) (*Cluster, error) {
 	return c, nil
 }
 
-// create prepares a new cluster's folder, and starts nothing.
-func create(o Options) (*Cluster, error) {
+// Create prepares a new cluster's folder, and starts nothing.
+func Create(o Options) (*Cluster, error) {
 	dir, err := filepath.Abs(o.Dir)
 	if err != nil {
 		return nil, err

@@ -86,9 +86,12 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout
-	o.files[r.Name] = o.files[r.Name].Now()
+	o.files[r.Name] = o.fileOf(r).Now()
 	files, _ := json.Marshal(o.files) //nolint:errchkjson // plain values
-	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name, fleet.SupervisorFilesEnv+"="+string(files))
+	cmd.Env = append(cmd.Env, fleet.SupervisorFilesEnv+"="+string(files))
+	installation, _ := json.Marshal(o.installation()) // Strings cannot fail.
+	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name, fleet.SupervisorInstallationEnv+"="+string(installation),
+		fmt.Sprint(fleet.SupervisorGuessedEnv, "=", o.guessed))
 	if err := cmd.Start(); err != nil {
 		return nil, nil, errors.Join(err, ours.Close())
 	}

@@ -25,7 +25,7 @@ func (o *Options) recordedFiles() map[string]fleet.ProgramFile {
 	if data, err := os.ReadFile(o.recordOfFiles()); err != nil || json.Unmarshal(data, &files) != nil || files == nil {
 		files = map[string]fleet.ProgramFile{}
 		if last, _ := Remembered(o.StateFile); last != "" {
-			for _, r := range o.Releases {
+			for _, r := range o.installation().Programs() {
 				files[r.Name] = fleet.ProgramFile{Size: unknownSize}
 			}
 		}
@@ -37,7 +37,7 @@ func (o *Options) recordedFiles() map[string]fleet.ProgramFile {
 func (o *Options) noteFiles() {
 	recorded := o.recordedFiles()
 	o.files = map[string]fleet.ProgramFile{}
-	for _, r := range o.Releases {
+	for _, r := range o.installation().Programs() {
 		if whole, err := filepath.Abs(r.Path); err == nil && strings.ContainsRune(r.Path, filepath.Separator) { // the host may change its working folder
 			r.Path = whole
 		}
@@ -47,6 +47,14 @@ func (o *Options) noteFiles() {
 		}
 		o.files[r.Name] = file
 	}
+}
+
+// fileOf returns a release's file, even if that was put in the folder after the supervisor had started.
+func (o *Options) fileOf(r Release) fleet.ProgramFile {
+	if file, ok := o.files[r.Name]; ok {
+		return file
+	}
+	return fleet.ProgramFile{Path: r.Path}
 }
 
 // rememberFile records the file of a release that has come up.

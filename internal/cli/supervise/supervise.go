@@ -1,6 +1,6 @@
 // Package supervise runs one host, and changes its release when the host asks.
 //
-// It owns the choice of release: it starts only programs that it was given, and
+// It owns the choice of release: it starts only programs that are installed, and
 // remembers the last one that came up. It assumes that the host speaks the
 // protocol of [fleet.Supervised], and that a release which cannot use a store
 // refuses it without harm. It guarantees that at most one host runs at a time,
@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -24,12 +25,14 @@ import (
 )
 
 // Release is a program that was installed beforehand.
-type Release struct{ Name, Path string }
+type Release = fleet.Program
 
-// Options describe what to run. Releases and StateFile are required.
+// Options describe what to run. StateFile is required, and Releases or Folder.
 type Options struct {
 	// Releases may be started. The first is used if none is remembered.
 	Releases []Release
+	// Folder, if set, holds more releases. It is read whenever one is chosen: see [fleet.Installation].
+	Folder string
 	// Args are given to whichever release runs.
 	Args []string
 	// Prepare, if set, is called before each start of the host. Its error counts as the host's failure to start.
@@ -52,6 +55,7 @@ type Options struct {
 
 	retired bool                         // kept by Run, for Prepare
 	files   map[string]fleet.ProgramFile // each release's, as it was when that was last started; see programs.go
+	guessed bool                         // kept by Run: the release runs only because it is the first, and none has come up yet
 }
 
 // Additions go behind a host's arguments, and into its environment.
@@ -65,11 +69,20 @@ func Run(ctx context.Context, o Options) error {
 	o.UpTimeout = cmp.Or(o.UpTimeout, 2*time.Minute)
 	o.StopTimeout = cmp.Or(o.StopTimeout, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.Folder != "" && !filepath.IsAbs(o.Folder) { // A path without a slash would be looked for on PATH.
+		here, err := os.Getwd()
+		if err != nil {
+			return err
+		}
+		o.Folder = filepath.Join(here, o.Folder)
+	}
 	o.noteFiles()
 	release, err := o.first()
 	if err != nil {
 		return err
 	}
+	remembered, _ := Remembered(o.StateFile) // first has read it
+	o.guessed = o.Start == "" && remembered == ""
 	var fallback Release // set while release is on trial
 	var failed string    // the release that has failed its trial or crashed, since the host last asked for a restart
 	pause := minRevivePause
@@ -82,6 +95,7 @@ func Run(ctx context.Context, o Options) error {
 		} else if end.cameUp && !end.killed {
 			failed = release.Name
 		}
+		o.guessed = o.guessed && !end.cameUp && end.next == Release{}
 		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
 			fallback = Release{}
 		}
@@ -124,10 +138,10 @@ func Run(ctx context.Context, o Options) error {
 // revival chooses the release that follows one that has died. Only the release's own word that it cannot
 // open the store leads to one that nobody chose: a port that is taken must not upgrade a host.
 func (o *Options) revival(died Release, end ending) Release {
-	if end.unfit {
-		at := slices.Index(o.Releases, died)
-		for _, next := range slices.Concat(o.Releases[at+1:], o.Releases[:at]) {
-			if o.files[next.Name].Now().Size != 0 {
+	if all := o.installation().Programs(); end.unfit {
+		at := slices.Index(all, died)
+		for _, next := range slices.Concat(all[at+1:], all[:max(at, 0)]) {
+			if o.fileOf(next).Now().Size != 0 {
 				return next
 			}
 		}
@@ -141,14 +155,15 @@ func (o *Options) revival(died Release, end ending) Release {
 
 // first chooses the release to begin with.
 func (o *Options) first() (Release, error) {
-	if len(o.Releases) == 0 {
-		return Release{}, errors.New("no release is installed: name at least one")
+	all := o.installation().Programs()
+	if len(all) == 0 {
+		return Release{}, errors.New("no release is installed: name one, or put an executable file in the folder of releases")
 	}
 	remembered, err := Remembered(o.StateFile)
 	if err != nil {
 		return Release{}, err
 	}
-	name := cmp.Or(o.Start, remembered, o.Releases[0].Name)
+	name := cmp.Or(o.Start, remembered, all[0].Name)
 	release, ok := o.installed(name)
 	if !ok {
 		return Release{}, fmt.Errorf("release %q is not installed, only %s: install it, or choose another", name, o.names())
@@ -156,17 +171,22 @@ func (o *Options) first() (Release, error) {
 	return release, nil
 }
 
+func (o *Options) installation() fleet.Installation {
+	return fleet.Installation{Listed: o.Releases, Folder: o.Folder}
+}
+
 func (o *Options) installed(name string) (Release, bool) {
-	i := slices.IndexFunc(o.Releases, func(r Release) bool { return r.Name == name })
+	all := o.installation().Programs()
+	i := slices.IndexFunc(all, func(r Release) bool { return r.Name == name })
 	if i < 0 {
 		return Release{}, false
 	}
-	return o.Releases[i], true
+	return all[i], true
 }
 
 func (o *Options) names() string {
 	var names []string
-	for _, r := range o.Releases {
+	for _, r := range o.installation().Programs() {
 		names = append(names, r.Name)
 	}
 	return strings.Join(names, ",")

@@ -32,7 +32,7 @@ func newStage(t *testing.T, v1, v2 string) *stage {
 		if err := os.WriteFile(filepath.Join(s.dir, name), []byte(script), 0o700); err != nil {
 			t.Fatal(err)
 		}
-		s.Releases = append(s.Releases, Release{name, filepath.Join(s.dir, name)})
+		s.Releases = append(s.Releases, Release{Name: name, Path: filepath.Join(s.dir, name)})
 	}
 	return s
 }
@@ -164,7 +164,7 @@ func TestAHostThatIsRevivedIsToldOfItsCrashUntilItAsksForARestart(t *testing.T) 
 
 func TestAnUnfitReleaseYieldsToTheNextWhoseFileExists(t *testing.T) {
 	s := newStage(t, "[ $starts -gt 2 ] || { echo unfit >&3; exit 1; }", "echo up >&3")
-	s.Revive, s.Releases = true, []Release{s.Releases[0], {"deleted", filepath.Join(s.dir, "deleted")}, s.Releases[1]}
+	s.Revive, s.Releases = true, []Release{s.Releases[0], {Name: "deleted", Path: filepath.Join(s.dir, "deleted")}, s.Releases[1]}
 	if err := Run(t.Context(), s.Options); err != nil || s.read("starts") != "v1 v2" {
 		t.Errorf("it started %s (%v)", s.read("starts"), err)
 	}

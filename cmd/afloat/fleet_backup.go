@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/fleet/archive"
+)
+
+// This file has the commands that save a whole fleet, and bring it back.
+
+func fleetBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup --to DIR",
+		Short: "Save the whole fleet, while it serves",
+		Long: `Each run adds a backup to DIR, in a folder of its own. It has one copy of every
+group, with every write that was acknowledged before the run began. Hosts may be
+down, as long as each group has a quorum.
+
+If anything cannot be saved, this exits with status 1 and adds nothing. It never
+changes or deletes an earlier backup. ` + "`afloat restore`" + ` brings the fleet back.`,
+		Example: "  afloat backup --cluster cluster.json --to /backups/pay\n  afloat backup check --from /backups/pay",
+	}
+	to := cmd.Flags().String("to", "", "the `folder` of this cluster's backups")
+	require(cmd, "to")
+	cmd.AddCommand(checkBackupCommand())
+	return operate(cmd, func(ctx context.Context, op operator) error {
+		if *to == "" {
+			return errors.New("--to is empty; name the folder of this cluster's backups")
+		}
+		saved, err := op.BackupFleet(ctx, *to, op.printCopying("saved"))
+		if err != nil {
+			return err
+		}
+		return op.conclude(nil, "Wrote %s.", describeBackup(saved))
+	})
+}
+
+func checkBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "check --from DIR",
+		Short:   "Read a backup, and hold every file against its manifest",
+		Long:    "This needs no fleet. It exits with status 1 if anything is missing or damaged.",
+		Example: "  afloat backup check --from /backups/pay",
+		Args:    cobra.NoArgs,
+	}
+	from := fromFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		saved, err := archive.Open(*from)
+		if err == nil {
+			err = saved.Check(cmd.Context())
+		}
+		if err == nil {
+			cmd.Printf("Checked %s. It is whole.\n", describeBackup(saved))
+		}
+		return err
+	}
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore --from DIR [--yes]",
+		Short: "Bring a fleet back from a backup, on hosts that were started empty",
+		Long: `Start every host of the cluster file on an empty folder, and run this in place of
+` + "`afloat init`" + `. The hosts may have any addresses, and there may be more or fewer than
+before. The backup gives the groups, the backend and the levels. A host that
+cannot run those is restarted on the release that the fleet was committed to.
+
+The result is a new cluster, which the live one refuses, so a drill does no harm.
+No client is served until every group is whole. Hosts that hold data are refused.
+If this is cut off, run it again.`,
+		Example: "  afloat restore --cluster new-cluster.json --from /backups/pay",
+	}
+	from := fromFlag(cmd)
+	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
+	dryRun := cmd.Flags().Bool("dry-run", false, "show the backup and the hosts' folders, and change nothing")
+	return operate(cmd, func(ctx context.Context, op operator) error {
+		saved, err := archive.Open(*from)
+		if err != nil {
+			return err
+		}
+		plan, err := op.PlanRestore(ctx, saved)
+		if err != nil || plan.Done {
+			return op.conclude(err, "This cluster was restored from %s already. Nothing was changed, and its later writes stand.", saved.Path)
+		}
+		fmt.Fprintf(op.out, "The backup is %s. Later writes are not in it.\n", describeBackup(saved))
+		fmt.Fprintf(op.out, "It goes into these folders, with %d replicas of each group. If the cluster's own volumes are only missing, mount those instead.\n", plan.Directory.Replicas)
+		op.printStores(plan.Hosts)
+		if len(plan.Restarts) > 0 {
+			program, _ := plan.Directory.Commit.Goal.Program()
+			fmt.Fprintf(op.out, "The fleet was committed to %s, so %d of these hosts will first restart on that.\n", program, len(plan.Restarts))
+		}
+		if *dryRun {
+			return nil
+		}
+		if !*yes {
+			if err := op.confirm(ctx, "Restore it there?"); err != nil {
+				return err
+			}
+		}
+		return op.conclude(op.Restore(ctx, saved, op.printCopying("restored")), "The fleet is restored, as a new cluster, and every group serves.")
+	})
+}
+
+func fromFlag(cmd *cobra.Command) *string {
+	from := cmd.Flags().String("from", "", "a `folder` of backups, for the last of them, or the folder of one")
+	require(cmd, "from")
+	return from
+}
+
+func describeBackup(b *archive.Backup) string {
+	return fmt.Sprintf("%s: %d groups and %s of cluster %q (%s), as of %s",
+		b.Path, len(b.Groups), humanize.IBytes(uint64(b.Bytes())), b.Cluster, b.ClusterID, b.Began.Format(time.RFC3339))
+}
+
+// printCopying returns a function that prints progress every few seconds.
+func (op operator) printCopying(verb string) func(fleet.CopyProgress) {
+	printed := time.Now()
+	return func(p fleet.CopyProgress) {
+		if time.Since(printed) >= 5*time.Second {
+			printed = time.Now()
+			fmt.Fprintf(op.out, "%s %s %d of %d groups, %s\n", printed.Format(time.TimeOnly), verb, p.Groups, p.TotalGroups, humanize.IBytes(uint64(p.Bytes)))
+		}
+	}
+}
