@@ -20,15 +20,15 @@ const module = "github.com/afloat-raft/afloat"
 var tiers = [][]string{
 	{"cmd", "examples", "test", "internal/layers"},
 	{"internal/cli", "internal/lab"},
-	{"kv", "fleet", "afloattest"},
-	{"."},
+	{"kv", "kit", "fleet", "afloattest"},
+	{".", "replay"},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/machine"},
 	{"internal/raft", "internal/wire"},
-	{"internal/leadership", "internal/runs"},
-	{"internal/legacy", "backend", "statemachine", "status"},
+	{"internal/clock", "internal/leadership", "internal/runs"},
+	{"internal/legacy", "internal/tombstones", "anchor", "backend", "statemachine", "status"},
 	{"disk"},
-	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks"},
+	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/starvation", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks", "internal/timerslack"},
 }
 
 // tier returns a package's depth, or -1 if it has none.

@@ -381,7 +381,7 @@ func (w *world) checkAtRest() {
 				return fmt.Errorf("host %d %w", h.id, err)
 			}
 		}
-		return nil
+		return w.sleepless()
 	})
 	w.checkHistory()
 	for _, h := range w.hosts { // so that every disk is held to the record once more

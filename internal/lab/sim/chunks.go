@@ -63,16 +63,23 @@ func (w *world) crossingTime(m *raft.Message) time.Duration {
 	return w.chunkTime * time.Duration(len(m.Data)) / time.Duration(w.limits.ChunkBytes)
 }
 
-// cross returns when a segment has arrived whole, whose first byte could arrive at some time. Chunks take
+// cross returns when a segment has arrived whole, whose first byte could arrive at some time. Chunks and entries take
 // their turns on a connection. Meanwhile their bytes show that it is alive.
 func (s *socket) cross(seg *segment, at time.Duration) time.Duration {
 	w := s.owner.world
-	if len(seg.messages) == 0 || w.crossingTime(&seg.messages[0]) == 0 {
+	var takes time.Duration
+	if len(seg.messages) > 0 && w.crossingTime(&seg.messages[0]) > 0 {
+		w.reach("chunk crosses a narrow link")
+		takes = w.crossingTime(&seg.messages[0])
+	}
+	for i := range seg.messages {
+		takes += w.entryByteTime * time.Duration(raft.SizeOf(seg.messages[i].Entries))
+	}
+	if takes == 0 {
 		return at
 	}
-	w.reach("chunk crosses a narrow link")
 	at = max(at, s.arrivalAt)
-	end := at + w.crossingTime(&seg.messages[0])
+	end := at + takes
 	for ; at < end; at += w.electionTimeout / 10 {
 		w.after(at-w.now, func() { s.far.receive(segment{partial: true}, packet{}) })
 	}

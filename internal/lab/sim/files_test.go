@@ -18,3 +18,13 @@ func TestTheEndOfAReplicaInMemoryIsNotTakenForADeletionOfUnstampedFiles(t *testi
 		w.finish()
 	})
 }
+
+// A group is founded on its proposer's own files, whose Sync panics before they are stamped. It is dissolved, and the proposer restarts.
+func TestARestartDeletesNoUnstampedFilesOfADissolvedGroup(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{10817204, 3582} { // In the second, an old copy of the files is put back.
+		if err := Run(seed, options).Err; err != nil {
+			t.Error(err)
+		}
+	}
+}

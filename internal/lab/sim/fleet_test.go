@@ -55,16 +55,25 @@ func rollFleet(t *testing.T, hosts, groups int) (rest cost) {
 				step(w.hosts[zone*hosts/zones : (zone+1)*hosts/zones])
 			}
 		}
-		w.commitFleet()
 		w.stormy = false
 		w.await(healingTime, w.amiss)
+		rest = w.measureRest()
+		w.stormy = true
+		w.repeatInStorm(4*time.Second/time.Duration(groups), w.request)
+		w.commitFleet()
+		w.stormy = false
+		w.awaitSleep(healingTime)
 		for _, op := range w.operations {
 			if op.err != nil && strings.Contains(op.err.Error(), "no leader with a quorum") {
 				w.fail("group %d did not serve during the rollout: %v", op.group.id, op.err)
 			}
 		}
 
-		rest = w.measureRest()
+		asleep := w.measureRest()
+		if rest.mostPeers = asleep.mostPeers; asleep.messagesPerSecond > rest.messagesPerSecond {
+			w.fail("a host sends %d messages a second before the commit, and %d once its groups sleep", rest.messagesPerSecond, asleep.messagesPerSecond)
+		}
+		t.Logf("asleep, a host sends %d messages a second", asleep.messagesPerSecond)
 		t.Logf("%d hosts, %d groups: %d writes acknowledged in %v; a host: %+v",
 			hosts, groups, w.reached["write acknowledged"], w.now.Round(time.Second), rest)
 		if rest.mostPeers > (zones-1)*rest.mostReplicas {
@@ -144,12 +153,13 @@ func (w *world) commitFleet() {
 	awaitEach(w, "dropped the mirror", w.hosts, func(h *host) bool { return h.running.store.Status().Mirror == "" })
 }
 
-// measureRest counts each host's peers since the start, and its messages in one second.
+// measureRest counts each host's peers since the start, and its messages a second, over a whole number of heartbeats.
 func (w *world) measureRest() (c cost) {
 	for _, l := range w.links {
 		l.messages = 0
 	}
-	w.pass(time.Second)
+	const seconds = 3
+	w.pass(seconds * time.Second)
 	peers, messages := map[*host]int{}, 0
 	for r, l := range w.links {
 		peers[r.from]++
@@ -160,6 +170,6 @@ func (w *world) measureRest() (c cost) {
 		h.running.shard.Count(&counts)
 		c.mostReplicas, c.mostPeers = max(c.mostReplicas, counts.Total), max(c.mostPeers, peers[h])
 	}
-	c.messagesPerSecond = messages / len(w.hosts)
+	c.messagesPerSecond = messages / len(w.hosts) / seconds
 	return c
 }

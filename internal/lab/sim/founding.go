@@ -32,7 +32,7 @@ func (w *world) newGroup(kind string, founders []backend.HostID) *group {
 // foundAny founds a group, now and then at a level, from a first snapshot, or on files that the founders have.
 func (w *world) foundAny(founders []backend.HostID) {
 	c := charter{kind: pick(w, kinds...), founders: founders, level: backend.FirstLevel, cluster: ourCluster}
-	if w.chance(0.08) {
+	if w.foundsAtTop || w.chance(0.08) {
 		c.level, w.raised = w.newest().supports(), true
 	}
 	if w.chance(0.2) {

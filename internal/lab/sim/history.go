@@ -71,11 +71,13 @@ func (w *world) history(id backend.GroupID, incarnation backend.Incarnation) *gr
 
 // checkIncarnation allows a stored replica a new history only if the operator asked for one.
 func (h *host) checkIncarnation(r *backend.Replica, lastIndex uint64) {
-	if r.Group == 0 || r.Removed != 0 {
+	if r.Group == 0 {
 		return
 	}
 	isNew := h.lastHeld[r.Group] != r.Incarnation
-	h.lastHeld[r.Group] = r.Incarnation
+	if h.lastHeld[r.Group] = r.Incarnation; r.Removed != 0 { // A start may open a tombstone's state machine, to delete its files.
+		return
+	}
 	switch g := h.world.history(r.Group, r.Incarnation); {
 	case g.incarnation == r.Incarnation:
 	case g.survivor == h && r.Incarnation.Replaces(g.incarnation):

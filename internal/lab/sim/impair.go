@@ -59,6 +59,8 @@ type handicap struct {
 	losesLargeSent, losesLargeReceived  bool
 	// commandDelay is for each command that is applied, where applyDelay is for each batch. linkDelay is for each way.
 	commandDelay, linkDelay time.Duration
+	// roundDelay is how long the process waits for a processor after each round.
+	roundDelay time.Duration
 	// restoreOnly, unless it is nil, is the one group that restoreDelay applies to.
 	restoreOnly *group
 	losesChunks bool
@@ -68,6 +70,12 @@ type handicap struct {
 func (h *host) delay(d time.Duration) time.Duration {
 	return max(0, min(d, h.handicapUntil-h.world.now))
 }
+
+// Starvation takes a round to need a millisecond of the processor.
+func (h *host) Starvation() float64 { return 1 + float64(h.delay(h.roundDelay)/ms) }
+
+// Pace is the same on every host.
+func (h *host) Pace() time.Duration { return time.Microsecond }
 
 // restoreTime is how long it takes to open or restore a group's state machine.
 func (h *host) restoreTime(g *group) time.Duration {

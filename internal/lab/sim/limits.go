@@ -21,8 +21,10 @@ func (w *world) drawLimits(p *plan) {
 	shrink(w, share, &l.LoadBytes, 1, 100, 600)
 	shrink(w, share, &l.WindowBytes, 500, 1000)
 	shrink(w, share, &l.OvertakeBytes, 500, 4000)
-	shrink(w, share, &l.GatherBytes, 1, 500)
+	shrink(w, share, &l.LateBytes, 1, 500)
 	shrink(w, share, &l.Questions, 1, 3)
+	shrink(w, share, &l.Permits, 1, 2)
+	shrink(w, share, &l.SweepReplicas, 1, 2)
 	shrink(w, share, &l.ApplyBytes, 1, 100, 600)
 	shrink(w, share, &l.Queries, 1, 2)
 	shrink(w, share, &l.PutOffBytes, 1, 300)
@@ -50,6 +52,9 @@ func (w *world) drawLimits(p *plan) {
 		p.storeStepBytes = max(p.storeStepBytes, least)
 	}
 	l.PutOffBytes = min(l.PutOffBytes, l.ApplyBytes)
+	if share > 0 { // Otherwise a run ends before any follower is late.
+		l.CalmBatches = 1
+	}
 	p.limits = l
 }
 
@@ -115,6 +120,9 @@ func (p *process) noteAppendReply(m *raft.Message) {
 }
 
 func (w *world) noteChunk(m *raft.Message) {
+	if m.Chunk().Last {
+		w.reach("state streamed to a new replica")
+	}
 	if m.Index == 3 {
 		w.reach("snapshot of many chunks sent")
 	}

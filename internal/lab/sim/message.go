@@ -82,6 +82,10 @@ func (p *process) checkMessage(m *raft.Message) {
 			term = g.see(&m.Entries[i], term).Term
 		}
 		p.checkAppendSize(g, m)
+	case raft.MsgSleepReply:
+		p.checkSleep(g, m)
+	case raft.MsgWake:
+		w.reach("replica wakes another")
 	case raft.MsgHeartbeatReply:
 		g.confirmedAt = w.now
 	case raft.MsgPreVote, raft.MsgVote:
@@ -97,10 +101,9 @@ func (p *process) checkMessage(m *raft.Message) {
 		fallthrough
 	case raft.MsgTakeOver, raft.MsgChunk:
 		w.ambush(pick(w, p.host, w.host(m.To)))
-	default:
-	}
-	if m.Type == raft.MsgRepairReply {
+	case raft.MsgRepairReply:
 		w.reach("snapshot offered to a damaged replica")
+	default:
 	}
 	if m.Type == raft.MsgChunk {
 		w.noteChunk(m)
@@ -128,7 +131,7 @@ func (p *process) checkArrival(m *raft.Message) {
 	if m.Type == raft.MsgAppendReply && !m.Reject {
 		p.noteAppendReply(m)
 	}
-	if len(m.Entries) == 0 && len(m.Data) == 0 {
+	if len(m.Entries) == 0 && len(m.Data) == 0 && m.Type <= raft.MsgSilence {
 		return
 	}
 	if level := p.world.history(m.Group, m.Incarnation).levelOf(m); !p.release.supports().Covers(level) {
@@ -148,12 +151,14 @@ func (g *group) levelOf(m *raft.Message) backend.Level {
 		if err != nil {
 			g.world.fail("host %d offered a malformed snapshot: %v", m.From, err)
 		}
-		if header.Thin {
+		if streamed := m.Type == raft.MsgSnapshot && header.Size == 0 && header.Levels.Active.Covers(raft.LevelStreams); header.Thin && !streamed {
 			g.world.fail("host %d offered a thin snapshot", m.From)
 		}
 		g.checkSnapshot(m.From, &header)
 		g.blobLevels[blobOffer{m.From, header.Blob}] = header.Levels.Active
 		return header.Levels.Active
+	case raft.MsgSleep, raft.MsgSleepReply, raft.MsgWake, raft.MsgPulse, raft.MsgPulseReply:
+		return raft.LevelSleep
 	case raft.MsgChunk:
 		if m.Reject && len(m.Data) == 0 {
 			return level

@@ -156,6 +156,7 @@ func (w *world) deliver(p packet) {
 		m.From, m.To = p.from.id, to.id
 		to.checkArrival(m)
 	}
+	to.dropOverflow(p.from)
 	to.wake(w.around(w.roundGap))
 }
 

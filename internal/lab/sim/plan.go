@@ -37,12 +37,17 @@ type plan struct {
 	casualty bool
 	// foundsInStorm begins the storm at once. A founding needs every founder, so it may then take most of the storm.
 	foundsInStorm bool
+	// foundsAtTop founds every group at the highest level, at which it sleeps when it is idle.
+	foundsAtTop bool
 	// hasOrdeal puts the healed cluster through an ordeal.
 	hasOrdeal bool
 	// trueClocks makes every process's clock keep time.
 	trueClocks bool
 
-	electionTimeout, requestTimeout      time.Duration
+	electionTimeout, requestTimeout time.Duration
+	// entryByteTime is what a byte of entries takes on any connection. The sweep leaves it at 0.
+	entryByteTime time.Duration
+
 	latency, syncTime, roundGap          time.Duration
 	lossRate, repeatRate, lateRate       float64
 	lagRate, echoRate                    float64
@@ -58,6 +63,7 @@ type plan struct {
 	// limits are the same on every host. storeStepBytes is store.Options.StepBytes.
 	limits         raft.Limits
 	storeStepBytes int
+	processor
 }
 
 func (w *world) drawPlan() plan {
@@ -91,6 +97,9 @@ func (w *world) drawPlan() plan {
 	}
 	if focus := pick(w, focuses...); focus != nil {
 		focus(w, &p)
+	}
+	if p.foundsAtTop = w.chance(0.25); p.foundsAtTop { // Most of these seeds have so few requests that faults find the groups asleep.
+		p.oldShare, p.requestGap = 0, p.requestGap*pick[time.Duration](w, 1, 10, 10, 50)
 	}
 	return p
 }
@@ -177,6 +186,7 @@ const (
 // assembleReleases makes the old release, the new one held to the old dialect, and the new one.
 func (w *world) assembleReleases() {
 	driver := flat.Driver(flat.SegmentBytes(w.segmentBytes))
+	driver.Previews = w.seed%2 == 0 // The way back's witness is then the flag in STORE, and otherwise the file with its notes.
 	old, newest := newRelease(afloat.V1(driver)), newRelease(w.Release)
 	newest.Name, newest.Backends = "new", []backend.Driver{driver, {Name: newBackend, Open: driver.Open, Salvage: driver.Salvage, SharesBlobs: w.sharesBlobs}}
 	held := *newest
@@ -215,10 +225,14 @@ func (w *world) someHosts(n int) (hosts []backend.HostID) {
 // config is what a host gives its shard.
 func (p *process) config() replica.Config {
 	w := p.world
+	limits := w.limits
+	if p.unpaced {
+		limits.Permits, limits.SweepReplicas = 1<<20, 1<<20
+	}
 	return replica.Config{
 		Host: p.id, Boot: p.boot, Protocol: p.release.Level, Kinds: p.kinds(), AwaitsRecord: w.keepsRecord(),
 		ElectionTimeout: w.electionTimeout, RequestTimeout: w.requestTimeout,
-		MaxPendingBytes: w.maxPendingBytes, KeepLogBytes: w.keepLogBytes, SharedLogBytes: 2000, Limits: w.limits,
-		Logger: p.logger, OnLeader: p.onLeader, OnPeers: p.keepConnected,
+		MaxPendingBytes: w.maxPendingBytes, KeepLogBytes: w.keepLogBytes, SharedLogBytes: 2000, Limits: limits,
+		Logger: p.logger, OnLeader: p.onLeader, OnPeers: p.keepConnected, Processor: p.host,
 	}
 }

@@ -31,9 +31,11 @@ type process struct {
 	// Its clock starts at 0. It showed clockWas at setAt, and runs at so many percent of the true one.
 	clockWas, setAt, speed time.Duration
 	roundAt                time.Duration
-	flushing               bool
-	exiting                bool // a planned restart is under way
-	ending                 bool // its status counts no more
+	// busyUntil is when its processor has done the work of the last round.
+	busyUntil time.Duration
+	flushing  bool
+	exiting   bool // a planned restart is under way
+	ending    bool // its status counts no more
 
 	peers       []*peer
 	peerByID    map[backend.HostID]*peer
@@ -187,6 +189,7 @@ func (p *process) enqueue(f func()) {
 
 // wake makes sure of a round within some time.
 func (p *process) wake(within time.Duration) {
+	within = max(within, p.busyUntil-p.world.now)
 	if at := p.world.now + within; at < p.roundAt {
 		p.roundAt = at
 		p.after(within, func() {
@@ -211,10 +214,13 @@ func (p *process) round() {
 	clock := p.clock()
 	p.shard.Advance(clock)
 	p.emptyInbox()
+	advances := p.shard.Advances()
 	wakeAt := p.shard.Flush()
+	p.spend(0, p.shard.Advances()-advances)
+	p.busyUntil += p.delay(p.roundDelay)
 	p.roundAt = never
 	p.wake((wakeAt-clock)*100/p.speed + 2) // rounded up
-	if len(p.inbox) > 0 {
+	if len(p.inbox)+len(p.messages) > 0 {
 		p.wake(w.around(w.roundGap))
 	}
 	p.watchCommits()
@@ -237,11 +243,13 @@ func (p *process) round() {
 }
 
 func (p *process) emptyInbox() {
-	for i := range p.messages {
+	taken := p.takeMessages()
+	p.spend(taken, 0)
+	for i := range taken {
 		p.shard.Receive(&p.messages[i])
 	}
 	inbox := p.inbox
-	p.messages, p.inbox = p.messages[:0], nil
+	p.messages, p.inbox = slices.Delete(p.messages, 0, taken), nil
 	for _, f := range inbox {
 		f()
 	}
@@ -332,6 +340,7 @@ func (p *process) abandonCalls() {
 
 // Send implements replica.Env.
 func (p *process) Send(to backend.HostID, messages []raft.Message) {
+	p.spend(len(messages), 0)
 	p.outbox = append(p.outbox, parcel{to, slices.Clone(messages)})
 }
 
@@ -341,6 +350,9 @@ func (p *process) Post(f func()) {
 	p.postedAt = max(p.postedAt, w.now+w.lag(ms/20))
 	w.after(p.postedAt-w.now, func() { p.enqueue(f) })
 }
+
+// PostAndRun implements replica.Env.
+func (p *process) PostAndRun(f func()) { p.Post(f) }
 
 // Apply implements replica.Env.
 func (p *process) Apply(jobs []replica.Job) {

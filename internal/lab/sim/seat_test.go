@@ -226,3 +226,44 @@ func TestALeaderThatIsDissolvedTakesItsTicketOnlyAfterACommit(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Both followers have had a second machine, and each is left connected to the other's when those lose their power.
+func TestConnectionsToTwoVanishedSecondMachinesDoNotDelayAnElection(t *testing.T) {
+	if err := Run(133226170, options).Err; err != nil { // This showed it at f88932a2, and is now another run.
+		t.Error(err)
+	}
+	script(t, func(w *world) {
+		w.populate(quietPlan(3))
+		m := &mix{world: w, g: w.newGroup(memoryKind, fiveHosts[:3])}
+		m.settle()
+		m.transfer(w.host(1))
+		for _, h := range w.hosts[1:] {
+			h.backUp()
+			h.newDouble().putBack(h.backups[0])
+			h.double.start()
+		}
+		a, b := w.host(2), w.host(3)
+		dial := func(from *host, to backend.HostID) {
+			for _, s := range from.running.peer(to).sockets() {
+				s.close(unexplained)
+			}
+			from.running.keepConnected([]backend.HostID{to})
+		}
+		for range 2 {
+			dial(a, b.id)
+			w.pass(5 * ms)
+			dial(a.double, b.id)
+			dial(b.double, a.id)
+			w.pass(5 * ms)
+		}
+		m.expect(a.running.peer(b.id).last == b.double.running && b.running.peer(a.id).last == a.double.running, "each has the other's second machine")
+		for _, h := range []*host{a.double, b.double, w.host(1)} {
+			h.retired = true
+			h.end(rebooted)
+			h.powerOff()
+		}
+		lostAt := w.now
+		w.serveWithout(w.host(1), w.groups)
+		m.expect(w.now-lostAt < w.electionTimeout, fmt.Sprint("the two serve within an election timeout, and not after ", w.now-lostAt))
+	})
+}

@@ -30,6 +30,8 @@ type Options struct {
 	// Release is the newer of the two releases that hosts move between; the older
 	// is afloat.V1. Its backends are ignored: the simulator brings its own.
 	Release afloat.Release
+	// Anchor gives every host an anchor, and adds planned reboots and the anchor's own faults.
+	Anchor bool
 	// Trace, unless nil, is told what happens. With Messages, that includes every message.
 	Trace    io.Writer
 	Messages bool
@@ -61,7 +63,7 @@ func (f *Failure) Error() string { return fmt.Sprintf("seed %d: %s", f.Seed, f.R
 func Run(seed uint64, o Options) Result {
 	w := newWorld(seed, o)
 	return w.judge(func() {
-		w.populate(w.drawPlan())
+		w.populate(w.withAnchorFaults(w.drawPlan()))
 		w.storm()
 		w.calm()
 		w.probeAll()
@@ -73,6 +75,7 @@ func Run(seed uint64, o Options) Result {
 
 // judge runs a script up to the first broken promise. A panic is one.
 func (w *world) judge(script func()) (result Result) {
+	defer w.cancelStreams()
 	defer func() {
 		result = Result{Hash: w.hash, Reached: w.reached}
 		switch cause := recover(); {
@@ -86,6 +89,15 @@ func (w *world) judge(script func()) (result Result) {
 	}()
 	script()
 	return result
+}
+
+// cancelStreams ends the goroutines of the streams that a crash, or the end of the run, has cut short.
+func (w *world) cancelStreams() {
+	for _, h := range w.hosts {
+		for _, p := range h.processes {
+			p.shard.CancelStreams()
+		}
+	}
 }
 
 // Sweep runs count seeds from first on, on some goroutines. It calls report with

@@ -40,7 +40,7 @@ var required = []string{
 	"election won by an unproven replica", "entry replaced", "transfer succeeds", "drain", "false hint", "one-way cut", "pause",
 	"snapshot installed", "state machine restored", "state machine opens from its own disk",
 	"voter added", "member removed", "joint configuration committed", "tombstone written", "replica added again on one host",
-	"group founded in the storm", "group dissolved",
+	"group founded in the storm", "group dissolved", "follower falls asleep in the storm", "replica wakes another",
 
 	"stays down", "kill", "power loss", "blackout", "crash at an I/O step", "crash during recovery", "batch in doubt at a start",
 	"store stops on an I/O error", "full disk", "stalled disk", "damaged store refuses to open", "damaged store is read for a salvage",
@@ -55,7 +55,7 @@ var required = []string{
 	"old release takes up an attached mirror without the flag", "start finds its way back attached",
 	"snapshot linked into a mirror", "snapshot copied to a mirror",
 
-	"append cut by its size", "flow control holds entries back", "snapshot of many chunks sent",
+	"append cut by its size", "flow control holds entries back", "snapshot of many chunks sent", "state streamed to a new replica",
 	"request is older than the session table", "retry finds its result dropped",
 	"verification finds that the mirror stored the wrong thing", "volume is proven when it returns",
 	"reused id is refused", "After in the future is refused",

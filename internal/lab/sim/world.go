@@ -19,6 +19,7 @@ type world struct {
 	charged string
 
 	Options
+	anchor sharedAnchor
 	plan
 	seed   uint64
 	random *rand.Rand

@@ -117,7 +117,7 @@ end() {
 		;;
 	committing) must afloat rollout commit --yes --timeout 100s ;;
 	committed)
-		must status '.groups.min_protocol_level == 2 and (.reversible | not)'
+		must status '.groups.min_protocol_level == 3 and (.reversible | not)'
 		afloat rollout back --timeout 10s && mark failed "rollout back was accepted after the commit"
 		;;
 	esac

@@ -1,0 +1,34 @@
+package sim
+
+import "time"
+
+// processor bounds what a process gets done. With the zero value, which the sweep uses, work takes no time and no queue is ever full.
+type processor struct {
+	// messageTime is how long it takes to send or to handle one message, and advanceTime to advance one replica. The next round begins only after that.
+	messageTime, advanceTime time.Duration
+	// A round handles roundMessages at most, as the event loop does. Messages beyond queuedMessages are lost, as on a full lane.
+	roundMessages, queuedMessages int
+}
+
+// takeMessages returns how many of the waiting messages the next round handles.
+func (p *process) takeMessages() int {
+	if limit := p.world.roundMessages; limit > 0 {
+		return min(limit, len(p.messages))
+	}
+	return len(p.messages)
+}
+
+// spend keeps the process busy for as long as some work takes.
+func (p *process) spend(messages, advances int) {
+	w := p.world
+	p.busyUntil = max(p.busyUntil, w.now) + time.Duration(messages)*w.messageTime + time.Duration(advances)*w.advanceTime
+}
+
+// dropOverflow loses the messages that a sender has just added beyond the queue's bound. As in the transport, only the sender is told.
+func (p *process) dropOverflow(from *process) {
+	if limit := p.world.queuedMessages; limit > 0 && len(p.messages) > limit {
+		p.world.reach("queue overflows")
+		p.messages = p.messages[:limit]
+		from.peer(p.id).lanes[controlLane].lost = true
+	}
+}
