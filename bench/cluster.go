@@ -10,18 +10,24 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/bench/caps"
 	"github.com/afloat-raft/afloat/certs"
 )
 
 // minFreeBytes is where a run is ended, before it fills the disk.
 const minFreeBytes = 8 << 30
+
+// slowDiskOperations is how many reads, and how many writes, a slow disk takes in a second. narrowDiskMiB is how much a narrow one does.
+const slowDiskOperations, narrowDiskMiB = 500, 100
 
 // cluster is five processes of one contender.
 type cluster struct {
@@ -29,6 +35,7 @@ type cluster struct {
 	groups    int
 	dir       string
 	addrs     []string
+	caps      *caps.Caps
 	nodes     [hosts]*process
 	departed  []report // the ledgers of processes that were killed
 }
@@ -53,13 +60,16 @@ func startCluster(c contender, groups int, parent string) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cl := &cluster{contender: c, groups: groups, dir: dir}
+	cl := &cluster{contender: c, groups: groups, dir: dir, caps: &caps.Caps{}}
 	authority, err := certs.OpenAuthority(filepath.Join(dir, "authority"), "bench")
 	for i := 0; i < 2*hosts && err == nil; i++ {
 		var l net.Listener
 		if l, err = net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", 2+i)); err == nil {
 			cl.addrs, err = append(cl.addrs, l.Addr().String()), l.Close()
 		}
+	}
+	if (c.slowDisk || c.narrowDisk) && err == nil {
+		cl.caps, err = caps.New(dir, hosts, false)
 	}
 	for name, content := range c.files {
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644))
@@ -79,7 +89,10 @@ func startCluster(c contender, groups int, parent string) (*cluster, error) {
 func (c *cluster) nodeDir(id int) string { return filepath.Join(c.dir, strconv.Itoa(id)) }
 
 func (c *cluster) start(id int) error {
-	options, err := json.Marshal(nodeOptions{System: c.contender.name, ID: id, Groups: c.groups, Dir: c.nodeDir(id), Addrs: c.addrs})
+	options, err := json.Marshal(nodeOptions{
+		System: c.contender.name, ID: id, Groups: c.groups, TLS: c.contender.tls, Raised: c.contender.raised, Tuned: c.contender.tuned,
+		Relaxed: c.contender.relaxed, Dir: c.nodeDir(id), Addrs: c.addrs,
+	})
 	if err != nil {
 		return err
 	}
@@ -88,10 +101,11 @@ func (c *cluster) start(id int) error {
 		return err
 	}
 	defer log.Close()
-	p := &process{cmd: exec.Command("/proc/self/exe", "-node", string(options))}
+	launch := c.caps.Join(backend.HostID(id)) + "exec "
 	if c.contender.oneCore {
-		p.cmd = exec.Command("taskset", "-c", strconv.Itoa(id-1), fmt.Sprintf("/proc/%d/exe", os.Getpid()), "-node", string(options))
+		launch += fmt.Sprintf("taskset -c %d ", ownCores()[(id-1)%runtime.NumCPU()])
 	}
+	p := &process{cmd: exec.Command("sh", "-c", launch+`"$0" -node "$1"`, fmt.Sprintf("/proc/%d/exe", os.Getpid()), string(options))}
 	p.cmd.Stderr, p.cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	p.cmd.Dir, p.cmd.Env = c.dir, append(os.Environ(), c.contender.env...)
 	if !c.contender.allCores && !c.contender.oneCore && os.Getenv("GOMAXPROCS") == "" {
@@ -106,6 +120,18 @@ func (c *cluster) start(id int) error {
 	return nil
 }
 
+// ownCores lists the cores that this process may use.
+func ownCores() (cores []int) {
+	var set unix.CPUSet
+	must(unix.SchedGetaffinity(0, &set))
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
 func (c *cluster) kill(id int) {
 	if p := c.nodes[id-1]; p != nil {
 		_ = p.cmd.Process.Kill()
@@ -117,7 +143,7 @@ func (c *cluster) close() error {
 	for id := 1; id <= hosts; id++ {
 		c.kill(id)
 	}
-	err := errors.Join(os.RemoveAll(runtimeDir(c.nodeDir(1))), os.RemoveAll(c.dir))
+	err := errors.Join(c.caps.Remove(), os.RemoveAll(runtimeDir(c.nodeDir(1))), os.RemoveAll(c.dir))
 	syscall.Sync() // so that the next contender does not pay for this one
 	return err
 }
@@ -187,6 +213,17 @@ func (c *cluster) leaders() (led [hosts][]int, err error) {
 		}
 	}
 	return led, errors.New("not every group found a leader")
+}
+
+// settle waits until every mirror gets each write again, so that a phase does not begin with the last one's backlog.
+func (c *cluster) settle() error {
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		reports, err := c.askAll(order{})
+		if err != nil || !slices.ContainsFunc(reports[:], func(r report) bool { return r.Mirror.Lagging }) {
+			return err
+		}
+	}
+	return errors.New("a mirror is still not attached")
 }
 
 // check reads every group, and holds it against all that was acknowledged.

@@ -25,11 +25,11 @@ func init() {
 		"dragonboat-soft-settings.json": `{"IncomingReadIndexQueueLength": 64, "IncomingProposalQueueLength": 256, "ReceiveQueueLength": 256}`,
 	}
 	tan, pebble := dragonboatSetting{tan: true, tuned: true}.start, dragonboatSetting{tuned: true}.start
-	register(contender{name: "dragonboat-tan", window: 32768, allCores: true, start: dragonboatSetting{tan: true}.start})
-	register(contender{name: "dragonboat-tan-tuned", window: 32768, env: lazyCollector, start: tan})
-	register(contender{name: "dragonboat-pebble", window: 8192, allCores: true, start: dragonboatSetting{}.start})
-	register(contender{name: "dragonboat-pebble-tuned", window: 32768, env: lazyCollector, start: pebble})
-	register(contender{name: "dragonboat-pebble-many", window: 32768, env: lazyCollector, files: shortQueues, start: pebble})
+	register(contender{name: "dragonboat-tan", allCores: true, start: dragonboatSetting{tan: true}.start})
+	register(contender{name: "dragonboat-tan-tuned", env: lazyCollector, start: tan})
+	register(contender{name: "dragonboat-pebble", allCores: true, start: dragonboatSetting{}.start})
+	register(contender{name: "dragonboat-pebble-tuned", env: lazyCollector, start: pebble})
+	register(contender{name: "dragonboat-pebble-many", env: lazyCollector, files: shortQueues, start: pebble})
 }
 
 var (
@@ -105,10 +105,27 @@ func (s *dragonboatSystem) submit(group int, payload []byte, done func(error)) {
 		done(err)
 		return
 	}
-	s.waiting[group].add(dragonboatWrite{request, done})
+	s.waiting[group].add(dragonboatRequest{request, done})
 }
 
-type dragonboatWrite struct {
+func (s *dragonboatSystem) submitRead(group int, done func(checksum, error)) {
+	request, err := s.host.ReadIndex(uint64(group), 5*time.Second)
+	if err != nil {
+		done(checksum{}, err)
+		return
+	}
+	s.waiting[group].add(dragonboatRequest{request, func(err error) {
+		if err != nil {
+			done(checksum{}, err)
+			return
+		}
+		state, err := s.host.ReadLocalNode(request, nil)
+		c, _ := state.(checksum)
+		done(c, err)
+	}})
+}
+
+type dragonboatRequest struct {
 	request *dragonboat.RequestState
 	done    func(error)
 }
@@ -117,11 +134,11 @@ type dragonboatWrite struct {
 // waits for them all: a goroutine for each would be charged to Dragonboat.
 type dragonboatQueue struct {
 	mu      sync.Mutex
-	writes  []dragonboatWrite
+	writes  []dragonboatRequest
 	watched bool
 }
 
-func (q *dragonboatQueue) add(w dragonboatWrite) {
+func (q *dragonboatQueue) add(w dragonboatRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.writes = append(q.writes, w); !q.watched {
@@ -134,7 +151,6 @@ func (q *dragonboatQueue) watch() {
 	for writes := q.swap(nil); len(writes) > 0; writes = q.swap(writes[:0]) {
 		for _, w := range writes {
 			result := <-w.request.AppliedC()
-			w.request.Release()
 			switch {
 			case result.Completed():
 				w.done(nil)
@@ -143,11 +159,12 @@ func (q *dragonboatQueue) watch() {
 			default:
 				w.done(errDragonboatDropped)
 			}
+			w.request.Release()
 		}
 	}
 }
 
-func (q *dragonboatQueue) swap(empty []dragonboatWrite) (writes []dragonboatWrite) {
+func (q *dragonboatQueue) swap(empty []dragonboatRequest) (writes []dragonboatRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	writes, q.writes = q.writes, empty

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
@@ -49,6 +50,10 @@ func (s *etcdSystem) submit(_ int, payload []byte, done func(error)) {
 		_, err := s.client.Put(ctx, string(payload[:8]), string(payload[8:]))
 		done(err)
 	}()
+}
+
+func (s *etcdSystem) submitRead(_ int, done func(checksum, error)) {
+	done(checksum{}, errors.New("etcd has no state small enough to read under load"))
 }
 
 func (s *etcdSystem) read(int) (c checksum, err error) {

@@ -13,6 +13,7 @@ import (
 )
 
 // hashicorp/raft has one group a process. It runs on raft-wal, with large batches and a log cache.
+// With the others' window its peak is little more than half as high.
 func init() { register(contender{name: "hashicorp-wal", window: 8192, start: startHashicorp}) }
 
 type hashicorpSystem struct {
@@ -64,8 +65,17 @@ func (s *hashicorpSystem) submit(_ int, payload []byte, done func(error)) {
 	s.waits <- func() { done(future.Error()) }
 }
 
+func (s *hashicorpSystem) submitRead(_ int, done func(checksum, error)) {
+	future := s.raft.VerifyLeader()
+	s.waits <- func() { done(s.stateAfter(future)) }
+}
+
 func (s *hashicorpSystem) read(int) (checksum, error) {
-	err := s.raft.Barrier(5 * time.Second).Error()
+	return s.stateAfter(s.raft.Barrier(5 * time.Second))
+}
+
+func (s *hashicorpSystem) stateAfter(future raft.Future) (checksum, error) {
+	err := future.Error()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.state, err

@@ -17,6 +17,8 @@ import (
 type load struct {
 	Groups []int // those that it leads
 	Zipf   bool
+	Reads  bool // in place of writes
+	Bytes  int  // of each write: a multiple of 8, from 16 up
 	For    time.Duration
 	// Rate, unless 0, is writes a second, sent when due whatever is in flight.
 	// With 0, Window writes are kept in flight, which may be none.
@@ -28,10 +30,12 @@ type load struct {
 type outcome struct {
 	// Done counts the writes acknowledged in time.
 	Done, Failed uint64
-	// Latency is in microseconds from when a write was due, for a load with a Rate.
+	// Latency is in microseconds from when a write was due, for a load with a Rate or a Window of 1.
 	Latency *hdr.Snapshot
 	// Starved counts the groups that were written to and acknowledged nothing.
 	Starved int
+	// StaleReads counts wrong answers, so it must be 0.
+	StaleReads uint64
 	// FailedBy divides Failed by the error.
 	FailedBy map[string]uint64
 }
@@ -49,8 +53,11 @@ type account struct{ sent, count, sum, failed atomic.Uint64 }
 
 // generator makes the writes of one process.
 type generator struct {
-	system   system
+	system
 	accounts []account // by group
+
+	// readsDone and readsFailed count over all groups. staleReads counts the answers that lacked an acknowledged write.
+	readsDone, readsFailed, staleReads atomic.Uint64
 
 	inFlight atomic.Int64
 	refused  atomic.Bool // a write has failed since the sender last paused
@@ -66,16 +73,17 @@ func (g *generator) run(l load) outcome {
 	g.latency, g.room = newLatency(), make(chan struct{}, 1)
 	g.failedBy = map[string]uint64{}
 	before := g.counts()
+	g.readsDone.Store(0)
 	if len(l.Groups) > 0 && (l.Rate > 0 || l.Window > 0) {
 		g.send(l)
 	} else {
 		time.Sleep(l.For)
 	}
-	after := g.counts()
+	after, readsDone := g.counts(), g.readsDone.Load()
 	for g.inFlight.Load() > 0 {
 		time.Sleep(time.Millisecond)
 	}
-	o := outcome{Latency: g.latency.Export(), FailedBy: g.failedBy}
+	o := outcome{Done: readsDone, Failed: g.readsFailed.Swap(0), StaleReads: g.staleReads.Load(), Latency: g.latency.Export(), FailedBy: g.failedBy}
 	for group, last := range g.counts() {
 		o.Done += after[group].count - before[group].count
 		o.Failed += last.failed - before[group].failed
@@ -101,16 +109,28 @@ func (g *generator) counts() []counts {
 func (g *generator) send(l load) {
 	rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	pick := picker(l, rng)
+	request := func(due time.Time) {
+		if g.inFlight.Add(1); l.Reads {
+			g.query(pick(), due)
+		} else {
+			g.write(pick(), l.Bytes, rng, due)
+		}
+	}
 	start := time.Now()
 	var due time.Duration
 	for now := time.Duration(0); now < l.For; now = time.Since(start) {
+		if l.Window == 1 {
+			request(time.Now())
+			<-g.room
+			continue
+		}
 		if l.Rate == 0 {
 			if g.inFlight.Load() > int64(l.Window)-64 {
 				<-g.room
 				continue
 			}
 			for range 64 {
-				g.write(pick(), rng, time.Time{})
+				request(time.Time{})
 				if g.refused.Load() { // spinning on a full queue would be charged to the library
 					g.refused.Store(false)
 					sleepUntil(time.Now().Add(100 * time.Microsecond))
@@ -119,7 +139,7 @@ func (g *generator) send(l load) {
 			continue
 		}
 		for n := 0; due <= now && n < 1024; n++ {
-			g.write(pick(), rng, start.Add(due))
+			request(start.Add(due))
 			due += time.Duration(rng.ExpFloat64() / l.Rate * float64(time.Second))
 		}
 		sleepUntil(start.Add(due))
@@ -142,34 +162,54 @@ func picker(l load, rng *rand.Rand) func() int {
 	}
 }
 
-func (g *generator) write(group int, rng *rand.Rand, due time.Time) {
-	payload := make([]byte, payloadBytes)
-	for i := 0; i < payloadBytes; i += 8 {
+func (g *generator) write(group, bytes int, rng *rand.Rand, due time.Time) {
+	payload := make([]byte, bytes)
+	for i := 0; i < bytes; i += 8 {
 		binary.LittleEndian.PutUint64(payload[i:], rng.Uint64())
 	}
 	a, sum := &g.accounts[group], digest(payload)
 	a.sent.Add(1)
-	g.inFlight.Add(1)
 	g.system.submit(group, payload, func(err error) {
 		if err == nil {
 			a.sum.Add(sum)
 			a.count.Add(1)
 		} else {
 			a.failed.Add(1)
-			g.noteFailure(err)
 		}
-		if !due.IsZero() && err == nil {
-			g.mu.Lock()
-			_ = g.latency.RecordValue(time.Since(due).Microseconds())
-			g.mu.Unlock()
-		}
-		if g.inFlight.Add(-1)%64 == 0 {
-			select {
-			case g.room <- struct{}{}:
-			default:
-			}
-		}
+		g.finish(due, err)
 	})
+}
+
+// query reads a group. The answer must count every write that was acknowledged to this process before.
+func (g *generator) query(group int, due time.Time) {
+	least := g.accounts[group].count.Load()
+	g.system.submitRead(group, func(state checksum, err error) {
+		switch {
+		case err != nil:
+			g.readsFailed.Add(1)
+		case state.Count < least:
+			g.staleReads.Add(1)
+		default:
+			g.readsDone.Add(1)
+		}
+		g.finish(due, err)
+	})
+}
+
+func (g *generator) finish(due time.Time, err error) {
+	if err != nil {
+		g.noteFailure(err)
+	} else if !due.IsZero() {
+		g.mu.Lock()
+		_ = g.latency.RecordValue(time.Since(due).Microseconds())
+		g.mu.Unlock()
+	}
+	if g.inFlight.Add(-1)%64 == 0 {
+		select {
+		case g.room <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (g *generator) noteFailure(err error) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,8 +13,12 @@ import (
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 )
 
-// steadyRate is the load at which latency is compared.
-const steadyRate = 20_000
+const (
+	// steadyRate is the load at which latency is compared.
+	steadyRate = 20_000
+	// lightRate is five hosts' share of 150,000 writes a second on 600 machines.
+	lightRate = 1250
+)
 
 // trial is one cluster's life: each phase in turn, and then the check of every answer.
 type trial struct {
@@ -25,32 +30,45 @@ type trial struct {
 	samples     results
 }
 
-// phases are what can be measured, by name.
-var phases = map[string]func(*trial) error{
-	"idle":     (*trial).idle,
-	"steady":   (*trial).steady,
-	"peak":     func(t *trial) error { return t.saturate("peak", false) },
-	"zipf":     func(t *trial) error { return t.saturate("zipf", true) },
-	"overload": (*trial).overload,
-	"restart":  (*trial).restart,
+// phases are what can be measured, by name. Each gets a load with a length and a size, and the name for its figures.
+var phases = map[string]struct {
+	measure func(t *trial, name string, l load) error
+	load    load
+}{
+	"idle":        {measure: (*trial).idle},
+	"one":         {(*trial).latency, load{Window: 1}},
+	"light":       {(*trial).latency, load{Rate: lightRate}},
+	"steady":      {(*trial).latency, load{Rate: steadyRate}},
+	"steady-zipf": {(*trial).latency, load{Rate: steadyRate, Zipf: true}},
+	"read":        {(*trial).latency, load{Window: 1, Reads: true}},
+	"reads":       {(*trial).saturate, load{Window: 4096, Reads: true}},
+	"peak":        {measure: (*trial).saturate},
+	"zipf":        {(*trial).saturate, load{Zipf: true}},
+	"overload":    {(*trial).overload, load{Zipf: true}},
+	"restart":     {measure: (*trial).restart},
 }
 
 func runTrial(e entry, s settings) (samples results, err error) {
-	c, err := startCluster(contenders[e.system], e.groups, s.dir)
+	c, err := startCluster(e.contender, e.groups, s.dir)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, c.close()) }()
 	t := &trial{cluster: c, settings: s}
-	if _, err := t.drive(load{For: time.Second, Rate: steadyRate / 2}, ""); err != nil { // to warm up
+	if _, err := t.drive(load{For: time.Second / 2, Rate: steadyRate / 2, Bytes: defaultBytes}, ""); err != nil { // to warm up
 		return nil, err
 	}
-	for _, name := range e.phases {
-		if err := phases[name](t); err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
+	if err := c.caps.LimitDisks(e.contender.diskLimits()); err != nil {
+		return nil, err
+	}
+	for _, p := range e.phases {
+		l := phases[p.kind].load
+		l.For, l.Bytes = s.duration, p.bytes
+		if err := errors.Join(c.settle(), phases[p.kind].measure(t, p.name, l)); err != nil {
+			return nil, fmt.Errorf("%s: %w", p.name, err)
 		}
 	}
-	return t.samples, c.check()
+	return t.samples, errors.Join(c.caps.LimitDisks(0, 0), c.check())
 }
 
 func (t *trial) record(metric string, value float64) {
@@ -63,6 +81,7 @@ type totals struct {
 	skipped, deviceBytes  float64
 	cpu                   time.Duration
 	rssBytes, diskBytes   float64
+	mirror                mirrorReport
 	latency               *hdr.Histogram
 	// failedBy divides failed by the error, as errorName gives it.
 	failedBy map[string]float64
@@ -87,6 +106,9 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 	loaded, loadErr := t.ask(func(id int) order {
 		part := l
 		part.Groups, part.Rate = led[id-1], l.Rate*shares[id-1]/whole
+		if l.Window == 1 && !slices.Contains(part.Groups, 1) { // There is one client in all, not one for each leader.
+			part.Groups = nil
+		}
 		return order{Load: &part, Profile: profile}
 	})
 	if err := errors.Join(beforeErr, loadErr); err != nil {
@@ -98,6 +120,12 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 	}
 	sum := totals{latency: newLatency(), failedBy: map[string]float64{}, deviceBytes: deviceBytes(t.cluster.dir) - deviceBefore}
 	for i, r := range loaded {
+		if r.Outcome.StaleReads > 0 {
+			return totals{}, fmt.Errorf("WRONG ANSWER: %d reads lacked an acknowledged write", r.Outcome.StaleReads)
+		}
+		sum.mirror.Looks += after[i].Mirror.Looks - before[i].Mirror.Looks
+		sum.mirror.Attached += after[i].Mirror.Attached - before[i].Mirror.Attached
+		sum.mirror.Detaches += after[i].Mirror.Detaches - before[i].Mirror.Detaches
 		sum.done += float64(r.Outcome.Done)
 		sum.failed += float64(r.Outcome.Failed)
 		sum.starved += float64(r.Outcome.Starved)
@@ -129,7 +157,17 @@ func (t *trial) recordFailures(name string, sum totals) {
 	}
 }
 
-func (t *trial) idle() error {
+// recordCosts records what every load has: its CPU, its failures, and how far the mirrors kept up.
+func (t *trial) recordCosts(name string, sum totals) {
+	t.record(name+"_cpu_us", float64(sum.cpu.Microseconds())/max(1, sum.done))
+	t.recordFailures(name, sum)
+	if sum.mirror.Looks > 0 {
+		t.record(name+"_detaches", float64(sum.mirror.Detaches))
+		t.record(name+"_attached_percent", 100*float64(sum.mirror.Attached)/float64(sum.mirror.Looks))
+	}
+}
+
+func (t *trial) idle(string, load) error {
 	time.Sleep(time.Second)
 	sum, err := t.drive(load{For: t.duration / 2}, t.profile)
 	memory, memoryErr := t.askAll(order{Memory: true})
@@ -143,24 +181,24 @@ func (t *trial) idle() error {
 	return errors.Join(err, memoryErr)
 }
 
-func (t *trial) steady() error {
-	sum, err := t.drive(load{For: t.duration, Rate: steadyRate}, t.profile)
+// latencyMetric names a percentile of a phase. Those of the steady load go without its name.
+func latencyMetric(phase string, percentile int) string {
+	return strings.TrimPrefix(fmt.Sprintf("%s_p%d_ms", phase, percentile), "steady_")
+}
+
+func (t *trial) latency(name string, l load) error {
+	sum, err := t.drive(l, t.profile)
 	if err != nil {
 		return err
 	}
-	t.record("p50_ms", float64(sum.latency.ValueAtQuantile(50))/1000)
-	t.record("p99_ms", float64(sum.latency.ValueAtQuantile(99))/1000)
-	t.recordFailures("steady", sum)
-	t.record("steady_cpu_us", float64(sum.cpu.Microseconds())/max(1, sum.done))
+	t.record(latencyMetric(name, 50), float64(sum.latency.ValueAtQuantile(50))/1000)
+	t.record(latencyMetric(name, 99), float64(sum.latency.ValueAtQuantile(99))/1000)
+	t.recordCosts(name, sum)
 	return nil
 }
 
-func (t *trial) saturate(name string, zipf bool) error {
-	window := t.contender.window
-	if t.window > 0 {
-		window = t.window
-	}
-	l := load{For: t.duration, Window: window, Zipf: zipf}
+func (t *trial) saturate(name string, l load) error {
+	l.Window = cmp.Or(t.window, l.Window, min(cmp.Or(t.contender.window, defaultWindow), windowBytes/l.Bytes))
 	if err := t.outlastBurst(name, l); err != nil {
 		return err
 	}
@@ -170,12 +208,14 @@ func (t *trial) saturate(name string, zipf bool) error {
 	}
 	t.peak = sum.done / t.duration.Seconds()
 	t.record(name, t.peak)
-	t.record(name+"_cpu_us", float64(sum.cpu.Microseconds())/max(1, sum.done))
-	t.recordFailures(name, sum)
+	if t.recordCosts(name, sum); l.Reads {
+		return nil
+	}
+	t.record(name+"_disk_gib", folderBytes(t.cluster.dir)/(1<<30))
 	t.record(name+"_rss_gib", sum.rssBytes/(1<<30))
 	copies := max(1, sum.done*hosts)
 	t.record(name+"_skipped_percent", 100*sum.skipped/copies)
-	logged := max(1, copies-sum.skipped) * payloadBytes
+	logged := max(1, copies-sum.skipped) * float64(l.Bytes)
 	t.record(name+"_bytes_a_byte", sum.diskBytes/logged)
 	t.record(name+"_device_bytes_a_byte", sum.deviceBytes/logged)
 	return nil
@@ -188,7 +228,7 @@ func (t *trial) outlastBurst(name string, l load) error {
 	const sliceLength, mostSlices = 5 * time.Second, 12
 	l.For = sliceLength
 	all := totals{failedBy: map[string]float64{}}
-	for slice := 0; slice < mostSlices && t.deviceBytes < t.burstGB*1e9; slice++ {
+	for slice := 0; slice < mostSlices && !l.Reads && t.deviceBytes < t.burstGB*1e9; slice++ {
 		sum, err := t.drive(l, "")
 		if err != nil {
 			return err
@@ -211,8 +251,9 @@ func (t *trial) outlastBurst(name string, l load) error {
 }
 
 // overload offers three times the last peak, most of it to a few hot groups.
-func (t *trial) overload() error {
-	sum, err := t.drive(load{For: t.duration, Rate: 3 * t.peak, Zipf: true}, t.profile)
+func (t *trial) overload(_ string, l load) error {
+	l.Rate = 3 * t.peak
+	sum, err := t.drive(l, t.profile)
 	if err != nil {
 		return err
 	}
@@ -225,7 +266,7 @@ func (t *trial) overload() error {
 }
 
 // restart kills a process, and times it from its start until it has answered a read of every group.
-func (t *trial) restart() error {
+func (t *trial) restart(string, load) error {
 	written, err := t.askOne(hosts, order{Ledgers: true})
 	if err != nil {
 		return err

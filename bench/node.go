@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"strings"
+	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // order is what the driver asks of a process, on its standard input. One field is set.
@@ -35,7 +40,27 @@ type report struct {
 	CPU                                   time.Duration
 	PeakRSSBytes, WrittenBytes, LiveBytes int64
 	Skipped                               int64
+	Mirror                                mirrorReport
 	Error                                 string
+}
+
+// worker carries out the driver's orders: it is a generator on some library, or the floor.
+type worker interface {
+	leads(group int) bool
+	run(load) outcome
+	ledgers() []ledger
+	read(group int) (checksum, error)
+}
+
+func startWorker(o nodeOptions) (worker, error) {
+	c, err := findContender(o.System)
+	if err != nil {
+		return nil, err
+	} else if strings.HasPrefix(c.name, floorName) {
+		return startFloor(o)
+	}
+	sys, err := c.start(o)
+	return &generator{system: sys, accounts: make([]account, o.Groups+1)}, err
 }
 
 // runNode is the life of one process. It ends with its standard input.
@@ -46,11 +71,15 @@ func runNode(options string) error {
 	}
 	answers := json.NewEncoder(os.Stdout)
 	os.Stdout = os.Stderr // some libraries log there
-	sys, err := contenders[o.System].start(o)
+	if o.Relaxed {        // This is afloat.RelaxTimers, which older checkouts lack.
+		if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0); errno != 0 {
+			return errno
+		}
+	}
+	w, err := startWorker(o)
 	if err != nil {
 		return err
 	}
-	g := &generator{system: sys, accounts: make([]account, o.Groups+1)}
 	for orders := json.NewDecoder(os.Stdin); ; {
 		var next order
 		if err := orders.Decode(&next); errors.Is(err, io.EOF) {
@@ -59,7 +88,7 @@ func runNode(options string) error {
 			return err
 		}
 		var r report
-		if err := g.carryOut(next, &r); err != nil {
+		if err := carryOut(w, o.Groups, next, &r); err != nil {
 			r.Error = err.Error()
 		}
 		var usage syscall.Rusage
@@ -68,18 +97,18 @@ func runNode(options string) error {
 		}
 		r.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 		r.PeakRSSBytes, r.WrittenBytes = usage.Maxrss<<10, usage.Oublock*512
-		r.Skipped = skipped.Load()
+		r.Skipped, r.Mirror = skipped.Load(), mirror.report()
 		if err := answers.Encode(r); err != nil {
 			return err
 		}
 	}
 }
 
-func (g *generator) carryOut(o order, r *report) error {
+func carryOut(w worker, groups int, o order, r *report) error {
 	switch {
 	case o.Leads:
-		for group := 1; group < len(g.accounts); group++ {
-			if g.system.leads(group) {
+		for group := 1; group <= groups; group++ {
+			if w.leads(group) {
 				r.Leads = append(r.Leads, group)
 			}
 		}
@@ -94,9 +123,9 @@ func (g *generator) carryOut(o order, r *report) error {
 			}
 			defer pprof.StopCPUProfile()
 		}
-		r.Outcome = g.run(*o.Load)
+		r.Outcome = w.run(*o.Load)
 	case o.Ledgers:
-		r.Ledgers = g.ledgers()
+		r.Ledgers = w.ledgers()
 	case o.Memory:
 		debug.FreeOSMemory()
 		var stats runtime.MemStats
@@ -109,7 +138,7 @@ func (g *generator) carryOut(o order, r *report) error {
 		for i, group := range o.Read {
 			reads.Go(func() (err error) {
 				for range 5 {
-					if r.States[i], err = g.system.read(group); err == nil {
+					if r.States[i], err = w.read(group); err == nil {
 						break
 					}
 					time.Sleep(time.Second)
@@ -122,10 +151,25 @@ func (g *generator) carryOut(o order, r *report) error {
 	return nil
 }
 
-// sleepUntil asks the kernel directly: Go's timers wake an idle process up to a millisecond late.
-func sleepUntil(t time.Time) {
-	if wait := time.Until(t); wait > 0 {
-		spec := syscall.NsecToTimespec(wait.Nanoseconds())
-		_ = syscall.Nanosleep(&spec, nil) // if it ends early, the caller sleeps again
+// generatorTimer is the timerfd of a process's one generator.
+var generatorTimer = sync.OnceValue(func() syscall.RawConn {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		log.Fatal(err)
 	}
+	polled, _ := os.NewFile(uintptr(fd), "timer").SyscallConn() // That fails only for a nil file.
+	return polled
+})
+
+// sleepUntil wakes the generator through Go's network poller, as a request from a client would. Go's timers wake an
+// idle process up to a millisecond late, and a blocking system call would keep Go's monitor thread busy at the library's expense.
+func sleepUntil(t time.Time) {
+	_ = generatorTimer().Read(func(fd uintptr) (done bool) { // If it ends early, the caller sleeps again.
+		wait := time.Until(t)
+		if wait > 0 {
+			setting := unix.ItimerSpec{Value: unix.NsecToTimespec(wait.Nanoseconds())}
+			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0) //nolint:gosec // a system call takes a pointer
+		}
+		return wait <= 0
+	})
 }

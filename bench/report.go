@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/afloat-raft/afloat/bench/summary"
 )
@@ -53,6 +55,38 @@ func table(rows []row, all results) []byte {
 		b.WriteString(" |\n")
 	}
 	return b.Bytes()
+}
+
+// compactTable has a line for each cluster of a plan, with the medians of the main figures.
+// Its lines are comments to readResults.
+func compactTable(plan []entry, all results) string {
+	var b strings.Builder
+	b.WriteString("# p50/p99/CPU in µs, or thousands a second/CPU; F failed; D detaches, and the time attached\n")
+	for _, e := range plan {
+		fmt.Fprintf(&b, "# %s/%d", e.contender.name, e.groups)
+		for _, p := range e.phases {
+			of := func(suffix string) float64 { return all.median(e.contender.name, e.groups, p.name+suffix) }
+			micros := func(percentile int) float64 {
+				return 1000 * all.median(e.contender.name, e.groups, latencyMetric(p.name, percentile))
+			}
+			switch {
+			case !math.IsNaN(of("")):
+				fmt.Fprintf(&b, "  %s %sk/%s", p.name, figure(of("")/1000), figure(of("_cpu_us")))
+			case !math.IsNaN(micros(50)):
+				fmt.Fprintf(&b, "  %s %.0f/%.0f/%s", p.name, micros(50), micros(99), figure(of("_cpu_us")))
+			default:
+				continue
+			}
+			if failed := slices.Max(all.runs(e.contender.name, e.groups, p.name+"_failed")); failed > 0 {
+				fmt.Fprintf(&b, " F%.0f", failed)
+			}
+			if of("_detaches") > 0 || of("_attached_percent") < 100 {
+				fmt.Fprintf(&b, " D%.0f,%.0f%%", of("_detaches"), of("_attached_percent"))
+			}
+		}
+		b.WriteString("\n")
+	}
+	return b.String()
 }
 
 // plot draws a bar for each median, and a tick for each run.

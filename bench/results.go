@@ -87,4 +87,6 @@ func (r results) best(groups int, metric string, higher bool, pick func(system s
 	return name, value
 }
 
-func isPeer(system string) bool { return !strings.HasPrefix(system, "afloat") && system != "machine" }
+func isPeer(system string) bool {
+	return !strings.HasPrefix(system, "afloat") && !strings.HasPrefix(system, floorName) && system != "machine"
+}

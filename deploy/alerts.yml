@@ -20,6 +20,29 @@ groups:
         annotations:
           summary: "So many hosts do not answer that a group may have no replica left to report it."
           action: "`afloat status` says whether any group is without a leader."
+      # Each attempt counts, and a handover may refuse a few. So this takes a share of all requests, for longer than a host's restart.
+      - alert: AfloatRequestsFail
+        expr: >
+          sum by (job, instance) (rate(afloat_request_errors_total[2m])) > 0.1
+          + 0.01 * sum by (job, instance) (rate(afloat_writes_total[2m]) + rate(afloat_reads_total[2m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} requests a second fail on {{ $labels.instance }}, which is over a hundredth of its traffic."
+          action: "See the cause in afloat_request_errors_total. For `busy`, `afloat group list` names the hot groups, and `afloat rebalance --dry-run` says whether moving leaders would help."
+      - alert: AfloatRepairHeldBack
+        expr: max by (job) (afloat_repair_held_back) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "So much of the fleet is out of reach that nothing is repaired automatically."
+          action: "`afloat status` names the hosts. Bring them back, or run `afloat repair` if they are gone."
+      - alert: AfloatReplicasDiffer
+        expr: afloat_groups_differing > 0
+        labels: {severity: page}
+        annotations:
+          summary: "In {{ $value }} groups of {{ $labels.instance }}, replicas have computed different states or results."
+          action: "`afloat status` names the hosts, the builds and the entry. In a rollout, run `afloat rollout back`, and otherwise `afloat group refill`."
       - alert: AfloatReplicaStopped
         expr: afloat_replicas_stopped > 0
         labels: {severity: page}
@@ -87,7 +110,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          action: "Start it, or run `afloat host replace`."
+          action: "Its replicas are made again by themselves. Start it, or retire it with `afloat repair --dead`."
+      - alert: AfloatRepairBlocked
+        expr: max by (job) (afloat_repair_blocked) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The replicas of a dead host cannot all be made again."
+          action: "`afloat status` says why. As a rule the fleet needs another host."
       - alert: AfloatCertificateEndsSoon
         expr: afloat_certificate_remaining_seconds < 30 * 86400
         labels: {severity: ticket}
@@ -107,6 +137,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot load its certificate's files, and could not start again."
           action: "`afloat status` gives the reason. Give the host its whole folder again."
+      - alert: AfloatBackupIsOld
+        expr: min by (job) (afloat_backup_age_seconds) > 30 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The fleet has no backup from the last 30 hours."
+          action: "Run `afloat backup`, and see why the scheduled one has failed."
       - alert: AfloatStoreNotAccepted
         expr: afloat_store_accepted * on (job, instance) group_left (id) afloat_host_info == 0
         for: 5m
@@ -169,6 +206,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has lost stored data."
           action: "The host repairs that by itself, and `afloat status` says if it cannot. Plan to replace the disk."
+      - alert: AfloatAnchorFailing
+        expr: afloat_anchor_failing == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep its anchor up to date. It serves, but would not start again."
+          action: "`afloat status` has the cause. Restart no host until that is mended."
       - alert: AfloatApplyLagging
         expr: afloat_apply_lag_entries > 10000
         for: 5m

@@ -80,7 +80,7 @@ func (r *rig) overwrite(keys int) error {
 // Days of load are packed into minutes, on a disk without its cap. That is fair because snapshots and
 // compaction fall due by bytes, not by time. The overwrites wait for neither, so the log grows while they run.
 func (r *rig) age(name string) error {
-	if err := r.caps.limitDisks(0, 0); err != nil {
+	if err := r.caps.LimitDisks(0, 0); err != nil {
 		return err
 	}
 	stepBytes := max(r.shape.valueBytes, r.scale*leastRoundBytes) / stepsPerRound

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/afloat-raft/afloat/bench/caps"
 )
 
 const (
@@ -27,13 +29,13 @@ func cost(r *rig) error {
 	return inTurn(
 		func() error { return r.up(s) }, r.offer(wideWrites), r.priced("spare"),
 		func() error {
-			if !r.caps.active() {
+			if !r.caps.Active() {
 				return fmt.Errorf("%w: the rest needs cgroups", errSkipped)
 			}
-			return r.caps.limitCPU(scarceCores)
+			return r.caps.LimitCPU(scarceCores)
 		},
 		r.priced("cpu"),
-		func() error { return errors.Join(r.caps.limitCPU(0), r.caps.limitDisks(r.diskMiB, scarceOperations)) },
+		func() error { return errors.Join(r.caps.LimitCPU(0), r.caps.LimitDisks(r.diskMiB, scarceOperations)) },
 		r.priced("iops"),
 	)
 }
@@ -73,7 +75,7 @@ func (r *rig) cpuSeconds() (total float64) {
 	for _, pid := range r.pids() {
 		threads, _ := filepath.Glob("/proc/" + pid + "/task/*/schedstat")
 		for _, thread := range threads {
-			total += numberAfter(thread, "") / 1e9
+			total += caps.NumberAfter(thread, "") / 1e9
 		}
 	}
 	return total

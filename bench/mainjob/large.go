@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/bench/caps"
 )
 
 // upLarge starts a slice of the wide shape on the real disk, freshly loaded, and migrates the subject.
@@ -51,7 +52,7 @@ func unpaced(r *rig) error { return r.upLarge(r.largeMB/10, "--pacing=false") }
 // watchMemory follows a host's resident memory, until it is asked by how many MiB that rose at most.
 func (r *rig) watchMemory(id afloat.HostID) (growth func() float64) {
 	pid, _ := r.cluster.pid(id)
-	residentKiB := func() float64 { return numberAfter(fmt.Sprintf("/proc/%d/status", pid), "VmRSS:") }
+	residentKiB := func() float64 { return caps.NumberAfter(fmt.Sprintf("/proc/%d/status", pid), "VmRSS:") }
 	ctx, stop := context.WithCancel(r.ctx)
 	before, peak := residentKiB(), make(chan float64)
 	go func() {

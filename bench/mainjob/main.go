@@ -29,13 +29,13 @@ import (
 
 var scenarios = map[string]func(*rig) error{
 	"migrate": migrate, "copy": copyAcross, "tight": tight, "crowded": crowded,
-	"switches": switches, "bytes": bytesWritten, "storm": storm,
+	"switches": switches, "bytes": bytesWritten, "storm": storm, "long-log": longLog,
 	"rollout": rollout, "many": many, "cost": cost, "mirror": mirror,
 	"restart": restart, "freeze": freeze, "crash": crash, "kill": kill,
-	"large": large, "unpaced": unpaced, "dense": dense, "regions": regions,
+	"large": large, "unpaced": unpaced, "saturated": saturated, "regions": regions,
 }
 
-const usualScenarios = "migrate,copy,tight,crowded,rollout,many,cost,mirror,restart,freeze,crash,kill,large,dense,regions"
+const usualScenarios = "migrate,copy,tight,crowded,rollout,many,cost,mirror,restart,freeze,crash,kill,large,saturated,regions"
 
 // errSkipped ends a scenario that this machine cannot run. That is not a failure.
 var errSkipped = errors.New("skipped")
@@ -47,9 +47,11 @@ type settings struct {
 	diskOperations, diskMiB   int
 	wideMB, largeMB           int
 	agedHosts, largeHosts     int
+	threads                   int
 	aged, volumesInMemory     bool
 	verbose, everySecond      bool
 	backOnly, keepFolders     bool
+	bySteps                   bool
 }
 
 func (s *settings) declareFlags() {
@@ -69,16 +71,18 @@ func (s *settings) declareFlags() {
 	flag.IntVar(&s.agedHosts, "aged-hosts", 3, "how many hosts migrate, copy, tight, crowded and crash have; each takes up to 20 GB of memory")
 	flag.IntVar(&s.largeMB, "large-mb", 1000, "the values that each host of the scenario large holds; the target is for 5000")
 	flag.IntVar(&s.largeHosts, "large-hosts", 5, "how many hosts that has; each holds every group")
+	flag.IntVar(&s.threads, "threads", 0, "each host's GOMAXPROCS, in place of its share of the machine")
 	flag.StringVar(&s.hostArgs, "host-args", "", "flags for every host")
 	flag.BoolVar(&s.verbose, "v", false, "print each step and figure as it comes")
 	flag.BoolVar(&s.everySecond, "seconds", false, "print each second's latencies")
+	flag.BoolVar(&s.bySteps, "steps", false, "make each step of a rollout, such as draining or verifying, a phase of its own")
 	flag.BoolVar(&s.keepFolders, "keep", false, "keep the clusters' folders, for their logs")
 }
 
 func main() {
 	var s settings
 	s.declareFlags()
-	names := flag.String("run", usualScenarios, "scenarios to run in turn; there are also switches, bytes, storm and unpaced")
+	names := flag.String("run", usualScenarios, "scenarios to run in turn; there are also switches, bytes, storm, long-log and unpaced")
 	against := flag.String("against", "", "a folder with the programs of another commit, to run each scenario with as well")
 	summaryFile := flag.String("summary", "", "summary.json, in which to add or replace the rows of these targets")
 	flag.Parse()

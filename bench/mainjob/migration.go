@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	agedAppends    = 1250
 	// A roomy volume never makes a host save space. A tight one is what the customer has.
 	roomyVolumeBytes, tightVolumeBytes = 32 << 30, 8 << 30
+	// tightMemoryBytes is what the customer's machine of 4 GiB has left beside its kernel. baseMemoryBytes of that do not scale with the data.
+	tightMemoryBytes, baseMemoryBytes = 3750 << 20, 500 << 20
 )
 
 // upAged starts a slice of the wide shape: the subject on a capped volume, and peers
@@ -110,7 +114,7 @@ func (r *rig) noteDetaches() error {
 // uncapped is a step that is not measured, and so need not wait for the cap.
 func (r *rig) uncapped(step func() error) func() error {
 	return func() error {
-		return inTurn(func() error { return r.caps.limitDisks(0, 0) }, step, r.capDisks)
+		return inTurn(func() error { return r.caps.LimitDisks(0, 0) }, step, r.capDisks)
 	}
 }
 
@@ -196,7 +200,7 @@ func (r *rig) cutPower() error {
 	}, subject)
 }
 
-// tight takes a host on a small volume through the whole cycle, with the operator's own commands.
+// tight takes a host with a small volume and little memory through the whole cycle, with the operator's own commands.
 func tight(r *rig) error { return r.wholeCycle(0) }
 
 // crowded is tight on a volume that is 70% full when the rollout begins.
@@ -216,10 +220,27 @@ func (r *rig) wholeCycle(fullAtStart float64) error {
 		r.note("full_percent", 100*used/(used+free))
 		return err
 	}
+	var peak atomic.Int64
+	squeeze := func() error {
+		ctx := r.ctx
+		r.background.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				resident, _ := r.caps.Memory(subject)
+				peak.Store(max(peak.Load(), int64(resident)))
+			}
+		})
+		return r.caps.LimitMemory(subject, baseMemoryBytes+int64(r.scale*(tightMemoryBytes-baseMemoryBytes)))
+	}
 	err := inTurn(
-		func() error { return r.upAged(tightVolumeBytes) }, crowd, r.offer(agedAppends),
+		func() error { return r.upAged(tightVolumeBytes) }, crowd, squeeze, r.offer(agedAppends),
 		roll("forward", "forward"), r.dualWrite, r.noteDetaches, roll("back", "back"), roll("again", "forward"), roll("commit", "commit"),
 	)
+	if _, kills := r.caps.Memory(subject); kills > 0 {
+		err = errors.Join(err, fmt.Errorf("host %d ran out of memory", subject))
+	}
+	if peak.Load() > 0 {
+		r.note("memory_mib", float64(peak.Load()>>20))
+	}
 	if errors.Is(err, errSkipped) {
 		delete(r.figures, r.name+".completed")
 	} else if err == nil {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/bench/caps"
 	"github.com/afloat-raft/afloat/internal/cli/load"
 	"github.com/afloat-raft/afloat/kv"
 )
@@ -28,7 +29,7 @@ type rig struct {
 	folder  string
 	shape   shape
 	cluster cluster
-	caps    *caps
+	caps    *caps.Caps
 	// volumes are the subject's, and inMemory are the folders on which a tmpfs is mounted.
 	volumes  []*volume
 	inMemory []string
@@ -48,7 +49,7 @@ type rig struct {
 }
 
 func newRig(ctx context.Context, name string, s settings, into figures) *rig {
-	r := &rig{settings: s, name: name, began: time.Now(), figures: into, caps: &caps{}, stopProxies: func() {}}
+	r := &rig{settings: s, name: name, began: time.Now(), figures: into, caps: &caps.Caps{}, stopProxies: func() {}}
 	r.folder = filepath.Join(s.dir, "afloat-"+name+"-"+rand.Text()[:6])
 	r.cluster = cluster{bin: s.bin, dir: filepath.Join(r.folder, "cluster")}
 	r.ctx, r.end = context.WithTimeout(ctx, s.timeout)
@@ -174,9 +175,9 @@ func (r *rig) steady(phase string) func() error { return r.steadyFor(phase, r.du
 
 func (r *rig) steadyFor(phase string, d time.Duration) func() error {
 	return func() error {
-		before, disks := r.caps.written(), r.shape.hosts-len(r.inMemory)
+		before, disks := r.caps.Written(), r.shape.hosts-len(r.inMemory)
 		err := r.hold(phase, d)
-		if written := r.caps.written() - before; phase != "" && written > 0 {
+		if written := r.caps.Written() - before; phase != "" && written > 0 {
 			r.note(phase+"_disk_mib_s", written/(1<<20)/d.Seconds()/float64(max(1, disks)))
 		}
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
 // wideWrites is 250 a second for each host.
@@ -21,7 +22,7 @@ func (r *rig) upWide() error {
 // A fleet is rolled after weeks of calm, and its first handovers then have to dial.
 func (r *rig) letLinksGoIdle() error { return r.sleep(r.idle - time.Since(r.began)) }
 
-// rollout is the main job: rest on v1, forward, and back. Then a host is replaced.
+// rollout is the main job: rest on v1, forward, rest again, and back. Then a host is replaced.
 func rollout(r *rig) error { return inTurn(r.upWide, r.forwardAndBack) }
 
 // many is rollout with 1,000 replicas on each host.
@@ -34,9 +35,24 @@ func many(r *rig) error {
 func (r *rig) forwardAndBack() error {
 	return inTurn(
 		r.letLinksGoIdle, r.evictAll, r.steady("rest"),
-		func() error { return r.drive("forward", "rollout", "forward") }, r.evictAll,
+		func() error { return r.drive("forward", "rollout", "forward") }, r.evictAll, r.steady("switched"),
 		func() error { return r.drive("back", "rollout", "back") }, r.evictAll,
 		r.replaceHost,
+	)
+}
+
+// longLog times five idle hosts that go forward and back, each time with 600,000 small entries of log and next to no state.
+func longLog(r *rig) error {
+	write := func() error {
+		return inTurn(
+			func() error { return r.offerFrom(1, load.Options{Rate: 75_000}) },
+			func() error { return r.sleep(9 * time.Second) }, r.withdraw,
+		)
+	}
+	return inTurn(
+		func() error { return r.up(shape{hosts: 5, groups: 32}) },
+		write, func() error { return r.drive("forward", "rollout", "forward") },
+		write, func() error { return r.drive("back", "rollout", "back") },
 	)
 }
 
@@ -67,6 +83,9 @@ func (r *rig) drive(phase string, command ...any) error {
 			}
 			working = append(working, id)
 			r.enter(phase, working...)
+		}
+		if r.bySteps {
+			r.enter(phase+":"+strings.TrimRight(step, ",:"), working...)
 		}
 		if id == subject {
 			migratingSince = r.timeMigration(phase, step, migratingSince)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/bench/caps"
 	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
@@ -48,6 +49,9 @@ func (r *rig) wide() shape {
 
 // up starts a cluster, stores its values, ages it, and then caps the disks.
 func (r *rig) up(s shape) error {
+	if r.threads > 0 {
+		s.prelude = fmt.Sprintf("export GOMAXPROCS=%d; %s", r.threads, cmp.Or(s.prelude, ":"))
+	}
 	r.shape = s
 	if err := inTurn(r.checkRoom, r.prepareHosts, r.mountStores); err != nil {
 		return err
@@ -81,7 +85,7 @@ func (r *rig) up(s shape) error {
 	return inTurn(r.capDisks, r.awaitLeadersHome)
 }
 
-func (r *rig) capDisks() error { return r.caps.limitDisks(r.diskMiB, r.diskOperations) }
+func (r *rig) capDisks() error { return r.caps.LimitDisks(r.diskMiB, r.diskOperations) }
 
 // checkRoom is a rough guard. A host holds a snapshot and up to as much log, and some get a mirror.
 func (r *rig) checkRoom() error {
@@ -104,16 +108,16 @@ func (r *rig) prepareHosts() (err error) {
 	}
 	hosts := r.shape.hosts + 1
 	if r.disks != "none" {
-		if r.caps, err = newCaps(r.folder, hosts, r.disks == "shared"); err != nil {
+		if r.caps, err = caps.New(r.folder, hosts, r.disks == "shared"); err != nil {
 			fmt.Fprintln(os.Stderr, "mainjob: the disks cannot be capped:", err)
 		}
 	}
-	if !r.caps.active() {
+	if !r.caps.Active() {
 		r.line, r.figures["uncapped"] = append(r.line, "uncapped"), 1
 	}
 	for id := afloat.HostID(1); int(id) <= hosts; id++ {
 		flags := fmt.Sprintf("--runtime-dir '%s' %s %s", r.runtimeDir(id), r.hostArgs, r.shape.flags[id])
-		if err := errors.Join(os.MkdirAll(r.runtimeDir(id), 0o700), r.cluster.setPrelude(id, r.caps.join(id)+r.shape.prelude, flags)); err != nil {
+		if err := errors.Join(os.MkdirAll(r.runtimeDir(id), 0o700), r.cluster.setPrelude(id, r.caps.Join(id)+r.shape.prelude, flags)); err != nil {
 			return err
 		}
 	}
@@ -166,7 +170,7 @@ func (r *rig) addVolume(dir string) error {
 		return err
 	}
 	r.volumes = append(r.volumes, v)
-	return r.caps.addDevice(dir)
+	return r.caps.AddDevice(dir)
 }
 
 // close checks every answer, books the figures, and removes the cluster.
@@ -176,7 +180,7 @@ func (r *rig) close() error {
 	r.end()
 	r.ctx, r.end = context.WithTimeout(context.WithoutCancel(r.ctx), patience)
 	defer r.end()
-	errs := []error{r.caps.limitDisks(0, 0), r.caps.limitCPU(0), r.withdraw()}
+	errs := []error{r.caps.LimitDisks(0, 0), r.caps.LimitCPU(0), r.withdraw()}
 	if len(r.reports) > 0 {
 		report := load.Merge(r.reports...)
 		r.book(report)
@@ -193,7 +197,7 @@ func (r *rig) close() error {
 	}
 	r.stopProxies()
 	r.background.Wait()
-	errs = append(errs, r.caps.remove(), os.RemoveAll(filepath.Dir(r.runtimeDir(subject))))
+	errs = append(errs, r.caps.Remove(), os.RemoveAll(filepath.Dir(r.runtimeDir(subject))))
 	for _, v := range r.volumes {
 		errs = append(errs, v.remove())
 	}

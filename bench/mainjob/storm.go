@@ -27,7 +27,7 @@ func storm(r *rig) error {
 	}
 	addDevices := func() (err error) {
 		for _, v := range r.volumes {
-			err = errors.Join(err, r.caps.addDevice(v.dir))
+			err = errors.Join(err, r.caps.AddDevice(v.dir))
 		}
 		return err
 	}

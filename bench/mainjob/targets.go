@@ -141,7 +141,7 @@ func (j *judge) pauses() {
 	pause("kill -9 at 70% of peak", "kill", "kill", 150)
 	pause("kill -9 with 2.4 GB of state", "crash", "kill", 150)
 	pause("silent failure", "freeze", "freeze", 300)
-	j.capped("unplanned elections, 4000 groups on saturated disks", "dense.unplanned", 0, "elections")
+	j.capped("unplanned elections, 4000 groups on saturated disks", "saturated.unplanned", 0, "elections")
 }
 
 func (j *judge) largeHost() {

@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/afloat-raft/afloat/bench/caps"
 )
 
 // volume is an ext4 file system of a fixed size, on a loop device of its own.
@@ -59,7 +61,7 @@ func output(program string, args ...string) (string, error) {
 func (v *volume) mount() error { return unix.Mount(v.device, v.dir, "ext4", 0, "discard") }
 
 func unmount(dir string) error {
-	if err := whileBusy(func() error { return unix.Unmount(dir, 0) }); err != nil {
+	if err := caps.WhileBusy(func() error { return unix.Unmount(dir, 0) }); err != nil {
 		return fmt.Errorf("unmount %s: %w", dir, err)
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
+	"github.com/afloat-raft/afloat/replay"
 )
 
 func main() {
@@ -34,7 +36,12 @@ func main() {
 	dir := flag.String("data", "", "`folder` for its store and its books")
 	runtimeDir := flag.String("runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")
 	keepLog := flag.Int64("keep-log", 0, "`bytes` of log that each book keeps for followers (default: a share of 1 GiB)")
-	flag.Parse()
+	if flag.Parse(); flag.Arg(0) == replay.Argument {
+		if err := serveReplay(); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	cluster, err := fleet.LoadCluster(*file)
 	if err == nil {
 		err = run(cluster, *dir, afloat.Config{ID: afloat.HostID(id), RuntimeDir: *runtimeDir, KeepLogBytes: *keepLog})
@@ -42,6 +49,16 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+}
+
+// serveReplay lets `afloat replay` run a backup through this build, with books of its own.
+func serveReplay() error {
+	dir, err := os.MkdirTemp("", "ledger-replay-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	return replay.Serve([]afloat.Kind{book.Kind(dir)}, os.Stdin, os.Stdout)
 }
 
 func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
@@ -57,18 +74,22 @@ func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
 	config.Release.Name = book.Version
 	config.Dir, config.Kinds = filepath.Join(dir, "store"), []afloat.Kind{book.Kind(dir)}
 	supervisor := fleet.Supervised()
-	agent, err := fleet.Start(config, fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: supervisor.Failed()})
+	var open connections
+	agent, err := fleet.Start(config, fleet.Options{
+		Cluster: cluster, Connections: open.count,
+		Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: supervisor.Failed(),
+	})
 	if err != nil {
 		return supervisor.NotStarted(err)
 	}
 	console.Mount(agent)
-	metrics.Mount(agent, fleet.Anyone) // any key that a scraper could be given can also write
+	metrics.Mount(agent, fleet.Anyone) // With fleet.HostsAndViewers, a scraper needs a viewer's certificate.
 
 	listener, err := net.Listen("tcp", agent.Self().Client)
 	if err != nil {
 		return errors.Join(err, agent.Close())
 	}
-	server := &http.Server{Handler: api(agent), ReadTimeout: 10 * time.Second}
+	server := &http.Server{Handler: api(agent), ReadTimeout: 10 * time.Second, ConnState: open.track}
 	go func() { _ = server.Serve(listener); stop() }()
 	err = supervisor.Up()
 	if err == nil {
@@ -85,4 +106,19 @@ func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
 	_ = agent.Host().Drain(parting)
 	_ = server.Shutdown(parting)
 	return errors.Join(err, agent.Err(), agent.Close())
+}
+
+// connections counts those that clients have open, for `afloat status`, the console and the metrics.
+type connections struct{ atomic.Int64 }
+
+func (c *connections) count() int { return int(c.Load()) }
+
+func (c *connections) track(_ net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		c.Add(1)
+	case http.StateClosed, http.StateHijacked:
+		c.Add(-1)
+	case http.StateActive, http.StateIdle:
+	}
 }

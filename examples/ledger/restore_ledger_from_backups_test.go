@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ import (
 // The books stay on the hosts, with transfers that the backups lack. A host that believed
 // its book would keep those, and skip as many of the later ones.
 func TestRestoreLedgerFromBackups(t *testing.T) {
-	const page = "../../docs/backup.md"
+	const page = "../../docs/host-backups.md"
 	c, backups := startCluster(t, 3), t.TempDir()
 	client, err := fleet.NewClient(c.Cluster, fleet.ClientOptions{})
 	check(t, err)
@@ -78,6 +79,25 @@ func TestRestoreLedgerFromBackups(t *testing.T) {
 		}
 		check(t, old.Close())
 	}
+}
+
+// The stores are lost, and the books of the old cluster stay on the hosts, with transfers that the backup lacks.
+func TestRestoreLedgerFromABackupOfTheFleet(t *testing.T) {
+	c, backups := startCluster(t, 3), t.TempDir()
+	c.pay(1, "before", 5)
+	c.afloat("backup", "--to", backups)
+	c.pay(1, "mistake", 5)
+	for _, h := range c.Hosts {
+		c.crash(h.ID)
+		check(t, os.RemoveAll(c.data(h.ID)+"/store"))
+	}
+	for _, h := range c.Hosts {
+		c.start(h.ID)
+	}
+	c.afloat("restore", "--from", backups, "--yes")
+	c.awaitHealthy()
+	c.pay(2, "later", 10)
+	c.expectEverywhere(`{"bank":{"debits":15,"credits":0},"before":{"debits":0,"credits":5},"later":{"debits":0,"credits":10}}`)
 }
 
 // pay books a cent to an account in book 1, so many times.

@@ -8,9 +8,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// dense saturates the disks of hosts that hold 4,000 groups each: first one by a
+// saturated overloads the disks of hosts that hold 4,000 groups each: first one by a
 // copy that is not paced, then one by a neighbour, then all by neighbours.
-func dense(r *rig) error {
+func saturated(r *rig) error {
 	s := shape{hosts: 5, groups: 4000, valueBytes: r.scale * 180e6, flags: map[afloat.HostID]string{subject: "--pacing=false"}}
 	neighbours := func(phase string, busy func(afloat.HostID) bool) func() error {
 		return func() error {
@@ -22,7 +22,7 @@ func dense(r *rig) error {
 				if !busy(id) {
 					return nil
 				}
-				return r.caps.saturate(ctx, id, filepath.Join(r.folder, fmt.Sprint("neighbour-", id)))
+				return r.caps.Saturate(ctx, id, filepath.Join(r.folder, fmt.Sprint("neighbour-", id)))
 			})
 		}
 	}

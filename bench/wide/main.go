@@ -1,0 +1,78 @@
+//go:build linux
+
+// Wide measures what each host pays for being one of many. It runs a whole fleet on this machine, with a supervisor, a door
+// and a host process for each host, stores in memory and no load. It takes that fleet through its life, and prints a line a step:
+//
+//	wall s     how long the step took
+//	cpu ms     the CPU time of all supervisors, doors and hosts, divided by the number of hosts
+//	work ms    the same, less what they would have used meanwhile at the rate of the last idle step
+//	admin kB   the packets to and from all admin ports, divided likewise
+//	client kB  those of all client ports, over which doors learn where the groups are
+//	driver ms  the CPU time of the operator's commands, divided likewise
+//	own ms     the mean CPU time of the host processes 6 to 10, in this step or since they started if that is later
+//	dir ms     the same for hosts 1 to 5, which hold the directory
+//
+// The step "one" restarts hosts 6 to 10 in turn, and is divided by five. The step "idle" is for one second, but for four in the last two columns.
+// The program needs ip and nft, and runs in namespaces of its own, so all that it counts is its own, and ends with it.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+)
+
+const usualSteps = "start,init,idle,status,one,slots,restart,forward,back,forward,idle,repair,commit"
+
+type settings struct {
+	bin, steps, logs string
+	hosts, groups    int
+	timeout          time.Duration
+}
+
+func main() {
+	var s settings
+	flag.StringVar(&s.bin, "bin", "../bin", "the folder with afloat and afloat-v1")
+	flag.IntVar(&s.hosts, "hosts", 50, "how many hosts, in five zones")
+	flag.IntVar(&s.groups, "groups", 0, "how many groups of five (default: 20 for every 3 hosts)")
+	flag.StringVar(&s.steps, "steps", usualSteps, "the steps, which must begin with start and init")
+	flag.StringVar(&s.logs, "logs", "", "a folder to copy the logs to at the end")
+	flag.DurationVar(&s.timeout, "timeout", 3*time.Minute, "fail if a step takes longer")
+	flag.Parse()
+	if err := isolated(func(dir string) error { return run(s, dir) }); err != nil {
+		fmt.Fprintln(os.Stderr, "wide:", err)
+		os.Exit(1)
+	}
+}
+
+func run(s settings, dir string) error {
+	names := strings.Split(s.steps, ",")
+	for _, name := range names {
+		if steps[name] == nil {
+			return fmt.Errorf("there is no step %q; the usual ones are %s", name, usualSteps)
+		}
+	}
+	r, err := newRig(s, dir)
+	if err != nil {
+		return err
+	}
+	defer r.keepLogs(s.logs)
+	fmt.Printf("%4d hosts %6s %7s %7s %8s %9s %9s %6s %6s\n", s.hosts, "wall s", "cpu ms", "work ms", "admin kB", "client kB", "driver ms", "own ms", "dir ms")
+	idleCores := 0.0
+	for _, name := range names {
+		cost, shares, err := r.measure(steps[name], s.timeout)
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		wall, cpu := cost.wall.Seconds(), cost.fleetCPU.Seconds()
+		if name == "idle" {
+			idleCores = cpu / wall
+		}
+		fmt.Printf("%-10s %6.1f %7.1f %7.1f %8.1f %9.1f %9.2f %6.0f %6.0f\n", name, wall, 1e3*cpu/shares, 1e3*(cpu-idleCores*wall)/shares,
+			float64(cost.adminBytes)/1e3/shares, float64(cost.clientBytes)/1e3/shares, 1e3*cost.driverCPU.Seconds()/shares,
+			cost.ordinary.meanMillis(), cost.directory.meanMillis())
+	}
+	return nil
+}

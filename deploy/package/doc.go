@@ -1,0 +1,2 @@
+// Package release pins the tools that release.sh runs.
+package release

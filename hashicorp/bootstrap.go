@@ -1,0 +1,238 @@
+package hashicorp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Under hashicorp/raft any number of servers may be told to bootstrap, at every start. Afloat wants one Init, on the lowest host,
+// and one CreateGroup. So each server that was told, or has a log to import, is a candidate. It polls all the voters, and
+// if none objects it asks the lowest for the right to go ahead. That server grants the right to one candidate, and calls Init.
+// Init and CreateGroup themselves refuse to give a cluster a second history, so the grant need not be durable.
+
+// question is what a candidate asks a voter.
+type question struct {
+	From raft.ServerID
+	// Claim, unless empty, asks for the right to bootstrap these voters.
+	Claim []raft.Server
+	// Join, unless 0, has the voter join that cluster and accept its store. Init does both, unless it is cut short.
+	Join uint64
+}
+
+type answer struct {
+	Refusal string
+	// Servers is the configuration for which the voter is itself a candidate, if any.
+	Servers []raft.Server
+	// Log is where the log ends that the voter has to import, or zero.
+	Log logEnd
+	// Cluster answers a claim that is granted.
+	Cluster uint64
+}
+
+type bootstrap struct {
+	// old is set before the server answers anybody. It is nil without an import.
+	old     *oldData
+	grantee atomic.Pointer[raft.ServerID]
+
+	mu sync.Mutex
+	// servers is the configuration for which this server is a candidate.
+	servers []raft.Server
+	// polled means that a candidate has polled this server while it had no replica, and over that it has had a replica.
+	polled, over bool
+}
+
+func (b *bootstrap) pendingServers() []raft.Server {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.over {
+		return nil
+	}
+	return slices.Clone(b.servers)
+}
+
+func sameServers(a, b []raft.Server) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(s raft.Server) bool { return !slices.Contains(b, s) })
+}
+
+// BootstrapCluster begins a new cluster, of which this server must be a voter. It may be called on one voter or on several, with the
+// same configuration. It does not wait: the cluster gets its first leader once all of its voters run.
+// A server that has state already, or has some to import, returns raft.ErrCantBootstrap.
+func (r *Raft) BootstrapCluster(c raft.Configuration) raft.Future {
+	if r.ctx.Err() != nil {
+		return finished(raft.ErrRaftShutdown)
+	}
+	if err := checkServers(c.Servers); err != nil {
+		return finished(err)
+	}
+	if find(withSuffrage(c.Servers, raft.Voter), r.self.ID) < 0 {
+		return finished(raft.ErrNotVoter)
+	}
+	snapshots, err := r.machine.snaps.List()
+	if err != nil {
+		return finished(err)
+	}
+	b, exists, members := &r.bootstrap, r.hasReplica() || len(snapshots) > 0, r.members()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	// Servers that are told at about the same time all succeed, although the first may be done before the last is told.
+	overtaken := b.polled && !slices.ContainsFunc(members, func(s raft.Server) bool { return find(c.Servers, s.ID) < 0 })
+	if b.servers != nil || b.old != nil || (exists || b.over) && !overtaken {
+		return finished(raft.ErrCantBootstrap)
+	}
+	b.servers = slices.Clone(c.Servers)
+	return finished(nil)
+}
+
+// hasReplica reports whether this server belongs to a cluster whose bootstrap is complete.
+func (r *Raft) hasReplica() bool {
+	st, err := r.group.Status(r.ctx)
+	return err == nil && !st.Founding
+}
+
+// found pursues this server's candidacy, if it has or gets one, until it has a replica.
+func (r *Raft) found() {
+	b := &r.bootstrap
+	if b.old != nil {
+		defer b.old.Close()
+	}
+	started := time.Now()
+	for warned := started; !r.hasReplica(); {
+		if !pause(r.ctx, r.config.ElectionTimeout/20) {
+			return
+		}
+		// A sole voter has nobody to poll. If its folder was lost after its cluster had grown, that cluster's leader will call.
+		servers := b.pendingServers()
+		if servers == nil || len(withSuffrage(servers, raft.Voter)) == 1 && time.Since(started) < 2*r.config.ElectionTimeout {
+			continue
+		}
+		if err := r.campaign(servers); err != nil && r.ctx.Err() == nil && time.Since(warned) > 3*r.config.ElectionTimeout {
+			r.config.Logger.Warn("the bootstrap is waiting", "reason", err)
+			warned = time.Now()
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.over = true
+}
+
+// campaign makes one attempt at bootstrapping.
+func (r *Raft) campaign(servers []raft.Server) error {
+	voters, old := withSuffrage(servers, raft.Voter), r.bootstrap.old
+	if err := r.poll(servers); err != nil {
+		return err
+	}
+	lowest := slices.MinFunc(voters, func(a, b raft.Server) int { return cmp.Compare(hostID(a.ID), hostID(b.ID)) })
+	grant, err := r.ask(lowest, question{From: r.self.ID, Claim: voters})
+	if err != nil {
+		return err
+	}
+	group := afloat.NewGroup{ID: groupID, Kind: kindName, Founders: []afloat.HostID{r.config.ID}, Addresses: addressesOf(voters...)}
+	for _, s := range voters {
+		if _, err := r.ask(s, question{From: r.self.ID, Join: grant.Cluster}); err != nil {
+			return err
+		}
+		if s.ID != r.self.ID {
+			group.Founders = append(group.Founders, hostID(s.ID))
+		}
+	}
+	group.Snapshot = func(w io.Writer) error { return writeRecord(w, snapshotHeader{View: view{Servers: servers}}) }
+	if old != nil {
+		group.Snapshot = old.writeFirstSnapshot
+	}
+	_, err = r.host.CreateGroup(r.ctx, group)
+	return err
+}
+
+// poll returns an error unless every voter answers, and none stands in this candidate's way.
+//
+// An import needs what an election under hashicorp/raft would: a majority of the voters of the candidate's latest configuration, each
+// with a log that is no newer. The candidate's log then has every committed entry. A voter with nothing to import may have lost its log, and does not count.
+func (r *Raft) poll(servers []raft.Server) error {
+	voters, own, votes := withSuffrage(servers, raft.Voter), r.bootstrap.old.logEnd(), 0
+	for _, s := range voters {
+		a, err := r.ask(s, question{From: r.self.ID})
+		switch order := a.Log.compare(own); {
+		case err != nil:
+			return err
+		case order > 0 && (a.Servers != nil || own == logEnd{}):
+			return fmt.Errorf("server %q has a newer log to import", s.ID)
+		case order == 0 && a.Servers != nil && !sameServers(a.Servers, servers):
+			return fmt.Errorf("server %q has another configuration, %v", s.ID, a.Servers)
+		case order == 0 || order < 0 && a.Log != logEnd{}:
+			votes++
+		}
+	}
+	if 2*votes <= len(voters) {
+		return fmt.Errorf("only %d of %d voters have a log to import that is no newer, so this one may lack acknowledged writes", votes, len(voters))
+	}
+	return nil
+}
+
+func (r *Raft) ask(to raft.Server, q question) (a answer, err error) {
+	if to.ID == r.self.ID {
+		a = r.answer(q)
+	} else if a, err = r.network.ask(to, q); err != nil {
+		return a, fmt.Errorf("server %q at %s does not answer: %w", to.ID, to.Address, err)
+	}
+	if a.Refusal != "" {
+		return a, fmt.Errorf("server %q refuses: %s", to.ID, a.Refusal)
+	}
+	return a, nil
+}
+
+func (r *Raft) answer(q question) answer {
+	if err := r.comply(q); err != nil {
+		return answer{Refusal: err.Error()}
+	}
+	b := &r.bootstrap
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.polled = true
+	return answer{Servers: b.servers, Log: b.old.logEnd(), Cluster: uint64(r.host.ClusterID())}
+}
+
+// comply does what a candidate asks, or returns an objection.
+func (r *Raft) comply(q question) error {
+	switch st, err := r.group.Status(r.ctx); {
+	case err != nil && !errors.Is(err, afloat.ErrNoReplica):
+		return err
+	case err == nil && !st.Founding:
+		return errors.New("it belongs to a cluster already")
+	case len(st.Members) > 0 && st.Members[0].Host != hostID(q.From):
+		return fmt.Errorf("server %q has begun a bootstrap, which only that server can complete", serverOf(st.Members[0]).ID)
+	case len(q.Claim) > 0:
+		return r.grant(q)
+	case q.Join != 0:
+		if err := r.host.Join(afloat.ClusterID(q.Join)); err != nil {
+			return err
+		}
+		return r.host.Accept(r.ctx)
+	}
+	return nil
+}
+
+// grant gives a candidate the right to bootstrap, and founds the cluster.
+func (r *Raft) grant(q question) error {
+	r.bootstrap.grantee.CompareAndSwap(nil, &q.From)
+	if grantee := *r.bootstrap.grantee.Load(); grantee != q.From {
+		return fmt.Errorf("server %q is bootstrapping the cluster", grantee)
+	}
+	// An accepted store means that an earlier Init was cut short. A store that has merely joined some leader's cluster is not accepted, and Init refuses it.
+	if host, err := r.host.Status(r.ctx); err != nil || host.Accepted && host.Cluster != 0 {
+		return err
+	}
+	for host, address := range addressesOf(q.Claim...) {
+		r.host.SetPeer(host, address)
+	}
+	return r.host.Init(r.ctx)
+}

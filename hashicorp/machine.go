@@ -1,0 +1,189 @@
+package hashicorp
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// position is the last command that has run, by Afloat's term and the leader's number. Seq is 0 if none of that term has.
+type position struct{ Term, Seq uint64 }
+
+// admit reports whether a command of the current term's log is to run, and moves past it if so. It depends on the log alone, so all replicas agree.
+func (p *position) admit(c *command) bool {
+	if c.term != p.Term || c.seq <= p.Seq || c.seq > p.Seq+1 && !c.oldest {
+		return false
+	}
+	p.Seq = c.seq
+	return true
+}
+
+// view is the replicated state that the adapter keeps beside the FSM's. It is never changed in place.
+type view struct {
+	// IndexBase and TermBase are added to Afloat's indexes and terms, so that the application's go on rising after an import or a Restore.
+	IndexBase, TermBase uint64
+	// Servers is the configuration that was recorded at ServersIndex. While that is 0, it is the one that was bootstrapped.
+	Servers      []raft.Server
+	ServersIndex uint64
+}
+
+// machine is the state machine that runs the FSM. An FSM cannot be made anew, so one machine serves each replica that this host holds in turn.
+type machine struct {
+	fsm      raft.FSM
+	maxBatch int
+	snaps    raft.SnapshotStore
+	pipeline *pipeline
+
+	position position
+	upload   upload
+	// holds is the index up to which the FSM has the log's effects. It is given nothing up to there again.
+	holds uint64
+	// logs wait for the FSM, and outcomes for the pipeline. Each log has the outcome with its index, if it has any.
+	logs     []*raft.Log
+	outcomes []outcome
+
+	view atomic.Pointer[view]
+	// applied is the index of the last command that has run.
+	applied atomic.Uint64
+	// assumed, unless zero, is the snapshot that the FSM is said to have at the start.
+	assumed stateInfo
+	// failure is set while the FSM's last Restore has failed, so that its state is unknown.
+	failure atomic.Pointer[error]
+	// stored is the id of the snapshot that this process has last put into the snapshot store.
+	stored atomic.Pointer[string]
+	// nextFailedSnapshot ends with the error of the next snapshot that fails.
+	nextFailedSnapshot atomic.Pointer[future]
+}
+
+func newMachine(fsm raft.FSM, maxBatch int, snaps raft.SnapshotStore, l *pipeline) *machine {
+	m := &machine{fsm: fsm, maxBatch: maxBatch, snaps: snaps, pipeline: l}
+	m.view.Store(&view{})
+	m.nextFailedSnapshot.Store(newFuture())
+	return m
+}
+
+// crashOnPanic lets a panic of the FSM end the process, as it does under hashicorp/raft.
+// Afloat would recover, and replay the log into the same FSM, which may be left with half a command or a held lock.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		stack := debug.Stack()
+		go func() { panic(fmt.Sprintf("%v\n\n%s", cause, stack)) }()
+		select {}
+	}
+}
+
+func (m *machine) Apply(batch []*afloat.Command) error {
+	defer crashOnPanic()
+	for _, entry := range batch {
+		if entry.Term != m.position.Term {
+			m.position = position{Term: entry.Term}
+			m.upload.discard()
+		}
+		if c, ok := decodeCommand(entry.Data); ok && m.position.admit(&c) {
+			if err := m.run(&c, entry.Index); err != nil {
+				return err
+			}
+		}
+	}
+	m.flush()
+	return nil
+}
+
+func (m *machine) run(c *command, entryIndex uint64) (err error) {
+	v := m.view.Load()
+	o := outcome{term: c.term, seq: c.seq, index: entryIndex + v.IndexBase}
+	logOf := func(kind raft.LogType) *raft.Log {
+		return &raft.Log{
+			Index: o.index, Term: c.term + v.TermBase, Type: kind, AppendedAt: time.Unix(0, c.unixNanos),
+			Data: append([]byte(nil), c.data...), Extensions: append([]byte(nil), c.extensions...),
+		}
+	}
+	switch c.op {
+	case opApply:
+		m.enqueue(logOf(raft.LogCommand))
+	case opBarrier:
+	case opConfiguration:
+		next := *v
+		next.Servers, next.ServersIndex = raft.DecodeConfiguration(c.data).Servers, o.index
+		m.view.Store(&next)
+		m.enqueue(logOf(raft.LogConfiguration))
+	case opChunk:
+		err = m.upload.add(c.data)
+	case opRestore:
+		m.flush()
+		o.index, err = m.installUpload(c.data, entryIndex)
+	case opDiscard:
+		m.upload.discard()
+	default:
+		err = fmt.Errorf("entry %d has operation %d, which this build does not know", entryIndex, c.op)
+	}
+	if err == nil {
+		m.outcomes = append(m.outcomes, o)
+	}
+	return err
+}
+
+func (m *machine) enqueue(log *raft.Log) {
+	if log.Index > m.holds {
+		m.logs = append(m.logs, log)
+	}
+}
+
+// flush gives the waiting logs to the FSM, and then the outcomes to the pipeline.
+func (m *machine) flush() {
+	rest := m.outcomes
+	for logs := range slices.Chunk(m.logs, m.maxBatch) {
+		n := 0
+		for i, response := range m.applyLogs(logs) {
+			for ; n < len(rest) && rest[n].index <= logs[i].Index; n++ {
+				if rest[n].index == logs[i].Index {
+					rest[n].response = response
+				}
+			}
+		}
+		m.holds = logs[len(logs)-1].Index
+		m.report(rest[:n], 0)
+		rest = rest[n:]
+	}
+	m.report(rest, m.position.Term)
+	clear(m.logs)
+	clear(m.outcomes)
+	m.logs, m.outcomes = m.logs[:0], m.outcomes[:0]
+}
+
+func (m *machine) report(outcomes []outcome, term uint64) {
+	if len(outcomes) > 0 {
+		m.applied.Store(outcomes[len(outcomes)-1].index)
+	}
+	m.pipeline.applied(outcomes, term)
+}
+
+// applyLogs returns one response for each log.
+func (m *machine) applyLogs(logs []*raft.Log) []any {
+	if batching, ok := m.fsm.(raft.BatchingFSM); ok {
+		responses := batching.ApplyBatch(slices.Clone(logs))
+		if len(responses) != len(logs) {
+			panic(fmt.Sprintf("ApplyBatch has returned %d responses for %d logs", len(responses), len(logs)))
+		}
+		return responses
+	}
+	responses := make([]any, len(logs))
+	for i, log := range logs {
+		if log.Type == raft.LogCommand {
+			responses[i] = m.fsm.Apply(log)
+		} else if store, ok := m.fsm.(raft.ConfigurationStore); ok {
+			store.StoreConfiguration(log.Index, raft.DecodeConfiguration(log.Data))
+		}
+	}
+	return responses
+}
+
+// Query has nothing to say, since programs read their FSM themselves. A read still waits until the machine is current.
+func (m *machine) Query(context.Context, []byte) ([]byte, error) { return nil, nil }

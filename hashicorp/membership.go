@@ -1,0 +1,271 @@
+package hashicorp
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Afloat's membership decides who votes. After each change the leader also records the servers in a command. The record gives the
+// configuration its index and its order, shows it to the FSM, and says which learners are staging. A new leader makes up for a missing one.
+
+// GetConfiguration returns the latest configuration that this server knows, which may not be committed.
+func (r *Raft) GetConfiguration() raft.ConfigurationFuture {
+	f := &configurationFuture{future: newFuture()}
+	f.index = r.machine.view.Load().ServersIndex
+	if f.servers = r.members(); len(f.servers) == 0 {
+		f.servers = r.bootstrap.pendingServers()
+	}
+	f.finish(nil)
+	return f
+}
+
+type configurationFuture struct {
+	*future
+	servers []raft.Server
+}
+
+func (f *configurationFuture) Configuration() raft.Configuration {
+	return raft.Configuration{Servers: f.servers}
+}
+
+// members returns Afloat's membership, in the order of the record.
+func (r *Raft) members() (servers []raft.Server) {
+	recorded := r.machine.view.Load().Servers
+	for _, m := range r.status().Members {
+		s := serverOf(m)
+		if i := find(recorded, s.ID); i >= 0 && s.Suffrage == raft.Nonvoter && recorded[i].Suffrage == raft.Staging {
+			s.Suffrage = raft.Staging
+		}
+		servers = append(servers, s)
+	}
+	// As an unsigned number, the -1 of a server that is not recorded comes last.
+	slices.SortStableFunc(servers, func(a, b raft.Server) int { return cmp.Compare(uint(find(recorded, a.ID)), uint(find(recorded, b.ID))) })
+	return servers
+}
+
+// AddVoter adds a server as a staging one, or changes its address. The leader makes it a voter once it has caught up.
+// The future waits for that for up to three election timeouts, and succeeds either way.
+//
+// Only the leader can change the configuration. Unless it is 0, prevIndex must be the index of the current one.
+// Unless it is 0, the timeout bounds the wait for earlier changes.
+func (r *Raft) AddVoter(id raft.ServerID, address raft.ServerAddress, prevIndex uint64, timeout time.Duration) raft.IndexFuture {
+	return r.change(prevIndex, timeout, func(c change) error { return c.add(raft.Server{ID: id, Address: address, Suffrage: raft.Staging}) })
+}
+
+// AddNonvoter adds a server that gets the log but has no vote. Of a server that is there already, it changes only the address.
+func (r *Raft) AddNonvoter(id raft.ServerID, address raft.ServerAddress, prevIndex uint64, timeout time.Duration) raft.IndexFuture {
+	return r.change(prevIndex, timeout, func(c change) error { return c.add(raft.Server{ID: id, Address: address, Suffrage: raft.Nonvoter}) })
+}
+
+// DemoteVoter makes a server a non-voter, if it is in the cluster.
+func (r *Raft) DemoteVoter(id raft.ServerID, prevIndex uint64, timeout time.Duration) raft.IndexFuture {
+	return r.change(prevIndex, timeout, func(c change) error {
+		servers := r.members()
+		switch i := find(servers, id); {
+		case i < 0:
+			return nil
+		case servers[i].Suffrage == raft.Staging:
+			servers[i].Suffrage = raft.Nonvoter
+			return c.record(servers)
+		}
+		return c.commit(afloat.Change{Demote: []afloat.HostID{hostID(id)}})
+	})
+}
+
+// RemoveServer takes a server out of the cluster, if it is there. That server deletes its log.
+// A leader that removes itself shuts down, if ShutdownOnRemove is set.
+func (r *Raft) RemoveServer(id raft.ServerID, prevIndex uint64, timeout time.Duration) raft.IndexFuture {
+	return r.change(prevIndex, timeout, func(c change) error {
+		if find(r.members(), id) < 0 {
+			return r.ctx.Err()
+		}
+		err := c.commit(afloat.Change{Remove: []afloat.HostID{hostID(id)}})
+		if err == nil && id == r.self.ID && r.conf.Load().ShutdownOnRemove {
+			r.stop()
+		}
+		return err
+	})
+}
+
+// turns puts the changes of the configuration in the order of their calls.
+type turns struct{ last atomic.Pointer[future] }
+
+// take returns the turn before the caller's, and the caller's own, which it must finish after that one.
+func (t *turns) take() (before, own *future) {
+	own = newFuture()
+	return cmp.Or(t.last.Swap(own), finished(nil)), own
+}
+
+// change runs some steps in their turn, if this server still leads in the term of the call.
+func (r *Raft) change(prevIndex uint64, timeout time.Duration, steps func(change) error) *future {
+	term, err := r.leadingTerm()
+	if err != nil {
+		return finished(err)
+	}
+	f := newFuture()
+	before, own := r.changes.take()
+	go func() {
+		ctx, cancel := within(r.ctx, timeout)
+		defer cancel()
+		err := raft.ErrEnqueueTimeout
+		select {
+		case <-before.done:
+			f.index, err = change{r, term}.run(prevIndex, steps)
+		case <-ctx.Done():
+		}
+		f.finish(r.translate(err))
+		own.finish(before.Error())
+	}()
+	return f
+}
+
+// change is one turn of a leader at changing the configuration.
+type change struct {
+	*Raft
+	term uint64
+}
+
+func (c change) run(prevIndex uint64, steps func(change) error) (index uint64, err error) {
+	if err := c.catchUp(); err != nil {
+		return 0, err
+	}
+	c.caughtUpIn.Store(c.term)
+	if latest := c.machine.view.Load().ServersIndex; prevIndex != 0 && prevIndex != latest {
+		return 0, fmt.Errorf("the configuration has index %d, and not %d", latest, prevIndex)
+	}
+	if err := steps(c); err != nil {
+		return 0, err
+	}
+	_ = c.record(c.members()) // The change is committed. If this server no longer leads, its successor records it.
+	return c.machine.view.Load().ServersIndex, nil
+}
+
+// catchUp makes the record current. The first leader also adds the servers of the bootstrap that are not voters.
+func (c change) catchUp() error {
+	if err := c.pipeline.add(command{op: opBarrier, term: c.term}, 0).Error(); err != nil {
+		return err
+	}
+	if v := c.machine.view.Load(); v.ServersIndex == 0 {
+		rest := afloat.Change{Addresses: addressesOf(v.Servers...)}
+		for _, s := range v.Servers {
+			if s.Suffrage != raft.Voter {
+				rest.Add = append(rest.Add, hostID(s.ID))
+			}
+		}
+		if err := c.commit(rest); err != nil {
+			return err
+		}
+	}
+	return c.record(c.members())
+}
+
+func (c change) record(servers []raft.Server) error {
+	if len(servers) == 0 {
+		return raft.ErrNotLeader
+	}
+	if v := c.machine.view.Load(); v.ServersIndex != 0 && slices.Equal(v.Servers, servers) {
+		return nil
+	}
+	data := raft.EncodeConfiguration(raft.Configuration{Servers: servers})
+	return c.pipeline.add(command{op: opConfiguration, term: c.term, data: data}, 0).Error()
+}
+
+func (c change) commit(step afloat.Change) error {
+	if term, _ := c.leadingTerm(); term != c.term {
+		return raft.ErrLeadershipLost
+	}
+	for host, address := range step.Addresses {
+		c.host.SetPeer(host, address) // The commit may need that very server.
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, patience*c.config.ElectionTimeout)
+	defer cancel()
+	return c.group.Change(ctx, step)
+}
+
+func (c change) add(s raft.Server) error {
+	servers := c.members()
+	if i := find(servers, s.ID); i < 0 {
+		servers = append(servers, s)
+	} else {
+		if servers[i].Suffrage != raft.Nonvoter {
+			s.Suffrage = servers[i].Suffrage
+		}
+		servers[i] = s
+	}
+	if err := checkServers(servers); err != nil {
+		return err
+	}
+	if err := c.commit(afloat.Change{Add: []afloat.HostID{hostID(s.ID)}, Addresses: addressesOf(s)}); err != nil || s.Suffrage != raft.Staging {
+		return err
+	}
+	if c.record(servers) != nil {
+		return raft.ErrLeadershipLost
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 3*c.config.ElectionTimeout)
+	defer cancel()
+	for !slices.Contains(c.readyToVote(), hostID(s.ID)) {
+		if !pause(ctx, 5*time.Millisecond) {
+			return nil
+		}
+	}
+	return c.promote()
+}
+
+func (c change) promote() error {
+	for _, host := range c.readyToVote() {
+		if err := c.commit(afloat.Change{Promote: []afloat.HostID{host}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readyToVote returns the staging servers that have caught up, and have accepted their stores.
+func (r *Raft) readyToVote() (hosts []afloat.HostID) {
+	staging := withSuffrage(r.members(), raft.Staging)
+	for _, m := range r.status().Members {
+		if m.Healthy && m.Accepted && find(staging, serverOf(m).ID) >= 0 {
+			hosts = append(hosts, m.Host)
+		}
+	}
+	return hosts
+}
+
+// tendMembers does what no call waits for. A leader catches up in each new term, and promotes. A staging server accepts its store.
+func (r *Raft) tendMembers() {
+	for pause(r.ctx, r.config.ElectionTimeout/20) {
+		switch term, err := r.leadingTerm(); {
+		case err != nil:
+			r.acceptIfStaging()
+		case term != r.caughtUpIn.Load() || len(r.readyToVote()) > 0 || !slices.Equal(r.members(), r.machine.view.Load().Servers):
+			if err := r.change(0, 0, change.promote).Error(); err != nil && r.State() == raft.Leader {
+				r.config.Logger.Warn("cannot bring the configuration up to date", "err", err)
+				pause(r.ctx, r.config.ElectionTimeout)
+			}
+		}
+	}
+}
+
+// acceptIfStaging takes AddVoter for the operator's word that a new voter's store is its real one.
+// A voter that returns with an empty folder may replay the record that once staged it. So the record counts only after a linearizable read.
+func (r *Raft) acceptIfStaging() {
+	staged := func(servers []raft.Server) bool { return find(withSuffrage(servers, raft.Staging), r.self.ID) >= 0 }
+	if !staged(r.machine.view.Load().Servers) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, patience*r.config.ElectionTimeout)
+	defer cancel()
+	if _, err := r.group.Read(ctx, nil); err == nil && staged(r.members()) {
+		if err := r.host.Accept(ctx); err != nil && r.ctx.Err() == nil {
+			r.config.Logger.Warn("this staging server cannot vote yet", "err", err)
+		}
+	}
+}
