@@ -11,8 +11,8 @@ LAB_HOSTS := cmd/afloat-lab/hosts
 BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/null)
 STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
-.PHONY: build demo test test-ci test-full check format lint api vuln bench fuzz mutants known-failures promises clean
-.PHONY: ci-sweeps ci-store ci-others ci-scenarios ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-e2e ci-clients
+.PHONY: build release demo test test-ci test-full test-kubernetes check format lint api vuln bench fuzz mutants known-failures promises clean
+.PHONY: ci-sweeps ci-store ci-kit ci-kv ci-examples ci-others ci-scenarios ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-e2e ci-clients ci-hashicorp
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
 	CGO_ENABLED=0 $(GO) build -ldflags='$(STAMP)' -o bin/afloat ./cmd/afloat
@@ -21,8 +21,14 @@ build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloa
 	CGO_ENABLED=0 $(GO) build -tags afloat_lab,afloat_v1 -ldflags='-s $(STAMP)' -o $(LAB_HOSTS)/afloat-v1 ./cmd/afloat
 	CGO_ENABLED=0 $(GO) build -tags afloat_lab -ldflags='$(STAMP)' -o bin/afloat-lab ./cmd/afloat-lab
 
-demo: build ## roll ten hosts forward, back and forward under load, and commit
-	bin/afloat demo
+VERSION ?= 0.0.0-$(shell TZ=UTC git log -1 --format=%cd --date=format-local:%Y%m%d%H%M%S)
+ARCHES ?= amd64 arm64
+release: ## in bin/release: static archives, Debian packages and container images; takes VERSION and ARCHES
+	LDFLAGS='$(STAMP)' deploy/package/release.sh $(VERSION) bin/release $(ARCHES)
+
+demo: build ## catch a faulty build, then roll ten hosts forward, back and forward under load, and commit
+	CGO_ENABLED=0 $(GO) build -tags afloat_faulty -ldflags='-s $(STAMP)' -o bin/demo/afloat-faulty ./cmd/afloat
+	bin/afloat demo --faulty bin/demo/afloat-faulty
 
 # There are three tiers of tests: test, test-ci and test-full. docs/CONTRIBUTING.md says what each runs.
 #
@@ -45,7 +51,7 @@ RACE := $(QUICKLY) $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gc
 test: ## every package, with a tenth of each sweep and three tests of real processes
 	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
 	$(TEST) -short $(ON_THE_FAKE_CLOCK) $(SWEEPS)
-	@echo go test -short [the other packages]; $(TEST) -short -p $(AT_ONCE) -parallel $(AT_ONCE) $(OTHERS)
+	@echo go test -short [the other packages]; $(TEST) -short -skip KeepsWrongBooks -p $(AT_ONCE) -parallel $(AT_ONCE) $(OTHERS)
 	$(TEST) -short ./test/e2e
 	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 -short ./...
 
@@ -53,13 +59,15 @@ test: ## every package, with a tenth of each sweep and three tests of real proce
 test-ci: test ## on Linux: also whole sweeps, the real clock, the race detector, all short tests of real processes, check and known-failures
 	$(RACE) -c -o bin/fleet.test ./fleet
 	.ci/lanes known-failures check ci-sweeps
-	.ci/lanes ci-e2e ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-clients ci-others ci-scenarios ci-store ci-busy-fleets
+	.ci/lanes ci-e2e ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-clients ci-scenarios ci-store ci-kit ci-examples ci-others ci-hashicorp ci-kv ci-busy-fleets
 
 # The race detector has little to see in the simulator and the core, which are one goroutine a test, or in e2e, whose hosts are
 # other processes. The store's sweeps and the scenarios that move much data take twenty times as long with it, so it sees them in test-full.
 STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
 BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses|KeepsTheApplicationsOwnGroupsServing|OnNoRecordYieldsToTheOldHistory
+# These tests judge latencies and rates, which the detector and busy cores would decide. So they keep the fake clock.
+MEASURING_FLEETS := ServesSlowlyHalts|RatesThatFollowTheTraffic
 STOCK_CLIENTS := StockClient|GoRedis|Ioredis|NodeRedis
 ci-%: export AFLOAT_REAL_CLOCK = 1
 
@@ -70,9 +78,21 @@ ci-sweeps:
 ci-store:
 	$(RACE) -parallel $(AT_ONCE) -skip '$(STORE_SWEEPS)' ./internal/store
 
+# With the detector, each of these packages keeps most of a lane busy by itself.
+HUNGRY := kit kv examples/ledger examples/payments
+ci-kit ci-kv: ci-%:
+	$(RACE) -parallel 4 ./$*
+
+ci-examples:
+	$(RACE) -p 1 -parallel 4 ./examples/ledger ./examples/payments
+
 ci-others:
-	@echo go test -race [the other packages]; $(RACE) -p $(AT_ONCE) -parallel $(AT_ONCE) $(OTHERS)
+	@echo go test -race [the other packages]; $(RACE) -p 4 -parallel $(AT_ONCE) $(filter-out $(addprefix $(MODULE)/,$(HUNGRY)),$(OTHERS))
 	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 ./...
+
+# These mostly wait for elections. They run without the detector, which finds a race inside hashicorp/raft when an address changes.
+ci-hashicorp:
+	cd hashicorp && $(TEST) -p 1 -parallel $$((2 * $(AT_ONCE))) ./...
 
 ci-scenarios:
 	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
@@ -82,12 +102,13 @@ ci-scenarios:
 # Each of these targets takes every third test.
 FLEETS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) / 2)))
 ci-fleet-0 ci-fleet-1 ci-fleet-2: ci-fleet-%:
-	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)' | awk 'NR % 3 == $*' | \
+	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)|$(MEASURING_FLEETS)' | awk 'NR % 3 == $*' | \
 		$(QUICKLY) GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
 
 # With the detector these take nearly a minute of processor time, which is also their limit. It sees them in test-full.
 ci-busy-fleets:
 	$(TEST) -run '$(BUSY_FLEETS)' ./fleet
+	cd fleet && AFLOAT_REAL_CLOCK= ../bin/fleet.test -test.run '$(MEASURING_FLEETS)'
 
 ci-e2e:
 	$(TEST) -parallel $(AT_ONCE) -skip '$(STOCK_CLIENTS)' ./test/e2e
@@ -99,7 +120,7 @@ ci-clients:
 
 test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
-	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
+	.ci/install redis-cli:redis-tools etcd:etcd-server etcdctl:etcd-client promtool:prometheus spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix test/e2e/testdata/clients --no-audit --no-fund
 	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./test/e2e
 	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
@@ -107,6 +128,15 @@ test-full: ## also the long tests, and those that need stock Redis clients, spin
 	AFLOAT_LONG=1 $(GO) test -C test/interop -count=1 ./...
 	AFLOAT_LONG=1 $(GO) test -C test/powercut -count=1 -timeout 40m -v .
 	test/spec/check.sh
+	.ci/install debootstrap:debootstrap skopeo:skopeo systemd-analyze:systemd
+	deploy/package/check.sh
+	$(MAKE) test-kubernetes
+
+# Debian has no kube-apiserver, so it comes from conda-forge, in a download of 130 MB.
+test-kubernetes: ## as root: deploy/kubernetes on a real control plane, in namespaces that reach nothing else
+	.ci/install etcd:etcd-server ip:iproute2 unshare:util-linux
+	command -v kube-apiserver || [ -x bin/kubernetes/bin/kube-apiserver ] || micromamba create -y -q -p $(CURDIR)/bin/kubernetes -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34
+	PATH="$$PATH:$(CURDIR)/bin/kubernetes/bin" $(TEST) -tags kubernetes -exec 'unshare --net --pid --fork --kill-child --mount-proc' -run '^TestKubernetes' -v ./test/e2e
 
 check: format lint api vuln ## format, lint, import rules, links, API diff, known vulnerabilities
 	$(GO) test -count=1 ./internal/layers ./test/mutants
@@ -151,7 +181,7 @@ known-failures: ## the tests of open bugs, which docs/known-failures.md lists; e
 SEED ?= 1
 OUT ?= bin/promises
 promises: build ## as root: hold what clients see under faults against the promises; takes SEED, STAGES and OUT
-	.ci/install ip:iproute2 tc:iproute2 nft:nftables unshare:util-linux setpriv:util-linux mkfs.ext4:e2fsprogs /usr/lib/python3/dist-packages/redis:python3-redis
+	.ci/install ip:iproute2 tc:iproute2 nft:nftables unshare:util-linux setpriv:util-linux mkfs.ext4:e2fsprogs etcd:etcd-server /usr/lib/python3/dist-packages/redis:python3-redis
 	SEED=$(SEED) test/promises/run.sh . $(OUT) $(STAGES)
 
 clean:

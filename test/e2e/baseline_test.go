@@ -73,7 +73,7 @@ func rollToTodays(t *testing.T, commit string) {
 			load.flows()
 		}
 		r.operate("rollout commit", "--yes")
-		r.expectFleet("v2", "pebble", "", 2)
+		r.expectFleet("v2", "pebble", "", 3)
 		load.verify()
 	})
 	for i, backend := range []string{"flat", "pebble"} {

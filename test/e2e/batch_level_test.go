@@ -72,7 +72,7 @@ func raiseUnderLoad(t *testing.T, commit string, committed int) {
 		t.Helper()
 		from := pipelines.Load()
 		r.eventually("pipelines flow", func() bool { return pipelines.Load() > from+100 || t.Failed() })
-		r.expectFleet("v2", "pebble", "", 2)
+		r.expectFleet("v2", "pebble", "", level)
 		if g := r.status().Groups; g.MinAppLevel != level || g.MaxAppLevel != level || level < kv.LevelBatch && door.Stats().Batches > 0 {
 			t.Fatalf("the groups are %+v, and the door has sent %d batches; want application level %d", g, door.Stats().Batches, level)
 		}

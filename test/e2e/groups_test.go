@@ -39,7 +39,7 @@ func TestAddingGroupsMovesNoKeyOfTheReferenceService(t *testing.T) {
 	r.operate("group add", "--total", 80)
 	var st status
 	r.eventually("the fleet is healthy", func() bool { st = r.status(); return st.Healthy })
-	if st.Groups.Total != 80 || st.Groups.MinLevel != 2 {
+	if st.Groups.Total != 80 || st.Groups.MinLevel != 3 {
 		t.Fatalf("the groups are %+v", st.Groups)
 	}
 	r.operate("rollout restart")

@@ -21,7 +21,7 @@ func TestThePlainCommitDoesNotUndoASecondRollout(t *testing.T) {
 	r.says("Every host runs v2 on bolt", "rollout forward", "--from-release=v2", "--from-backend=pebble")
 	r.says("committed to v2 on bolt", "rollout commit", "--yes")
 	r.operate("rollout forward")
-	r.expectFleet("v2", "bolt", "", 2)
+	r.expectFleet("v2", "bolt", "", 3)
 	load.verify()
 }
 

@@ -122,7 +122,7 @@ func TestJointConsensusAndCompressionBeginWithTheCommit(t *testing.T) {
 	r.operate("rollout forward") // the new host began on the old backend
 	r.operate("rollout commit", "--yes")
 	r.eventually("every replica knows of the commit", func() bool {
-		return r.replica(2).Level.Protocol == 2 && r.replica(3).Level.Protocol == 2 && r.replica(4).Level.Protocol == 2
+		return r.replica(2).Level.Protocol == 3 && r.replica(3).Level.Protocol == 3 && r.replica(4).Level.Protocol == 3
 	})
 	if stored := r.writeText(client, "AFTER", text); stored > len(text)/20 {
 		t.Errorf("after the commit, %d bytes were stored as %d", len(text), stored)
@@ -159,7 +159,7 @@ func TestASwapOfADeadHostThatIsCutShortAgainAndAgainEnds(t *testing.T) {
 		allowed += allowed/4 + 5*time.Millisecond
 		return r.command(newProgram, r.operatorArgs("host replace", "--host", 1, "--with", heir, "--timeout", allowed)...).Run() == nil
 	})
-	r.expectFleet("v2", "pebble", "", 2)
+	r.expectFleet("v2", "pebble", "", 3)
 	r.check(r.Kill(r.ctx, 2)) // from here on there is no quorum without the new host
 	load.verify()
 }

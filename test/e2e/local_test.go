@@ -33,7 +33,7 @@ func TestALocalClusterKeepsItsContract(t *testing.T) {
 	c, err := local.Open(dir)
 	s.check(err)
 	r := s.adopt(c)
-	r.expectFleet("v2", "pebble", "", 2)
+	r.expectFleet("v2", "pebble", "", 3)
 	r.check(r.dial().MSet(r.ctx, map[string][]byte{"{a}1": {1}, "{a}2": {2}}))
 
 	var file struct{ Hosts []map[string]any }

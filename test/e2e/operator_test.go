@@ -151,7 +151,7 @@ func TestNothingOffersAWayBackAfterTheCommit(t *testing.T) {
 	}
 	r.operate("rollout commit") // there is nothing left to confirm
 	r.refuses("no way back", newProgram, "local", "start", "--dir", r.Dir, "--host", 3, "--release", "v1")
-	r.expectFleet("v2", "pebble", "", 2) // the host that refused serves again
+	r.expectFleet("v2", "pebble", "", 3) // the host that refused serves again
 
 	r.check(r.Stop(r.ctx, 3))
 	before := r.fingerprint(r.data(3))
@@ -167,7 +167,7 @@ func TestNothingOffersAWayBackAfterTheCommit(t *testing.T) {
 	r.check(r.Start(r.ctx, 3, local.New))
 	r.eventually("status names the old backend", func() bool { return strings.Contains(r.statusText(), "delete the old backend") })
 	r.operate("rollout commit")
-	r.expectFleet("v2", "pebble", "", 2)
+	r.expectFleet("v2", "pebble", "", 3)
 }
 
 func TestAFailedSyncStopsItsHostWithTheReasonAndLosesNothing(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,16 +32,21 @@ type process struct {
 	log    string
 	kill   func()
 	signal func(os.Signal) error
+	// stop sends SIGTERM, and waits for the exit.
+	stop func()
 }
 
 func (s shell) spawn(args ...any) process {
+	return s.spawnCommand(s.command(newProgram, append([]any{"host"}, args...)...))
+}
+
+func (s shell) spawnCommand(cmd *exec.Cmd) process {
 	log, err := os.Create(filepath.Join(s.TempDir(), "log"))
 	s.check(err)
 	defer log.Close()
-	cmd := s.command(newProgram, append([]any{"host"}, args...)...)
 	cmd.Stderr = log
 	s.check(cmd.Start())
-	p := process{s, log.Name(), func() { cmd.Process.Signal(syscall.SIGKILL); cmd.Wait() }, cmd.Process.Signal}
+	p := process{s, log.Name(), func() { cmd.Process.Signal(syscall.SIGKILL); cmd.Wait() }, cmd.Process.Signal, func() { cmd.Process.Signal(syscall.SIGTERM); cmd.Wait() }}
 	s.Cleanup(func() {
 		if p.kill(); s.Failed() {
 			text, _ := os.ReadFile(p.log)

@@ -91,8 +91,9 @@ func TestRebalanceMovesAScatteredFleetIntoCellsAndFillsANewCell(t *testing.T) {
 	for _, release := range []string{local.Old, local.New} {
 		t.Run(release, func(t *testing.T) {
 			r := newRig(t, local.Options{Hosts: 6, Zones: 3, Replicas: 3, Groups: 18, Release: release, Policy: fleet.Policy{CellSize: 6}})
-			load := r.startTraffic()
 			r.says("0 groups change", "rebalance")
+			load := r.startTraffic()
+			r.says(" 0 replicas are copied", "rebalance", "--dry-run") // The traffic is uneven, so the plan may move leaders.
 			r.refuses("not confirmed", newProgram, r.operatorArgs("rebalance", "--cell-size=3")...)
 			before := r.peersOf(1)
 			r.operate("rebalance", "--cell-size=3", "--yes")

@@ -58,7 +58,7 @@ func (r rig) rollAllTheWay() {
 	r.refuses("no way back", newProgram, r.operatorArgs("storage migrate", "--host", 1, "--to", "flat")...)
 	r.refuses("did not start", newProgram, "local", "start", "--dir", r.Dir, "--host", 1, "--release", "v1")
 	r.revive(1)
-	r.expectFleet("v2", "pebble", "", 2)
+	r.expectFleet("v2", "pebble", "", 3)
 	load.verify()
 }
 
@@ -88,7 +88,7 @@ func TestAKilledDriverGoesOnWhenItIsRunAgain(t *testing.T) {
 	r.operate("rollout forward")
 	r.killAt("committed:", r.command(newProgram, r.operatorArgs("rollout commit", "--yes")...))
 	r.operate("rollout commit", "--yes")
-	r.expectFleet("v2", "pebble", "", 2)
+	r.expectFleet("v2", "pebble", "", 3)
 	load.verify()
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -62,6 +63,8 @@ type stockRig struct {
 	addr string
 	// clients are stopped by these functions. After each round, a client's first caller adds to the key "progress of NAME".
 	clients map[string]func() stockReport
+	// rotating is the password for new connections, in a test that changes it.
+	rotating atomic.Pointer[string]
 }
 
 func TestStockClientsSeeNothingOfHostsThatRollDieOrFreezeNorOfNewDoors(t *testing.T) {
@@ -235,8 +238,10 @@ func (r *stockRig) credentials() (*tls.Config, string) {
 	}
 	credential, err := certs.Load(filepath.Join(r.certs, "client"))
 	r.check(err)
-	return credential.ClientConfig(), stockPassword
+	return credential.ClientConfig(), r.password()
 }
+
+func (r *stockRig) password() string { return *cmp.Or(r.rotating.Load(), new(stockPassword)) }
 
 func (r *stockRig) expectNoProblem() {
 	r.clientsFlow()
@@ -269,7 +274,7 @@ func (r *stockRig) startScript(program, script, library, mode string, callers in
 	host, port, _ := net.SplitHostPort(r.addr)
 	name, args := library+" "+mode, []any{filepath.Join(stockScripts, script), library, mode, host, port, callers}
 	if r.certs != "" {
-		args = append(args, filepath.Join(r.certs, "client", "ca.crt"), stockPassword)
+		args = append(args, filepath.Join(r.certs, "client", "ca.crt"), r.password())
 	}
 	cmd := r.command(program, args...)
 	cmd.Stderr = r.Output()
@@ -319,10 +324,14 @@ func (r *stockRig) startDialing() {
 // newGoRedis returns a client in the mode "plain" or "cluster".
 func (r *stockRig) newGoRedis(mode string) redis.UniversalClient {
 	secure, password := r.credentials()
-	if mode == "plain" {
-		return redis.NewClient(&redis.Options{Addr: r.addr, TLSConfig: secure, Password: password})
+	var provider func() (user, password string)
+	if r.rotating.Load() != nil {
+		provider = func() (string, string) { return "", r.password() }
 	}
-	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{r.addr}, TLSConfig: secure, Password: password})
+	if mode == "plain" {
+		return redis.NewClient(&redis.Options{Addr: r.addr, TLSConfig: secure, Password: password, CredentialsProvider: provider})
+	}
+	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{r.addr}, TLSConfig: secure, Password: password, CredentialsProvider: provider})
 }
 
 func (r *stockRig) startGoRedis(mode string, callers int) {

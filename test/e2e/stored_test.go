@@ -2,8 +2,13 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,6 +20,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/lab/runbook"
@@ -92,7 +98,7 @@ func (f fixture) emptyFleet() rig {
 	return r
 }
 
-// restore follows docs/backup.md with the fixture's files of one suffix, which are backups or exports.
+// restore follows docs/host-backups.md with the fixture's files of one suffix, which are backups or exports.
 func (f fixture) restore(suffix string) rig {
 	f.Helper()
 	r, backups := f.emptyFleet(), f.TempDir()
@@ -102,7 +108,7 @@ func (f fixture) restore(suffix string) rig {
 		r.check(os.Rename(f.store(h.ID)+suffix, filepath.Join(backups, fmt.Sprintf("host-%d.backup", h.ID))))
 	}
 	cluster := strings.TrimSpace(r.succeeds(newProgram, "store", "new-cluster", "--in", filepath.Join(backups, "host-1.backup")))
-	steps := runbook.Steps(f.T, "../../docs/backup.md", "Restoring a group, or the whole fleet", 3)
+	steps := runbook.Steps(f.T, "../../docs/host-backups.md", "Restoring a group, or the whole fleet", 3)
 	run := func(step runbook.Step, host afloat.HostID) {
 		f.Helper()
 		step.Run(r.ctx, f.T, newProgram, "AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOSTS="+strings.Join(hosts, " "),
@@ -173,12 +179,29 @@ func (f fixture) expectWhole(r rig) {
 
 var earlierFormats, currentFormat = []string{"a6566c3", "65a2d14"}, []string{"ea7e7c7", baseline, lastRelease}
 
+// expectedExport is what a store's own program exported. If the store has an IN-MEMORY file, the record that carries that comes before the end.
+func (f fixture) expectedExport(id afloat.HostID) []byte {
+	const endBytes = 9
+	export := f.read(fmt.Sprintf("host-%d.export", id))
+	word, err := os.ReadFile(filepath.Join(f.store(id), "IN-MEMORY"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return export
+	}
+	appendRecord := func(stream []byte, tag byte, body []byte) []byte {
+		record := append(binary.BigEndian.AppendUint32([]byte{tag}, uint32(len(body))), body...)
+		sum := crc32.Update(binary.BigEndian.Uint32(stream[len(stream)-4:]), crc32.MakeTable(crc32.Castagnoli), record)
+		return binary.BigEndian.AppendUint32(append(stream, record...), sum)
+	}
+	carrier := backend.State{Group: math.MaxUint64, Kind: fmt.Sprintf("IN-MEMORY %x", word), Removed: 1}
+	return appendRecord(appendRecord(export[:len(export)-endBytes], 'R', backend.AppendState([]byte{0}, &carrier)), 'Z', nil)
+}
+
 // Peers could refill a store that opened with less than it has, so each is first compared with what its own program exported.
 func TestStoresOfEarlierBuildsOpenWhole(t *testing.T) {
 	eachFixture(t, currentFormat, func(f fixture) {
 		for _, h := range f.spec.Hosts {
 			f.succeeds(newProgram, "store", "verify", "--data", f.store(h.ID))
-			if got := f.succeeds(newProgram, "store", "export", "--data", f.store(h.ID)); !bytes.Equal([]byte(got), f.read(fmt.Sprintf("host-%d.export", h.ID))) {
+			if got := f.succeeds(newProgram, "store", "export", "--data", f.store(h.ID)); !bytes.Equal([]byte(got), f.expectedExport(h.ID)) {
 				f.Errorf("the export of host %d differs from that of its own program", h.ID)
 			}
 		}

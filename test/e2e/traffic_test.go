@@ -86,9 +86,11 @@ type traffic struct {
 }
 
 // startTraffic returns once every key has been written.
-func (r rig) startTraffic() *traffic {
+func (r rig) startTraffic() *traffic { return r.startTrafficWith(r.dial()) }
+
+func (r rig) startTrafficWith(client *kv.Client) *traffic {
 	running, stop := context.WithCancel(r.ctx)
-	t := &traffic{rig: r, client: r.dial(), began: time.Now(), stop: stop}
+	t := &traffic{rig: r, client: client, began: time.Now(), stop: stop}
 	for range trafficWorkers {
 		t.workers.Go(func() {
 			for running.Err() == nil && t.record(t.draw()) {

@@ -21,9 +21,11 @@ import (
 // The cuts go on until there have been three times cutsEach, and every backend has been the authority at cutsEach of them.
 const cutsEach, maxCuts = 8, 300
 
+var fileSystems = map[string][]string{"ext4": {"mkfs.ext4", "-q", "-F"}, "xfs": {"mkfs.xfs", "-q", "-f"}}
+
 func TestMain(m *testing.M) {
 	if dir := os.Getenv(dirVariable); dir != "" {
-		work(dir, os.Getenv(backendVariable), os.Getenv(bugVariable) != "")
+		work(dir, os.Getenv(backendVariable), os.Getenv(bugVariable) != "", os.Getenv(staysVariable) != "")
 	}
 	if os.Getenv("AFLOAT_LONG") == "1" && os.Geteuid() == 0 && os.Getenv(privateVariable) == "" {
 		runWithPrivateMounts()
@@ -65,7 +67,7 @@ func TestNoOtherProgramSeesTheMounts(t *testing.T) {
 }
 
 func TestAPowerCutLosesNothingThatWasAcknowledged(t *testing.T) {
-	for name, mkfs := range map[string][]string{"ext4": {"mkfs.ext4", "-q", "-F"}, "xfs": {"mkfs.xfs", "-q", "-f"}} {
+	for name, mkfs := range fileSystems {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t, mkfs)
 			if err := m.cutRepeatedly(len(drivers)); err != nil {
@@ -157,12 +159,7 @@ func (m *machine) cutRepeatedly(backends int) error {
 		err := m.whileMounted(func() error {
 			return m.runUntil(drivers[n/cutsEach%backends].Name, func() {
 				time.Sleep(rand.N(1200 * time.Millisecond))
-				m.device.cut(image, []float64{0, 0.5, 0.95}[n%3], func() {
-					m.cuts[drivers[m.progress.authority.Load()].Name]++
-					for g := range groups {
-						acknowledged[g] = m.progress.acknowledged[g].Load()
-					}
-				})
+				acknowledged = m.cut(image, n)
 			})
 		})
 		if err != nil {
@@ -171,13 +168,28 @@ func (m *machine) cutRepeatedly(backends int) error {
 		if enough {
 			return nil
 		}
-		// The process and the file system went on for a moment after the cut. None of that happened.
-		m.device.powerOn(image)
-		for g := range groups {
-			m.progress.acknowledged[g].Store(acknowledged[g])
-		}
+		m.powerOn(image, acknowledged)
 	}
 	return fmt.Errorf("some backend was too seldom the authority: %v", m.cuts)
+}
+
+// cut fills image with what the nth power cut leaves, and returns what had been acknowledged by then.
+func (m *machine) cut(image []byte, n int) (acknowledged [groups]uint64) {
+	m.device.cut(image, []float64{0, 0.5, 0.95}[n%3], func() {
+		m.cuts[drivers[m.progress.authority.Load()].Name]++
+		for g := range groups {
+			acknowledged[g] = m.progress.acknowledged[g].Load()
+		}
+	})
+	return acknowledged
+}
+
+// powerOn undoes what the process and the file system did in the moment after a cut.
+func (m *machine) powerOn(image []byte, acknowledged [groups]uint64) {
+	m.device.powerOn(image)
+	for g := range groups {
+		m.progress.acknowledged[g].Store(acknowledged[g])
+	}
 }
 
 // runUntil starts the store's process, calls cut once that is writing to a backend, and then kills it.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,6 +30,7 @@ const (
 	dirVariable     = "POWERCUT_DIR"
 	bugVariable     = "POWERCUT_SKIP_SYNC"
 	backendVariable = "POWERCUT_BACKEND"
+	staysVariable   = "POWERCUT_STAYS" // on its first backend, with the rollback path open
 	mountName       = "mnt"
 	lostWrite       = "an acknowledged write is lost"
 )
@@ -38,9 +40,10 @@ var drivers = []backend.Driver{flat.Driver(flat.SegmentBytes(2 << 20)), pebble.D
 // progress is shared with the test, in memory that outlives the cuts.
 type progress struct {
 	// acknowledged has each group's end, as endOf gives it.
-	acknowledged [groups]atomic.Uint64
-	switches     atomic.Uint64
-	authority    atomic.Int64 // its place in drivers
+	acknowledged     [groups]atomic.Uint64
+	switches, writes atomic.Uint64
+	detaches         atomic.Uint64 // of the mirror, since this process began to write
+	authority        atomic.Int64  // its place in drivers
 	// writing is set once a start has checked the store.
 	writing atomic.Bool
 }
@@ -74,27 +77,38 @@ type workload struct {
 }
 
 // work checks the store and moves it to the first backend. Then it writes, reads
-// and migrates at random until it is killed. It exits on any fault.
-func work(dir, first string, skipSync bool) {
+// and, unless it stays, migrates at random until it is killed. It exits on any fault.
+func work(dir, first string, skipSync, stays bool) {
 	o := store.Options{
 		Dir: filepath.Join(dir, mountName, "store"), Cluster: "c", Host: 1, Release: "r", Budget: disk.BudgetOptions{Off: true},
 		Drivers: drivers,
 	}
 	if skipSync {
-		o.FS, o.Drivers = lazyFS{disk.OS()}, o.Drivers[:1]
+		o.FS = lazyFS{disk.OS()}
 	}
-	if _, err := store.VerifyOffline(o); !errors.Is(err, store.ErrNotStore) {
+	if skipSync && !stays {
+		o.Drivers = o.Drivers[:1]
+	}
+	// A rollback path that skips syncs may be found wanting here. Its control is after a write that is lost by going back.
+	if _, err := store.VerifyOffline(o); !errors.Is(err, store.ErrNotStore) && !(skipSync && stays) {
 		check(err)
 	}
 	w := &workload{store: must(store.Open(o)), progress: mapProgress(dir)}
 	w.checkRecovered()
 	w.store.Run()
 	go w.readNewest()
-	for w.migrate(first) != first {
-		time.Sleep(20 * time.Millisecond)
+	if skipSync && stays && w.store.Status().Authority == first { // so its rollback path is made afresh
+		check(w.store.DropMirror())
+		w.moveTo(drivers[0].Name)
 	}
+	w.moveTo(first)
+	for status := w.store.Status(); stays && (!status.MirrorAttached || status.MirrorUnsynced); status = w.store.Status() {
+		check(status.Err)
+		time.Sleep(time.Millisecond)
+	}
+	detaches := w.store.Status().MirrorDetaches
 	go func() {
-		for ; ; time.Sleep(20 * time.Millisecond) {
+		for ; !stays; time.Sleep(20 * time.Millisecond) {
 			w.migrate(o.Drivers[rand.N(len(o.Drivers))].Name)
 		}
 	}()
@@ -102,6 +116,14 @@ func work(dir, first string, skipSync bool) {
 	rest := rand.N[time.Duration](2) * 50 * time.Millisecond
 	for w.progress.writing.Store(true); ; time.Sleep(rest) {
 		w.write(rand.N(groups))
+		w.progress.detaches.Store(w.store.Status().MirrorDetaches - detaches)
+		w.progress.writes.Add(1)
+	}
+}
+
+func (w *workload) moveTo(name string) {
+	for w.migrate(name) != name {
+		time.Sleep(20 * time.Millisecond)
 	}
 }
 
@@ -201,7 +223,7 @@ type lazyFile struct {
 
 func (l lazyFS) Edit(path string) (disk.File, error) {
 	f, err := l.FS.Edit(path)
-	if err == nil && filepath.Ext(path) == ".log" {
+	if err == nil && filepath.Ext(path) == ".log" && strings.HasPrefix(filepath.Base(filepath.Dir(path)), "flat-") {
 		f = &lazyFile{File: f}
 	}
 	return f, err

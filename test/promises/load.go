@@ -396,6 +396,10 @@ func (c *client) send(r *request, h *host) *attempt {
 func (r *run) lineTo(h *host) *line { return &line{addr: h.ip() + ":7001", unmarked: r.probe} }
 
 func (c *client) line(h *host) *line {
+	if old := c.lines[h]; old != nil && h.shift.Load() != 0 && old.addr != h.ip()+":7001" { // The host has moved.
+		old.close()
+		delete(c.lines, h)
+	}
 	if c.lines[h] == nil {
 		l := c.r.lineTo(h)
 		l.readOnly, l.unmarked = !c.roams, l.unmarked || c.door
@@ -412,6 +416,14 @@ func (c *client) try(r *request, h *host) *attempt {
 	call := now()
 	if c.r.ledger {
 		got, err := askLedger(h, r)
+		return c.record(r, h, call, got, err)
+	}
+	if c.r.adapter != nil {
+		got, err := askServer(h, r)
+		return c.record(r, h, call, got, err)
+	}
+	if c.r.payments {
+		got, err := askPayments(h, r)
 		return c.record(r, h, call, got, err)
 	}
 	got, err := c.line(h).do(args...)
@@ -602,6 +614,13 @@ func (l *load) readBack() {
 			})
 		})
 	})
+}
+
+// soFar returns the history, while clients add to it.
+func (l *load) soFar() []*attempt {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.history)
 }
 
 // servedSince reports whether a group has completed a new write that began after some time.

@@ -17,13 +17,37 @@ stages=$("$out/rig" list "$@") || exit 2
 
 # Beside the programs that ship there are the ledger's two, the probe, and the new release with a fault that is laid over its source.
 mkdir -p "$out/bin" && cp "$bin/afloat" "$bin/afloat-v1" "$out/bin" || exit 2
-printf '{"Replace": {"cmd/afloat/faults_none.go": "%s", "examples/probe/main.go": "%s"}}' "$here/testdata/planted.go" "$here/testdata/probe/main.go" >"$out/bin/overlay.json"
+sed 's/startWithAnchor(ctx, s.config,/startWithAnchor(ctx, plant(s.config),/' "$bin/../cmd/afloat/serve.go" >"$out/bin/serve.go"
+grep -q 'plant(' "$out/bin/serve.go" || { echo "$0: the fault no longer fits cmd/afloat/serve.go" >&2; exit 2; }
+printf '{"Replace": {"cmd/afloat/serve.go": "%s", "cmd/afloat/rig.go": "%s", "examples/probe/main.go": "%s"}}' \
+	"$out/bin/serve.go" "$here/testdata/planted.go" "$here/testdata/probe/main.go" >"$out/bin/overlay.json"
 build() { CGO_ENABLED=0 go build -C "$bin/.." -buildvcs=false -o "$out/bin/$1" "${@:2}"; }
 build afloat-planted -overlay "$out/bin/overlay.json" ./cmd/afloat && build probe -overlay "$out/bin/overlay.json" ./examples/probe &&
 	build ledger-v1 -tags ledger_v1 ./examples/ledger && build ledger-v2 ./examples/ledger || exit 2
 
 # Some stages need more, which takes a while to make.
 chosen() { grep -qx "$1" <<<"$stages"; }
+if chosen 'wrong-.*' || chosen earlier-wrong; then
+	book=examples/ledger/book/book.go
+	build afloat-fee -tags afloat_faulty ./cmd/afloat && cp "$out/bin/afloat-fee" "$out/bin/afloat-result" && # Its name chooses the fault.
+		sed 's/credited.Credits += e.Cents/& - 1/' "$bin/../$book" >"$out/bin/book.go" &&
+		printf '{"Replace": {"%s": "%s"}}' $book "$out/bin/book.go" >"$out/bin/book.json" &&
+		build ledger-wrong -overlay "$out/bin/book.json" ./examples/ledger || exit 2
+fi
+if chosen payments; then
+	sed 's/mux := http.NewServeMux()/&; handlePositions(mux, client)/' "$bin/../examples/payments/api.go" >"$out/bin/api.go" &&
+		printf '{"Replace": {"examples/payments/api.go": "%s", "examples/payments/positions.go": "%s"}}' "$out/bin/api.go" "$here/testdata/positions.go" >"$out/bin/payments.json" &&
+		build payments -overlay "$out/bin/payments.json" ./examples/payments &&
+		build payments-next -overlay "$out/bin/payments.json" -ldflags "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp=next" ./examples/payments || exit 2
+fi
+if chosen adapter; then # The example keeps its marks in /dev/shm, and the rig gives each machine a folder of its own for them.
+	sed 's|afloat.Config{|&RuntimeDir: filepath.Join(*dir, "../runtime"), |' "$bin/../hashicorp/example/main.go" >"$out/bin/example.go" &&
+		printf '{"Replace": {"example/main.go": "%s"}}' "$out/bin/example.go" >"$out/bin/example.json" &&
+		CGO_ENABLED=0 go build -C "$bin/../hashicorp" -buildvcs=false -overlay "$out/bin/example.json" -o "$out/bin/adapter" ./example || exit 2
+fi
+if chosen 'anchor.*'; then
+	command -v etcd >/dev/null || { echo "$0: etcd is missing" >&2; exit 2; }
+fi
 if chosen clocks; then
 	runtime=$(cd "$bin/.." && go env GOROOT)/src/runtime
 	sed 's/return nanotime1()/return rigNanotime()/' "$runtime/time_nofake.go" >"$out/bin/time_nofake.go" &&
@@ -32,7 +56,7 @@ if chosen clocks; then
 			"$runtime/rig_clock.go" "$here/testdata/clock.go" cmd/afloat/clocked.go "$here/testdata/clocked.go" >"$out/bin/clocks.json" &&
 		build afloat-clocked -trimpath -overlay "$out/bin/clocks.json" ./cmd/afloat || exit 2
 fi
-if chosen 'earlier-.*' || chosen behind-doors-level-2; then
+if chosen 'earlier-.*' || chosen behind-doors-level-2 || chosen anchor-fails; then
 	earlier=$out/bin/earlier
 	mkdir -p "$earlier/source" && git -C "$here/../.." archive "${EARLIER:-f88932a2}" | tar -xC "$earlier/source" &&
 		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -o "$earlier/afloat" ./cmd/afloat &&

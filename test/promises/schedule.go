@@ -16,7 +16,7 @@ import (
 )
 
 // What a stage takes unless it says otherwise. The table shows what each did take.
-const usualMinutes, usualGiB = 1, 3
+const usualMinutes, usualGiB = 1, 2
 
 // Bounds say how many stages may run at once, and how much memory they may take together.
 type bounds struct{ atOnce, coresEach, gib int }

@@ -220,7 +220,7 @@ func commands(r *run) {
 
 // doors gives orders with every credential but the operator's, and has the operator name a command line as a release.
 func doors(r *run) {
-	r.found(shape{groups: 2, size: 3, voters: 3, tls: true, start: pick(r, "v1", "v2")})
+	r.found(shape{groups: 2, size: 3, spares: 1, voters: 3, tls: true, start: pick(r, "v1", "v2")})
 	r.ordinaryLoad(1)
 	r.mark("orders from others", pOneElection)
 	h := pick(r, r.hosts...)
@@ -237,10 +237,18 @@ func doors(r *run) {
 	if status := post(operatorTLS, "undrain", "{}"); status/100 != 2 {
 		r.doubt("the operator's own order got the status %d", status)
 	}
-	for party, credential := range map[string]*tls.Config{"nobody": {InsecureSkipVerify: true}, "a client": r.credential("client"), "a host": r.credential(fmt.Sprint("host-", pick(r, r.hosts...)))} {
+	for party, credential := range map[string]*tls.Config{"nobody": {InsecureSkipVerify: true}, "a client": r.credential("client"),
+		"a member": r.credential(fmt.Sprint("host-", pick(r, r.hosts...))), "another host": r.credential("host-4")} {
 		for order := range strings.FieldsSeq(`init init/propose init/join accept snapshot drain undrain vouch restart upgrade storage/migrate storage/pause storage/resume
-			storage/abort storage/verify storage/drop storage/shed group/transfer group/change group/recover group/create group/checksum`) {
-			status := post(credential, order, `{"release": "v1", "backend": "bolt", "group": 1}`)
+			storage/abort storage/verify storage/drop storage/shed group/transfer group/change group/recover group/create
+			group/set-aside group/refill probation/end findings group/checksum group/compare`) {
+			body := `{"release": "v1", "backend": "bolt", "group": 1}`
+			if order == "group/checksum" || order == "group/compare" { // Replicas compare their own groups, so the body decides who may ask.
+				if body = `{"group": 1}`; party == "a member" {
+					continue
+				}
+			}
+			status := post(credential, order, body)
 			r.expect(pOperatorsOnly, status == 0 || status == http.StatusUnauthorized || status == http.StatusForbidden, "the order %s from %s got the status %d", order, party, status)
 		}
 	}

@@ -31,11 +31,14 @@ var (
 	}}
 )
 
-// openDoors starts a door beside the rig, and stock clients at that and at the hosts' doors. Those at the hosts' can be sent away.
-func (r *run) openDoors() (leaveHosts func()) {
+// openSideDoor starts a door beside the rig, and a crowd that has no callers yet.
+func (r *run) openSideDoor() *crowd {
 	line := fmt.Sprintf("door --listen %s:%d --metrics %s --pidfile %s/door.pid", sideDoor, sidePort, sideMetrics, r.scratch())
 	if r.tls {
 		line += fmt.Sprintf(" --insecure --tls-cert %[1]s/tls.crt --tls-key %[1]s/tls.key", r.certs()+"/host-1") // its clients show no credential
+	}
+	if currentPassword() != "" {
+		line += " --password-file " + r.passwordFile()
 	}
 	log, err := os.Create(r.out + "/door.log")
 	must(err)
@@ -46,11 +49,16 @@ func (r *run) openDoors() (leaveHosts func()) {
 	if !r.becomes(returnLimit, func(fleetStatus) bool { return r.sideDoorProcess() != 0 && r.batches() >= 0 }) {
 		r.giveUp([]promise{pBehindDoors}, "`afloat door` did not start")
 	}
+	return r.newCrowd()
+}
+
+// openDoors starts stock clients at a door beside the rig, and at the hosts' doors. Those at the hosts' can be sent away.
+func (r *run) openDoors() (leaveHosts func()) {
 	var doors []string
 	for _, h := range r.hosts {
 		doors = append(doors, h.ip())
 	}
-	c := r.newCrowd()
+	c := r.openSideDoor()
 	c.enter(sidePort, sideDoor)
 	leaveHosts = c.enter(7001, doors...)
 	sleep(3)

@@ -15,8 +15,8 @@ import (
 
 var ledgerClient = http.Client{Timeout: replyTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
-func callLedger(method string, h *host, path, body string) (status int, answer []byte, _ error) {
-	request, err := http.NewRequest(method, "http://"+h.ip()+":7001/books/"+path, strings.NewReader(body))
+func callHTTP(method string, h *host, path, body string) (status int, answer []byte, _ error) {
+	request, err := http.NewRequest(method, "http://"+h.ip()+":7001/"+path, strings.NewReader(body))
 	must(err)
 	resp, err := ledgerClient.Do(request)
 	if err != nil {
@@ -33,7 +33,7 @@ func askLedger(h *host, r *request) (reply, error) {
 	if r.Op == opCredit {
 		method, path, body = "PUT", path+"/transfer/"+r.ID, fmt.Sprintf(`{"debit": "bank", "credit": %q, "cents": %s}`, r.Object, r.Value)
 	}
-	status, answer, err := callLedger(method, h, path, body)
+	status, answer, err := callHTTP(method, h, "books/"+path, body)
 	var accounts map[string]struct{ Credits json.Number }
 	switch {
 	case err != nil:
@@ -71,8 +71,8 @@ func (c *client) runBookkeeper() {
 	}
 }
 
-func (r *run) foundLedger(diskMiB int) *load {
-	r.found(shape{groups: 4, start: "v1", diskMiB: diskMiB, ledger: true, programs: []string{r.bin + "/ledger-v1", r.bin + "/ledger-v2"}})
+func (r *run) foundLedger(diskMiB int, laterReleases ...string) *load {
+	r.found(shape{groups: 4, start: "v1", diskMiB: diskMiB, ledger: true, programs: append([]string{r.bin + "/ledger-v1", r.bin + "/ledger-v2"}, laterReleases...)})
 	l := r.newLoad()
 	for id := 1; id <= r.groups; id++ {
 		g := &group{id: id, keys: map[string]bool{}, seen: map[string]string{}}
@@ -99,7 +99,7 @@ func ledger(r *run) {
 		down("lost books", "rm -rf disk/book-*"), down("old books", "rm -rf disk/book-*; cp -a copy/book-* disk"),
 		down("old log", "rm -rf disk/store; cp -a copy/store disk"))
 	reverse := func() int {
-		status, _, _ := callLedger("PUT", pick(r, r.hosts...), "1/reverse/none", "")
+		status, _, _ := callHTTP("PUT", pick(r, r.hosts...), "books/1/reverse/none", "")
 		return status
 	}
 	for i, direction := range []string{"forward", "back", "forward"} {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -129,12 +130,32 @@ func restoredMemory(r *run) {
 	err := r.execute(ctx, &output{}, newProgram, line)
 	r.expect(pOneProcess, err != nil && ctx.Err() == nil, "a second process on the live store of host %d said: %v", h.id, err)
 	marks, _ := filepath.Glob(h.runtime() + "/*")
+	// A note of the last batch is written only for a mirror that needs one, and one of an acceptance matters only until the store
+	// has caught up. What each is for is tried below.
+	marks = slices.DeleteFunc(marks, func(name string) bool { return filepath.Ext(name) == ".batch" || filepath.Ext(name) == ".accepted" })
 	shell("rm -r %s", h.runtime())
 	from := now()
 	sleep(pauseLimit.Seconds())
 	again, _ := filepath.Glob(h.runtime() + "/*")
 	r.expectInTime(pOneProcess, interval{from, now()}, len(marks) > 0 && len(without(marks, again...)) == 0, "the runtime folder had %v, and %v after its deletion has %v", marks, pauseLimit, again)
-	r.inject("a deleted mark", killed, h)
+	restart := killed
+	restart.strike = func(r *run, h *host) {
+		killed.strike(r, h)
+		r.expect(pOneProcess, r.await("healthy", r.healthy, pHeals).of(h).Accepted, "after its runtime folder was deleted, host %d is no longer accepted", h.id)
+	}
+	r.inject("a deleted mark", restart, h)
+	if r.shape.start == "v2" {
+		r.awaitDualWriting("pebble")
+		shell("rm -r %s", h.runtime())
+		sleep(pauseLimit.Seconds())
+		r.kill(h)
+		err := r.onStore(oldProgram, h, "rollback")
+		if r.expect(pOldAlone, err == nil, "after its runtime folder was deleted, the old program did not take host %d back: %v", h.id, err); err == nil {
+			h.release = "v1"
+		}
+		r.start(h)
+		r.heal(pOldAlone)
+	}
 }
 
 // saidMemory reports whether a host has ever taken itself for a machine that was put back.

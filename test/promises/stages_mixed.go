@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -196,6 +197,51 @@ func earlierFleet(program string) func(*run) {
 		r.insist(pEarlierFleet, "rollout commit --yes")
 		r.await("at level 2", func(s fleetStatus) bool { return s.Groups.MinLevel >= 2 }, pFeaturesWork)
 		r.inject("committed", blackout, r.hosts[0], pEarlierFleet)
+	}
+}
+
+// earlierAlone has the earlier build's old program take hosts back after power losses: at the instant of a switch, of one host whose vote matters, and of all.
+func earlierAlone(r *run) {
+	r.found(shape{groups: 8, start: "v1", lacksDoors: true, founder: earlier + newProgram, programs: []string{r.bin + "/" + earlier + oldProgram, r.bin + "/" + newProgram}})
+	r.ordinaryLoad(8)
+	takeBack := func(h *host) {
+		err := r.onStore(earlier+oldProgram, h, "rollback")
+		if r.expect(pEarlierAlone, err == nil, "in %q, the earlier build did not take host %d back: %v", r.spanAt(now()).Text, h.id, err); err == nil {
+			h.release = "v1"
+		}
+	}
+	for _, h := range shuffled(r, r.hosts...)[:3] {
+		r.mark(fmt.Sprint("host ", h, " loses power as it has switched"), pOneElection, pEarlierAlone)
+		sprung := r.ambush(h, "STORE", "pebble")
+		op := r.begin("rollout forward --hosts %d", h.id)
+		if !<-sprung {
+			r.doubt("host %d was not caught in its switch", h.id)
+		}
+		r.signal(syscall.SIGCONT, h)
+		time.Sleep(r.between(0.005, 0.05))
+		r.signal(syscall.SIGSTOP, h)
+		op.interrupt()
+		r.powerOff(h)
+		takeBack(h)
+		r.boot(h)
+		r.heal(pEarlierAlone)
+	}
+	forward := func() {
+		r.mark("forward", pOneElection, pMixedServes)
+		r.insist(pRunAgain, "rollout forward")
+		r.awaitDualWriting("pebble")
+	}
+	forward()
+	r.splitAndHeal("the earlier build alone", pick(r, r.hosts...), true, takeBack, pEarlierAlone)
+	for range 3 {
+		forward()
+		time.Sleep(r.between(0, 2))
+		r.mark("a blackout, and the earlier build takes all back", 0, pSynced, pEarlierAlone)
+		r.count(blackout.name)
+		r.powerOff(r.hosts...)
+		each(r.hosts, takeBack)
+		each(r.hosts, r.boot)
+		r.heal(pEarlierAlone) // If any group had three stale replicas, it would stay down.
 	}
 }
 

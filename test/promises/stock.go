@@ -36,10 +36,11 @@ const shortPipeline = 40
 
 // A route is a stock client, and the door that it is given.
 type route struct {
-	Library string
-	Cluster bool
-	Host    string
-	Port    int
+	Library  string
+	Cluster  bool
+	Host     string
+	Port     int
+	Password string // go-redis asks for the current one instead
 }
 
 func (w route) String() string {
@@ -97,6 +98,9 @@ func (r *run) startLibrary(command ...string) func(*exchange) []string {
 func (r *run) goRedis(w route) func(*exchange) []string {
 	addr := fmt.Sprint(w.Host, ":", w.Port)
 	options := &redis.UniversalOptions{Addrs: []string{addr}, IsClusterMode: w.Cluster}
+	if currentPassword() != "" {
+		options.CredentialsProvider = func() (_, _ string) { return "", currentPassword() }
+	}
 	if r.tls {
 		options.TLSConfig = r.credential("client")
 	}
@@ -159,7 +163,7 @@ func (c *crowd) enter(port int, doors ...string) (leave func()) {
 	var running sync.WaitGroup
 	for _, library := range []string{"go-redis", "redis-py", "ioredis", "node-redis"} {
 		for _, cluster := range []bool{false, true} {
-			w, send := route{library, cluster, pick(c.r, doors...), port}, c.node
+			w, send := route{library, cluster, pick(c.r, doors...), port, currentPassword()}, c.node
 			switch library {
 			case "go-redis":
 				send = c.r.goRedis(w)

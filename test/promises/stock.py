@@ -19,9 +19,10 @@ clients, printing = {}, threading.Lock()
 
 
 def connect(order):
+    access = {**tls, "password": order["Password"] or None}
     if order["Cluster"]:
-        return RedisCluster(host=order["Host"], port=order["Port"], **tls)
-    return Redis(order["Host"], order["Port"], socket_timeout=5, retry=Retry(NoBackoff(), 3), retry_on_error=[ConnectionError, TimeoutError], **tls)
+        return RedisCluster(host=order["Host"], port=order["Port"], **access)
+    return Redis(order["Host"], order["Port"], socket_timeout=5, retry=Retry(NoBackoff(), 3), retry_on_error=[ConnectionError, TimeoutError], **access)
 
 
 def text(reply):

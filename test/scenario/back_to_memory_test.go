@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -118,6 +119,33 @@ func TestAGroupWhoseStoresAreAllNewSinceItMovedToDiskCanBeTakenBack(t *testing.T
 				t.Fatalf("the old build does not serve: %s", statusOf(t, c.Host(1).Group(1)).Stopped)
 			}
 		}
+		wantCount(t, c.Host(1).Group(1), 5)
+	})
+}
+
+// The backup is taken before the commit, and the old build has run on none of the stores that it is restored to.
+func TestAGroupThatIsRestoredSinceItMovedToDiskCanBeTakenBack(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		onDisk := func() afloattest.Build {
+			var disks [4]ownDisk
+			return afloattest.Build{Release: afloat.V2(flat.Driver()), Configure: func(c *afloat.Config) { c.Kinds = []afloat.Kind{disks[c.ID].kind()} }}
+		}
+		inMemory := afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: kindOf(1, tally{})}
+		source := startGroup(t, 1, 1, inMemory)
+		write(t, source.Leader(1), 3)
+		source.Restart(1, onDisk())
+		var backup bytes.Buffer
+		saved, err := source.Leader(1).Backup(t.Context(), &backup, 0)
+		check(t, err)
+
+		c := startCluster(t, 1, onDisk())
+		g, err := c.Host(1).RestoreGroup(t.Context(), saved, &backup)
+		check(t, err)
+		time.Sleep(5 * time.Second) // A snapshot that was restored stays full for a while.
+		write(t, g, 2)
+		check(t, g.Snapshot(t.Context()))
+		c.Restart(1, inMemory)
 		wantCount(t, c.Host(1).Group(1), 5)
 	})
 }

@@ -122,14 +122,14 @@ func TestAThirdDialectAndLevelAreAdditions(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		third := afloattest.Build{Release: newBuild.Release, Kinds: kindOf(3, tally{})}
-		third.Release.Name, third.Release.Level = "v3", 3
+		third.Release.Name, third.Release.Level = "v3", 4
 		third.Release.Dialects = append(slices.Clone(third.Release.Dialects), thirdDialect{third.Release.Dialects[0].(wire.Dialect)})
 		c := startGroup(t, 3, 3, newBuild)
 		check(t, upgrade(c, levelTwo))
 		for _, id := range c.IDs() {
 			c.Restart(id, third)
 		}
-		check(t, upgrade(c, afloat.Level{Protocol: 3, App: 3}))
+		check(t, upgrade(c, afloat.Level{Protocol: 4, App: 3}))
 		_, err := c.Host(2).Group(1).Do(t.Context(), afloat.Request{Level: 3})
 		check(t, err)
 		st, err := c.Host(c.Leader(1).Leader()).Status(t.Context())

@@ -108,7 +108,8 @@ func TestTheQuickRefusalOfOverloadDeniesNoEarlierAttemptAndEndsWithTheOverload(t
 		b := with(oldBuild, func(c *afloat.Config) { c.MaxPendingBytes, c.Shards, c.RequestTimeout = 4<<20, 1, time.Minute })
 		b.Kinds = kindOf(1, tally{pause: pause})
 		c := startGroup(t, 1, 1, b)
-		g, payment := c.Leader(1), afloat.Request{ID: afloat.RequestID{Client: 1, Seq: 1}}
+		large := make([]byte, 256<<10) // Only writes of the size that overloads the group are refused.
+		g, payment := c.Leader(1), afloat.Request{Command: large, ID: afloat.RequestID{Client: 1, Seq: 1}}
 		_, err := g.Do(t.Context(), payment)
 		check(t, err)
 
@@ -119,7 +120,7 @@ func TestTheQuickRefusalOfOverloadDeniesNoEarlierAttemptAndEndsWithTheOverload(t
 		c.Eventually("a write is refused", func() bool {
 			answers := make(chan error, 1)
 			answered.Add(1)
-			g.Submit(afloat.Request{Command: make([]byte, 256<<10)}, func(_ afloat.Result, err error) { answers <- err; answered.Done() })
+			g.Submit(afloat.Request{Command: large}, func(_ afloat.Result, err error) { answers <- err; answered.Done() })
 			statusOf(t, g) // the replica has now seen the write, or will in this round
 			statusOf(t, g)
 			return len(answers) > 0
@@ -128,12 +129,12 @@ func TestTheQuickRefusalOfOverloadDeniesNoEarlierAttemptAndEndsWithTheOverload(t
 		if wantErr(t, err, afloat.ErrBusy); errors.Is(err, afloat.ErrNotApplied) {
 			t.Fatalf("the payment was applied, and its retry says: %v", err)
 		}
-		_, err = g.Propose(t.Context(), nil)
+		_, err = g.Propose(t.Context(), large)
 		wantErr(t, err, afloat.ErrBusy, afloat.ErrNotApplied)
 
 		resume()
 		answered.Wait()
-		c.Eventually("writes are taken again", func() bool { _, err := g.Propose(t.Context(), nil); return err == nil })
+		c.Eventually("writes are taken again", func() bool { _, err := g.Propose(t.Context(), large); return err == nil })
 	})
 }
 

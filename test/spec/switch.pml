@@ -16,6 +16,8 @@
  * Stale or not, no authority ever holds a wrong entry, or lacks the snapshot that it names.
  * And the way back is open: if the process is killed while the mirror is attached, that mirror is taken up as complete.
  * So it is after a power loss, once the file WITNESS has been written (witness.go).
+ * With IN_RECORD, STORE's own flag takes that file's place, and backend 0 writes a batch only once it has been compared (in_step.go).
+ * The old release's part is the same either way.
  */
 
 /* A log is a number with four bits for each entry. */
@@ -34,7 +36,7 @@ byte blobs[2] = 1;              /* a bit for each snapshot that it has */
 bool stale;                     /* the standing in backend 0 */
 byte number[2] = 1, syncedNumber[2] = 1;  /* each backend's sync number. A detached mirror's is 0 */
 byte saved, savedEntry;         /* VERIFIED: how many entries were found equal, and the last of them */
-bool inStep;                    /* STORE, after a clean stop with the mirror attached */
+bool inStep, syncedInStep;      /* STORE: the mirror has synced all that was acknowledged */
 bool witness;                   /* the file WITNESS: backend 0 has synced all that was acknowledged */
 short note;                     /* the note on the disk: what the last batch for backend 0 should leave, or 0 */
 byte noteNumber;
@@ -90,6 +92,19 @@ inline forget() {
 }
 
 inline withdraw() { witness = false; syncing = false; note = 0; noteNumber = 0 }
+inline syncFolder() { syncedRecord = record; syncedInStep = inStep }
+#ifdef IN_RECORD
+#define stands (inStep && syncedInStep)
+#define setNote(log, n) skip
+#else
+#define stands witness
+#define setNote(log, n) note = log; noteNumber = n
+#endif
+#if defined(IN_RECORD) && !defined(NO_PREVIEW)
+#define previews (other == 0)
+#else
+#define previews false
+#endif
 inline sync(b) { synced[b] = shown[b]; syncedNames[b] = names[b]; syncedNumber[b] = number[b] }
 inline lose(b) { shown[b] = synced[b]; names[b] = syncedNames[b]; number[b] = syncedNumber[b] }
 
@@ -148,12 +163,17 @@ inline follow() {
 #else
 #define witnessed(b) (b == 0 && witness && number[0] > 0 && (number[0] == noteNumber && shown[0] == note || number[0] == noteNumber - 1))
 #endif
+#ifdef WITHDRAWAL_NOT_SYNCED
+#define withdrawn (!witness && !inStep)
+#else
+#define withdrawn (!witness && !inStep && !syncedInStep)
+#endif
 #ifdef WITNESS_NOT_WITHDRAWN
 #define mayAcknowledge true
 #elif defined(ACKNOWLEDGE_BEFORE_THE_SECOND_SYNC)
-#define mayAcknowledge (given && attached && syncing || !witness)
+#define mayAcknowledge (given && attached && syncing || withdrawn)
 #else
-#define mayAcknowledge (given && attached && syncing -> syncedNumber[0] == number[1] && synced[0] == shown[0] : !witness)
+#define mayAcknowledge (given && attached && syncing -> syncedNumber[0] == number[1] && synced[0] == shown[0] : withdrawn)
 #endif
 
 #ifdef TAKE_UP_WITHOUT_EVIDENCE
@@ -163,7 +183,7 @@ inline follow() {
 #elif defined(VOUCHING_WITHOUT_NUMBER)
 #define complete(b) (inStep || marked && vouched)
 #else
-#define complete(b) (inStep || marked && vouched && number[b] >= markNumber || witnessed(b))
+#define complete(b) (inStep && number[b] > 0 || marked && vouched && number[b] >= markNumber || witnessed(b))
 #endif
 
 /* lastAgreed trusts the last index at which the terms agree. */
@@ -193,13 +213,13 @@ active proctype store() {
 	do
 	/* Faults. */
 	:: d_step { process != down -> mustBeComplete = (up -> attached : mustBeComplete); forget() }
-	:: atomic { mustBeComplete = up && attached && syncing && witness; forget();
+	:: atomic { mustBeComplete = up && attached && syncing && stands; forget();
 		if :: marked = false; vouched = false; markNumber = 0 :: true fi;
 		if :: lose(0) :: sync(0) fi;
 		if :: lose(1) :: sync(1) fi;
-		if :: record = syncedRecord :: syncedRecord = record fi }
+		if :: record = syncedRecord; inStep = syncedInStep :: syncFolder() fi }
 
-	:: d_step { up && writer == idle && attached -> sync(other); forget(); inStep = true; mustBeComplete = true }
+	:: d_step { up && writer == idle && attached -> sync(other); forget(); inStep = true; syncFolder(); mustBeComplete = true }
 
 	/* Rollback, by a release that cannot read backend 1. */
 	:: d_step { process == syncedFolder && record == 1 && complete(0) -> process = takingUp;
@@ -215,7 +235,7 @@ active proctype store() {
 		stale = true;
 #endif
 		number[0] = (number[0] > 0 -> number[0] : 1); sync(0); vouched = false; process = takingUp }
-	:: d_step { process == takingUp -> record = 0; syncedRecord = 0; saved = 0; savedEntry = 0; inStep = false; vouched = false; mustBeComplete = false; process = down;
+	:: d_step { process == takingUp -> record = 0; syncedRecord = 0; saved = 0; savedEntry = 0; inStep = false; syncedInStep = false; vouched = false; mustBeComplete = false; process = down;
 		withdraw();
 #ifdef WITNESS_TAKE_UP
 		assert(stale || length(shown[0]) < LENGTH)
@@ -225,9 +245,13 @@ active proctype store() {
 	/* Store.start. */
 	:: d_step { process == down -> process = syncedFolder;
 #ifndef START_SKIPS_FOLDER_SYNC
-		syncedRecord = record
+		syncFolder()
 #endif
 		}
+#ifdef IN_RECORD
+	/* While the flag is still set, it gives the way back the last batch, or takes that back. */
+	:: d_step { process == syncedFolder && record == 1 && inStep -> sync(1); shown[0] = shown[1]; number[0] = number[1] }
+#endif
 	:: atomic { process == syncedFolder ->
 		if
 		:: authority = record
@@ -249,7 +273,17 @@ active proctype store() {
 		:: true
 		fi;
 		withdraw();     /* the file names the boot before */
-		inStep = false; marked = true; vouched = false; markNumber = number[authority]; mustBeComplete = false }
+#ifdef IN_RECORD
+		/* A start that attaches the way back leaves the flag. Any other start, of any build, clears it. */
+		if
+		:: inStep = false; syncedInStep = false
+		:: mirror == unrelated && authority == 1 && M == A && names[0] == names[1] ->
+			mirror = following; number[0] = number[1]; sync(0); attached = true; syncing = true
+		fi;
+#else
+		inStep = false; syncedInStep = false;
+#endif
+		marked = true; vouched = attached; markNumber = number[authority]; mustBeComplete = false }
 
 	/* Store.Flush. The writer ends a hold that it has tired of, unless the switch is decided. */
 #ifdef GIVE_UP_AFTER_DECIDING
@@ -268,14 +302,15 @@ active proctype store() {
 		writes++; target = authority; writer = taken; inFlight = upTo(acked, cut) | writes << 4 * cut;
 		if
 		:: attached -> given = true; owed = true; owedLog = inFlight; owedNumber = number[authority] + 1;
-			if :: syncing -> note = owedLog; noteNumber = owedNumber :: else fi
+			if :: syncing -> setNote(owedLog, owedNumber) :: else fi
 		:: else
 		fi }
 	:: d_step { writer == taken -> shown[target] = upTo(shown[target], cut) | writes << 4 * cut; number[target]++; writer = applied }
 	:: d_step { writer == applied -> sync(target); writer = flushed }
 	/* The mirror takes the batch at any time, and it is read back. */
 	:: d_step { owed -> M = owedLog; number[other] = owedNumber; owed = false; owedLog = 0; owedNumber = 0 }
-	:: d_step { owed && !corrupted -> corrupted = true; M = owedLog | WRONG << 4 * (length(owedLog) - 1); number[other] = owedNumber;
+	:: d_step { owed && !corrupted -> corrupted = true;
+		if :: previews :: else -> M = owedLog | WRONG << 4 * (length(owedLog) - 1); number[other] = owedNumber fi;
 		owed = false; owedLog = 0; owedNumber = 0;
 #ifndef NO_READ_BACK
 		vouched = false; attached = false; mirror = mismatched; hold = false
@@ -285,14 +320,19 @@ active proctype store() {
 	:: d_step { owed && !corrupted && other == 1 -> corrupted = true; M = owedLog | WRONG << 4 * (length(owedLog) - 1); number[other] = owedNumber;
 		owed = false; owedLog = 0; owedNumber = 0 }
 	/* The way back is synced, and then for each batch. The witness says so, until a batch is about to be acknowledged without that. */
-	:: d_step { mirror == following && authority == 1 && attached && !syncing && !owed -> syncing = true; note = shown[0]; noteNumber = number[0];
+	:: d_step { mirror == following && authority == 1 && attached && !syncing && !owed -> syncing = true; setNote(shown[0], number[0]);
 #ifndef WITNESS_BEFORE_THE_FIRST_SYNC
 		sync(0)
 #endif
 		}
+#ifdef IN_RECORD
+	:: d_step { mirror == following && attached && syncing -> inStep = true }
+	:: d_step { up && !replacing && inStep != syncedInStep -> syncFolder() }
+#else
 	:: d_step { attached && syncing -> witness = true }
+#endif
 	:: d_step { given && !owed && syncing -> sync(0) }
-	:: d_step { writer == flushed && !(given && attached && syncing) -> withdraw() }
+	:: d_step { writer == flushed && !(given && attached && syncing) -> withdraw(); inStep = false }
 	/* The writer waits for it, or detaches it. */
 	:: d_step { writer == flushed && owed -> attached = false }
 #ifdef VOUCH_BEFORE_THE_MIRROR_HAS_IT
@@ -314,7 +354,7 @@ active proctype store() {
 #endif
 		:: true -> attached = false; vouched = false
 		fi;
-		if :: attached && syncing -> sync(0); note = shown[0]; noteNumber = number[0] :: else -> withdraw() fi }
+		if :: attached && syncing -> sync(0); setNote(shown[0], number[0]) :: else -> withdraw(); inStep = false; syncedInStep = false fi }
 
 	/* The mirror: open, relate, follow, copy, verify and sync, in any order. */
 	:: d_step { up && !oldRelease && mirror == closed && settled -> begin() }
@@ -345,7 +385,7 @@ active proctype store() {
 	:: d_step { mirror == following -> attached = false }
 	:: d_step { (mirror == following || mirror == mismatched) && mayWrite ->
 		M = 0; blobs[other] = 1 << names[authority]; names[other] = names[authority]; number[other] = 0; sync(other);
-		withdraw(); saved = 0; savedEntry = 0; vouched = false; stale = false; mirror = closed; want = 0; intact = 0; checked = 0; inherited = 0 }
+		withdraw(); inStep = false; syncedInStep = false; saved = 0; savedEntry = 0; vouched = false; stale = false; mirror = closed; want = 0; intact = 0; checked = 0; inherited = 0 }
 
 	/* whileHeld, to attach the mirror and then perhaps to switch. */
 	:: d_step { mirror == following -> hold = true; mirror = awaitingWriter }
@@ -375,15 +415,19 @@ active proctype store() {
 #else
 	:: d_step { mirror == proved && hold -> replacing = true; mirror = decided }
 #endif
-	:: d_step { mirror == decided -> record = 1 - authority; mirror = renamed }
+	:: d_step { mirror == decided -> record = 1 - authority; mirror = renamed;
+#ifdef IN_RECORD
+		inStep = record == 1
+#endif
+		}
 	:: d_step { mirror == renamed -> mirror = installed;
 #ifndef SWITCH_SKIPS_FOLDER_SYNC
-		syncedRecord = record
+		syncFolder()
 #endif
 		}
 	/* swap and endHold. */
 	:: d_step { mirror == installed -> authority = 1 - authority; hold = false; replacing = false; mirror = following;
-		checked = 0; inherited = 0; saved = 0; savedEntry = 0; syncing = false;
+		checked = 0; inherited = 0; saved = 0; savedEntry = 0; syncing = inStep && authority == 1;
 		assert(A == acked && whole(authority));
 #ifdef WITNESS
 		assert(!(authority == 0 && writes == WRITES && length(A) == LENGTH))

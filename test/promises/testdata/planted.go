@@ -1,4 +1,4 @@
-// This file takes the place of cmd/afloat/faults_none.go in the rig's own build of the new release. No program that ships has it.
+// This file is laid over cmd/afloat in the rig's own build of the new release. No program that ships has it.
 package main
 
 import (
@@ -9,23 +9,17 @@ import (
 	"os"
 	"time"
 
-	"github.com/spf13/pflag"
-
 	"github.com/afloat-raft/afloat"
 )
 
-type faultHooks struct{}
-
-func (*faultHooks) declare(*pflag.FlagSet) {}
-
-// attach plants the fault, unless this is to be the mended release.
-func (*faultHooks) attach(c *afloat.Config) error {
+// plant plants the fault, unless this is to be the mended release.
+func plant(c afloat.Config) afloat.Config {
 	mended := os.Getenv("MENDED_RELEASE")
 	if c.Release.Name = cmp.Or(mended, c.Release.Name); mended == "" {
 		sound, host := c.Kinds[0].New, c.ID
 		c.Kinds[0].New = func(g afloat.GroupID) afloat.StateMachine { return planted{sound(g), host} }
 	}
-	return nil
+	return c
 }
 
 // A planted machine chokes on a command that ends with "~bait~" and a path, on those hosts for which that path has a file.

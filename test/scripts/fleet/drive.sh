@@ -2,24 +2,32 @@
 # Takes the operator's steps in turn, and notes in steps.tsv when each began and ended, and how
 # many runs it took. It takes BIN, CLUSTER and RESULTS as host.sh does, and ROLLOUT_FLAGS if set.
 #   init                       founds the cluster, once every host is started
+#   accept:ID                  accepts the store of a host that has joined
 #   healthy                    waits until status finds no problem
-#   rest:SECONDS               does nothing
+#   wait:NAME:SECONDS          does nothing, and gives that time a name
 #   forward, back, commit      the whole rollout
 #   forward-wave, back-wave    its first wave alone
+#   repair:ID                  gives up a host that is lost for good
 # The driver halts when a fault outlasts its patience, and the runbook then says to run it again.
 set -eu
 [ $# -ge 1 ] || { echo "usage: $0 STEP..." >&2; exit 2; }
-export AFLOAT_CLUSTER=$CLUSTER
+export AFLOAT_CLUSTER=$CLUSTER TZ=UTC
 afloat=$BIN/afloat
 log=$RESULTS/rollout.log
-read -ra flags <<<"--limit 200 --start-timeout 10m --patience 2m ${ROLLOUT_FLAGS:-}"
+read -ra flags <<<"--limit 200 ${ROLLOUT_FLAGS:-}"
+
+found() {
+	"$afloat" init --token "$("$afloat" init --dry-run | sed -n 's/^token: //p')" &&
+		curl -fsS "http://$(jq -r '.hosts[0].admin' "$CLUSTER")/v1/directory" >"$RESULTS/directory.json"
+}
 
 healthy() {
-	until "$afloat" status --json 2>/dev/null | jq -es '.[0].healthy' >/dev/null; do sleep 1; done
+	until "$afloat" status --json 2>/dev/null | jq -es '.[0].healthy' >/dev/null; do sleep 2; done
 }
 
 # one_wave ends the driver during the soak that follows the first wave, unless that was also the last.
 one_wave() {
+	: >"$log.wave"
 	"$afloat" rollout "$1" "${flags[@]}" --soak 1h >"$log.wave" 2>&1 &
 	until grep -q soaking "$log.wave" || ! kill -0 $! 2>/dev/null; do sleep 0.2; done
 	"$afloat" rollout pause
@@ -31,12 +39,14 @@ one_wave() {
 
 take() {
 	case $1 in
-	init) "$afloat" init --patience 10m --token "$("$afloat" init --dry-run --patience 10m | sed -n 's/^token: //p')" ;;
+	init) found ;;
+	accept:*) "$afloat" host accept --yes --host "${1#*:}" ;;
 	healthy) healthy ;;
-	rest:*) sleep "${1#rest:}" ;;
+	wait:*:*) sleep "${1##*:}" ;;
 	forward | back) "$afloat" rollout "$1" "${flags[@]}" ;;
 	forward-wave | back-wave) one_wave "${1%-wave}" ;;
-	commit) "$afloat" rollout commit --yes ;;
+	repair:*) "$afloat" repair --yes --dead "${1#*:}" ;;
+	commit) "$afloat" rollout commit --yes --limit 200 ;;
 	*) echo "$0: no step $1" && exit 2 ;;
 	esac
 }
@@ -45,7 +55,7 @@ for step in "$@"; do
 	began=$(date +%s) runs=1
 	echo "== $step" >>"$log"
 	until take "$step" >>"$log" 2>&1; do
-		((++runs <= 20)) || { echo "$0: $step failed 20 times; see $log" >&2; exit 1; }
+		((++runs <= 5)) || { echo "$0: $step failed 5 times; see $log" >&2; exit 1; }
 		sleep 3
 	done
 	printf '%s\t%s\t%s\t%s\n' "$step" "$began" "$(date +%s)" "$runs" | tee -a "$RESULTS/steps.tsv"

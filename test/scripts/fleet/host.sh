@@ -5,6 +5,7 @@
 #   STORES   a folder on the disk under test
 #   RESULTS  a folder for logs
 #   HOST_FLAGS, if set, for `afloat host`
+#   SPARE    for a host that the cluster file does not list: its zone, its address and the first of three ports
 set -eu
 [ $# -ge 2 ] || { echo "usage: $0 ID start|kill|reboot|pause|resume|stop|measure..." >&2; exit 2; }
 id=$1
@@ -23,9 +24,15 @@ signal() {
 
 start() {
 	mkdir -p "$home" "$runtime"
+	local place=(--cluster "$CLUSTER") zone address port
+	if [ -n "${SPARE:-}" ]; then
+		read -r zone address port <<<"$SPARE"
+		place=(--join "$(jq -r '[.hosts[:5][].admin] | join(",")' "$CLUSTER")" --cluster-name "$(jq -r .name "$CLUSTER")" --insecure --spare
+			--zone "$zone" --raft "$address:$port" --client "$address:$((port + 1))" --admin "$address:$((port + 2))")
+	fi
 	# shellcheck disable=SC2086 # HOST_FLAGS are words
 	setsid "$BIN/afloat" supervise --release "v1=$BIN/afloat-v1" --release "v2=$BIN/afloat" --state "$home/release" \
-		--up-timeout 10m -- host --cluster "$CLUSTER" --id "$id" --data "$home/store" --runtime-dir "$runtime/marks" \
+		-- host "${place[@]}" --id "$id" --data "$home/store" --runtime-dir "$runtime/marks" \
 		${HOST_FLAGS:-} </dev/null >>"$RESULTS/host-$id.log" 2>&1 &
 	echo $! >"$runtime/supervisor"
 }

@@ -1,57 +1,96 @@
 #!/bin/bash
-# The main job in stages, the same for any size of fleet: 2.5 GB and 250 client writes a second for each
-# host, given one load generator for every 30 hosts. It takes the variables that host.sh does.
-# Run the stages in this order, each on the machines that it names:
-#   start ID     each host's; and again whenever that machine has lost power
-#   watch        the operator's: samples every host from now on, and founds the cluster
-#   fill NAME    each generator's, under a name of its own. Cap the hosts' disks after this.
-#   traffic      each generator's
-#   forward      the operator's, as are the next two. Cut machines' power during all three.
-#   back         the canary and the rest of its zone go back, and forward again
+# The main job in stages, the same for any size of fleet. It takes the variables that host.sh does, and:
+#   HOSTS_PER_GENERATOR  how many hosts one generator loads (30)
+#   VALUES_MB            the values that each host holds (2750). With its log it stores 1.5 to 1.8 times that.
+#   WRITES_PER_HOST      client writes a second (250)
+#   REST_SECONDS         the length of each measurement at rest (60)
+# Run the stages in this order, each on the machines that it names, as one-machine.sh does. One that fails can be run again.
+#   floor ID       each host's: serves as the floor
+#   traffic floor  each generator's
+#   measure floor  the operator's
+#   end floor      each generator's
+#   start ID       each host's; and again whenever that machine has lost power
+#   found          the operator's: founds the cluster, and samples every host from now on
+#   start ID       the spare's, with SPARE set
+#   accept ID      the operator's, with the spare's id
+#   fill NAME      each generator's, under a name of its own
+#   traffic fleet  each generator's
+#   forward        the operator's, as are the next five
+#   power-cuts     announces them. Cut the power now, and start those hosts again.
+#   back           waits until all is well. Then the canary and the rest of its zone go back, and forward again.
+#   lost-machine   announces that. Destroy a machine in the spare's zone now.
+#   repair ID
 #   commit
-#   read-back    each generator's: fails if any answer of the whole run was wrong, or a request failed
-#   usage        the operator's: ends the sampling, and prints what the hosts used
+#   read-back      each generator's: fails if any answer of the whole run was wrong, or a request failed
+#   finish         every machine's: ends what still runs
+# Then gather each machine's RESULTS into a folder of its own, and run report.py on the folder that holds those.
 set -eu
 [ $# -ge 1 ] || { echo "usage: $0 STAGE" >&2; exit 2; }
 cd "$(dirname "$0")"
+mkdir -p "$RESULTS" "$STORES"
+share=${HOSTS_PER_GENERATOR:-30} rest=${REST_SECONDS:-60}
 
-# With the default floor, a host on one busy core took 193 s. This one all but fills a disk of 100 MiB/s.
-export HOST_FLAGS="--keep-log 30MiB --pacing-floor 48MiB"
+# dismiss ends a helper, unless its id has since passed to another program.
+dismiss() {
+	local file=$RESULTS/$1.helper pid born
+	[ -e "$file" ] && read -r pid born <"$file" && rm "$file" || return 0
+	[ "$(birth "$pid")" != "$born" ] || { kill "$pid" && while [ -e "/proc/$pid/exe" ]; do sleep 0.05; done; }
+}
+
+birth() { cut -d ' ' -f 22 "/proc/$1/stat" 2>/dev/null; }
+
+# helper runs a command in the background, in place of the last one of that name. The name is also that of its output.
+helper() {
+	dismiss "$1"
+	"${@:2}" </dev/null >>"$RESULTS/$1" 2>>"$RESULTS/$1.log" &
+	echo "$! $(birth $!)" >"$RESULTS/$1.helper"
+}
 
 case $1 in
-start)
-	./host.sh "$2" reboot start
-	address=$(jq -r --argjson id "$2" '.hosts[] | select(.id == $id).client' "$CLUSTER")
-	./stalls.py "$STORES" "$address" >>"$RESULTS/stalls" 2>&1 &
-	;;
-watch)
-	./usage.py sample "$CLUSTER" 10 >>"$RESULTS/samples.jsonl" 2>"$RESULTS/sample.log" &
-	echo $! >"$RESULTS/sample.pid"
-	./drive.sh init healthy
-	;;
-fill) # Values that are overwritten stay in the log, so each host stores more than its memory holds.
-	./load.sh ballast first 2900 --name "$2"
-	./load.sh await first
-	./load.sh stop first
-	./load.sh ballast ballast 6900 --name "$2"
-	./load.sh await ballast
+floor)
+	rm -f "$RESULTS/cellfloor.log"
+	helper cellfloor env GODEBUG=asyncpreemptoff=1 "$BIN/cellfloor" -cluster "$CLUSTER" -id "$2" -data "$STORES"
+	until [ -s "$RESULTS/cellfloor.log" ] || ((SECONDS > 60)); do sleep 0.2; done
+	helper stalls ./stalls.py "$STORES" "$CLUSTER" "$2"
+	grep -q serving "$RESULTS/cellfloor.log" || { echo "$0: the floor does not serve; see cellfloor.log on each host of its cell" >&2 && exit 1; }
 	;;
 traffic)
-	./load.sh traffic traffic 7500 --watch-every 5s
-	./load.sh await traffic
+	./load.sh traffic "$2" $((share * ${WRITES_PER_HOST:-250}))
+	helper stalls ./stalls.py
+	./load.sh await "$2"
 	;;
-forward) ./drive.sh rest:40 forward rest:20 ;;
-back) ./drive.sh back-wave back-wave forward ;;
-commit) ./drive.sh commit rest:20 ;;
+measure) ./drive.sh "wait:warm-up:$((rest / 6))" "wait:$2:$rest" wait:set-up:0 ;;
+end) ./load.sh stop "$2" ;;
+start)
+	dismiss cellfloor
+	./host.sh "$2" reboot start
+	helper stalls ./stalls.py "$STORES" "$CLUSTER" "$2"
+	;;
+found)
+	helper samples.jsonl ./usage.py sample "$CLUSTER" $((rest / 6))
+	./drive.sh init healthy
+	;;
+accept) ./drive.sh "accept:$2" ;;
+fill) # Each value is written twice, so that each host has a long log, as it would in service.
+	for load in first-pass ballast; do
+		./load.sh ballast $load $((share * ${VALUES_MB:-2750} / 5)) --name "$2" # Five hosts hold each value.
+		./load.sh await $load
+		[ $load = ballast ] || ./load.sh abandon $load
+	done
+	;;
+forward) ./drive.sh "wait:warm-up:$((rest / 6))" "wait:rest-v1:$rest" forward "wait:rest-mirrored:$((rest / 2))" ;;
+power-cuts | lost-machine) ./drive.sh "wait:$1:0" ;;
+back) ./drive.sh healthy back-wave back-wave forward ;;
+repair) ./drive.sh "repair:$2" healthy ;;
+commit) ./drive.sh commit "wait:rest-v2:$rest" wait:read-back:0 ;;
 read-back)
 	failed=0
-	./load.sh stop traffic || failed=1
-	./load.sh stop ballast || failed=1
+	for load in fleet ballast; do ./load.sh stop $load || failed=1; done
 	exit $failed
 	;;
-usage)
-	kill "$(cat "$RESULTS/sample.pid")"
-	./usage.py table "$RESULTS/samples.jsonl" "$RESULTS/steps.tsv"
+finish)
+	for name in cellfloor stalls samples.jsonl; do dismiss $name; done
+	for home in "$STORES"/host-*; do [ ! -e "$home" ] || ./host.sh "${home##*-}" reboot; done
 	;;
 *) echo "$0: no stage $1" >&2 && exit 2 ;;
 esac

@@ -23,6 +23,9 @@ METRICS = {
     "afloat_store_bytes": "store",
     "afloat_mirror_bytes": "mirror",
     "afloat_replicas": "replicas",
+    "afloat_store_free_bytes": "free",
+    "afloat_mirror_evicted": "evicted",
+    "afloat_budget_bytes_per_second": "budget",
 }
 
 
@@ -71,12 +74,13 @@ def describe(samples):
 
     disk = collections.defaultdict(float)
     for s in samples:
-        disk[s["host"]] = max(disk[s["host"]], s["store"] + s["mirror"])
+        disk[s["host"]] = max(disk[s["host"]], s["store"])
     return [
         both(rates(samples, "cpu"), 1, 2),
         both([s["memory"] for s in samples], 1e6),
         both(disk.values(), 1e6),
         f"{sum(disk.values()) / 1e9:,.1f}",
+        f"{min(s['free'] for s in samples) / 1e6:,.0f}",
         both([s["peers"] for s in samples], 1),
         both([s["files"] for s in samples], 1),
         both(rates(samples, "messages"), 1),
@@ -87,13 +91,12 @@ def describe(samples):
 def table(samples_file, steps_file):
     with open(samples_file) as file:
         samples = [json.loads(line) for line in file if line.endswith("\n")]
-    print("| step | seconds | runs | cores | memory, MB | disk, MB | all disks, GB | peers | open files | messages/s | sent, kB/s |")
-    print("|---" * 11 + "|")
+    print("| step | seconds | runs | cores | memory, MB | authority, MB | all authorities, GB | least free, MB | peers | open files | messages/s | sent, kB/s |")
+    print("|---" * 12 + "|")
     with open(steps_file) as file:
         for step, began, ended, runs in map(str.split, file):
-            during = [s for s in samples if int(began) <= s["at"] <= int(ended)]
-            cells = describe(during) if during else [""] * 8
-            print("|", " | ".join([step, str(int(ended) - int(began)), runs, *cells]), "|")
+            if during := [s for s in samples if int(began) <= s["at"] <= int(ended)]:
+                print("|", " | ".join([step, str(int(ended) - int(began)), runs, *describe(during)]), "|")
 
 
 if __name__ == "__main__":

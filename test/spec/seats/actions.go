@@ -298,7 +298,9 @@ func (m *model) befall(s *state, t *store, a action) {
 		s.restart(a.i, unproven)
 	case doCrash:
 		s.used.crashes++
+		afresh := t.acceptedAfresh && t.standing == stale
 		s.restart(a.i, proven)
+		t.acceptedAfresh = afresh
 	case doCopy:
 		if s.used.copies++; a.x == toVolume {
 			m.moveToVolume(s, a.i)

@@ -25,11 +25,15 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/route"
 )
 
 const requestTimeout = 2 * time.Second
 
-var dir = flag.String("data", "", "")
+var (
+	dir    = flag.String("data", "", "")
+	router *route.Client
+)
 
 func main() {
 	file, id, runtimeDir, keepLog := flag.String("cluster", "", ""), flag.Uint64("id", 0, ""), flag.String("runtime-dir", "", ""), flag.Int64("keep-log", 0, "")
@@ -41,8 +45,14 @@ func main() {
 		RequestTimeout: requestTimeout, MaxPendingBytes: 8 << 20, Release: afloat.Release{Name: "v1"},
 		Kinds: []afloat.Kind{{Name: "probe", New: func(afloat.GroupID) afloat.StateMachine { return &table{} }}}}
 	supervisor := fleet.Supervised()
-	agent, err := fleet.Start(config, fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop)})
+	options := fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop)}
+	if _, listed := cluster.Host(config.ID); !listed { // It is one of the rig's spares.
+		ip := fmt.Sprintf("10.9.%d.2", *id)
+		options.Join, options.Self = []string{cluster.Hosts[0].Admin}, fleet.Host{ID: config.ID, Zone: "spare", Raft: ip + ":7101", Client: ip + ":7001", Admin: ip + ":7201"}
+	}
+	agent, err := fleet.Start(config, options)
 	check(err)
+	router = route.Serve(agent, func([]byte) error { return nil })
 	listener, err := net.Listen("tcp", agent.Self().Client)
 	check(errors.Join(err, supervisor.Up()))
 	go func() {
@@ -94,7 +104,7 @@ func await(submit func(done func(afloat.Result, error))) (result afloat.Result, 
 			log.Print("PROBE: done was called again")
 			return
 		}
-		result, err = afloat.Result{Data: append([]byte(nil), r.Data...)}, e
+		result, err = afloat.Result{Data: append([]byte(nil), r.Data...), Index: r.Index}, e
 		pending.Delete(&age)
 		close(ended)
 	})
@@ -193,6 +203,9 @@ func order(host *afloat.Host, g *afloat.Group, args []string) (string, error) {
 	case "PROBE.CONFIRM":
 		term, err := g.ConfirmLeadership(ctx, time.Duration(number(args[3]))*time.Millisecond)
 		return fmt.Sprint(term), err
+	case "PROBE.ADD", "PROBE.ROUTE.ADD", "PROBE.PEEK", "PROBE.ROUTE.PEEK":
+		result, err := indexed(ctx, g, args)
+		return fmt.Sprintf("%d %d", result.Index, number(string(result.Data))), err
 	case "PROBE.RECOVER":
 		return "OK", g.Recover(ctx)
 	case "PROBE.DISSOLVE":
@@ -208,6 +221,21 @@ func order(host *afloat.Host, g *afloat.Group, args []string) (string, error) {
 	}
 	_, err := host.CreateGroup(ctx, group)
 	return "OK", err
+}
+
+// indexed adds 1 to a key, or peeks at a key after an index, on this host's replica or through the routing client.
+func indexed(ctx context.Context, g *afloat.Group, args []string) (afloat.Result, error) {
+	add, _ := json.Marshal([]string{"INCRBY", args[3], "1"})
+	get, _ := json.Marshal([]string{"GET", args[3]})
+	switch args[0] {
+	case "PROBE.ADD":
+		return await(func(done func(afloat.Result, error)) { g.Submit(afloat.Request{Command: add}, done) })
+	case "PROBE.ROUTE.ADD":
+		return router.Do(ctx, g.ID(), afloat.Request{Command: add})
+	case "PROBE.PEEK":
+		return g.PeekAfter(ctx, number(args[4]), get)
+	}
+	return router.Peek(ctx, g.ID(), number(args[4]), get)
 }
 
 type table map[string]string

@@ -1,0 +1,86 @@
+package powercut
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// baseline is the released commit whose programs must take a store back.
+const baseline = "f88932a2"
+
+func TestAfterAPowerCutTheBaselinesOldProgramAloneGoesBackWithAllThatWasAcknowledged(t *testing.T) {
+	for name, mkfs := range fileSystems {
+		t.Run(name, func(t *testing.T) {
+			if err := newMachine(t, mkfs).cutAndGoBack(true); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// This is the control. The old program believes the store, so a rollback path that is not synced loses writes.
+func TestAPowerCutCatchesARollbackPathThatSkipsTheSyncAfterADirectWrite(t *testing.T) {
+	m := newMachine(t, fileSystems["ext4"])
+	m.env = append(m.env, bugVariable+"=1")
+	err := m.cutAndGoBack(false)
+	if err == nil || !strings.Contains(err.Error(), lostWrite) {
+		t.Fatalf("no loss was noticed: %v", err)
+	}
+	t.Log(err)
+}
+
+// buildBaseline returns the folder of its two programs.
+func (m *machine) buildBaseline() string {
+	dir := m.t.TempDir()
+	check(run("sh", "-ec", `git -C ../.. archive "$1" | tar -xC "$2"; cd "$2"
+		go build -buildvcs=false -trimpath -tags afloat_v1 -o afloat-v1 ./cmd/afloat
+		go build -buildvcs=false -trimpath -o afloat ./cmd/afloat`, "sh", baseline, dir))
+	return dir
+}
+
+// cutAndGoBack cuts the power of a store that has switched to Pebble. After most cuts one of the baseline's programs
+// rolls it back, and the next start checks the flat files. After the others today's program starts on it as it is.
+func (m *machine) cutAndGoBack(mustGoBack bool) error {
+	bin, image, dir := m.buildBaseline(), make([]byte, deviceBytes), filepath.Join(m.mount, "store")
+	m.env = append(m.env, staysVariable+"=1")
+	program, wasOpen, wentBack := "", false, 0
+	for n := range maxCuts {
+		var acknowledged [groups]uint64
+		err := m.whileMounted(func() error {
+			if program != "" {
+				err := run(filepath.Join(bin, program), "store", "rollback", "--data", dir, "--runtime-dir", filepath.Join(bin, "no-mark"))
+				if err != nil && wasOpen && mustGoBack {
+					return err
+				} else if err == nil && program == "afloat-v1" {
+					wentBack++
+				}
+			}
+			return m.runUntil("pebble", func() {
+				time.Sleep(rand.N(1500 * time.Millisecond))
+				acknowledged = m.cut(image, n)
+				wasOpen = m.staysAttached()
+			})
+		})
+		if err != nil {
+			return fmt.Errorf("after %d cuts: %w", n, err)
+		} else if wentBack >= 3*cutsEach && mustGoBack { // the control goes on until it fails
+			m.t.Logf("the old program went back after %d of %d cuts", wentBack, n)
+			return nil
+		}
+		m.powerOn(image, acknowledged)
+		program = []string{"afloat-v1", "", "afloat-v1", "afloat", "afloat-v1"}[n%5]
+	}
+	return fmt.Errorf("the old program went back only %d times", wentBack)
+}
+
+// staysAttached waits for the write that a cut has interrupted, and reports whether the writer has never had to leave the mirror behind.
+func (m *machine) staysAttached() bool {
+	for writes, deadline := m.progress.writes.Load(), time.Now().Add(time.Minute); m.progress.writes.Load() == writes && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	return m.progress.detaches.Load() == 0
+}

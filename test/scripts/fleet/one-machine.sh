@@ -1,0 +1,61 @@
+#!/bin/bash
+# Runs every stage of main-job.sh on this machine, at a small size, and then report.py. Each "machine" is a folder in FOLDER.
+# A kill that also empties the runtime folder stands in for a power cut. BIN must hold afloat, afloat-v1 and cellfloor.
+set -eu
+[ $# -ge 1 ] || { echo "usage: BIN=FOLDER [BASE_PORT=10000] $0 NEW_FOLDER [HOSTS]" >&2; exit 2; }
+mkdir "$1"
+top=$(realpath "$1") hosts=${2:-10}
+BIN=$(realpath "$BIN")
+spare=$((hosts + 1)) lost=$((hosts - 1))
+export BIN CLUSTER=$top/fleet-$$.json HOSTS_PER_GENERATOR=$((hosts / 2)) VALUES_MB=${VALUES_MB:-40} REST_SECONDS=${REST_SECONDS:-12}
+cd "$(dirname "$0")"
+
+on() { STORES=$top/stores/$1 RESULTS=$top/results/$1 ./main-job.sh "${@:2}"; }
+on_hosts() { side_by_side host "$1" $(seq "$hosts"); }
+on_generators() { on generator-1 "$@" && on generator-2 "$@"; }
+
+# side_by_side runs a stage on some machines of one kind at once, and gives each its number.
+side_by_side() {
+	local pids=() number pid
+	for number in "${@:3}"; do
+		on "$1-$number" "$2" "$number" &
+		pids+=($!)
+	done
+	for pid in "${pids[@]}"; do wait "$pid"; done
+}
+
+finish() {
+	for pid in "$top"/results/generator-*/*.pid; do [ ! -e "$pid" ] || [ -e "${pid%pid}exit" ] || kill -KILL "$(cat "$pid")"; done
+	for machine in "$top"/results/*; do on "$(basename "$machine")" finish; done
+	rm -rf "$top/stores"
+}
+trap finish EXIT
+
+# shellcheck disable=SC2046 # each address is a word
+./cluster-file.sh small $((hosts * 20 / 3)) $(yes 127.0.0.1 | head -n "$hosts") >"$CLUSTER"
+on_hosts floor
+on_generators traffic floor
+on operator measure floor
+on_generators end floor
+
+on_hosts start
+on operator found
+SPARE="d 127.0.0.1 $((${BASE_PORT:-10000} + 3 * hosts))" on "host-$spare" start $spare
+on operator accept $spare
+side_by_side generator fill 1 2
+on_generators traffic fleet
+on operator forward
+
+on operator power-cuts
+side_by_side host start 1
+sleep 5
+# shellcheck disable=SC2046 # each id is a word
+side_by_side host start $(seq 3 5 "$hosts")
+on operator back
+
+on operator lost-machine
+on "host-$lost" finish
+on operator repair $lost
+on operator commit
+on_generators read-back
+./report.py "$top/results" "$top"
