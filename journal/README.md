@@ -88,13 +88,13 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [pauses-13](bugs/pauses/pauses-13-writes-that-take-a-timeout.md) | Where one write takes about a timeout, overload causes elections and unknown outcomes. | open | |
 | [pauses-15](bugs/pauses/pauses-15-two-elections.md) | Four voters that miss their leader together can split the vote. | open | |
 | [pauses-16](bugs/pauses/pauses-16-a-stalled-disk.md) | Beside a stalled disk, writes wait for the snapshot of a follower that returns. | open |  |
-| [pauses-17](bugs/pauses/pauses-17-a-connection-to-a-vanished-machine.md) | A connection to a second machine that had vanished delayed an election. | open; no fix tried |  |
+| [pauses-17](bugs/pauses/pauses-17-a-connection-to-a-vanished-machine.md) | A connection to a second machine that had vanished delayed an election. | mended |  |
 | [core-51](bugs/core/core-51-a-ticket-in-the-last-round.md) | A leader took its ticket without a commit that the simulator saw. | mended; it was the observer | None. |
 | [core-52](bugs/core/core-52-a-mirror-kept-beside-damage.md) | The simulator took a mirror that was kept on purpose for one that differs. | mended; it was the observer | None. |
 | [core-53](bugs/core/core-53-an-undo-past-two-take-ups.md) | The simulator forgot what an earlier take-up had kept. | mended; it was the observer | None. |
 | [core-64](bugs/core/core-64-the-observer-and-earlier-take-ups.md) | The simulator misjudged two more undos past an earlier take-up. | mended, and two more are not; the fault is the observer's | None. |
 | [check-12](bugs/check/check-12-a-value-across-two-records.md) | The rig missed a write that lay across two records of a backup. | mended; the fault was the rig's | None. |
-| [core-54](bugs/core/core-54-rot-in-a-founding.md) | A new group never serves if its founder's first entries rot before they are sent. | open |  |
+| [core-54](bugs/core/core-54-rot-in-a-founding.md) | A new group never serves if its founder's first entries rot before they are sent. | mended |  |
 | [service-6](bugs/service/service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
 | [service-2](bugs/service/service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
 | [app-2](bugs/app/app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. A forgotten write ends as unknown after 2 s. |
@@ -128,7 +128,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-13](bugs/fleet/fleet-13-a-forgotten-replica.md) | A replica that its group had left stayed for ever. | mended | A new method, `Group.AskIfRemoved`. |
 | [driver-3](bugs/driver/driver-3-step-one-stops-a-group.md) | Step 1 of the runbook for a missing volume could stop a group. | mended | None. |
 | [fleet-11](bugs/fleet/fleet-11-nobody-is-paged.md) | Nobody was paged when all of a group's hosts were down. | mended | Any three hosts that stay down page. |
-| [fleet-5](bugs/fleet/fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended; memory is not counted | A repair needs room to spare. New fields in reports. |
+| [fleet-5](bugs/fleet/fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended | A repair needs room to spare. New fields in reports. |
 | [fleet-24](bugs/fleet/fleet-24-recovery-of-a-joint-membership.md) | A group that lost its majority in a joint change could not be recovered. | mended | Two fields in a report. |
 | [fleet-25](bugs/fleet/fleet-25-two-recoveries-of-the-directory.md) | A host that missed two recoveries of the directory never took it again. | mended | None. |
 | [fleet-27](bugs/fleet/fleet-27-a-sole-voters-recovery.md) | The recovery of a group of one voter could not be finished. | mended | None. |
@@ -145,7 +145,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-13](bugs/service/service-13-a-key-for-scrapers.md) | The certificate that was advised for scrapers could write to any group. | mended | Metrics are open to callers without a certificate. |
 | [service-11](bugs/service/service-11-certificates-end-unannounced.md) | Certificates ended with no warning, and renewal skipped later hosts. | mended | Each report reads three small files. |
 | [service-30](bugs/service/service-30-certificates-for-no-time.md) | `afloat certs --valid-for 0` issued certificates that had ended. | mended | None. |
-| [app-4](bugs/app/app-4-from-memory-to-disk.md) | A build that moved its state to disk closed the way back. | mended; not if every store was imported | A copy of the state until the commit. A new small file in the store. |
+| [app-4](bugs/app/app-4-from-memory-to-disk.md) | A build that moved its state to disk closed the way back. | mended; not for backups that f88932a2 wrote | A copy of the state until the commit. A new small file in the store. |
 | [library-10](bugs/library/library-10-a-mistaken-upgrade.md) | A mistaken `Upgrade` closed the way back of the next rollout. | mended | `Upgrade` must be called on the new build. |
 | [library-9](bugs/library/library-9-dissolve-without-a-machine.md) | A group whose state machines had all failed could not be dissolved. | mended | None. |
 | [library-8](bugs/library/library-8-hangs-outside-apply.md) | A state machine that hung outside `Apply` hung `Backup`, reads and `Close`. | mended | A query or a snapshot that stalls for long ends with an error. |
@@ -161,7 +161,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-34](bugs/core/core-34-terms-without-end.md) | Each election of a group without writes cost more than the last. | mended | A snapshot every 1,024 elections. |
 | [core-35](bugs/core/core-35-large-results-through-a-follower.md) | Small writes with large results timed out at a follower, and their results were gone. | mended | None. |
 | [core-36](bugs/core/core-36-standing-back-for-each-other.md) | Two voters that distrusted their leader stood back for each other for a whole timeout. | mended | None. |
-| [core-61](bugs/core/core-61-dissolved-groups-stay-in-memory.md) | Each dissolved group leaves about a kilobyte in memory. | open |  |
+| [core-61](bugs/core/core-61-dissolved-groups-stay-in-memory.md) | Each dissolved group leaves about a kilobyte in memory. | mended |  |
 | [check-9](bugs/check/check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hung while another program kept a quorum's disks full. | mended; once the reserve is used up they are refused, but for large ones in flight | More syncs of the reserve while a disk is full. |
 | [check-10](bugs/check/check-10-a-start-uses-up-the-reserve.md) | A start lost its whole reserve to a program that kept the disk full, and the host stayed down. | mended, unless that wins a thousand races | More syncs in a start on a full disk. |
 | [check-11](bugs/check/check-11-a-dead-host-is-not-retired.md) | `repair --dead` succeeded without retiring the host. | mended | A new field in the plan. |
@@ -189,8 +189,8 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-24](bugs/service/service-24-redirects-to-a-dead-host.md) | A host of another cell redirected stock clients to a dead host. | mended | Such a redirect waits up to 300 ms. |
 | [service-31](bugs/service/service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | replaced by [the door](design/door.md) | None. |
 | [service-20](bugs/service/service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |
-| [core-63](bugs/core/core-63-an-acceptance-lost-in-a-refill.md) | A new disk loses its acceptance if its host restarts before it has caught up. | open; no fix tried |  |
-| [library-22](bugs/library/library-22-files-of-a-dissolved-group.md) | A kill just after `Dissolve` leaves the machine's files for good. | open; no fix tried |  |
+| [core-63](bugs/core/core-63-an-acceptance-lost-in-a-refill.md) | A new disk loses its acceptance if its host restarts before it has caught up. | mended, but for a reboot |  |
+| [library-22](bugs/library/library-22-files-of-a-dissolved-group.md) | A kill just after `Dissolve` leaves the machine's files for good. | mended |  |
 | [service-39](bugs/service/service-39-redirects-to-ipv6.md) | redis-cli could not follow a redirect to an IPv6 address. | mended | An untagged `MOVED` has no brackets. |
 | [flakes-1](bugs/flakes/flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
 
@@ -514,6 +514,29 @@ One file for each decision: the problem, the options with their figures, what fa
 - [local-processes](testing/local-processes.md): a supervisor for each host, and no daemon.
 - [damage](design/damage.md): a damaged snapshot or entry is replaced by a snapshot, and nothing is deleted first.
 
+**Speed**
+- [the-floor](design/the-floor.md): the least that five replicas must do, as part of the benchmark.
+- [syncs-after-the-switch](design/syncs-after-the-switch.md): a flag in `STORE` takes the place of a note for each batch.
+- [pebble-runs](design/pebble-runs.md): several entries under one key, from level 3.
+- [hand-offs](design/hand-offs.md): whoever brings input runs a short round itself.
+- [late-followers](design/late-followers.md): only the quickest quorum is sent to at once.
+- [one-place-to-batch](design/one-place-to-batch.md): the loop's batcher replaces three other waits.
+- [cpu-at-the-peak](design/cpu-at-the-peak.md): what was tried, and what still limits it.
+- [go-client](design/go-client.md): the cost of one client of kv.
+
+**Scale and overload**
+- [permits](design/permits.md): a shard bounds its campaigns, so that no storm feeds itself.
+- [sleep](design/sleep.md): an idle group sends nothing.
+- [deep-groups](design/deep-groups.md): a window of chunks, and streams of state on disk.
+- [flows](design/flows.md): admission by size, with allowance for distance.
+- [the-cost-of-a-leader](design/the-cost-of-a-leader.md): a leader gives way to a follower that would do twice as well.
+
+**Comparing builds, and the kit**
+- [probation](design/probation.md): a new build answers nothing until its state has matched the old one's.
+- [kit](design/kit.md): a typed state machine on one Pebble database for each host.
+- [kit-messages](design/kit-messages.md): messages between groups, and a consistent cut of them.
+- [replicated-time](design/replicated-time.md): a command's time is the median of a majority's clocks.
+
 **The reference service**
 - [client-recovery](design/client-recovery.md): a write is sent again on news of a leader, never on a timer.
 - [kv-routing](design/kv-routing.md): tagged commands, answered out of order by any replica.
@@ -550,3 +573,24 @@ One file for each decision: the problem, the options with their figures, what fa
 - [main-job](testing/main-job.md): measuring what clients feel while a fleet is rolled and broken.
 - [joining-a-cluster](design/joining-a-cluster.md): which cluster an empty host joins, and under which id `init` may go on.
 - [aged-benchmark](testing/aged-benchmark.md): ageing a host in two minutes, one harness for two releases, and peaks after the disk's burst.
+- [flakes-52-the-kit-starved-kv](bugs/flakes/flakes-52-the-kit-starved-kv.md): the kit's tests starved those of kv.
+- [anchor](design/anchor.md): an anchor outside the disks.
+- [changing-addresses](design/changing-addresses.md): changing a host's addresses.
+- [fleet-backups](design/fleet-backups.md): backing up and restoring a whole fleet.
+- [hashicorp-adapter](design/hashicorp-adapter.md): the adapter for hashicorp/raft.
+- [kubernetes](design/kubernetes.md): the Kubernetes recipe.
+- [leaders-by-load](design/leaders-by-load.md): measuring traffic, and spreading leaders by it.
+- [moving-slots](design/moving-slots.md): moving slots between groups.
+- [packages](design/packages.md): packages, and what an upgrade of one may touch.
+- [passwords-roles-and-audit](design/passwords-roles-and-audit.md): passwords roles and audit.
+- [read-only-replicas](design/read-only-replicas.md): read-only replicas, several kinds, and a minimum index.
+- [self-healing](design/self-healing.md): a fleet that heals with nobody awake.
+- [shared-routing](design/shared-routing.md): one routing engine for kv and the kit.
+- [full-size](testing/full-size.md): Tallowfield's fleet at full size.
+- [kit-from-the-manual](testing/kit-from-the-manual.md): a second service, from the manual alone.
+- [operations-from-the-manual](testing/operations-from-the-manual.md): installation, backup and restore, from the manual alone.
+- [probing-moves-restores-and-the-adapter](testing/probing-moves-restores-and-the-adapter.md): probing moves, restores, self-repair, the anchor and the adapter.
+- [timer-slack](design/timer-slack.md): timer slack.
+- [what-limits-speed](design/what-limits-speed.md): what limits the aims that are missed.
+- [probing-recoveries-and-the-kit](testing/probing-recoveries-and-the-kit.md): probing forced recoveries, the kit and read-only replicas.
+- [second-reading-of-operations](testing/second-reading-of-operations.md): second reading of the checks that changed with operations.

@@ -8,3 +8,5 @@ Those clients met hosts that had just started.
 **The test,** by hand at e14d404, with five local hosts. A leader that was frozen 1.5 s after the start cost a write 0.83, 0.84 and 0.83 s. Eleven seconds after it, that was 0.22, 0.13 and 0.14 s.
 
 **The fix.** The README gives both figures. The engine is as it was.
+
+**Later.** [The detector no longer needs to learn](failure-detection.md#later-no-learning-and-no-limit-on-peers).

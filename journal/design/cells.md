@@ -49,7 +49,7 @@ carries two hosts' load. A cell of 10 is no better, since the replica must stay 
 
 ## Latency
 
-On [sixty machines](../../docs/results/scale-5-sixty-machines-in-cells.md), p99 at rest was 26 to 31 ms in cells of five, and 66 to 68 scattered, with the same code. Cells of ten, and concentrated leaders, were not timed.
+On [sixty machines](../runs/scale-5-sixty-machines-in-cells.md), p99 at rest was 26 to 31 ms in cells of five, and 66 to 68 scattered, with the same code. Cells of ten, and concentrated leaders, were not timed.
 
 ## Hosts that fail together
 

@@ -3,7 +3,7 @@
 **Problem.** The client sent a write to another member after 250 ms without an answer, then after 500 and 1,000 ms; or after eight times
 as long, if the group was serving other calls. A timer cannot tell a dead host from a slow one. Every copy is logged, though it is applied once,
 and a preload that saturated a fleet had stored five times its values. We also suspected the timer of the pauses of up to 3.1 s on
-[sixty machines](../../docs/results/scale-3-sixty-machines.md).
+[sixty machines](../runs/scale-3-sixty-machines.md).
 
 **Options.** A shorter timer makes overload worse. Dropping copies in the server catches only those that come to the same host, and these go to another.
 Dropping them at the leader needs an index of its unapplied entries, and still carries each value over the network twice. None of these was built.
@@ -39,3 +39,18 @@ After `kill -9` there was no wait to remove: a closed connection is retried at o
 **What remains.** A write is still logged twice if a host gives it up after its 5 s and the client retries, or if a follower that passed it on
 hears nothing for an election timeout. These are the likely cause of the bytes above 983 MB; entries were not counted. After an outage of every member,
 the client is as late as TCP's own retransmission.
+
+## Large writes to a busy host
+
+Sixteen clients filled [480 hosts](../testing/full-size.md) with 64 KiB values, each with 256 in flight. One cell was on slow machines, so the writes gathered there, and it refused many as overloaded.
+A refused write was sent again within 50 ms, whatever its size, and a host has to read a write before it can refuse it. One client had sent one host 1.5 GB, where its share was under 25 MB. That host no longer answered `status` in time.
+
+The wait after such a refusal is now multiplied by the write's size in units of 2 KiB, up to 2 s. Writes under 4 KiB wait as they did.
+
+| client, on those machines, one after another | what each host stored, MB/s |
+|---|---|
+| as it was, 256 in flight | about 10 at first, and then 1 |
+| as it was, 42 in flight | about 6; about half of what it sent was sent again |
+| 32 times the wait, 64 in flight | 23 at first, 11 over a whole pass, and 20 over the next; 1 to 5% was sent again |
+
+The last row is of a program patched for that fill, with the factor that the rule gives for 64 KiB. It also waited longer from the ninth failure of any kind. The rule as it stands has run only in tests, and not with 256 in flight on such a cell.

@@ -10,7 +10,7 @@ scatter the fleet. So one host takes them all: a spare, else one of the cell, el
 and is a spare. Only retiring is final, and only `--dead` does that. A host that its leaders still hear is left alone.
 
 **Automatic repair is a process of the operator's**, `repair --watch`. In the directory's leader it would need no deployment, but every host's certificate could then
-change any group, and today none can.
+change any group, and today none can. ([That has since changed.](self-healing.md))
 
 **A rebalance keeps no plan.** It finds cells from the groups that hosts share, so a run that was cut off finds the cells that it had begun. Copies, with 600 hosts and 20,000 replicas
 (`go test ./fleet -run CopiesLittle -v`):

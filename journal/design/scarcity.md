@@ -44,6 +44,6 @@ A CPU figure of about 545 µs on 0.15 core is the quota itself: that host is sat
 - With resources to spare a write still costs 0.9 to 1.3 ms, against a target of 0.7: the sync is a quarter, the monitor a quarter, sockets a sixth.
   Syncs through io_uring would avoid the monitor and the hand-off of the P. That was not built.
 - On 0.15 core the hosts run at 85 to 100% of their quota even in batches, so a burst still stalls them, and p99 is 17 to 43 ms, not 15.
-- On [sixty real machines](../../docs/results/scale-5-sixty-machines-in-cells.md) the stalls are near the threshold, so batching comes and goes: p99 was 27 to 31 ms, against 23 with
+- On [sixty real machines](../runs/scale-5-sixty-machines-in-cells.md) the stalls are near the threshold, so batching comes and goes: p99 was 27 to 31 ms, against 23 with
   it held on, and 42 with it off. A commit is a poor witness there, since it waits only for the quicker half of the replicas.
 - Hosts do not tell each other that they batch.

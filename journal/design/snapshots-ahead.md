@@ -28,3 +28,15 @@ So a very slow disk pays with a somewhat longer stall. Two rollouts then took 52
 about 60% of the cap. That is the likely reason why a host of 2.4 GB takes 76 to 85 s there, and took 52 in memory. Trying the same rate again before believing one stall should mend it, at some cost in p99. That was [built later](short-logs.md).
 
 **Wrong guess.** Pebble was suspected of moving gigabytes of entries while dual-writing. With its moves counted, it moved 3 MB while the host wrote 24 GB. The one run that had cost 5.4 bytes a byte was not reproduced.
+
+## A whole wave ahead
+
+On 30 one-core machines with 2.4 GB of values each, the snapshots took a host 60 to 80 s, and all its other steps about 35. The next wave was told to begin only when the slowest host of this one had caught up.
+So the snapshots of two waves never overlapped, and each wave waited for the slowest host twice. The next wave now begins as soon as every host of this one has. That also deleted the count of hosts that migrate.
+
+| in one rollout, whose driver was replaced midway | seconds for each whole zone |
+|---|---|
+| once this wave's restarts are over | 92, and over 81 |
+| once this wave has begun | 68 (begun under the old rule), 59, 42 |
+
+Two hosts of a cell then write snapshots at once. [The full-size run](../testing/full-size.md) has the latencies. The driver also leaves out a host that is on its goal's backend already, which it used to ask as well.

@@ -1,74 +1,94 @@
-Decision: a starting host places no group, hosts name their copies of the directory by digest, and a bootstrap's intermediate versions are held back.
-It holds, and is only the beginning of the wide part of issue 52. It was measured on at most 100 hosts.
-Code: `Cluster.outline` in fleet/cluster.go, `placeGroup` in fleet/cells.go, fleet/digest.go, `keepFounding` in fleet/founding.go; tests in fleet/wide_test.go.
+Decision: every host keeps the whole directory, but is sent only changes, fetches each copy once, and places no groups. Commands give a link 8 s to wake, once.
+It holds for traffic at 400 hosts, and for the CPU of a rollout. The CPU of a start misses the aim, which was 1.5 times that of 50 hosts.
+Code: fleet/changes.go, edition.go, fetch.go, digest.go, cache.go, marks.go and links.go; the program is bench/wide, and [the figures](../../docs/results/wide.md) are in docs.
 
 # Wide fleets
 
 ## The problem
 
-A review of f88932a2 ran up to 400 hosts as processes, and found three costs for each host that grew with the fleet.
+A review of f88932a2 ran up to 400 hosts as processes, and found costs for each host that grew with the fleet.
 
-1. Every start drafted the placement of all groups twice, and a draft tried every cell for every group: 0.9 s of CPU at 400 hosts.
+1. Every start placed all groups twice: 0.9 s of CPU at 400 hosts.
 2. Every start fetched and parsed 13 whole copies of the directory, to learn whether the host was retired or given up.
-3. A bootstrap makes a version for nearly every host. Hosts fetched those versions, and repeated their commands until their own copies showed them.
-   400 hosts were not founded in 90 s, and had moved 6.8 GB.
+3. A bootstrap made a version for nearly every host, and hosts fetched them. 400 hosts were not founded in 90 s, and had moved 6.8 GB.
+4. Any change sent the whole directory to every host.
+5. `CLUSTER SLOTS` made the directory's hosts fetch every host's report.
+6. `status` gave a host 1 s, and beyond 256 machines a link that has been silent can take seconds to wake.
 
-## The changes
+## First: the outline, the digest and the quiet bootstrap
 
-**1. The outline.** A host goes by the cluster file's hosts and the directory's place among them. Groups are placed by `init`, or once for a caller that asks
-an unfounded host for its draft. Placement skips a cell whose emptiest host is no emptier than the busiest host of the best choice so far.
+**The outline.** A host goes by the cluster file's hosts. Groups are placed by `init`, or once for a caller that asks an unfounded host for its draft.
+Serving only the outline was rejected: a first host with only join addresses founds the cluster from another's draft. Placement also skips cells that cannot win, which took 1,000 hosts from 986 to 24 ms with the same layout.
 
-- Serving only the outline was rejected. A first host that has only join addresses founds the cluster from another host's draft, and would found one without groups.
-- One rule read the draft's groups: `answer.accuses`. A host that has only the outline now holds its answers while it checks news of any group's recovery.
+**The digest.** Hosts name their copies by a digest. A version alone cannot name one, since the record of recoveries grows with no new version.
 
-**2. The digest.** `GET /v1/directory` takes `If-None-Match`, and answers 304 with the tag that matched. The caller weighs that as if the copy had been sent, so no rule of belief changed.
+**The quiet bootstrap.** Versions that differ only in marks of founded groups share a digest, and a poll that names it goes on waiting.
+Holding every version back for 10 s was rejected, since it would have delayed a retirement.
 
-- Asking by version was rejected, because the record of recoveries grows with no new version.
-- The review's sketch named one copy. A host that checks news names two: its own, and the one that it has just heard. Otherwise every host fetches 13 copies when it first hears of the directory.
-- An unfounded host's tag is that of its outline, so hosts that start together place nothing for each other.
-- The sketch's compression was left out, and was not measured.
+Each column adds one change. These are two runs of 100 hosts, on three busy cores.
 
-**3. The quiet bootstrap.** A host remembers which groups the directory has marked as founded at its word, and sends no mark twice, unless the directory is recovered or the host restarts.
-Versions of an unfinished bootstrap that differ only in those marks share a tag, and a poll that names the tag goes on waiting.
+| | before | outline | digest | quiet bootstrap |
+|---|---|---|---|---|
+| one host restarts, CPU ms | 64 to 93 | 40 to 69 | 25 to 38 | 19 to 31 |
+| its traffic, MB | 0.74 | 0.74 | 0.03 | 0.03 |
+| `init`, MB | 146, 162 | 168, 143 | 81, 82 | 17, 20 |
 
-- The sketch held every version of a bootstrap back for 10 s, and would have delayed a retirement or a recovery. With the shared tag, any other change ends the poll at once.
-- A host whose groups get leaders at different moments still sends more than one command: 100 hosts made 107 versions.
-- The test of held polls first counted copies in an ordinary `init` of 30 hosts. That proved little: 70 against 92, since a bootstrap on the fake clock is over
-  before most polls. The present test stalls a bootstrap, and lets one cell go on.
+## Then: changes
 
-## What each change gains
+A caller names its version. The sender knows at which version it saw each host and group change, and sends those entries, the small fields whole, and its digest.
+The caller builds the copy and checks the digest, or else fetches a whole one. All rules of belief go on seeing whole copies, so none changed. One moved group costs the same bytes with 10 hosts as with 1,000.
 
-100 hosts as processes, 667 groups in cells of five, stores in memory, no load, on three cores that tests were using too. Each column adds one change to the column before it, and
-0561af7e is their parent. Traffic is that of all admin ports, counted by nftables in a network namespace. There were two runs of each, with three single starts in each run.
+These were weighed, and not built:
 
-| | f88932a2 | 0561af7e | 1. outline | 2. digest | 3. quiet bootstrap |
+- **A chain of differences between digests.** A host skips versions, each host skips others, and callers ask the directory's hosts in turn. The sender would often not know the caller's copy.
+- **The log's commands.** Every host would run the state machine, and the record of recoveries grows outside the log.
+- **Hashed pages.** They need no history, but a second round trip, and a list of hashes that grows.
+- **A relay in each cell.** It adds a hop of hearsay. With small answers, and at most 500 requests a second from all hosts, five senders are enough.
+- **A host keeps only its own part.** Only this makes a start constant. But `Agent.Directory` gives the whole to applications, any host tells clients where every group is, and a lost directory is recovered from hosts' copies.
+
+**One copy, not 13.** A starting host asks all for their digests, and fetches each unknown copy from the first that names it. The copy is credited to the others only if it has that digest.
+A first namer that then stalls costs the start a second timeout. Whole copies are compressed, 211 to 28 kB at 400 hosts, also for hosts of f88932a2.
+
+**Saving.** A save writes the whole directory. So a version that only moves other hosts' groups is saved within 20 s. A second file of changes was rejected: f88932a2 would not read it after a rollback.
+
+**Marks** are gathered for 50 ms by the directory's host that receives them. Batching in the state machine was rejected, since replicas of f88932a2 must count the same versions.
+
+**The driver** already shared its reports in rounds. Its claim was still quadratic: it lists the wave, each step of each host caused a beat, and each order read it back.
+Beats are now paced by the size of the wave, and hosts read the claim without its progress.
+
+Admin kB for each host, from single runs on a busy machine. The changes were not measured one by one; the last column names those that bear on each step.
+
+| | before, 50 hosts | before, 200 | after, 50 | after, 400 | |
 |---|---|---|---|---|---|
-| one host restarts, CPU ms | 61 to 88 | 64 to 93 | 40 to 69 | 25 to 38 | 19 to 31 |
-| its traffic, MB | 0.74 | 0.74 | 0.74 | 0.03 | 0.03 |
-| all hosts start empty, MB | 31, 30 | 33, 28 | 34, 34 | 1.2, 1.2 | 1.1, 1.1 |
-| `init`, MB | 130, 105 | 146, 162 | 168, 143 | 81, 82 | 17, 20 |
-| `init`, CPU s of all processes | 19, 10 | 31, 30 | 42, 30 | 24, 30 | 16, 17 |
+| `init` | 127 | 356 | 63 | 77 | changes, compression, marks |
+| `status` | 5.5 | 5.6 | 4.0 | 4.0 | one copy, compression |
+| forward | 316 | 409 | 256 | 145 | changes, the claim |
+| `repair` | 133 | 281 | 75 | 41 | changes |
+| commit | 85 | 236 | 32 | 30 | changes |
 
-The last row includes idling for as long as `init` takes, so it follows the machine's load, which was lower in the runs of f88932a2. It shows no gain over f88932a2.
-Why 0561af7e costs more than f88932a2 there was not found out.
+The later figures in docs are higher for a rollout. They are of a later tree, on a machine where the driver is not short of CPU; the cause was not looked for.
 
-At 50 hosts, in one run, a restart moved 0.38 MB on f88932a2 and 0.03 MB now, and `init` 23 MB and 6 MB. So a restart's traffic no longer grows from 50 hosts to 100,
-while that of `init` for each host still does, from 0.12 to 0.18 MB: each host needs two or three copies.
+## Links that wake slowly
 
-One draft, in CPU ms, from one run with 6.67 groups a host. The layouts' hashes were the same.
+A longer timeout would make every frozen process cost it. So a host's second counts from the moment that it is connected, and connecting may take 8 s.
+A machine without power looks like a sleeping link, so each client pays that once for it, and then gives it only the second. `status` with such a machine takes 8 s where it took 1.
+A starting host gives no such time, since a dead bystander would hold up every start. This was tested with a dialler that sleeps, and not on such a network.
 
-| hosts | 250 | 600 | 1,000 |
-|---|---|---|---|
-| trying every cell, as f88932a2 does | 52 | 324 | 986 |
-| skipping | 6 | 14 | 24 |
+## Who still asks everybody
 
-## What is left
+The doors had already ended the fifth problem, so `Client.Leaders` and its endpoint were only deleted. Reading the door found more:
 
-- Nothing above 100 hosts was run. The issue wants 400 founded, restarted, rolled, repaired and committed, and the case for 10,000 on paper. The measuring script is not in bench/ yet.
-- Any change after the bootstrap still sends the whole directory to every host, from five hosts. Send changes since a version, and let one host of each cell relay them.
-- A host whose copy is out of date at its start is still sent up to 13 copies. It could ask for tags first, and fetch one copy of each.
-- A start still reads the cluster file, and parses, hashes and saves its own copy, all of which are linear in the fleet.
-- Each mark still costs each directory host a validation, an encoding and a save of the whole directory, and now a digest. That is quadratic in a bootstrap. Batch the marks.
-- Placement still looks at every cell for every group, though cheaply. A heap of cells would end that.
-- Hosts of f88932a2 name no copy, so they are sent whole ones, and send them.
-- `CLUSTER SLOTS` making the directory's hosts poll the fleet, and links that take seconds to wake, were not looked at.
+- With certificates and no password, a door tried every host at its start. It now tries 64.
+- Its first command made it read from every group at once. It now reads from 500 a second. Without those reads, each group's first write would pay for one.
+- It asked a host at random for its first topology, for 250 ms, which a sleeping link never meets. Every other try now goes to its own host.
+- A client in doubt fetched the whole topology twice a second. The gap is now at least 1 ms for each group.
+
+`CLUSTER INFO` at a door, the console's overview and `safe-to-stop` still ask every group or host, since that is their question. The first two share their answers, and are held to 500 reads and 300 reports a second.
+
+## Wrong guesses, and what is left
+
+- We expected a start to be flat once its traffic was. A profile of starting, founding and restarting 400 hosts shows no one cause: the cluster file is 2.4% of all CPU, the directory 2%, the topology 3.7% and collecting garbage 4%.
+  Much of the rest is idling for longer on a full machine. Before `init`, a door also keeps reconnecting to its host, and a host then idles at 34 ms a second, not 20.
+- Following a change still copies, hashes and validates the whole directory: 0.2 ms at 50 hosts, 1.2 at 400 and 36 at 10,000.
+- The topology that doors and Go clients fetch is whole and uncompressed, and the cluster file is parsed by the supervisor, the door and the host.
+- Hosts of f88932a2 send whole copies, and are sent them. Once the directory's hosts run this build, such a host answers `CLUSTER SLOTS` by polling the fleet itself, unless a door stands before it.

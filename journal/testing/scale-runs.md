@@ -1,6 +1,6 @@
 # What real machines taught us
 
-The figures are in [docs/results/scale.md](../../docs/results/scale.md).
+The figures are in [docs/results/scale.md](../runs/scale.md).
 
 - **A crash is not a failed release.** The driver told a restart from the boot id that it had read when a host's job began. Any crash since
   then halted the rollout with "it came back on" the former release. It now reads the id after the drain (197f596).

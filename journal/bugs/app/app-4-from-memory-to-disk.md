@@ -20,3 +20,9 @@ A kind of ea7e7c7 that was on disk is presumed wrongly if it had no `Sync`, or i
 Real hosts went from ea7e7c7 to this build, back and forward again, with the new file in their stores, and served each time.
 To presume it of every imported store was rejected: after any restore, a kind that was always on disk would keep a second copy, on every store that it filled, until a level was raised.
 A later reader found that no earlier build reads or sets the index of an offer.
+
+**Later: backups carry the word.** f88932a2 refuses another header, another record and trailing bytes, and a host that can still go back must write only what it can read.
+So a host's backup ends with one more tombstone, of the highest group id, whose kind holds the file. An import turns that back into the file, and f88932a2 stores it as a tombstone that matches no replica.
+`TestAnImportedStoreKnowsOfTheBuildThatKeptItsKindInMemory` passes unchanged. To presume the word for every imported kind was rejected: each kind that was always on disk would keep a copy of its state until a level is raised.
+
+`afloat restore` had the same gap. Its manifest now has the level for each group (`TestAGroupThatIsRestoredSinceItMovedToDiskCanBeTakenBack`). Nothing can help a backup that f88932a2 wrote.

@@ -32,3 +32,5 @@ These costs were measured in simulated time, and stay:
 - At a round trip of 60 ms no path proves quick, so a host that has [resigned](../pauses/pauses-8-a-leader-with-a-very-slow-link.md) leads again after 600 timeouts, where it did after 30. A drain takes such a host as a successor all the same.
 - While a path is slow and nobody does better, each strained group keeps rehearsing handovers. With 300 groups that added a third to the messages, and a named transfer waited up to a timeout longer.
 - Padding is sent for each shard and peer, not for each group. Where processors took 3 µs a byte, it cost 15 to 25% of the writes of an overload.
+
+**Later.** What was left is mended by [comparing costs](../../design/the-cost-of-a-leader.md).

@@ -29,3 +29,5 @@ The tests that guarded the attempt stay: `TestOverloadAtALongRoundTripFinishesWh
 
 **Attack** on the undoing. The files that the attempt touched differ from what they were before it only by later fixes, of which check-6 keeps `Host.Late` for its own timings. No delivered build had the field in `MsgReadReply`, and no document or planted bug names what is gone.
 The two tests have the loads and demands that they had at f331ca7. A jump through a follower is refused at a round trip of 200 ms already, which the page of known failures now says.
+
+**Later.** Mended by [flows and echoes](../../design/flows.md).

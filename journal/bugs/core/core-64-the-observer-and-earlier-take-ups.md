@@ -20,3 +20,5 @@ In seed 133045776 the earlier take-up was of a disk that had just been restored,
 In 133054051 a mirror was [kept beside damage](core-52-a-mirror-kept-beside-damage.md) after it ran out of room, and the observer excused that only after a third injected error.
 
 Both are mended. `TestAnUndoMayBringBackWhatARestoredDiskHeld` scripts the first, and failed with the same alarm. The second was mended by reading, and has no scripted case.
+A third showed in an uncommitted tree, so no seed has it. A take-up was undone, and the store was rolled back again before any start. The replica that the observer held to its sync had been stale
+since the take-up, and so had promised nothing. It came back unproven, as the undo restores it. That too is traced only by reading.

@@ -12,6 +12,12 @@
 
 **The cost.** A refusal can come that much later.
 
+**Founders that were never invited** answered just as empty disks do. A founder now says how many of the boots that its process offered were taken back before any replica had them. If the proposer's own first snapshot has a seat for such a boot, that log never opened, since there is no first entry until every founder has its ticket.
+The number travels in a field that f88932a2 sends as 0 and ignores. `TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone` passes unchanged. The model of foundings does not have this rule.
+A first idea needed no field: a next boot just above the seat's shows the same process. But a replica that a recovery has set aside raises the boot too.
+
+**What is left.** If the other founders have restarted too, or a first snapshot takes longer than that wait, call again with `NeverServed`.
+
 **Attack.** Another tester rebooted a real proposer in 24 foundings, and none was refused, against 3 of 27 before. By reading, nothing is deleted during the wait.
 
 ## Founders that were never invited

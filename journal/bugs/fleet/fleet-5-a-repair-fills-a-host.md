@@ -17,6 +17,7 @@ Each host now reports its live heap, and the most that it can hold: half of the 
 A log may only overwrite, so it raises that to no more than a replica's average share of the leader's heap. A first version added that share to the snapshot, and an attack showed that it refused a spare of the dead host's size. `TestARepairDoesNotUseUpAHostsMemory` failed without that; see also `TestARepairPlacesOnlyWhatFitsInMemory`.
 It costs a dependency, which reads the cgroup's limit. It is an estimate: a state may be several times its snapshot, memory outside Go's heap and other processes are not counted, and hosts of 93481c62 report none.
 `host replace`, `host add`, `rebalance` and `group add-replica` do not ask, so a wrong estimate cannot keep an operator from mending a group.
+Hosts now report what they could still take, and [the state is estimated from the heap of its leader](../../design/self-healing.md#memory).
 
 **Attack.** A repair that was paused or killed could not be run again: it asked room once more for the copies that it had made, and left the group under-replicated beside a learner that had caught up.
 What a member holds or has pulled now counts (`TestARepairThatIsRunAgainAsksNoRoomForWhatItHasCopied`, which failed first). With thin snapshots the estimate is too low and never too high, so it refuses nothing falsely (by reading).

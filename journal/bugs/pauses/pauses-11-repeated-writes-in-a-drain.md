@@ -14,3 +14,5 @@
 Now the first are refused, the old leader refuses the second, and a repeat passes the shared window: see [the design](../../design/distance-and-deadlines.md). That test is unchanged, and passes.
 
 **Attack.** Someone else only read it. It changes the order of a queue, and nothing else. The search for a place takes as long as there are such groups in line.
+
+**Later.** The test that was left passes with the shorter queues of [flows](../../design/flows.md).

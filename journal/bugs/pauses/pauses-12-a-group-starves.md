@@ -22,3 +22,5 @@ But leaders logged only 23 of about 80 forwards, and those took 2 to 4.7 s in al
 The second was left out because it adds a rule, and did nothing for real processes. A follower would have to get its turn from the leader before it sends the bytes.
 
 **Test.** `TestNoGroupStarvesUnderOverloadByLargeWrites`.
+
+**Later.** Mended by [flows](../../design/flows.md).

@@ -13,3 +13,11 @@ Neither was run against the case of several shards, for which nothing was writte
 
 **Since [one round sends a beat's worth on all routes together](../../design/distance-and-deadlines.md),** and with the later leadership policy, three of the 32 cases fail. All have writes of 900 KiB: disks with three and five replicas, and processors with five.
 The case of several shards fails as before. A token for the whole host would mend only its steady state, and was not built.
+**Later.** With [flows](../../design/flows.md), three of the eight cases still fail, by a few unknown outcomes and with no election.
+
+**Later still.** Two cases fail, both with five replicas and writes of 900 KiB: disks with 5 unknown outcomes, and processors with 4 and two elections.
+
+| tried, and undone | what happened |
+|---|---|
+| A large write is refused at once if the host's own disk, at its last rate, would not work off its backlog in two thirds of the request timeout. | The case of disks passed. That with three replicas broke, with one unknown outcome and two handovers. |
+| A forwarded oversize write counts as its round's one send. | The case of processors had the same figures. |

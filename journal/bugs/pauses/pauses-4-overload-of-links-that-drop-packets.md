@@ -25,3 +25,7 @@ and 8 commands without an answer beside 13,686 writes. Two connections had been 
 was refused, since the quickest commit is remembered for 30 timeouts. The aim is now shortened only while the host refuses writes anyway (`TestARiseInLatencyIsNotRefusedAsOverloadThoughAFollowerIsLeftBehind`).
 Both stages still passed with seeds 1 and 2. If a real overload comes with such a rise, its refusals can outlast it by those 30 timeouts.
 No wrong "not applied" was found by reading: a write that may have been sent is never refused. A fleet in which two of five hosts are of ea7e7c7 still has elections and timeouts in this overload.
+
+**Later.** With [flows](../../design/flows.md) the test still fails. Three runs had 27, 8 and 1 commands that were neither done nor refused, and 12, 4 and 0 elections. Two at 93481c62 had 92 and 27, and 8 and 0. Connections are still closed as silent.
+
+One run on a very busy machine, after a rise in the round trip came to be believed sooner, had 28 such commands, 2 handovers, and 2 connections closed as silent. Nothing more was tried.

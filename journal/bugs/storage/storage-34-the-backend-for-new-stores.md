@@ -11,6 +11,6 @@ It keeps a witness only for that, attaches only that before a start's first writ
 
 **The cost.** A start reads one small file again. No format.
 
-**What is left.** The order is chosen at a start. A host with such a file that has not restarted since the rollout was opened, or that is migrated by hand with none open, still keeps no witness. Its own program can go back all the same, as long as it can read the new backend. [driver-41](../driver/driver-41-a-fix-ends-the-way-back.md) has since mended that.
+**Outside a rollout** a store that is not new keeps its release's own order (`TestTheBackendForNewStoresDoesNotCostAnOldStoreItsWitnessOutsideARollout`). Recording the backend in `STORE` would have been a format that f88932a2 cannot read. [driver-41](../driver/driver-41-a-fix-ends-the-way-back.md) has since mended that.
 
 **Attack.** Someone else only read it, for new stores, hosts that the rollout does not name, and a note that cannot be read. Nothing was found.
