@@ -274,7 +274,7 @@ func (s *Store) comparedUpTo(mirror backend.Backend, marked uint64) bool {
 	case marked != everything && s.recordVouchesFor(mirror) && (marked == witnessed || sequence >= marked):
 		return true
 	case marked == witnessed:
-		return s.witnessStands() && s.matchesSyncedNote(mirror)
+		return (s.witness.stood || s.witnessStands()) && s.matchesSyncedNote(mirror)
 	case sequence < marked:
 		return false
 	}

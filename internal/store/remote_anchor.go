@@ -228,7 +228,11 @@ func (s *Store) tellAnchor(ctx context.Context, final bool) {
 	if a.first.boot == 0 || s.Err() != nil || s.PutBack() {
 		return
 	}
+	id := s.ID()
 	err := s.moveAnchor(ctx, final)
+	if err == nil && !final {
+		err = s.requireAnchorAgain(id)
+	}
 	switch {
 	case errors.Is(err, errAnchorAhead):
 		s.Disown(err)
@@ -242,6 +246,20 @@ func (s *Store) tellAnchor(ctx context.Context, final bool) {
 		s.log.Info("the anchor is up to date again")
 	}
 	a.trouble.Store(&err)
+}
+
+// requireAnchorAgain follows a move under an id. A store that has taken that id while it ran has not required its anchor since.
+func (s *Store) requireAnchorAgain(id uint64) error {
+	if s.current().hasRemoteAnchor() {
+		return nil
+	}
+	return s.amend(func(r *record) error {
+		if r.id != id {
+			return errUnchanged
+		}
+		r.anchorBoot = r.boot
+		return nil
+	})
 }
 
 // raiseAnchor raises the floor if that is due. It is for a store without Run.

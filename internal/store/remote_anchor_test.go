@@ -364,7 +364,7 @@ func TestTheAnchorsFormatsAreFrozen(t *testing.T) {
 	}
 	r := &record{authority: place{backend: "flat"}}
 	fields, err := unseal(r.encode(), recordMagic)
-	if r.anchorBoot = 5; err != nil || string(r.encode()) != string(seal(append([]byte("AFLOATSA\x05"), fields...))) {
+	if r.anchorBoot = 5; err != nil || string(r.encode()) != string(seal(append([]byte("AFLOATSR\x05"), fields...))) {
 		t.Errorf("STORE is %q: %v", r.encode(), err)
 	}
 }

@@ -42,6 +42,8 @@ type witness struct {
 	notes map[string]disk.File
 	// written says that the file is durable, for as long as syncing stays as it is.
 	written atomic.Bool
+	// stood says that this start has found the last run's file. It names another boot by the time that some mirrors are opened.
+	stood bool
 
 	mu sync.Mutex
 	// stands has the paths at which a file may be that names this boot. One beside a former authority counts again after a switch back to that.
