@@ -77,7 +77,9 @@ func (r *replica) shed() {
 	} else if r.held[0].overdue { // the others wait behind a follower's backlog
 		r.excuse(r.held[0])
 	}
-	h.Policy.NoteQueue()
+	if h.Policy.NoteQueue(); !r.overloaded && s.wall.Elapsed(raft.Beat, r.held[0].arrivedAt) {
+		r.node.Strained(r.onTheirWay()) // The leader's links may be slow.
+	}
 	limit := r.backlog + r.distance + s.pace(raft.QueueTime)
 	r.held = slices.DeleteFunc(r.held, func(p *Proposal) bool {
 		waits := p.overdue || s.wall.Now-p.arrivedAt < limit

@@ -53,6 +53,8 @@ type applyJob struct {
 	// The job leaves the rest of its reads once it is overdue, or largeBytes of their results are too many: see read_turns.go.
 	overdue    atomic.Bool
 	largeBytes int
+	// queryingAt, unless 0, is the first beat at which the job had answered a read.
+	queryingAt time.Duration
 	// outcomes has one element for each of the winners.
 	outcomes  []machine.Outcome
 	startedAt time.Duration

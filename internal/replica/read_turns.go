@@ -9,8 +9,8 @@ import (
 )
 
 // What a query costs shows only once it has run, and committed writes wait for the job that runs it. So a job's turn
-// ends once its results are large, or it has lasted for a beat. The reads that are left over are costly, and so is any read whose
-// query has lately had a large result. Costly reads queue behind the writes and the other reads. They are refused as writes
+// ends once its results are large, or it keeps writes waiting. The reads that are left over are costly, and so is any read whose query
+// has lately had a large result. Costly reads queue behind the writes and the other reads. If results are large, they are refused as writes
 // are (admission.go): the first after it has queued for too long, and from then on at once, unless the queue is short.
 
 const (
@@ -130,12 +130,22 @@ func (c *costlyReads) noteAnswer(q *Read) {
 	}
 }
 
+// cutQueriesShort has a job leave its remaining reads if entries have been committed behind it, once its queries have run for as long
+// as it took to come to them.
+func (r *replica) cutQueriesShort() {
+	switch j, now := &r.job, r.shard.host.Now; {
+	case j.replica == nil || j.readsAnswered.Load() == 0:
+	case j.queryingAt == 0:
+		j.queryingAt = now
+	case now-j.queryingAt >= j.queryingAt-j.startedAt && r.node.Commit() > r.applied+uint64(len(j.entries)):
+		j.overdue.Store(true)
+	}
+}
+
 // paceReads runs on each beat.
 func (r *replica) paceReads() {
 	h, c := &r.shard.host, r.costlyReads
-	if j := &r.job; j.replica != nil && h.Elapsed(raft.Beat, j.startedAt) {
-		j.overdue.Store(true)
-	}
+	r.cutQueriesShort()
 	if c == nil {
 		return
 	}
@@ -150,7 +160,7 @@ func (r *replica) paceReads() {
 func (r *replica) shedReads() (waiting int) {
 	h, limit := &r.shard.host, r.shard.pace(raft.QueueTime)
 	r.failReads(ErrBusy, func(w *waitingRead) bool {
-		late := w.queuedAt != 0 && h.Now-w.queuedAt >= limit
+		late := w.queuedAt != 0 && r.costlyReads != nil && len(r.costlyReads.large) > 0 && h.Now-w.queuedAt >= limit
 		if late {
 			r.noteCostlyReads().overloadedUntil = h.In(raft.Timeout)
 		} else if w.costly {
