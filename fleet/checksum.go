@@ -40,6 +40,8 @@ type ReplicaChecksum struct {
 	Returned bool `json:"returned,omitempty"`
 	// Waived means that the host was rolled with [Rollout.NoCompare], so that it is compared only with others that were.
 	Waived bool `json:"waived,omitempty"`
+	// Varies means that the group's kind has [afloat.Kind.SnapshotsVary], so that the checksum shows nothing.
+	Varies bool `json:"varies,omitempty"`
 	// Results are as in [status.Checksum]. [Client.Checksum] leaves them out.
 	Results []status.ResultMark `json:"results,omitempty"`
 }
@@ -259,6 +261,9 @@ func (a *Agent) serveChecksum(r *http.Request) (any, error) {
 	answer := ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: hex.EncodeToString(sum.State[:]), ByKind: sum.ByKind}
 	answer.Build, answer.OnProbation, answer.Waived = a.identity, a.probation.on.Load(), a.isWaived()
 	answer.Returned = a.probation.touched.Load()
+	if st, err := g.Status(ctx); err == nil {
+		answer.Varies = slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == st.Kind && k.SnapshotsVary })
+	}
 	if query := r.URL.Query(); query.Has("results_from") {
 		from, _ := strconv.ParseUint(query.Get("results_from"), 10, 64) // Without a number it means all.
 		answer.Results = slices.DeleteFunc(sum.Results, func(m status.ResultMark) bool { return m.Index < from })

@@ -179,6 +179,9 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) 
 	sums = slices.DeleteFunc(sums, func(sum ReplicaChecksum) bool { return sum.Waived != answers[0].Waived })
 	result.trails = sharedTrails(sums)
 	result.state, result.results = result.judgeStates(sums), result.judgeResults(result.trails)
+	if slices.ContainsFunc(sums, func(sum ReplicaChecksum) bool { return sum.Varies }) {
+		result.state = verdict{agreement: incomparable}
+	}
 	result.scattered = result.state.agreement == incomparable && result.trustedBuildDiffers(sums)
 	if own := sums[0].Results; len(own) > 0 {
 		result.entries = own[len(own)-1].Index - own[0].Index
