@@ -167,7 +167,7 @@ func (d *demo) story(ctx context.Context) error {
 		{"on v2", "Every host runs v2, but nothing new is on until the commit.", func() error { return d.tryMSet(ctx, false) }},
 		{"back", "Second thoughts. Rolling back, onto the same flat files.", func() error { return operator.Back(ctx, rollout) }},
 		{"forward again", "Rolling forward again.", func() error { return operator.Forward(ctx, rollout) }},
-		{"commit", "Committing: the groups go to level 3, and the flat files are deleted.", func() error { return operator.Commit(ctx, rollout) }},
+		{"commit", "Committing: the groups go to their highest level, and the flat files are deleted.", func() error { return operator.Commit(ctx, rollout) }},
 		{"committed", "The way back is closed, and the new features are on.", func() error { return d.tryMSet(ctx, true) }},
 	} {
 		if act.phase == faultyProgram && d.faulty == "" {

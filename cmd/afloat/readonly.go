@@ -2,6 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,12 +35,29 @@ func readOnlyCommand(name, short string,
 		Short:   short,
 		Example: "  afloat group " + name + " --cluster cluster.json --host 11 --groups 3,7",
 	}
-	named := cmd.Flags().UintSlice("groups", nil, "only these `groups`, such as 3,7")
+	var groups groupList
+	cmd.Flags().Var(&groups, "groups", "only these `groups`, such as 3,7")
 	return operateOnHost(cmd, func(ctx context.Context, op operator, host afloat.HostID) error {
-		var groups []afloat.GroupID
-		for _, group := range *named {
-			groups = append(groups, afloat.GroupID(group))
-		}
 		return op.conclude(call(op.Client, ctx, host, groups, op.printEvent), outcome, host)
 	})
+}
+
+// groupList is a flag that names groups, in decimal.
+type groupList []afloat.GroupID
+
+func (l *groupList) Type() string { return "groups" }
+
+func (l *groupList) String() string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint([]afloat.GroupID(*l)), "[]"), " ", ",")
+}
+
+func (l *groupList) Set(text string) error {
+	for word := range strings.SplitSeq(text, ",") {
+		id, err := strconv.ParseUint(strings.TrimSpace(word), 10, 64)
+		if err != nil {
+			return errors.New("give the numbers of groups, such as 3,7")
+		}
+		*l = append(*l, afloat.GroupID(id))
+	}
+	return nil
 }
