@@ -126,6 +126,11 @@ func (g Goal) takesNoAnnouncement() bool {
 	return strings.Contains(g.build(), "93481c6") || strings.Contains(g.build(), "f88932a")
 }
 
+// lacksHealing reports whether a goal is a released build from before self-healing, remote anchors and their flags.
+func (g Goal) lacksHealing() bool {
+	return g.takesNoAnnouncement() || strings.Contains(g.build(), "4e5f285")
+}
+
 func movedError(id afloat.HostID) error {
 	return fmt.Errorf("%w: the old build would start host %d at the addresses that it has left; start it there again, or replace it", ErrRefused, id)
 }

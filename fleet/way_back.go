@@ -54,17 +54,18 @@ var (
 	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
 	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
 	badCertificate = hindrance{WayBackNarrowed, "going back would pass over %s, until the certificate's files there are mended"}
+	newerFlag      = hindrance{WayBackNarrowed, "the old build lacks " + newerFlags + ": going back would pass over %s, until you start it without those flags"}
 	unknownFlag    = hindrance{WayBackNarrowed, "the old build lacks --cluster-id and --anchor-dir: going back would pass over %s, until you start it without those flags"}
 	newCertificate = hindrance{WayBackNarrowed, "the old build refuses byte order marks and name constraints: going back would pass over %s, until the certificate's files there have none"}
 	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s, or last ran under a supervisor that kept no record of it: going back starts whatever build that is now"}
 	hostMoved      = hindrance{WayBackBlocked, "the old build would look for %s at the addresses that they have left: start them there again, or replace them"}
-	hostAnchored   = hindrance{WayBackBlocked, "the old build refuses the anchored store on %s: first restart there without --anchor-dir"}
+	hostAnchored   = hindrance{WayBackBlocked, "the old build refuses the anchored store on %s: first restart there without --anchor-dir, or run `afloat store unanchor`"}
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved, hostAnchored,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
-		badCertificate, newCertificate, unknownFlag, oldHasFailed,
+		badCertificate, newCertificate, unknownFlag, newerFlag, oldHasFailed,
 	}
 )
 
@@ -171,6 +172,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
 		note(restarted[id] && r.Certificate.Error != "", badCertificate)
 		note(restarted[id] && r.NamesCluster && start.takesNoAnnouncement(), unknownFlag)
+		note(restarted[id] && r.NewerFlags && start.lacksHealing(), newerFlag)
 		note(restarted[id] && r.Certificate.Tolerated && start.takesNoAnnouncement(), newCertificate)
 		note(r.fellBack(start), oldHasFailed)
 		note(r.mayStray(start), otherFile)
@@ -227,3 +229,6 @@ func (s *survey) takenUpStale() (hosts []afloat.HostID, backend string) {
 	}
 	return hosts, backend
 }
+
+// newerFlags are those of [Options.NewerFlags] in the reference service.
+const newerFlags = "--anchor, --spare, --prefer-leading or --repair-after"

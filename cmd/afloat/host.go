@@ -34,6 +34,7 @@ type hostSettings struct {
 	listenClient, listenAdmin string
 	passwordFile, anchorURL   string
 	dialect                   int
+	newerFlags                bool
 	newFlags                  bool
 	pacing, openMetrics       bool
 	drainTimeout              time.Duration
@@ -72,7 +73,8 @@ It listens beyond loopback only with certificates, or with --insecure.`,
 			if err := setFlagsFrom(file, cmd.Flags()); err != nil {
 				return err
 			}
-			s.newFlags = slices.ContainsFunc([]string{"cluster-id", "anchor-dir", "anchor", "spare", "prefer-leading", "repair-after"}, cmd.Flags().Changed)
+			s.newFlags = cmd.Flags().Changed("cluster-id") || cmd.Flags().Changed("anchor-dir")
+			s.newerFlags = slices.ContainsFunc([]string{"anchor", "spare", "prefer-leading", "repair-after"}, cmd.Flags().Changed)
 			s.config.Logger = runAsDaemon(cmd, s.logLevel)
 			return serveAcrossMounts(cmd.Context(), s)
 		},
