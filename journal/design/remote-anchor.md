@@ -2,7 +2,7 @@
 
 **Decision:** copy each store's mark to a service with compare-and-swap: a floor every second, and a final value at a stop in good order.
 **It holds.** It is off by default, since it needs that service.
-**Code:** `internal/store/anchor.go`, `anchor/`, `internal/cli/anchorurl`; `test/spec/anchor.pml`, `internal/lab/sim/anchor.go`.
+**Code:** `internal/store/remote_anchor.go`, `anchor/`, `internal/cli/anchorurl`; `test/spec/remote_anchor.pml`, `internal/lab/sim/remote_anchor.go`.
 
 ## The problem
 
