@@ -371,7 +371,7 @@ That was before dual-writing. A switch to Pebble had such a fault aimed at it on
 
 **P5.** The longest pause of any group was 1.11 s, with an election timeout of 1 s, and with two of five frozen 1.07 s. In a rollout without faults it was 94 ms. Pauses on slow disks and on a lossy network were not held to a limit.
 In run 24 a flapping leader cost 0.67 s, and one on a capped disk 0.08 s. An overloaded network paused a group for 7.4 s. Slow state machines were not checked.
-The check's logs are short. On [300 machines](../../../docs/results/scale-4-three-hundred-machines.md) one group paused for 12.5 s; the likely causes [are mended](../../design/judging-the-path.md), and that run was not repeated.
+The check's logs are short. On [300 machines](../../runs/scale-4-three-hundred-machines.md) one group paused for 12.5 s; the likely causes [are mended](../../design/judging-the-path.md), and that run was not repeated.
 
 **P6.** A rollback that met the full set of faults brought the fleet to v1 and flat, with no remedy but running it again. After the commit it was refused.
 Four hosts had gone back offline before it, two by each release's program, and two of the four after a power loss and on a full disk.
