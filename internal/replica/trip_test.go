@@ -121,3 +121,21 @@ func TestAStallAsAnOverloadBeginsIsNotTakenForALongTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestAJumpInTheRoundTripIsNotRefused(t *testing.T) {
+	for _, before := range []time.Duration{0, timeout * 2 / 25} {
+		for through := 1; through <= 2; through++ {
+			t.Run(fmt.Sprint("from ", before, " through host ", through), func(t *testing.T) {
+				g := newLoaded(t, load{groups: 1, leaders: 1})
+				stream := func() { g.write(through, 3000) }
+				g.latency = before / 2
+				g.pass(2*timeout, stream)
+				g.latency += timeout / 5
+				g.pass(3*timeout, stream)
+				if g.pass(3 * timeout); g.done != 5000 {
+					t.Errorf("%d writes were done, %d refused and %d neither", g.done, len(g.failed)-g.notRefused(), g.notRefused())
+				}
+			})
+		}
+	}
+}

@@ -244,3 +244,37 @@ func TestAnAcceptanceOutlastsARestartOnlyAgainstAStoreThatMayHaveComeFirst(t *te
 		})
 	}
 }
+
+func TestAnOperatorHasTheLastWordOnlyWhileTheSameStoreIsBeingFilled(t *testing.T) {
+	kill := func(r *rig) { r.crash(false) }
+	for name, c := range map[string]struct {
+		standing backend.Standing
+		restart  func(*rig)
+		accepted bool
+	}{
+		"a kill while it is filled":   {backend.Stale, kill, true},
+		"a reboot while it is filled": {backend.Stale, (*rig).reboot, false},
+		"a kill once it is filled":    {backend.Proven, kill, false},
+		"a kill in a later refill": {backend.Proven, func(r *rig) {
+			kill(r)
+			r.open()
+			refill := r.create(2, 1, 64)
+			refill.State.Standing = backend.Stale
+			r.write(refill)
+			kill(r)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.open()
+			r.must(r.Accept())
+			replica := r.create(1, 1, 64)
+			replica.State.Standing = c.standing
+			r.write(replica)
+			c.restart(r)
+			r.open()
+			r.must(r.giveUpAcceptance())
+			r.wantAccepted(c.accepted)
+		})
+	}
+}
