@@ -64,6 +64,10 @@ func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 		if err != nil {
 			return err
 		}
+		if r.Planned != nil {
+			loads = r.Planned.Leaders
+			target.preferAsIn(r.Planned.Placements, s.dir)
+		}
 		for _, p := range s.relocation(target.all(), nil).Placements {
 			if r.Planned != nil && !slices.ContainsFunc(r.Planned.Placements, p.equal) {
 				return errNotAsPlanned
@@ -132,6 +136,20 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
 		return target, nil, nil
 	}
 	return target, s.spreadLoad(target.Groups), nil
+}
+
+// preferAsIn gives each group the preferred leader that it has in a plan, or else in the present directory, unless its hosts are others.
+// The loads by which leaders are chosen change all the time, and that is no reason to refuse a plan.
+func (d *Directory) preferAsIn(planned []Placement, present *Directory) {
+	for i, p := range d.Groups {
+		agreed, _ := present.placement(p.Group)
+		if at := slices.IndexFunc(planned, func(q Placement) bool { return q.Group == p.Group }); at >= 0 {
+			agreed = planned[at]
+		}
+		if len(agreed.Hosts) == len(p.Hosts) && len(except(agreed.Hosts, p.Hosts...)) == 0 {
+			d.Groups[i].Hosts = slices.Clone(agreed.Hosts)
+		}
+	}
 }
 
 // following returns the next version, with another policy and, unless that is 0, another number of replicas. No group has moved yet.
