@@ -26,6 +26,10 @@ func TestAFleetThatTheLastReleaseCommittedIsRaisedUnderLoad(t *testing.T) {
 	raiseUnderLoad(t, lastRelease, kv.LevelBatch)
 }
 
+func TestAFleetThat4e5f285dCommittedIsRaisedToMovesUnderLoad(t *testing.T) {
+	raiseUnderLoad(t, "4e5f285d", kv.LevelReserve)
+}
+
 // raiseUnderLoad has a door beside the application serve pipelines throughout: from an earlier commit's hosts at their highest level, through their restarts, and across the raise.
 func raiseUnderLoad(t *testing.T, commit string, committed int) {
 	earlier := shell{t, t.Context()}.buildCommit(commit)
@@ -68,23 +72,23 @@ func raiseUnderLoad(t *testing.T, commit string, committed int) {
 			}
 		})
 	}
-	expectLevel := func(level int) {
+	expectLevel := func(protocol, level int) {
 		t.Helper()
 		from := pipelines.Load()
 		r.eventually("pipelines flow", func() bool { return pipelines.Load() > from+100 || t.Failed() })
-		r.expectFleet("v2", "pebble", "", level)
+		r.expectFleet("v2", "pebble", "", protocol)
 		if g := r.status().Groups; g.MinAppLevel != level || g.MaxAppLevel != level || level < kv.LevelBatch && door.Stats().Batches > 0 {
 			t.Fatalf("the groups are %+v, and the door has sent %d batches; want application level %d", g, door.Stats().Batches, level)
 		}
 	}
-	expectLevel(committed)
+	expectLevel(2, committed)
 	for _, program := range []string{newProgram, earlier[1].Path, newProgram} { // Until the commit, the way back is open.
 		r.check(errors.Join(os.Remove(installed), os.Symlink(program, installed)))
 		r.operate("rollout restart")
 		r.expectProgram(program)
-		expectLevel(committed)
+		expectLevel(2, committed)
 	}
 	r.operate("rollout commit", "--yes")
 	r.eventually("commands share log entries", func() bool { return door.Stats().Batches > 100 || t.Failed() })
-	expectLevel(kv.LevelReserve)
+	expectLevel(3, kv.LevelMove)
 }

@@ -65,7 +65,12 @@ func (p *process) checkMessage(m *raft.Message) {
 	if complaint != "" {
 		w.fail("host %d sent %s, and %s", p.id, describeMessage(m), complaint)
 	}
+	p.noteMessage(m, g, stored, grant)
+}
 
+// noteMessage records what a message that has passed its checks shows.
+func (p *process) noteMessage(m *raft.Message, g *group, stored backend.Replica, grant bool) {
+	w := p.world
 	switch m.Type {
 	case raft.MsgAppend:
 		// If the entry before these was never sent or synced, the sender must have made
