@@ -125,7 +125,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.DurationVar(&s.config.ScrubInterval, "scrub-interval", 24*time.Hour, "how often all that is stored is read back, to find damage early; negative for never")
 	f.BoolVar(&s.config.PreferLeading, "prefer-leading", false, "keep and draw leaderships however far this host is from their quorums")
 	// afloat.Config.Anchor says what it gains, why it is off and when to set it. See journal/design/anchor.md.
-	f.StringVar(&s.anchorURL, "anchor", "", "`URL` in etcd or Kubernetes that proves the disk after a planned reboot; the store then needs it, and f88932a2 cannot open the store")
+	f.StringVar(&s.anchorURL, "anchor", "", "`URL` in etcd or Kubernetes that proves the disk after a planned reboot; the store then needs it, and builds up to 4e5f285d cannot open the store")
 	// Saves the wait for every voter or a vouching after reboots, which was not measured. Off because an old disk can then lose
 	// writes. For disks that can never be restored, copied or mounted wrongly. See journal/design/old-and-empty-disks.md.
 	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")

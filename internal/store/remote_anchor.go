@@ -150,7 +150,7 @@ func (s *Store) claimAnchor(v verdict) error {
 		return nil
 	}
 	if v != behind || a.found.boot == 0 {
-		s.log.Warn("the store now has an anchor: it will not start without that, and builds that know no anchors, such as 4e5f285d, cannot open it. "+
+		s.log.Warn("the store now has an anchor: it will not start without that, and builds that know no such anchor, from f88932a2 to 4e5f285d, cannot open it. "+
 			"`afloat store unanchor` undoes this", "name", s.anchorName())
 	}
 	return s.amend(func(r *record) error {
