@@ -9,16 +9,25 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// Three small tables pass one key around. Its requests are retried at random, long after they have run and wherever the key is then.
-func TestARequestRunsOnceThoughItsKeyMovesAndTheTablesForget(t *testing.T) {
+func TestARequestRunsOnceThoughItsKeyMovesAndTheTablesForget(t *testing.T) { passAKeyAround(t, 0) }
+
+func TestARequestRunsOnceThoughItsKeyMovesBetweenTablesThatReserve(t *testing.T) {
+	passAKeyAround(t, 1)
+}
+
+// passAKeyAround has three small tables do that. The key's requests are retried at random, long after they have run and wherever the key is then.
+func passAKeyAround(t *testing.T, reserveLevel uint16) {
 	limits := defaults
 	limits.Sessions, limits.SessionRecords, limits.Records = 12, 8, 40
 	r := rand.New(rand.NewPCG(1, 2))
+	kind := blankKind
+	kind.ReserveLevel = reserveLevel
 	var machines []*Machine
 	var desks []*desk
 	for i := range uint64(3) {
-		machines = append(machines, blankMachine(&limits))
+		machines = append(machines, New(&kind, History{}, &limits, nil))
 		machines[i].history.Group = backend.GroupID(i + 1)
+		machines[i].sessions.reserves = machines[i].reserves()
 		desks = append(desks, &desk{t: t, table: machines[i].sessions, index: i * 5000, ran: map[[2]uint64]bool{}})
 	}
 	var sent []RequestID
@@ -32,6 +41,10 @@ func TestARequestRunsOnceThoughItsKeyMovesAndTheTablesForget(t *testing.T) {
 			must(t, err)
 			desks[other].table, err = decodeSessions(desks[other].table.appendTo(nil), &limits)
 			must(t, err)
+			if got, want := machines[other].sessions.surplus, desks[other].table.surplus; got != want || machines[other].sessions.reserves != (reserveLevel != 0) {
+				t.Fatalf("after an import the surplus is %d, and in a snapshot of that table %d", got, want)
+			}
+			desks[other].table.reserves = machines[other].reserves()
 			machines[other].sessions, owner = desks[other].table, other
 		case len(sent) > 0 && r.IntN(2) == 0:
 			id := machines[owner].inTable(sent[len(sent)-1-r.IntN(min(len(sent), 1<<r.IntN(8)))], keysOrigin)
