@@ -7,7 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // cuts implements [fleet.Cuts], so that a backup of the fleet has the service's groups at one consistent cut. Each message that was

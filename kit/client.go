@@ -14,8 +14,8 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kit/internal/state"
-	"github.com/afloat-raft/afloat/kit/move"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // groupsAtOnce is how many groups a client works on at a time, when it needs them all.

@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/kit/internal/state"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // MaxCallBytes is the most that a command or a query may take, together with its key and its id. A command with a larger result is refused.

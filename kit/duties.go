@@ -8,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/courier"
 	"github.com/afloat-raft/afloat/kit/internal/state"
-	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/move"
 )
 
 // duties does what a host owes the groups that it leads.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // ErrFellBehind means that a group has dropped events of a feed which a consumer had not handled. See [Feed.Skip].

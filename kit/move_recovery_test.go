@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/move"
 )
 
 // survivorOf returns a function that takes a group back to its present state, as a forced recovery from a replica that lags would.

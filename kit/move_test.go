@@ -15,8 +15,8 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 	"github.com/afloat-raft/afloat/kit/internal/state"
-	"github.com/afloat-raft/afloat/kit/move"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // keepMoving moves the slots around random keys to random groups, from two operators at once. The function that it returns stops them after so many moves in all.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 func TestAGroupThatIsDownFillsNoOutboxAndHoldsUpOnlyWhatIsSentToIt(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // Position is a point in the history of a key. It may be stored, or passed to another process.

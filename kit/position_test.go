@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // watchedPeeks notes the index that the last peek has asked for, and answers each at index 100.

@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 // maxReplyBytes fits the topology of the largest cluster.

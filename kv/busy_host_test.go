@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 // A host must read a write before it can refuse it, so large writes that come again at once keep a busy host busy.

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 // Two fetches of the topology are at least refreshGap apart, or refreshGapPerGroup for each group if that is longer.

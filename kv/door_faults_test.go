@@ -17,7 +17,7 @@ import (
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/internal/testenv"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 // model is what one connection's keys must hold, given that nobody else writes them.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 func TestAWriteWaitsForARecentIndexFromWhicheverMemberHasOne(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 // One host is gone, and a host of another cluster now has its address. The client may fail or go elsewhere,

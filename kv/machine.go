@@ -17,9 +17,9 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/route"
 	"github.com/afloat-raft/afloat/statemachine"
 )
 

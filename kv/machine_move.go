@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/move"
-	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 	"github.com/afloat-raft/afloat/statemachine"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/kit/move"
-	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 )
 
 const (

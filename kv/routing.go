@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/front"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 // Package dispatch follows the leaders, numbers the writes and retries. This file tells it what kv's replies mean.

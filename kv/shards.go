@@ -12,9 +12,9 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv/internal/front"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // describe answers CLUSTER SLOTS, SHARDS, NODES and MYID. It shows each group as a Redis shard, whose master is the group's leader.

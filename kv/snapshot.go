@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/move"
 )
 
 // A snapshot is snapshotMagic; then in key order, for each key, a byte 1, the

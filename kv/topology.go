@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // Slots is the number of hash slots, and so the most groups that a service can have.

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/move"
 	"github.com/afloat-raft/afloat/kv"
+	"github.com/afloat-raft/afloat/move"
 )
 
 func growCommand() *cobra.Command {

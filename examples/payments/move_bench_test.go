@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/afloat-raft/afloat/kit/move"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // BenchmarkMove moves the mint's slot to and fro between two groups on different hosts. Meanwhile 32 callers pay from the mint without pause, and the clerks work.

@@ -20,7 +20,10 @@ const module = "github.com/afloat-raft/afloat"
 var tiers = [][]string{
 	{"cmd", "examples", "test", "internal/layers"},
 	{"internal/cli", "internal/lab"},
-	{"kv", "kit", "fleet", "afloattest"},
+	{"kv", "kit"},
+	{"move"},
+	{"route"},
+	{"fleet", "afloattest"},
 	{".", "replay"},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/machine"},

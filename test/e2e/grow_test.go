@@ -18,8 +18,8 @@ import (
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
-	"github.com/afloat-raft/afloat/kit/move"
 	"github.com/afloat-raft/afloat/kv"
+	"github.com/afloat-raft/afloat/move"
 )
 
 // tallies has one writer for each key, which demands that every answer is the last plus one.

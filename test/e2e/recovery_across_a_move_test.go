@@ -10,9 +10,9 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/cli/local"
-	"github.com/afloat-raft/afloat/kit/move"
-	"github.com/afloat-raft/afloat/kit/route"
 	"github.com/afloat-raft/afloat/kv"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // Groups 1 and 2 share no host. One replica misses a whole move from the first to the second, and is then all that is left of its group.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 const (

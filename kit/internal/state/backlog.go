@@ -1,6 +1,6 @@
 package state
 
-import "github.com/afloat-raft/afloat/kit/route"
+import "github.com/afloat-raft/afloat/route"
 
 // An outbox that is beyond outboxBytes takes no command that sends to a crowded slot, which is one for which more than slotBytes wait.
 // So a group that is down holds up only the commands that send to it, and each of its slots adds about slotBytes to the bound.

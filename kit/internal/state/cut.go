@@ -11,7 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // A cut is one state of each group, such that together they neither make nor lose a message. It is found as by Lai and Yang.

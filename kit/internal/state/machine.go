@@ -10,8 +10,8 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
-	"github.com/afloat-raft/afloat/kit/move"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // Rules are the application's handlers. An error from any but Query stops the replica, since others may not fail alike.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // A message stays in its sender's outbox until the receiver's log has it. Whoever leads the sender reads the outbox

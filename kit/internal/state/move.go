@@ -8,8 +8,8 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
-	"github.com/afloat-raft/afloat/kit/move"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // A slot's values, timers, idempotency keys and undelivered messages move as rows. A group may hold such rows of slots that it does

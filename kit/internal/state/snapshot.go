@@ -12,7 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
-	"github.com/afloat-raft/afloat/kit/move"
+	"github.com/afloat-raft/afloat/move"
 )
 
 // A snapshot is the head, each row in order, and an empty key. So equal states give equal bytes.

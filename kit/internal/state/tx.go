@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/internal/field"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // MaxRowBytes bounds a row or a message with its keys, so that each fits in an entry beside a batch of others.

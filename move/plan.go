@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // Count returns how many slots a group has.

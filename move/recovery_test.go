@@ -3,7 +3,7 @@ package move
 import (
 	"testing"
 
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // A second recovery may lose the claim that thawed the slots before the settle.

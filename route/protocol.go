@@ -13,7 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 // Package dispatch follows the leaders, numbers the writes and retries. This file tells it where the groups are, and what their errors mean.

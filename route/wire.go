@@ -12,7 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
+	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
 // attemptTime is how long another host may take to answer, and pingTime how long for a ping. A request does not wait that long if other members serve.

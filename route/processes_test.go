@@ -24,7 +24,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/testenv"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // counter adds its step for each command. It answers a query with its sum, and the host that it is on.
@@ -86,7 +86,7 @@ func check(t *testing.T, err error) {
 // startProcesses founds one group of the kind "ones" on three of four hosts. It returns a function that runs the operator's tool.
 func startProcesses(ctx context.Context, t *testing.T) (*route.Client, *fleet.Client, map[afloat.HostID]*os.Process, func(args string) (string, error)) {
 	dir, runtime, hosts := t.TempDir(), afloattest.RuntimeDir(t), map[afloat.HostID]*os.Process{}
-	check(t, exec.CommandContext(ctx, "env", "CGO_ENABLED=0", "go", "build", "-o", dir+"/afloat", "../../cmd/afloat").Run())
+	check(t, exec.CommandContext(ctx, "env", "CGO_ENABLED=0", "go", "build", "-o", dir+"/afloat", "../cmd/afloat").Run())
 	ports, release, err := local.ChoosePorts(0, 4)
 	check(t, err)
 	t.Cleanup(release)

@@ -15,7 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // State is a group's part in moves. It is replicated, as CBOR under the names of its fields. Its lists are replaced, and never changed.

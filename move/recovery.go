@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route"
+	"github.com/afloat-raft/afloat/route"
 )
 
 // A forced recovery may take a group back behind any step of any move. So the group begins its new history in doubt: it serves
