@@ -10,21 +10,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // These tests run on synctest's clock, against a model, so their times are exact.
 
 const mib = 1 << 20
-
-// sleeper returns the way to sleep for one of up to ten goroutines. The runtime would run those that wake at one
-// instant in any order. Here each wakes in a nanosecond of its own, so the seed alone decides the order.
-func sleeper(seed uint64, goroutine int) func(time.Duration) {
-	order := rand.New(rand.NewPCG(seed, uint64(goroutine)))
-	return func(d time.Duration) {
-		turn := time.Duration(10*order.IntN(100) + goroutine)
-		time.Sleep(time.Until(time.Now().Add(d).Truncate(time.Microsecond).Add(turn)))
-	}
-}
 
 // quotaDisk lets through a tenth of its rate every 100 ms, as a cgroup's limit does.
 type quotaDisk struct {
@@ -81,7 +73,7 @@ func share(t *testing.T, d *quotaDisk, count int, options BudgetOptions, seed ui
 		until := from.Add(time.Minute)
 		for i := range count {
 			h := &tenant{budget: enforced(options)}
-			logSleep, copySleep := sleeper(seed, 2*i), sleeper(seed, 2*i+1)
+			logSleep, copySleep := testenv.Sleeper(seed, 2*i), testenv.Sleeper(seed, 2*i+1)
 			h.budget.Enforce(copySleep)
 			tenants = append(tenants, h)
 			running.Go(func() {

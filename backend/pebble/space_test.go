@@ -12,6 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 func TestInterleavedAppendsAreWrittenLessThanThreeTimes(t *testing.T) {
@@ -159,6 +160,10 @@ func TestAFailureWakesAWriterThatWaitsForLevel0(t *testing.T) {
 
 // The batch that empties the files is not synced, as in a mirror.
 func TestAPowerLossWhileSpaceIsGivenBackLosesNoEntry(t *testing.T) {
+	testenv.RunOnFakeClock(t, cutPowerWhileSpaceIsGivenBack)
+}
+
+func cutPowerWhileSpaceIsGivenBack(t *testing.T) {
 	l, sim := simLogs(t, eager)
 	b := l.Backend.(*instance)
 	for range 3 {
@@ -183,10 +188,8 @@ func TestAPowerLossWhileSpaceIsGivenBackLosesNoEntry(t *testing.T) {
 	isPinned := func(f disk.Info) bool {
 		return slices.ContainsFunc(pinned, func(p disk.Info) bool { return p.Name == f.Name })
 	}
-	for deadline := time.Now().Add(time.Minute); slices.ContainsFunc(find(sim, valuesSuffix), isPinned); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("the value files are still %v", find(sim, valuesSuffix))
-		}
+	if testenv.Settle(); slices.ContainsFunc(find(sim, valuesSuffix), isPinned) {
+		t.Fatalf("the value files are still %v", find(sim, valuesSuffix))
 	}
 	check(t, l.Close())
 	sim.SetFault(nil)

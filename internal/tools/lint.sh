@@ -26,6 +26,7 @@ done
 partial=unused,nolintlint
 check . linux afloat_lab ./cmd/... || status=1
 check . linux afloat_v1,afloat_lab ./cmd/afloat || status=1
+check . linux afloat_lag ./backend/pebble || status=1
 check . linux kubernetes ./test/e2e || status=1
 checkWithoutTests . linux afloat_v1,ledger_v1 . ./examples/ledger/... || status=1
 check . darwin known_failures ./... || status=1
