@@ -120,7 +120,7 @@ ci-clients:
 
 test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
-	.ci/install redis-cli:redis-tools etcd:etcd-server etcdctl:etcd-client promtool:prometheus spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
+	.ci/install redis-cli:redis-tools promtool:prometheus spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix test/e2e/testdata/clients --no-audit --no-fund
 	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./test/e2e
 	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
@@ -181,7 +181,7 @@ known-failures: ## the tests of open bugs, which docs/known-failures.md lists; e
 SEED ?= 1
 OUT ?= bin/promises
 promises: build ## as root: hold what clients see under faults against the promises; takes SEED, STAGES and OUT
-	.ci/install ip:iproute2 tc:iproute2 nft:nftables unshare:util-linux setpriv:util-linux mkfs.ext4:e2fsprogs etcd:etcd-server /usr/lib/python3/dist-packages/redis:python3-redis
+	.ci/install ip:iproute2 tc:iproute2 nft:nftables unshare:util-linux setpriv:util-linux mkfs.ext4:e2fsprogs /usr/lib/python3/dist-packages/redis:python3-redis
 	SEED=$(SEED) test/promises/run.sh . $(OUT) $(STAGES)
 
 clean:

@@ -206,13 +206,6 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has lost stored data."
           action: "The host repairs that by itself, and `afloat status` says if it cannot. Plan to replace the disk."
-      - alert: AfloatAnchorFailing
-        expr: afloat_anchor_failing == 1
-        for: 2m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} cannot keep its anchor up to date. It serves, but would not start again."
-          action: "`afloat status` has the cause. Restart no host until that is mended."
       - alert: AfloatApplyLagging
         expr: afloat_apply_lag_entries > 10000
         for: 5m

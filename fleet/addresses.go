@@ -126,7 +126,7 @@ func (g Goal) takesNoAnnouncement() bool {
 	return strings.Contains(g.build(), "93481c6") || strings.Contains(g.build(), "f88932a")
 }
 
-// lacksHealing reports whether a goal is a released build from before self-healing, remote anchors and their flags.
+// lacksHealing reports whether a goal is a released build from before self-healing and its flags.
 func (g Goal) lacksHealing() bool {
 	return g.takesNoAnnouncement() || strings.Contains(g.build(), "4e5f285")
 }

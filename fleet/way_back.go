@@ -60,7 +60,7 @@ var (
 	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s, or last ran under a supervisor that kept no record of it: going back starts whatever build that is now"}
 	hostMoved      = hindrance{WayBackBlocked, "the old build would look for %s at the addresses that they have left: start them there again, or replace them"}
-	hostAnchored   = hindrance{WayBackBlocked, "the old build refuses the anchored store on %s: first restart there without --anchor-dir, or run `afloat store unanchor`"}
+	hostAnchored   = hindrance{WayBackBlocked, "the old build refuses the anchored store on %s: first restart there without --anchor-dir"}
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved, hostAnchored,
@@ -231,4 +231,4 @@ func (s *survey) takenUpStale() (hosts []afloat.HostID, backend string) {
 }
 
 // newerFlags are those of [Options.NewerFlags] in the reference service.
-const newerFlags = "--anchor, --spare, --prefer-leading or --repair-after"
+const newerFlags = "--spare, --prefer-leading or --repair-after"

@@ -13,7 +13,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/anchor/anchortest"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/hashicorp"
 	"github.com/afloat-raft/afloat/hashicorp/internal/either"
 )
@@ -297,8 +297,9 @@ func TestAPanicOfTheFSMEndsTheProcess(t *testing.T) {
 }
 
 func TestWithAnAnchorABareMajorityServesAfterPlannedReboots(t *testing.T) {
-	c, anchor := onAfloat(t), &anchortest.Memory{}
-	c.adjust = func(_ *server, parts *either.Server) { parts.Options.Host.Anchor = anchor }
+	anchor := afloattest.RuntimeDir(t) // another file system than the stores'
+	c := onAfloat(t)
+	c.adjust = func(_ *server, parts *either.Server) { parts.Options.Host.AnchorDir = anchor }
 	c.found("a", "b", "c")
 	c.kill(c.all()...)
 	for _, id := range []raft.ServerID{"a", "b"} {

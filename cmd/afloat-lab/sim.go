@@ -21,7 +21,6 @@ import (
 const simTraceLines = 60
 
 type simFlags struct {
-	anchor              bool
 	seed, first, seeds  uint64
 	workers             int
 	messages, keepGoing bool
@@ -42,7 +41,7 @@ mix of faults, while every promise is checked. A seed replays exactly.`,
 			if !cmd.Flags().Changed("seed") {
 				return f.sweep(cmd)
 			}
-			result := sim.Run(f.seed, sim.Options{Release: afloat.V2(), Anchor: f.anchor, Trace: cmd.OutOrStdout(), Messages: f.messages, Anchored: f.anchored})
+			result := sim.Run(f.seed, sim.Options{Release: afloat.V2(), Trace: cmd.OutOrStdout(), Messages: f.messages, Anchored: f.anchored})
 			if result.Err == nil {
 				cmd.Printf("Seed %d passed. The hash of its run is %016x.\n", f.seed, result.Hash)
 			}
@@ -56,15 +55,13 @@ mix of faults, while every promise is checked. A seed replays exactly.`,
 	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "run this one seed, and print its trace")
 	cmd.Flags().BoolVar(&f.messages, "messages", false, "also trace every message and every sync")
 	cmd.Flags().BoolVar(&f.anchored, "anchored", false, "give each host an anchor; a seed then replays only with this flag")
-	cmd.Flags().BoolVar(&f.anchor, "anchor", false, "give every host an anchor, and add planned reboots and the anchor's faults")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
-	cmd.MarkFlagsMutuallyExclusive("anchor", "anchored")
 	return cmd
 }
 
 func (f *simFlags) sweep(cmd *cobra.Command) error {
 	debug.SetGCPercent(1600) // a run keeps little, and makes much garbage
-	began, options, reached := time.Now(), sim.Options{Release: afloat.V2(), Anchor: f.anchor, Anchored: f.anchored}, sim.Counts{}
+	began, options, reached := time.Now(), sim.Options{Release: afloat.V2(), Anchored: f.anchored}, sim.Counts{}
 	var passed, failed int
 	var hashes uint64 // A sum does not depend on the order in which the workers finish.
 	err := sim.Sweep(cmd.Context(), f.first, f.seeds, max(1, f.workers), options, func(r sim.Result) error {

@@ -17,7 +17,6 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/jsonfile"
-	"github.com/afloat-raft/afloat/internal/cli/anchorurl"
 	"github.com/afloat-raft/afloat/kv"
 	"github.com/afloat-raft/afloat/kv/password"
 )
@@ -32,7 +31,7 @@ type hostSettings struct {
 	join        []string
 
 	listenClient, listenAdmin string
-	passwordFile, anchorURL   string
+	passwordFile              string
 	dialect                   int
 	newerFlags                bool
 	newFlags                  bool
@@ -74,7 +73,7 @@ It listens beyond loopback only with certificates, or with --insecure.`,
 				return err
 			}
 			s.newFlags = cmd.Flags().Changed("cluster-id") || cmd.Flags().Changed("anchor-dir")
-			s.newerFlags = slices.ContainsFunc([]string{"anchor", "spare", "prefer-leading", "repair-after"}, cmd.Flags().Changed)
+			s.newerFlags = slices.ContainsFunc([]string{"spare", "prefer-leading", "repair-after"}, cmd.Flags().Changed)
 			s.config.Logger = runAsDaemon(cmd, s.logLevel)
 			return serveAcrossMounts(cmd.Context(), s)
 		},
@@ -124,8 +123,6 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.Var((*byteSize)(&s.config.Budget.MinBytesPerSecond), "pacing-floor", "bytes a second that they get even so, which bounds a migration's time (default: 8MiB)")
 	f.DurationVar(&s.config.ScrubInterval, "scrub-interval", 24*time.Hour, "how often all that is stored is read back, to find damage early; negative for never")
 	f.BoolVar(&s.config.PreferLeading, "prefer-leading", false, "keep and draw leaderships however far this host is from their quorums")
-	// afloat.Config.Anchor says what it gains, why it is off and when to set it. See journal/design/anchor.md.
-	f.StringVar(&s.anchorURL, "anchor", "", "`URL` in etcd or Kubernetes that proves the disk after a planned reboot; the store then needs it, and builds up to 4e5f285d cannot open the store")
 	// Saves the wait for every voter or a vouching after reboots, which was not measured. Off because an old disk can then lose
 	// writes. For disks that can never be restored, copied or mounted wrongly. See journal/design/old-and-empty-disks.md.
 	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")
@@ -210,9 +207,6 @@ func (s *hostSettings) resolve() (err error) {
 		s.config.Release.Dialects = dialects[:min(s.dialect, len(dialects))] // they are numbered from 1
 	}
 	if err := checkGroups(s.cluster.Groups); err != nil {
-		return err
-	}
-	if s.config.Anchor, err = anchorurl.Open(s.anchorURL); err != nil {
 		return err
 	}
 	return s.faults.attach(&s.config)

@@ -85,7 +85,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	}
 	supervisor := fleet.Supervised()
 	name := cmp.Or(os.Getenv(fleet.SupervisorRunningEnv), s.config.Release.Name)
-	agent, err := startWithAnchor(ctx, s.config, fleet.Options{
+	agent, err := fleet.Start(s.config, fleet.Options{
 		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin, NewFlags: s.newFlags, NewerFlags: s.newerFlags,
 		Spare: s.spare, RepairAfter: cmp.Or(s.repairAfter, -1),
 		Versions: map[string]fleet.Version{kv.KindName: kv.SlotsVersion},

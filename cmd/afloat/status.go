@@ -146,9 +146,7 @@ func hostNote(h fleet.HostStatus) string {
 	for _, k := range h.Storage.Kept {
 		notes = append(notes, fmt.Sprintf("keeps its former authority on %s, because %s", k.Backend, k.Why))
 	}
-	note(h.TrustDisk && !h.Storage.Anchored, "--trust-disk: an old disk can lose writes")
-	note(h.TrustDisk && h.Storage.Anchored, "--trust-disk, with an anchor")
-	note(h.Storage.AnchorError != "", "ANCHOR FAILS: "+h.Storage.AnchorError)
+	note(h.TrustDisk, "--trust-disk: an old disk can lose writes")
 	note(!h.Accepted, "store not accepted")
 	note(h.Replicas.Draining, "drained")
 	note(h.Replicas.Stale > 0, fmt.Sprint(h.Replicas.Stale, " stale"))

@@ -31,7 +31,7 @@ STORE record alone says which backend is the authority. Those that change a
 store, when run as root, act as the user who owns its folder.`,
 		Example: `  afloat store inspect --data /var/lib/afloat/store
   afloat store rollback --data /var/lib/afloat/store`,
-	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand(), newClusterCommand(), discardCommand(), forgetCommand(), unanchorCommand())
+	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand(), newClusterCommand(), discardCommand(), forgetCommand())
 }
 
 // offline gives cmd the flags that name a stopped store, and makes run its body.
@@ -95,9 +95,6 @@ func printStore(out io.Writer, r afloat.StoreReport) error {
 	fmt.Fprintf(w, "host\t%d of cluster %s, last run by release %s\n", r.Host, r.Cluster, r.Release)
 	if r.ClusterID != 0 {
 		fmt.Fprintf(w, "cluster id\t%016x\n", r.ClusterID)
-	}
-	if r.Anchor != "" {
-		fmt.Fprintf(w, "anchored as\t%s\n", r.Anchor)
 	}
 	for _, path := range r.SetAside {
 		fmt.Fprintf(w, "set aside\t%s\n", path)

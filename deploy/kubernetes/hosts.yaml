@@ -15,9 +15,9 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: afloat}
     spec:
-      serviceAccountName: afloat-host
+      automountServiceAccountToken: false
       enableServiceLinks: false
-      # The host has a minute to hand over its groups and tell its anchor. The door then has 15 s to answer its clients.
+      # The host has a minute to hand over its groups. The door then has 15 s to answer its clients.
       terminationGracePeriodSeconds: 90
       securityContext:
         runAsNonRoot: true
@@ -55,17 +55,14 @@ spec:
             - --listen-client=[$(POD_IP)]:7001
             - --listen-raft=[$(POD_IP)]:7101
             - --listen-admin=[$(POD_IP)]:7201
-            - --anchor=kubernetes://kubernetes.default.svc/$(NAMESPACE)?ca=$(ACCOUNT)/ca.crt&token-file=$(ACCOUNT)/token
           env:
             - {name: HOST_ID, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
-            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
-            - {name: ACCOUNT, value: /var/run/secrets/kubernetes.io/serviceaccount}
           ports:
             - {name: client, containerPort: 7001}
             - {name: raft, containerPort: 7101}
             - {name: admin, containerPort: 7201}
-          # The admin port stays closed while the store opens, and while the host waits for its anchor.
+          # The admin port stays closed while the store opens.
           startupProbe:
             httpGet: {scheme: HTTPS, port: admin, path: /healthz}
             periodSeconds: 2

@@ -1,8 +1,10 @@
-# Five Afloat hosts, with their anchor in Kubernetes. docs/kubernetes.md has the steps.
+# Five Afloat hosts. docs/kubernetes.md has the steps.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: afloat
-resources: [namespace.yaml, anchor.yaml, services.yaml, hosts.yaml, operator.yaml]
+resources: [namespace.yaml, services.yaml, hosts.yaml, operator.yaml]
+# To give each host a second volume for its anchor, read anchor.yaml, and uncomment the next line.
+# patches: [{path: anchor.yaml, target: {kind: StatefulSet}}]
 configMapGenerator:
   - name: afloat-cluster
     files: [cluster.json]

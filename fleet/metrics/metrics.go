@@ -212,7 +212,6 @@ func (s scrape) storage(st afloat.StorageStatus) {
 	s.gauge("store_reserve_bytes", "Disk space held in the reserve file, which is given up when the disk is full.", float64(st.ReserveBytes))
 	s.gauge("store_space_pressure", "From 0 to 1: how much of their usual log the replicas do without, for want of room.", st.SpacePressure)
 	s.gauge("store_full", "1 while the host takes no more data, because its disk is full.", truth(st.DiskFull))
-	s.gauge("anchor_failing", "1 while the host cannot keep its anchor up to date.", truth(st.AnchorError != ""))
 	s.gauge("store_protocol_floor", "The protocol level below which no release may open this store.", float64(st.ProtocolFloor))
 	s.gauge("budget_bytes_per_second", "What bulk work may now use of the disk, or 0 if it is not paced.", float64(st.BudgetBytesPerSecond))
 }

@@ -17,9 +17,6 @@ var (
 	ErrFloor          = errors.New("the store needs a newer release")
 	ErrEarlierFormat  = errors.New("the store is in an earlier format")
 	ErrLocked         = disk.ErrLocked
-
-	ErrNeedsAnchor       = errors.New("the store needs its anchor")
-	ErrAnchorUnavailable = errors.New("the anchor is unavailable")
 )
 
 // Errors of a store that is open.

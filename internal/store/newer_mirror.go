@@ -26,9 +26,6 @@ var errNewerMirror = errors.New("the mirror is newer than the authority, which m
 func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
 	r, sequence := s.current(), s.authority.Sequence()
 	v := judge(found, r, sequence)
-	if s.judgeByAnchor(r, sequence) {
-		v = behind
-	}
 	if s.recallUnseen(); v == reached || !r.mirror.exists() {
 		return v, nil
 	}

@@ -74,9 +74,6 @@ func Inspect(o Options) (report Report, err error) {
 			Sequence: s.authority.Sequence(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 			DiskBytes: s.space.usedBytes, Replicas: s.opened,
 		}
-		if r.hasRemoteAnchor() {
-			report.Anchor = s.anchorName()
-		}
 		for _, k := range r.kept {
 			s.surveyKept(k)
 		}

@@ -27,8 +27,6 @@ const (
 	anchoredMagic = "AFLOATSA"
 	// maxMendedBytes bounds the search for a wrong byte, whose time grows with the square of the size. A record has a few hundred bytes.
 	maxMendedBytes = 4 << 10
-	// remoteMagic begins a record that has an anchorBoot, and no anchor's folder. A build that knows no remote anchors refuses it as too new.
-	remoteMagic = "AFLOATSR"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -57,8 +55,6 @@ type record struct {
 	leftMarks []mark
 	// anchorDir, unless "", holds the store's anchor: see anchor.go.
 	anchorDir string
-	// anchorBoot is 0 unless the store has a remote anchor. It is then the boot that the anchor named before the last start moved it.
-	anchorBoot uint64
 
 	authority, mirror place
 	// dropping lists former mirrors whose files are not yet all deleted.
@@ -130,8 +126,6 @@ func (r *record) swapRoles(checksum string) {
 	r.checksum = checksum
 }
 
-func (r *record) hasRemoteAnchor() bool { return r.anchorBoot != 0 }
-
 func (r *record) floor(kind string) backend.Level {
 	return backend.FirstLevel.Join(backend.Level{Protocol: r.protocolFloor, App: r.appFloors[kind]})
 }
@@ -166,11 +160,7 @@ func (r *record) flags() []*bool {
 }
 
 func (r *record) encode() []byte {
-	b := []byte(recordMagic)
-	if r.hasRemoteAnchor() {
-		b = field.AppendUint([]byte(remoteMagic), r.anchorBoot)
-	}
-	b = field.AppendBytes(b, r.cluster)
+	b := field.AppendBytes([]byte(recordMagic), r.cluster)
 	b = field.AppendBytes(field.AppendUint(b, r.host), r.release)
 	for _, n := range []uint64{r.id, r.clusterID, r.generation, r.sequence, r.boot, r.priorBoot} {
 		b = field.AppendUint(b, n)
@@ -228,22 +218,17 @@ func decodeRecord(b []byte) (*record, error) {
 	magic := recordMagic
 	if bytes.HasPrefix(b, []byte(anchoredMagic)) {
 		magic = anchoredMagic
-	} else if bytes.HasPrefix(b, []byte(remoteMagic)) {
-		magic = remoteMagic
 	}
 	body, err := unseal(b, magic)
 	if err != nil {
 		return nil, err
 	}
-	in, anchorBoot := field.NewReader(body), uint64(0)
-	if magic == remoteMagic {
-		anchorBoot = in.Uint()
-	}
+	in := field.NewReader(body)
 	r := &record{
 		cluster: string(in.Bytes()), host: backend.HostID(in.Uint()), release: string(in.Bytes()),
 		id: in.Uint(), clusterID: in.Uint(),
 		generation: in.Uint(), sequence: in.Uint(), boot: in.Uint(), priorBoot: in.Uint(),
-		leftMarks: readMarks(&in), anchorBoot: anchorBoot,
+		leftMarks: readMarks(&in),
 		authority: readPlace(&in), mirror: readPlace(&in), appFloors: map[string]uint16{},
 	}
 	for range in.Count(4) {
@@ -384,9 +369,7 @@ func (s *Store) install(next *record) error {
 	if err != nil {
 		return s.stop(fmt.Errorf("replace %s: %w", recordName, err))
 	}
-	if former := s.record.Swap(next); former.pair() != next.pair() {
-		signal(s.anchorWake) // A switch waits until the anchor has been told.
-	}
+	s.record.Store(next)
 	signal(s.mirrorWake)
 	s.noteRecordSum(next)
 	return nil

@@ -155,7 +155,7 @@ func (s *Store) Renew() error {
 	former := s.ID()
 	err := s.keepingNotes(func() error {
 		return s.amend(func(r *record) error {
-			r.id, r.anchorBoot = s.newID(), 0 // A remote anchor has no value under that id yet: see requireAnchorAgain.
+			r.id = s.newID()
 			return s.emptyAnchor(r)
 		})
 	})
@@ -165,7 +165,6 @@ func (s *Store) Renew() error {
 	if err != nil {
 		return s.stop(fmt.Errorf("the store is an old copy, and cannot take a new id: %w", err))
 	}
-	signal(s.anchorWake)
 	return nil
 }
 

@@ -165,10 +165,6 @@ func (s *Store) Status() Status {
 	}
 	status.MirrorUnsynced = status.MirrorAttached && s.lacksWitness()
 	status.HeldUp = s.heldUp()
-	status.Anchored = r.hasRemoteAnchor()
-	if err := s.anchoring.err(); err != nil {
-		status.AnchorError = err.Error()
-	}
 	if damage := s.knownDamage(); len(damage) > 0 {
 		status.Damaged, status.Damage = len(damage), damage[0].Err.Error()
 	}

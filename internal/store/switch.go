@@ -116,9 +116,6 @@ func doubled(first, last time.Duration, times int) time.Duration {
 
 func (m *mirror) maySwitch() bool {
 	s := m.s
-	if !s.anchorKnowsMirror() {
-		return false
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.mirrorHasUnsavedSnapshots() && s.asked.verifies == m.asked.verifies && s.options.Now() >= m.approach.tryAt

@@ -1,5 +1,7 @@
 # An anchor outside the disks
 
+**This anchor was deleted.** ba9a1e0c is the last commit with its code, and [the list of its tests](../testing/changed-checks-grow-engine.md) says why.
+
 **Decision:** copy each store's mark to a service with compare-and-swap: a floor every second, and a final value at a stop in good order.
 **It holds.** It is off by default, since it needs that service.
 **Code:** `internal/store/remote_anchor.go`, `anchor/`, `internal/cli/anchorurl`; `test/spec/remote_anchor.pml`, `internal/lab/sim/remote_anchor.go`.

@@ -3,17 +3,13 @@ package e2e
 import (
 	"os"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/internal/cli/local"
-	"github.com/afloat-raft/afloat/kv"
 )
 
 func (s shell) together(ids []afloat.HostID, do func(afloat.HostID) error) {
@@ -51,36 +47,20 @@ func (r rig) saveDisks(ids ...afloat.HostID) (putBack func()) {
 	}
 }
 
-func anchorArgs(url string, more ...string) []string {
-	return append([]string{"--anchor", url, "--drain-timeout", "200ms"}, more...)
+// anchorArgs gives the hosts a folder for their anchors, on another file system than their stores.
+func anchorArgs(t *testing.T, more ...string) []string {
+	return append([]string{"--anchor-dir", afloattest.RuntimeDir(t), "--drain-timeout", "200ms"}, more...)
 }
 
 func TestWithAnAnchorABareMajorityServesAfterPlannedReboots(t *testing.T) {
-	e := newShell(t).startEtcd()
-	url, _ := e.requireUser()
-	r := e.up(local.Options{Groups: 4, HostArgs: anchorArgs(url)})
+	r := newShell(t).up(local.Options{Groups: 4, HostArgs: anchorArgs(t)})
 	load := r.startTraffic()
 	r.stopTogether(1, 2, 3, 4, 5)
-	backup := filepath.Join(t.TempDir(), "backup")
-	e.control(asEtcdRoot, "snapshot", "save", backup)
-	began := time.Now()
 	r.startAfterReboot(1, 2, 3)
 	load.flows()
-	t.Logf("every key was written %v after three of five hosts were started", time.Since(began))
 	r.startAfterReboot(4, 5)
 	r.expectFleet(local.Old, "flat", "", 1)
 	r.operate("rollout forward")
-
-	// The hosts serve while etcd is frozen, dead and restored, and they bring it up to date.
-	r.check(e.running.signal(syscall.SIGSTOP))
-	load.flows()
-	e.running.kill()
-	r.eventually("every host misses the anchor", func() bool { return strings.Count(r.statusText(), "ANCHOR FAILS") == 5 })
-	load.flows()
-	r.check(os.RemoveAll(e.dir))
-	e.control(append([]any{"snapshot", "restore", backup}, e.memberFlags()...)...)
-	e.start()
-	r.eventually("every host has the anchor again", func() bool { return !strings.Contains(r.statusText(), "ANCHOR FAILS") })
 	r.stopTogether(1, 2, 3, 4, 5)
 	r.startAfterReboot(3, 4, 5)
 	load.verify()
@@ -96,8 +76,7 @@ func TestWithAnAnchorOldDisksNeverServe(t *testing.T) {
 		"a sole voter": {hosts: []afloat.HostID{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			e := newShell(t).startEtcd()
-			r := e.up(local.Options{Hosts: len(c.hosts), Groups: 2, HostArgs: anchorArgs(e.url(), c.flags...)})
+			r := newShell(t).up(local.Options{Hosts: len(c.hosts), Groups: 2, HostArgs: anchorArgs(t, c.flags...)})
 			client := r.dial()
 			r.deposit(client, 100, 100)
 			r.stopTogether(c.hosts...)
@@ -122,57 +101,10 @@ func TestWithAnAnchorOldDisksNeverServe(t *testing.T) {
 	}
 }
 
-func TestWithAnAnchorABareMajorityOfTrustedDisksServesAfterABlackout(t *testing.T) {
-	e := newShell(t).startEtcd()
-	r := e.up(local.Options{Hosts: 3, Groups: 4, Release: local.New, HostArgs: anchorArgs(e.url(), "--trust-disk")})
+func TestWithAnAnchorABareMajorityServesAfterABlackout(t *testing.T) {
+	r := newShell(t).up(local.Options{Hosts: 3, Groups: 4, Release: local.New, HostArgs: anchorArgs(t)})
 	load := r.startTraffic()
 	r.kill(1, 2, 3)
-	e.running.kill()
-	var starting errgroup.Group
-	for _, id := range []afloat.HostID{1, 2} {
-		r.reboot(id)
-		starting.Go(func() error { return r.Start(r.ctx, id, "") })
-		r.awaitLine([]string{r.LogFile(id)}, "waiting for the anchor")
-	}
-	e.start()
-	r.check(starting.Wait())
+	r.startAfterReboot(1, 2)
 	load.verify()
-}
-
-func TestAnAnchorLocksTheBaselineOutUntilTheStoreLeavesIt(t *testing.T) {
-	earlier := shell{t, t.Context()}.buildBaseline()
-	s := newShell(t)
-	e := s.startEtcd()
-	dir, cluster := s.handMade(1)
-	file, self := filepath.Join(dir, "cluster.json"), cluster.Hosts[0]
-	host := []any{"host", "--cluster", file, "--id", 1, "--runtime-dir", afloattest.RuntimeDir(t)}
-	deposit := func(want int64, program string, flags ...any) process {
-		p := s.runIsolated(program, append(host, flags...)...)
-		if s.awaitLine([]string{p.log}, "msg=serving"); want == 1 {
-			s.succeeds(program, "init", "--cluster", file)
-		}
-		client, err := kv.Dial(s.ctx, kv.ClientOptions{Addrs: []string{self.Client}})
-		s.check(err)
-		rig{shell: s}.deposit(client, 1, want)
-		client.Close()
-		p.stop()
-		return p
-	}
-	deposit(1, earlier[0].Path)
-	p := deposit(2, newProgram, "--anchor", e.url())
-	s.awaitLine([]string{p.log}, "WARN", "the store now has an anchor", baseline)
-	for i := range releases {
-		s.refuses("needs a newer release", earlier[i].Path, host...)
-		s.refuses("needs a newer release", earlier[i].Path, "store", "rollback", "--data", self.Data)
-		s.refuses("needs its anchor", releases[i].Path, host...)
-	}
-	another := strings.Replace(e.url(), "/afloat?", "/another?", 1)
-	s.refuses("has no valid value", newProgram, append(host, "--anchor", another)...)
-
-	s.refuses("either --anchor or --lost", newProgram, "store", "unanchor", "--data", self.Data)
-	s.succeeds(newProgram, "store", "unanchor", "--data", self.Data, "--anchor", e.url())
-	deposit(3, oldProgram, "--anchor", another)
-	s.succeeds(newProgram, "store", "forget", "--data", self.Data)
-	s.succeeds(oldProgram, "store", "unanchor", "--data", self.Data, "--anchor", another)
-	deposit(4, earlier[1].Path)
 }

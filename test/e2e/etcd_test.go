@@ -1,3 +1,5 @@
+//go:build kubernetes && linux
+
 package e2e
 
 import (
@@ -7,22 +9,14 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
-	"testing"
 	"time"
-
-	"github.com/afloat-raft/afloat/anchor"
-	"github.com/afloat-raft/afloat/anchor/anchortest"
-	"github.com/afloat-raft/afloat/internal/cli/anchorurl"
 )
 
-// etcdServer is a real etcd of one member on loopback. It demands a client certificate.
+// etcdServer is a real etcd of one member on loopback, for the API server. It demands a client certificate.
 type etcdServer struct {
 	shell
 	dir, client, peer string
@@ -81,73 +75,4 @@ func (e *etcdServer) start() {
 		"--listen-client-urls", "https://"+e.client, "--advertise-client-urls", "https://"+e.client,
 		"--cert-file", e.cert, "--key-file", e.key, "--trusted-ca-file", e.cert, "--client-cert-auth")...)
 	e.awaitLine([]string{e.running.log}, "serving client", e.client)
-}
-
-func (e *etcdServer) control(args ...any) {
-	e.Helper()
-	flags := []any{"--endpoints", "https://" + e.client, "--cacert", e.cert, "--cert", e.cert, "--key", e.key, "--dial-timeout", "1m", "--command-timeout", "1m"}
-	if out, err := e.isolated("etcdctl", slices.Concat(flags, args)...).CombinedOutput(); err != nil {
-		e.Fatalf("etcdctl %v: %v\n%s", args, err, out)
-	}
-}
-
-const asEtcdRoot = "--user=root:root"
-
-// url names the anchor, for a client without a user.
-func (e *etcdServer) url() string {
-	return fmt.Sprintf("etcd://%s/afloat?ca=%s&cert=%[2]s&key=%s", e.client, e.cert, e.key)
-}
-
-// requireUser takes the steps of docs/anchor.md, and returns the anchor's URL and the file with its password.
-func (e *etcdServer) requireUser() (url, passwordFile string) {
-	e.control("role", "add", "afloat")
-	e.control("role", "grant-permission", "afloat", "--prefix", "readwrite", "/afloat/")
-	e.control("user", "add", "afloat:secret")
-	e.control("user", "grant-role", "afloat", "afloat")
-	e.control("user", "add", "root:root")
-	e.control("auth", "enable")
-	passwordFile = filepath.Join(e.TempDir(), "password")
-	e.check(os.WriteFile(passwordFile, []byte("secret\r\n"), 0o600))
-	return e.url() + "&user=afloat&password-file=" + passwordFile, passwordFile
-}
-
-func (s shell) openAnchor(url string) anchor.Anchor {
-	s.Helper()
-	a, err := anchorurl.Open(url)
-	s.check(err)
-	return a
-}
-
-// anchorRefuses demands an error, and not the answer that there is no value.
-func (s shell) anchorRefuses(words, url string) {
-	s.Helper()
-	if _, err := s.openAnchor(url).Load(s.ctx, "host-1"); err == nil || !strings.Contains(err.Error(), words) {
-		s.Errorf("%s: the load ended with %v; want %q", url, err, words)
-	}
-}
-
-func TestTheEtcdAnchorKeepsItsContract(t *testing.T) {
-	e := newShell(t).startEtcd()
-	anchortest.Check(t, e.openAnchor(e.url()))
-
-	url, passwordFile := e.requireUser()
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	e.check(err)
-	defer silent.Close()
-	a := e.openAnchor(strings.Replace(url, e.client, fmt.Sprint(e.spareHost().Client, ",", silent.Addr(), ",", e.client), 1))
-	_, err = a.Load(e.ctx, "host-1")
-	e.check(err)
-
-	a = e.openAnchor(url)
-	anchortest.Check(t, a)
-	e.control(asEtcdRoot, "user", "delete", "afloat")
-	e.control(asEtcdRoot, "user", "add", "afloat:changed")
-	e.control(asEtcdRoot, "user", "grant-role", "afloat", "afloat")
-	e.anchorRefuses("invalid user ID or password", url)
-	e.check(os.WriteFile(passwordFile, []byte("changed"), 0o600))
-	anchortest.Check(t, a)
-
-	e.anchorRefuses("permission denied", strings.Replace(url, "/afloat?", "/other?", 1))
-	e.anchorRefuses("answered 4", e.url())
-	e.anchorRefuses("certificate", "etcd://"+e.client)
 }

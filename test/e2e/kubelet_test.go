@@ -26,10 +26,10 @@ type pod struct {
 		Labels                       map[string]string
 	}
 	Spec struct {
-		NodeName, ServiceAccountName string
-		SecurityContext              struct{ RunAsUser, RunAsGroup uint32 }
-		Containers                   []container
-		Volumes                      []struct {
+		NodeName        string
+		SecurityContext struct{ RunAsUser, RunAsGroup uint32 }
+		Containers      []container
+		Volumes         []struct {
 			Name string
 			volumeSource
 			PersistentVolumeClaim *struct{ ClaimName string }
@@ -63,8 +63,7 @@ type httpProbe struct {
 }
 
 type volumeSource struct {
-	ConfigMap, Secret   *keyFiles
-	ServiceAccountToken *struct{ Path string }
+	ConfigMap, Secret *keyFiles
 }
 
 type keyFiles struct {
@@ -169,7 +168,10 @@ func (k *controlPlane) makeVolumes(p *pod) map[string]string {
 		dir := filepath.Join(k.dir, p.Metadata.UID, v.Name)
 		if claim := v.PersistentVolumeClaim; claim != nil {
 			dir = filepath.Join(k.dir, claim.ClaimName)
-			k.check(os.MkdirAll(dir, 0o755))
+			if err := os.Mkdir(dir, 0o755); !os.IsExist(err) { // Each claim is a file system of its own.
+				k.check(syscall.Mount("tmpfs", dir, "tmpfs", 0, ""))
+				k.Cleanup(func() { k.check(syscall.Unmount(dir, syscall.MNT_DETACH)) })
+			}
 			k.check(os.Chown(dir, int(p.Spec.SecurityContext.RunAsUser), -1))
 		}
 		folders[v.Name] = dir
@@ -179,9 +181,6 @@ func (k *controlPlane) makeVolumes(p *pod) map[string]string {
 				writeKeys[string](k, dir, "configmap", source.ConfigMap)
 			case source.Secret != nil:
 				writeKeys[[]byte](k, dir, "secret", source.Secret)
-			case source.ServiceAccountToken != nil:
-				token := k.kubectl("create token --bound-object-kind Pod --bound-object-name", p.Metadata.Name, p.Spec.ServiceAccountName)
-				k.writeFile(filepath.Join(dir, source.ServiceAccountToken.Path), []byte(token))
 			}
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/afloat-raft/afloat/anchor/anchortest"
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/kv"
 )
@@ -59,6 +58,8 @@ func startControlPlane(s shell) *controlPlane {
 	for n := 1; n <= 5; n++ {
 		k.create(`{"apiVersion": "v1", "kind": "Node", "status": {"allocatable": {"cpu": "4", "memory": "8Gi", "pods": "10"}},
 			"metadata": {"name": "node-%d", "labels": {"kubernetes.io/hostname": "node-%[1]d", "topology.kubernetes.io/zone": "zone-%d"}}}`, n, n%3)
+	}
+	for n := 1; n <= 10; n++ {
 		k.create(`{"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": "volume-%d"},
 			"spec": {"capacity": {"storage": "20Gi"}, "accessModes": ["ReadWriteOnce"], "hostPath": {"path": "/unused"}}}`, n)
 	}
@@ -117,10 +118,15 @@ func (k *controlPlane) awaitReady(hosts int) {
 }
 
 // install takes the steps of docs/kubernetes.md, and returns a client of the fleet.
-func (k *controlPlane) install() *kv.Client {
+func (k *controlPlane) install(anchored bool) *kv.Client {
 	dir := filepath.Join(k.dir, "certs")
 	k.succeeds(newProgram, "certs", "--cluster", manifests+"/cluster.json", "--dir", dir, "--address", "afloat.afloat.svc")
-	k.kubectl("apply --warnings-as-errors -k", manifests)
+	recipe := filepath.Join(k.dir, "recipe")
+	k.succeeds("cp", "-r", manifests, recipe)
+	if anchored {
+		k.succeeds("sed", "-i", "s/^# patches:/patches:/", filepath.Join(recipe, "kustomization.yaml"))
+	}
+	k.kubectl("apply --warnings-as-errors -k", recipe)
 	for _, party := range []string{"host-1", "host-2", "host-3", "host-4", "host-5", "operator"} {
 		k.kubectl("create secret generic", "afloat-"+party, "--from-file", filepath.Join(dir, party))
 	}
@@ -165,27 +171,13 @@ func (k *controlPlane) evict(name string) (refusal string) {
 	return ""
 }
 
-func TestKubernetesAnchorKeepsItsContractWithTheHostsRights(t *testing.T) {
-	k := startControlPlane(newLoneShell(t))
-	k.kubectl("apply --warnings-as-errors -k", manifests)
-	token := filepath.Join(k.dir, "token")
-	k.writeFile(token, []byte("expired"))
-	url := "kubernetes://127.0.0.1/afloat?ca=" + k.authority + "&token-file=" + token
-	a := k.openAnchor(url)
-	k.anchorRefuses("401", url)
-	k.writeFile(token, []byte(k.kubectl("create token afloat-host")))
-	anchortest.Check(t, a)
-	k.anchorRefuses("403", strings.Replace(url, "/afloat?", "/default?", 1))
-	for _, right := range []string{"delete leases", "list leases", "get secrets", "patch configmaps", "get pods"} {
-		if out, _ := k.kubectlCommand("auth can-i --as system:serviceaccount:afloat:afloat-host " + right).Output(); string(out) != "no\n" {
-			t.Errorf("may a host %s? %s", right, out)
-		}
-	}
-}
+func TestKubernetesReschedulesHostsWithNoOperator(t *testing.T) { rescheduleHosts(t, false) }
 
-func TestKubernetesReschedulesHostsWithNoOperator(t *testing.T) {
+func TestKubernetesServesWithABareMajorityOfAnchoredHosts(t *testing.T) { rescheduleHosts(t, true) }
+
+func rescheduleHosts(t *testing.T, anchored bool) {
 	k := startControlPlane(newLoneShell(t))
-	load := rig{shell: k.shell}.startTrafficWith(k.install())
+	load := rig{shell: k.shell}.startTrafficWith(k.install(anchored))
 
 	// The budget lets one host go, and no second while the first has nowhere to run.
 	k.kubectl("cordon", k.pods["afloat-1"].Spec.NodeName)
@@ -198,16 +190,21 @@ func TestKubernetesReschedulesHostsWithNoOperator(t *testing.T) {
 	k.kubectl("uncordon --selector kubernetes.io/hostname")
 	k.awaitReady(5)
 
-	// All five are rescheduled at once, and only three find a node.
+	// All five are rescheduled at once, and only three find a node. Without anchors they wait for the other two.
 	k.kubectl("cordon node-4 node-5")
 	k.kubectl("delete pods --wait=false --selector app.kubernetes.io/name=afloat")
 	for n := 1; n <= 5; n++ {
 		k.check(k.pods[fmt.Sprint("afloat-", n)].running.signal(syscall.SIGTERM))
 	}
-	k.awaitReady(3)
-	load.flows()
+	if anchored {
+		k.awaitReady(3)
+		load.flows()
+	} else {
+		k.awaitReady(0)
+	}
 	k.kubectl("uncordon node-4 node-5")
 	k.awaitReady(5)
+	load.flows()
 
 	before := k.started
 	k.kubectl("rollout restart statefulset afloat")

@@ -148,12 +148,6 @@ const (
 	pTimers            promise = 142
 	pKitBackup         promise = 143
 	pFeed              promise = 144
-	pAnchorProves      promise = 145
-	pAnchorCatches     promise = 146
-	pAnchorBlackout    promise = 147
-	pAnchorFails       promise = 148
-	pNeedsAnchor       promise = 149
-	pAnchoredSwitch    promise = 150
 	pFleetBackup       promise = 151
 	pBackupChecked     promise = 152
 	pRestore           promise = 153

@@ -17,7 +17,7 @@ stages=$("$out/rig" list "$@") || exit 2
 
 # Beside the programs that ship there are the ledger's two, the probe, and the new release with a fault that is laid over its source.
 mkdir -p "$out/bin" && cp "$bin/afloat" "$bin/afloat-v1" "$out/bin" || exit 2
-sed 's/startWithAnchor(ctx, s.config,/startWithAnchor(ctx, plant(s.config),/' "$bin/../cmd/afloat/serve.go" >"$out/bin/serve.go"
+sed 's/fleet.Start(s.config,/fleet.Start(plant(s.config),/' "$bin/../cmd/afloat/serve.go" >"$out/bin/serve.go"
 grep -q 'plant(' "$out/bin/serve.go" || { echo "$0: the fault no longer fits cmd/afloat/serve.go" >&2; exit 2; }
 printf '{"Replace": {"cmd/afloat/serve.go": "%s", "cmd/afloat/rig.go": "%s", "examples/probe/main.go": "%s"}}' \
 	"$out/bin/serve.go" "$here/testdata/planted.go" "$here/testdata/probe/main.go" >"$out/bin/overlay.json"
@@ -45,9 +45,6 @@ if chosen adapter; then # The example keeps its marks in /dev/shm, and the rig g
 		printf '{"Replace": {"example/main.go": "%s"}}' "$out/bin/example.go" >"$out/bin/example.json" &&
 		CGO_ENABLED=0 go build -C "$bin/../hashicorp" -buildvcs=false -overlay "$out/bin/example.json" -o "$out/bin/adapter" ./example || exit 2
 fi
-if chosen 'anchor.*'; then
-	command -v etcd >/dev/null || { echo "$0: etcd is missing" >&2; exit 2; }
-fi
 if chosen clocks; then
 	runtime=$(cd "$bin/.." && go env GOROOT)/src/runtime
 	sed 's/return nanotime1()/return rigNanotime()/' "$runtime/time_nofake.go" >"$out/bin/time_nofake.go" &&
@@ -56,7 +53,7 @@ if chosen clocks; then
 			"$runtime/rig_clock.go" "$here/testdata/clock.go" cmd/afloat/clocked.go "$here/testdata/clocked.go" >"$out/bin/clocks.json" &&
 		build afloat-clocked -trimpath -overlay "$out/bin/clocks.json" ./cmd/afloat || exit 2
 fi
-if chosen 'earlier-.*' || chosen behind-doors-level-2 || chosen anchor-fails; then
+if chosen 'earlier-.*' || chosen behind-doors-level-2; then
 	earlier=$out/bin/earlier
 	mkdir -p "$earlier/source" && git -C "$here/../.." archive "${EARLIER:-f88932a2}" | tar -xC "$earlier/source" &&
 		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -o "$earlier/afloat" ./cmd/afloat &&

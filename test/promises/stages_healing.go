@@ -263,3 +263,20 @@ func daemons(r *run) {
 			"after `rollout %s` the hosts run %v, and the supervisors %v are now %v", step[0], r.builds(), supervisors, pids("supervise"))
 	}
 }
+
+// statusOf returns 0 if there is no answer.
+func statusOf(client *http.Client, url string) int {
+	resp, err := client.Get(url)
+	if err != nil {
+		return 0
+	}
+	resp.Body.Close()
+	return resp.StatusCode
+}
+
+// shutDown stops hosts in good order, and then turns their machines off.
+func (r *run) shutDown(hosts ...*host) {
+	each(hosts, r.stop)
+	r.count("planned reboot")
+	r.powerOff(hosts...)
+}

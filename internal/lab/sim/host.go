@@ -45,10 +45,6 @@ type host struct {
 	attachedOn *volume
 	// foundOldAs, unless 0, is the id of a store that a peer has shown to be old, and that has yet to draw another.
 	foundOldAs uint64
-	// stoppedOn is the volume of the last process, if that told the anchor of its stop, and no start was tried since.
-	stoppedOn *volume
-	// sharedItsAnchor means that a byte copy of its store has run on a second machine, with the same anchor.
-	sharedItsAnchor bool
 	// greeted is set once the call that founds the cluster has reached the host, or if it never will.
 	greeted bool
 	// everPinned has the highest floors that any store has had under this id.
@@ -175,7 +171,7 @@ func (h *host) storeOptions(r *release) store.Options {
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
 		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
 		ReserveBytes: max(reserveBytes, 16*w.segmentBytes), ScrubInterval: pick(w, 0, 3*time.Second, 20*time.Second),
-		Compacts: true, AnchorDir: h.anchorDir(), AnchorFS: h.anchor, Anchor: h.anchorLink(),
+		Compacts: true, AnchorDir: h.anchorDir(), AnchorFS: h.anchor,
 	}
 }
 
@@ -231,10 +227,6 @@ func (h *host) refused(err error, changed bool) {
 		h.goBackOrForward()
 	case errors.Is(err, store.ErrNoAnchor) && h.original != nil:
 		h.giveUpAnchor(err)
-	case errors.Is(err, store.ErrAnchorUnavailable):
-		w.reach("start waits for the anchor")
-	case errors.Is(err, store.ErrNeedsAnchor):
-		h.unanchor()
 	case h.hadError, errors.Is(err, syscall.ENOSPC) && !h.reserved:
 	case h.flipped:
 		w.reach("damaged store refuses to open")
@@ -269,7 +261,6 @@ func (h *host) end(how ending) {
 	if how != killed || h.hadError {
 		h.attachedOn = nil
 	}
-	h.running, h.instances, h.stoppedOn = nil, nil, nil
 	h.life++
 	h.dying, h.hadError, h.pausedUntil = false, false, 0
 	clear(h.errorsGiven)

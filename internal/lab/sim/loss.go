@@ -46,7 +46,7 @@ func (h *host) mayLose(hidden bool) bool {
 	switch {
 	case h.volume != h.own || h.original != nil || h.double != nil || !h.leavesAMajority():
 		return false
-	case hidden && (w.trustDisk || w.anchor.isRestored):
+	case hidden && w.trustDisk:
 		return false
 	}
 	return !slices.ContainsFunc(w.groups, func(g *group) bool { return !g.dissolved && !g.grown() })

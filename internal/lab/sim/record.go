@@ -366,7 +366,6 @@ func (h *host) checkRecovery(st *store.Store) {
 	}
 	h.foundOldAs = 0
 	h.checkStillAttached(st)
-	h.checkAnchorProves(found)
 	h.judgeLoss(found, whole, best)
 	h.noteFloors(st)
 	for _, u := range h.doubtful { // damage elsewhere in the log may keep these from being read back

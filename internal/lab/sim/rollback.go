@@ -45,7 +45,7 @@ func (h *host) hasWayBack() bool { return h.attachedOn == h.volume && !h.replace
 
 // checkStillAttached is for a start, which must take no write that the way back lacks. Otherwise a second kill would close it.
 func (h *host) checkStillAttached(st *store.Store) {
-	if !h.hasWayBack() || h.hadError || h.full || h.world.host(h.id).sharedItsAnchor { // A disk that is behind its copy resumes no mirror.
+	if !h.hasWayBack() || h.hadError || h.full {
 		return
 	}
 	switch status := st.Status(); {
@@ -59,9 +59,6 @@ func (h *host) checkStillAttached(st *store.Store) {
 
 // checkStandingsKept is for a start. A kill costs no replica its standing, whichever backend the host returns on.
 func (h *host) checkStandingsKept(found, withDoubtful replicas) {
-	if h.anchorMayDemote() {
-		return
-	}
 	for _, g := range h.world.groups {
 		if had := min(h.stored[g.id].Standing, withDoubtful[g.id].Standing); h.hasWayBack() && found[g.id].Standing < had {
 			h.world.fail("host %d was killed with its mirror attached, and was %v in group %d, and is now %v", h.id, had, g.id, found[g.id].Standing)

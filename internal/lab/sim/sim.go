@@ -30,8 +30,6 @@ type Options struct {
 	// Release is the newer of the two releases that hosts move between; the older
 	// is afloat.V1. Its backends are ignored: the simulator brings its own.
 	Release afloat.Release
-	// Anchor gives every host an anchor, and adds planned reboots and the anchor's own faults.
-	Anchor bool
 	// Trace, unless nil, is told what happens. With Messages, that includes every message.
 	Trace    io.Writer
 	Messages bool
@@ -63,7 +61,7 @@ func (f *Failure) Error() string { return fmt.Sprintf("seed %d: %s", f.Seed, f.R
 func Run(seed uint64, o Options) Result {
 	w := newWorld(seed, o)
 	return w.judge(func() {
-		w.populate(w.withAnchorFaults(w.drawPlan()))
+		w.populate(w.drawPlan())
 		w.storm()
 		w.calm()
 		w.probeAll()

@@ -144,8 +144,7 @@ func (h *host) runElsewhere(onByteCopy bool) {
 	if h.double != nil || h.volume != h.own || h.flipped || !h.mayLeave() {
 		return
 	}
-	// With an anchor, the copy of a stopped host is proven, and takes the original's place. The observer cannot follow that.
-	mayCopy, original := h.mayLose(true) && (!w.Anchor || h.running != nil), h.running
+	mayCopy, original := h.mayLose(true), h.running
 	d := h.newDouble()
 	d.replaces, d.listens = w.chance(0.5), w.chance(0.5)
 	if d.replaces {
@@ -156,8 +155,6 @@ func (h *host) runElsewhere(onByteCopy bool) {
 		// Each of the two is an old disk as soon as the other has gone on.
 		d.putBack(h.takeBackup())
 		h.lost, h.copied = true, true
-		h.sharedItsAnchor = w.Anchor
-		h.replaced = h.replaced || w.Anchor // The copy may take the anchor over, which the original's next start finds.
 		h.note("byte copy runs on another machine", "")
 		if original != nil && original.vouched {
 			w.reach("byte copy starts after a vouching")

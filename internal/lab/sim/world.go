@@ -19,7 +19,6 @@ type world struct {
 	charged string
 
 	Options
-	anchor sharedAnchor
 	plan
 	seed   uint64
 	random *rand.Rand
