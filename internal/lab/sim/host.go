@@ -261,6 +261,7 @@ func (h *host) end(how ending) {
 	if how != killed || h.hadError {
 		h.attachedOn = nil
 	}
+	h.running, h.instances = nil, nil
 	h.life++
 	h.dying, h.hadError, h.pausedUntil = false, false, 0
 	clear(h.errorsGiven)
