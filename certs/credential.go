@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -99,20 +97,6 @@ func readPEM(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
 	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
 }
-
-// Tolerated reports whether the files have a byte order mark, or an authority with name constraints. The build 93481c62 refuses both.
-func (c *Credential) Tolerated() bool {
-	for _, name := range []string{authorityFile, certificateFile, keyFile} {
-		if text, _ := os.ReadFile(filepath.Join(c.dir, name)); bytes.Contains(text, []byte("\ufeff")) { // Reload reports an error
-			return true
-		}
-	}
-	return slices.ContainsFunc(c.latest().installed, func(ca *x509.Certificate) bool {
-		return slices.ContainsFunc(ca.Extensions, func(e pkix.Extension) bool { return e.Id.Equal(oidNameConstraints) })
-	})
-}
-
-var oidNameConstraints = asn1.ObjectIdentifier{2, 5, 29, 30}
 
 // unreadable counts the authorities that are listed and cannot be parsed.
 func (m *material) unreadable() int {

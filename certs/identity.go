@@ -38,7 +38,7 @@ type Role string
 const (
 	Host     Role = "host"     // replicates with other hosts, and serves
 	Operator Role = "operator" // uses the admin API
-	Viewer   Role = "viewer"   // reads status and metrics on the admin API; f88932a2 refuses it
+	Viewer   Role = "viewer"   // reads status and metrics on the admin API; 4e5f285d refuses it
 	Client   Role = "client"   // uses the service
 )
 

@@ -134,7 +134,7 @@ func (c *Client) checkNeverUsed(ctx context.Context, s *survey, planned []Placem
 	if unseen := s.silentWithUnlisted(); len(unseen) > 0 {
 		return fmt.Errorf("%w: no answer from %s, where a group that the directory does not list may have one of the new numbers; start or retire them", ErrRefused, listed("host", unseen))
 	}
-	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Self.ID == 0 }) // 93481c62 cannot be asked
+	hosts := sortedKeys(s.reports)
 	errs := make([]error, len(hosts))
 	fanOut(len(hosts), func(i int) {
 		errs[i] = c.order(ctx, hosts[i], "group/unused", order{Group: planned[0].Group, Last: planned[len(planned)-1].Group})

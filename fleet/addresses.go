@@ -111,26 +111,7 @@ func (s *survey) misaddressed() []afloat.HostID {
 	})
 }
 
-// moveNotices names the hosts whose builds take no announcement, if any host has moved.
-func (s *survey) moveNotices() []string {
-	moved := slices.DeleteFunc(s.dir.hostIDs(), func(id afloat.HostID) bool { return !s.dir.hasMoved(id) })
-	deaf := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Self.ID != 0 })
-	if len(moved) == 0 || len(deaf) == 0 {
-		return nil
-	}
-	return []string{fmt.Sprintf("the build on %s may send clients to the old addresses of %s; upgrade it", listed("host", deaf), listed("host", moved))}
-}
-
-// takesNoAnnouncement reports whether a goal is one of the two builds that can share a fleet with this one, and go by the addresses in the directory's log.
-func (g Goal) takesNoAnnouncement() bool {
-	return strings.Contains(g.build(), "93481c6") || strings.Contains(g.build(), "f88932a")
-}
-
 // lacksHealing reports whether a goal is a released build from before self-healing and its flags.
 func (g Goal) lacksHealing() bool {
-	return g.takesNoAnnouncement() || strings.Contains(g.build(), "4e5f285")
-}
-
-func movedError(id afloat.HostID) error {
-	return fmt.Errorf("%w: the old build would start host %d at the addresses that it has left; start it there again, or replace it", ErrRefused, id)
+	return strings.Contains(g.build(), "4e5f285")
 }

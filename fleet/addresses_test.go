@@ -110,48 +110,6 @@ func TestAnAddressThatOnlySaysWhereToListenIsNotAnnounced(t *testing.T) {
 	}
 }
 
-func TestTheWayBackTo93481c62IsBlockedWhileAHostIsAtNewAddresses(t *testing.T) {
-	t.Parallel()
-	testenv.Run(t, func(t *testing.T) {
-		f := newFleet(t, 3, 1, 3)
-		f.programs, f.tellsNames = map[string]installed{"v1": {release: "v1", build: "93481c6"}, "v2": {release: "v2", build: "abcdef0"}}, true
-		f.up("v1").awaitHealth()
-		f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
-		for _, step := range []struct {
-			at   Host
-			want WayBackState
-		}{{f.describe(3, "c"), WayBackBlocked}, {f.file.Hosts[2], WayBackOpen}} {
-			f.stop(3)
-			f.options[3] = Options{Cluster: f.file, Self: step.at}
-			f.must(f.start(3, "v2"))
-			f.awaitStatus("the way back is "+string(step.want), func(st Status) bool { return st.Healthy && st.WayBack.State == step.want })
-			if step.want == WayBackBlocked {
-				plan, err := f.PlanBack(f.ctx, Rollout{})
-				if f.must(err); len(plan.PassedOver) == 0 {
-					t.Errorf("the plan is\n%s", plan)
-				}
-				f.mustFail(f.Back(f.ctx, Rollout{}), ErrRefused, "but host 3", "addresses that it has left")
-			}
-		}
-		f.must(f.Back(f.ctx, Rollout{}))
-	})
-}
-
-func TestARolloutLeavesNoHostOn93481c62AtNewAddresses(t *testing.T) {
-	t.Parallel()
-	testenv.Run(t, func(t *testing.T) {
-		f := newFleet(t, 3, 1, 3)
-		f.programs, f.tellsNames = map[string]installed{"v1": {release: "v1", build: "abcdef0"}, "v2": {release: "v2", build: "93481c6"}}, true
-		f.up("v1").awaitHealth()
-		f.stop(3)
-		f.options[3] = Options{Cluster: f.file, Self: f.describe(3, "c")}
-		f.must(f.start(3, "v1"))
-		f.awaitStatus("the move is known", func(st Status) bool { return st.Healthy && f.known.Load().hasMoved(3) })
-		f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}, Hosts: []afloat.HostID{3}}), ErrRefused, "addresses that it has left", "back on v1")
-		f.expectAll("v1", "flat", "")
-	})
-}
-
 func TestACommandForOneHostFollowsItToItsNewAddress(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

@@ -24,7 +24,7 @@ type AutoRepair struct {
 
 // KeepRepaired watches the fleet and repairs it, until ctx ends. It retires no host, and waits while another driver is at work. Several
 // can run at once. It belongs in a process of the operator's. Hosts replace the dead by themselves ([Options.RepairAfter]). This also serves
-// hosts of f88932a2, and mends groups that are short of replicas, or half moved, for any other reason.
+// hosts of 4e5f285d, and mends groups that are short of replicas, or half moved, for any other reason.
 func (c *Client) KeepRepaired(ctx context.Context, o AutoRepair) error {
 	o.After, o.MaxHosts = cmp.Or(o.After, 10*time.Minute), cmp.Or(o.MaxHosts, 2)
 	if o.After < 0 || o.MaxHosts < 0 {

@@ -31,7 +31,7 @@ type ReplicaChecksum struct {
 	Index    uint64        `json:"index"`
 	Checksum string        `json:"checksum,omitempty"`
 	Error    string        `json:"error,omitempty"`
-	// ByKind means that the kind's own Checksum was hashed, and not a snapshot. Build is the host's release and build, or "" on f88932a2.
+	// ByKind means that the kind's own Checksum was hashed, and not a snapshot. Build is the host's release and build, or "" on 4e5f285d.
 	ByKind bool   `json:"by_kind,omitempty"`
 	Build  string `json:"build,omitempty"`
 	// OnProbation is [Report.OnProbation].
@@ -200,7 +200,7 @@ func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, lead
 		return nil, nil, err
 	}
 	sums, errs, asked := make([]ReplicaChecksum, len(hosts)), make([]error, len(hosts)), 0
-	if results { // A host of f88932a2 would refuse another field in the body, but it ignores the query.
+	if results { // A host of 4e5f285d would refuse another field in the body, but it ignores the query.
 		path += "?results_from="
 		if sums[0], errs[0] = ask(hosts[0], started.Index, timeout); errs[0] != nil {
 			return nil, nil, errs[0]

@@ -88,7 +88,7 @@ type comparer struct {
 	skipsProbation bool
 
 	mu sync.Mutex
-	// builds has the identities of the hosts of f88932a2, whose checksums do not name their build.
+	// builds has the identities of the hosts of 4e5f285d, whose checksums do not name their build.
 	builds map[afloat.HostID]string
 	// silent has the hosts that are not asked, since each question would wait for its timeout.
 	silent map[afloat.HostID]bool

@@ -104,7 +104,7 @@ func (d *Directory) hasNewGroups() bool {
 // Restoring reports whether [Client.Restore] has founded the cluster, and has not yet put its groups into service.
 //
 // Until then the directory's own placement is not marked as founded, and those of the groups are. So a host
-// of f88932a2, which knows nothing of restores, founds no group empty, and keeps the mark in its copies and snapshots.
+// of 4e5f285d, which knows nothing of restores, founds no group empty, and keeps the mark in its copies and snapshots.
 func (d *Directory) Restoring() bool { return d.Version > 0 && !d.Own.Founded && !d.hasNewGroups() }
 
 // beingFounded reports whether the directory is written, and the hosts have yet to found some group in it. It may be called on a nil directory.

@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,7 +50,7 @@ func (s *survey) probesFor(host afloat.HostID) map[afloat.HostID]probeOrder {
 	return orders
 }
 
-// probePeers gives such orders. The outcome is in the hosts' next reports. Hosts of 93481c62 take none, but they answer a trial of a link.
+// probePeers gives such orders. The outcome is in the hosts' next reports.
 func (c *Client) probePeers(ctx context.Context, orders map[afloat.HostID]probeOrder) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+c.timeout)
 	defer cancel()
@@ -107,17 +106,4 @@ func (a *Agent) diskError() string {
 	}
 	a.writeProbe()
 	return *failure
-}
-
-// checkLinksSeen returns an error if a host leads a group whose other voters all run 93481c62. Those try no link, so only
-// a leader among them shows whether they reach each other. A driver needs no such check, since it looks again after its drain.
-func (s *survey) checkLinksSeen(host afloat.HostID) error {
-	triesLinks := func(id afloat.HostID) bool { return s.reports[id] != nil && s.reports[id].Self.ID != 0 }
-	for _, group := range sortedKeys(s.leads) {
-		if others := except(s.leads[group].Voters, host); s.leads[group].Leader == host && len(others) > 1 && !slices.ContainsFunc(others, triesLinks) {
-			return fmt.Errorf("host %d leads %s, and the build on %s cannot show that those reach each other; run `afloat host drain --host %[1]d`, and ask again",
-				host, groupName(group), listed("host", others))
-		}
-	}
-	return nil
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A request for a host's copy of the directory may carry these headers. A host of f88932a2 sends none of them, and answers with its whole copy whatever it is sent.
+// A request for a host's copy of the directory may carry these headers. A host of 4e5f285d sends none of them, and answers with its whole copy whatever it is sent.
 const (
 	// sinceHeader names the incarnation and version that the caller has, as in sinceFormat. The reply may then be 226, with [changes].
 	sinceHeader, sinceFormat = "Afloat-Since", "%d/%d"

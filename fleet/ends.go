@@ -40,7 +40,7 @@ type Ends struct {
 	// From is where most hosts started. A host that joins during the rollout goes back there too.
 	From Goal `json:"from"`
 	// Except has the starts with their builds: under 0 that of most hosts, and under its own id that of each other host.
-	// From names no build, so that the commands of f88932a2 can take the rollout back too.
+	// From names no build, so that the commands of 4e5f285d can take the rollout back too.
 	Except map[afloat.HostID]Goal `json:"except,omitempty"`
 	// Unseen are the hosts that have not answered since the rollout was opened.
 	// The start of each is recorded before it is touched.

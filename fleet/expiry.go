@@ -23,8 +23,6 @@ type Certificate struct {
 	Ends time.Time `json:"ends"`
 	// Error says why the files in its folder cannot be used. It then goes on with earlier ones, but could not start again.
 	Error string `json:"error,omitempty"`
-	// Tolerated is [certs.Credential.Tolerated].
-	Tolerated bool `json:"tolerated,omitempty"`
 }
 
 func (c Certificate) endsSoon() bool { return !c.Ends.IsZero() && time.Until(c.Ends) < renewalTime }
@@ -46,7 +44,7 @@ func (c *Client) certificate() (own Certificate) {
 	if err := c.credential.Reload(); err != nil {
 		own.Error = err.Error()
 	}
-	own.Ends, own.Tolerated = c.credential.Expires(), c.credential.Tolerated()
+	own.Ends = c.credential.Expires()
 	return own
 }
 

@@ -44,21 +44,19 @@ func TestTheWayBackIsNotOpenToAProgramThatCannotStart(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 3, 1, 3)
-		f.programs = map[string]installed{"v1": {release: "v1", build: "93481c6"}, "v1.1": {release: "v1.1"}}
+		f.programs = map[string]installed{"v1": {release: "v1", build: "4e5f285"}, "v1.1": {release: "v1.1"}}
 		f.must(f.up("v1").Forward(f.ctx, Rollout{To: Goal{"v1.1", "flat"}}))
 		f.stop(1)
 		f.must(f.startInstead(1, "v1.1", "v1"))
 		f.awaitNarrowed("the old release has failed on host 1")
 
 		f.stop(1)
-		config := f.config(1, "v1.1")
-		config.ClusterID = f.agent(2).Directory().ClusterID
-		named, err := Start(config, Options{Cluster: f.file, Releases: sortedKeys(f.programs), Restart: func(string) error { return nil }})
+		named, err := Start(f.config(1, "v1.1"), Options{Cluster: f.file, NewerFlags: true, Releases: sortedKeys(f.programs), Restart: func(string) error { return nil }})
 		f.must(err)
 		defer named.Close()
-		f.awaitNarrowed("--cluster-id")
+		f.awaitNarrowed("--spare")
 		plan, err := f.PlanBack(f.ctx, Rollout{})
-		if f.must(err); !strings.Contains(plan.String(), "--cluster-id") {
+		if f.must(err); !strings.Contains(plan.String(), "--spare") {
 			t.Errorf("the plan is\n%s", plan)
 		}
 	})

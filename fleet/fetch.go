@@ -18,7 +18,7 @@ type question struct {
 	base *Directory
 	// skipMarks holds a long poll through the versions of a bootstrap that only mark groups as founded.
 	skipMarks bool
-	// tagOnly asks only which copy the host has. A host of f88932a2 sends the copy all the same.
+	// tagOnly asks only which copy the host has. A host of 4e5f285d sends the copy all the same.
 	tagOnly bool
 }
 

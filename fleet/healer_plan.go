@@ -32,7 +32,7 @@ func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, e
 	if err := holdBack(down, len(holders)); err != nil {
 		return plan, err
 	}
-	// A host of f88932a2 obeys no other host's certificate.
+	// A host of 4e5f285d obeys no other host's certificate.
 	deaf := func(id afloat.HostID) bool { return secure && s.reports[id] != nil && !s.reports[id].Compares }
 	takers := s.takers()
 	takes := func(id afloat.HostID) bool {
@@ -66,7 +66,7 @@ func (s *survey) replaceDead(groups []Placement, dead []afloat.HostID, takes, de
 		case s.leads[p.Group] == nil:
 			leave("there is no leader in %s")
 		case slices.ContainsFunc(p.Hosts, deaf):
-			leave("hosts of f88932a2 obey only an operator, so run `afloat repair` for %s")
+			leave("hosts of 4e5f285d obey only an operator, so run `afloat repair` for %s")
 		default:
 			next := heirs.replace(p)
 			if unaccepted := s.toAcceptForMoves(next); len(unaccepted) > 0 {

@@ -230,7 +230,7 @@ func TestAHealersPlanRespectsWhatOperatorsAndApplicationsHaveDone(t *testing.T) 
 		"[] no host has the disk and memory, but a learner's":      func(s *survey) { s.leads[1].Learners = []afloat.HostID{4} },
 		"[] leaders still hear from host 3":                        func(s *survey) { s.leads[1].Unhealthy = nil },
 		"[] there is no leader in group 1":                         func(s *survey) { delete(s.leads, 1) },
-		"[] hosts of f88932a2 obey only an operator":               func(s *survey) { s.reports[2].Compares = false },
+		"[] hosts of 4e5f285d obey only an operator":               func(s *survey) { s.reports[2].Compares = false },
 	} {
 		placed := InitialPlacement{Groups: [][]afloat.HostID{{1, 2, 3}, {2, 1, 4}}, Directory: []afloat.HostID{1, 2, 4}}
 		s := surveyWithout(Cluster{Hosts: hostsIn(4, 4), Groups: 2, Replicas: 3, Placement: placed}.draft(), 3)

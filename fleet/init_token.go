@@ -17,7 +17,6 @@ type InitPlan struct {
 	// Exists means that the cluster has been founded. The other fields are then empty.
 	Exists bool
 	// Token lets Init found a cluster on these very stores. It stays valid while hosts restart on them, and while an Init is unfinished.
-	// A host of f88932a2 does not name its store, so its restart ends the token.
 	Token string
 	// Hosts are the reports of the cluster's hosts, in the order of their ids. Store says where each folder is.
 	Hosts []Report

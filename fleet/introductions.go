@@ -20,7 +20,7 @@ func (a *Agent) keepIntroducing() {
 			continue
 		}
 		if to := dir.Hosts[turn%len(dir.Hosts)]; to.ID != a.self.ID {
-			_ = a.client.call(a.ctx, to, callTimeout, "/v1/introduction", a.self, nil) // it may be down, or run 93481c62
+			_ = a.client.call(a.ctx, to, callTimeout, "/v1/introduction", a.self, nil) // it may be down
 		}
 	}
 }

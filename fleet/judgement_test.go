@@ -142,7 +142,7 @@ func (b *orderBook) RoundTrip(r *http.Request) (*http.Response, error) {
 	if strings.HasPrefix(r.URL.Path, "/v1/groups/") {
 		answer = afloat.GroupStatus{Leader: 1}
 	} else if r.Method == http.MethodGet {
-		report := Report{RecordsRecoveries: true}
+		report := Report{Self: Host{ID: 1}}
 		err := json.Unmarshal([]byte(r.Header.Get(hostHeader)), &report.ID)
 		if report.Supports = map[string]afloat.Level{"kv": b.supports}; err != nil {
 			return nil, err

@@ -61,7 +61,7 @@ func (s *survey) checkOtherKind(kind string) error {
 	return s.checkKindsLevel("a second kind")
 }
 
-// checkKindsLevel refuses what a replica of the directory on f88932a2 would drop.
+// checkKindsLevel refuses what a replica of the directory on 4e5f285d would drop.
 func (s *survey) checkKindsLevel(what string) error {
 	switch lead := s.leads[DirectoryGroup]; {
 	case lead == nil:

@@ -20,7 +20,7 @@ import (
 
 // joiningPrefix begins the phase of a host on which a move has added learners. Their groups follow, separated by commas,
 // and then the phase that the host has besides, if any. Earlier builds read that as a group which does not exist.
-// The record is kept in [Claim.Working] because directory replicas of f88932a2 would drop a new field.
+// The record is kept in [Claim.Working] because directory replicas of 4e5f285d would drop a new field.
 const joiningPrefix = "joining groups "
 
 // replicaSet is a set of replicas.

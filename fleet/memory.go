@@ -8,7 +8,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// Memory is what a host's process holds on its heap, and could hold. It is zero for a host of 93481c62.
+// Memory is what a host's process holds on its heap, and could hold.
 type Memory struct {
 	// LiveBytes were in use at the last garbage collection.
 	LiveBytes int64 `json:"live_bytes"`

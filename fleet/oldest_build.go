@@ -4,15 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
-// A fleet may mix this build with f88932a2 and with any build between the two. An older host lacks rules that the drivers count on:
-// above all, it drops the directory's record of recoveries. Its handshake looks like the first one of a host of f88932a2, so only its
-// report gives it away. The client believes no such report, and changes nothing in a fleet that has such a host.
+// A fleet may mix this build with 4e5f285d. An earlier host lacks rules that safety rests on: it keeps no notes of its peers, and
+// announces no group. The transport refuses its handshake. The client believes none of its reports, and changes nothing in a fleet
+// that has such a host.
 
 // errTooOld marks a host whose build cannot serve beside this one.
-var errTooOld = errors.New("a build from before f88932a2, such as ea7e7c7, cannot serve beside this one")
+var errTooOld = errors.New("a build from before 4e5f285d cannot serve beside this one")
+
+// isTooOld reports whether a goal names one of the builds that 4e5f285d could serve beside, and this one cannot.
+// A rollout that 4e5f285d has left open may have begun on one.
+func (g Goal) isTooOld() bool {
+	return strings.Contains(g.build(), "93481c6") || strings.Contains(g.build(), "f88932a")
+}
 
 // reportOf asks one host for its report.
 func (c *Client) reportOf(ctx context.Context, h Host, timeout time.Duration, query string) (*Report, error) {
@@ -20,8 +27,8 @@ func (c *Client) reportOf(ctx context.Context, h Host, timeout time.Duration, qu
 	if err := c.inquire(ctx, h, timeout, "/v1/report"+query, r); err != nil {
 		return r, err
 	}
-	if !r.RecordsRecoveries {
-		return r, h.wrap(final(fmt.Errorf("it runs build %.40q, and %w; restart every such host on f88932a2 first, with that build's `afloat rollout restart`",
+	if r.Self.ID == 0 {
+		return r, h.wrap(final(fmt.Errorf("it runs build %.40q, and %w; restart every such host on 4e5f285d first, with that build's `afloat rollout restart`",
 			r.Build, errTooOld)))
 	}
 	return r, nil

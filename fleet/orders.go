@@ -35,7 +35,7 @@ type order struct {
 	To      afloat.HostID  `json:"to,omitzero"`
 	// Last ends a range of groups that begins with Group.
 	Last afloat.GroupID `json:"last,omitzero"`
-	// Incarnation is the one that a recovery is to make. The commands of f88932a2 leave that to the survivor.
+	// Incarnation is the one that a recovery is to make.
 	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
 
 	Add     []afloat.HostID `json:"add,omitzero"`

@@ -16,11 +16,11 @@ import (
 // A rollout records each host's start with both, so going back can check what has come up. A host says its name if its supervisor has
 // told it. For other hosts, the directory remembers which identity came up under which name. See journal/design/ends-are-programs.md.
 
-// buildWord joins a name and a build in [Goal.Release]. No name has a space, and the directory replicas of f88932a2 would drop a field of its own.
+// buildWord joins a name and a build in [Goal.Release]. No name has a space, and the directory replicas of 4e5f285d would drop a field of its own.
 const buildWord = " build "
 
 // Program returns the name of the goal's program, and the build that it must be. The build is "" if any will do.
-// It may begin with the release and a slash, as in "v2/f88932a".
+// It may begin with the release and a slash, as in "v2/4e5f285".
 func (g Goal) Program() (name, build string) {
 	name, build, _ = strings.Cut(g.Release, buildWord)
 	return name, build
@@ -263,6 +263,6 @@ func (j *hostJob) undoUnseenChange(ctx context.Context, err error) error {
 		len(j.known.Load().abilitiesOf(j.goal.anyBuild()).Backends) > 0 {
 		return err
 	}
-	err = fmt.Errorf("%w; or else %s is the same build as %s, which only a supervisor and a host from after f88932a2 can tell apart", err, j.goal.name(), r.name())
+	err = fmt.Errorf("%w; or else %s is the same build as %s, which only a host under `afloat supervise` can tell apart", err, j.goal.name(), r.name())
 	return errors.Join(err, j.restartOn(ctx, r.place()))
 }

@@ -85,11 +85,11 @@ func (r *Recovery) keep(c *candidate) {
 }
 
 // keepCopy chooses where the directory is made anew from the hosts' newest copy: on one of its own hosts if it can, and on an accepted store.
-// A host on an empty folder will not do, since it joins its cluster only once the directory has a quorum. Nor will one on 93481c62.
+// A host on an empty folder will not do, since it joins its cluster only once the directory has a quorum.
 func (r *Recovery) keepCopy() {
 	s := r.survey
 	hosts := slices.DeleteFunc(slices.Concat(s.dir.Own.Hosts, s.dir.hostIDs()), func(id afloat.HostID) bool {
-		return s.reports[id] == nil || s.reports[id].Cluster == 0 || s.reports[id].Self.ID == 0
+		return s.reports[id] == nil || s.reports[id].Cluster == 0
 	})
 	if len(hosts) > 0 {
 		r.FromCopy, r.Survivor = true, hosts[max(0, slices.IndexFunc(hosts, s.accepted))]
@@ -181,7 +181,7 @@ func (r *Recovery) checkNewest(ranked []*candidate, best *candidate) error {
 	}
 	switch newest := ranked[0]; {
 	case best != nil && dir.compareLogs(newest, best) <= 0:
-	case recoveryPhase(newest.status) == status.GivenUp:
+	case newest.status.Recovery == status.GivenUp:
 		return fmt.Errorf("%w: host %d has the newest log of %s, but an earlier recovery gave that replica up, and its build cannot recover from such a one. "+
 			"Restart it on this build, or see \"When a group has no quorum\" in docs/recovery.md. If you would give up its writes, stop the host and name it with --dead",
 			ErrRefused, newest.host, name)
@@ -189,10 +189,6 @@ func (r *Recovery) checkNewest(ranked []*candidate, best *candidate) error {
 		return fmt.Errorf("%w: host %d has the newest log of %s, but its replica has stopped (%s). Restart that host. "+
 			"If the replica stops again, and you would give up its writes, stop the host and name it with --dead",
 			ErrRefused, newest.host, name, newest.status.Stopped)
-	}
-	if r.Group == DirectoryGroup && !r.Rebuilt && dir.Incarnation.Replaces(best.status.Incarnation) && !r.survey.reports[r.Survivor].OrdersHistories {
-		return fmt.Errorf("%w: an earlier recovery has replaced the directory's replica on host %d, and no host would follow what f88932a2 makes of it; "+
-			"restart that host on this build first", ErrRefused, r.Survivor)
 	}
 	return nil
 }
@@ -280,7 +276,7 @@ func (r *Recovery) needless(s *survey, views map[afloat.HostID]afloat.GroupStatu
 		return fmt.Errorf("%w: %s has a leader, host %d, so it needs no recovery", ErrRefused, groupName(r.Group), lead.Leader)
 	}
 	for _, id := range sortedKeys(views) {
-		if st := views[id]; recoveryPhase(&st) == status.Rebuilding { // to choose another meanwhile would give the group two histories
+		if st := views[id]; st.Recovery == status.Rebuilding { // to choose another meanwhile would give the group two histories
 			return fmt.Errorf("%w: host %d is still rebuilding %s for an earlier run; run this again once it has done so. If it never does, see its log, and restart it",
 				ErrRefused, id, groupName(r.Group))
 		}
@@ -318,3 +314,11 @@ func (s *survey) declaredDead(r Recovery, dead []afloat.HostID) error {
 	}
 	return nil
 }
+
+// isUsable reports whether a replica runs, or only waits for the record.
+func isUsable(st *afloat.GroupStatus) bool {
+	return st.Stopped == "" || st.Recovery == status.Unrecorded
+}
+
+// maySurvive reports whether a group can be recovered from a replica.
+func maySurvive(st *afloat.GroupStatus) bool { return isUsable(st) || st.Recovery == status.GivenUp }

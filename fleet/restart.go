@@ -42,10 +42,6 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 		j.changedBuild, j.startedAt = j.report.identity() != formerBuild, time.Now()
 		err = j.awaitCaughtUp(ctx)
 	}
-	// Only a start shows which build a program's name stands for.
-	if now := j.report; err == nil && j.course.action == actionForward && j.known.Load().hasMoved(j.id) && now.exactPlace().takesNoAnnouncement() {
-		err = fmt.Errorf("host %d %w to stay on %s: %w", j.id, errNotUp, now.exactPlace().describeProgram(), movedError(j.id))
-	}
 	if before := j.spared.reports[j.id]; err == nil && j.changedBuild && before != nil {
 		err = j.awaitRefilled(ctx, sortedKeys(before.Findings.Differences))
 	}

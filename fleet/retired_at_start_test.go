@@ -43,7 +43,8 @@ func TestARetiredHostIsRefusedEvenWhileItsPeerStarts(t *testing.T) {
 		config := credential.PeerConfig()
 		config.CurvePreferences = []tls.CurveID{tls.X25519}
 		greeting := wire.AppendHello(nil, &wire.Hello{
-			Cluster: f.file.Name, ClusterID: uint64(f.agent(1).Host().ClusterID()), From: 4, To: 1, Dialects: []uint16{1}, Protocol: 1,
+			KeepsNotes: true,
+			Cluster:    f.file.Name, ClusterID: uint64(f.agent(1).Host().ClusterID()), From: 4, To: 1, Dialects: []uint16{1}, Protocol: 1,
 		})
 		greeting = v1.Dialect().NewEncoder().Encode(greeting, []raft.Message{
 			{Type: raft.MsgRemoved, Group: 1, Incarnation: group.Incarnation, Index: backend.Dissolved},

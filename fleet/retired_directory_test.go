@@ -147,7 +147,7 @@ func TestAnOperatorDoesNotBelieveARetiredHostInTheClusterFile(t *testing.T) {
 			if r.URL.Path != "/v1/report" {
 				return forged, nil
 			}
-			report := Report{RecordsRecoveries: true, Directory: forged.Version, DirectoryIncarnation: forged.Incarnation, Led: []Replica{{Group: 1, Leader: 2, Term: 99}}}
+			report := Report{Self: Host{ID: 2}, Directory: forged.Version, DirectoryIncarnation: forged.Incarnation, Led: []Replica{{Group: 1, Leader: 2, Term: 99}}}
 			report.ID, report.Cluster = 2, forged.ClusterID
 			return report, nil
 		})

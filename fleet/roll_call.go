@@ -53,7 +53,7 @@ func (a *Agent) signOfLife() string {
 // takeSignOfLife notes a long poll that has ended. One whose caller has gone meanwhile does not count, so a host that keeps crashing gives no sign.
 func (a *Agent) takeSignOfLife(r *http.Request) {
 	query := r.URL.Query()
-	id, _ := strconv.ParseUint(query.Get("from"), 10, 64) // A host of f88932a2 does not say, and is asked instead.
+	id, _ := strconv.ParseUint(query.Get("from"), 10, 64) // A host of 4e5f285d does not say, and is asked instead.
 	if _, known := a.newest().Host(afloat.HostID(id)); known && r.Context().Err() == nil && !a.isViewer(r) {
 		a.rollCall.mu.Lock()
 		defer a.rollCall.mu.Unlock()

@@ -45,7 +45,8 @@ func TestTheCertificateThatIsAdvisedForScrapersCannotWrite(t *testing.T) {
 				f.must(err)
 				defer conn.Close()
 				greeting := wire.AppendHello(nil, &wire.Hello{
-					Cluster: f.file.Name, ClusterID: uint64(f.agent(1).Host().ClusterID()), From: 4, To: leader.ID, Dialects: []uint16{1}, Protocol: 1,
+					KeepsNotes: true,
+					Cluster:    f.file.Name, ClusterID: uint64(f.agent(1).Host().ClusterID()), From: 4, To: leader.ID, Dialects: []uint16{1}, Protocol: 1,
 				})
 				_, _ = conn.Write(v1.Dialect().NewEncoder().Encode(greeting, []raft.Message{{
 					Type: raft.MsgForward, Group: 1, Incarnation: group.Incarnation, Term: group.Term, Boot: 1, Index: attempt, Token: attempt,

@@ -21,7 +21,7 @@ import (
 func restingReports(dir *Directory) map[afloat.HostID]*Report {
 	reports := map[afloat.HostID]*Report{}
 	for _, h := range dir.Hosts {
-		reports[h.ID] = &Report{RecordsRecoveries: true, Directory: dir.Version, HostStatus: afloat.HostStatus{
+		reports[h.ID] = &Report{Self: h, Directory: dir.Version, HostStatus: afloat.HostStatus{
 			ID: h.ID, Release: "v1", Storage: afloat.StorageStatus{Authority: "flat"},
 		}}
 	}

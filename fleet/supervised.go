@@ -25,7 +25,7 @@ import (
 // After SupervisorRetired and a failure, it closes the host's client port.
 // SupervisorRunningEnv has the name under which the host was started. SupervisorGuessedEnv is "true" if nobody
 // chose that release, and no other has come up. SupervisorInstallationEnv has an [Installation], as JSON.
-// A supervisor of f88932a2 sets none of these three.
+// A supervisor of 4e5f285d sets neither of the last two.
 const (
 	SupervisorInstallationEnv = "AFLOAT_INSTALLATION"
 	SupervisorGuessedEnv      = "AFLOAT_RELEASE_GUESSED"

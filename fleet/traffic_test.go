@@ -88,7 +88,7 @@ func TestAHostThatMeasuresNothingIsUnknownAndNotIdle(t *testing.T) {
 	dir := Cluster{Hosts: hostsIn(3, 3), Groups: 3, Replicas: 3}.draft().next()
 	s := surveyUnderLoad(dir, []float64{0, 0, 9})
 	old := dir.Groups[0].Hosts[0]
-	s.reports[old].Traffic, s.reports[old].Active, s.reports[old].Build = nil, nil, "f88932a2"
+	s.reports[old].Traffic, s.reports[old].Active, s.reports[old].Build = nil, nil, "4e5f285d"
 	st, loads := s.status(), s.loadsOf(dir.Groups, s.groupRates())
 	if !slices.Equal(st.Traffic.Unknown, []afloat.HostID{old}) || st.Hosts[old-1].Traffic != nil {
 		t.Errorf("the traffic is %+v", st.Traffic)
@@ -96,7 +96,7 @@ func TestAHostThatMeasuresNothingIsUnknownAndNotIdle(t *testing.T) {
 	if loads[0].Group != 3 || loads[1].Rates == nil || loads[2].Group != 1 || loads[2].Rates != nil {
 		t.Errorf("the groups are %+v", loads)
 	}
-	if notices := strings.Join(st.Notices, "\n"); !strings.Contains(notices, "2 builds of v1") || !strings.Contains(notices, "f88932a2 on host") {
+	if notices := strings.Join(st.Notices, "\n"); !strings.Contains(notices, "2 builds of v1") || !strings.Contains(notices, "4e5f285d on host") {
 		t.Errorf("the notices are %q", notices)
 	}
 }

@@ -339,3 +339,9 @@ func (f *testFleet) finishRecovery(group afloat.GroupID, dead ...afloat.HostID) 
 	f.must(err)
 	f.must(f.Recover(f.ctx, plan))
 }
+
+// What a replica's errors say during a forced recovery.
+const (
+	unrecorded = "its recovery is not on record"
+	givenUp    = "a forced recovery has given this replica up"
+)

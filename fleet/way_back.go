@@ -55,17 +55,14 @@ var (
 	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
 	badCertificate = hindrance{WayBackNarrowed, "going back would pass over %s, until the certificate's files there are mended"}
 	newerFlag      = hindrance{WayBackNarrowed, "the old build lacks " + newerFlags + ": going back would pass over %s, until you start it without those flags"}
-	unknownFlag    = hindrance{WayBackNarrowed, "the old build lacks --cluster-id and --anchor-dir: going back would pass over %s, until you start it without those flags"}
-	newCertificate = hindrance{WayBackNarrowed, "the old build refuses byte order marks and name constraints: going back would pass over %s, until the certificate's files there have none"}
 	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s, or last ran under a supervisor that kept no record of it: going back starts whatever build that is now"}
-	hostMoved      = hindrance{WayBackBlocked, "the old build would look for %s at the addresses that they have left: start them there again, or replace them"}
-	hostAnchored   = hindrance{WayBackBlocked, "the old build refuses the anchored store on %s: first restart there without --anchor-dir"}
+	startTooOld    = hindrance{WayBackBlocked, "the rollout began on a build from before 4e5f285d, which cannot serve beside this one: restart %s on 4e5f285d, and go back with its command"}
 
 	hindrances = []hindrance{
-		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, hostMoved, hostAnchored,
+		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, startTooOld,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
-		badCertificate, newCertificate, unknownFlag, newerFlag, oldHasFailed,
+		badCertificate, newerFlag, oldHasFailed,
 	}
 )
 
@@ -166,14 +163,11 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		away, restarted[id] = true, !r.runs(start)
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
 		note(r.OutOfTouch, hostOutOfTouch)
-		note(restarted[id] && s.dir.hasMoved(id) && start.takesNoAnnouncement(), hostMoved)
+		note(restarted[id] && start.isTooOld(), startTooOld)
 		note(r.revived(), hostCrashes)
-		note(back.barredByAnchor(r), hostAnchored)
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
 		note(restarted[id] && r.Certificate.Error != "", badCertificate)
-		note(restarted[id] && r.NamesCluster && start.takesNoAnnouncement(), unknownFlag)
 		note(restarted[id] && r.NewerFlags && start.lacksHealing(), newerFlag)
-		note(restarted[id] && r.Certificate.Tolerated && start.takesNoAnnouncement(), newCertificate)
 		note(r.fellBack(start), oldHasFailed)
 		note(r.mayStray(start), otherFile)
 	}

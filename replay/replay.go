@@ -193,7 +193,7 @@ func (p *process) ask(req request) (r reply, err error) {
 	}
 	switch {
 	case err != nil:
-		return r, fmt.Errorf("%s gives no answer; it must call replay.Serve when it is started with %s, which no build up to f88932a2 does: %w", p.cmd.Path, Argument, err)
+		return r, fmt.Errorf("%s gives no answer; it must call replay.Serve when it is started with %s, which no build up to 4e5f285d does: %w", p.cmd.Path, Argument, err)
 	case r.Error != "":
 		return r, fmt.Errorf("%s: %s", p.cmd.Path, r.Error)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/buildinfo"
 )
 
-// A rollout must halt for a host that has crashed, but a supervisor of 93481c62, or the operator's own tooling, revives it and says nothing.
+// A rollout must halt for a host that has crashed, but the operator's own tooling revives it and says nothing.
 // So the runtime also writes the report of a crash into the store's folder, behind a line that names the program. A kill leaves no report.
 
 func crashOutputIn(store string) string { return filepath.Join(store, "notes", "crash.txt") }

@@ -34,7 +34,6 @@ type hostSettings struct {
 	passwordFile              string
 	dialect                   int
 	newerFlags                bool
-	newFlags                  bool
 	pacing, openMetrics       bool
 	drainTimeout              time.Duration
 	spare                     bool
@@ -72,7 +71,6 @@ It listens beyond loopback only with certificates, or with --insecure.`,
 			if err := setFlagsFrom(file, cmd.Flags()); err != nil {
 				return err
 			}
-			s.newFlags = cmd.Flags().Changed("cluster-id") || cmd.Flags().Changed("anchor-dir")
 			s.newerFlags = slices.ContainsFunc([]string{"spare", "prefer-leading", "repair-after"}, cmd.Flags().Changed)
 			s.config.Logger = runAsDaemon(cmd, s.logLevel)
 			return serveAcrossMounts(cmd.Context(), s)

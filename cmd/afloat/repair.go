@@ -23,7 +23,7 @@ No write is lost, even if a host was only cut off: it returns empty. Hosts
 that you name with --dead are retired instead, and are refused if they return.
 
 The hosts do this by themselves once a host has been out of reach for five minutes,
-but they retire none, and hold back while many are down. Hosts of f88932a2 do not.
+but they retire none, and hold back while many are down. Hosts of 4e5f285d do not.
 For those, --watch keeps running, and repairs once a host has been down for --after.`,
 		Example: `  afloat repair --cluster cluster.json --dry-run
   afloat repair --cluster cluster.json --dead 3,8
@@ -36,7 +36,7 @@ For those, --watch keeps running, and repairs once a host has been down for --af
 	yes := f.Bool("yes", false, "do not ask before giving a host up")
 	var auto fleet.AutoRepair
 	// Replaces a dead host's replicas with nobody on call; the time saved was not measured. Off because the hosts do that themselves, and it must keep
-	// the operator's key in a running process. For a fleet with hosts of f88932a2. See journal/design/repair.md.
+	// the operator's key in a running process. For a fleet with hosts of 4e5f285d. See journal/design/repair.md.
 	watch := f.Bool("watch", false, "keep running, and repair without asking")
 	f.DurationVar(&auto.After, "after", 10*time.Minute, "with --watch, how long a host must have been down")
 	f.IntVar(&auto.MaxHosts, "max-hosts", 2, "with --watch, do nothing while more `hosts` than this are down")

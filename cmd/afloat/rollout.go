@@ -109,7 +109,7 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 		f.BoolVar(&r.AutoBack, "auto-back", false, "go back at once if the new build computes something else, or serves much worse")
 	}
 	if s.begins || s.inPlace {
-		f.StringVar(&r.StartedAs, "started-as", "", "the supervisors' `name` for the program that runs now, where hosts or supervisors of f88932a2 do not say (default: its release)")
+		f.StringVar(&r.StartedAs, "started-as", "", "the supervisors' `name` for the program that runs now, where hosts do not say (default: its release)")
 	}
 	f.IntVar(&r.Limit, "limit", 16, "work on at most this many `hosts` at once")
 	f.Duration("patience", 30*time.Second, "halt once a host has been down, or a group unwell, for this long")

@@ -9,7 +9,7 @@ import (
 )
 
 // A void snapshot takes the place of a state that was set aside. It is a thin snapshot that names an entry which no files can hold.
-// So every build finds that it lacks the state, starts nothing from it, and offers it to no peer. Its explanation follows the entry, where f88932a2 does not look.
+// So every build finds that it lacks the state, starts nothing from it, and offers it to no peer. Its explanation follows the entry, where 4e5f285d does not look.
 
 // voidIndex is the entry that a void snapshot names.
 const voidIndex = math.MaxUint64

@@ -81,7 +81,6 @@ func (rs Recoveries) Merge(other Recoveries) (merged Recoveries, grew bool) {
 	return merged, grew
 }
 
-// The commands of 93481c62 know these two by their first words.
 var (
 	errGivenUp = errors.New("a forced recovery has given this replica up; add this host to the group again, retire it, or start it on an empty folder; " +
 		"but if the group has no other replica, recover it from this one")

@@ -16,7 +16,6 @@ import (
 // by itself. The new incarnation then begins with a snapshot of this replica's state, and no
 // log. So every later member gets that very state, wherever it came from.
 
-// The commands of 93481c62 know a recovery that is under way by these words.
 var errRecovering = errors.New("the group is being recovered from this replica")
 
 // recovery is a replica's part in that. It is kept from the first probe until the new incarnation begins.

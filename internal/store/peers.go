@@ -56,18 +56,6 @@ func (s *Store) NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) 
 	return change
 }
 
-// NoteWentBack says that a peer runs a build that tells no points. It does no I/O.
-func (s *Store) NoteWentBack(peer backend.HostID) {
-	s.peers.mu.Lock()
-	defer s.peers.mu.Unlock()
-	for i := range s.peers.notes[peer] {
-		if note := &s.peers.notes[peer][i]; !note.WentBack {
-			note.WentBack = true
-			s.peers.changes++
-		}
-	}
-}
-
 // SavePeerNotes makes the notes durable, if they have changed. Only one call may run at a time.
 // It is repeated for as long as the host runs, so it does not draw on the reserve.
 func (s *Store) SavePeerNotes() error {

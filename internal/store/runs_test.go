@@ -190,7 +190,7 @@ func TestANoteFromBeforeAHostWentBackIsVoidOnlyForTheDiskThatComesForward(t *tes
 			r, peer := started(t, "flat"), started(t, "flat")
 			r.write(r.create(1, 5, 10))
 			if peer.NotePeer(2, runs.Point{Store: r.ID(), Run: 1, Generation: 100}, nil); test.peerMetIt {
-				peer.NoteWentBack(2)
+				peer.peers.notes[2][0].WentBack = true // as 4e5f285d notes it
 			}
 			r.must(peer.SavePeerNotes())
 			peer.reboot()

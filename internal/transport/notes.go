@@ -23,7 +23,6 @@ type Notebook interface {
 	IsBehind(notes []runs.Point) bool
 	NotesOf(peer backend.HostID) []runs.Point
 	NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) runs.Change
-	NoteWentBack(peer backend.HostID)
 	// SavePeerNotes is the only one that waits for the disk.
 	SavePeerNotes() error
 }
@@ -48,9 +47,6 @@ func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 // notes would make every real store stale. So a caller is dialled back.
 func (t *Transport) checkNotes(c *conn, from backend.HostID) error {
 	book := t.opts.Notebook
-	if book != nil && !c.hello.KeepsNotes && c.hello.Refusal == "" {
-		book.NoteWentBack(from)
-	}
 	if book == nil || !book.IsBehind(c.hello.Notes) {
 		return nil
 	}

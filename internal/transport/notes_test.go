@@ -62,8 +62,7 @@ func (n *notebook) NotePeer(peer backend.HostID, p runs.Point, shown []runs.Poin
 	return n.notes.Take(peer, p, shown)
 }
 
-func (*notebook) Ancestry() runs.Ancestry     { return runs.Ancestry{} }
-func (*notebook) NoteWentBack(backend.HostID) {}
+func (*notebook) Ancestry() runs.Ancestry { return runs.Ancestry{} }
 
 func (n *notebook) SavePeerNotes() error {
 	time.Sleep(20 * time.Millisecond)
@@ -153,4 +152,13 @@ func TestAStoreThatIsNotAcceptedGivesNoAnswerAndKeepsItsConnectionsWhileItIsAske
 	}
 	accepted.Store(true)
 	eventually(t, "the accepted store answers", func() bool { return a.AskForNotesPatiently(b.opts.Host) })
+}
+
+// Builds before 4e5f285d keep no notes, so an old disk among them would go unnoticed.
+func TestAPeerThatKeepsNoNotesIsRefusedByTheNameOfTheBuildThatItNeeds(t *testing.T) {
+	keeper := newNotebook(11, runs.Notes{}).use
+	a, b := pair(t, keeper, plain)
+	requireRefused(t, a, b, a, "host 2 runs a build from before 4e5f285d")
+	a, b = pair(t, plain, keeper)
+	requireRefused(t, a, b, a, "host 1 runs a build from before 4e5f285d")
 }

@@ -12,12 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
-const (
-	// baseline is the oldest commit whose hosts may serve beside today's.
-	baseline = "f88932a2"
-	// lastRelease is the newest commit that users run.
-	lastRelease = "93481c62"
-)
+// baseline is the released commit, whose hosts may serve beside today's.
+const baseline = "4e5f285d"
 
 func (s shell) buildBaseline() []supervise.Release { return s.buildCommit(baseline) }
 
@@ -48,12 +44,8 @@ func (s shell) buildCommit(commit string) []supervise.Release {
 var buildingCommit sync.Mutex
 
 // Today's old release shares today's code, and the baseline is really old. Its supervisors stay, as they do in any rollout.
-func TestTheBaselineReleaseRollsToTodays(t *testing.T) { rollToTodays(t, baseline) }
-
-func TestTheLastReleaseRollsToTodays(t *testing.T) { rollToTodays(t, lastRelease) }
-
-func rollToTodays(t *testing.T, commit string) {
-	earlier := shell{t, t.Context()}.buildCommit(commit) // like the other programs, before the tests run together and their time begins
+func TestTheBaselineReleaseRollsToTodays(t *testing.T) {
+	earlier := shell{t, t.Context()}.buildBaseline() // like the other programs, before the tests run together and their time begins
 	args := []string{"--keep-log", "4KiB"}
 	t.Run("from its v1 to today's v2", func(t *testing.T) {
 		newShell(t).up(local.Options{Releases: []supervise.Release{earlier[0], releases[1]}, HostArgs: args}).rollAllTheWay()
@@ -91,7 +83,7 @@ func rollToTodays(t *testing.T, commit string) {
 	})
 }
 
-// rollBetweenBuilds has supervisors of the earlier build, which list the later one as "next". Those of the baseline tell no host which it is.
+// rollBetweenBuilds has supervisors of the earlier build, which list the later one as "next".
 func (s shell) rollBetweenBuilds(earlier supervise.Release, later, backend string) {
 	r := s.up(local.Options{Releases: []supervise.Release{earlier, {Name: "next", Path: later}}})
 	load := r.startTraffic()

@@ -18,14 +18,6 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-func TestAFleetThatTheBaselineCommittedIsRaisedToBatchesUnderLoad(t *testing.T) {
-	raiseUnderLoad(t, baseline, kv.LevelMSet)
-}
-
-func TestAFleetThatTheLastReleaseCommittedIsRaisedUnderLoad(t *testing.T) {
-	raiseUnderLoad(t, lastRelease, kv.LevelBatch)
-}
-
 func TestAFleetThat4e5f285dCommittedIsRaisedToMovesUnderLoad(t *testing.T) {
 	raiseUnderLoad(t, "4e5f285d", kv.LevelReserve)
 }

@@ -421,47 +421,6 @@ func (s shell) underTodaysSupervisor(host string) string {
 	return program
 }
 
-// The baseline admits no host's certificate on its client port, and these hosts have no other.
-func TestClientsBypassADoorThatTheBaselineRefusesUntilAllHostsAreUpgraded(t *testing.T) {
-	earlier := shell{t, t.Context()}.buildBaseline()
-	for _, supervisor := range []string{"the baseline's", "today's"} {
-		t.Run("under "+supervisor+" supervisor", func(t *testing.T) {
-			s, program, folder := newShell(t), earlier[0].Path, t.TempDir()
-			if supervisor == "today's" {
-				program = s.underTodaysSupervisor(program)
-			}
-			r := s.up(local.Options{
-				Hosts: 6, Replicas: 3, Zones: 3, Groups: 8, Prepare: s.withOnlyHostsCertificates(folder),
-				Releases: []supervise.Release{{Name: local.Old, Path: program}, releases[1]},
-			})
-			credential, err := certs.Load(folder + "/elsewhere")
-			r.check(err)
-			sum := int64(0)
-			expectEveryKeyServed := func(client redis.UniversalClient) {
-				t.Helper()
-				defer client.Close()
-				sum++
-				for key := range 64 {
-					if got, err := client.Incr(r.ctx, fmt.Sprint("key-", key)).Result(); err != nil || got != sum {
-						t.Fatalf("key %d is %d, %v; want %d", key, got, err, sum)
-					}
-				}
-			}
-			canary := r.ClientAddrs()[0]
-			r.operate("rollout forward", "--hosts", 1, "--soak", "200ms", "--yes")
-			expectEveryKeyServed(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{canary}, TLSConfig: credential.ClientConfig()}))
-
-			r.operate("rollout forward", "--soak", "200ms", "--yes")
-			r.eventually("the canary's door is in use", func() bool {
-				client := redis.NewClient(&redis.Options{Addr: canary, TLSConfig: credential.ClientConfig()})
-				defer client.Close()
-				return strings.Contains(client.Info(r.ctx).Val(), "afloat_door:1")
-			})
-			expectEveryKeyServed(redis.NewClient(&redis.Options{Addr: canary, TLSConfig: credential.ClientConfig()}))
-		})
-	}
-}
-
 // withOnlyHostsCertificates makes certificates in a folder, and moves the client's to "elsewhere", where no door finds it.
 func (s shell) withOnlyHostsCertificates(folder string) func(*fleet.Cluster) {
 	return func(c *fleet.Cluster) {

@@ -240,7 +240,7 @@ func (s shell) greet(cluster fleet.Cluster, holder, claimed afloat.HostID) strin
 	conn, err := tls.Dial("tcp", cluster.Hosts[0].Raft, credential.PeerConfig())
 	s.check(err)
 	defer conn.Close()
-	_, err = conn.Write(wire.AppendHello(nil, &wire.Hello{Cluster: cluster.Name, From: claimed, To: 1, Dialects: []uint16{1}, Protocol: 1}))
+	_, err = conn.Write(wire.AppendHello(nil, &wire.Hello{Cluster: cluster.Name, From: claimed, To: 1, Dialects: []uint16{1}, Protocol: 1, KeepsNotes: true}))
 	s.check(err)
 	answer, err := wire.ReadHello(conn)
 	s.check(err)

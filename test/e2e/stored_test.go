@@ -165,9 +165,9 @@ func (f fixture) expectWhole(r rig) {
 			f.Errorf("the next write of session %d gave %d (%v), want %d", n, next, err, n+1)
 		}
 	}
-	if f.commit == lastRelease && f.level == 2 {
-		if sum, err := client.Get(r.ctx, "batched").Int(); err != nil || sum != 100 || st.Groups.MinAppLevel != kv.LevelBatch {
-			f.Errorf("the batches add up to %d (%v) at application level %d, want 100 at level %d", sum, err, st.Groups.MinAppLevel, kv.LevelBatch)
+	if level := batchLevels[f.commit]; level != 0 && f.level == 2 {
+		if sum, err := client.Get(r.ctx, "batched").Int(); err != nil || sum != 100 || st.Groups.MinAppLevel != level {
+			f.Errorf("the batches add up to %d (%v) at application level %d, want 100 at level %d", sum, err, st.Groups.MinAppLevel, level)
 		}
 	}
 	for n := 121; n <= 150; n++ {
@@ -177,7 +177,10 @@ func (f fixture) expectWhole(r rig) {
 	}
 }
 
-var earlierFormats, currentFormat = []string{"a6566c3", "65a2d14"}, []string{"ea7e7c7", baseline, lastRelease}
+// batchLevels has the application level of each committed fixture that has batches.
+var batchLevels = map[string]int{"93481c62": kv.LevelBatch, baseline: kv.LevelReserve}
+
+var earlierFormats, currentFormat = []string{"a6566c3", "65a2d14"}, []string{"ea7e7c7", "f88932a2", "93481c62", baseline}
 
 // expectedExport is what a store's own program exported. If the store has an IN-MEMORY file, the record that carries that comes before the end.
 func (f fixture) expectedExport(id afloat.HostID) []byte {
@@ -218,6 +221,31 @@ func TestStoresOfEarlierBuildsOpenWhole(t *testing.T) {
 		if f.level == 1 {
 			r.operate("storage migrate", "--host", 4, "--to", "pebble") // it was paused half way
 			r.operate("storage migrate", "--host", 5, "--to", "flat")
+		}
+	})
+}
+
+// Today's export has one more record than the baseline's, which the baseline stores as a tombstone and hands back.
+func TestTodaysBuildAndTheBaselineImportEachOthersExports(t *testing.T) {
+	earlier := shell{t, t.Context()}.buildBaseline()[1].Path
+	eachFixture(t, []string{baseline}, func(f fixture) {
+		through := func(program string, id afloat.HostID, export string) string {
+			dir := f.TempDir()
+			in, store := filepath.Join(dir, "export"), filepath.Join(dir, "store")
+			f.check(os.WriteFile(in, []byte(export), 0o600))
+			cluster, err := afloat.BackupCluster(strings.NewReader(export))
+			f.check(err)
+			f.succeeds(program, "store", "import", "--data", store, "--host", id, "--in", in, "--cluster-id", cluster, "--cluster", filepath.Join(f.dir, "cluster.json"))
+			return f.succeeds(program, "store", "export", "--data", store)
+		}
+		for _, h := range f.spec.Hosts {
+			theirs, ours := string(f.read(fmt.Sprintf("host-%d.export", h.ID))), f.succeeds(newProgram, "store", "export", "--data", f.store(h.ID))
+			if through(newProgram, h.ID, through(earlier, h.ID, ours)) != through(newProgram, h.ID, ours) {
+				f.Errorf("today's export of host %d has changed on its way through the baseline", h.ID)
+			}
+			if through(earlier, h.ID, through(newProgram, h.ID, theirs)) != through(earlier, h.ID, theirs) {
+				f.Errorf("the baseline's export of host %d has changed on its way through today's build", h.ID)
+			}
 		}
 	})
 }

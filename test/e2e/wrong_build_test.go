@@ -107,7 +107,7 @@ func TestABuildThatComputesSomethingElseIsCaughtAndUndone(t *testing.T) {
 			return []any{"replay", "--in", backup, "--old", releases[0].Path, "--new", program}
 		}
 		r.succeeds(newProgram, replay(newProgram)...)
-		r.refuses("f88932a2", newProgram, replay(earlier[1].Path)...)
+		r.refuses("4e5f285d", newProgram, replay(earlier[1].Path)...)
 		for i, words := range []string{`balance\x017": the states differ`, `balance\x017": the results differ`, `first": the states differ`, `limit\x03100": the states differ`} {
 			if out, err := r.command(newProgram, replay(wrong[i].Path)...).Output(); err == nil || !strings.Contains(string(out), words) {
 				t.Errorf("the replay of %s gives %v, and says %s", wrong[i].Name, err, out)

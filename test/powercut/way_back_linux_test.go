@@ -10,7 +10,7 @@ import (
 )
 
 // baseline is the released commit whose programs must take a store back.
-const baseline = "f88932a2"
+const baseline = "4e5f285d"
 
 func TestAfterAPowerCutTheBaselinesOldProgramAloneGoesBackWithAllThatWasAcknowledged(t *testing.T) {
 	for name, mkfs := range fileSystems {

@@ -55,7 +55,7 @@ if chosen clocks; then
 fi
 if chosen 'earlier-.*' || chosen behind-doors-level-2; then
 	earlier=$out/bin/earlier
-	mkdir -p "$earlier/source" && git -C "$here/../.." archive "${EARLIER:-f88932a2}" | tar -xC "$earlier/source" &&
+	mkdir -p "$earlier/source" && git -C "$here/../.." archive "${EARLIER:-4e5f285d}" | tar -xC "$earlier/source" &&
 		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -o "$earlier/afloat" ./cmd/afloat &&
 		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -tags afloat_v1 -o "$earlier/afloat-v1" ./cmd/afloat || exit 2
 	rm -rf "$earlier/source"

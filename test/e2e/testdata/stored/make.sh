@@ -115,7 +115,7 @@ pack() {
 	rm -rf "$fleet"
 }
 
-[ $# -gt 0 ] || set -- a6566c3 65a2d14 ea7e7c7 f88932a2 93481c62
+[ $# -gt 0 ] || set -- a6566c3 65a2d14 ea7e7c7 f88932a2 93481c62 4e5f285d
 for commit in "$@"; do
 	rm -rf "$work/source" && mkdir "$work/source"
 	git -C "$here/../../../.." archive "$commit" | tar -xC "$work/source"
