@@ -110,10 +110,12 @@ type head struct {
 	cut uint64
 	// sum adds up the hashes of all rows.
 	sum uint64
+	// trail is a hash of all that the group has ever done: see trail.go.
+	trail uint64
 }
 
-func (h *head) numbers() [7]*uint64 {
-	return [...]*uint64{&h.founded, &h.time, &h.seq, &h.queued, &h.tenure, &h.cut, &h.sum}
+func (h *head) numbers() [8]*uint64 {
+	return [...]*uint64{&h.founded, &h.time, &h.seq, &h.queued, &h.tenure, &h.cut, &h.sum, &h.trail}
 }
 
 func (h *head) appendTo(b []byte) []byte {

@@ -52,6 +52,8 @@ type Machine struct {
 	// level is the application level of the entry that is being applied.
 	level       uint16
 	timers, ids queue
+	// traced is the sum of the rows that the head's trail has last taken in.
+	traced uint64
 	post
 	capture capture
 	moves   *move.Replica
@@ -118,11 +120,13 @@ func (m *Machine) reportWork(before head) {
 func (m *Machine) Apply(batch []*afloat.Command) error {
 	m.cells = cellMaps.Get().(map[string]cell)
 	before := m.head
+	m.traced = before.sum
 	for i, c := range batch {
 		var err error
 		if c.Result, err = m.apply(c); err != nil {
 			return fmt.Errorf("entry %d: %w", c.Index, err)
 		}
+		m.traceRows()
 		if i == len(batch)-1 || len(m.cells) >= maxCells {
 			if err := m.write(c.Stamp, pebble.NoSync); err != nil {
 				return err

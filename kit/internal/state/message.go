@@ -92,6 +92,7 @@ func (tx *Tx) Send(key, name string, payload []byte) {
 	l, h := letter{route.SlotOf(tx.key), m.level, key, name, payload}, &m.head
 	if h.owns(to) && !m.backlog.has(l.from, to) && len(m.local) < maxLocal { // It must not overtake a message in the outbox.
 		m.local = append(m.local, l)
+		h.traceLetter(&l)
 		return
 	}
 	h.seq, m.addedToBacklog = max(h.seq+1, h.time), m.addedToBacklog || m.backlog.crowded(to)

@@ -57,7 +57,11 @@ type Tx struct {
 	err     error
 }
 
-func (m *Machine) begin(key string) *Tx { return &Tx{View: View{&m.rows, key}, machine: m} }
+// begin comes before each handler.
+func (m *Machine) begin(key string) *Tx {
+	m.traceRows()
+	return &Tx{View: View{&m.rows, key}, machine: m}
+}
 
 // Now returns the group's time.
 func (tx *Tx) Now() time.Time { return time.Unix(0, int64(tx.machine.head.time)).UTC() }
