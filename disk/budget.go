@@ -11,7 +11,7 @@ type BudgetOptions struct {
 	// Off turns pacing off: bulk work then runs as fast as the disk lets it.
 	//
 	// A copy then ran at 46 MiB/s in place of 37. It is not the default because the p99 of writes rose from 33 ms to 81 meanwhile
-	// (docs/results/scale-2-ten-machines.md). Set it only where no client waits for the disk. See journal/design/io-budget.md.
+	// (journal/results/scale-2-ten-machines.md). Set it only where no client waits for the disk. See journal/design/io-budget.md.
 	Off bool
 	// MinBytesPerSecond is the floor, so that a copy always ends. The default
 	// is 8 MiB. The log's own rate is added to it, and four times that while there is a mirror.

@@ -77,7 +77,7 @@ func TestEveryLinkInADocumentLeadsSomewhere(t *testing.T) {
 	}
 }
 
-// The journal and the recorded results are left out: they tell of code that was.
+// The journal is left out: it tells of code that was.
 func TestTheFilesAndTestsThatADocumentNamesExist(t *testing.T) {
 	var known strings.Builder
 	for name, text := range files(t, ".go") {
@@ -87,7 +87,7 @@ func TestTheFilesAndTestsThatADocumentNamesExist(t *testing.T) {
 		}
 	}
 	for name, text := range files(t, ".md") {
-		if strings.HasPrefix(name, "journal/") || strings.HasPrefix(name, "docs/results/") {
+		if strings.HasPrefix(name, "journal/") {
 			continue
 		}
 		words := append(found(goFileName, text), found(testName, text)...)

@@ -33,7 +33,7 @@ dropped all that was synced, *including entries that were not yet sent or applie
 proposals held the same bytes. With that mended the group did 865,000 writes/s, but a third of the copies went by snapshot: two followers had fallen behind and
 could never read fast enough to return. Now one log may use half of the cache, and a follower's window grows with what has been written since it fell behind:
 927,000 writes/s, and none by snapshot. Goodput at three times peak, over 20 s, was 0.97 in the first run after that, and we took the target for met. It is not: later runs range from 0.41 to 1.8
-([the results](../../docs/results/peers.md#the-misses)).
+([the results](../results/peers.md#the-misses)).
 
 ## What it broke
 - Sparing heartbeats made the leader's news of what a follower had applied up to 300 ms old. The fleet returned leadership only to a follower within 256 entries, which

@@ -58,7 +58,7 @@ And a door that outlives a fleet that is emptied and initialized again would ref
 
 With SIGHUP every 60 ms, six clients made 14,481 short connections through 197 handovers, and each got its four replies. With the race detector it was 4,398 through 86, and no report.
 
-The speed, beside f88932a2, is in [docs/results/door.md](../../docs/results/door.md).
+The speed, beside f88932a2, is in [docs/results/door.md](../results/door.md).
 
 ## What remains is what Redis has too
 

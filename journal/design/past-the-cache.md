@@ -1,7 +1,7 @@
 # Large batches go past the page cache
 
 Figures are from `bench -rounds 1 -for 6s -plan ...` on 20 cores of a 32-core Xeon VM whose other cores were busy. They show a
-direction. [The results](../../docs/results/peers.md) have the quiet ones.
+direction. [The results](../results/peers.md) have the quiet ones.
 
 ## The problem
 A peak that moved by a third with the order of the runs, and 1.4 to 1.7 bytes charged for each byte logged at one group. We had blamed the

@@ -1,6 +1,6 @@
 # Peak, idle, and a harness that flattered us
 
-The final figures are in [docs/results/peers.md](../../docs/results/peers.md). Those here are from 2 or 3 s loads with
+The final figures are in [docs/results/peers.md](../results/peers.md). Those here are from 2 or 3 s loads with
 `bench -rounds 1 -plan ...` on 32 cores. Unless marked *quiet*, they are single runs on a busy machine: good for a direction only.
 
 ## The first harness halved the peers

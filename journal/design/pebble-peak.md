@@ -1,6 +1,6 @@
 # Pebble at peak
 
-Superseded by [pebble-keys.md](pebble-keys.md), which gave up most of this. It explains the figures of [the comparison](../../docs/results/peers.md).
+Superseded by [pebble-keys.md](pebble-keys.md), which gave up most of this. It explains the figures of [the comparison](../results/peers.md).
 
 **Problem.** At 1,000 groups Afloat on Pebble did 0.86 of Dragonboat on Pebble. We blamed copying on the store's one writer.
 
@@ -17,7 +17,7 @@ spent 600 ms a second in a sync for every MiB. Near 500,000 writes/s, five hosts
 - Level 0 is compacted at five sublevels, not two. There, user time went from 16.6-17.0 s to 14.8-15.3.
 
 **Measured** with `GOMAXPROCS=4 bench -rounds 1 -for 5s -plan afloat-pebble/GROUPS/peak` on 12 cores of a 32-core EPYC VM, ef7be90 and the new code
-in turn. Others loaded its cores (load average about 50) and its disk, so trust CPU more than rates. [The comparison](../../docs/results/peers.md) has the figures to quote.
+in turn. Others loaded its cores (load average about 50) and its disk, so trust CPU more than rates. [The comparison](../results/peers.md) has the figures to quote.
 
 | groups | thousand writes/s, before | after | CPU µs a write, before | after |
 |---|---|---|---|---|

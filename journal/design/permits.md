@@ -4,7 +4,7 @@
 **It holds.** Beside a host of f88932a2 it keeps the other hosts serving, but cannot carry that host.
 **Code.** `internal/raft/{permit,rest}.go`, `internal/replica/{permit,tick,capacity}.go`.
 
-Figures are from `bench/dense` with three hosts of two cores, one run each, on a machine whose load was 40 to 130 on 32 cores. They differ by a third from run to run. [The results](../../docs/results/dense.md) have quieter ones.
+Figures are from `bench/dense` with three hosts of two cores, one run each, on a machine whose load was 40 to 130 on 32 cores. They differ by a third from run to run. [The results](../results/dense.md) have quieter ones.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Shorter logs, and a budget that withstands noise
 
 **The problem.** An aged host migrated in 12 to 19 s with its snapshots taken ahead, and went back in 15 to 18 s after a power loss. Noise made a migration 2.5 to 3.3 times as long.
-[The results](../../docs/results/migration.md) have the figures since.
+[The results](../results/migration.md) have the figures since.
 
 ## The log that is left
 Status, sampled twice a second, showed one cause for the first two: 140 to 160 MB of log after the snapshots, since a replica kept up to a quarter of its snapshot's size. The migration copied that

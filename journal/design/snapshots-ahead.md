@@ -22,7 +22,7 @@ What was left was mostly the budget, which after a restart climbed from its floo
 | 50 | 11.2, 11 | 10.1, 7 | 9.8, 3 |
 | 100 | 7.7, 5 | 6.4, 5 | 6.0, 3 |
 
-So a very slow disk pays with a somewhat longer stall. Two rollouts then took 52 and 70 s; [the results](../../docs/results/migration.md) have their latencies.
+So a very slow disk pays with a somewhat longer stall. Two rollouts then took 52 and 70 s; [the results](../results/migration.md) have their latencies.
 
 **Not solved.** The budget takes every slow sync for its own doing, and remembers the rate of that moment as the disk's limit. On a real disk with a stray slow sync every few seconds it drifts down to
 about 60% of the cap. That is the likely reason why a host of 2.4 GB takes 76 to 85 s there, and took 52 in memory. Trying the same rate again before believing one stall should mend it, at some cost in p99. That was [built later](short-logs.md).

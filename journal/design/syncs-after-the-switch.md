@@ -45,7 +45,7 @@ Each sync of a mirror evicted its file from the page cache. The marker that flat
 Two failures were the model's own: its start left the flag without attaching the mirror, and it lacked the check of `STORE`'s sync number, which refuses a mirror that is catching up. It then held in 30 million states, and rejects five broken variants.
 
 ## What it gained
-[The results](../../docs/results/after-the-switch.md) have each run. Over Pebble alone, one writer went from 1.8 to 2.2 times as long to 1.14 to 1.26. The flag, the preview and the eviction were timed only together.
+[The results](../results/after-the-switch.md) have each run. Over Pebble alone, one writer went from 1.8 to 2.2 times as long to 1.14 to 1.26. The flag, the preview and the eviction were timed only together.
 f88932a2's real old program went back after 96 power cuts on ext4 and xfs, and lost nothing. The control, whose flat files skip some syncs, loses a write.
 
 The peak rose by half, and not to twice. Flat's log, Pebble's log and Pebble's flush write each byte 3.8 times, which for five hosts is about 1.9 GB/s. Only dropping one of the logs would cut that, and each is promised.

@@ -21,7 +21,7 @@ One run each, of 1.2 s, on an otherwise idle 32-core AMD EPYC virtual machine, w
 | 4,000, the monitor alone | 1,041 | 700 | 543 | 164 | 2,191 |
 
 To reach the monitor alone takes `CAP_SYS_NICE`, and a guess at which thread it is. All threads take one call. Pebble's peak was 738,000 at 19.4 µs without slack, and 731,000 at 16.2 with it.
-[The results](../../docs/results/speed.md) have three runs with and without. Any Go program can gain so, and so the peers are timed with it too.
+[The results](../results/speed.md) have three runs with and without. Any Go program can gain so, and so the peers are timed with it too.
 
 ## What it costs
 - Every timer may be a millisecond later: the wake of late followers, a batch's period, and the application's own.

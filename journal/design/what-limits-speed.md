@@ -1,7 +1,7 @@
 # What limits the aims that are missed
 
 **Decision.** Background work stops every 0.2 ms, small replicas are hashed one at a time, logs grow in one direct write, and each core replays a log. Commands are not packed into entries, and flushes are not paced.
-**Holds:** yes. [The results](../../docs/results/speed.md) say which aims are missed.
+**Holds:** yes. [The results](../results/speed.md) say which aims are missed.
 **Code:** `internal/background`, `fleet/rollout_probation.go`, `disk/grow.go` and `backend/pebble/options.go`.
 
 Unless it says otherwise, a figure is one run on an otherwise idle 32-core AMD EPYC virtual machine, with one change switched. That disk's latency drifts by half from one minute to the next, so trust only large differences.

@@ -1,6 +1,6 @@
 Decision: every host keeps the whole directory, but is sent only changes, fetches each copy once, and places no groups. Commands give a link 8 s to wake, once.
 It holds for traffic at 400 hosts, and for the CPU of a rollout. The CPU of a start misses the aim, which was 1.5 times that of 50 hosts.
-Code: fleet/changes.go, edition.go, fetch.go, digest.go, cache.go, marks.go and links.go; the program is bench/wide, and [the figures](../../docs/results/wide.md) are in docs.
+Code: fleet/changes.go, edition.go, fetch.go, digest.go, cache.go, marks.go and links.go; the program is bench/wide, and [the figures](../results/wide.md) are in docs.
 
 # Wide fleets
 

@@ -18,7 +18,7 @@ drive.sh rest:15 forward rest:8 back-wave forward back forward commit rest:8
 load.sh stop traffic; load.sh stop ballast
 ```
 
-![Latency over the rollout](../../docs/results/scale/one-machine.svg)
+![Latency over the rollout](../results/scale/one-machine.svg)
 
 ```
            phase  seconds  writes      p50       p99     p99.9  touched p99  touched p99.9  longest pause  read p99  elections  failed  late p99

@@ -26,7 +26,7 @@ afloat bench merge */faults.json --plot faults.svg
 
 ## First, without faults
 
-![Latency over a calm rollout, forward and back](../../docs/results/scale/sixty-calm.svg)
+![Latency over a calm rollout, forward and back](../results/scale/sixty-calm.svg)
 
 ```
            phase  seconds   writes      p50       p99     p99.9  touched p99  touched p99.9  longest pause  read p99  elections  failed  late p99
@@ -69,7 +69,7 @@ Every 2.5 to 7.5 s after the last had ended, one of these was drawn at random, b
 
 That is 720 unclean starts of a host, and 24,000 of a replica, leaving out the directory's.
 
-![Latency over a rollout with faults](../../docs/results/scale/sixty-faults.svg)
+![Latency over a rollout with faults](../results/scale/sixty-faults.svg)
 
 ```
            phase  seconds    writes      p50       p99     p99.9  touched p99  touched p99.9  longest pause  read p99  elections  failed  late p99
@@ -120,7 +120,7 @@ After the commit, `du` found 16.1 GB on all disks together, and at most 375 MB o
 The same fleet and load, on commit 7d10005, with the [script and faults of the largest run](scale-4-three-hundred-machines.md#the-commands). A rack was three machines here.
 Twenty-one machines lost power, in 13 events. **No answer was wrong, no request failed, and the driver never halted.** Its `--patience` was 2 minutes, not the default 30 s.
 
-![Latency over the rehearsal](../../docs/results/scale/sixty-rehearsal.svg)
+![Latency over the rehearsal](../results/scale/sixty-rehearsal.svg)
 
 ```
            phase  seconds    writes       p50       p99     p99.9  touched p99  touched p99.9  longest pause  read p99  elections  failed  late p99

@@ -43,7 +43,7 @@ Power was cut at full load, to one machine or to a rack of ten in one zone:
 
 ## Latency
 
-![Latency over the rollout](../../docs/results/scale/three-hundred.svg)
+![Latency over the rollout](../results/scale/three-hundred.svg)
 
 ```
            phase  seconds     writes       p50     p99    p99.9  touched p99  touched p99.9  longest pause  read p99  elections  failed  late p99

@@ -1,6 +1,6 @@
 # Earlier rollouts on real machines
 
-These runs are of older code and older scripts. [The present results](../../docs/results/scale.md) replace them.
+These runs are of older code and older scripts. [The present results](../results/scale.md) replace them.
 
 Afloat is meant for 600 hosts, 4,000 groups of five, 150,000 writes a second and 5 GB a host. We climb towards that in steps.
 **The largest run that has passed is half that fleet, with half the data on each host. We could not get 600 machines.**
@@ -8,7 +8,7 @@ Afloat is meant for 600 hosts, 4,000 groups of five, 150,000 writes a second and
 | run | what it shows | wrong, lost or failed |
 |---|---|---|
 | [one machine](scale-1-one-machine.md) | 60 processes; 600 and 1,000 hosts in the simulator | none |
-| [15 machines](../../docs/results/scale-2-ten-machines.md) | a 5.7 GB host migrates in 165 s; pacing on and off; 4,000 replicas on one core, which misses the latency targets | none |
+| [15 machines](../results/scale-2-ten-machines.md) | a 5.7 GB host migrates in 165 s; pacing on and off; 4,000 replicas on one core, which misses the latency targets | none |
 | [60 machines](scale-3-sixty-machines.md) | 15,000 writes/s, forward, back, forward and commit, through 24,000 unclean replica restarts and a blackout | none |
 | [300 machines](scale-4-three-hundred-machines.md) | 75,000 writes/s and 2.5 GB a host, forward, a zone back and forward, and commit, through 50 power losses; one group paused for 12.5 s | none |
 

@@ -1,7 +1,7 @@
 # A benchmark of hosts that have lived a while
 
 Our rollout figures were of freshly loaded hosts of 60 MB, pooled over a whole rollout, and our peaks were the disk's bursts. A host of 2.4 GB that had
-been overwritten for a while stored three times its values, and no benchmark showed it. The figures are in [docs/results/migration.md](../../docs/results/migration.md).
+been overwritten for a while stored three times its values, and no benchmark showed it. The figures are in [docs/results/migration.md](../results/migration.md).
 
 ## Ageing
 

@@ -555,7 +555,7 @@ These are of stages that were new that day. Their author made the changes. A sec
 | `stock-pipelines` lets a pipeline of over 64 MiB be refused whole. It had demanded that some of each be done. | Yes. A server may refuse what it cannot hold, and promise 93 forbids only repeats and swaps. | For all other pipelines. Of that one every `INCR` must be refused and the counter be 0; at ea7e7c7 all ended unknown. |
 | The background clients of `go-client` stay with their hosts. | Yes. They all followed a redirect to the host that was then frozen, and their own timeout was the pause. | Yes. The bound on pauses stays, and the stage still fails at ea7e7c7. |
 
-The second reader wrote nothing of the rig or of the product, and agrees with all three. [Each stage still fails at ea7e7c7](rig-runs/ea7e7c7-seed-31.txt), with a new seed.
+The second reader wrote nothing of the rig or of the product, and agrees with all three. Each stage still fails at ea7e7c7 (`journal/testing/rig-runs/ea7e7c7-seed-31.txt` in commit ba9a1e0c), with a new seed.
 
 - `retired-calls` now decides as a dialling host does, by the field of the refusal. If the rig could not read a welcome, its knock with a member's key would leave the stage undecided.
 - In `stock-pipelines` only the plan of 96 MB can use the excuse, and only with a counter of 0. The same change added a check, that no sum is above its place in the pipeline. It alone caught two repeats at ea7e7c7.

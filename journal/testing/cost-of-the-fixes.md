@@ -118,7 +118,7 @@ So the first write on a connection takes about 0.23 ms longer, and nothing else 
 
 Its doors claim a pipeline before they run it. On four shared cores, that cost 32 callers of go-redis about 35% of their small writes, and 55% for one key through two doors.
 
-ffd40817 also gives [each update of a batch its own checksum](../bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md). It took turns with 93481c62 for five runs each, with `-for 2s`. The loss is within the spread of [the figures without it](../../docs/results/cost-of-the-fixes.md).
+ffd40817 also gives [each update of a batch its own checksum](../bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md). It took turns with 93481c62 for five runs each, with `-for 2s`. The loss is within the spread of [the figures without it](../results/cost-of-the-fixes.md).
 
 | million writes/s, median and range | 93481c62 | ffd40817 |
 |---|---|---|

@@ -48,7 +48,7 @@ An independent reading of 93481c62 listed its flaky tests, eased checks and lost
 | Its time to heal grows while snapshots get further. | **The old check was wrong:** a seed could draw more chunks than its disk can read in 40 s. The new one is not as strict, since other lateness is excused while chunks flow. Nothing that is stuck passes. |
 | Three searches of the model of founding became samples. | **Nothing was eased.** None had ever finished. Those bounds are not known to hold. |
 | The model of `Recover` demands less around a change of members. | The strict form, `exact`, is an **expected failure** beside it in `test/spec/checks.txt`. The product can refuse every survivor there, which is in [the limits](../../docs/limits.md). |
-| `way-back` misses the planted bug `rollback-not-stale`. | **Covered elsewhere.** The stage `stale-mirrors` [has caught it](rig-runs/later-stages-with-planted-bugs.txt), and the patch names a test of the store. |
+| `way-back` misses the planted bug `rollback-not-stale`. | **Covered elsewhere.** The stage `stale-mirrors` has caught it (`journal/testing/rig-runs/later-stages-with-planted-bugs.txt` in commit ba9a1e0c), and the patch names a test of the store. |
 
 ## Lost seeds (known-54) and the observer (core-64)
 

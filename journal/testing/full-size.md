@@ -1,7 +1,7 @@
 # Tallowfield's fleet at full size
 
 **Decision.** Run the main job on 600 one-core machines, after a rehearsal on 30.
-**It ran on 480,** since no more than 500 machines could be had. [The results](../../docs/results/scale.md).
+**It ran on 480,** since no more than 500 machines could be had. [The results](../results/scale.md).
 **Code.** `test/scripts/fleet`, `bench/cellfloor`.
 
 ## The question
@@ -85,6 +85,6 @@ Ten of those hosts then took 2.75 GB of values each on the build of the full run
 - **Going forward again is slower than the first time:** 108 s for the median host, against 44. One reason is that a first wave has no wave before it in which to take its snapshots.
 - **The directory's cell had the most long pauses,** 136 of 1,177, though another cell had 119. It also lost power twice. Whether serving the directory is a cause was not traced.
 - **The fill in the scripts is now simpler** than the one that ran: it writes every value twice. It has run only at a small size.
-- The raw reports are too large for the repository. [The steps](../../docs/results/scale/480-hosts-steps.tsv) and [the long pauses](../../docs/results/scale/480-hosts-pauses.tsv) are kept.
+- The raw reports are too large for the repository. The steps (`docs/results/scale/480-hosts-steps.tsv` in commit ba9a1e0c) and the long pauses (`docs/results/scale/480-hosts-pauses.tsv` in commit ba9a1e0c) are kept.
 
 All the attempts cost 642 core-hours. The run leaves no question for 1,000 machines. It leaves one for quieter ones: on these, much of the tail is the hypervisor's.

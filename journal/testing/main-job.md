@@ -1,6 +1,6 @@
 # Making the rollout unfelt
 
-The final figures, and the quiet machine, are in [docs/results/main-job.md](../../docs/results/main-job.md). The busy one is a shared 32-core Xeon VM. Those here are in ms, from single runs
+The final figures, and the quiet machine, are in [docs/results/main-job.md](../results/main-job.md). The busy one is a shared 32-core Xeon VM. Those here are in ms, from single runs
 of `bench/mainjob` on the quiet machine unless noted.
 
 ## Where it began (1a0f489)

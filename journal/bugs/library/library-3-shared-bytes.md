@@ -17,7 +17,7 @@ and a machine that reused a buffer changed earlier answers, and what the session
 
 **The tests.** Without the fix both cases of `TestWhatBecomesOfACommandsBytesInApplyDoesNotChangeTheLog` and of `TestAStateMachineAndItsCallersShareNoBytes` fail. With it they pass.
 
-**The cost.** One allocation and copy for each batch, one more for each result, and two for each read. [With all the fixes](../../../docs/results/cost-of-the-fixes.md), a write to one group takes about a tenth more processor time, probably for this. No format changes.
+**The cost.** One allocation and copy for each batch, one more for each result, and two for each read. [With all the fixes](../../results/cost-of-the-fixes.md), a write to one group takes about a tenth more processor time, probably for this. No format changes.
 
 **Attack.** Someone else read every crossing, and found none that is shared. But the new comment on `Query` invited a machine with `ConcurrentQueries` to return a part of its state, which `Apply` can change between the machine's
 unlocking and the copy. Only the machine can copy under its own lock, so the comment again forbids that.

@@ -26,7 +26,7 @@ One host with 330 MB of log in 8 groups, under `afloat bench --rate 1000 --sizes
 | to a new bolt | 7.6 s | 6.8 s |
 | the longest pause of the writes in the first two | 36 ms | 26 ms |
 
-The aged host of [the results](../../../docs/results/migration.md) was not measured again. On its disk of 100 MiB/s each gigabyte of log takes 10 s or more, so it will miss the aim of 3 s.
+The aged host of [the results](../../results/migration.md) was not measured again. On its disk of 100 MiB/s each gigabyte of log takes 10 s or more, so it will miss the aim of 3 s.
 
 **Attack.** Someone else read bolt's `Reread` beside its rebuild, and found no flaw. Under steady writes of 8 MB/s a store of 8 MB switched to bolt and to Pebble in 1.1 s, against 0.9 s before.
 At 16 MB/s, on three busy cores, the switch to bolt took 1.7 s against 0.9 s, and once had not come in 20 s. That to Pebble had not come in 12 s, with the fix or without it (see driver-6).

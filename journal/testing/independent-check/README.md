@@ -8,36 +8,36 @@ documents alone. They speak the Redis protocol themselves, and import nothing of
 
 | run | commit | seed | answers | wrong, lost or doubled | longest pause, one replica hit | verdict |
 |---|---|---|---:|---:|---:|---|
-| [1](run-1.txt) | a0a579f | 1 | 2,066,261 | 0 | 1.34 s | failed, by a mistake in the check (below) |
-| [2](run-2.txt) | 7e46133 | 1 | 1,357,397 | 0 | 1.27 s | passed |
-| [3](run-3.txt) | 3e0bd76 | 2 | 1,463,316 | 0 | 1.29 s | passed |
-| [4](run-4.txt) | 471c1da | 3 | 2,612,378 | 0 | 1.33 s | passed |
-| [5](run-5.txt) | 9f3ca1d | 4 | 2,698,746 | 0 | 1.31 s | passed |
-| [6](run-6.txt) | 502a6ce | 5 | 3,719,097 | 0 | 1.14 s | **failed**: the directory stopped, and one error was of the wrong kind |
-| [7](run-7.txt), three stages only | 131a6ca | 5 | 1,867,507 | 0 | 0.29 s | passed |
-| [8](run-8.txt) | accb8ac | 5 | 1,432,768 | 0 | 1.11 s | passed |
-| [9](run-9.txt), one split only | accb8ac | 5 | 76,997 | 0 | 0.54 s | passed |
-| [10](run-10.txt) | 9c310e4 | 6 | 2,157,965 | 0 | 1.04 s | **failed**: a host stayed down after its volume returned |
-| [11](run-11.txt), new disks only | 43ee54a | 6 | 141,030 | 0 | 0.11 s | passed |
-| [12](run-12.txt) | 9eb669c | 6 | 1,880,929 | 0 | 1.11 s | passed |
-| [13](run-13.txt), new disks only | 9eb669c | 6 | 146,308 | 0 | 0.21 s | passed |
-| [14](run-14.txt) | 1fecfa8 | 6 | 1,250,240 | 0 | 1.08 s | passed |
-| [15](run-15.txt) | 113bd41 | 6 | 1,508,425 | 0 | 0.74 s | passed |
-| [16](run-16.txt), new disks only | 113bd41 | 6 | 142,684 | 0 | 0.09 s | passed |
-| [17](run-17.txt), three stages only | 4d5be86 | 6 | 575,248 | 0 | 1.11 s | passed |
-| [18](run-18.txt) | f043a20 | 6 | 1,401,886 | 0 | 1.05 s | passed |
-| [19](run-19.txt), new disks only | f043a20 | 6 | 128,197 | 0 | 0.20 s | passed |
-| [20](run-20.txt), impaired leaders and overload | f043a20 | 6 | 385,314 | 0 | 0.73 s | **failed**: overload caused elections and timeouts |
-| [21](run-21.txt), impaired leaders and overload | 33e1ab7 | 6 | 386,639 | 0 | 0.84 s | **failed**: overload caused elections, timeouts and a pause of 5.7 s |
-| [22](run-22.txt) | 33e1ab7 | 6 | 1,169,658 | 0 | 1.05 s | passed |
-| [23](run-23.txt), new disks only | 33e1ab7 | 6 | 135,355 | 0 | 0.10 s | passed |
-| [24](run-24.txt), impaired leaders and overload | 81b92f4 | 6 | 387,786 | 0 | 0.67 s | **failed**: overload caused elections, timeouts and a pause of 7.4 s |
-| [25](run-25.txt) | 81b92f4 | 6 | 1,110,585 | 0 | 1.10 s | passed |
-| [26](run-26.txt), new disks only | 81b92f4 | 6 | 135,000 | 0 | 0.09 s | passed |
-| [27](run-27.txt) | 30ade28 | 6 | 1,102,140 | 0 | 1.04 s | passed |
-| [28](run-28.txt), new disks only | 30ade28 | 6 | 136,251 | 0 | 0.14 s | passed |
-| [29](run-29.txt), only the first six stages of run 27 | d850a9a | 6 | 924,262 | 0 | 0.86 s | passed |
-| [control](control.txt): `--trust-disk` | 7e46133 | 1 | | on 68 keys | | failed, as it should |
+| 1 (`journal/testing/independent-check/run-1.txt` in commit ba9a1e0c) | a0a579f | 1 | 2,066,261 | 0 | 1.34 s | failed, by a mistake in the check (below) |
+| 2 (`journal/testing/independent-check/run-2.txt` in commit ba9a1e0c) | 7e46133 | 1 | 1,357,397 | 0 | 1.27 s | passed |
+| 3 (`journal/testing/independent-check/run-3.txt` in commit ba9a1e0c) | 3e0bd76 | 2 | 1,463,316 | 0 | 1.29 s | passed |
+| 4 (`journal/testing/independent-check/run-4.txt` in commit ba9a1e0c) | 471c1da | 3 | 2,612,378 | 0 | 1.33 s | passed |
+| 5 (`journal/testing/independent-check/run-5.txt` in commit ba9a1e0c) | 9f3ca1d | 4 | 2,698,746 | 0 | 1.31 s | passed |
+| 6 (`journal/testing/independent-check/run-6.txt` in commit ba9a1e0c) | 502a6ce | 5 | 3,719,097 | 0 | 1.14 s | **failed**: the directory stopped, and one error was of the wrong kind |
+| 7 (`journal/testing/independent-check/run-7.txt` in commit ba9a1e0c), three stages only | 131a6ca | 5 | 1,867,507 | 0 | 0.29 s | passed |
+| 8 (`journal/testing/independent-check/run-8.txt` in commit ba9a1e0c) | accb8ac | 5 | 1,432,768 | 0 | 1.11 s | passed |
+| 9 (`journal/testing/independent-check/run-9.txt` in commit ba9a1e0c), one split only | accb8ac | 5 | 76,997 | 0 | 0.54 s | passed |
+| 10 (`journal/testing/independent-check/run-10.txt` in commit ba9a1e0c) | 9c310e4 | 6 | 2,157,965 | 0 | 1.04 s | **failed**: a host stayed down after its volume returned |
+| 11 (`journal/testing/independent-check/run-11.txt` in commit ba9a1e0c), new disks only | 43ee54a | 6 | 141,030 | 0 | 0.11 s | passed |
+| 12 (`journal/testing/independent-check/run-12.txt` in commit ba9a1e0c) | 9eb669c | 6 | 1,880,929 | 0 | 1.11 s | passed |
+| 13 (`journal/testing/independent-check/run-13.txt` in commit ba9a1e0c), new disks only | 9eb669c | 6 | 146,308 | 0 | 0.21 s | passed |
+| 14 (`journal/testing/independent-check/run-14.txt` in commit ba9a1e0c) | 1fecfa8 | 6 | 1,250,240 | 0 | 1.08 s | passed |
+| 15 (`journal/testing/independent-check/run-15.txt` in commit ba9a1e0c) | 113bd41 | 6 | 1,508,425 | 0 | 0.74 s | passed |
+| 16 (`journal/testing/independent-check/run-16.txt` in commit ba9a1e0c), new disks only | 113bd41 | 6 | 142,684 | 0 | 0.09 s | passed |
+| 17 (`journal/testing/independent-check/run-17.txt` in commit ba9a1e0c), three stages only | 4d5be86 | 6 | 575,248 | 0 | 1.11 s | passed |
+| 18 (`journal/testing/independent-check/run-18.txt` in commit ba9a1e0c) | f043a20 | 6 | 1,401,886 | 0 | 1.05 s | passed |
+| 19 (`journal/testing/independent-check/run-19.txt` in commit ba9a1e0c), new disks only | f043a20 | 6 | 128,197 | 0 | 0.20 s | passed |
+| 20 (`journal/testing/independent-check/run-20.txt` in commit ba9a1e0c), impaired leaders and overload | f043a20 | 6 | 385,314 | 0 | 0.73 s | **failed**: overload caused elections and timeouts |
+| 21 (`journal/testing/independent-check/run-21.txt` in commit ba9a1e0c), impaired leaders and overload | 33e1ab7 | 6 | 386,639 | 0 | 0.84 s | **failed**: overload caused elections, timeouts and a pause of 5.7 s |
+| 22 (`journal/testing/independent-check/run-22.txt` in commit ba9a1e0c) | 33e1ab7 | 6 | 1,169,658 | 0 | 1.05 s | passed |
+| 23 (`journal/testing/independent-check/run-23.txt` in commit ba9a1e0c), new disks only | 33e1ab7 | 6 | 135,355 | 0 | 0.10 s | passed |
+| 24 (`journal/testing/independent-check/run-24.txt` in commit ba9a1e0c), impaired leaders and overload | 81b92f4 | 6 | 387,786 | 0 | 0.67 s | **failed**: overload caused elections, timeouts and a pause of 7.4 s |
+| 25 (`journal/testing/independent-check/run-25.txt` in commit ba9a1e0c) | 81b92f4 | 6 | 1,110,585 | 0 | 1.10 s | passed |
+| 26 (`journal/testing/independent-check/run-26.txt` in commit ba9a1e0c), new disks only | 81b92f4 | 6 | 135,000 | 0 | 0.09 s | passed |
+| 27 (`journal/testing/independent-check/run-27.txt` in commit ba9a1e0c) | 30ade28 | 6 | 1,102,140 | 0 | 1.04 s | passed |
+| 28 (`journal/testing/independent-check/run-28.txt` in commit ba9a1e0c), new disks only | 30ade28 | 6 | 136,251 | 0 | 0.14 s | passed |
+| 29 (`journal/testing/independent-check/run-29.txt` in commit ba9a1e0c), only the first six stages of run 27 | d850a9a | 6 | 924,262 | 0 | 0.86 s | passed |
+| control (`journal/testing/independent-check/control.txt` in commit ba9a1e0c): `--trust-disk` | 7e46133 | 1 | | on 68 keys | | failed, as it should |
 
 [Runs 10 and 11](#runs-10-and-11-stores-that-must-be-accepted) are the first since groups record their voters' stores, and [runs 12 to 14](#runs-12-to-14-dual-writing) the first with dual-writing. [Runs 15 to 17](#runs-15-to-17-after-the-last-fixes) repeated those, [runs 18 to 20](#runs-18-to-20-vouching-impaired-leaders-and-overload) added overload, and [the runs from 21](#from-run-21-the-new-failure-detector-and-admission-windows) are the newest. They have sections of their own. The other sections describe runs 1 to 9.
 

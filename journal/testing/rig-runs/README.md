@@ -4,57 +4,57 @@
 
 | commit | seed | stages | result |
 |---|---|---|---|
-| ea7e7c7 | 1 | the first 21 | [13 promises broken](ea7e7c7-seed-1.txt); [the report](ea7e7c7.md) |
-| ea7e7c7 | 11 | ten of those | [the same as before](ea7e7c7-seed-11.txt): `two-restored`, `recovery` and `rot` are broken |
-| ea7e7c7 | 12 | the 14 later ones | [each is broken](ea7e7c7-seed-12.txt), as its known bug predicts |
-| ea7e7c7 | 22 | `retired-calls`, after its mend | [broken](ea7e7c7-seed-22.txt) |
-| ea7e7c7 | 21, 1, 2, 3, 1 | `full-disk` | [broken four times](ea7e7c7-full-disk.txt) on busy cores, and passed alone (a) |
-| ea7e7c7 with trial fixes | 12, 13 | twelve of the later ones | [ten pass](trial-fixes.txt), and two show what those fixes left (b) |
-| 32831f0 | 21 | ten | [`full-disk` is broken](32831f0-seed-21.txt) (a). Its second run also shows commands that ran behind `DISKFULL` |
-| f3e4f02 | 22 | seventeen | [all pass](f3e4f02-seed-22.txt) but `retired-calls`, where the rig was wrong (c) |
-| d0e04d5 | 23, 24 | five | [`full-disk` is broken](d0e04d5-seeds-23-24.txt) (a), and `stock-pipelines`, where the rig was wrong (c) |
-| d8518e7 | 25 | nine | [`rot` is broken](d8518e7-seed-25.txt) as before, and `rollout` has a pause of 2.089 s (d) |
-| 0f103ec | 26 | nine | [all pass](0f103ec-seed-26.txt) |
-| ea7e7c7 | 31 | the three whose checks were changed | [each is still broken](ea7e7c7-seed-31.txt) (c) |
-| 90a63b0 | 1 | all 35 | No wrong answer or lost write in 3.66 million answers. [8 promises broken](90a63b0-seed-1.txt): check-3 to check-8 as before, `full-disk` (a), and a limit of time in `stock-pipelines` (e) |
-| 54b4351 | 58 | all 35, most of them two at a time | No wrong answer or lost write in 3.56 million answers. [7 promises broken](54b4351-seed-58.txt): check-3 to check-8, and `stock-pipelines` again (e). `overload` was undecided, since the machine stalled, and broken when run again. `full-disk` passed, as it sometimes has |
-| b760675 | 73 | fourteen, two at a time | No wrong answer or lost write in 1.80 million answers. [All pass](b760675-seed-73.txt) but `replace-again`, which has a pause of 3.1 s (f) |
-| b84169b | 1 | the first 35, from `members-mixed` on two at a time | No wrong answer or lost write in 3.64 million answers. [8 promises broken](b84169b-seed-1.txt): check-3 to check-8, and in `full-disk` a host that did not start again ([check-10](../../bugs/check/check-10-a-start-uses-up-the-reserve.md)) |
-| b84169b | 2, 3 | twelve new ones, and `replace-again` | No wrong answer or lost write. [Seven are broken](b84169b-seeds-2-3.txt), as their known bugs predict (g) |
-| b84169b, and ea7e7c7 with a trial fix | 4 to 10 | new ones, while they were written | [`stuck-repair` and `garbled-table` are broken](new-stages-before-the-fixes.txt) by their bugs, and `faulty-cells` catches a driver that costs a group its majority (h) |
-| 559aa85, ce2da69, 724540c | 5 to 11 | the same, and `way-back` | [They pass](new-stages-after-the-fixes.txt) in their last form, but for `old-alone`, whose bug was still open (h) |
-| 724540c | 91 | 44 of the 49, two at a time | No wrong answer or lost write in 3.87 million answers. [Promise 76 is broken](724540c-seed-91.txt) in `members-mixed` ([check-11](../../bugs/check/check-11-a-dead-host-is-not-retired.md)), and in `rollout` by a mistake in how the rig was started (i) |
-| dee3326 | 91, 92 | the five that must run alone, `rollout`, and four more | No wrong answer or lost write in 2.30 million answers. [Three promises are broken](dee3326-seeds-91-92.txt): 18 and 39 as before (check-6, check-8), and 76 by check-11 again. Both overloads pass for the first time |
-| bb700b1 | 91, 92 | `members-mixed`, after the mend of check-11 | [Both pass](bb700b1-seeds-91-92.txt), and in both the plan was blocked as it had been before |
-| fdc4460 | 1 | all 49, once each: three at a time, and then the five that must run alone | No wrong answer, lost write or crash in 4.54 million answers. [Two promises are broken](fdc4460-seed-1.txt), as is known: 18 in `slow-link` (check-6), and 39 in `long-trips` (check-8) (j) |
-| f331ca7 | 131 | all 49: the five that must run alone, and then three or four at a time | No wrong answer, lost write or crash in 4.54 million answers. [Six promises are broken](f331ca7-seed-131.txt): 18 and 39 as before, 37 in `overload-1500` (k), 93 by a limit of time (l), and 41 and 76 in `tight-repair`, where the rig was wrong (m) |
-| f331ca7, 90bdde2d, fa0f4c77 | 101, 102, 133 to 135 | the fourteen later ones while they were written, and two whose set-up was mended | [They pass](later-stages-while-written.txt), but for a draft of `ledger-full`, whose own ids were too long |
-| f331ca7 with planted bugs | 101 | the fourteen later ones | [Each catches a bug](later-stages-with-planted-bugs.txt), and `stale-mirrors` catches `rollback-not-stale` (n) |
-| 90bdde2d | 133 | all 63: six alone, and then four at a time | 4.91 million answers. [Ten promises are broken](90bdde2d-seed-133.txt): 18 and 39 as before, and the rest in three stages where the rig was wrong, one of them with lost writes (o) |
-| fa0f4c77 | 132 | 30, likewise: the later ones, and those that the newest fixes touch | No wrong answer, lost write or crash in 2.70 million answers. [All pass](fa0f4c77-seed-132.txt), `slow-link` and `long-trips` for the first time |
-| 33aba851 | 1 | all 63, once each: six alone on their cores, and the rest two or three at a time on each of two sets of six cores | No wrong answer, lost write or crash in 5.17 million answers. [All pass, and all 112 promises held](33aba851-seed-1.txt). But 39 held by the mend of check-8, which was undone afterwards |
-| 171ec376 | 1 | nine, after that undoing: the five that must run alone, `rollout`, `way-back` and both garbled ones | No wrong answer, lost write or crash in 1.86 million answers. [One promise is broken](171ec376-seed-1.txt), as is known: 39 in `long-trips` (check-8) |
-| 7de9612 | 301 | all 63, once each: three at a time on six cores, and then six alone. The hypervisor took 22 to 62% of the cores' time | No wrong answer, lost write or crash in 4.70 million answers. [Four promises are broken](7de9612-seed-301.txt): 39 as is known, 29 and 93 by limits of time, and 107 by a detached mirror. Four stages are undecided (p) |
-| 1abdb853 | 302 | `earlier-build`, `way-back` and `old-alone`, one at a time, with about as much of the time taken | No wrong answer, lost write or crash in 1.03 million answers. [All pass](1abdb853-seed-302.txt) |
-| c49ab60d | 1 | all 63, once each: three at a time on ten cores, and then six alone | No wrong answer, lost write or crash in 5.12 million answers. [One promise is broken](c49ab60d-seed-1.txt), as is known: 39 in `long-trips` (check-8) |
-| 19a9b94e | 1 | all 63, once each: five at a time on twenty cores, and then six alone | No wrong answer, lost write or crash in 5.00 million answers. [The same promise is broken](19a9b94e-seed-1.txt), and the other 111 held |
+| ea7e7c7 | 1 | the first 21 | 13 promises broken (`journal/testing/rig-runs/ea7e7c7-seed-1.txt` in commit ba9a1e0c); [the report](ea7e7c7.md) |
+| ea7e7c7 | 11 | ten of those | the same as before (`journal/testing/rig-runs/ea7e7c7-seed-11.txt` in commit ba9a1e0c): `two-restored`, `recovery` and `rot` are broken |
+| ea7e7c7 | 12 | the 14 later ones | each is broken (`journal/testing/rig-runs/ea7e7c7-seed-12.txt` in commit ba9a1e0c), as its known bug predicts |
+| ea7e7c7 | 22 | `retired-calls`, after its mend | broken (`journal/testing/rig-runs/ea7e7c7-seed-22.txt` in commit ba9a1e0c) |
+| ea7e7c7 | 21, 1, 2, 3, 1 | `full-disk` | broken four times (`journal/testing/rig-runs/ea7e7c7-full-disk.txt` in commit ba9a1e0c) on busy cores, and passed alone (a) |
+| ea7e7c7 with trial fixes | 12, 13 | twelve of the later ones | ten pass (`journal/testing/rig-runs/trial-fixes.txt` in commit ba9a1e0c), and two show what those fixes left (b) |
+| 32831f0 | 21 | ten | `full-disk` is broken (`journal/testing/rig-runs/32831f0-seed-21.txt` in commit ba9a1e0c) (a). Its second run also shows commands that ran behind `DISKFULL` |
+| f3e4f02 | 22 | seventeen | all pass (`journal/testing/rig-runs/f3e4f02-seed-22.txt` in commit ba9a1e0c) but `retired-calls`, where the rig was wrong (c) |
+| d0e04d5 | 23, 24 | five | `full-disk` is broken (`journal/testing/rig-runs/d0e04d5-seeds-23-24.txt` in commit ba9a1e0c) (a), and `stock-pipelines`, where the rig was wrong (c) |
+| d8518e7 | 25 | nine | `rot` is broken (`journal/testing/rig-runs/d8518e7-seed-25.txt` in commit ba9a1e0c) as before, and `rollout` has a pause of 2.089 s (d) |
+| 0f103ec | 26 | nine | all pass (`journal/testing/rig-runs/0f103ec-seed-26.txt` in commit ba9a1e0c) |
+| ea7e7c7 | 31 | the three whose checks were changed | each is still broken (`journal/testing/rig-runs/ea7e7c7-seed-31.txt` in commit ba9a1e0c) (c) |
+| 90a63b0 | 1 | all 35 | No wrong answer or lost write in 3.66 million answers. 8 promises broken (`journal/testing/rig-runs/90a63b0-seed-1.txt` in commit ba9a1e0c): check-3 to check-8 as before, `full-disk` (a), and a limit of time in `stock-pipelines` (e) |
+| 54b4351 | 58 | all 35, most of them two at a time | No wrong answer or lost write in 3.56 million answers. 7 promises broken (`journal/testing/rig-runs/54b4351-seed-58.txt` in commit ba9a1e0c): check-3 to check-8, and `stock-pipelines` again (e). `overload` was undecided, since the machine stalled, and broken when run again. `full-disk` passed, as it sometimes has |
+| b760675 | 73 | fourteen, two at a time | No wrong answer or lost write in 1.80 million answers. All pass (`journal/testing/rig-runs/b760675-seed-73.txt` in commit ba9a1e0c) but `replace-again`, which has a pause of 3.1 s (f) |
+| b84169b | 1 | the first 35, from `members-mixed` on two at a time | No wrong answer or lost write in 3.64 million answers. 8 promises broken (`journal/testing/rig-runs/b84169b-seed-1.txt` in commit ba9a1e0c): check-3 to check-8, and in `full-disk` a host that did not start again ([check-10](../../bugs/check/check-10-a-start-uses-up-the-reserve.md)) |
+| b84169b | 2, 3 | twelve new ones, and `replace-again` | No wrong answer or lost write. Seven are broken (`journal/testing/rig-runs/b84169b-seeds-2-3.txt` in commit ba9a1e0c), as their known bugs predict (g) |
+| b84169b, and ea7e7c7 with a trial fix | 4 to 10 | new ones, while they were written | `stuck-repair` and `garbled-table` are broken (`journal/testing/rig-runs/new-stages-before-the-fixes.txt` in commit ba9a1e0c) by their bugs, and `faulty-cells` catches a driver that costs a group its majority (h) |
+| 559aa85, ce2da69, 724540c | 5 to 11 | the same, and `way-back` | They pass (`journal/testing/rig-runs/new-stages-after-the-fixes.txt` in commit ba9a1e0c) in their last form, but for `old-alone`, whose bug was still open (h) |
+| 724540c | 91 | 44 of the 49, two at a time | No wrong answer or lost write in 3.87 million answers. Promise 76 is broken (`journal/testing/rig-runs/724540c-seed-91.txt` in commit ba9a1e0c) in `members-mixed` ([check-11](../../bugs/check/check-11-a-dead-host-is-not-retired.md)), and in `rollout` by a mistake in how the rig was started (i) |
+| dee3326 | 91, 92 | the five that must run alone, `rollout`, and four more | No wrong answer or lost write in 2.30 million answers. Three promises are broken (`journal/testing/rig-runs/dee3326-seeds-91-92.txt` in commit ba9a1e0c): 18 and 39 as before (check-6, check-8), and 76 by check-11 again. Both overloads pass for the first time |
+| bb700b1 | 91, 92 | `members-mixed`, after the mend of check-11 | Both pass (`journal/testing/rig-runs/bb700b1-seeds-91-92.txt` in commit ba9a1e0c), and in both the plan was blocked as it had been before |
+| fdc4460 | 1 | all 49, once each: three at a time, and then the five that must run alone | No wrong answer, lost write or crash in 4.54 million answers. Two promises are broken (`journal/testing/rig-runs/fdc4460-seed-1.txt` in commit ba9a1e0c), as is known: 18 in `slow-link` (check-6), and 39 in `long-trips` (check-8) (j) |
+| f331ca7 | 131 | all 49: the five that must run alone, and then three or four at a time | No wrong answer, lost write or crash in 4.54 million answers. Six promises are broken (`journal/testing/rig-runs/f331ca7-seed-131.txt` in commit ba9a1e0c): 18 and 39 as before, 37 in `overload-1500` (k), 93 by a limit of time (l), and 41 and 76 in `tight-repair`, where the rig was wrong (m) |
+| f331ca7, 90bdde2d, fa0f4c77 | 101, 102, 133 to 135 | the fourteen later ones while they were written, and two whose set-up was mended | They pass (`journal/testing/rig-runs/later-stages-while-written.txt` in commit ba9a1e0c), but for a draft of `ledger-full`, whose own ids were too long |
+| f331ca7 with planted bugs | 101 | the fourteen later ones | Each catches a bug (`journal/testing/rig-runs/later-stages-with-planted-bugs.txt` in commit ba9a1e0c), and `stale-mirrors` catches `rollback-not-stale` (n) |
+| 90bdde2d | 133 | all 63: six alone, and then four at a time | 4.91 million answers. Ten promises are broken (`journal/testing/rig-runs/90bdde2d-seed-133.txt` in commit ba9a1e0c): 18 and 39 as before, and the rest in three stages where the rig was wrong, one of them with lost writes (o) |
+| fa0f4c77 | 132 | 30, likewise: the later ones, and those that the newest fixes touch | No wrong answer, lost write or crash in 2.70 million answers. All pass (`journal/testing/rig-runs/fa0f4c77-seed-132.txt` in commit ba9a1e0c), `slow-link` and `long-trips` for the first time |
+| 33aba851 | 1 | all 63, once each: six alone on their cores, and the rest two or three at a time on each of two sets of six cores | No wrong answer, lost write or crash in 5.17 million answers. All pass, and all 112 promises held (`journal/testing/rig-runs/33aba851-seed-1.txt` in commit ba9a1e0c). But 39 held by the mend of check-8, which was undone afterwards |
+| 171ec376 | 1 | nine, after that undoing: the five that must run alone, `rollout`, `way-back` and both garbled ones | No wrong answer, lost write or crash in 1.86 million answers. One promise is broken (`journal/testing/rig-runs/171ec376-seed-1.txt` in commit ba9a1e0c), as is known: 39 in `long-trips` (check-8) |
+| 7de9612 | 301 | all 63, once each: three at a time on six cores, and then six alone. The hypervisor took 22 to 62% of the cores' time | No wrong answer, lost write or crash in 4.70 million answers. Four promises are broken (`journal/testing/rig-runs/7de9612-seed-301.txt` in commit ba9a1e0c): 39 as is known, 29 and 93 by limits of time, and 107 by a detached mirror. Four stages are undecided (p) |
+| 1abdb853 | 302 | `earlier-build`, `way-back` and `old-alone`, one at a time, with about as much of the time taken | No wrong answer, lost write or crash in 1.03 million answers. All pass (`journal/testing/rig-runs/1abdb853-seed-302.txt` in commit ba9a1e0c) |
+| c49ab60d | 1 | all 63, once each: three at a time on ten cores, and then six alone | No wrong answer, lost write or crash in 5.12 million answers. One promise is broken (`journal/testing/rig-runs/c49ab60d-seed-1.txt` in commit ba9a1e0c), as is known: 39 in `long-trips` (check-8) |
+| 19a9b94e | 1 | all 63, once each: five at a time on twenty cores, and then six alone | No wrong answer, lost write or crash in 5.00 million answers. The same promise is broken (`journal/testing/rig-runs/19a9b94e-seed-1.txt` in commit ba9a1e0c), and the other 111 held |
 | 5df275f4, which differs in one rule of `kv` for go-redis | 1 | `stock-pipelines`, `planned-clients`, `stalled-clients` and `node-clients`, run by the author of that rule | All passed, in 0.31 million answers |
-| bb280b80 | 401 | all 63, once each: two at a time, each on four cores of its own | No wrong answer, lost write or crash in 5.56 million answers. [Four promises are broken](bb280b80-seed-401.txt): 39 as is known, 53 and 76 in `foundings`, and 91 in `backups`, where the rig was probably wrong (q) |
-| c56ce8aa | 1 | all 63, once each: five at a time, each on five cores of its own | No wrong answer, lost write or crash in 5.47 million answers. [One promise is broken](c56ce8aa-seed-1.txt), as is known: 39 in `long-trips` (check-8). The other 111 held (r) |
-| c56ce8aa | 401 | `backups` and `foundings`, once each, likewise | No wrong answer, lost write or crash in 0.11 million answers. `backups` passes. [53 and 76 are still broken](c56ce8aa-seed-401.txt) in `foundings`, by what is left of core-65 (r) |
-| 146d661c | 403 | all 63, once each: five at a time, each on five cores of its own | No wrong answer, lost write or crash in 5.61 million answers. [One promise is broken](146d661c-seed-403.txt), as is known: 39 in `long-trips` (check-8). The other 111 held |
-| 11a9d648 | 501 | 24 of 67, eight at a time on a crowded machine; then ended, to free it | No wrong answer or lost write in 4.22 million answers. [Four promises are broken](11a9d648-seed-501.txt): 76 by a door that crashed as it started, and 114 to 116 by drafts of new stages (s) |
-| ea4cb4d8 | 503 | 16 of 70, four at a time, likewise | 0.73 million answers. [Eight promises are broken](ea4cb4d8-seed-503.txt). **`cut-off-recovery` lost acknowledged writes** (s) |
-| 1e4823e9, 6ad522f1, 1c204280 | 504 | all 72, in four parts, on a crowded machine | No wrong answer, lost write or crash in 6.54 million answers. [Five promises are broken](in-parts-seeds-504-505.txt): 114 under TLS, 29 and 37 by limits of time, 39 as is known, and 121 where the rig was wrong. Two stages are undecided (t) |
-| ff5fae6e, f2897c7e | 504, 505 | `lost-sectors` and `behind-doors-tls`, after their mends | [Both pass](in-parts-seeds-504-505.txt), in 0.27 million answers |
-| 441762d7 | 607 | all 72, eight at a time on four cores each, in 9 minutes; then `failed-sync`, which had left no result | No wrong answer, lost write or crash in 6.73 million answers. [One promise is broken](441762d7-seed-607.txt), as is known: 39 in `long-trips` (check-8). The other 125 held, but 114 not for go-redis's long pipelines below level 3 (u) |
-| 2667bc1e | 1101 | all 72, five at a time, at a load average of up to 240 | No wrong answer, lost write or crash in 8.76 million answers. [Five promises are broken](2667bc1e-seed-1101.txt): 37 and 58 by a new bug of the door, 39 as is known, and 93 and 114 by limits of time (v) |
+| bb280b80 | 401 | all 63, once each: two at a time, each on four cores of its own | No wrong answer, lost write or crash in 5.56 million answers. Four promises are broken (`journal/testing/rig-runs/bb280b80-seed-401.txt` in commit ba9a1e0c): 39 as is known, 53 and 76 in `foundings`, and 91 in `backups`, where the rig was probably wrong (q) |
+| c56ce8aa | 1 | all 63, once each: five at a time, each on five cores of its own | No wrong answer, lost write or crash in 5.47 million answers. One promise is broken (`journal/testing/rig-runs/c56ce8aa-seed-1.txt` in commit ba9a1e0c), as is known: 39 in `long-trips` (check-8). The other 111 held (r) |
+| c56ce8aa | 401 | `backups` and `foundings`, once each, likewise | No wrong answer, lost write or crash in 0.11 million answers. `backups` passes. 53 and 76 are still broken (`journal/testing/rig-runs/c56ce8aa-seed-401.txt` in commit ba9a1e0c) in `foundings`, by what is left of core-65 (r) |
+| 146d661c | 403 | all 63, once each: five at a time, each on five cores of its own | No wrong answer, lost write or crash in 5.61 million answers. One promise is broken (`journal/testing/rig-runs/146d661c-seed-403.txt` in commit ba9a1e0c), as is known: 39 in `long-trips` (check-8). The other 111 held |
+| 11a9d648 | 501 | 24 of 67, eight at a time on a crowded machine; then ended, to free it | No wrong answer or lost write in 4.22 million answers. Four promises are broken (`journal/testing/rig-runs/11a9d648-seed-501.txt` in commit ba9a1e0c): 76 by a door that crashed as it started, and 114 to 116 by drafts of new stages (s) |
+| ea4cb4d8 | 503 | 16 of 70, four at a time, likewise | 0.73 million answers. Eight promises are broken (`journal/testing/rig-runs/ea4cb4d8-seed-503.txt` in commit ba9a1e0c). **`cut-off-recovery` lost acknowledged writes** (s) |
+| 1e4823e9, 6ad522f1, 1c204280 | 504 | all 72, in four parts, on a crowded machine | No wrong answer, lost write or crash in 6.54 million answers. Five promises are broken (`journal/testing/rig-runs/in-parts-seeds-504-505.txt` in commit ba9a1e0c): 114 under TLS, 29 and 37 by limits of time, 39 as is known, and 121 where the rig was wrong. Two stages are undecided (t) |
+| ff5fae6e, f2897c7e | 504, 505 | `lost-sectors` and `behind-doors-tls`, after their mends | Both pass (`journal/testing/rig-runs/in-parts-seeds-504-505.txt` in commit ba9a1e0c), in 0.27 million answers |
+| 441762d7 | 607 | all 72, eight at a time on four cores each, in 9 minutes; then `failed-sync`, which had left no result | No wrong answer, lost write or crash in 6.73 million answers. One promise is broken (`journal/testing/rig-runs/441762d7-seed-607.txt` in commit ba9a1e0c), as is known: 39 in `long-trips` (check-8). The other 125 held, but 114 not for go-redis's long pipelines below level 3 (u) |
+| 2667bc1e | 1101 | all 72, five at a time, at a load average of up to 240 | No wrong answer, lost write or crash in 8.76 million answers. Five promises are broken (`journal/testing/rig-runs/2667bc1e-seed-1101.txt` in commit ba9a1e0c): 37 and 58 by a new bug of the door, 39 as is known, and 93 and 114 by limits of time (v) |
 | 03d6de04, e9c0951f | 1102 | 71 of 72 on the first, at a load average of up to 340; then six of those on the second | No wrong answer, lost write or crash. On the first, 17, 29, 39, 58, 93 and 126 were broken. On the second, 17, 29 and 58 held (w) |
-| 686660dc | 1201 | all, at a load average of up to 290 | No wrong answer or lost write. [Four promises are broken](686660dc-seed-1201.txt): 39 as is known, 114 by long pipelines now that the rig excuses none, 93 by a limit of time, and 41 by deletes that got `DISKFULL`. `behind-doors-tls` lacked a flag that its door now needs. |
-| d86b2601 | 1301 | all, at a load average of up to 800 | No wrong answer or lost write. [Four promises are broken](d86b2601-seed-1301.txt): 114 as is known, 93 and 9 by limits of time in `stock-pipelines`, and 126 by a file that was not made again with the mark, which ee9b7562 mended. |
-| 5f1cf6aa | 1301 | the four of stock clients, on a quieter machine | [Only 114 is broken](5f1cf6aa-seed-1301.txt), by long pipelines. |
-| 65bbdfac | 1401 | all, at a load average of up to 185 | No wrong answer or lost write. [Three promises are broken](65bbdfac-seed-1401.txt): 114 as is known, 93 by two pipelines of redis-py that took over two minutes, and 121 by [storage-90](../../bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md). `rollout` and `overload` were undecided, since the machine stalled. |
-| 05ebd03f | 1402 | all | No wrong answer or lost write. [Two promises are broken](05ebd03f-seed-1402.txt): 114 as is known, and 9 by a pause of 2.15 s in `narrow-refill`, which is not traced. That stage's longest pauses had been 0.4 to 1.4 s. |
+| 686660dc | 1201 | all, at a load average of up to 290 | No wrong answer or lost write. Four promises are broken (`journal/testing/rig-runs/686660dc-seed-1201.txt` in commit ba9a1e0c): 39 as is known, 114 by long pipelines now that the rig excuses none, 93 by a limit of time, and 41 by deletes that got `DISKFULL`. `behind-doors-tls` lacked a flag that its door now needs. |
+| d86b2601 | 1301 | all, at a load average of up to 800 | No wrong answer or lost write. Four promises are broken (`journal/testing/rig-runs/d86b2601-seed-1301.txt` in commit ba9a1e0c): 114 as is known, 93 and 9 by limits of time in `stock-pipelines`, and 126 by a file that was not made again with the mark, which ee9b7562 mended. |
+| 5f1cf6aa | 1301 | the four of stock clients, on a quieter machine | Only 114 is broken (`journal/testing/rig-runs/5f1cf6aa-seed-1301.txt` in commit ba9a1e0c), by long pipelines. |
+| 65bbdfac | 1401 | all, at a load average of up to 185 | No wrong answer or lost write. Three promises are broken (`journal/testing/rig-runs/65bbdfac-seed-1401.txt` in commit ba9a1e0c): 114 as is known, 93 by two pipelines of redis-py that took over two minutes, and 121 by [storage-90](../../bugs/storage/storage-90-a-short-entry-shares-a-damaged-part.md). `rollout` and `overload` were undecided, since the machine stalled. |
+| 05ebd03f | 1402 | all | No wrong answer or lost write. Two promises are broken (`journal/testing/rig-runs/05ebd03f-seed-1402.txt` in commit ba9a1e0c): 114 as is known, and 9 by a pause of 2.15 s in `narrow-refill`, which is not traced. That stage's longest pauses had been 0.4 to 1.4 s. |
 
 From the second row to 0f103ec's, two to six stages often ran at once on five cores, so their times say little of speed. Rows of promises that a run did not exercise are left out of most tables.
 

@@ -1,6 +1,6 @@
 # The independent check at ea7e7c7
 
-Of the 76 promises in [PROMISES.md](../../../test/promises/PROMISES.md), **13 are broken**, 44 held, and 19 were not exercised. [ea7e7c7-seed-1.txt](ea7e7c7-seed-1.txt) has the table:
+Of the 76 promises in [PROMISES.md](../../../test/promises/PROMISES.md), **13 are broken**, 44 held, and 19 were not exercised. ea7e7c7-seed-1.txt (`journal/testing/rig-runs/ea7e7c7-seed-1.txt` in commit ba9a1e0c) has the table:
 3.1 million answers, 77 power losses of a host and 11 blackouts. Every finding was **reproduced** on real processes, with `make promises STAGES=STAGE`. Causes were only read.
 Classes: (1) loses saved data, (2) wrong answer, (5) broken promise.
 
