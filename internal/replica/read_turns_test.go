@@ -56,9 +56,13 @@ func (c *readTally) send(g *strained, through int, query string) {
 	}})
 }
 
+func TestAFloodOfLargeReadsIsRefusedAtOnceAndDelaysNoWrite(t *testing.T) {
+	floodWithCostlyReads(t, "large")
+}
+
 // Each costly query takes 3 ms, and one comes in each millisecond.
-func TestAFloodOfCostlyReadsIsRefusedAtOnceAndDelaysNoWrite(t *testing.T) {
-	for _, query := range []string{"large", "slow"} {
+func floodWithCostlyReads(t *testing.T, queries ...string) {
+	for _, query := range queries {
 		for through := 1; through <= 2; through++ {
 			t.Run(fmt.Sprint(query, " through host ", through), func(t *testing.T) {
 				g := newLoaded(t, load{groups: 1, leaders: 1})

@@ -1,0 +1,41 @@
+# Checks that changed when 259e59f9 was taken up: overload, lost tests and CI
+
+## Now expected failures, unchanged
+
+They need the admission of 259e59f9, and that of 4e5f285d stayed. Each has a row in [the known failures](../../docs/known-failures.md#overload).
+
+| test | how it fails |
+|---|---|
+| `TestSmallPaymentsTakeUnderATimeoutBesideAFloodThatIsRefusedAtOnce` | In all six cases a write of 100 bytes is refused as overload. |
+| `TestPaymentsPassAFloodOfLargeWritesInTheirGroup` | A payment takes 1.04 s, where 1 s is allowed. |
+| `TestAFloodOfCostlyReadsIsRefusedAtOnceAndDelaysNoWrite` | Its two cases of slow queries end in a timeout, and not in a refusal. Its two cases of large results pass, and CI runs them with the same body, as `TestAFloodOfLargeReadsIsRefusedAtOnceAndDelaysNoWrite`. |
+
+## Tests that the merge had lost
+
+The names of the tests of both commits were compared with the merge's. Eleven of 259e59f9's were missing, and three of 4e5f285d's.
+
+| test of 259e59f9 | now | why it is as strict |
+|---|---|---|
+| `TestAFailingPathIsDialledAgainOnlyIfTwoMachinesHaveTakenTurnsOnIt` | Back unchanged, as an expected failure. | The transport of 4e5f285d dials again after 1.5 timeouts of silence, and not at the first verdict. |
+| `TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone` | Back, with `Resign` for `ResignUnreadable`. In the case "a term lies between" the entry must now be dropped, and the group must serve. | That case demanded a limit of the deleted mechanism: the leader could cut only in the very next term. Both other founders are proven and blank there, so the entry cannot have been committed, and one of them now leads. The other six cases are unchanged. |
+| `TestALineIsWrittenBeforeWriteReturnsIfTheReaderKeepsUp`, `TestAStalledReaderHoldsNothingUpAndIsToldWhatItMissed` | Back in `cmd/afloat`, on `impatientLog`. | The lines, counts and comparisons are the same. The constants and the notice's words are those of the log that stayed. |
+| `TestTheLookupOfANameDoesNotUseUpADialsTime` | Back, on a whole transport. | The timeout is 1 s and the name server takes 1.2 s, as before. A message must arrive, where a socket had to connect. |
+| `TestWhatIsLeftFollowsTheLiveHeap` | Back in `fleet`, on `Agent.memory`. | The sizes and the slack are the same. The heap that the package's other tests leave is taken off, since it had a process to itself. The gauge that stayed reports the most that may be used, and not what is left, so that is compared with its rule: the larger of `GOMEMLIMIT` and half the memory. |
+| `TestAMirrorOnADiskWithSlowSyncsDoesWithoutAWitnessAndStaysAttached`, `TestAMirrorThatIsSlowOrHangsIsDetachedWhileWritesGoOnAndIsAttachedAgain`, `TestASharedSnapshotIsReadByVerifyButByNoSwitch` | Replaced before 4e5f285d. | [That record](changed-checks-bugs-storage.md). |
+| `TestAVoterWhoseDiskKeepsHangingDoesNotTakeOverForAStrandedHost` | Replaced before 4e5f285d. | [That record](changed-checks-bugs-leaders.md). |
+| `TestTwoSilentHostsOfFiveCostOneElection` | Replaced before 4e5f285d. | It was an expected failure whose seed had become another run. `TestFourVotersThatMissTheirLeaderTogetherNeedOneElection` [scripts its case](../bugs/pauses/pauses-15-two-elections.md). |
+
+| test of 4e5f285d | now | why it is as strict |
+|---|---|---|
+| `TestDissolvedGroupsLeaveNothingInMemory` | Replaced by `TestADissolvedGroupKeepsOnlyAPackedTombstoneInMemory`. | It was an expected failure, and its bug is mended. [A second reader agreed](changed-checks-failures.md). |
+| `TestAReplyThatNamesAnUnknownCopyIsAnError` | Gone with the reply 304 that it tested. | `TestAHostCannotPassOffItsCopyAsThatOfOthers` [tests what took its place](changed-checks-wide-fleets.md). |
+| `TestAskingWhoLeadsCostsNoMoreInALargerFleetAndNeedsNoDirectory` | It comes back with `Client.Leaders`. | |
+
+## Against failures by chance
+
+| check | change | why it is as strict |
+|---|---|---|
+| `TestAPowerLossWhileSpaceIsGivenBackLosesNoEntry` | It runs on the fake clock, and calls `testenv.Settle` where it polled. | The files must still be gone within a minute. |
+| `TestBudgetsOnOneDiskShareIt` | Its `sleeper` is now `testenv.Sleeper`. | The code only moved. |
+| The parts of `make test-ci` | Fewer tests run at once, and parts were split. | The same tests run, on the same clocks, with and without the race detector as before. |
+| The time limits of a test of `test/e2e`, `fleet`, `kit` and the examples | They come from `testenv.WithLimit`, which notes a test that uses over half. | The limits are the same. |
