@@ -12,7 +12,9 @@ BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/n
 STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
 .PHONY: build release demo test test-ci test-full test-kubernetes check format lint api vuln bench fuzz mutants known-failures promises clean
-.PHONY: ci-sweeps ci-store ci-kit ci-kv ci-examples ci-others ci-scenarios ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-e2e ci-clients ci-hashicorp
+.PHONY: short-sweeps short-store short-others short-e2e short-interop rules tools-tests promises-tests
+.PHONY: ci-compile ci-sweeps ci-store ci-store-race ci-kit ci-kv ci-examples ci-others-0 ci-others-1 ci-scenarios ci-scenarios-race
+.PHONY: ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-measuring-fleets ci-e2e-0 ci-e2e-1 ci-clients ci-hashicorp ci-bench ci-interop
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
 	CGO_ENABLED=0 $(GO) build -ldflags='$(STAMP)' -o bin/afloat ./cmd/afloat
@@ -32,34 +34,63 @@ demo: build ## catch a faulty build, then roll ten hosts forward, back and forwa
 
 # There are three tiers of tests: test, test-ci and test-full. docs/CONTRIBUTING.md says what each runs.
 #
-# Tests on the real clock have time limits, so they never share cores with those that only compute. No more than
-# AT_ONCE packages of them, or tests of one package, run at a time: those of one package share a disk and a collector.
+# Tests on the real clock have time limits, so they never share cores with those that only compute, and each has two cores.
+# No more than eight of one package run at a time, since they share a disk and a collector.
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-AT_ONCE ?= $(shell echo $$(($(CORES) < 8 ? $(CORES) : 8)))
-SWEEPS := ./internal/lab/sim ./internal/raft ./internal/replica ./internal/store ./test/spec/seats
+AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) < 16 ? $(CORES) / 2 : 8)))
+SWEEPS := ./internal/lab/sim ./internal/raft ./internal/replica ./test/spec/seats
 ON_THE_FAKE_CLOCK := ./fleet ./test/scenario
-OTHERS = $(filter-out $(addprefix $(MODULE)/,$(patsubst ./%,%,$(SWEEPS) $(ON_THE_FAKE_CLOCK) ./test/e2e)),$(shell $(GO) list ./...))
+OTHERS = $(filter-out $(addprefix $(MODULE)/,$(patsubst ./%,%,$(SWEEPS) $(ON_THE_FAKE_CLOCK) ./internal/store ./test/e2e)),$(shell $(GO) list ./...))
+# Most tests of those packages run one after another, so two packages at a time use the cores better than one.
+TWO_PACKAGES = -p 2 -parallel $$((($(AT_ONCE) + 1) / 2))
 
 # These flags only save time. `make check` vets, and no test needs a debugger. go-redis takes twice as long to compile
 # with inlining. With cgo, which the race detector needs, Pebble would compile a zstd in C that the programs do not use.
 # Without cgo, tests share their compiled packages with the programs.
 QUICKLY := GOFLAGS="$$GOFLAGS -vet=off -ldflags=-w" GORACE="$$GORACE atexit_sleep_ms=0"
-TEST := $(QUICKLY) CGO_ENABLED=0 $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
-RACE := $(QUICKLY) $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
+PLAIN_FLAGS := -gcflags=github.com/redis/go-redis/...=-l
+RACE_FLAGS := -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
+TEST := $(QUICKLY) CGO_ENABLED=0 $(GO) test -count=1 -timeout 20m $(PLAIN_FLAGS)
+RACE := $(QUICKLY) $(GO) test -count=1 -timeout 20m $(RACE_FLAGS)
+# This compiles packages with their tests into Go's cache, and links nothing.
+COMPILE = $(GO) list -test -export -f ''
 
-# The programs are compiled first, so that no test spends its time limit on that.
+# Everything is compiled first, so that no test spends its time limit on that. All steps run, even after one has failed.
 test: ## every package, with a tenth of each sweep and three tests of real processes
 	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
+	CGO_ENABLED=0 $(COMPILE) $(PLAIN_FLAGS) ./... >/dev/null
+	@$(MAKE) --no-print-directory -k -j 1 short-sweeps short-store short-others short-e2e short-interop
+
+short-sweeps:
 	$(TEST) -short $(ON_THE_FAKE_CLOCK) $(SWEEPS)
-	@echo go test -short [the other packages]; $(TEST) -short -skip KeepsWrongBooks -p $(AT_ONCE) -parallel $(AT_ONCE) $(OTHERS)
-	$(TEST) -short ./test/e2e
+
+short-store:
+	$(TEST) -short -parallel $(AT_ONCE) ./internal/store
+
+short-others:
+	@echo go test -short [the other packages]; $(TEST) -short -skip KeepsWrongBooks $(TWO_PACKAGES) $(OTHERS)
+
+short-e2e:
+	$(TEST) -short -parallel $(AT_ONCE) ./test/e2e
+
+short-interop:
 	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 -short ./...
 
-# The tests of open bugs fill and stall disks, so no test on the real clock runs beside them. The longest targets come first.
-test-ci: test ## on Linux: also whole sweeps, the real clock, the race detector, all short tests of real processes, check and known-failures
-	$(RACE) -c -o bin/fleet.test ./fleet
-	.ci/lanes known-failures check ci-sweeps
-	.ci/lanes ci-e2e ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-clients ci-scenarios ci-store ci-kit ci-examples ci-others ci-hashicorp ci-kv ci-busy-fleets
+# The tests of open bugs fill and stall disks, so they run beside the parts that have no time limits. The longest parts come first.
+UNTIMED_PARTS := known-failures check ci-sweeps ci-compile
+TIMED_PARTS := test ci-e2e-0 ci-e2e-1 ci-clients ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-scenarios ci-others-0 ci-others-1 ci-kv ci-kit ci-store-race ci-store \
+	ci-examples ci-scenarios-race ci-hashicorp ci-bench ci-busy-fleets ci-interop ci-measuring-fleets
+test-ci: ## on Linux: also whole sweeps, the real clock, the race detector, all short tests of real processes, check and known-failures
+	@.ci/lanes '$(UNTIMED_PARTS)' '$(TIMED_PARTS)'
+
+ci-compile: bin/fleet.test
+	CGO_ENABLED=0 $(COMPILE) $(PLAIN_FLAGS) ./... >/dev/null
+	$(COMPILE) $(RACE_FLAGS) ./... >/dev/null
+	for module in bench hashicorp; do (cd $$module && CGO_ENABLED=0 $(COMPILE) $(PLAIN_FLAGS) ./... >/dev/null) || exit; done
+	cd test/interop && CGO_ENABLED=0 $(COMPILE) ./... >/dev/null
+
+bin/fleet.test: $(wildcard $(shell git ls-files '*.go' 2>/dev/null))
+	$(RACE) -c -o $@ ./fleet
 
 # The race detector has little to see in the simulator and the core, which are one goroutine a test, or in e2e, whose hosts are
 # other processes. The store's sweeps and the scenarios that move much data take twenty times as long with it, so it sees them in test-full.
@@ -73,9 +104,11 @@ ci-%: export AFLOAT_REAL_CLOCK = 1
 
 ci-sweeps:
 	$(TEST) $(SWEEPS)
-	cd bench && $(TEST) ./...
 
 ci-store:
+	$(TEST) -parallel $(AT_ONCE) ./internal/store
+
+ci-store-race:
 	$(RACE) -parallel $(AT_ONCE) -skip '$(STORE_SWEEPS)' ./internal/store
 
 # With the detector, each of these packages keeps most of a lane busy by itself.
@@ -86,43 +119,57 @@ ci-kit ci-kv: ci-%:
 ci-examples:
 	$(RACE) -p 1 -parallel 4 ./examples/ledger ./examples/payments
 
-ci-others:
-	@echo go test -race [the other packages]; $(RACE) -p 4 -parallel $(AT_ONCE) $(filter-out $(addprefix $(MODULE)/,$(HUNGRY)),$(OTHERS))
-	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 ./...
+# Each of these targets takes every second package.
+ci-others-0 ci-others-1: ci-others-%:
+	@echo go test -race [half of the other packages]; \
+		$(RACE) $(TWO_PACKAGES) $$(printf '%s\n' $(filter-out $(addprefix $(MODULE)/,$(HUNGRY)),$(OTHERS)) | awk 'NR % 2 == $*')
+
+ci-bench:
+	cd bench && $(TEST) $(TWO_PACKAGES) ./...
+
+ci-interop:
+	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 -parallel $(AT_ONCE) ./...
 
 # These mostly wait for elections. They run without the detector, which finds a race inside hashicorp/raft when an address changes.
 ci-hashicorp:
 	cd hashicorp && $(TEST) -p 1 -parallel $$((2 * $(AT_ONCE))) ./...
 
 ci-scenarios:
-	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
 	$(TEST) -parallel $(AT_ONCE) ./test/scenario
+
+ci-scenarios-race:
+	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
 
 # The detector slows down much more than in proportion when one process runs many fleets, so each test has a process of its own.
 # Each of these targets takes every third test.
-FLEETS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) / 2)))
-ci-fleet-0 ci-fleet-1 ci-fleet-2: ci-fleet-%:
+ci-fleet-0 ci-fleet-1 ci-fleet-2: ci-fleet-%: bin/fleet.test
 	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)|$(MEASURING_FLEETS)' | awk 'NR % 3 == $*' | \
-		$(QUICKLY) GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
+		$(QUICKLY) GOMAXPROCS=4 xargs -P $(AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
 
 # With the detector these take nearly a minute of processor time, which is also their limit. It sees them in test-full.
 ci-busy-fleets:
 	$(TEST) -run '$(BUSY_FLEETS)' ./fleet
+
+ci-measuring-fleets: bin/fleet.test
 	cd fleet && AFLOAT_REAL_CLOCK= ../bin/fleet.test -test.run '$(MEASURING_FLEETS)'
 
-ci-e2e:
-	$(TEST) -parallel $(AT_ONCE) -skip '$(STOCK_CLIENTS)' ./test/e2e
+# About half of the names begin with this letter.
+ci-e2e-0:
+	$(TEST) -parallel $(AT_ONCE) -run '^TestA' -skip '$(STOCK_CLIENTS)' ./test/e2e
+
+ci-e2e-1:
+	$(TEST) -parallel $(AT_ONCE) -skip '^TestA|$(STOCK_CLIENTS)' ./test/e2e
 
 # These run with their long cases. One of them loads ten hosts with all clients, so it needs eight cores.
 HEAVY_CLIENTS = $(shell [ $(CORES) -ge 8 ] || echo -skip StockClientsSeeNoErrorAndNoDuplicate)
 ci-clients:
-	AFLOAT_LONG=1 $(TEST) -timeout 40m -parallel $$(($(AT_ONCE) < 4 ? 1 : $(AT_ONCE) / 2)) -run '$(STOCK_CLIENTS)' $(HEAVY_CLIENTS) ./test/e2e
+	AFLOAT_LONG=1 $(TEST) -timeout 40m -parallel $$(($(CORES) < 4 ? 1 : $(AT_ONCE) < 4 ? $(AT_ONCE) : 4)) -run '$(STOCK_CLIENTS)' $(HEAVY_CLIENTS) ./test/e2e
 
 test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools promtool:prometheus spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix test/e2e/testdata/clients --no-audit --no-fund
-	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./test/e2e
+	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./internal/store ./test/e2e
 	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
 	AFLOAT_LONG=1 AFLOAT_STRESS=60s $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C test/interop -count=1 ./...
@@ -138,9 +185,15 @@ test-kubernetes: ## as root: deploy/kubernetes on a real control plane, in names
 	command -v kube-apiserver || [ -x bin/kubernetes/bin/kube-apiserver ] || micromamba create -y -q -p $(CURDIR)/bin/kubernetes -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34
 	PATH="$$PATH:$(CURDIR)/bin/kubernetes/bin" $(TEST) -tags kubernetes -exec 'unshare --net --pid --fork --kill-child --mount-proc' -run '^TestKubernetes' -v ./test/e2e
 
-check: format lint api vuln ## format, lint, import rules, links, API diff, known vulnerabilities
+check: format lint api vuln rules tools-tests promises-tests ## format, lint, import rules, links, API diff, known vulnerabilities
+
+rules:
 	$(GO) test -count=1 ./internal/layers ./test/mutants
+
+tools-tests:
 	$(GO) test -C internal/tools -count=1 .
+
+promises-tests:
 	$(GO) test -C test/promises -count=1 .
 
 format:

@@ -100,7 +100,7 @@ type testFleet struct {
 // newFleet describes hosts in as many zones as there are replicas. It starts none.
 func newFleet(t *testing.T, hosts, groups, replicas int) *testFleet {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute+time.Duration(hosts)*time.Second)
+	ctx, cancel := testenv.WithLimit(context.Background(), t, time.Minute+time.Duration(hosts)*time.Second)
 	f := &testFleet{
 		t: t, ctx: ctx, root: t.TempDir(), runtime: afloattest.RuntimeDir(t), ip: "127.0.0.1", file: Cluster{Name: "test", Groups: groups, Replicas: replicas},
 		agents: map[afloat.HostID]*Agent{}, options: map[afloat.HostID]Options{}, restarting: map[afloat.HostID]bool{},

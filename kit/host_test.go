@@ -43,7 +43,7 @@ type hosts struct {
 
 func startHosts(t *testing.T, count, groups int) *hosts {
 	testenv.NeedsRealClock(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := testenv.WithLimit(t.Context(), t, 2*time.Minute)
 	t.Cleanup(cancel)
 	h := &hosts{scripted: newScripted(1, 0), t: t, ctx: ctx, dir: t.TempDir(), runtime: afloattest.RuntimeDir(t), running: map[afloat.HostID]*Host{}}
 	ports, release, err := local.ChoosePorts(0, count)

@@ -22,6 +22,7 @@ import (
 	"github.com/afloat-raft/afloat/examples/ledger/book"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 type (
@@ -50,7 +51,7 @@ type cluster struct {
 
 // startCluster founds a fleet. With more hosts than replicas, some requests must be sent on.
 func startCluster(t *testing.T, hosts int) *cluster {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	ctx, cancel := testenv.WithLimit(t.Context(), t, 5*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), runtime: afloattest.RuntimeDir(t), supervisors: map[afloat.HostID]*exec.Cmd{}}
 	// Without cgo, as every other program is built, so that the build cache serves them all.

@@ -20,6 +20,7 @@ import (
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
+	"github.com/afloat-raft/afloat/internal/testenv"
 	"github.com/afloat-raft/afloat/kit"
 )
 
@@ -57,7 +58,7 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB, hosts, groups, replicas int) *cluster {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	ctx, cancel := testenv.WithLimit(t.Context(), t, 5*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), runtime: afloattest.RuntimeDir(t), hosts: map[afloat.HostID]*exec.Cmd{}}
 	ports, release, err := local.ChoosePorts(0, hosts)

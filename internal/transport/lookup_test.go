@@ -12,7 +12,7 @@ import (
 )
 
 // answerLate is a name server that gives 127.0.0.1 for any name.
-func answerLate(c net.Conn, delay time.Duration) {
+func answerLate(ctx context.Context, c net.Conn, delay time.Duration) {
 	const headerBytes, typeA = 12, 1
 	defer c.Close()
 	var size [2]byte
@@ -31,7 +31,10 @@ func answerLate(c net.Conn, delay time.Duration) {
 		answer = append(answer, 0xc0, headerBytes, 0, typeA, 0, 1, 0, 0, 0, 60, 0, 4, 127, 0, 0, 1)
 		answer[7] = 1
 	}
-	time.Sleep(delay)
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
 	_, _ = c.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(answer))), answer...))
 }
 
@@ -42,7 +45,7 @@ func TestTheLookupOfANameDoesNotUseUpADialsTime(t *testing.T) {
 		l.dialTimeout = timeout
 		dialer := net.Dialer{Resolver: &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 			ours, theirs := net.Pipe()
-			go answerLate(theirs, timeout*6/5)
+			go answerLate(t.Context(), theirs, timeout*6/5)
 			return ours, nil
 		}}}
 		o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {

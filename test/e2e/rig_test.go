@@ -18,6 +18,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
+	"github.com/afloat-raft/afloat/internal/testenv"
 	"github.com/afloat-raft/afloat/kv"
 )
 
@@ -77,7 +78,7 @@ func newShell(t *testing.T) shell {
 
 // newLoneShell is for a test that has the cores to itself.
 func newLoneShell(t *testing.T) shell {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := testenv.WithLimit(t.Context(), t, patience)
 	t.Cleanup(cancel)
 	return shell{t, ctx}
 }
