@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // The files. An authority's folder has the first two, and a party's all but the second.
@@ -218,8 +219,13 @@ func writeFiles(dir string, files ...file) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
+	draft, err := disk.NewDraft(dir, ".unfinished-")
+	if err != nil {
+		return err
+	}
+	defer draft.Close()
 	for _, f := range files {
-		temp, err := os.CreateTemp(dir, "."+f.name)
+		temp, err := os.CreateTemp(draft.Path, f.name)
 		if err != nil {
 			return err
 		}
@@ -228,12 +234,8 @@ func writeFiles(dir string, files ...file) error {
 			err = os.Rename(temp.Name(), filepath.Join(dir, f.name))
 		}
 		if err != nil {
-			return errors.Join(err, os.Remove(temp.Name()))
+			return err
 		}
 	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return disk.OS().SyncDir(dir)
 }

@@ -24,11 +24,15 @@ import (
 // Serve runs some kinds' state machines for [Compare], until its input ends. Give it the process's standard input and output.
 // A kind that keeps files of its own must be given an empty folder.
 func Serve(kinds []statemachine.Kind, in io.Reader, out io.Writer) error {
-	dir, err := os.MkdirTemp("", "afloat-replay-")
+	draft, err := disk.NewDraft(os.TempDir(), "afloat-replay-")
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
+	defer draft.Close()
+	dir, err := os.MkdirTemp(draft.Path, "") // the backend locks its own folder
+	if err != nil {
+		return err
+	}
 	b, err := flat.Driver().Open(backend.Options{Dir: dir, Create: true, FS: disk.OS(), Bulk: disk.OS()})
 	if err != nil {
 		return err

@@ -207,11 +207,15 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() { // the rename would replace it, and not write to it
 		return fmt.Errorf("%s is not a regular file, and nothing was written; name one, or use `--out -` and redirect the output", path)
 	}
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	draft, err := disk.NewDraft(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
+	defer draft.Close()
+	f, err := os.CreateTemp(draft.Path, "")
+	if err != nil {
+		return err
+	}
 	lacking := write(f)
 	if lacking != nil && !errors.Is(lacking, afloat.ErrPartialBackup) {
 		return errors.Join(lacking, f.Close())

@@ -17,8 +17,9 @@ const draftPrefix = ".unfinished-backup-"
 
 // Draft is a backup that is being written. WriteGroup may be called for several groups at once.
 type Draft struct {
-	folder, path string
-	// earlier are the drafts that were in the folder when this one began.
+	folder string
+	work   *disk.Draft
+	// earlier are the drafts that were being written when this one began.
 	earlier []string
 }
 
@@ -35,23 +36,27 @@ func Begin(folder string, cluster afloat.ClusterID) (*Draft, error) {
 	if last, err := Open(folder); err == nil && last.ClusterID != cluster {
 		return nil, fmt.Errorf("%s has backups of cluster %s, and this is cluster %s; choose another folder", folder, last.ClusterID, cluster)
 	}
-	entries, err := os.ReadDir(folder)
+	work, err := disk.NewDraft(folder, draftPrefix)
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{folder: folder}
+	entries, err := os.ReadDir(folder)
+	if err != nil {
+		work.Close()
+		return nil, err
+	}
+	d := &Draft{folder: folder, work: work}
 	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), draftPrefix) {
+		if strings.HasPrefix(e.Name(), draftPrefix) && e.Name() != filepath.Base(work.Path) {
 			d.earlier = append(d.earlier, filepath.Join(folder, e.Name()))
 		}
 	}
-	d.path, err = os.MkdirTemp(folder, draftPrefix)
-	return d, err
+	return d, nil
 }
 
 // WriteGroup durably writes the file of a group, in place of any earlier attempt.
 func (d *Draft) WriteGroup(group afloat.GroupID, write func(io.Writer) error) error {
-	return writeFile(groupFile(d.path, group), write)
+	return writeFile(groupFile(d.work.Path, group), write)
 }
 
 func writeFile(path string, write func(io.Writer) error) error {
@@ -81,7 +86,7 @@ func (s *syncingFile) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// Finish writes the manifest, and gives the backup its name. It then deletes the drafts of runs that began earlier, and were killed or overtaken.
+// Finish writes the manifest, and gives the backup its name. It then deletes the drafts of runs that began earlier, and were overtaken.
 func (d *Draft) Finish(m Manifest) (*Backup, error) {
 	m.Format = format
 	data, err := json.MarshalIndent(m, "", " ")
@@ -89,16 +94,16 @@ func (d *Draft) Finish(m Manifest) (*Backup, error) {
 		return nil, err
 	}
 	for name, content := range map[string][]byte{manifestFile: data, sumFile: sumLine(data)} {
-		if err := writeFile(filepath.Join(d.path, name), func(w io.Writer) error { _, err := w.Write(content); return err }); err != nil {
+		if err := writeFile(filepath.Join(d.work.Path, name), func(w io.Writer) error { _, err := w.Write(content); return err }); err != nil {
 			return nil, err
 		}
 	}
 	_, last, err := lastIn(d.folder)
-	if err := errors.Join(err, disk.OS().SyncDir(d.path)); err != nil {
+	if err := errors.Join(err, disk.OS().SyncDir(d.work.Path)); err != nil {
 		return nil, err
 	}
 	path := filepath.Join(d.folder, fmt.Sprintf("backup-%06d-%s", last+1, m.Began.UTC().Format("20060102T150405Z")))
-	if err := os.Rename(d.path, path); err != nil {
+	if err := os.Rename(d.work.Path, path); err != nil {
 		return nil, err
 	}
 	if err := disk.OS().SyncDir(d.folder); err != nil {
@@ -106,12 +111,12 @@ func (d *Draft) Finish(m Manifest) (*Backup, error) {
 	}
 	for _, earlier := range d.earlier {
 		// A run that is still at work then fails, and cannot finish a folder that has lost files.
-		if doomed := earlier + "-x"; os.Rename(earlier, doomed) == nil {
+		if doomed := earlier + "0"; os.Rename(earlier, doomed) == nil {
 			_ = os.RemoveAll(doomed) // The next backup tries again.
 		}
 	}
 	return &Backup{Manifest: m, Path: path, ID: idOf(data)}, nil
 }
 
-// Discard deletes the draft. After Finish it does nothing.
-func (d *Draft) Discard() { _ = os.RemoveAll(d.path) }
+// Discard deletes the draft. After Finish it only gives up the lock.
+func (d *Draft) Discard() { d.work.Close() }

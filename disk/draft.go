@@ -1,0 +1,66 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Draft is a private folder for work that gets its real name only once it is complete, or that is thrown away.
+// Its process holds a lock on it, by which later runs tell it from the draft of a run that was killed.
+type Draft struct {
+	Path string
+	lock io.Closer
+}
+
+// NewDraft makes a draft in dir, named by prefix and a random number. It first deletes
+// the drafts of that prefix whose processes have died, so that their room is free for this one.
+func NewDraft(dir, prefix string) (*Draft, error) {
+	entries, _ := os.ReadDir(dir) // A folder that cannot be listed may still take a draft.
+	for _, e := range entries {
+		number, ours := strings.CutPrefix(e.Name(), prefix)
+		if !ours || number == "" || strings.Trim(number, "0123456789") != "" {
+			continue
+		}
+		if dead, err := lockDraft(filepath.Join(dir, e.Name())); err == nil {
+			// A shared volume may not show another machine's lock. After this rename that run fails, and cannot finish a folder that has lost files.
+			if doomed := dead.Path + "0"; os.Rename(dead.Path, doomed) == nil {
+				dead.Path = doomed
+			}
+			dead.Close()
+		}
+	}
+	for {
+		path, err := os.MkdirTemp(dir, prefix)
+		if err != nil {
+			return nil, err
+		}
+		d, err := lockDraft(path)
+		if errors.Is(err, ErrLocked) || errors.Is(err, fs.ErrNotExist) {
+			continue // Another run has taken it for dead before it was locked.
+		} else if err != nil {
+			return nil, errors.Join(err, os.Remove(path))
+		}
+		return d, nil
+	}
+}
+
+func lockDraft(path string) (*Draft, error) {
+	lock, err := OS().Lock(path)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Lstat(path); err != nil { // The lock's last holder has deleted it, or given it its name.
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &Draft{path, lock}, nil
+}
+
+// Close deletes whatever is still under the draft's name. What it cannot delete, the next run tries again.
+func (d *Draft) Close() {
+	_ = os.RemoveAll(d.Path)
+	_ = d.lock.Close()
+}
