@@ -26,7 +26,8 @@ type Client struct {
 	groups groups
 	admin  *fleet.Client // nil in a sandbox
 	// moves has what refusals have told of moved slots. Two calls may overwrite each other's news, which costs one more refusal.
-	moves atomic.Pointer[route.Moves]
+	moves  atomic.Pointer[route.Moves]
+	clocks groupClocks
 }
 
 // groups is what a client needs of a [route.Client].
@@ -58,9 +59,9 @@ func Dial(ctx context.Context, cluster fleet.Cluster) (*Client, error) {
 const minRefusedPause, maxRefusedPause = 2 * time.Millisecond, 250 * time.Millisecond
 
 // atKey sends a call to the group that has a key, and returns its outcome. It follows the key's slot if that has moved,
-// and waits while the slot is frozen or an outbox is full. If ctx ends meanwhile, the error matches gaveUp.
+// waits while the slot is frozen or an outbox is full, and makes a new attempt after a late one. If ctx ends meanwhile, the error matches gaveUp.
 func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp error, send func(afloat.GroupID) ([]byte, error)) ([]byte, error) {
-	slot := route.SlotOf(key)
+	slot, wasLate := route.SlotOf(key), false
 	for waited := time.Duration(0); ; {
 		if known := c.moves.Load(); known != nil {
 			slots.Moves = *known
@@ -73,8 +74,11 @@ func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp 
 				c.moves.Store(&learned)
 				slots.Moves = learned
 			}
-		case waited > 0 && ctx.Err() != nil && errors.Is(err, afloat.ErrNotApplied): // An attempt may have run before the slot was frozen.
-			return nil, fmt.Errorf("%w: %s: %w", ctx.Err(), err.Error(), gaveUp)
+		case errors.Is(err, state.ErrLate):
+			if !wasLate { // The first such refusal as a rule only tells the client the time.
+				wasLate = true
+				continue
+			}
 		case !errors.Is(err, state.ErrOutboxFull):
 			return outcome, err
 		}

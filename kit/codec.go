@@ -16,8 +16,8 @@ var (
 		ExtraReturnErrors: cbor.ExtraDecErrorUnknownField, FieldNameMatching: cbor.FieldNameMatchingCaseSensitive, UTF8: cbor.UTF8DecodeInvalid,
 		MaxNestedLevels: 1024, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32,
 	}.DecMode())
-	// resultDecoder lets a client that is older than the hosts read their results.
-	resultDecoder = func() cbor.DecMode {
+	// clientDecoder lets a client that is older than the hosts read their results and events.
+	clientDecoder = func() cbor.DecMode {
 		o := decoder.DecOptions()
 		o.ExtraReturnErrors = cbor.ExtraDecErrorNone
 		return must(o.DecMode())

@@ -47,7 +47,7 @@ func decodeResult[R any](data []byte, err error) (result R, _ error) {
 	}
 	r := field.NewReader(data)
 	if refused := r.Bool(); !refused {
-		err = resultDecoder.Unmarshal(r.Rest(), &result)
+		err = clientDecoder.Unmarshal(r.Rest(), &result)
 		return result, err
 	}
 	refusal, text := Refusal(r.Bytes()), string(r.Rest())
@@ -118,6 +118,7 @@ func (c *Command[C, R]) Since(level uint16) *Command[C, R] {
 // The id is the caller's idempotency key, and must not be empty. For [Service.KeepIDs], any call with the same key and id, from
 // any process, gets the first one's result or refusal, and does nothing more. With another command it gets [afloat.ErrIDReused].
 // So after any error but a [Refusal], call Do again with the same id, and never with a new one: the command may have run.
+// An attempt that is held up on its way, as by a frozen host, is refused after half a minute, and so never outlasts its id.
 func (c *Command[C, R]) Do(ctx context.Context, client *Client, key, id string, command C) (result R, err error) {
 	return c.do(ctx, client, key, id, command, client.groups.Write)
 }
@@ -129,33 +130,58 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 	if err != nil {
 		return result, err
 	}
-	req, err := c.request(slots, key, id, command)
+	call, err := c.call(key, id, command)
 	if err != nil {
 		return result, err
 	}
-	// An attempt must not come so late that the group has forgotten an earlier one.
-	if deadline, has := ctx.Deadline(); !has || time.Until(deadline) > c.service.keepIDs()/2 {
+	// No attempt may be made so late that the group has forgotten an earlier one.
+	limit, began := c.service.keepIDs()/2, time.Now()
+	if deadline, has := ctx.Deadline(); !has || deadline.Sub(began) > limit {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.service.keepIDs()/2)
+		ctx, cancel = context.WithTimeout(ctx, limit)
 		defer cancel()
 	}
+	mayHaveRun := false
 	return decodeResult[R](client.atKey(ctx, slots, key, afloat.ErrUnknown, func(group afloat.GroupID) ([]byte, error) {
-		return write(ctx, group, req)
+		now := time.Now()
+		if mayHaveRun && now.Round(0).Sub(began) > limit { // The context does not count the time for which this machine was suspended.
+			return nil, fmt.Errorf("the call has lasted for half of Service.KeepIDs: %w", afloat.ErrUnknown)
+		}
+		call.Until = max(call.Until, client.clocks.until(group, now, limit))
+		answer, err := write(ctx, group, c.attempt(slots, &call))
+		if outcome, refusal := state.Outcome(answer, err); errors.Is(refusal, state.ErrLate) {
+			client.clocks.heard(group, state.TimeIn(outcome))
+		} else if mayHaveRun && errors.Is(err, afloat.ErrNotApplied) {
+			// An answer speaks of one attempt, so an earlier write may have left others on the way. The caller must not find this refusal with errors.Is.
+			return nil, errors.Join(ctx.Err(), fmt.Errorf("%w, since an earlier attempt may run; a later one got: %s", afloat.ErrUnknown, err.Error()))
+		}
+		mayHaveRun = call.Until != alwaysLate
+		return answer, err
 	}))
 }
 
-// Request returns what [Command.Do] would write in a fleet of one group. It is for package machinetest, and panics if the command is invalid.
+// Request returns what [Command.Do] would write in a fleet of one group, except that it is valid at any time.
+// It is for package machinetest, and panics if the command is invalid.
 func (c *Command[C, R]) Request(key, id string, command C) afloat.Request {
 	return must(c.request(route.Map{Founded: 1}, key, id, command))
 }
 
 func (c *Command[C, R]) request(slots route.Map, key, id string, command C) (afloat.Request, error) {
+	call, err := c.call(key, id, command)
+	return c.attempt(slots, &call), err
+}
+
+func (c *Command[C, R]) call(key, id string, command C) (state.Call, error) {
 	call, err := newCall(c.name, key, id, command)
 	if id == "" {
 		err = fmt.Errorf("%s needs an id, so that it can be retried safely: %w", c.name, afloat.ErrInvalid)
 	}
-	call.Keep = c.service.keepIDs()
-	return afloat.Request{Command: call.Command(slots), Level: c.level, Timed: true}, err
+	call.Keep = min(c.service.keepIDs()+attemptLife, state.MaxKeep)
+	return call, err
+}
+
+func (c *Command[C, R]) attempt(slots route.Map, call *state.Call) afloat.Request {
+	return afloat.Request{Command: call.Command(slots), Level: c.level, Timed: true}
 }
 
 // Query is a kind of read, which takes a Q and answers with an R.

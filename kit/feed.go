@@ -27,7 +27,11 @@ type Feed[E any] struct{ name string }
 
 // Event is what a handler has published.
 type Event[E any] struct {
-	// Group and Number name the event. Each group numbers its events from 1, without gaps.
+	// Name is the event's own, and is the same whenever the event comes again. No other event of the feed has it,
+	// even after a restore or a forced recovery. It has at most 58 letters, digits and hyphens.
+	Name string `json:"name"`
+	// Group and Number are the event's place. Each group numbers its events from 1, without gaps.
+	// A group that a restore or a forced recovery has taken back gives the numbers of the events that it has lost to new ones.
 	Group  afloat.GroupID `json:"group"`
 	Number uint64         `json:"number"`
 	// Time, Key and ID are what the handler's [Tx] had.
@@ -51,10 +55,14 @@ func (f *Feed[E]) Publish(tx *Tx, event E) { tx.tx.Publish(f.name, encode(event)
 // ([ErrFellBehind]). The calls come one at a time. Each has events of one group, in order. Each key's events are in order too, even if its slot has moved.
 //
 // The groups keep a cursor under the consumer's name, and move it after handle has returned nil. A new consumer begins with the oldest
-// events that are kept. After a crash, or while two processes follow under one name, some events come again: recognise them by Group and Number.
+// events that are kept, once every group has answered. After a crash or a restore, or while two processes follow under one name,
+// some events come again: recognise them by [Event.Name]. A field that this build's E lacks is left out.
 // Follow asks each quiet group once a second, so the first event after a pause can be that late.
 func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, handle func([]Event[E]) error) error {
 	slots, err := client.groups.Map(ctx)
+	if err == nil {
+		err = f.enrol(ctx, client, slots, consumer)
+	}
 	if err != nil {
 		return err
 	}
@@ -85,6 +93,30 @@ func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, h
 	return all.Wait()
 }
 
+var errEnrolled = errors.New("the consumer has a cursor")
+
+// enrol starts a consumer that no founded group knows at the oldest events that are kept. From then on the consumer is owed every event
+// of a group that has no cursor for it, such as one that a split adds. So it is told of a loss there, and no cursor needs to move with a slot.
+func (f *Feed[E]) enrol(ctx context.Context, client *Client, slots route.Map, consumer string) error {
+	all, asking := errgroup.WithContext(ctx)
+	for group := range afloat.GroupID(slots.Founded) {
+		all.Go(func() error {
+			u, err := cursor{client, slots, group + 1, f.name, consumer}.unread(asking)
+			if err == nil && !u.New {
+				return errEnrolled
+			}
+			return err
+		})
+	}
+	switch err := all.Wait(); {
+	case errors.Is(err, errEnrolled):
+		return nil
+	case err != nil:
+		return err
+	}
+	return f.Skip(ctx, client, consumer)
+}
+
 // cursor is one consumer's place in one group's part of a feed.
 type cursor struct {
 	client         *Client
@@ -97,8 +129,8 @@ func (c cursor) unread(ctx context.Context) (state.Unread, error) {
 	return state.UnreadIn(c.client.groups.Read(ctx, c.group, state.UnreadQuery(c.slots, c.feed, c.consumer)))
 }
 
-func (c cursor) advance(ctx context.Context, past uint64) error {
-	_, err := state.Outcome(c.client.groups.Write(ctx, c.group, afloat.Request{Command: state.Advance(c.slots, c.feed, c.consumer, past)}))
+func (c cursor) advance(ctx context.Context, past, origin uint64) error {
+	_, err := state.Outcome(c.client.groups.Write(ctx, c.group, afloat.Request{Command: state.Advance(c.slots, c.feed, c.consumer, past, origin)}))
 	return err
 }
 
@@ -107,7 +139,8 @@ func (c cursor) await(ctx context.Context, waits []state.Wait) error {
 	for pause := minPoll; len(waits) > 0; {
 		c.group = waits[0].Group
 		u, err := c.unread(ctx)
-		if err == nil && u.After-u.Lost >= waits[0].Number {
+		// A group that a forced recovery has taken back may no longer have the events, and then all that it has is enough.
+		if err == nil && (u.After-u.Lost >= waits[0].Number || u.Lost == 0 && len(u.Events) == 0) {
 			waits = waits[1:]
 		} else if err = cmp.Or(err, rest(ctx, &pause)); err != nil {
 			return err
@@ -142,28 +175,34 @@ func followGroup[E any](ctx context.Context, c cursor, follow func(afloat.GroupI
 		if err := c.await(ctx, u.Waits); err != nil {
 			return err
 		}
-		events := make([]Event[E], len(u.Events))
-		for i, e := range u.Events {
-			events[i] = Event[E]{Group: c.group, Number: u.After + 1 + uint64(i), Time: time.Unix(0, int64(e.Time)).UTC(), Key: e.Key, ID: e.ID}
-			if events[i].Value, err = decode[E](e.Payload); err != nil {
-				return err
-			}
-		}
-		if len(events) > 0 {
-			pause, err = minPoll, handle(events)
-		}
-		if err == nil && (len(events) > 0 || u.New) { // Only a consumer with a cursor can be told that it has fallen behind.
-			if err = c.advance(ctx, u.After+uint64(len(events))); err == nil {
-				continue
-			}
-		}
-		if err == nil {
+		if len(u.Events) == 0 {
 			err = rest(ctx, &pause)
+		} else {
+			pause, err = minPoll, handleUnread(ctx, c, u, handle)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// handleUnread hands some events to the consumer, and moves its cursor past them.
+func handleUnread[E any](ctx context.Context, c cursor, u state.Unread, handle func([]Event[E]) error) error {
+	events, number := make([]Event[E], len(u.Events)), u.After
+	for i, e := range u.Events {
+		number++
+		events[i] = Event[E]{
+			Name: fmt.Sprintf("%d-%d-%016x", c.group, number, e.Origin), Group: c.group, Number: number,
+			Time: time.Unix(0, int64(e.Time)).UTC(), Key: e.Key, ID: e.ID,
+		}
+		if err := clientDecoder.Unmarshal(e.Payload, &events[i].Value); err != nil {
+			return fmt.Errorf("this build's %T cannot hold event %s: %w", events[i].Value, events[i].Name, err)
+		}
+	}
+	if err := handle(events); err != nil {
+		return err
+	}
+	return c.advance(ctx, number, u.Events[len(events)-1].Origin)
 }
 
 // Skip moves a consumer that has fallen behind to the oldest events that are kept. It never gets those that were dropped.
@@ -178,7 +217,7 @@ func (f *Feed[E]) Skip(ctx context.Context, client *Client, consumer string) err
 		if err != nil {
 			return err
 		}
-		return c.advance(ctx, u.After)
+		return c.advance(ctx, u.After, u.DroppedOrigin)
 	})
 }
 

@@ -160,7 +160,7 @@ func TestAnIDIsRememberedUntilItExpires(t *testing.T) {
 	d.Advance(time.Hour)
 	d.want("first", "a=1 ", nil, countA, scan)
 	d.want("first", "", afloat.ErrIDReused, scan)
-	d.Advance(time.Second)
+	d.Advance(attemptLife + time.Second)
 	d.want("first", "a=3 ", nil, countA, scan)
 	d.want("", "", afloat.ErrInvalid, scan)
 	d.want("large", "", afloat.ErrInvalid, Step{Name: strings.Repeat("x", MaxCallBytes)})

@@ -45,13 +45,15 @@ func readOp(r *field.Reader) (_ op, founded uint64) {
 	return o, founded
 }
 
-// Call is a command or a query of the application. A query has neither ID nor Keep.
+// Call is a command or a query of the application. A query has no ID, Keep or Until.
 type Call struct {
 	Key, Name string
 	Payload   []byte
 	// ID is the idempotency key, and Keep is how long it is remembered.
 	ID   string
 	Keep time.Duration
+	// Until is the group's time from which this attempt at a command is refused, in seconds since 1970. With 0 it never is.
+	Until uint64
 }
 
 // MaxKeep is the longest that an idempotency key can be remembered.
@@ -65,13 +67,13 @@ func (c *Call) Query(m route.Map) []byte { return c.appendTo(opQuery.begin(m)) }
 
 func (c *Call) appendTo(b []byte) []byte {
 	b = field.AppendUint(field.AppendBytes(field.AppendBytes(b, c.Key), c.ID), c.Keep/time.Second)
-	return append(field.AppendBytes(b, c.Name), c.Payload...)
+	return append(field.AppendBytes(field.AppendUint(b, c.Until), c.Name), c.Payload...)
 }
 
 func readCall(r *field.Reader) Call {
 	return Call{
 		Key: string(r.Bytes()), ID: string(r.Bytes()), Keep: time.Duration(r.UpTo(uint64(MaxKeep/time.Second))) * time.Second,
-		Name: string(r.Bytes()), Payload: r.Rest(),
+		Until: r.UpTo(Never / uint64(time.Second)), Name: string(r.Bytes()), Payload: r.Rest(),
 	}
 }
 
@@ -98,6 +100,7 @@ const (
 	idReused
 	elsewhere // The group's encoded part in moves follows.
 	outboxFull
+	late // The group's time follows.
 )
 
 func (v verdict) result() []byte { return []byte{byte(v)} }
@@ -110,12 +113,22 @@ var (
 	ErrOutboxFull = errors.New("too many messages wait for a group that is down or slow")
 )
 
+// ErrLate is for an attempt that has come after its [Call.Until]. It comes with an outcome for [TimeIn].
+var ErrLate = errors.New("the attempt came too late to run")
+
+// TimeIn returns the group's time when it refused an attempt as late.
+func TimeIn(outcome []byte) time.Time {
+	r := field.NewReader(outcome)
+	return time.Unix(0, int64(r.Uint()))
+}
+
 var verdictErrors = [...]error{
 	malformed:  fmt.Errorf("the entry is none of the kit's: %w", afloat.ErrInvalid),
 	wrongGroup: fmt.Errorf("the fleet was founded with another number of groups: %w", afloat.ErrNoReplica),
 	idReused:   fmt.Errorf("the idempotency key was used for another command: %w", afloat.ErrIDReused),
 	elsewhere:  ErrElsewhere,
 	outboxFull: ErrOutboxFull,
+	late:       ErrLate,
 }
 
 // Outcome returns what an entry or a query has answered, or why the group has not run it. It passes an error on.

@@ -15,6 +15,9 @@ import (
 //
 // So a key that has moved has its earlier events in one group, and its later ones in another. To keep those in order, a group that takes
 // slots notes a wait behind its last event: a consumer must have handled the giver's events up to the freeze before it reads on.
+//
+// A restore or a forced recovery takes a group back, and it then gives the same numbers to other events. So an event also has an origin:
+// a hash of the entry that published it, with its term, index and time. That is the same wherever and whenever the entry is applied.
 
 // These decide what an entry does, so they are part of the format.
 const (
@@ -60,8 +63,8 @@ func readWaits(r *field.Reader) (waits []Wait) {
 	return waits
 }
 
-// extent says which events of a feed a group has: those after dropped, up to last.
-type extent struct{ dropped, last, bytes, retention uint64 }
+// extent says which events of a feed a group has: those after dropped, up to last. droppedOrigin is the origin of the event numbered dropped.
+type extent struct{ dropped, last, bytes, retention, droppedOrigin uint64 }
 
 func extentOf(from reader, feed string) (extent, error) {
 	row, err := from.get(extentSpace.ofFeed(feed))
@@ -69,26 +72,47 @@ func extentOf(from reader, feed string) (extent, error) {
 		return extent{retention: defaultRetention}, err
 	}
 	r := field.NewReader(row)
-	return extent{r.Uint(), r.Uint(), r.Uint(), r.Uint()}, nil
+	return extent{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}, nil
 }
 
 func (m *Machine) putExtent(feed string, e extent) error {
 	var row []byte
-	for _, n := range [...]uint64{e.dropped, e.last, e.bytes, e.retention} {
+	for _, n := range [...]uint64{e.dropped, e.last, e.bytes, e.retention, e.droppedOrigin} {
 		row = field.AppendUint(row, n)
 	}
 	return m.set(extentSpace.ofFeed(feed), row)
 }
+
+// cause is the entry that is being applied. Its hash is made only if an event needs it.
+type cause struct {
+	entry *afloat.Command
+	hash  uint64
+}
+
+func (c *cause) origin() uint64 {
+	if c.hash == 0 {
+		var place [3 * numberBytes]byte
+		for i, n := range [...]uint64{c.entry.Term, c.entry.Index, uint64(c.entry.Time.UnixNano())} {
+			binary.BigEndian.PutUint64(place[i*numberBytes:], n)
+		}
+		c.hash = hashOf(place[:], c.entry.Data)
+	}
+	return c.hash
+}
+
+// countedBytes is what an event's row counts for in its feed's retention, which is all but the origin that it begins with.
+func countedBytes(row []byte) uint64 { return uint64(len(row) - numberBytes) }
 
 // Publish adds an event to a feed.
 func (tx *Tx) Publish(feed string, payload []byte) {
 	m := tx.machine
 	e, err := extentOf(m, feed)
 	must(err)
-	row := append(field.AppendBytes(field.AppendBytes(field.AppendUint(nil, m.head.time), tx.key), tx.id), payload...)
+	row := binary.BigEndian.AppendUint64(make([]byte, 0, 32+len(tx.key)+len(tx.id)+len(payload)), m.cause.origin())
+	row = append(field.AppendBytes(field.AppendBytes(field.AppendUint(row, m.head.time), tx.key), tx.id), payload...)
 	tx.checkSize(feed, len(row))
 	for range maxDropped {
-		if e.dropped == e.last || e.bytes+uint64(len(row)) <= e.retention {
+		if e.dropped == e.last || e.bytes+countedBytes(row) <= e.retention {
 			break
 		}
 		e.dropped++
@@ -96,9 +120,9 @@ func (tx *Tx) Publish(feed string, payload []byte) {
 		oldest, err := m.get(key)
 		must(err)
 		m.replace(key, oldest, nil)
-		e.bytes -= uint64(len(oldest))
+		e.bytes, e.droppedOrigin = e.bytes-countedBytes(oldest), binary.BigEndian.Uint64(oldest)
 	}
-	e.last, e.bytes = e.last+1, e.bytes+uint64(len(row))
+	e.last, e.bytes = e.last+1, e.bytes+countedBytes(row)
 	m.replace(eventKey(feed, e.last), nil, row)
 	must(m.putExtent(feed, e))
 }
@@ -108,13 +132,13 @@ func Retain(m route.Map, feed string, bytes uint64) []byte {
 	return field.AppendUint(field.AppendBytes(opRetain.begin(m), feed), bytes)
 }
 
-// Advance returns the entry that moves a consumer's cursor past an event. No cursor moves back.
-func Advance(m route.Map, feed, consumer string, past uint64) []byte {
-	return append(field.AppendUint(field.AppendBytes(opAdvance.begin(m), feed), past), consumer...)
+// Advance returns the entry that moves a consumer's cursor past the event with a number and an origin. No cursor moves back.
+func Advance(m route.Map, feed, consumer string, past, origin uint64) []byte {
+	return append(field.AppendUint(field.AppendUint(field.AppendBytes(opAdvance.begin(m), feed), past), origin), consumer...)
 }
 
 func (m *Machine) changeFeed(o op, r *field.Reader) ([]byte, error) {
-	feed, number, consumer := string(r.Bytes()), r.Uint(), string(r.Rest())
+	feed, number := string(r.Bytes()), r.Uint()
 	e, err := extentOf(m, feed)
 	switch {
 	case err != nil || r.Err() != nil:
@@ -123,11 +147,24 @@ func (m *Machine) changeFeed(o op, r *field.Reader) ([]byte, error) {
 		e.retention = number
 		return done.result(), m.putExtent(feed, e)
 	}
+	origin, consumer := r.Uint(), string(r.Rest())
+	if r.Err() != nil {
+		return malformed.result(), nil
+	}
 	cursor, _, err := cursorOf(m, feed, consumer)
 	if err != nil {
 		return nil, err
 	}
-	return done.result(), m.set(cursorKey(feed, consumer), field.AppendUint(nil, max(cursor, min(number, e.last))))
+	// The consumer may have read the event before the group went back. The cursor must then not pass those that took its place.
+	// Before dropped nothing can be compared, but a cursor there has fallen behind in any case.
+	row, err := m.get(eventKey(feed, number))
+	if err != nil {
+		return nil, err
+	}
+	if number < e.dropped || number == e.dropped && origin == e.droppedOrigin || row != nil && origin == binary.BigEndian.Uint64(row) {
+		cursor = max(cursor, number)
+	}
+	return done.result(), m.set(cursorKey(feed, consumer), field.AppendUint(nil, cursor))
 }
 
 func cursorOf(from reader, feed, consumer string) (cursor uint64, known bool, err error) {
@@ -138,9 +175,9 @@ func cursorOf(from reader, feed, consumer string) (cursor uint64, known bool, er
 
 // Event is one of a feed.
 type Event struct {
-	Time    uint64
-	Key, ID string
-	Payload []byte
+	Origin, Time uint64
+	Key, ID      string
+	Payload      []byte
 }
 
 // Unread are a consumer's next events in one group.
@@ -148,7 +185,9 @@ type Unread struct {
 	// The events follow the one numbered After. Lost counts those before them that were dropped before the consumer had read them.
 	After, Lost uint64
 	Events      []Event
-	// New means that the group has no cursor for the consumer.
+	// DroppedOrigin is the origin of the last event that was dropped.
+	DroppedOrigin uint64
+	// New means that the group has no cursor for the consumer, which has then handled none of the group's events.
 	New bool
 	// Waits must be met before the events are handled. Takers are the groups that have taken slots from this one.
 	Waits  []Wait
@@ -170,11 +209,9 @@ func unread(from reader, moves []byte, r *field.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	after, lost := max(cursor, e.dropped), uint64(0)
-	if known {
-		lost = after - cursor
-	}
-	b, err := appendWaits(field.AppendBool(field.AppendUint(field.AppendUint(done.result(), after), lost), !known), from, feed, cursor, after)
+	after := max(cursor, e.dropped)
+	b := field.AppendUint(field.AppendUint(field.AppendUint(done.result(), after), after-cursor), e.droppedOrigin)
+	b, err = appendWaits(field.AppendBool(b, !known), from, feed, cursor, after)
 	if err != nil {
 		return nil, err
 	}
@@ -199,12 +236,16 @@ func UnreadIn(result []byte, err error) (Unread, error) {
 		return Unread{}, err
 	}
 	r := field.NewReader(result)
-	u := Unread{After: r.Uint(), Lost: r.Uint(), New: r.Bool(), Waits: readWaits(&r)}
+	u := Unread{After: r.Uint(), Lost: r.Uint(), DroppedOrigin: r.Uint(), New: r.Bool(), Waits: readWaits(&r)}
 	moves, err := move.Decode(r.Bytes())
 	u.Takers = moves.Takers
 	for r.Len() > 0 {
-		row := field.NewReader(r.Bytes())
-		u.Events = append(u.Events, Event{row.Uint(), string(row.Bytes()), string(row.Bytes()), row.Rest()})
+		whole := r.Bytes()
+		if len(whole) < numberBytes {
+			return u, field.ErrMalformed
+		}
+		row := field.NewReader(whole[numberBytes:])
+		u.Events = append(u.Events, Event{binary.BigEndian.Uint64(whole), row.Uint(), string(row.Bytes()), string(row.Bytes()), row.Rest()})
 	}
 	return u, errors.Join(err, r.Err())
 }

@@ -51,6 +51,7 @@ type Machine struct {
 	stamp afloat.Stamp
 	// level is the application level of the entry that is being applied.
 	level       uint16
+	cause       cause
 	timers, ids queue
 	// traced is the sum of the rows that the head's trail has last taken in.
 	traced uint64
@@ -134,7 +135,7 @@ func (m *Machine) Apply(batch []*afloat.Command) error {
 		}
 	}
 	cellMaps.Put(m.cells)
-	m.cells = nil
+	m.cells, m.cause = nil, cause{}
 	m.reportWork(before)
 	return nil
 }
@@ -152,6 +153,7 @@ func (m *Machine) write(stamp afloat.Stamp, o *pebble.WriteOptions) error {
 }
 
 func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
+	m.cause = cause{entry: c}
 	r := field.NewReader(c.Data)
 	o, founded := readOp(&r)
 	switch {

@@ -195,20 +195,14 @@ func (s store) Unpack(giver afloat.GroupID, baggage []byte) (err error) {
 	return err
 }
 
-// packFeed appends a feed's name, retention and last number, the waits behind that number, and its consumers.
+// packFeed appends a feed's name, retention and last number, and the waits behind that number.
 func (s store) packFeed(b []byte, feed string) ([]byte, error) {
 	e, extentErr := extentOf(s, feed)
 	b, waitsErr := appendWaits(field.AppendUint(field.AppendUint(field.AppendBytes(b, feed), e.retention), e.last), s, feed, e.last, e.last)
-	var consumers []byte
-	prefix := cursorKey(feed, "")
-	err := s.scan(prefix, after(prefix), func(key, _ []byte) bool {
-		consumers = field.AppendBytes(consumers, key[len(prefix):])
-		return true
-	})
-	return field.AppendBytes(b, consumers), errors.Join(extentErr, waitsErr, err)
+	return b, errors.Join(extentErr, waitsErr)
 }
 
-// unpackFeed has a feed's consumers wait for the giver's events. It gives each a cursor, so that one which falls behind here is told.
+// unpackFeed has a feed's consumers wait for the giver's events.
 func (s store) unpackFeed(giver afloat.GroupID, r *field.Reader) error {
 	feed, retention, last := string(r.Bytes()), r.Uint(), r.Uint()
 	e, err := extentOf(s, feed)
@@ -218,13 +212,6 @@ func (s store) unpackFeed(giver afloat.GroupID, r *field.Reader) error {
 	for _, w := range append(readWaits(r), Wait{giver, last}) {
 		if w.Group != s.stored.group && w.Number > 0 {
 			err = errors.Join(err, s.raise(waitKey(feed, e.last, w.Group), w.Number))
-		}
-	}
-	for consumers := field.NewReader(r.Bytes()); consumers.Len() > 0 && err == nil; {
-		key := cursorKey(feed, string(consumers.Bytes()))
-		var cursor []byte
-		if cursor, err = s.get(key); cursor == nil {
-			s.replace(key, nil, field.AppendUint(nil, e.dropped))
 		}
 	}
 	return errors.Join(err, s.putExtent(feed, e))

@@ -90,26 +90,30 @@ func (tx *Tx) Put(table, id string, value []byte) {
 
 // command runs one of the application's commands, unless its idempotency key is remembered.
 // The row of such a key has its deadline, a hash of the command, and the result.
+//
+// A row outlasts the Until of every attempt that it has answered, and a caller's earlier attempts have no later Until.
+// So once a caller has its answer, any attempt that it has left on the way either meets the row or is late.
+// That also holds if the slot moves, since the row goes along, and the taker's time is raised to the giver's.
 func (m *Machine) command(r *field.Reader) ([]byte, error) {
 	call := readCall(r)
+	until := call.Until * uint64(time.Second)
 	switch {
 	case r.Err() != nil:
 		return malformed.result(), nil
 	case !m.head.owns(route.SlotOf(call.Key)):
 		return m.head.elsewhere(), nil
+	case until != 0 && m.head.time >= until:
+		return field.AppendUint(late.result(), m.head.time), nil
 	}
 	if err := m.fireTimers(); err != nil {
 		return nil, err
 	}
 	key, hash := append(idSpace.of(call.Key), call.ID...), hashOf([]byte(call.Name), call.Payload)
 	earlier, err := m.get(key)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case earlier != nil && binary.BigEndian.Uint64(earlier[numberBytes:]) != hash:
-		return idReused.result(), nil
-	case earlier != nil:
-		return earlier[2*numberBytes:], nil
+	} else if earlier != nil {
+		return m.answerAgain(key, earlier, hash, until), nil
 	}
 
 	tx, before, sent, full := m.begin(call.Key), m.savepoint(), len(m.sent), m.backlog.bytes > outboxBytes
@@ -125,9 +129,20 @@ func (m *Machine) command(r *field.Reader) ([]byte, error) {
 		}
 	}
 	// The deadline is rounded up to a second, so that one tick forgets many keys.
-	deadline := ((m.head.time+uint64(call.Keep))/uint64(time.Second) + 1) * uint64(time.Second)
+	deadline := max(until, ((m.head.time+uint64(call.Keep))/uint64(time.Second)+1)*uint64(time.Second))
 	row := binary.BigEndian.AppendUint64(make([]byte, 0, 2*numberBytes+1+len(result)), deadline)
 	row = append(append(binary.BigEndian.AppendUint64(row, hash), byte(done)), result...)
 	m.ids.replace(&m.rows, key, nil, row)
 	return row[2*numberBytes:], m.deliverLocal()
+}
+
+// answerAgain answers an attempt from the row of its idempotency key, and keeps that row for as long as the attempt is valid.
+func (m *Machine) answerAgain(key, row []byte, hash, until uint64) []byte {
+	if binary.BigEndian.Uint64(row) < until {
+		m.ids.replace(&m.rows, key, row, append(binary.BigEndian.AppendUint64(nil, until), row[numberBytes:]...))
+	}
+	if binary.BigEndian.Uint64(row[numberBytes:]) != hash {
+		return idReused.result()
+	}
+	return row[2*numberBytes:]
 }
