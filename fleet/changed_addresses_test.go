@@ -21,13 +21,13 @@ func (f *testFleet) awaitFilesAddresses() {
 	}))
 }
 
-func TestAHostChangesItsAddressesAndZoneAndChangesThemBack(t *testing.T) {
+func TestAHostChangesItsAddressesAndChangesThemBack(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 6, 2, 3)
 		f.secure()
 		verify := f.up("v1").write()
-		for _, h := range []Host{f.describe(5, "elsewhere"), f.file.Hosts[4]} {
+		for _, h := range []Host{f.describe(5, f.file.Hosts[4].Zone), f.file.Hosts[4]} {
 			f.stop(5)
 			f.file.Hosts = slices.Replace(slices.Clone(f.file.Hosts), 4, 5, h) // The other hosts, and the operator, keep the file that they had.
 			f.must(f.start(5, "v1"))

@@ -42,7 +42,11 @@ type ReplicaChecksum struct {
 	Waived bool `json:"waived,omitempty"`
 	// Varies means that the group's kind has [afloat.Kind.SnapshotsVary], so that the checksum shows nothing.
 	Varies bool `json:"varies,omitempty"`
-	// Results are as in [status.Checksum]. [Client.Checksum] leaves them out.
+}
+
+// markedChecksum is a host's whole answer. Results are as in [status.Checksum].
+type markedChecksum struct {
+	ReplicaChecksum
 	Results []status.ResultMark `json:"results,omitempty"`
 }
 
@@ -182,15 +186,15 @@ func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.
 // With results, the first host is asked first, although all of them hash at once. The others then send only the marks
 // that it can share, and are not waited for much longer than it took.
 func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, leader afloat.HostID, hosts []afloat.HostID, results bool,
-) ([]ReplicaChecksum, []error, error) {
+) ([]markedChecksum, []error, error) {
 	path, timeout := "/v1/group/checksum", checksumTimeout+callTimeout
-	ask := func(id afloat.HostID, index uint64, timeout time.Duration) (answer ReplicaChecksum, err error) {
+	ask := func(id afloat.HostID, index uint64, timeout time.Duration) (answer markedChecksum, err error) {
 		h, err := c.find(ctx, id)
 		if err == nil {
 			err = c.call(ctx, h, timeout, path, checksumRequest{Group: group, Index: index}, &answer)
 		}
 		if answer.Host = id; err != nil {
-			answer = ReplicaChecksum{Host: id, Index: index, Error: err.Error()}
+			answer = markedChecksum{ReplicaChecksum: ReplicaChecksum{Host: id, Index: index, Error: err.Error()}}
 		}
 		return answer, err
 	}
@@ -199,7 +203,7 @@ func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, lead
 	if err != nil {
 		return nil, nil, err
 	}
-	sums, errs, asked := make([]ReplicaChecksum, len(hosts)), make([]error, len(hosts)), 0
+	sums, errs, asked := make([]markedChecksum, len(hosts)), make([]error, len(hosts)), 0
 	if results { // A host of 4e5f285d would refuse another field in the body, but it ignores the query.
 		path += "?results_from="
 		if sums[0], errs[0] = ask(hosts[0], started.Index, timeout); errs[0] != nil {
@@ -258,7 +262,7 @@ func (a *Agent) serveChecksum(r *http.Request) (any, error) {
 	} else if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w; if its state is large, give a longer patience: %w", errSlow, err)
 	}
-	answer := ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: hex.EncodeToString(sum.State[:]), ByKind: sum.ByKind}
+	answer := markedChecksum{ReplicaChecksum: ReplicaChecksum{Host: a.self.ID, Index: req.Index, Checksum: hex.EncodeToString(sum.State[:]), ByKind: sum.ByKind}}
 	answer.Build, answer.OnProbation, answer.Waived = a.identity, a.probation.on.Load(), a.isWaived()
 	answer.Returned = a.probation.touched.Load()
 	if st, err := g.Status(ctx); err == nil {

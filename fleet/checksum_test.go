@@ -58,7 +58,7 @@ func TestACommitComparesTheReplicasAndIsRefusedIfTheyDiffer(t *testing.T) {
 		f := newFleet(t, 3, 2, 3)
 		f.skewed = 2
 		f.up("v1")
-		f.must(f.Forward(f.ctx, Rollout{}))
+		f.must(f.Forward(f.ctx, Rollout{NoCompare: true})) // so that the commit is the first to compare
 		f.mustFail(f.Commit(f.ctx, Rollout{}), ErrRefused, "differ in groups 1, 2")
 		plan, err := f.PlanCommit(f.ctx, Rollout{})
 		f.must(err)

@@ -93,7 +93,7 @@ func TestALearnerThatDiffersIsFoundAndStopsTheCommit(t *testing.T) {
 		f.skewed = 4
 		f.up("v1").enrol(4, "c")
 		f.addLearner(1, 4)
-		f.must(f.Forward(f.ctx, Rollout{}))
+		f.must(f.Forward(f.ctx, Rollout{NoCompare: true})) // so that the commit is the first to compare
 		f.mustFail(f.Commit(f.ctx, Rollout{}), ErrRefused, "differ in group 1")
 	})
 }

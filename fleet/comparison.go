@@ -153,7 +153,7 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) 
 	result := &comparison{group: p.Group, kind: lead.Kind, index: answers[0].Index, panel: panel{
 		voters: lead.Voters, builds: map[afloat.HostID]string{}, ends: cmp.Or(c.known.Load(), &Directory{}).Rollout, returned: slices.Clone(c.returned),
 	}}
-	var sums []ReplicaChecksum
+	var sums []markedChecksum
 	for i, sum := range answers {
 		if errs[i] == nil {
 			result.builds[sum.Host], errs[i] = c.buildOf(ctx, sum)
@@ -172,14 +172,14 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) 
 	case len(sums) < 2:
 		return nil, errors.Join(errAlone, errors.Join(errs...))
 	}
-	sums = slices.DeleteFunc(sums, func(sum ReplicaChecksum) bool { return c.skipsProbation && sum.OnProbation && sum.Host != c.subject })
+	sums = slices.DeleteFunc(sums, func(sum markedChecksum) bool { return c.skipsProbation && sum.OnProbation && sum.Host != c.subject })
 	if result.complete = len(sums) == len(lead.members()); len(sums) < 2 {
 		return nil, final(errAlone)
 	}
-	sums = slices.DeleteFunc(sums, func(sum ReplicaChecksum) bool { return sum.Waived != answers[0].Waived })
+	sums = slices.DeleteFunc(sums, func(sum markedChecksum) bool { return sum.Waived != answers[0].Waived })
 	result.trails = sharedTrails(sums)
 	result.state, result.results = result.judgeStates(sums), result.judgeResults(result.trails)
-	if slices.ContainsFunc(sums, func(sum ReplicaChecksum) bool { return sum.Varies }) {
+	if slices.ContainsFunc(sums, func(sum markedChecksum) bool { return sum.Varies }) {
 		result.state = verdict{agreement: incomparable}
 	}
 	result.scattered = result.state.agreement == incomparable && result.trustedBuildDiffers(sums)
@@ -208,7 +208,7 @@ func (c *comparer) worthAsking(hosts []afloat.HostID) []afloat.HostID {
 }
 
 // buildOf returns the identity of the program that has computed a checksum.
-func (c *comparer) buildOf(ctx context.Context, sum ReplicaChecksum) (string, error) {
+func (c *comparer) buildOf(ctx context.Context, sum markedChecksum) (string, error) {
 	c.mu.Lock()
 	build := cmp.Or(sum.Build, c.builds[sum.Host])
 	c.mu.Unlock()

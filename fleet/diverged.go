@@ -154,7 +154,8 @@ func (c *Client) tellVoters(ctx context.Context, s *survey, sums Checksums) {
 
 func divergedAdvice(groups []afloat.GroupID) string {
 	return fmt.Sprintf("the replicas' states differ in %s; `afloat group checksum` shows which. If a release is at fault, leave it first. "+
-		"Then stop a host that is wrong, move its files away, start it, and run that command again", listed("group", groups))
+		"Then stop a host that is wrong, move its files away, start it, and run that command again. "+
+		"If equal states need not give equal snapshots, set Kind.Checksum or Kind.SnapshotsVary", listed("group", groups))
 }
 
 // compareAll compares the replicas of every group that has a leader, and returns what stands in the way of a commit. The directory is

@@ -241,16 +241,17 @@ func TestAKindThatCannotBeComparedRollsWithoutAnAlarm(t *testing.T) {
 	for name, test := range map[string]struct {
 		amend      func(*afloat.Kind)
 		uncompared []bool
+		varies     bool // its commit needs Kind.SnapshotsVary
 	}{
-		"snapshots always differ":   {withSalt(everDifferent), []bool{true}},
-		"snapshots agree by chance": {withSalt(func() byte { return byte(rand.N(8) / 7) }), []bool{true, false}}, // as does a Go map of two keys
-		"results always differ":     {withFlaw(func(_ *counter, cmd *afloat.Command) { cmd.Result = append(cmd.Result, everDifferent()) }), []bool{true}},
+		"snapshots always differ":   {withSalt(everDifferent), []bool{true}, true},
+		"snapshots agree by chance": {withSalt(func() byte { return byte(rand.N(8) / 7) }), []bool{true, false}, true}, // as does a Go map of two keys
+		"results always differ":     {withFlaw(func(_ *counter, cmd *afloat.Command) { cmd.Result = append(cmd.Result, everDifferent()) }), []bool{true}, false},
 		"the kind has a checksum": {func(k *afloat.Kind) {
 			withSalt(everDifferent)(k)
 			k.Checksum = func(sm afloat.StateMachine, at afloat.Point) func(io.Writer) error {
 				return sm.(*salted).counter.Snapshot(at)
 			}
-		}, []bool{false}},
+		}, []bool{false}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -262,6 +263,15 @@ func TestAKindThatCannotBeComparedRollsWithoutAnAlarm(t *testing.T) {
 				verify()
 				if st := f.awaitHealth(); !slices.Contains(test.uncompared, mentions(st.Notices, "could not be compared")) {
 					t.Fatalf("the notices are %q", st.Notices)
+				}
+				if test.varies {
+					if !slices.Contains(test.uncompared, false) {
+						f.mustFail(f.Commit(f.ctx, Rollout{}), ErrRefused, "differ in groups 1, 2, 3", "Kind.SnapshotsVary")
+					}
+					f.amend = func(k *afloat.Kind) { test.amend(k); k.SnapshotsVary, k.EqualSnapshots = true, false }
+					f.stop(1, 2, 3)
+					f.must(errors.Join(f.start(1, "v2"), f.start(2, "v2"), f.start(3, "v2")))
+					f.awaitHealth()
 				}
 				f.must(f.Commit(f.ctx, Rollout{}))
 			})

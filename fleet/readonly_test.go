@@ -76,15 +76,19 @@ func TestStatusNamesTheReadOnlyReplicasThatARecoveryHasLeftOut(t *testing.T) {
 		f := withReadOnly(newFleet(t, 3, 2, 3))
 		f.stop(4)
 		f.stop(2, 3)
-		for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+		recoverWithout := func(group afloat.GroupID, dead ...afloat.HostID) {
 			f.must(retry(f.ctx, forever, func() error {
-				plan, err := f.PlanRecovery(f.ctx, group, []afloat.HostID{2, 3})
+				plan, err := f.PlanRecovery(f.ctx, group, dead)
 				if err != nil {
 					return errAgain
 				}
 				return f.Recover(f.ctx, plan)
 			}))
 		}
+		recoverWithout(DirectoryGroup, 2, 3)
+		_, err := f.PlanRecovery(f.ctx, 1, []afloat.HostID{2, 3})
+		f.mustFail(err, ErrRefused, "no answer from host 4", "read-only replica")
+		recoverWithout(1, 2, 3, 4)
 		f.must(f.start(4, "v2"))
 		f.awaitStatus("the replica is missed", func(st Status) bool { return mentions(st.Notices, "add-read-only --host 4 --groups 1`") })
 		f.must(f.AddReadOnly(f.ctx, 4, []afloat.GroupID{1}, nil))

@@ -308,6 +308,10 @@ func (s *survey) declaredDead(r Recovery, dead []afloat.HostID) error {
 	if unasked := except(unnamed, sortedKeys(s.down)...); len(unasked) > 0 {
 		return fmt.Errorf("%w: %s. It is a member of %s; if you know that it is gone for good, name it with --dead", ErrRefused, unlisted(unasked[0]), groupName(r.Group))
 	}
+	if len(unnamed) > 0 && !slices.ContainsFunc(unnamed, func(id afloat.HostID) bool { return !slices.Contains(s.dir.ReadOnly[id], r.Group) }) {
+		return fmt.Errorf("%w: no answer from %s of %s. A read-only replica may have writes that the others lack, so start it if you can. "+
+			"To go on without those, name its host with --dead; that retires no host, and it may be given the replica again", ErrRefused, listed("host", unnamed), groupName(r.Group))
+	}
 	if len(unnamed) > 0 {
 		return fmt.Errorf("%w: no answer from %s of %s. Start them if you can. If you know that they are gone for good, name them with --dead",
 			ErrRefused, listed("host", unnamed), groupName(r.Group))

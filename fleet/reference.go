@@ -107,7 +107,7 @@ func (p panel) count(values map[afloat.HostID]string) verdict {
 }
 
 // judgeStates compares the replicas that give the same sort of checksum as the first.
-func (p panel) judgeStates(sums []ReplicaChecksum) verdict {
+func (p panel) judgeStates(sums []markedChecksum) verdict {
 	values := map[afloat.HostID]string{}
 	for _, sum := range sums {
 		if sum.ByKind == sums[0].ByKind {
@@ -118,9 +118,9 @@ func (p panel) judgeStates(sums []ReplicaChecksum) verdict {
 }
 
 // trustedBuildDiffers reports whether two replicas of the old build have different checksums, or two of any one build if no old replica is left.
-func (p panel) trustedBuildDiffers(sums []ReplicaChecksum) bool {
+func (p panel) trustedBuildDiffers(sums []markedChecksum) bool {
 	ofBuild := map[string]string{}
-	return slices.ContainsFunc(sums, func(sum ReplicaChecksum) bool {
+	return slices.ContainsFunc(sums, func(sum markedChecksum) bool {
 		build := p.builds[sum.Host]
 		ofBuild[build] = cmp.Or(ofBuild[build], sum.Checksum)
 		return ofBuild[build] != sum.Checksum && (p.isOld(sum.Host) || !p.mayHaveOld())
@@ -130,7 +130,7 @@ func (p panel) trustedBuildDiffers(sums []ReplicaChecksum) bool {
 // trails has the marks of results of some replicas, cut down to the entries for which all of them have a mark.
 type trails map[afloat.HostID][]status.ResultMark
 
-func sharedTrails(sums []ReplicaChecksum) trails {
+func sharedTrails(sums []markedChecksum) trails {
 	shared, holders := trails{}, map[uint64]int{}
 	for _, sum := range sums {
 		for _, mark := range sum.Results {

@@ -15,6 +15,9 @@ import (
 // spareBytes is what a host is to have left beside the room for compaction: the margin at which it calls itself full, and a file of log that it cannot yet delete.
 const spareBytes = 96 << 20
 
+// maxHeapPerStoredByte keeps a heap that is mostly something else from being put down to small replicas.
+const maxHeapPerStoredByte = 8
+
 // size is what a new replica is sent.
 type size struct{ snapshot, log int64 }
 
@@ -31,9 +34,27 @@ func (s *survey) sizeOf(group afloat.GroupID) size {
 type room struct {
 	*survey
 	promised, promisedMemory map[afloat.HostID]int64
+	// stored has the size of the snapshots and logs of each host's replicas, but for those whose state it keeps on disk.
+	stored map[afloat.HostID]int64
 }
 
-func (s *survey) room() room { return room{s, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}} }
+func (s *survey) room() room {
+	r := room{s, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}}
+	inMemory := map[string]bool{}
+	for _, report := range s.reports {
+		for _, kind := range report.Memory.Kinds {
+			inMemory[kind] = true
+		}
+	}
+	for _, lead := range s.leads {
+		if inMemory[lead.Kind] {
+			for _, id := range lead.members() {
+				r.stored[id] += lead.SnapshotBytes + lead.LogBytes
+			}
+		}
+	}
+	return r
+}
 
 // needs returns what a new replica may come to on a host. A host's groups share the files of its log, so it writes
 // the snapshots of all before it can drop much of that. A mirror has a copy of the log, and shares the snapshots.
@@ -60,6 +81,7 @@ func (r room) copied(host afloat.HostID, group afloat.GroupID) int64 {
 
 // needsMemory estimates what a new replica's state adds to a host's heap. That is its snapshot, and whatever its log has added
 // since. Most of a log may only overwrite, so it raises the estimate to no more than a replica takes on the leader's host, on average.
+// A state may also be several times its snapshot. So if that host's heap is larger than all it has stored, the estimate grows in proportion.
 func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 	lead := r.leads[group]
 	if lead == nil || !slices.Contains(r.reports[host].Memory.Kinds, lead.Kind) {
@@ -70,6 +92,9 @@ func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 	}
 	most := lead.SnapshotBytes + lead.LogBytes
 	if leader := r.reports[lead.Leader]; leader != nil && leader.Memory.MostBytes > 0 {
+		if perByte := float64(leader.Memory.LiveBytes) / float64(max(1, r.stored[lead.Leader])); perByte > 1 {
+			return int64(min(perByte, maxHeapPerStoredByte) * float64(most))
+		}
 		most = min(most, leader.Memory.LiveBytes/int64(max(1, leader.Replicas.Total-1))) // one may be the directory's
 	}
 	return max(lead.SnapshotBytes, most)

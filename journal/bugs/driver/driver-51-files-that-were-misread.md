@@ -6,7 +6,7 @@
 
 **The cause.** Go's decoder takes repeated keys, and leaves a value alone for `null`. That value was the raw text.
 
-**The fix** (`fleet/cluster_text.go`, `cmd/afloat/host.go`). Both are refused, and mistakes in a cluster file's syntax come with their lines.
+**The fix** (`fleet/jsonfile`, `cmd/afloat/host.go`). Both are refused, and mistakes in a cluster file's syntax come with their lines.
 
 **The tests.** `TestAMistakeInAClusterFileIsRefusedWithItsLine` and `TestNullInAConfigFileIsNotTakenForText` failed without the fix.
 

@@ -1,0 +1,9 @@
+# Checks that the take-up of the fleet changed
+
+| test | change | why it is as strict |
+|---|---|---|
+| `TestACommitComparesTheReplicasAndIsRefusedIfTheyDiffer`, `TestALearnerThatDiffersIsFoundAndStopsTheCommit` | The rollout before the commit has `NoCompare`. | Probation finds the planted difference first, and halts. 4e5f285d's rollout compared nothing, so this is the state in which its commit was tested. Every assertion stands. |
+| `TestAMistakeInAClusterFileIsRefusedWithItsLine` | Its two files with a `//` comment and a trailing comma are now valid. Four files that are not take their place. | Each must be refused with its line, and now its column. The other three cases stand. `TestAClusterFileMayBeSavedAsPeopleDo` demands the opposite of the two old cases. |
+| `TestAKindThatCannotBeComparedRollsWithoutAnAlarm` | For the two kinds whose snapshots vary, the hosts restart with `SnapshotsVary` before the commit. | The rollout, which is the subject, still runs without that word, under the same assertions. 4e5f285d's commit refuses without it, and that is now asserted too. |
+| `TestStatusNamesTheReadOnlyReplicasThatARecoveryHasLeftOut` | The recovery of group 1 names the silent read-only host as dead. | A learner may have writes that the survivor lacks (`TestARecoveryAsksForASilentLearner`). The refusal without that name is now asserted too. |
+| `TestAHostChangesItsAddressesAndZoneAndChangesThemBack`, `TestAHostReturnsAtAnotherAddressAndInAnotherZone` | Expected failures, unchanged. | A host of 4e5f285d would pass an announcement on without its zone, under the same stamp. Copies of both without the change of zone are ordinary tests. |
