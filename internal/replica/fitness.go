@@ -53,7 +53,7 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Full
 	case h.Policy.DiskIsSlow() || s.syncHasWaited(raft.SlowDisk):
 		h.Fitness = raft.Stalled
-	case copying || s.store.Switching() || h.Now < s.replayingUntil || s.scheduler.Count(background.Restore, background.Pull, background.Refill) > 0:
+	case copying || h.Now < s.replayingUntil || s.scheduler.Count(background.Restore, background.Pull, background.Refill) > 0:
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit

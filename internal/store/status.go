@@ -80,7 +80,7 @@ func (m *mirror) report() {
 	defer s.mu.Unlock()
 	last, now, done := &s.progress, s.options.Now(), p.copiedBytes+p.verifiedBytes
 	free := p.pair == r.pair() && !r.paused && len(s.knownDamage()) == 0
-	if s.switching.Store(free && r.pending); free && r.pending {
+	if free && r.pending {
 		m.considerSprint(now, p.left.leftBytes, done)
 	} else if s.sprint = (sprint{}); free && r.wayBack && m.attachment == nil && m.entries > 0 {
 		m.considerShortcut(now, p.left)
@@ -140,9 +140,6 @@ func (m *mirror) ownBytes(r *record) int64 {
 // Copying reports whether a migration or a requested verification is moving a
 // lot of data, so that the host would do better not to lead.
 func (s *Store) Copying() bool { return s.copying.Load() }
-
-// Switching reports whether the store is working towards a switch, which will hold its writer for a moment. Leaders should then not count on this host for their quickest quorum.
-func (s *Store) Switching() bool { return s.switching.Load() }
 
 // Status never waits for I/O.
 func (s *Store) Status() Status {
