@@ -73,6 +73,14 @@ func (p *peer) obey(v Verdict) {
 	if v.Report != 0 {
 		p.sendSilence(v.Report)
 	}
+	if v.Suspect || v.Failing {
+		p.mu.Lock()
+		if p.processes.GivesUp(v) {
+			p.closeAll(errSilent)
+			p.connect()
+		}
+		p.mu.Unlock()
+	}
 	if v.Suspect {
 		p.t.opts.Down(p.host)
 	}

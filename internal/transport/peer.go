@@ -44,12 +44,12 @@ type peer struct {
 	readers       int    // connections that may still deliver
 	activeAt      int64  // the tick by which any of them had last carried a message
 	wantedAt      int64  // the tick after the last KeepConnected, or 0
-	boot          uint64 // of the process that last connected
 	unaccepted    bool   // its store was, at the last handshake
 	restarted     bool   // since the last beat
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
 	trial         trial
+	processes     Processes
 	// dials, unless nil, is the context of the dials that were begun since an address last changed.
 	dials    context.Context
 	endDials context.CancelFunc
@@ -161,8 +161,8 @@ func (p *peer) attachLocked(c *conn) {
 		c.close(errShut)
 		return
 	}
-	if p.boot != c.hello.Boot { // a machine that has lost power has closed none of its connections
-		p.boot, p.restarted = c.hello.Boot, true
+	if p.processes.Meet(c.hello.Boot) { // a machine that has lost power has closed none of its connections
+		p.restarted = true
 		p.closeAll(errReplaced)
 	}
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect

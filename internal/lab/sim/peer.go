@@ -28,8 +28,9 @@ type peer struct {
 	id    backend.HostID
 	lanes [laneCount]lane
 	// last is the process that it last connected to.
-	last     *process
-	detector transport.Detector
+	last      *process
+	processes transport.Processes
+	detector  transport.Detector
 	// signs gathers what the detector is shown at the next beat.
 	signs transport.Signs
 }
@@ -144,7 +145,7 @@ func (s *socket) attach() {
 			other.close(unexplained)
 		}
 	}
-	if s.last != far {
+	if s.processes.Meet(far.boot); s.last != far {
 		if s.last != nil && s.last.alive() {
 			p.note("connection is replaced by one from another machine", "of host %d", far.id)
 		}
@@ -213,6 +214,12 @@ func (pe *peer) beat(pace transport.Pace, missed int) {
 	}
 	if v.Report != 0 {
 		control.speak(segment{report: true, silence: v.Report})
+	}
+	if pe.processes.GivesUp(v) {
+		for _, s := range pe.sockets() {
+			s.close(unexplained)
+		}
+		pe.connect()
 	}
 	if v.Suspect {
 		p.note("peer is suspected", "%d", pe.id)
