@@ -121,7 +121,7 @@ func (r *replica) resignIfBlocked() {
 		r.resignAt = h.In(raft.Timeout)
 	case h.Now >= r.resignAt:
 		r.resignAt = 0
-		r.node.Resign()
+		r.node.ResignUnreadable(r.damage.Index)
 	}
 }
 
