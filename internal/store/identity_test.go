@@ -273,7 +273,9 @@ func TestAnOperatorHasTheLastWordOnlyWhileTheSameStoreIsBeingFilled(t *testing.T
 			r.write(replica)
 			c.restart(r)
 			r.open()
-			r.must(r.giveUpAcceptance())
+			for _, replica := range r.Replicas() { // Each meets another store's seat. One that is being filled has no ticket.
+				r.must(r.save(r.authority, []Write{{Supplanted: true, MayBePredecessor: replica.Standing == backend.Stale}}))
+			}
 			r.wantAccepted(c.accepted)
 		})
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -37,13 +38,13 @@ func (r *rig) storedRecord() *record {
 // loseWitness leaves a stopped store as if it had never had room for one.
 func (r *rig) loseWitness() { r.t.Helper(); r.must(ForgetWitness(r.disk, r.options.Dir)) }
 
-func TestFromTheSwitchOnABatchTakesOneSyncOfEachBackendAndNoReadOrNote(t *testing.T) {
+func TestFromTheSwitchOnABatchTakesASyncAndAnAttestationOfEachBackendAndNoReadOrNote(t *testing.T) {
 	r := switched(t)
 	var synced []string
 	watch := func(op disk.Op) error {
 		if op.Kind == disk.OpSync {
-			synced = append(synced, filepath.Base(filepath.Dir(op.Path))[:4])
-		} else if op.Kind != disk.OpWrite || !strings.HasSuffix(op.Path, ".log") && !strings.HasSuffix(op.Path, markSuffix) {
+			synced = append(synced, filepath.Base(filepath.Dir(op.Path))[:4]+" "+cmp.Or(filepath.Ext(op.Path), filepath.Base(op.Path)))
+		} else if op.Kind != disk.OpWrite || !strings.HasSuffix(op.Path, ".log") && !strings.HasSuffix(op.Path, markSuffix) && filepath.Base(op.Path) != "SYNCED" {
 			t.Errorf("the batch takes a %v of %s", op.Kind, op.Path)
 		}
 		return nil
@@ -52,7 +53,7 @@ func TestFromTheSwitchOnABatchTakesOneSyncOfEachBackendAndNoReadOrNote(t *testin
 	r.runtime.SetFault(watch)
 	r.write(r.extend(1, 1, 10))
 	r.runtime.SetFault(nil)
-	if slices.Sort(synced); !slices.Equal(synced, []string{"flat", "twin"}) {
+	if slices.Sort(synced); !slices.Equal(synced, []string{"flat .log", "flat SYNCED", "twin .log", "twin SYNCED"}) {
 		t.Errorf("the batch has synced %v", synced)
 	}
 	r.reboot()

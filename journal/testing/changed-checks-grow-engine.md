@@ -26,3 +26,17 @@ Moved to the anchor in a folder:
 | `TestWithAnAnchorOldDisksNeverServe` | Only the flag. |
 | `TestWithAnAnchorABareMajorityOfTrustedDisksServesAfterABlackout` | Now `TestWithAnAnchorABareMajorityServesAfterABlackout`. It is stricter, since no disk is trusted. The wait for etcd is gone. |
 | `TestKubernetesReschedulesHostsWithNoOperator` | `TestKubernetesServesWithABareMajorityOfAnchoredHosts` has all its steps, with the second volume. Under the old name the same steps run without an anchor, where three of five hosts are not expected to serve. |
+
+## Two tests of the store that 4e5f285d's rules contradict
+
+| test | change | why it is as strict |
+|---|---|---|
+| `TestFromTheSwitchOnABatchTakesOneSyncOfEachBackendAndNoReadOrNote` | Now `…TakesASyncAndAnAttestationOfEachBackendAndNoReadOrNote`. It allows the write and the sync of each backend's `SYNCED`. | 4e5f285d attests every batch ([storage-87](../bugs/storage/storage-87-a-last-batch-with-peers.md)), and not only a sole voter's, as was first thought. The test names all four syncs by file, where it named two by folder, and still forbids any read, note or other write. |
+| `TestAnOperatorHasTheLastWordOnlyWhileTheSameStoreIsBeingFilled` | Each replica reports the other store through a write, where the test called `giveUpAcceptance`. | 4e5f285d decides for each report, by whether its replica has a ticket, and that check lies above the function. The four cases and their answers are the same. One difference of the rules stays: a filled store keeps its acceptance for as long as only a ticketless replica meets the other store, which is the stated cost of [core-63](../bugs/core/core-63-an-acceptance-lost-in-a-refill.md). |
+
+## Tests that are back with their code
+
+| test | change |
+|---|---|
+| `TestAFailingPathIsDialledAgainOnlyIfTwoMachinesHaveTakenTurnsOnIt` | None. |
+| `TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone` | The other founders' pre-votes stay held to the end. A blank founder may now be elected, and rightly replaces the entry, which would hide what the proposer does. |
