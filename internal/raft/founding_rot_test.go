@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone(t *testing.T) {
+func TestUnreadableEntriesAreReplacedOnlyIfEveryOtherFounderProvesThatItHasNone(t *testing.T) {
 	for name, tc := range map[string]struct {
 		before, between func(w *world, firstEntry []Message)
 		drops           bool

@@ -38,5 +38,5 @@ Moved to the anchor in a folder:
 
 | test | change |
 |---|---|
-| `TestAFailingPathIsDialledAgainOnlyIfTwoMachinesHaveTakenTurnsOnIt` | None. |
-| `TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone` | The other founders' pre-votes stay held to the end. A blank founder may now be elected, and rightly replaces the entry, which would hide what the proposer does. |
+| `TestAFailingPathIsDialledAgainOnlyIfTwoMachinesHaveTakenTurnsOnIt` | None. It was an expected failure for some minutes. |
+| `TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone` | The other founders' pre-votes stay held to the end. A blank founder may now be elected, and rightly replaces the entry, which would hide what the proposer does. The form with a plain `Resign` stays too, as `TestUnreadableEntriesAreReplacedOnlyIf…`. |
