@@ -101,7 +101,7 @@ func TestAReplicaIsToldOfItsRemovalOnlyOnceThatIsCommitted(t *testing.T) {
 	w.elect(1)
 	w.beat(1)
 	w.at(2).stalled = true
-	_, _ = w.change(1, Change{Remove: []id{3}})
+	w.removeAtOnce(1, 3)
 	w.campaign(3)
 	w.expect(len(w.at(1).members) == 2 && w.at(3).Removed() == 0, "it stays while the removal may be lost")
 	w.at(2).stalled = false

@@ -38,7 +38,7 @@ func TestMembersChangeOneAtATimeAndOnlyAfterTheLeadersFirstCommit(t *testing.T) 
 	first, _ := w.at(2).ChangeMembers(Change{Remove: []id{5}})
 	second, _ := w.at(2).ChangeMembers(Change{Remove: []id{4}})
 	w.expect(first == Appended && second == Waiting, "the second change waits for the first")
-	w.expect(len(w.at(2).members) == 4, "the first counts before it is committed or applied")
+	w.expect(countVoters(w.at(2).members) == 4, "the first counts before it is committed or applied")
 }
 
 func TestAVoterThatNobodyAnswersAsksTheLearnersIfItWasRemoved(t *testing.T) {

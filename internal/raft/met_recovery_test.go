@@ -22,7 +22,7 @@ func (w *world) meet(_ id, hosts ...id) {
 func TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody(t *testing.T) {
 	w := founded(t, 4)
 	w.onlyButForHeartbeats(1)
-	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.removeAtOnce(1, 4)
 	if len(w.at(1).members) != 3 || len(w.at(2).members) != 4 {
 		t.Fatal("could not set up: the removal is not in host 1's log alone")
 	}
@@ -40,7 +40,7 @@ func TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody(t *te
 func TestVotersThatLearnOfTheSurvivorsRemovalAfterTheyHaveMetItsRecoveryElectNobody(t *testing.T) {
 	w := founded(t, 4)
 	w.onlyButForHeartbeats(1)
-	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.removeAtOnce(1, 4)
 	w.meet(4, 2, 3)
 	w.only(1, 2, 3)
 	w.beat(1)

@@ -512,7 +512,7 @@ func TestDuringAJointChangeANewSeatNeedsAnAcceptedMajorityOfBothHalves(t *testin
 func TestALeaderThatHasRemovedItselfStillCampaigns(t *testing.T) {
 	w := founded(t, 2)
 	w.only()
-	_, _ = w.change(1, Change{Remove: []id{1}})
+	w.removeAtOnce(1, 1)
 	w.restart(1)
 	w.expect(w.at(1).seat(1) == nil && w.at(1).Standing() == backend.Proven, "it has no record, and is not stale for that")
 	w.heal()

@@ -11,6 +11,9 @@
  * With ASKS an old disk knows every host, and withholds its vote while two are silent: raft.Unanswered. A host has a note that shows
  * a disk to be old if both were members at an entry that both had, and the old disk lacks.
  *
+ * With FORKS a candidate's log may end in one more entry, which a deposed leader never committed, and which makes a voter a learner.
+ * With REMOVES_AT_ONCE that entry removes the voter.
+ *
  * Checked: the next leader has every committed entry.
  */
 
@@ -23,6 +26,12 @@
 /* The first PROMPT hosts never fall behind, which keeps the larger searches small. */
 #ifndef PROMPT
 #define PROMPT 0
+#endif
+
+#ifdef FORKS
+#define FORKED HOSTS
+#else
+#define FORKED 0
 #endif
 
 #ifndef MAY_BE_SILENT
@@ -43,7 +52,7 @@ bool shrunk, exempted;                             /* the last change took a vot
 byte had[HOSTS];                                   /* where the log of an old disk ended before it was put back */
 
 byte h, x;
-hidden byte j, knowing;
+hidden byte j, knowing, forked, itsVoters, itsLearners;
 hidden byte i, c, holders, granted, asked, objecting, skips, erased;
 
 inline choose(v, from, to) { v = from; do :: v < to -> v++ :: break od; skip }
@@ -67,6 +76,17 @@ inline append(newVoters, newLearners) {
 /* Every host that would refuse or object is silent instead, which is the worst case. Only the old disks are unproven. */
 inline elect() {
 	for (c : 0 .. HOSTS - 1) {
+	for (forked : 0 .. FORKED) {
+		/* The next leader has begun with an entry that changes nothing. */
+		itsVoters = voters[last[c]]; itsLearners = learners[last[c]];
+		if
+		:: forked > 0 && last[c] < head && voters[last[c] + 1] == itsVoters && learners[last[c] + 1] == itsLearners && has(itsVoters, forked - 1) ->
+			itsVoters = itsVoters & ~only(forked - 1);
+#ifndef REMOVES_AT_ONCE
+			itsLearners = itsLearners | only(forked - 1)
+#endif
+		:: else
+		fi;
 		granted = 0;
 		for (i : 0 .. HOSTS - 1) { granted = granted | (last[i] <= last[c]) << i }
 #ifdef ASKS
@@ -79,13 +99,13 @@ inline elect() {
 			granted = granted & ~((size(knowing) > MAY_BE_SILENT) << i)
 		}
 #endif
-		asked = learners[last[c]];
+		asked = itsLearners;
 #ifndef RETURNS
 		granted = granted & ~removed;
 #endif
 		/* lastForRollCall: a learner by both logs shows only what it knows to be committed, which may be nothing. */
 		objecting = asked & ~granted;
-		for (i : 0 .. HOSTS - 1) { objecting = objecting & ~((has(learners[last[c]], i) && !has(voters[last[i]], i)) << i) }
+		for (i : 0 .. HOSTS - 1) { objecting = objecting & ~((has(itsLearners, i) && !has(voters[last[i]], i)) << i) }
 #ifndef RETURNS
 		objecting = objecting | asked & removed;
 #endif
@@ -100,15 +120,15 @@ inline elect() {
 #elif defined(SKIPS_TWO)
 		skips = 2;
 #elif defined(SKIPS_BESIDE_AN_EMPTY)
-		skips = size(asked & ~erased) <= 1 && size(voters[last[c]]) % 2 == 1;
+		skips = size(asked & ~erased) <= 1 && size(itsVoters) % 2 == 1;
 #elif defined(SKIPS_A_LEARNER)
 		skips = 1;
 #else
-		skips = size(learners[last[c]]) <= 1 && (size(voters[last[c]]) % 2 == 1 || (objecting & learners[last[c]]) == 0);
+		skips = size(itsLearners) <= 1 && (size(itsVoters) % 2 == 1 || (objecting & itsLearners) == 0);
 #endif
 		if
-		:: has(voters[last[c]] & granted, c) && (most(granted & ~old, voters[last[c]]) ||
-		   (granted & voters[last[c]]) == voters[last[c]] && size(voters[last[c]]) > 2 && size(objecting) <= skips) ->
+		:: has(itsVoters & granted, c) && (most(granted & ~old, itsVoters) ||
+		   (granted & itsVoters) == itsVoters && size(itsVoters) > 2 && size(objecting) <= skips) ->
 #ifdef NO_EXCUSE
 			assert(last[c] >= committed);
 #else
@@ -123,6 +143,7 @@ inline elect() {
 #endif
 		:: else
 		fi
+	}
 	}
 }
 

@@ -115,3 +115,59 @@ func TestAnOldDiskAndAVoterThatHasMissedAWriteMakeNoQuorum(t *testing.T) {
 		w.startBrieflyHeard(old, away)
 	})
 }
+
+// Only hosts 1 and 2 get the entry that takes host 5 from the voters. The others save a write, and two of those are put back.
+func TestTwoOldDisksOfFiveMakeNoQuorumWithARemovalThatWasNeverCommitted(t *testing.T) {
+	forks := 0
+	for step := range time.Duration(12) { // the leader first confirms that it leads, so the cut must come just after that
+		script(t, func(w *world) {
+			w.populate(quietPlan(5))
+			m := &mix{world: w, g: w.newGroup(memoryKind, fiveHosts)}
+			m.settle()
+			m.transfer(w.host(1))
+			leader, restored := m.g.leader(), w.hosts[2:4]
+			for _, h := range restored {
+				h.backUp()
+			}
+			leader.enqueue(func() { leader.runTask(m.g, "change", m.g.ask(&raft.Change{Remove: fiveHosts[4:]}), nil) })
+			w.pass(step * w.latency / 3)
+			for _, h := range w.hosts[2:] {
+				w.cut(leader.host, h, w.electionTimeout/2)
+			}
+			w.pass(w.electionTimeout / 10)
+			changes := func(h *host) int { return len(h.stored[m.g.id].Changes) }
+			if changes(w.host(2)) <= max(changes(w.host(3)), changes(w.host(4)), changes(w.host(5))) {
+				return
+			}
+			forks++
+			for _, h := range w.hosts {
+				h.retired = true
+				h.crash(killed)
+			}
+			for _, h := range w.hosts[2:] {
+				h.retired = false
+				h.start()
+			}
+			m.settle()
+			w.host(5).retired = true
+			w.host(5).crash(killed)
+			for _, h := range restored {
+				h.crash(rebooted)
+				h.putBack(h.backups[0])
+			}
+			for _, h := range w.hosts[:4] {
+				h.retired = false
+				h.start()
+			}
+			w.pass(10 * w.electionTimeout)
+			m.expect(m.g.leader() == nil, "the four that lack the write elect nobody")
+			w.host(5).retired = false
+			w.host(5).start()
+			w.calm()
+			w.finish()
+		})
+	}
+	if forks == 0 {
+		t.Fatal("no run has left the change uncommitted")
+	}
+}

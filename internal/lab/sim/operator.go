@@ -119,6 +119,9 @@ func (g *group) checkAsked(e *entry) {
 		if was && (before.Role > backend.Voter || (is && after.Role == before.Role)) {
 			continue // it stays as it is, or leaves a joint configuration
 		}
+		if was && !is && before.Role == backend.Voter {
+			g.world.fail("group %d: entry %d removes host %d, which is still a voter", g.id, e.Index, m.Host)
+		}
 		if !slices.ContainsFunc(g.asked, func(c *raft.Change) bool {
 			switch {
 			case !was:
@@ -126,7 +129,7 @@ func (g *group) checkAsked(e *entry) {
 			case !is || after.Role == backend.Outgoing:
 				return slices.Contains(c.Remove, m.Host)
 			case after.Role == backend.Learner:
-				return slices.Contains(c.Demote, m.Host)
+				return slices.Contains(c.Demote, m.Host) || slices.Contains(c.Remove, m.Host)
 			}
 			return slices.Contains(c.Promote, m.Host)
 		}) {
