@@ -40,6 +40,12 @@ func TestMain(m *testing.M) {
 	if run := flag.Lookup("test.run").Value; testing.Short() && run.String() == "" {
 		_ = run.Set(shortTests) // any string is valid
 	}
+	if builtPrograms != "" {
+		releases = local.ReleasesIn(builtPrograms)
+		oldProgram, newProgram = releases[0].Path, releases[1].Path
+		m.Run()
+		return
+	}
 	dir, err := os.MkdirTemp("", "afloat-e2e-")
 	if err == nil {
 		defer os.RemoveAll(dir)

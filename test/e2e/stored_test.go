@@ -9,12 +9,10 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"math"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -30,7 +28,7 @@ import (
 // These tests open what the real programs of earlier commits have written. testdata/stored/make.sh made the fixtures.
 
 const (
-	// storedPort is the fixtures' base port. Their directories record the hosts' addresses, so they can run on no other.
+	// storedPort is the fixtures' base port. Their directories record the hosts' addresses, so each test has a network of its own.
 	storedPort = 3370
 	// storedKeys is how many keys and sessions each fixture has. The first half are in snapshots, and the rest in the log.
 	storedKeys = 40
@@ -47,7 +45,10 @@ type fixture struct {
 
 // eachFixture runs a test on both fleets of each commit.
 func eachFixture(t *testing.T, commits []string, test func(fixture)) {
-	t.Parallel()
+	rerunInOwnNetwork(t, func() { eachFixtureInTurn(t, commits, test) })
+}
+
+func eachFixtureInTurn(t *testing.T, commits []string, test func(fixture)) {
 	for _, commit := range commits {
 		for scene, level := range map[string]int{"mixed": 1, "committed": 2} {
 			t.Run(commit+"-"+scene, func(t *testing.T) {
@@ -70,21 +71,9 @@ func (f fixture) read(name string) []byte {
 
 func (f fixture) store(id afloat.HostID) string { return filepath.Join(f.dir, fmt.Sprint("host-", id)) }
 
-// storedPorts is held by the test that has the fixtures' addresses. Other processes are kept off by a listener on storedPort.
-var storedPorts sync.Mutex
-
-// emptyFleet returns a stopped cluster with the fixture's name and addresses, and no stores. It waits for any other test that has those addresses.
+// emptyFleet returns a stopped cluster with the fixture's name and addresses, and no stores.
 func (f fixture) emptyFleet() rig {
 	f.Helper()
-	storedPorts.Lock()
-	f.Cleanup(storedPorts.Unlock)
-	newLoneShell(f.T).eventually(fmt.Sprintf("port %d is free", storedPort), func() bool {
-		lock, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", storedPort))
-		if err == nil {
-			f.Cleanup(func() { lock.Close() })
-		}
-		return err == nil
-	})
 	r := newLoneShell(f.T).up(local.Options{
 		Hosts: len(f.spec.Hosts), Groups: f.spec.Groups, Replicas: 3, BasePort: storedPort,
 		HostArgs: []string{"--election-timeout", "300ms"}, // each recovery waits for a few
