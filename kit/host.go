@@ -42,7 +42,7 @@ func (s *Service) open(storage Storage, log *slog.Logger, report func(afloat.Gro
 		return afloat.Kind{}, nil, fmt.Errorf("kit: %w", err)
 	}
 	return afloat.Kind{
-		Name: s.Name, Level: s.Level, MinLevel: s.MinLevel, MinProtocol: protocolWithTime, ConcurrentQueries: true, SetAside: db.SetAside,
+		Name: s.Name, Level: s.Level, MinLevel: s.MinLevel, MinProtocol: protocolWithTime, ConcurrentQueries: true, StrictProbation: true, SetAside: db.SetAside,
 		OpenDisk: func(_ context.Context, r statemachine.Replica) (statemachine.OnDisk, afloat.Stamp, error) {
 			return db.Open(r.Group, rules{s}, report)
 		},
@@ -80,10 +80,10 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 		return nil, err
 	}
 	config.Kinds = append([]afloat.Kind{kind}, config.Kinds...)
-	self, onLeader := config.ID, config.Events.Leader
-	config.Events.Leader = func(group afloat.GroupID, leader afloat.HostID, term uint64) {
-		if duties.setLeads(group, leader == self); onLeader != nil {
-			onLeader(group, leader, term)
+	onLeads := config.Events.Leads
+	config.Events.Leads = func(group afloat.GroupID, leads bool) {
+		if duties.setLeads(group, leads); onLeads != nil {
+			onLeads(group, leads)
 		}
 	}
 	ownCuts, otherCuts := new(cuts), options.Cuts

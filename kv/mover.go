@@ -31,7 +31,7 @@ const (
 // Mover is one host's part in moving slots between a fleet's groups. It carries out the moves of the groups that the host leads,
 // and learns where slots have gone: from the host's own replicas, and from the other hosts.
 //
-// Register [Mover.Kind], call [Mover.SetLeads] from the host's leader event, set [ServerOptions.Mover], give the fleet [SlotsVersion], and call [Mover.Run].
+// Register [Mover.Kind], make [Mover.SetLeads] the host's event Leads, set [ServerOptions.Mover], give the fleet [SlotsVersion], and call [Mover.Run].
 // Every host of a fleet must do so before [NewGrowth] is used on it.
 type Mover struct {
 	mover *move.Mover
@@ -54,7 +54,7 @@ func NewMover(log *slog.Logger) *Mover {
 // Kind is [Kind], for state machines that report to the mover.
 func (m *Mover) Kind(level uint16) afloat.Kind { return kind(level, m) }
 
-// SetLeads says whether the host leads a group. It does not block.
+// SetLeads is for [afloat.Events.Leads]. It does not block.
 func (m *Mover) SetLeads(group afloat.GroupID, leads bool) { m.mover.SetLeads(group, leads) }
 
 // Run adds the endpoints of moves to the host's admin port, and works until ctx ends.

@@ -81,7 +81,7 @@ func (m *Mover) Report(r *Replica) {
 	m.attend(r.group)
 }
 
-// SetLeads says whether this host leads a group. It does not block.
+// SetLeads is for [afloat.Events.Leads], since the mover copies rows straight from this host's replica. It does not block.
 func (m *Mover) SetLeads(group afloat.GroupID, leads bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

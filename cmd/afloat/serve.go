@@ -71,9 +71,7 @@ func serve(ctx context.Context, s hostSettings) error {
 
 	mover := kv.NewMover(s.config.Logger.With("host", s.config.ID))
 	s.config.Kinds = []afloat.Kind{mover.Kind(serviceLevel)}
-	s.config.Events.Leader = func(group afloat.GroupID, leader afloat.HostID, _ uint64) {
-		mover.SetLeads(group, leader == s.config.ID)
-	}
+	s.config.Events.Leads = mover.SetLeads
 	port, err := newClientPort(ctx, &s, mover)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 // announced is what the shard's owner was last told of a replica.
 type announced struct {
 	saidStopped  bool
+	saidLeads    bool
 	saidSnapshot uint64
 	saidMembers  backend.Membership
 	// latest is the last membership seen in the log. If it is not yet committed, uncommitted is set.
@@ -20,6 +21,7 @@ type announced struct {
 func (r *replica) announce() {
 	c := &r.shard.config
 	r.announceStop()
+	r.announceLead()
 	if index := r.node.Snapshot().Index; index != r.saidSnapshot && r.node.Installed() {
 		if r.saidSnapshot = index; c.OnSnapshot != nil {
 			c.OnSnapshot(r.group, index, index > r.applied)
@@ -61,12 +63,25 @@ func (r *replica) announceStop() {
 	r.saidStopped = stopped
 }
 
+// announceLead says whether the owner may act for the group on what the replica has computed. A probation has no exception for that, since such work can wait.
+func (r *replica) announceLead() {
+	r.sayLeads(r.leader == r.shard.host.ID && !r.onProbation && r.diverged == nil)
+}
+
+func (r *replica) sayLeads(leads bool) {
+	if on := r.shard.config.OnLeads; on != nil && leads != r.saidLeads {
+		on(r.group, leads)
+	}
+	r.saidLeads = leads
+}
+
 // AnnounceFailure tells the owner of a shard that has stopped, since its store has failed, what that means for each replica.
 func (s *Shard) AnnounceFailure(cause error) {
 	for _, r := range s.ordered {
 		if on := s.config.OnLeader; on != nil && r.leader != 0 {
 			on(r.group, 0, r.term)
 		}
+		r.sayLeads(false)
 		if on := s.config.OnStopped; on != nil {
 			on(r.group, cause)
 		}

@@ -13,6 +13,7 @@ import (
 //
 // It may still win an election, since it may have the only log that can. It then holds all requests, and transfers its leadership at once.
 // The one exception is a replica that has led for probationGrace and found no successor. Its group would otherwise not serve, so it does.
+// A kind with StrictProbation has no such exception, and its group waits for a trusted replica.
 
 // probationGrace is long enough for a leader to bring any follower that is well up to date, and to hand over to it.
 // A leader that hears no trusted voter at all waits only for loneGrace, so that its group pauses little longer than for the election.
@@ -31,6 +32,7 @@ func (s *Shard) BeginProbation(kinds []string) {
 	for _, r := range s.ordered {
 		r.leadsSince = s.host.Now
 		r.judgeProbation()
+		r.announceLead()
 		s.touch(r)
 	}
 }
@@ -57,6 +59,9 @@ func (r *replica) judgeProbation() {
 func (r *replica) withholds() bool {
 	if !r.onProbation || !r.node.Leads() || r.leader != r.shard.host.ID || r.term != r.node.Term() {
 		return r.onProbation
+	}
+	if kind := r.machine.Kind(); kind != nil && kind.StrictProbation {
+		return true
 	}
 	grace := loneGrace
 	if r.node.HearsTrustedVoter() {

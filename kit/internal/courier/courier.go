@@ -101,7 +101,7 @@ func (c *Courier) Report(group afloat.GroupID, w state.Work) {
 	c.attend(group, w)
 }
 
-// SetLeads says whether this host leads a group.
+// SetLeads is for [afloat.Events.Leads], since the courier takes messages straight from this host's replica.
 func (c *Courier) SetLeads(group afloat.GroupID, leads bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,0 +1,68 @@
+package scenario
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+func TestOnlyALeaderWhoseStateIsTrustedIsToldThatItLeads(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		var leads [4]atomic.Bool
+		c := startGroup(t, 3, 3, with(soundBuild, func(config *afloat.Config) {
+			own := &leads[config.ID]
+			config.Events.Leads = func(_ afloat.GroupID, now bool) { own.Store(now) }
+		}))
+		told := func() (hosts []afloat.HostID) {
+			return slices.DeleteFunc([]afloat.HostID{1, 2, 3}, func(id afloat.HostID) bool { return !leads[id].Load() })
+		}
+		awaitLeader := func() {
+			c.Eventually("the leader alone is told", func() bool { return slices.Equal(told(), []afloat.HostID{c.Leader(1).Leader()}) })
+		}
+		awaitLeader()
+		for id := range afloat.HostID(3) {
+			check(t, c.Host(id+1).BeginProbation(t.Context(), "tally"))
+		}
+		if write(t, c.Leader(1), 1); len(told()) > 0 { // The leader serves, for want of any other.
+			t.Fatalf("on probation, hosts %v are told that they lead", told())
+		}
+		for id := range afloat.HostID(3) {
+			check(t, c.Host(id+1).EndProbation(t.Context()))
+		}
+		awaitLeader()
+	})
+}
+
+func TestALeaderOnStrictProbationGivesNothingOutThoughItHasNoSuccessor(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		strict := func(b afloattest.Build) afloattest.Build {
+			b.Kinds = slices.Clone(b.Kinds)
+			b.Kinds[0].StrictProbation = true
+			return with(b, func(config *afloat.Config) { config.Probation = []string{"tally"} })
+		}
+		c := startGroup(t, 3, 3, soundBuild)
+		c.Restart(3, strict(faultyBuild))
+		c.Stop(2)
+		write(t, c.Leader(1), 1)
+		c.Kill(1)
+		var backup bytes.Buffer
+		wantPartial(t, c.Host(3).Storage().BackupWith(&backup, []afloat.GroupID{1}), "on probation", &backup, 0)
+
+		check(t, c.Start(2, strict(soundBuild)))
+		c.Eventually("host 3 leads", func() bool { return c.Host(2).Group(1).Leader() == 3 })
+		if got, err := c.Host(3).Group(1).Read(within(t, 3*time.Second), nil); err == nil {
+			t.Fatalf("a read gives %v", got)
+		}
+		check(t, c.Host(2).EndProbation(t.Context()))
+		c.Eventually("host 2 leads", func() bool { return c.Host(2).Group(1).Leader() == 2 })
+		wantCount(t, c.Host(3).Group(1), 1)
+	})
+}
