@@ -224,6 +224,7 @@ func (b *backupRun) save(ctx context.Context, p Placement) error {
 	if err != nil {
 		return err
 	}
+	p.Hosts = b.survey.oldBuildFirst(p)
 	err = b.fromAny(ctx, p, func(id afloat.HostID) error {
 		return b.draft.WriteGroup(p.Group, func(w io.Writer) (err error) {
 			saved.Host = id

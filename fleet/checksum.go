@@ -38,6 +38,11 @@ type ReplicaChecksum struct {
 	OnProbation bool `json:"on_probation,omitempty"`
 	// Returned means that the host has come back from another build, and may have a state which that build has computed.
 	Returned bool `json:"returned,omitempty"`
+	// Inherited means that the other build never passed on this host, and that the host has not compared all of its replicas since.
+	Inherited bool `json:"inherited,omitempty"`
+	// Original means that the replica is known to have taken no peer's snapshot in the open rollout. Teacher is a peer from which it has.
+	Original bool          `json:"original,omitempty"`
+	Teacher  afloat.HostID `json:"teacher,omitempty"`
 	// Waived means that the host was rolled with [Rollout.NoCompare], so that it is compared only with others that were.
 	Waived bool `json:"waived,omitempty"`
 	// Varies means that the group's kind has [afloat.Kind.SnapshotsVary], so that the checksum shows nothing.
@@ -266,6 +271,8 @@ func (a *Agent) serveChecksum(r *http.Request) (any, error) {
 	answer.Build, answer.OnProbation, answer.Waived = a.identity, a.probation.on.Load(), a.isWaived()
 	answer.Returned = a.probation.touched.Load()
 	if st, err := g.Status(ctx); err == nil {
+		answer.Original, answer.Teacher = a.lineage.of(&st)
+		answer.Inherited = a.probation.inherits && st.OnProbation
 		answer.Varies = slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == st.Kind && k.SnapshotsVary })
 	}
 	if query := r.URL.Query(); query.Has("results_from") {

@@ -152,6 +152,7 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) 
 	}
 	result := &comparison{group: p.Group, kind: lead.Kind, index: answers[0].Index, panel: panel{
 		voters: lead.Voters, builds: map[afloat.HostID]string{}, ends: cmp.Or(c.known.Load(), &Directory{}).Rollout, returned: slices.Clone(c.returned),
+		teachers: map[afloat.HostID]afloat.HostID{},
 	}}
 	var sums []markedChecksum
 	for i, sum := range answers {
@@ -159,9 +160,8 @@ func (c *comparer) compareOnce(ctx context.Context, p Placement, lead *Replica) 
 			result.builds[sum.Host], errs[i] = c.buildOf(ctx, sum)
 		}
 		if errs[i] == nil {
-			if sums = append(sums, sum); sum.Returned {
-				result.returned = append(result.returned, sum.Host)
-			}
+			sums = append(sums, sum)
+			result.note(sum.ReplicaChecksum)
 		} else if i > 0 && errors.Is(errs[i], context.DeadlineExceeded) {
 			c.giveUpOn(sum.Host)
 		}

@@ -172,10 +172,12 @@ func (s *survey) comparisonNotices() (notices []string) {
 	return notices
 }
 
-// withoutReference returns the groups in which all voters but one at most are known to have left the build on which they began the open rollout.
+// withoutReference returns the groups in which all voters but one at most are known to have left the build on which they began the open rollout,
+// or to have taken their state from a host that has.
 func (s *survey) withoutReference() (groups []afloat.GroupID) {
 	for _, p := range s.dir.Groups {
-		if old := slices.DeleteFunc(slices.Clone(p.Hosts), s.hasLeftStart); len(old) < min(2, len(p.Hosts)) {
+		touched := func(id afloat.HostID) bool { return s.isTouched(id, p.Group) }
+		if old := slices.DeleteFunc(slices.Clone(p.Hosts), touched); len(old) < min(2, len(p.Hosts)) {
 			groups = append(groups, p.Group)
 		}
 	}

@@ -80,6 +80,7 @@ func (a *Agent) beginProbation(dir *Directory) {
 // followRollout keeps the record up to date, and ends a probation that no driver will end.
 func (a *Agent) followRollout(dir *Directory) {
 	p := &a.probation
+	a.lineage.follow(dir)
 	p.Lock()
 	defer p.Unlock()
 	record := p.record

@@ -14,6 +14,9 @@ import (
 //
 // The reference is the value that at least two replicas of the old build have, if they are most of that build's. Failing that, it is the value of a
 // majority of the voters, as long as that majority does not go against the old build. One replica alone is never a reference. See docs/comparing.md.
+//
+// The build that a host runs does not say which build has computed its state. So no replica that may have the last of the old build's states is
+// set aside, unless the reference has a replica that is known to have one too. lineage.go is how a host knows that.
 
 // agreement is how a group's replicas stand to each other.
 type agreement uint8
@@ -25,7 +28,7 @@ const (
 	diverged               // Some replicas differ from the reference.
 )
 
-// verdict is the judgement on one set of values. In a dispute, reference has the one replica of the old build.
+// verdict is the judgement on one set of values. In a dispute, reference has the replicas that may have the old build's state.
 type verdict struct {
 	agreement
 	reference, dissenters []afloat.HostID
@@ -40,6 +43,25 @@ type panel struct {
 	ends *Ends
 	// returned has the hosts that have run the new build, and may be back on the old one with the state that the new one has computed.
 	returned []afloat.HostID
+	// uncertain has the replicas that are not known to have computed their state by themselves since before the rollout.
+	uncertain []afloat.HostID
+	// teachers has, for those of them that know it, the peer whose snapshot they have taken.
+	teachers map[afloat.HostID]afloat.HostID
+	// unpassed has the hosts on which the new build has not passed. Until that build started, the old one computed their state.
+	unpassed []afloat.HostID
+}
+
+// note takes in what a replica says of where its state has come from.
+func (p *panel) note(sum ReplicaChecksum) {
+	if sum.Returned {
+		p.returned = append(p.returned, sum.Host)
+	}
+	if !sum.Original {
+		p.uncertain, p.teachers[sum.Host] = append(p.uncertain, sum.Host), sum.Teacher
+	}
+	if sum.OnProbation || sum.Inherited {
+		p.unpassed = append(p.unpassed, sum.Host)
+	}
 }
 
 // isOld reports whether a host runs the build on which it began the open rollout.
@@ -73,15 +95,36 @@ func consensus(hosts []afloat.HostID, values map[afloat.HostID]string) []afloat.
 	return nil
 }
 
-// judge lets no number of replicas that have run the new build outvote one that never has.
+// hasRunNew reports whether a host runs the new build, has run it, or may do so unseen.
+func (p panel) hasRunNew(id afloat.HostID) bool {
+	return !p.isOld(id) || slices.Contains(p.returned, id)
+}
+
+// isOriginal reports whether a replica's state is known to be the old build's work alone.
+func (p panel) isOriginal(id afloat.HostID) bool {
+	return !p.hasRunNew(id) && !slices.Contains(p.uncertain, id)
+}
+
+// isTouched reports whether a replica's host has run the new build, or it has taken a snapshot from one that has.
+func (p panel) isTouched(id afloat.HostID) bool {
+	return p.hasRunNew(id) || p.teachers[id] != 0 && p.hasRunNew(p.teachers[id])
+}
+
+// judge lets no number of replicas whose state may be the new build's outvote one whose state may be the old build's.
 func (p panel) judge(values map[afloat.HostID]string) verdict {
 	v := p.count(values)
-	touched := func(id afloat.HostID) bool { return !p.isOld(id) || slices.Contains(p.returned, id) }
-	untouched := func(hosts []afloat.HostID) []afloat.HostID { return slices.DeleteFunc(slices.Clone(hosts), touched) }
-	if v.agreement == diverged && len(untouched(v.reference)) == 0 && len(untouched(v.dissenters)) > 0 {
-		return verdict{disputed, untouched(v.dissenters), v.reference}
+	if v.agreement != diverged || p.ends == nil || slices.ContainsFunc(v.reference, p.isOriginal) {
+		return v
 	}
-	return v
+	witnesses := slices.DeleteFunc(slices.Clone(v.dissenters), p.hasRunNew)
+	if len(witnesses) == 0 && slices.ContainsFunc(v.reference, p.isTouched) {
+		// The new build gives the reference's value, so a newcomer to that build may differ only by what the old one has left it.
+		witnesses = except(v.dissenters, except(v.dissenters, p.unpassed...)...)
+	}
+	if len(witnesses) == 0 {
+		return v
+	}
+	return verdict{disputed, witnesses, v.reference}
 }
 
 func (p panel) count(values map[afloat.HostID]string) verdict {

@@ -14,6 +14,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // A follower pulls a snapshot in chunks. So it is never sent more than it can write, and after a broken connection it goes on where it was.
@@ -243,6 +244,9 @@ func (r *replica) writeChunk() {
 			p.endHurry = nil
 		}
 		p.writing, p.movedAt = false, r.shard.host.Now
+		if err == nil && chunk.last {
+			r.received = status.Received{From: p.from, Index: header.Index}
+		}
 		switch {
 		case !r.alive():
 		case errors.Is(err, machine.ErrHasState):

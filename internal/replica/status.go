@@ -112,6 +112,7 @@ func (r *replica) status() Status {
 	r.node.Recall()
 	st := r.node.Status()
 	st.OtherHistory, st.Files, st.Rates = r.strangerHosts(), r.filesBeyondLog(), r.rates()
+	st.Received = r.received
 	st.SnapshotBytes, st.LogBytes = r.node.Snapshot().Size, r.logBytes-r.bytesAtSnapshot
 	if p := r.pull; p != nil {
 		st.PulledBytes = p.pulledBytes(r.shard.host.Limits.ChunkBytes)
