@@ -32,7 +32,7 @@ func TestTheFormatsKeepTheirGoldenBytes(t *testing.T) {
 	command := func(id string, steps ...Step) { apply(1, must(s.run.request(slots, from, id, steps)).Command) }
 	command("1", countA, Step{"set", "b", 1}, Step{"send", to, 0}, Step{"publish", "", 7}, scan)
 	sent := f.work[1]
-	apply(2, state.Deliver(slots, 5, slots.RangesOf(2), []state.Parcel{{From: sent.Owned, Messages: sent.Sent}}))
+	apply(2, state.Deliver(slots, 5, state.SetOf(slots.RangesOf(2)), []state.Parcel{{From: sent.Owned, Messages: sent.Sent}}, false))
 	for _, entry := range [][]byte{
 		state.Forget(slots, 5, []state.Ref{sent.Sent[0].Ref}), state.Tick(slots), state.Cut(slots, 6), state.Release(slots, 6),
 		state.Retain(slots, "events", 1000), state.Advance(slots, "events", "reader", 1, must(cursor{&Client{groups: f}, slots, 1, "events", "reader"}.unread(t.Context())).Events[0].Origin),

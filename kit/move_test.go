@@ -63,9 +63,9 @@ func (f *memoryFleet) servers(slot route.Slot) (groups []afloat.GroupID) {
 	defer f.mu.Unlock()
 	for group, w := range f.work {
 		if w.Tenure == 0 {
-			w.Owned = sandboxSlots.RangesOf(group)
+			w.Owned.Ranges = sandboxSlots.RangesOf(group)
 		}
-		if slices.ContainsFunc(w.Owned, func(r route.Range) bool { return r.Has(slot) }) {
+		if slices.ContainsFunc(w.Owned.Ranges, func(r route.Range) bool { return r.Has(slot) }) {
 			groups = append(groups, group)
 		}
 	}

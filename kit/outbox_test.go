@@ -60,7 +60,7 @@ func TestAGroupThatPassesMessagesOnTakesNoMoreThanItsOutboxHolds(t *testing.T) {
 	for i := range 8 {
 		f.apply(giver, must(s.run.request(sandboxSlots, from, fmt.Sprint(i), slices.Repeat([]Step{{"send", keyIn(relay, sandboxGroups), 1}}, 100))).Command)
 		w := f.work[giver]
-		_, err := state.Outcome(f.apply(relay, state.Deliver(sandboxSlots, 0, sandboxSlots.RangesOf(relay), []state.Parcel{{From: w.Owned, Messages: w.Sent}})), nil)
+		_, err := state.Outcome(f.apply(relay, state.Deliver(sandboxSlots, 0, state.SetOf(sandboxSlots.RangesOf(relay)), []state.Parcel{{From: w.Owned, Messages: w.Sent}}, false)), nil)
 		if err != nil {
 			queued := must(state.Number(f.Read(t.Context(), relay, state.Queued(sandboxSlots))))
 			if !errors.Is(err, state.ErrOutboxFull) || queued < 660 || queued > 680 {

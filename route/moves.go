@@ -57,14 +57,15 @@ func (m Moves) Merge(other Moves) (merged Moves) {
 
 // RangesOf returns a group's slots in order, given those that it was founded with.
 func (m Moves) RangesOf(group afloat.GroupID, founding []Range) []Range {
+	var come, gone []Range
 	for _, moved := range m {
 		if moved.Group == group {
-			founding = With(founding, moved.Slots)
-		} else if slices.ContainsFunc(founding, moved.Slots.Overlaps) {
-			founding = Without(founding, moved.Slots)
+			come = append(come, moved.Slots)
+		} else {
+			gone = append(gone, moved.Slots)
 		}
 	}
-	return founding
+	return Union(Minus(founding, gone), come)
 }
 
 // Without returns a copy of some ranges that lacks the slots of one.

@@ -37,7 +37,7 @@ If they differ, the fleet is not healthy until they have been found equal.`,
 			return err
 		case sums.Differ():
 			return errors.New("the replicas differ. Unless this application writes different snapshots of equal states, " +
-				"run `afloat group refill` for the one that is the odd one out")
+				"run `afloat group refill` for each one that is wrong. In a rollout that can be the majority: see `afloat status`")
 		}
 		return errors.New("not every replica gave a checksum; mend those that did not, and run this again")
 	})

@@ -49,6 +49,8 @@ type Courier struct {
 	ctx   context.Context
 	fleet Fleet
 	slots route.Map
+	// sets has what the present slots give each group that was delivered to.
+	sets map[afloat.GroupID]state.SlotSet
 	// work has the last report of each replica with any, and leads the groups that this host leads.
 	work         map[afloat.GroupID]state.Work
 	leads        map[afloat.GroupID]bool
@@ -62,6 +64,7 @@ func New(log *slog.Logger) *Courier {
 	return &Courier{
 		log: log, complain: rate.Sometimes{Interval: patience}, work: map[afloat.GroupID]state.Work{}, leads: map[afloat.GroupID]bool{},
 		sources: map[afloat.GroupID]*source{}, destinations: map[afloat.GroupID]*destination{}, alarms: map[afloat.GroupID]*alarm{},
+		sets: map[afloat.GroupID]state.SlotSet{},
 	}
 }
 

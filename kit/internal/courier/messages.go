@@ -9,7 +9,6 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/move"
-	"github.com/afloat-raft/afloat/route"
 )
 
 const (
@@ -26,7 +25,7 @@ type source struct {
 	seq, cut uint64
 	// A source lasts for one tenure at most, so owned never changes.
 	tenure uint64
-	owned  []route.Range
+	owned  state.SlotSet
 	// Every message up to dealt has been offered to its lane.
 	dealt uint64
 	lanes map[afloat.GroupID]*lane
@@ -200,13 +199,21 @@ func (c *Courier) deliver(to afloat.GroupID, lanes []*lane) {
 	var cut uint64
 	for i, l := range lanes {
 		parcels[i] = state.Parcel{From: l.source.owned, Messages: l.queue}
-		// The receiver takes a message only once it is at the level at which the message was sent.
-		cut, req.Level = max(cut, l.source.cut), max(req.Level, l.queue[len(l.queue)-1].Level)
+		cut = max(cut, l.source.cut)
+		for _, m := range l.queue { // The receiver takes a message only once it is at the level at which the message was sent.
+			req.Level = max(req.Level, m.Level)
+		}
 	}
-	slots := c.slots
+	slots, theirs := c.slots, c.slotsOf(to)
 	if !c.try("deliver messages", to, func(ctx context.Context) error {
-		req.Command = state.Deliver(slots, cut, slots.RangesOf(to), parcels)
-		result, err := c.fleet.Write(ctx, to, req)
+		write := func(inFull bool) ([]byte, error) {
+			req.Command = state.Deliver(slots, cut, theirs, parcels, inFull)
+			return c.fleet.Write(ctx, to, req)
+		}
+		result, err := write(false)
+		if _, refusal := state.Outcome(result, err); errors.Is(refusal, state.ErrUnknownSlots) {
+			result, err = write(true)
+		}
 		if refusal, err := state.Outcome(result, err); errors.Is(err, state.ErrElsewhere) {
 			c.learn(to, refusal)
 		}
@@ -228,6 +235,16 @@ func (c *Courier) deliver(to afloat.GroupID, lanes []*lane) {
 	}
 }
 
+// slotsOf returns the slots that a group is believed to have.
+func (c *Courier) slotsOf(group afloat.GroupID) state.SlotSet {
+	set, known := c.sets[group]
+	if !known {
+		set = state.SetOf(c.slots.RangesOf(group))
+		c.sets[group] = set
+	}
+	return set
+}
+
 // learn takes a group's refusal of a delivery. If slots have moved, every outbox is dealt to its lanes again.
 func (c *Courier) learn(refuser afloat.GroupID, refusal []byte) {
 	c.mu.Lock()
@@ -237,6 +254,7 @@ func (c *Courier) learn(refuser afloat.GroupID, refusal []byte) {
 		return
 	}
 	c.slots.Moves = moves
+	clear(c.sets)
 	for group, w := range c.work {
 		c.dropSource(group)
 		c.attend(group, w)

@@ -101,6 +101,7 @@ const (
 	elsewhere // The group's encoded part in moves follows.
 	outboxFull
 	late // The group's time follows.
+	unknownSlots
 )
 
 func (v verdict) result() []byte { return []byte{byte(v)} }
@@ -111,6 +112,8 @@ var (
 	ErrElsewhere = errors.New("the slot has moved to another group, or is moving")
 	// ErrOutboxFull is for an entry that would add to a backlog: see backlog.go.
 	ErrOutboxFull = errors.New("too many messages wait for a group that is down or slow")
+	// ErrUnknownSlots is for a delivery that has only named a set of slots: see [Deliver].
+	ErrUnknownSlots = errors.New("the group knows no slots by that name")
 )
 
 // ErrLate is for an attempt that has come after its [Call.Until]. It comes with an outcome for [TimeIn].
@@ -123,12 +126,13 @@ func TimeIn(outcome []byte) time.Time {
 }
 
 var verdictErrors = [...]error{
-	malformed:  fmt.Errorf("the entry is none of the kit's: %w", afloat.ErrInvalid),
-	wrongGroup: fmt.Errorf("the fleet was founded with another number of groups: %w", afloat.ErrNoReplica),
-	idReused:   fmt.Errorf("the idempotency key was used for another command: %w", afloat.ErrIDReused),
-	elsewhere:  ErrElsewhere,
-	outboxFull: ErrOutboxFull,
-	late:       ErrLate,
+	malformed:    fmt.Errorf("the entry is none of the kit's: %w", afloat.ErrInvalid),
+	wrongGroup:   fmt.Errorf("the fleet was founded with another number of groups: %w", afloat.ErrNoReplica),
+	idReused:     fmt.Errorf("the idempotency key was used for another command: %w", afloat.ErrIDReused),
+	elsewhere:    ErrElsewhere,
+	outboxFull:   ErrOutboxFull,
+	late:         ErrLate,
+	unknownSlots: ErrUnknownSlots,
 }
 
 // Outcome returns what an entry or a query has answered, or why the group has not run it. It passes an error on.

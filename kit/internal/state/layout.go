@@ -126,6 +126,22 @@ func (h *head) appendTo(b []byte) []byte {
 	return field.AppendBytes(appendRanges(b, h.owned), h.moves)
 }
 
+// slotsKey is that of a second stored part of the head, which a group has once it has taken part in a move. That part has the slots
+// and the moves. They grow with each move, so they are written only when they change.
+func slotsKey() []byte { return append(headSpace.key(), 0) }
+
+// storeHead adds the head and a stamp to a batch.
+func (m *Machine) storeHead(b *pebble.Batch, stamp afloat.Stamp) {
+	h := m.head
+	if len(h.moves) > 0 {
+		if !m.slotsStored {
+			_ = b.Set(m.stored.fullKey(slotsKey()), field.AppendBytes(appendRanges(nil, h.owned), h.moves), nil)
+		}
+		h.owned, h.moves, m.slotsStored = nil, nil, true
+	}
+	_ = b.Set(m.stored.fullKey(headSpace.key()), h.appendTo(append(make([]byte, 0, 128), stamp[:]...)), nil)
+}
+
 func decodeHead(b []byte) (h head, err error) {
 	r := field.NewReader(b)
 	if format := r.Uint(); format != headFormat {
@@ -138,11 +154,7 @@ func decodeHead(b []byte) (h head, err error) {
 	return h, r.End()
 }
 
-func (h *head) owns(s route.Slot) bool { return h.covers(route.Range{First: s, Last: s}) }
-
-func (h *head) covers(slots route.Range) bool {
-	return slices.ContainsFunc(h.owned, func(r route.Range) bool { return r.Covers(slots) })
-}
+func (h *head) owns(s route.Slot) bool { return route.Covered(h.owned, route.Range{First: s, Last: s}) }
 
 // meet gives a new group its slots, and reports whether the caller divides the slots as the group does.
 func (h *head) meet(group afloat.GroupID, founded uint64) bool {
@@ -242,6 +254,13 @@ func (s stored) head() (h head, stamp afloat.Stamp, err error) {
 	if value == nil {
 		return h, stamp, err
 	}
-	h, err = decodeHead(value[copy(stamp[:], value):])
-	return h, stamp, err
+	if h, err = decodeHead(value[copy(stamp[:], value):]); err != nil || len(h.owned) > 0 {
+		return h, stamp, err
+	}
+	if value, err = s.get(slotsKey()); value == nil {
+		return h, stamp, err
+	}
+	r := field.NewReader(value)
+	h.owned, h.moves = readRanges(&r), r.Bytes()
+	return h, stamp, r.End()
 }

@@ -36,7 +36,7 @@ type Work struct {
 	WasEmpty  bool
 	// Cut is the last cut that the group has passed, and Owned are the slots that it serves. Tenure changes whenever those do.
 	Cut, Tenure uint64
-	Owned       []route.Range
+	Owned       SlotSet
 	// Moves, unless it is nil, has news for the host's mover.
 	Moves *move.Replica
 }
@@ -60,6 +60,9 @@ type Machine struct {
 	moves   *move.Replica
 	// reported is the last of those replicas that a report has carried.
 	reported *move.Replica
+	// served is the head's slots as of the last report. slotsStored means that the database has the head's present slots and moves.
+	served      SlotSet
+	slotsStored bool
 }
 
 // cellMaps are shared, since a host has thousands of machines and few of them apply at once.
@@ -103,8 +106,11 @@ func (m *Machine) rebuild() (err error) {
 // reportWork reports what there is to do, and the messages that were sent since the head was as given.
 func (m *Machine) reportWork(before head) {
 	h := &m.head
+	if last := m.served.Ranges; len(last) != len(h.owned) || len(last) > 0 && &last[0] != &h.owned[0] { // The slots are never changed in place.
+		m.served = SetOf(h.owned)
+	}
 	w := Work{
-		Due: min(m.timers.next, m.ids.next), Queued: h.queued > 0, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: h.owned,
+		Due: min(m.timers.next, m.ids.next), Queued: h.queued > 0, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
 		Sent: m.sent, SentAfter: before.seq, WasEmpty: before.queued == 0,
 	}
 	if h.tenure != before.tenure { // The outbox has gained or lost messages with their slots.
@@ -145,7 +151,7 @@ func (m *Machine) write(stamp afloat.Stamp, o *pebble.WriteOptions) error {
 	b := m.db.engine.NewBatch()
 	changed := m.copyInto(b)
 	m.stamp = stamp
-	_ = b.Set(m.stored.fullKey(headSpace.key()), m.head.appendTo(append(make([]byte, 0, 128), stamp[:]...)), nil)
+	m.storeHead(b, stamp)
 	err := m.db.commit(b, o)
 	m.tellMover(changed)
 	m.forgetCells()

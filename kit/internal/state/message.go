@@ -16,7 +16,7 @@ import (
 //
 // A parcel has, in order, every message from some slots to some others up to its last, but for those that were delivered before.
 // So after a parcel the receiver notes one mark: from those slots to these, every message up to that number has been run.
-// It skips any message that a mark covers. So each message runs exactly once, and those from one slot to another run in order.
+// It skips any message that a mark covers (marks.go). So each message runs exactly once, and those from one slot to another run in order.
 //
 // Marks speak of slots, and never of groups. They stay true when slots move, if the slots' messages and marks
 // go along, and the group that takes the slots first raises its own numbers above those of the group that gave them.
@@ -79,7 +79,7 @@ type post struct {
 	local []letter
 	// sent has the messages that the present batch has put in the outbox.
 	sent    []Message
-	marks   []mark
+	marks   map[markName]*mark
 	backlog backlog
 	// addedToBacklog is set when a message is sent to a slot for which many wait.
 	addedToBacklog bool
@@ -134,68 +134,19 @@ func (m *Machine) deliverLocal() error {
 	return nil
 }
 
-// mark says that every message from some slots to some others has been run, up to a number.
-type mark struct {
-	from, to route.Range
-	seq      uint64
-}
-
-func (k mark) key() []byte {
-	b := markSpace.key()
-	for _, s := range [...]route.Slot{k.to.First, k.to.Last, k.from.First, k.from.Last} {
-		b = binary.BigEndian.AppendUint16(b, uint16(s))
-	}
-	return b
-}
-
-func (k mark) value() []byte { return binary.BigEndian.AppendUint64(nil, k.seq) }
-
-func (k mark) implies(other mark) bool {
-	return k.from.Covers(other.from) && k.to.Covers(other.to) && k.seq >= other.seq
-}
-
-func (m *Machine) loadMarks() error {
-	m.marks = nil
-	return m.scan(markSpace.key(), after(markSpace.key()), func(key, value []byte) bool {
-		slots := func(b []byte) route.Range {
-			return route.Range{First: route.Slot(binary.BigEndian.Uint16(b)), Last: route.Slot(binary.BigEndian.Uint16(b[2:]))}
-		}
-		m.marks = append(m.marks, mark{to: slots(key[1:]), from: slots(key[5:]), seq: binary.BigEndian.Uint64(value)})
-		return true
-	})
-}
-
-func (m *Machine) marked(k mark) bool {
-	return slices.ContainsFunc(m.marks, func(old mark) bool { return old.implies(k) })
-}
-
-// addMark adds a mark, and drops those that it implies.
-func (m *Machine) addMark(k mark) {
-	if m.marked(k) {
-		return
-	}
-	for i := len(m.marks) - 1; i >= 0; i-- {
-		if old, last := m.marks[i], len(m.marks)-1; k.implies(old) {
-			m.replace(old.key(), old.value(), nil)
-			m.marks[i], m.marks = m.marks[last], m.marks[:last]
-		}
-	}
-	m.replace(k.key(), nil, k.value())
-	m.marks = append(m.marks, k)
-}
-
 // Parcel has the next messages from one group's slots. It is never empty.
 type Parcel struct {
-	From     []route.Range
+	From     SlotSet
 	Messages []Message
 }
 
 // Deliver returns the entry that runs the messages of some parcels, which are for the given slots. Their senders
 // have passed no later cut than the given one. The entry's outcome is read by [Number], and is the receiver's cut.
-func Deliver(m route.Map, cut uint64, to []route.Range, parcels []Parcel) []byte {
-	b := field.AppendUint(appendRanges(field.AppendUint(opDeliver.begin(m), cut), to), len(parcels))
+// It gives long sets of slots only by their names, unless inFull is set, which must follow [ErrUnknownSlots].
+func Deliver(m route.Map, cut uint64, to SlotSet, parcels []Parcel, inFull bool) []byte {
+	b := field.AppendUint(to.appendTo(field.AppendUint(opDeliver.begin(m), cut), inFull), len(parcels))
 	for _, p := range parcels {
-		b = field.AppendUint(appendRanges(b, p.From), len(p.Messages))
+		b = field.AppendUint(p.From.appendTo(b, inFull), len(p.Messages))
 		var last uint64
 		for _, message := range p.Messages {
 			b, last = field.AppendBytes(field.AppendUint(b, message.Seq-last), message.Row), message.Seq
@@ -207,7 +158,7 @@ func Deliver(m route.Map, cut uint64, to []route.Range, parcels []Parcel) []byte
 func readParcels(r *field.Reader) []Parcel {
 	parcels := make([]Parcel, r.Count(2))
 	for i := range parcels {
-		p := Parcel{From: readRanges(r), Messages: make([]Message, r.Count(2))}
+		p := Parcel{From: readSet(r), Messages: make([]Message, r.Count(2))}
 		var last uint64
 		for j := range p.Messages {
 			last += r.Uint()
@@ -221,11 +172,13 @@ func readParcels(r *field.Reader) []Parcel {
 }
 
 func (m *Machine) deliver(r *field.Reader) ([]byte, error) {
-	cut, to, parcels := r.Uint(), readRanges(r), readParcels(r)
+	cut, to, parcels := r.Uint(), readSet(r), readParcels(r)
 	switch {
-	case r.End() != nil:
+	case r.End() != nil || len(parcels) == 0:
 		return malformed.result(), nil
-	case slices.ContainsFunc(to, func(slots route.Range) bool { return !m.head.covers(slots) }):
+	case !m.fillInSlots(&to, parcels):
+		return unknownSlots.result(), nil
+	case !m.servesAll(to, m.marks[markName{parcels[0].From.name, to.name}]):
 		return m.head.elsewhere(), nil
 	}
 	m.pass(cut)
@@ -243,33 +196,57 @@ func (m *Machine) deliver(r *field.Reader) ([]byte, error) {
 	return field.AppendUint(done.result(), m.head.cut), nil
 }
 
+// fillInSlots gives the sets of a delivery the ranges that the parcels' marks have. It reports whether all of them then have theirs.
+func (m *Machine) fillInSlots(to *SlotSet, parcels []Parcel) bool {
+	for i := range parcels {
+		from := &parcels[i].From
+		if k := m.marks[markName{from.name, to.name}]; k != nil {
+			*from, *to = k.from, k.to
+		} else if from.Ranges == nil {
+			return false
+		}
+	}
+	return to.Ranges != nil
+}
+
+// servesAll reports whether the group serves some slots. k is nil, or a mark for just those, which remembers the answer.
+func (m *Machine) servesAll(slots SlotSet, k *mark) bool {
+	if k != nil && k.servedIn == m.head.tenure+1 {
+		return true
+	}
+	serves := len(route.Minus(slots.Ranges, m.head.owned)) == 0
+	if serves && k != nil {
+		k.servedIn = m.head.tenure + 1
+	}
+	return serves
+}
+
 // receiveParcel runs a parcel's messages, and marks them. It stops early if their handlers add to a backlog that is beyond relayBytes.
-func (m *Machine) receiveParcel(p Parcel, to []route.Range) (goOn bool, _ error) {
+func (m *Machine) receiveParcel(p Parcel, to SlotSet) (goOn bool, _ error) {
+	own := m.raiseMark(p.From, to, 0)
+	others := m.overlapping(own)
 	var last uint64
 	goOn = true
 	for _, message := range p.Messages {
 		if !goOn && message.Seq != last {
 			break
 		}
-		last, m.addedToBacklog = message.Seq, false
-		if err := m.receive(message); err != nil {
+		if last, m.addedToBacklog = message.Seq, false; last <= own.seq {
+			continue
+		}
+		if err := m.receive(message, others); err != nil {
 			return false, err
 		}
 		goOn = goOn && (!m.addedToBacklog || m.backlog.bytes <= relayBytes)
 	}
-	for _, from := range p.From {
-		for _, to := range to {
-			m.addMark(mark{from, to, last})
-		}
-	}
+	m.supersede(m.raiseMark(p.From, to, last), others)
 	return goOn, nil
 }
 
-// receive runs a message, unless it has been run.
-func (m *Machine) receive(message Message) error {
+// receive runs a message, unless one of some marks says that it has been run.
+func (m *Machine) receive(message Message, marks []*mark) error {
 	l, err := decodeLetter(message.Row)
-	to := route.SlotOf(l.key)
-	if err != nil || m.marked(mark{route.Range{First: l.from, Last: l.from}, route.Range{First: to, Last: to}, message.Seq}) {
+	if err != nil || slices.ContainsFunc(marks, func(k *mark) bool { return k.covers(l.from, route.SlotOf(l.key), message.Seq) }) {
 		return err
 	}
 	m.local = append(m.local, l)

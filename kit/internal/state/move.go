@@ -30,7 +30,7 @@ func (h *head) elsewhere() []byte { return append(elsewhere.result(), h.moves...
 
 func (m *Machine) move(step []byte) ([]byte, error) {
 	result, err := m.moves.Apply(m.level, step)
-	m.head.moves = m.moves.Encoded()
+	m.head.moves, m.slotsStored = m.moves.Encoded(), false
 	if s := m.moves.State(); s.Version > 0 && !slices.Equal(s.Serving(), m.head.owned) {
 		m.head.owned = s.Serving()
 		m.head.tenure++
@@ -159,21 +159,7 @@ func (s store) Pass(cut uint64) uint64 {
 }
 
 func (s store) Pack(slots route.Range) ([]byte, error) {
-	var marks []mark
-	for _, k := range s.marks {
-		if k.to.Overlaps(slots) {
-			k.to = route.Range{First: max(k.to.First, slots.First), Last: min(k.to.Last, slots.Last)}
-			marks = append(marks, k)
-		}
-	}
-	// Replicas keep their marks in different orders.
-	slices.SortFunc(marks, func(a, b mark) int {
-		return bytes.Compare(append(a.key(), a.value()...), append(b.key(), b.value()...))
-	})
-	b := field.AppendUint(field.AppendUint(field.AppendUint(nil, s.head.time), s.head.seq), len(marks))
-	for _, k := range marks {
-		b = field.AppendUint(appendRange(appendRange(b, k.from), k.to), k.seq)
-	}
+	b := s.packMarks(field.AppendUint(field.AppendUint(nil, s.head.time), s.head.seq), slots)
 	var packErr error
 	err := s.scan(extentSpace.key(), after(extentSpace.key()), func(key, _ []byte) bool {
 		name := field.NewReader(key[1:])
@@ -186,9 +172,7 @@ func (s store) Pack(slots route.Range) ([]byte, error) {
 func (s store) Unpack(giver afloat.GroupID, baggage []byte) (err error) {
 	r := field.NewReader(baggage)
 	s.head.time, s.head.seq = max(s.head.time, r.Uint()), max(s.head.seq, r.Uint())
-	for range r.Count(5) {
-		s.addMark(mark{readRange(&r), readRange(&r), r.Uint()})
-	}
+	s.unpackMarks(&r)
 	for r.Len() > 0 && err == nil {
 		err = s.unpackFeed(giver, &r)
 	}

@@ -72,6 +72,7 @@ func (m *Machine) Checksum() func(io.Writer) error {
 // Restore implements [afloat.StateMachine]. The head goes first and comes back last, so a crash leaves the old state, none, or the new one.
 func (m *Machine) Restore(at afloat.Point, from io.Reader) error {
 	m.moves.Close()
+	m.slotsStored = false
 	r := bufio.NewReader(from)
 	encoded, err := ReadField(r, nil)
 	if err != nil {
