@@ -63,8 +63,11 @@ func (s *Store) SavePeerNotes() error {
 	n.mu.Lock()
 	changes, content := n.changes, append(n.notes.AppendDetails(n.notes.Append([]byte(peersMagic))), n.catchUps.encode()...)
 	n.mu.Unlock()
-	if changes == n.saved || s.Err() != nil {
+	if changes == n.saved {
 		return nil
+	}
+	if err := s.Err(); err != nil {
+		return err
 	}
 	if err := disk.ReplaceFile(s.options.FS, filepath.Join(s.options.Dir, peersName), seal(content)); err != nil {
 		return fmt.Errorf("write %s: %w", peersName, err)

@@ -32,7 +32,11 @@ func (t *Transport) accept() {
 		t.running.Go(func() {
 			c, err := t.handshake(raw, t.limits.acceptTimeout, func(c *conn) error { return t.answer(c, guest) })
 			defer guest.Leave() // the number of peers bounds the connections from here on
-			if err == nil && c.hello.OnlyAsks {
+			if err == nil && t.isLine(c.hello) {
+				guest.Admit()
+				guest.Leave()
+				t.ensurePeer(c.hello.From).serveLine(c)
+			} else if err == nil && c.hello.OnlyAsks {
 				c.close(errIdle)
 			} else if err == nil {
 				guest.Admit()

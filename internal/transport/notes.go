@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -118,14 +119,22 @@ type noteSaver struct {
 	wake chan struct{}
 
 	mu sync.Mutex
-	// next is closed once the next write to begin has ended.
-	next chan struct{}
+	// next is the next write to begin.
+	next *noteSave
 	// ofRun has, for each peer, what next was when its latest run was noted. All of its connections wait for that.
 	ofRun map[backend.HostID]chan struct{}
 }
 
+// noteSave is one write of the notes. err is set before done is closed.
+type noteSave struct {
+	done chan struct{}
+	err  error
+}
+
+func newNoteSave() *noteSave { return &noteSave{done: make(chan struct{})} }
+
 func newNoteSaver() *noteSaver {
-	return &noteSaver{wake: make(chan struct{}, 1), next: make(chan struct{}), ofRun: map[backend.HostID]chan struct{}{}}
+	return &noteSaver{wake: make(chan struct{}, 1), next: newNoteSave(), ofRun: map[backend.HostID]chan struct{}{}}
 }
 
 // note returns what to wait for, or nil.
@@ -136,14 +145,32 @@ func (s *noteSaver) note(book Notebook, peer backend.HostID, point runs.Point, s
 	case runs.Contested:
 		return nil, errContested
 	case runs.NewRun:
-		s.ofRun[peer] = s.next
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+		s.ofRun[peer] = s.hurry().done
 	default:
 	}
 	return s.ofRun[peer], nil
+}
+
+// hurry has the next write begin at once, and returns it. It needs the lock.
+func (s *noteSaver) hurry() *noteSave {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	return s.next
+}
+
+// saveNow returns nil once all the notes so far are durable.
+func (s *noteSaver) saveNow(ctx context.Context) error {
+	s.mu.Lock()
+	save := s.hurry()
+	s.mu.Unlock()
+	select {
+	case <-save.done:
+		return save.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // keepNotes saves the notes at once for a new run, and otherwise now and then.
@@ -158,20 +185,21 @@ func (t *Transport) keepNotes() {
 		case <-t.saver.wake:
 		}
 		t.saver.mu.Lock()
-		saved := t.saver.next
-		t.saver.next = make(chan struct{})
+		save := t.saver.next
+		t.saver.next = newNoteSave()
 		t.saver.mu.Unlock()
-		t.saveNotes()
-		close(saved)
+		save.err = t.saveNotes()
+		close(save.done)
 	}
 }
 
-func (t *Transport) saveNotes() {
+func (t *Transport) saveNotes() (err error) {
 	if book := t.opts.Notebook; book != nil {
-		if err := book.SavePeerNotes(); err != nil {
+		if err = book.SavePeerNotes(); err != nil {
 			t.log.warn("cannot save how far the peers have come, so after a restart this host may not notice that one is on an old disk", "reason", err)
 		}
 	}
+	return err
 }
 
 // AskForNotes makes one attempt at a handshake with a known host, unless the two are connected and its store is accepted.

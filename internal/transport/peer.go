@@ -49,6 +49,7 @@ type peer struct {
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
 	trial         trial
+	lines         []*conn // those that the peer has opened, oldest first
 	processes     Processes
 	// dials, unless nil, is the context of the dials that were begun since an address last changed.
 	dials    context.Context
@@ -207,6 +208,9 @@ func (p *peer) shut() {
 		p.lanes[id].discardQueue()
 	}
 	p.closeAll(errShut)
+	for _, c := range p.lines {
+		c.close(errShut)
+	}
 }
 
 // closeAll needs the lock.

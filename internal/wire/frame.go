@@ -88,6 +88,9 @@ func lastBody(src []byte, is func([]byte) bool) (last []byte) {
 const (
 	pointBytes = 33
 	pointTag   = 0xED
+
+	// PointFrameBytes is the size of the whole frame.
+	PointFrameBytes = FrameHeaderBytes + pointBytes
 )
 
 // AppendPoint appends a frame that says how far its sender's store has come. Only a peer whose [Hello] has KeepsNotes can be sent one.

@@ -71,6 +71,8 @@ type Hello struct {
 	Unaccepted bool
 	// OnlyAsks says that the dialler will close the connection after the answer, so it must replace no other.
 	OnlyAsks bool
+	// Line says that the connection is to carry the dialler's points, and no message. The dialler also sets OnlyAsks, for 4e5f285d.
+	Line bool
 }
 
 // Echo says that a host has claimed, under one of its lineages, to have read some number of bytes.
@@ -89,6 +91,7 @@ const (
 	flagTimeout // ElectionTimeout comes next
 	flagUnaccepted
 	flagOnlyAsks
+	flagLine
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -96,6 +99,24 @@ const (
 func (h *Hello) Reads(kind string, needs backend.Level) bool {
 	return backend.FirstLevel.Covers(needs) ||
 		backend.FirstLevel.Join(backend.Level{Protocol: h.Protocol, App: h.AppLevels[kind]}).Covers(needs)
+}
+
+func (h *Hello) flags() (flags uint16) {
+	set := func(flag uint16, when bool) {
+		if when {
+			flags |= flag
+		}
+	}
+	set(flagFounding, h.Founding)
+	set(flagIdle, h.Idle)
+	set(flagRemoved, h.Removed)
+	set(flagLineage, h.Lineage != 0)
+	set(flagNotes, h.KeepsNotes)
+	set(flagTimeout, h.ElectionTimeout != 0)
+	set(flagUnaccepted, h.Unaccepted)
+	set(flagOnlyAsks, h.OnlyAsks)
+	set(flagLine, h.Line)
+	return flags
 }
 
 // AppendHello appends h's bytes.
@@ -115,32 +136,7 @@ func AppendHello(b []byte, h *Hello) []byte {
 		b = field.AppendUint(field.AppendBytes(b, kind), h.AppLevels[kind])
 	}
 	b = field.AppendBytes(b, h.Refusal)
-	var flags uint16
-	if h.Founding {
-		flags |= flagFounding
-	}
-	if h.Idle {
-		flags |= flagIdle
-	}
-	if h.Removed {
-		flags |= flagRemoved
-	}
-	if h.Lineage != 0 {
-		flags |= flagLineage
-	}
-	if h.KeepsNotes {
-		flags |= flagNotes
-	}
-	if h.ElectionTimeout != 0 {
-		flags |= flagTimeout
-	}
-	if h.Unaccepted {
-		flags |= flagUnaccepted
-	}
-	if h.OnlyAsks {
-		flags |= flagOnlyAsks
-	}
-	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), flags), h.Boot)
+	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), h.flags()), h.Boot)
 	if h.Lineage != 0 {
 		b = field.AppendUint(field.AppendUint(b, h.Lineage), len(h.Echoes))
 		for _, echo := range h.Echoes {
@@ -206,7 +202,7 @@ func decodeHello(body []byte) (*Hello, error) {
 	h.ClusterID = r.Uint()
 	flags := r.Uint()
 	h.Founding, h.Idle, h.Removed = flags&flagFounding != 0, flags&flagIdle != 0, flags&flagRemoved != 0
-	h.Unaccepted, h.OnlyAsks = flags&flagUnaccepted != 0, flags&flagOnlyAsks != 0
+	h.Unaccepted, h.OnlyAsks, h.Line = flags&flagUnaccepted != 0, flags&flagOnlyAsks != 0, flags&flagLine != 0
 	if h.Boot = r.Uint(); flags&flagLineage != 0 {
 		h.Lineage = r.Uint()
 	}
