@@ -88,3 +88,14 @@ func afterALeap(t *testing.T) *world {
 	w.wantCounting(3, "after a blackout")
 	return w
 }
+
+// Both histories have leapt from one term, and their random parts happen to be close.
+func TestARemovalIsDoubtedIfBothHistoriesHaveLeaptToNearlyTheSameTerm(t *testing.T) {
+	w := afterALeap(t)
+	w.only()
+	w.restart(2)
+	n := w.at(2)
+	n.host.Now = n.host.In(LostLeaderTime)
+	n.Step(&Message{Type: MsgRemoved, From: 4, To: 2, Group: n.group, Incarnation: n.incarnation, Index: n.log.last + 9, LogTerm: n.term + 1})
+	w.expect(n.Removed() != 0 && n.DoubtsRemoval(), "its data are kept")
+}

@@ -108,9 +108,3 @@ func outgrownWithoutHost3(t *testing.T) *world {
 	w.restore(2, old[2])
 	return w
 }
-
-// Host 3 has stayed a voter. But the learners that it knows answer as they would if they had never been invited.
-func TestOldDisksLoseNoWriteThoughEveryLearnerThatTheyKnowWasReplacedAndErased(t *testing.T) {
-	w := outgrownAndReplaced(t, 4, 5)
-	w.expect(!w.serves(1, 2, 3, 4, 5), "the three that lack the write make no quorum")
-}

@@ -73,23 +73,6 @@ func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 	w.expect(w.serves(1, 2), "the vouching revives the group")
 }
 
-// Host 2 alone has the write. It still answers when the others are vouched for, so Host.Vouch does not refuse, and it falls silent before it is elected.
-func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent(t *testing.T) {
-	w := founded(t, 5)
-	disks := w.savedOn(1, 2, 3)
-	disks[2] = w.at(2).disk
-	for host := id(1); host <= 4; host++ {
-		w.restore(host, disks[host])
-	}
-	w.only(1, 2, 3, 4)
-	w.pass(3 * time.Second)
-	for _, host := range []id{1, 3, 4} {
-		w.at(host).Vouch()
-	}
-	w.only(1, 3, 4)
-	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
-}
-
 // Hosts 1 and 3 are a proven majority, so host 3 needs no other vote. Late news of its old disk makes host 2 stale unless it has caught up.
 func TestAReplicaWhoseVoteWasNotNeededIsSparedByLateNewsOnceItHasCaughtUp(t *testing.T) {
 	w := founded(t, 3)

@@ -275,3 +275,13 @@ func countBefore[T any](items []T, index uint64, indexOf func(T) uint64) int {
 
 func positionIndex(p backend.Position) uint64 { return p.Index }
 func entryIndex(e backend.Entry) uint64       { return e.Index }
+
+// settledMembersChange returns the index of the last change of members but one, or 0 if the log has no two since its snapshot.
+func (l *log) settledMembersChange() uint64 {
+	if last := l.lastMembersChange(); last != 0 {
+		if earlier := l.membersEntry(last - 1); earlier != nil {
+			return earlier.Index
+		}
+	}
+	return 0
+}

@@ -41,6 +41,8 @@ type calledHost struct {
 	left bool
 	// unsure means that the host is a learner of an earlier build, whose newer entries may never have been committed.
 	unsure bool
+	// stale means that its replica has lost something, or has yet to catch up for the first time.
+	stale bool
 }
 
 // outdoes reports whether the host has shown something that a log lacks, if that log ends at last.
@@ -49,6 +51,13 @@ func (c calledHost) outdoes(last backend.Position) bool {
 		return c.last.Index > last.Index
 	}
 	return isLater(c.last, last)
+}
+
+// hasForgotten reports whether a learner to which this log has given a seat has answered without it. That learner may have been
+// promoted, and erased since, so its answer shows nothing. A learner is not promoted before it has a seat.
+func (n *Node) hasForgotten(host backend.HostID) bool {
+	c := n.roll.hosts[host]
+	return (c.left || c.stale) && n.seat(host) != nil
 }
 
 // rollNumberShift leaves room for the round below the boot, in the number of a question.
@@ -82,13 +91,13 @@ func (n *Node) maySkip() bool {
 
 // objections returns what keeps a log that ends at last from being elected, by the answers from some round on. That is a host which
 // still answers with a newer log, or else too many hosts that are silent. A host with a newer log counts as silent once it stops,
-// or if it is unsure.
+// or if it is unsure. So does one that has forgotten its seat.
 func (n *Node) objections(last backend.Position, since uint64) (newer backend.HostID, silent []backend.HostID) {
 	for host := range n.learners {
 		switch c := n.roll.hosts[host]; {
 		case c.outdoes(last) && !c.unsure && !n.host.Elapsed(Timeout, c.at):
 			return host, nil
-		case c.outdoes(last) || c.answered < since:
+		case c.outdoes(last) || c.answered < since || n.hasForgotten(host):
 			silent = append(silent, host)
 		}
 	}
@@ -137,7 +146,7 @@ func (n *Node) callRoll() {
 	r.round, r.nextAt = r.round+1, n.host.In(rollCallTime)
 	for host := range n.learners {
 		c := r.hosts[host]
-		if c.answered >= since && !c.outdoes(last) {
+		if c.answered >= since && !c.outdoes(last) && !n.hasForgotten(host) {
 			continue
 		}
 		RecoveryProbe{Number: n.boot<<rollNumberShift + r.round, RollCall: true}.Pack(n.Envelope(host))
@@ -152,9 +161,10 @@ func (n *Node) callRoll() {
 
 // lastForRollCall returns the position that this replica shows to a roll call. A blackout may leave a learner with an entry that no
 // voter has synced, and a learner cannot be elected. So a replica that is a learner by both logs shows only what is committed.
+// After a start it knows little of that, but changes of members go one at a time, so all but the last are.
 func (n *Node) lastForRollCall(probe RecoveryProbe) backend.Position {
 	if probe.RollCall && !n.mayBeVoter() {
-		committed := min(n.commit, n.log.last)
+		committed := max(min(n.commit, n.log.last), n.log.settledMembersChange())
 		return backend.Position{Index: committed, Term: n.log.term(committed)}
 	}
 	return n.log.lastPosition()
@@ -163,6 +173,8 @@ func (n *Node) lastForRollCall(probe RecoveryProbe) backend.Position {
 func (n *Node) onProbeReply(m *Message) {
 	reply := m.RecoveryProbeReply()
 	if c, round := n.roll.hosts[m.From], reply.Number-n.boot<<rollNumberShift; round != 0 && c.answered <= round && round <= c.asked {
+		c.stale = m.Standing == backend.Stale
+		n.roll.hosts[m.From] = c
 		n.noteRollAnswer(m.From, round, reply)
 	}
 }
@@ -203,14 +215,14 @@ func (n *Node) awaitedInRollCall() string {
 	case newer != 0:
 		return newerLogAt(newer)
 	case silent != nil:
-		return fmt.Sprintf("the learners %v cannot be asked, and may have been promoted since the voters' disks were copied; "+
-			"start them, or vouch for a majority of the voters if their disks are not old", silent)
+		return fmt.Sprintf("the learners %v cannot be asked or have lost their disks, and may have been promoted since the voters' disks were copied; "+
+			"start them, with their volumes, or vouch for a majority of the voters if their disks are not old", silent)
 	}
 	return ""
 }
 
 // mayOutgrow reports whether this leader may change its voters to those of a target. If more old disks would be a minority then than
-// now, every voter that stays must first have the entries that added the others. A voter that was away throughout would know nobody to
+// now, every voter that stays must first have the entries that added and seated the others. A voter that was away throughout would know nobody to
 // ask in a roll call, and nor would the old disks. A group of one or two voters is exempt, since it never counts an unproven voter.
 // So is one that only takes back the voter by which it has shrunk.
 //
@@ -224,6 +236,9 @@ func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
 		}
 		if m.Role == backend.Voter || m.Role == backend.Incoming {
 			after, newest = after+1, max(newest, m.Since)
+			if seat := n.seat(m.Host); seat != nil && m.Since != 0 {
+				newest = max(newest, seat.Began.Index)
+			}
 		}
 	}
 	if before < 3 || (after-1)/2 <= (before-1)/2 {

@@ -179,3 +179,9 @@ func (w *world) blackoutWithLearnerAhead() {
 	w.blackout(1, 2, 3, 4)
 	w.expect(w.at(4).log.last > w.at(1).log.last, "the learner has the longest log")
 }
+
+// Host 3 has stayed a voter. But the learners that it knows answer as they would if they had never been invited.
+func TestOldDisksLoseNoWriteThoughEveryLearnerThatTheyKnowWasReplacedAndErased(t *testing.T) {
+	w := outgrownAndReplaced(t, 4, 5)
+	w.expect(!w.serves(1, 2, 3, 4, 5), "the three that lack the write make no quorum")
+}

@@ -311,6 +311,7 @@ func TestAVouchingThatSuitedACandidateWhichIsGoneCanBeRepeated(t *testing.T) {
 	w.at(3).Vouch()
 	w.expect(!w.serves(2, 3) && w.at(2).Standing() == backend.Unproven, "no log that is left has the record that it took")
 	w.at(2).Vouch()
+	w.giveUpNewerLogs(2, 3)
 	w.expect(w.serves(2, 3), "a second vouching takes theirs")
 }
 

@@ -16,6 +16,7 @@ import (
 //  2. The log is older than that of a newer-log voter, which the code calls a witness. That is a candidate with a newer log, whose own
 //     refusal would not stop the election. Only a replica that is unproven or vouched for heeds such a voter, and an unproven replica
 //     listens for one for a while after it has started.
+//  3. The replica is vouched for, and the log is older than one that it was shown before that.
 //
 // An unproven replica also waits for its roll call, and for the answers to its host's questions: see rollcall.go and Unanswered. One
 // that has met a forced recovery withholds every vote: see MeetRecovery.
@@ -30,6 +31,7 @@ type hearsay struct {
 	// witness is the newer-log voter with the newest log. It counts for a timeout after it last asked for a vote.
 	witness witness
 	// newest is the newest log that a candidate has shown to this replica while it was unproven, and the last host to show it.
+	// A leader clears it.
 	newest witness
 	// listensUntil is when a replica that has started unproven has listened long enough for newer-log voters.
 	listensUntil time.Duration
@@ -92,7 +94,7 @@ func (s *hearsay) noteGoneBack(h *Host) { s.shown.at = h.Now }
 // its own log. That voter first gets a turn (see awaitsWitnesses). It is heeded if it hears this replica and still has no quorum, as
 // when its log does not count the vouching.
 func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
-	if newest := &n.hearsay.newest; n.standing == backend.Unproven && (from == newest.host || !isLater(newest.last, ask.Last)) {
+	if newest := &n.hearsay.newest; n.saveStanding == backend.Unproven && (from == newest.host || !isLater(newest.last, ask.Last)) {
 		*newest = witness{host: from, last: ask.Last}
 	}
 	member, _ := n.members.Find(from)
@@ -110,6 +112,13 @@ func (n *Node) OutdoneBy() backend.HostID {
 		return 0
 	}
 	return n.hearsay.newest.host
+}
+
+// missesNewerLog reports whether this replica is vouched for, and a log that ends at last is older than one that it was shown before.
+// The vouching may be false, and that log the only one with some write. Its host may fall silent just after the vouching, so only
+// a leader, or a restart of this host, ends this wait.
+func (n *Node) missesNewerLog(last backend.Position) bool {
+	return n.ticket.Vouched && isLater(n.hearsay.newest.last, last)
 }
 
 // ListenAgain has the replica listen for as long as it would if it had just started.
@@ -140,7 +149,7 @@ func (n *Node) asksInVain() bool {
 func (n *Node) withholdsFrom(last backend.Position) bool {
 	listens := n.standing == backend.Unproven && (n.host.Now < n.hearsay.listensUntil || n.lacksAnswers())
 	callsRoll := n.standing == backend.Unproven && n.rollObjectsTo(last, 1)
-	return listens || callsRoll || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last)
+	return listens || callsRoll || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last) || n.missesNewerLog(last)
 }
 
 // withheld says why this replica would not vote for a log like its own, and what an operator can do about that. It returns "" if the
@@ -151,8 +160,11 @@ func (n *Node) withheld() string {
 	case n.hasMetRecovery():
 		return "the group was recovered by force without this replica; add its host to that group, or if that was a mistake, vouch for the host"
 	case !n.votes():
-	case n.hearsay.lacksWitnessedLog(n.host, last):
+	case n.hearsay.lacksWitnessedLog(n.host, last) && !n.missesNewerLog(n.hearsay.witness.last):
 		return newerLogAt(n.hearsay.witness.host)
+	case n.missesNewerLog(last):
+		return fmt.Sprintf("host %d has shown a newer log, and may have saved writes that this disk lacks; start that host, and mend its links; "+
+			"to go on without that log, restart host %d", n.hearsay.newest.host, n.host.ID)
 	case n.hearsay.shown.at != 0 && !n.host.Elapsed(Timeout, n.hearsay.shown.at):
 		return fmt.Sprintf("host %d had entry %d and has forgotten it, as after its machine was put back with its memory; "+
 			"reboot that machine, and start the other voters", n.hearsay.shown.host, n.hearsay.shown.last.Index)

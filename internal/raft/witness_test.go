@@ -349,3 +349,34 @@ func TestASoleVoterGoesOnOnceItsWitnessHasStopped(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.expect(w.at(1).Leads(), "it leads once the witness asks no more")
 }
+
+// Host 2 alone has the write. It still answers when the others are vouched for, so Host.Vouch does not refuse, and it falls silent before it is elected.
+func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent(t *testing.T) {
+	w := founded(t, 5)
+	disks := w.savedOn(1, 2, 3)
+	disks[2] = w.at(2).disk
+	for host := id(1); host <= 4; host++ {
+		w.restore(host, disks[host])
+	}
+	w.only(1, 2, 3, 4)
+	w.pass(3 * time.Second)
+	for _, host := range []id{1, 3, 4} {
+		w.at(host).Vouch()
+	}
+	w.only(1, 3, 4)
+	w.expect(!w.serves(1, 3, 4), "the three that lack the write wait")
+}
+
+func TestAVouchingGoesOnWithoutANewerLogThatWasShownOnlyAfterTheRestartsThatStatusNames(t *testing.T) {
+	w := founded(t, 5)
+	w.only(1, 2)
+	w.propose(1, "never committed")
+	w.blackout(1, 2, 3, 4, 5)
+	w.expect(!w.serves(2, 3, 4, 5), "four of five wait")
+	for host := id(3); host <= 5; host++ {
+		w.at(host).Vouch()
+	}
+	w.expect(!w.serves(3, 4, 5) && strings.Contains(w.at(3).Status().Withholds, "host 2 has shown a newer log"), "host 3 says whom it waits for")
+	w.giveUpNewerLogs(3, 4, 5)
+	w.expect(w.serves(3, 4, 5), "the three go on")
+}

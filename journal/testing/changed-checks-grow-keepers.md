@@ -8,3 +8,16 @@
 | `TestMembersChangeOneAtATimeAndOnlyAfterTheLeadersFirstCommit` | It counts voters, not members. | The rule is about the voters that count. |
 | `TestALateRequestOfARemovedReplicaDoesNotRemoveItsSuccessor` | The host is demoted first. | One request then removes it, as before, and the second comes as late. |
 | the simulator's `checkAsked` | A request to remove a voter may demote it. | It now also fails if a voter is removed in one entry. |
+
+## An erased learner, and a newer log that falls silent
+
+Each of these checks demanded that a group serve in a run which no host can tell from one that loses a write. They now demand the wait, its reason in status, and that the remedy works. **That is less than before in availability,** on purpose.
+
+| check | change |
+|---|---|
+| `TestAGroupHealsAfterABlackoutThoughItsLearnersAreEmpty` | Its learners have never caught up. Its old story is `TestAfterABlackoutAGroupWhoseLearnersWereErasedWaitsForAVouching`. |
+| `TestOneVouchingByStatusRevivesAnyBareMajority`, `TestACandidateThatHearsNobodyDoesNotSpoilAVouching`, `TestAVouchingThatSuitedACandidateWhichIsGoneCanBeRepeated` | They restart a host if its status advises that, and no other. In the first and the last, `Host.Vouch` already refused until such a restart. |
+| the simulator's operator | It also vouches for a group with erased learners, and restarts a host whose status advises that, after eight timeouts. |
+| the simulator's `hasLeaptWithout` | A removed replica may be set aside, in place of being deleted, if any term has passed since a leap. The copy is still checked. |
+
+`TestOldDisksLoseNoWriteThoughEveryLearnerThatTheyKnowWasReplacedAndErased` and `TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent` were expected failures, and pass unchanged.

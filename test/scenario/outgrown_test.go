@@ -51,13 +51,44 @@ func TestOldDisksFromBeforeAGroupGrewLoseNoSavedWrite(t *testing.T) {
 	})
 }
 
-func TestAGroupHealsAfterABlackoutThoughItsLearnersAreEmpty(t *testing.T) {
+// The voters' disks may be from before both learners were promoted, and the group's writes may have gone on to yet other hosts.
+func TestAfterABlackoutAGroupWhoseLearnersWereErasedWaitsForAVouching(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 5, 3, oldBuild)
 		check(t, change(c, afloat.Change{Add: ids(4, 5)}))
 		write(t, c.Leader(1), 5)
+		c.WaitHealthy(1, c.IDs()...)
 		for _, id := range c.IDs() {
+			c.Kill(id)
+			c.Reboot(id)
+		}
+		c.Wipe(4)
+		c.Wipe(5)
+		for _, id := range c.IDs() {
+			check(t, c.Start(id, oldBuild))
+		}
+		c.Eventually("host 1 says whom it waits for", func() bool {
+			return strings.Contains(statusOf(t, c.Host(1).Group(1)).Withholds, "learners [4 5]")
+		})
+		for _, id := range ids(1, 2, 3) {
+			check(t, c.Host(id).Vouch(c.Context()))
+		}
+		c.WaitHealthy(1, c.IDs()...)
+		wantCount(t, c.Host(1).Group(1), 5)
+	})
+}
+
+// The two have been down since they were added, so neither can have been promoted.
+func TestAGroupHealsAfterABlackoutThoughItsLearnersAreEmpty(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 5, 3, oldBuild)
+		c.Kill(4)
+		c.Kill(5)
+		check(t, change(c, afloat.Change{Add: ids(4, 5)}))
+		write(t, c.Leader(1), 5)
+		for _, id := range ids(1, 2, 3) {
 			c.Kill(id)
 			c.Reboot(id)
 		}

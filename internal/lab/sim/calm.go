@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -100,6 +101,9 @@ func (h *host) help(v *vouchings) {
 		h.wipe()
 	case v.isDue(h):
 		h.vouch()
+	case v.givesUpNewerLog(h):
+		h.note("newer log is given up by a restart", "")
+		h.crash(killed)
 	default:
 		h.running.acceptAwaited()
 		h.useDamagedFiles()
@@ -179,6 +183,15 @@ func (v *vouchings) isDue(h *host) (due bool) {
 	return due
 }
 
+// givesUpNewerLog reports whether the operator now restarts a host, as its status advises, since a log that it was shown has not been elected in time.
+func (v *vouchings) givesUpNewerLog(h *host) bool {
+	w := h.world
+	return h.running.vouched && slices.ContainsFunc(w.groups, func(g *group) bool {
+		st, _ := h.running.shard.Status(g.id)
+		return strings.Contains(st.Withholds, "to go on without that log, restart host") && w.now >= max(v.settledAt, v.ledAt[g])+8*w.electionTimeout
+	})
+}
+
 // paysThePrice reports whether, with a lost disk or a dead host among them, or with fewer than three, too few voters count
 // in a configuration that some member goes by, or its roll call cannot end.
 func (g *group) paysThePrice() bool {
@@ -189,7 +202,7 @@ func (g *group) paysThePrice() bool {
 		}
 		if h.running != nil && h.standing(g) != backend.Stale && isMember(g.head().members, h.id) {
 			st, _ := h.running.shard.Status(g.id)
-			if members := membersOf(&st); g.tooFewCount(members, backend.Incoming) || g.tooFewCount(members, backend.Outgoing) || g.mayHaveGrownOntoADeadHost(members) {
+			if members := membersOf(&st); g.tooFewCount(members, backend.Incoming) || g.tooFewCount(members, backend.Outgoing) || g.mayHaveGrownOntoADeadHost(members, &st) {
 				return true
 			}
 		}
@@ -198,12 +211,15 @@ func (g *group) paysThePrice() bool {
 }
 
 // mayHaveGrownOntoADeadHost reports whether, by some members, a dead host may be the only voter that has a write and is not on an old disk.
-func (g *group) mayHaveGrownOntoADeadHost(members backend.Membership) bool {
+// A learner that has lost its disk since it was seated is as good as dead.
+func (g *group) mayHaveGrownOntoADeadHost(members backend.Membership, st *replica.Status) bool {
 	var voters, learners, deadLearners int
-	for _, m := range members {
+	for i, m := range members {
+		h := g.world.host(m.Host)
+		erased := st.Members[i].Seat.Index != 0 && h.stored[g.id].Standing == backend.Stale
 		voters += count(m.Role == backend.Voter)
 		learners += count(m.Role == backend.Learner)
-		deadLearners += count(m.Role == backend.Learner && g.world.host(m.Host).retired)
+		deadLearners += count(m.Role == backend.Learner && (h.retired || erased))
 	}
 	joint := voters+learners < len(members)
 	return deadLearners > 0 && g.leader() == nil && (joint || learners > 1 || voters%2 == 0)

@@ -315,14 +315,16 @@ func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 }
 
 // hasLeaptWithout reports whether a host was no member at some committed entry whose term is far beyond the log of its replica.
-// Two histories that have both leapt differ only by the random parts of their leaps, so a whole leap cannot be demanded.
+// Two histories that have both leapt differ only by the random parts of their leaps, so after a leap any later term counts.
 func (g *group) hasLeaptWithout(host backend.HostID, r *backend.Replica) bool {
 	const far = 256
 	last := r.Base.Term
 	if len(r.Terms) > 0 {
 		last = r.Terms[len(r.Terms)-1].Term
 	}
-	return slices.ContainsFunc(g.committed[1:], func(e *entry) bool { return e.Term > max(last+far-1, raft.TermLeap) && !isMember(e.members, host) })
+	return slices.ContainsFunc(g.committed[1:], func(e *entry) bool {
+		return (e.Term > max(last+far-1, raft.TermLeap) || last >= raft.TermLeap && e.Term != last) && !isMember(e.members, host)
+	})
 }
 
 func isMember(members backend.Membership, host backend.HostID) bool {
