@@ -15,8 +15,8 @@ import (
 	"time"
 )
 
-// chainFolder lays a folder out as most other authorities do: the root in ca.crt, the leaf and its intermediate in tls.crt.
-func chainFolder(t *testing.T, domain string, change func(intermediate *x509.Certificate)) (*Credential, tls.ConnectionState) {
+// folderWithChain lays a folder out as most other authorities do: the root in ca.crt, the leaf and its intermediate in tls.crt.
+func folderWithChain(t *testing.T, domain string, change func(intermediate *x509.Certificate)) (*Credential, tls.ConnectionState) {
 	var chain []*x509.Certificate
 	var key *ecdsa.PrivateKey
 	var texts [][]byte
@@ -57,21 +57,21 @@ func chainFolder(t *testing.T, domain string, change func(intermediate *x509.Cer
 }
 
 func TestAPlainIntermediateWillDo(t *testing.T) {
-	c, state := chainFolder(t, "", func(*x509.Certificate) {})
+	c, state := folderWithChain(t, "", func(*x509.Certificate) {})
 	if err := c.PeerConfig().VerifyConnection(state); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestExpiresSeesAnIntermediate(t *testing.T) {
-	c, state := chainFolder(t, "", func(ca *x509.Certificate) { ca.NotAfter = time.Now().Add(-time.Minute) })
+	c, state := folderWithChain(t, "", func(ca *x509.Certificate) { ca.NotAfter = time.Now().Add(-time.Minute) })
 	if err := c.PeerConfig().VerifyConnection(state); err == nil || time.Until(c.Expires()) > 0 {
 		t.Fatalf("Expires says %.0f days are left, but peers say: %v", time.Until(c.Expires()).Hours()/24, err)
 	}
 }
 
 func TestAnIntermediateThatIsLimitedToADNSDomainWillDo(t *testing.T) {
-	c, state := chainFolder(t, "example.com", func(ca *x509.Certificate) { ca.PermittedDNSDomains = []string{"example.com"} })
+	c, state := folderWithChain(t, "example.com", func(ca *x509.Certificate) { ca.PermittedDNSDomains = []string{"example.com"} })
 	if err := c.PeerConfig().VerifyConnection(state); err != nil {
 		t.Fatal(err)
 	}
