@@ -37,12 +37,6 @@ groups:
         annotations:
           summary: "So much of the fleet is out of reach that nothing is repaired automatically."
           action: "`afloat status` names the hosts. Bring them back, or run `afloat repair` if they are gone."
-      - alert: AfloatReplicasDiffer
-        expr: afloat_groups_differing > 0
-        labels: {severity: page}
-        annotations:
-          summary: "In {{ $value }} groups of {{ $labels.instance }}, replicas have computed different states or results."
-          action: "`afloat status` names the hosts, the builds and the entry. In a rollout, run `afloat rollout back`, and otherwise `afloat group refill`."
       - alert: AfloatReplicaStopped
         expr: afloat_replicas_stopped > 0
         labels: {severity: page}
@@ -64,11 +58,11 @@ groups:
           summary: "{{ $value }} replicas on {{ $labels.instance }} keep meeting another history of their group."
           action: "`afloat status` names the groups and hosts. Stop those that hold the wrong history."
       - alert: AfloatReplicasDiffer
-        expr: max by (job) (afloat_groups_diverged) > 0
+        expr: max by (job) (afloat_groups_diverged) > 0 or max by (job) (afloat_groups_differing) > 0
         labels: {severity: page}
         annotations:
-          summary: "The replicas of some groups hold different states."
-          action: "Do not commit. `afloat status` names the groups, and `afloat group checksum` the hosts; suspect the new release."
+          summary: "The replicas of some groups hold different states, or have given different results."
+          action: "Do not commit. `afloat status` names the groups, and `afloat group checksum` the hosts. In a rollout, run `afloat rollout back`, and otherwise `afloat group refill`."
       - alert: AfloatBackendsDiffer
         expr: afloat_mirror_mismatch > 0
         labels: {severity: page}

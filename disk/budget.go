@@ -85,6 +85,8 @@ type Budget struct {
 	calm bool
 
 	mirrored bool
+	// spacing is the least time from one sync's start to the next: see spacing.go.
+	spacing time.Duration
 
 	syncing     bool
 	syncStarted time.Duration
@@ -99,6 +101,8 @@ type window struct {
 	// its length, as the writes that arrive during it do: one long stall among
 	// many quick syncs would vanish in a plain mean.
 	seconds, squares float64
+	syncs            int
+	longest          float64
 }
 
 // NewBudget returns a budget that reads the given clock. Until
@@ -148,6 +152,8 @@ func (b *Budget) SyncEnded(bytes int) time.Duration {
 	bulk := min(bytes, b.prepaid)
 	b.prepaid -= bulk
 	b.window.logBytes += float64(bytes - bulk)
+	b.window.syncs++
+	b.window.longest = max(b.window.longest, took.Seconds())
 	b.window.seconds += took.Seconds()
 	b.window.squares += took.Seconds() * took.Seconds()
 	return took
@@ -293,6 +299,7 @@ func (b *Budget) adjust(now time.Duration) {
 		b.learn(latency, modest)
 		harmed = harmed || latency > b.tolerated()
 	}
+	b.respace(modest)
 
 	switch {
 	case harmed && modest && b.bulkRate < b.rate/2: // not our doing

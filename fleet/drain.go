@@ -8,16 +8,21 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// There are two sorts of drain. A driver's prepares a restart, and ends with the process. An operator's, which is an order
-// that names no claim, is noted in the store, and lasts until an operator ends it: neither a restart nor a driver does.
+// There are two sorts of drain. A plain one prepares a restart, and ends with the process. A lasting one is noted in the store,
+// and only an operator ends it, with an order that names no claim: neither a restart nor a driver does.
 
-// drainNote is the name of the store's note, which is empty unless an operator has drained the host.
+// drainNote is the name of the store's note, which is empty unless the host has a lasting drain.
 const drainNote = "drained"
 
-// Drain has a host give away its leaderships, until [Client.Undrain]. That lasts through restarts, except on a host of f88932a2.
+// Drain has a host give away its leaderships, until it restarts, or until [Client.Undrain].
 // Meanwhile the host is not ready, no rollout restarts its peers, and the fleet gives it no replicas by itself.
 func (c *Client) Drain(ctx context.Context, host afloat.HostID) error {
 	return c.order(ctx, host, "drain", order{})
+}
+
+// DrainLastingly is like [Client.Drain], but no restart ends the drain. A host of 4e5f285d refuses the order.
+func (c *Client) DrainLastingly(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "drain", order{Lasting: true})
 }
 
 // Undrain lets a host lead again.
@@ -28,7 +33,7 @@ func (c *Client) Undrain(ctx context.Context, host afloat.HostID) error {
 // obeyDrain drains the host even if it cannot note that, since a failing disk is a common reason for the order.
 func (a *Agent) obeyDrain(ctx context.Context, o order) error {
 	var unsaved error
-	if o.Epoch == 0 {
+	if o.Lasting {
 		a.staysDrained.Store(true)
 		if err := a.host.Storage().SaveNote(drainNote, []byte("by an operator")); err != nil {
 			unsaved = fmt.Errorf("the drain will end if the host restarts, since its store cannot note it: %w", err)
@@ -53,7 +58,7 @@ func (a *Agent) drain(ctx context.Context) error {
 	return a.host.Drain(ctx)
 }
 
-// endBriefDrain ends any drain but an operator's.
+// endBriefDrain ends any drain but a lasting one.
 func (a *Agent) endBriefDrain(ctx context.Context) error {
 	if a.staysDrained.Load() {
 		return nil
@@ -66,7 +71,7 @@ func (a *Agent) drainIsNoted() bool {
 	return err == nil && len(note) > 0
 }
 
-// resumeDrain goes on with an operator's drain as the host starts. It does not wait for any leadership to move.
+// resumeDrain goes on with a lasting drain as the host starts. It does not wait for any leadership to move.
 func (a *Agent) resumeDrain() {
 	if !a.drainIsNoted() {
 		return

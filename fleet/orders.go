@@ -27,6 +27,8 @@ type order struct {
 
 	// Old has a store accepted though it is an old copy.
 	Old bool `json:"old,omitzero"`
+	// Lasting has a drain outlast restarts.
+	Lasting bool `json:"lasting,omitzero"`
 
 	Release string         `json:"release,omitzero"`
 	Backend string         `json:"backend,omitzero"`

@@ -31,14 +31,7 @@ func hostSubcommands() []*cobra.Command {
 		}, func(ctx context.Context, op operator, id afloat.HostID) error {
 			return op.conclude(op.RemoveHost(ctx, id, op.printEvent), "Host %d is retired.", id)
 		}),
-		replaceCommand(), acceptCommand(), vouchCommand(),
-		operateOnHost(&cobra.Command{
-			Use:   "drain --host N",
-			Short: "Have a host lead nothing, until it is undrained",
-			Long: `The drain lasts through restarts, except on a host of build f88932a2. Meanwhile the
-host still votes, but it is not ready, and no rollout restarts its peers.`,
-			Example: "  afloat host drain --cluster cluster.json --host 3",
-		}, hostAction((*fleet.Client).Drain, "leads nothing")),
+		replaceCommand(), acceptCommand(), vouchCommand(), drainCommand(),
 		operateOnHost(&cobra.Command{
 			Use:     "undrain --host N",
 			Short:   "Let a drained host lead again",
@@ -51,6 +44,24 @@ host still votes, but it is not ready, and no rollout restarts its peers.`,
       ssh host3 systemctl restart afloat`,
 		}, hostAction((*fleet.Client).SafeToStop, "is safe to stop")),
 	}
+}
+
+func drainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "drain --host N",
+		Short:   "Have a host lead nothing, until it restarts or is undrained",
+		Long:    "Meanwhile the host still votes, but it is not ready, and no rollout restarts its peers.",
+		Example: "  afloat host drain --cluster cluster.json --host 3",
+	}
+	// Keeps a host with a failing disk or machine from leading again after a crash. Off because a drain as a rule prepares
+	// a restart, and a host that stays drained blocks the next. See journal/design/take-up-of-the-fleet.md.
+	lasting := cmd.Flags().Bool("lasting", false, "keep the host drained through restarts, until it is undrained")
+	return operateOnHost(cmd, hostAction(func(c *fleet.Client, ctx context.Context, id afloat.HostID) error {
+		if *lasting {
+			return c.DrainLastingly(ctx, id)
+		}
+		return c.Drain(ctx, id)
+	}, "leads nothing"))
 }
 
 func replaceCommand() *cobra.Command {

@@ -36,7 +36,7 @@ func TestADrainLastsUntilAnOperatorEndsIt(t *testing.T) {
 	earlier := shell{t, t.Context()}.buildBaseline()[1].Path
 	r := newRig(t, local.Options{Hosts: 3, Groups: 6})
 	load := r.startTraffic()
-	r.operate("host drain", "--host", 2)
+	r.operate("host drain", "--host", 2, "--lasting")
 	for _, restart := range []func(){
 		func() { r.kill(2); r.revive(2) },
 		func() { r.succeeds(earlier, r.operatorArgs("rollout restart --hosts 2")...) },
@@ -66,7 +66,7 @@ func TestADrainLastsUntilAnOperatorEndsIt(t *testing.T) {
 func TestGroupsServeThoughAllTheirHostsStartDrained(t *testing.T) {
 	b := foundByHand(t)
 	for _, h := range b.cluster.Hosts {
-		drain := b.command(newProgram, "host", "drain", "--cluster", b.file, "--host", h.ID)
+		drain := b.command(newProgram, "host", "drain", "--lasting", "--cluster", b.file, "--host", h.ID)
 		b.check(drain.Start()) // The last never ends, since no host is left to lead.
 		defer drain.Wait()
 		b.eventually("the drain is noted", func() bool { _, err := os.Stat(h.Data + "/notes/drained"); return err == nil })

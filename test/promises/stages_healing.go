@@ -212,7 +212,7 @@ func daemons(r *run) {
 	r.ordinaryLoad(2)
 	h := r.anyLeader()
 	r.mark(fmt.Sprint("host ", h, " is drained"), pOneElection, pLastingDrain)
-	r.insist(pLastingDrain, "host drain --host %d", h.id)
+	r.insist(pLastingDrain, "host drain --lasting --host %d", h.id)
 	for _, restart := range shuffled(r,
 		func() { r.stopped(false, h)(h) },
 		func() { r.stopped(true, h)(h) },
