@@ -64,6 +64,8 @@ type backupRun struct {
 	// survey and cuts change only while no group is being saved. cuts has each kind's, which is 0 for most.
 	survey *survey
 	cuts   map[string]uint64
+	// differing is the survey's record of differences.
+	differing map[afloat.GroupID][]afloat.HostID
 	// versioned has the kinds with a [Version], and changes with cuts.
 	versioned map[string]bool
 
@@ -81,11 +83,11 @@ func (b *backupRun) saveAll(ctx context.Context) (archive.Manifest, error) {
 		if _, err := b.Directory(ctx); err != nil {
 			return archive.Manifest{}, err
 		}
-		s, err := b.surveyPatiently(ctx)
+		s, err := b.surveyUnforked(ctx)
 		if err != nil {
 			return archive.Manifest{}, err
 		}
-		b.survey = s
+		b.survey, b.differing = s, s.diverged()
 		unsaved := slices.DeleteFunc(s.groupsToSave(), func(p Placement) bool { return b.saved[p.Group].Group != 0 })
 		if len(unsaved) == 0 {
 			return b.manifest()
@@ -103,6 +105,17 @@ func (b *backupRun) saveAll(ctx context.Context) (archive.Manifest, error) {
 			return archive.Manifest{}, err
 		}
 	}
+}
+
+// surveyUnforked fails if two sets of voters keep running some group. Each would confirm a read, and one lacks acknowledged writes.
+func (b *backupRun) surveyUnforked(ctx context.Context) (s *survey, err error) {
+	err = b.insist(ctx, b.patience, func() error {
+		if s, err = b.surveyPatiently(ctx); err != nil {
+			return final(err)
+		}
+		return s.checkNotForked()
+	})
+	return s, err
 }
 
 func (b *backupRun) manifest() (m archive.Manifest, err error) {
@@ -266,23 +279,28 @@ func (b *backupRun) forgetIfChanged(ctx context.Context, p Placement) error {
 	return err
 }
 
-// agreeingHosts returns the hosts that a group may be saved from. A replica that was set aside refuses by itself. But a comparison
-// may have found a difference and set none aside, and then only those count whose state is that of a majority.
+// agreeingHosts returns the hosts that a group may be saved from. A replica that was set aside refuses by itself. But if the group
+// is on the record of differences, only those count whose state is the reference: a majority may run the build that is wrong.
 func (b *backupRun) agreeingHosts(ctx context.Context, p Placement) ([]afloat.HostID, error) {
-	if !slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool {
-		r := b.survey.reports[id]
-		return r != nil && r.Findings.Differences[p.Group] != ""
-	}) {
+	if len(b.differing[p.Group]) == 0 {
 		return p.Hosts, nil
 	}
-	sums, err := b.Checksum(ctx, p.Group)
-	agreeing := map[string][]afloat.HostID{}
-	for _, r := range sums.Replicas {
-		if agreeing[r.Checksum] = append(agreeing[r.Checksum], r.Host); r.Checksum != "" && 2*len(agreeing[r.Checksum]) > len(sums.Replicas) {
-			return agreeing[r.Checksum], nil
+	var failure error
+	for _, subject := range except(p.Hosts, sortedKeys(b.survey.down)...) {
+		comparer := b.comparerFor(subject)
+		comparer.giveUpOn(sortedKeys(b.survey.down)...)
+		c, err := comparer.compare(ctx, p, nil)
+		if failure = err; err != nil {
+			continue // Its replica may have been set aside.
 		}
+		v := c.state
+		if v.agreement == diverged || v.agreement == agreed && 2*len(except(c.voters, v.reference...)) < len(c.voters) {
+			return v.reference, nil
+		}
+		break
 	}
-	return nil, cmp.Or(err, fmt.Errorf("group %d: %w, and no majority agrees; see docs/comparing.md, and meanwhile save its hosts with `afloat storage backup`", p.Group, ErrDiffers))
+	return nil, errors.Join(fmt.Errorf("group %d: %w, and none is known to be right; see docs/comparing.md, and meanwhile save its hosts with `afloat storage backup`",
+		p.Group, ErrDiffers), failure)
 }
 
 // fetch copies one host's backup of a group, and checks that all of it has arrived.

@@ -137,27 +137,30 @@ func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, g
 // lease. The lease is only manners: taking over from a live driver is safe.
 func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Claim, error) {
 	last, held, err := c.watchClaim(ctx)
+	judged := last
 	if held && last.automatic() && !next.automatic() {
-		// This command has itself paused the healer, and that has taken epochs. An operator's pause shows in the claim that the healer has put back.
-		if last, held, err = c.awaitHealer(ctx); !last.Paused || last.automatic() {
-			outset = nil
+		healers := last
+		last, held, err = c.awaitHealer(ctx)
+		if judged = last; last.holder() == healers.holder() { // The healer has failed or died, and the mark of a pause is this command's own.
+			judged.Paused = healers.Paused
 		}
 	}
-	switch {
+	own := c.lastClaim.Load()
+	switch untouched := judged.hasOnlyBeenHealedSince(outset); {
 	case err != nil:
 		return Claim{}, err
-	case last.pausedSince(outset):
+	case !untouched && judged.pausedSince(outset):
 		return Claim{}, errPausedEarly
-	case held && last.Held: // A healer changes the epoch as it lets go.
+	case held && last.Held, next.automatic() && outset != nil && last.holder() != outset.holder(): // A healer changes the epoch as it lets go.
 		return Claim{}, last.taken()
-	case last.mayHidePause(outset) && last.Epoch != c.lastEpoch.Load(): // a caller may carry out several plans in a row
+	case !untouched && last.mayHidePause(outset) && (own == nil || last.Driver != own.Driver): // a caller may carry out several plans in a row
 		return Claim{}, fmt.Errorf("%w: other commands have run since this one began, and one may have been a pause; nothing was changed. Run it again to go on", ErrRefused)
 	}
 	claim, err := c.swapClaim(ctx, last, next)
 	if errors.Is(err, ErrClaimed) && c.outset(ctx, nil).pausedSince(&last) {
 		err = errPausedEarly
 	} else if err == nil {
-		c.lastEpoch.Store(claim.Epoch)
+		c.lastClaim.Store(&claim)
 	}
 	return claim, err
 }

@@ -17,16 +17,18 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// No replica can tell by itself that it differs from the others. So whoever has compared them tells every voter, and each repeats
-// that in its report until a comparison has found all voters equal. The directory cannot keep it, since replicas of 93481c62 would drop it.
+// This file keeps the one record of the groups whose replicas differ, with none set aside. No replica can tell that by itself. So a host
+// notes it when its own comparison finds it, or when an operator or a driver tells it. It repeats that in its report, through restarts, until
+// a comparison has found all members equal. Status, the commit, backups, recoveries and automatic repair all read that record.
 
 // divergedNote is the name under which the store keeps the list of such groups.
 const divergedNote = "diverged"
 
-// divergence has the groups whose replicas a host was told to differ.
+// divergence has the groups whose replicas a host knows to differ.
 type divergence struct {
-	saving longLock
-	groups atomic.Pointer[[]afloat.GroupID]
+	saving  longLock
+	unsaved bool // the store has failed to take the last change; it needs the lock
+	groups  atomic.Pointer[[]afloat.GroupID]
 }
 
 func (a *Agent) loadDiverged() {
@@ -43,26 +45,46 @@ func (a *Agent) loadDiverged() {
 
 // noteComparison returns the action by which a host is told whether a group's replicas differ.
 func (a *Agent) noteComparison(differ bool) action {
-	return func(ctx context.Context, o order) error {
-		g, _ := a.host.Group(o.Group).Status(ctx) // if this fails, the difference counts
-		differ := differ && !slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == g.Kind && k.SnapshotsVary })
-		a.diverged.saving.Lock()
-		defer a.diverged.saving.Unlock()
-		groups := slices.DeleteFunc(slices.Clone(*a.diverged.groups.Load()), func(g afloat.GroupID) bool { return g == o.Group })
-		if differ {
-			groups = append(groups, o.Group)
-			a.log.Error("the replicas of a group differ; see afloat status", "group", o.Group)
-		}
-		a.diverged.groups.Store(&groups)
-		data, err := json.Marshal(groups)
-		if err != nil {
-			return err
-		}
-		return a.host.Storage().SaveNote(divergedNote, data)
-	}
+	return func(ctx context.Context, o order) error { return a.recordDifference(ctx, differ, o.Group) }
 }
 
-// reportDiverged adds what the host was told of the groups that it still holds.
+// recordComparison keeps the outcome of this host's own comparison. settled means that the replicas which differ are being set aside.
+func (a *Agent) recordComparison(ctx context.Context, c *comparison, settled bool) error {
+	switch v := c.worst(); {
+	case v.agreement >= disputed && !settled:
+		return a.recordDifference(ctx, true, c.group)
+	case v.agreement <= incomparable && c.state.agreement == agreed && c.complete && len(c.state.reference) == len(c.builds):
+		return a.recordDifference(ctx, false, c.group)
+	}
+	return nil
+}
+
+// recordDifference adds some groups to the record, or takes them off it.
+func (a *Agent) recordDifference(ctx context.Context, differ bool, groups ...afloat.GroupID) error {
+	a.diverged.saving.Lock()
+	defer a.diverged.saving.Unlock()
+	before := *a.diverged.groups.Load()
+	record := slices.DeleteFunc(slices.Clone(before), func(g afloat.GroupID) bool { return slices.Contains(groups, g) })
+	if !differ && len(record) == len(before) && !a.diverged.unsaved {
+		return nil
+	}
+	for _, group := range groups {
+		g, _ := a.host.Group(group).Status(ctx) // if this fails, the difference counts
+		if differ && !slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == g.Kind && k.SnapshotsVary }) {
+			record = append(record, group)
+			a.log.Error("the replicas of a group differ; see afloat status", "group", group)
+		}
+	}
+	a.diverged.groups.Store(&record)
+	data, err := json.Marshal(record)
+	if err == nil {
+		err = a.host.Storage().SaveNote(divergedNote, data)
+	}
+	a.diverged.unsaved = err != nil
+	return err
+}
+
+// reportDiverged adds what the host knows of the groups that it still holds.
 func (a *Agent) reportDiverged(r *Report, held []afloat.GroupStatus) {
 	for i := range a.config.Kinds {
 		if kind := &a.config.Kinds[i]; kind.SnapshotsVary {
@@ -123,6 +145,17 @@ func (s *survey) diverged() map[afloat.GroupID][]afloat.HostID {
 		}
 	}
 	return groups
+}
+
+// divergedWithoutDetail returns the groups on the record that no host's [Findings] describe.
+func (s *survey) divergedWithoutDetail() []afloat.GroupID {
+	groups := s.diverged()
+	for _, r := range s.reports {
+		for group := range r.Findings.Differences {
+			delete(groups, group)
+		}
+	}
+	return sortedKeys(groups)
 }
 
 // snapshotsVary reports whether one of a group's hosts says that equal states of its kind need not have equal checksums.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
@@ -27,5 +28,19 @@ func TestAnUpgradeByHandLeavesNoHostDrained(t *testing.T) {
 		}
 		f.expectAll("v2", "flat", "")
 		verify()
+	})
+}
+
+func TestALastingDrainOutlastsARestartAndBlocksARolloutUntilItIsEnded(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.DrainLastingly(f.ctx, 3))
+		f.stop(3)
+		f.must(f.start(3, "v1"))
+		f.awaitHealth()
+		f.mustFail(f.newClient(ClientOptions{Patience: time.Second}).Forward(f.ctx, Rollout{}), nil, "host 3", "drained")
+		f.must(f.Undrain(f.ctx, 3))
+		f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
 	})
 }

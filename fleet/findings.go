@@ -12,8 +12,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A replica that has diverged says so itself, durably. What else a comparison finds is kept in the memory of the host on whose behalf
-// it was made, until the next comparison of that group. Nothing rests on that record: a host on probation stays so until a comparison passes.
+// A replica that has diverged says so itself, durably. A difference for which no replica was set aside goes on the record of diverged.go.
+// This file has only the wording: what the last comparison on a host's behalf has found, in that host's memory.
 
 // ErrDiffers means that a group's replicas have computed different states or results.
 var ErrDiffers = errors.New("replicas differ")
@@ -104,17 +104,20 @@ func (b *findingsBook) read(replicas []afloat.GroupStatus) Findings {
 	return f
 }
 
-// unsettled returns the groups in which replicas were last found to differ.
-func (b *findingsBook) unsettled() []afloat.GroupID {
+// unsettled returns the groups in which replicas were last found to differ, together with those on the record.
+func (b *findingsBook) unsettled(recorded []afloat.GroupID) []afloat.GroupID {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return sortedKeys(b.Differences)
+	return slices.Compact(slices.Sorted(slices.Values(append(sortedKeys(b.Differences), recorded...))))
 }
 
 // takeFindings is the order by which a driver says what it has found in all of this host's groups.
-func (a *Agent) takeFindings(_ context.Context, o order) error {
+func (a *Agent) takeFindings(ctx context.Context, o order) error {
 	a.findings.replace(o.Findings)
-	return nil
+	if len(o.Findings.Differences) == 0 {
+		return nil
+	}
+	return a.recordDifference(ctx, true, sortedKeys(o.Findings.Differences)...)
 }
 
 // difference returns an error that names the first difference which some host reports, or nil. It leaves out the hosts for which matters is false.

@@ -78,7 +78,7 @@ func (h *healer) look(dir *Directory) {
 		h.say(Healing{HeldBack: true, Detail: tooMany.Error()})
 	case len(work.dead) > 0 || work.unfinished:
 		if !time.Now().Before(h.repairAt) {
-			h.repair(claim, work)
+			h.repair(work)
 		}
 	case len(down) > 0:
 		h.say(Healing{Detail: fmt.Sprintf("begins once %s has been out of reach for %v", listed("host", down), h.after)})
@@ -100,7 +100,10 @@ func holdBack(down []afloat.HostID, holders int) error {
 
 // watchClaim returns the claim as this host's replica has it.
 func (h *healer) watchClaim() Claim {
-	claim := cmp.Or(h.peekClaim(h.ctx), &Claim{})
+	return h.noteClaim(cmp.Or(h.peekClaim(h.ctx), &Claim{}))
+}
+
+func (h *healer) noteClaim(claim *Claim) Claim {
 	if claim.Epoch != 0 && !claim.automatic() {
 		if h.former == nil || h.former.holder() != claim.holder() || h.former.Beat != claim.Beat {
 			h.stirred = time.Now()
@@ -110,8 +113,8 @@ func (h *healer) watchClaim() Claim {
 	return *claim
 }
 
-func (h *healer) repair(claim Claim, work healingWork) {
-	err := h.carryOut(claim, work)
+func (h *healer) repair(work healingWork) {
+	err := h.carryOut(work)
 	switch h.repairAt = time.Now().Add(h.after / 5); {
 	case err == nil:
 		h.say(Healing{})
@@ -133,14 +136,19 @@ func (h *healer) share(dir *Directory, claim Claim, wishing []afloat.HostID) {
 	work := healingWork{wishing: wishing, owed: h.owed}
 	if len(dir.shares(slices.Concat(wishing, h.owed))) == 0 {
 		h.owed = nil
-	} else if err := h.carryOut(claim, work); err != nil && h.ctx.Err() == nil {
+	} else if err := h.carryOut(work); err != nil && h.ctx.Err() == nil {
 		h.log.Warn("empty hosts have not been given their share yet", "err", err)
 	}
 	h.shareAt = time.Now().Add(h.after)
 }
 
 // carryOut plans some work, and takes the claim only if there is something to do. It returns what is left undone.
-func (h *healer) carryOut(claim Claim, work healingWork) error {
+func (h *healer) carryOut(work healingWork) error {
+	present, err := h.client.head(h.ctx) // The swap succeeds only against this very claim, so none that came later is lost in putting it back.
+	if err != nil {
+		return err
+	}
+	claim := h.noteClaim(&present.Claim)
 	if claim.Held && !claim.automatic() && time.Since(h.stirred) < h.after { // A driver whose machine has only stalled is not superseded.
 		return fmt.Errorf("%s is running %q", claim.Driver, claim.Action)
 	}
@@ -159,8 +167,11 @@ func (h *healer) carryOut(claim Claim, work healingWork) error {
 		h.owed = except(h.owed, work.owed...)
 		return plan.blocked
 	}
-	err := h.client.drive(h.ctx, actionHeal, Goal{}, nil, func(ctx context.Context, d *driver) error {
-		d.displaced = cmp.Or(h.former, &Claim{Driver: d.holder.Driver, Action: actionHeal})
+	err = h.client.driveSince(h.ctx, &claim, actionHeal, Goal{}, nil, func(ctx context.Context, d *driver) error {
+		d.displaced = new(*cmp.Or(h.former, &Claim{Driver: d.holder.Driver, Action: actionHeal}))
+		if claim.automatic() { // An earlier healer has put nothing back, and may have been paused, so the former claim must not look untouched.
+			d.displaced.Seen = claim.Seen
+		}
 		if err := replan(ctx); err != nil {
 			return err
 		}

@@ -21,6 +21,18 @@ const actionHeal = "automatic repair"
 // automatic reports whether a claim is a healer's.
 func (c Claim) automatic() bool { return c.Action == actionHeal }
 
+// hasOnlyBeenHealedSince reports whether healers account for every epoch since the claim was earlier, which may be nil.
+// Each driver has a name of its own, each pause leaves its time, and a healer puts back the name and the time that it has found.
+func (c *Claim) hasOnlyBeenHealedSince(earlier *Claim) bool {
+	switch {
+	case earlier == nil || c.Held || c.Epoch <= earlier.Epoch:
+		return false
+	case earlier.automatic() && earlier.Held: // It takes one epoch to let go. A pause would take another, or leave the claim a healer's.
+		return c.Epoch == earlier.Epoch+1 && !(c.automatic() && c.Paused)
+	}
+	return c.Driver != "" && c.Driver == earlier.Driver && c.Seen.Equal(earlier.Seen) && c.Paused == earlier.Paused
+}
+
 // healerName begins the name of each driver that a host runs.
 func healerName(host afloat.HostID) string { return fmt.Sprintf("host %d/", host) }
 

@@ -41,20 +41,35 @@ func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, e
 	plan.sharing = slices.DeleteFunc(append(except(work.wishing, work.owed...), work.owed...), func(id afloat.HostID) bool {
 		return !takes(id) || !s.reports[id].WantsShare && !slices.Contains(work.owed, id)
 	})
-	groups := s.dir.all()
-	plan.blocked = s.replaceDead(groups, work.dead, takes, deaf)
-	s.giveShares(groups, plan.sharing, deaf)
+	groups, doubts := s.dir.all(), s.doubts()
+	plan.blocked = s.replaceDead(groups, doubts, work.dead, takes, deaf)
+	s.giveShares(groups, doubts, plan.sharing, deaf)
 	s.dir.evenLeadersOfChanged(groups)
 	for i, placed := range s.dir.all() {
-		if !groups[i].equal(placed) || work.unfinished && s.misplaced(placed) {
+		if doubts[placed.Group] == "" && (!groups[i].equal(placed) || work.unfinished && s.misplaced(placed)) {
 			plan.moves = append(plan.moves, groups[i])
 		}
 	}
 	return plan, nil
 }
 
+// doubts has the groups whose leader may have the wrong state or history, each with a reason that has a place for the groups.
+// A move would copy that state, and delete a replica that may be right. Only an operator can tell which is which.
+func (s *survey) doubts() map[afloat.GroupID]string {
+	doubts := map[afloat.GroupID]string{}
+	for group := range s.diverged() {
+		doubts[group] = "the replicas' states differ in %s; see `afloat group checksum`, and then run `afloat repair`"
+	}
+	for _, p := range s.dir.all() {
+		if s.isForked(p) {
+			doubts[p.Group] = "two sets of voters run %s"
+		}
+	}
+	return doubts
+}
+
 // replaceDead changes the placements that have a dead host, and returns what keeps it from changing the rest of those.
-func (s *survey) replaceDead(groups []Placement, dead []afloat.HostID, takes, deaf func(afloat.HostID) bool) error {
+func (s *survey) replaceDead(groups []Placement, doubts map[afloat.GroupID]string, dead []afloat.HostID, takes, deaf func(afloat.HostID) bool) error {
 	dead = except(dead, sortedKeys(s.reports)...)
 	heard := except(dead, s.lost()...)
 	dead = except(dead, heard...)
@@ -65,6 +80,8 @@ func (s *survey) replaceDead(groups []Placement, dead []afloat.HostID, takes, de
 		case !slices.ContainsFunc(dead, p.Has):
 		case s.leads[p.Group] == nil:
 			leave("there is no leader in %s")
+		case doubts[p.Group] != "":
+			leave(doubts[p.Group])
 		case slices.ContainsFunc(p.Hosts, deaf):
 			leave("hosts of 4e5f285d obey only an operator, so run `afloat repair` for %s")
 		default:
@@ -87,13 +104,13 @@ func (s *survey) replaceDead(groups []Placement, dead []afloat.HostID, takes, de
 }
 
 // giveShares changes the placements of the groups that some hosts are to have. It passes over one that has any trouble, or does not fit.
-func (s *survey) giveShares(groups []Placement, hosts []afloat.HostID, deaf func(afloat.HostID) bool) {
+func (s *survey) giveShares(groups []Placement, doubts map[afloat.GroupID]string, hosts []afloat.HostID, deaf func(afloat.HostID) bool) {
 	room, learners := s.room(), s.applicationLearners()
 	for _, next := range s.dir.shares(hosts) {
 		p := groups[next.Group-1]
 		newcomers := except(next.Hosts, p.Hosts...)
 		unfit := func(id afloat.HostID) bool { return learners[replicaID{id, p.Group}] || !room.fits(id, p.Group) }
-		if s.whole([]Placement{p}) != nil || s.misplaced(p) || slices.ContainsFunc(p.Hosts, deaf) || slices.ContainsFunc(newcomers, unfit) {
+		if doubts[p.Group] != "" || s.whole([]Placement{p}) != nil || s.misplaced(p) || slices.ContainsFunc(p.Hosts, deaf) || slices.ContainsFunc(newcomers, unfit) {
 			continue
 		}
 		groups[next.Group-1] = next

@@ -107,7 +107,8 @@ func (c *gatedCounter) Restore(at afloat.Point, r io.Reader) error {
 }
 
 // stuckHealer returns a fleet whose host 5 is dead, and whose healer waits for the learner that is to replace it, until release is called.
-func stuckHealer(t *testing.T) (f *testFleet, release func()) {
+// Each of before is called while all hosts are up.
+func stuckHealer(t *testing.T, before ...func(*testFleet)) (f *testFleet, release func()) {
 	var gate testenv.RWMutex
 	f = newFleet(t, 6, 2, 3).healing()
 	f.amend = func(kind *afloat.Kind) {
@@ -117,6 +118,9 @@ func stuckHealer(t *testing.T) (f *testFleet, release func()) {
 	for _, id := range []afloat.HostID{4, 6} {
 		_, err := f.agent(id).Host().Group(2).Read(f.ctx, nil)
 		f.must(errors.Join(err, f.agent(id).Host().Group(2).Snapshot(f.ctx)))
+	}
+	for _, do := range before {
+		do(f)
 	}
 	gate.Lock()
 	f.stop(5)

@@ -147,8 +147,8 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 		begun = cmp.Or(begun, known)
 	}
 	if begun != 0 && !s.beingFounded(begun) {
-		return 0, fmt.Errorf("%w: the hosts are empty, but have heard of cluster %s from a host that belongs to it; nothing was founded. "+
-			"Mount their volumes, or if that cluster is meant to be gone, stop all its hosts and empty their folders", ErrRefused, begun)
+		return 0, fmt.Errorf("%w: the hosts are empty, but have heard of cluster %s from a host that belongs to it, or from --cluster-id; nothing was founded. "+
+			"Mount their volumes, or if that cluster is meant to be gone, stop all its hosts and empty their folders. Neither `afloat init` nor `afloat restore` takes hosts with that flag", ErrRefused, begun)
 	}
 	return begun, nil
 }

@@ -29,7 +29,7 @@ func (a *Agent) patrol() {
 		return
 	}
 	for pause := min(interval, time.Minute); sleep(a.ctx, pause/2+rand.N(pause)) == nil; {
-		groups := a.findings.unsettled()
+		groups := a.findings.unsettled(*a.diverged.groups.Load())
 		for _, p := range a.newest().HeldBy(a.self.ID) {
 			if p.Group != DirectoryGroup && len(p.Hosts) >= 3 && a.host.Group(p.Group).Leader() == a.self.ID {
 				groups = append(groups, p.Group)
@@ -93,7 +93,7 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 	if a.findings.update(c, settled); v.agreement == diverged && slices.Contains(v.dissenters, a.self.ID) {
 		err = own.SetStateAside(ctx, c.String())
 	}
-	return c, err
+	return c, cmp.Or(err, a.recordComparison(ctx, c, settled && err == nil))
 }
 
 func (c *Client) askToCompare(ctx context.Context, id afloat.HostID, group afloat.GroupID) error {

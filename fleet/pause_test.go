@@ -35,10 +35,12 @@ func (f *testFleet) pausedAt(op string) *Client {
 	})
 }
 
-func sends(r *http.Request, op string) bool {
+func sends(r *http.Request, op string) bool { return bodyHas(r, `"op":"`+op+`"`) }
+
+func bodyHas(r *http.Request, text string) bool {
 	body, _ := r.GetBody()
 	sent, _ := io.ReadAll(body)
-	return bytes.Contains(sent, []byte(`"op":"`+op+`"`))
+	return bytes.Contains(sent, []byte(text))
 }
 
 func TestAPauseStopsARunThatHasNotTakenTheClaimYet(t *testing.T) {

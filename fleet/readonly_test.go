@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
@@ -76,22 +77,46 @@ func TestStatusNamesTheReadOnlyReplicasThatARecoveryHasLeftOut(t *testing.T) {
 		f := withReadOnly(newFleet(t, 3, 2, 3))
 		f.stop(4)
 		f.stop(2, 3)
-		recoverWithout := func(group afloat.GroupID, dead ...afloat.HostID) {
-			f.must(retry(f.ctx, forever, func() error {
-				plan, err := f.PlanRecovery(f.ctx, group, dead)
-				if err != nil {
-					return errAgain
-				}
-				return f.Recover(f.ctx, plan)
-			}))
-		}
-		recoverWithout(DirectoryGroup, 2, 3)
+		f.recoverWithout(DirectoryGroup, 2, 3)
 		_, err := f.PlanRecovery(f.ctx, 1, []afloat.HostID{2, 3})
 		f.mustFail(err, ErrRefused, "no answer from host 4", "read-only replica")
-		recoverWithout(1, 2, 3, 4)
+		if plan := f.recoverWithout(1, 2, 3, 4); !strings.Contains(plan.String(), "read-only replica on host 4. Such a host may return") {
+			t.Errorf("the plan was: %v", plan)
+		}
 		f.must(f.start(4, "v2"))
 		f.awaitStatus("the replica is missed", func(st Status) bool { return mentions(st.Notices, "add-read-only --host 4 --groups 1`") })
 		f.must(f.AddReadOnly(f.ctx, 4, []afloat.GroupID{1}, nil))
 		f.expectMembers(1, "1", "4")
 	})
+}
+
+// The read-only replica has a write that host 1 lacks.
+func TestAReadOnlyReplicaThatSurvivesARecoveryIsAVoterFromThenOn(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := withReadOnly(newFleet(t, 3, 2, 3))
+		f.stop(1)
+		f.countUp(1, 2)
+		_, err := f.agent(4).Host().Group(2).Read(f.ctx, nil)
+		f.must(err)
+		f.stop(2, 3)
+		f.must(f.start(1, "v2"))
+		f.recoverWithout(DirectoryGroup, 2, 3)
+		f.recoverWithout(2, 2, 3)
+		f.expectCountedUp(2)
+		if dir, err := f.Directory(f.ctx); err != nil || !dir.Groups[1].Has(4) || dir.isReadOnly(4, 2) {
+			t.Errorf("the directory is %+v (%v)", dir, err)
+		}
+	})
+}
+
+func (f *testFleet) recoverWithout(group afloat.GroupID, dead ...afloat.HostID) (plan Recovery) {
+	f.t.Helper()
+	f.must(retry(f.ctx, forever, func() (err error) {
+		if plan, err = f.PlanRecovery(f.ctx, group, dead); err != nil {
+			return errAgain
+		}
+		return f.Recover(f.ctx, plan)
+	}))
+	return plan
 }

@@ -73,7 +73,7 @@ func (c *Client) planRecoveryNow(ctx context.Context, group afloat.GroupID, dead
 
 func (r *Recovery) keep(c *candidate) {
 	r.Survivor, r.Standing, r.Rebuilt = c.host, c.status.Standing, r.survey.dir.isCutOff(c.host, c.status)
-	r.OnProbation = c.status.OnProbation
+	r.OnProbation, r.Differed = c.status.OnProbation, len(r.survey.diverged()[r.Group]) > 0
 	r.Last, r.Commit = cmp.Or(c.status.Files.Index, c.status.Last), max(c.status.Files.Index, c.status.Commit)
 	if r.Rebuilt && !c.offRecord {
 		r.Last = presumedOrigin(c.status).Last.Index
@@ -132,6 +132,7 @@ func (r *Recovery) sortHosts(p Placement, best *candidate) {
 		}
 	}
 	r.Lost = except(members.Hosts, slices.Concat(answering, s.dir.Retired)...)
+	r.lostReadOnly = slices.DeleteFunc(slices.Clone(r.Lost), func(id afloat.HostID) bool { return !s.dir.isReadOnly(id, r.Group) })
 	r.LeftOut = except(sortedKeys(r.views), append(slices.Clone(r.Others), r.Survivor)...)
 	r.Accept = s.toAccept(append(slices.Clone(r.Others), r.Survivor), []afloat.HostID{r.Survivor})
 	if r.Survivor != 0 && !r.Rebuilt && !s.accepted(r.Survivor) {

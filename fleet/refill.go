@@ -43,6 +43,9 @@ func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from af
 			_ = c.askToCompare(ctx, id, group) // The host has noted a dispute. It also compares the group again by itself.
 		}
 	}
+	if err == nil && len(s.diverged()[group]) > 0 {
+		_, _ = c.compare(ctx, s, p, false) // This takes the group off the record, if all its replicas are now equal.
+	}
 	return err
 }
 

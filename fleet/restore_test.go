@@ -255,9 +255,10 @@ func TestABackupTakesNothingFromAReplicaThatIsNotTrusted(t *testing.T) {
 				}
 			}
 		}
-		f.agent(2).findings.replace(Findings{Differences: map[afloat.GroupID]string{1: "differs", 2: "differs", 3: "differs"}})
+		f.must(f.agent(2).takeFindings(f.ctx, order{Findings: Findings{Differences: map[afloat.GroupID]string{1: "differs", 2: "differs", 3: "differs"}}}))
 		expectNoneFromHost1("differs from the majority")
 		f.agent(2).findings.replace(Findings{})
+		f.must(f.agent(2).recordDifference(f.ctx, false, 1, 2, 3))
 
 		f.must(host.BeginProbation(f.ctx, "counter"))
 		_, err := host.Group(1).Backup(f.ctx, io.Discard, 0)

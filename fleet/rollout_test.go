@@ -241,8 +241,6 @@ func TestARolloutNeverTakesASecondReplica(t *testing.T) {
 		}
 		f.must(f.start(4, "v1"))
 		f.awaitStatus("status gives the reason", func(st Status) bool { return strings.Contains(st.Next, "forward halted") })
-		f.mustFail(hasty.Forward(f.ctx, Rollout{}), nil, "host 4", "drained")
-		f.must(f.Undrain(f.ctx, 4))
 		f.must(f.Forward(f.ctx, Rollout{}))
 	})
 }

@@ -88,7 +88,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.clusterFile, "cluster", "", "the cluster `file`")
 	f.StringSliceVar(&s.join, "join", nil, "admin `addresses` of running hosts, for a host that the cluster file does not list")
 	f.StringVar(&s.cluster.Name, "cluster-name", "", "the cluster's `name` (default: from the cluster file, the certificate or the hosts of --join)")
-	f.TextVar(&s.config.ClusterID, "cluster-id", afloat.ClusterID(0), "`id` of the only cluster that it may join, for an empty host in a restore")
+	f.TextVar(&s.config.ClusterID, "cluster-id", afloat.ClusterID(0), "`id` of the only cluster that it may join, for an empty host beside imported stores; not for afloat restore")
 	f.StringVar(&s.self.Zone, "zone", "", "`name` of what fails together with this host")
 	// Keeps a whole host free for a repair; there is no gain to measure. Off because a host is as a rule added to take load.
 	// For one host in each zone, and for one that is to replace another. See journal/design/self-healing.md.
