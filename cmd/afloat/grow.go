@@ -18,7 +18,7 @@ func growCommand() *cobra.Command {
 		Short: "Spread the keys over more groups, while they serve",
 		Long: `Founds more groups, and moves slots to them. A slot serves while its keys are copied.
 It is then frozen for a few commits, for which a door holds its commands. Request
-ids move with it. This needs application level 3.
+ids move with it. This needs application level 5.
 
 --groups spreads the slots evenly, and goes on where it was cut off if you run it
 again. --split halves one busy group each time that it is run. The hosts finish or
