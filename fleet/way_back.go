@@ -62,6 +62,7 @@ var (
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, startTooOld,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
+		passwordRefused, viewerRefused,
 		badCertificate, newerFlag, oldHasFailed,
 	}
 )
@@ -129,6 +130,7 @@ func (s *survey) wayBack() WayBack {
 	}
 	if s.dir.Rollout != nil {
 		s.foretellBack(hosts)
+		s.foretellRefusedCredentials(hosts)
 	}
 	way := WayBack{State: WayBackOpen}
 	for _, what := range hindrances {

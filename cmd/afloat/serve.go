@@ -89,7 +89,7 @@ func serve(ctx context.Context, s hostSettings) error {
 		Versions: map[string]fleet.Version{kv.KindName: kv.SlotsVersion},
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
 		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failedBefore(s.config.Dir, name, supervisor), KnowsCrashes: true,
-		Connections: port.Connections,
+		Connections: port.Connections, SecondPassword: func() bool { return s.passwords != nil && len(s.passwords.Passwords()) > 1 },
 	})
 	if err != nil {
 		return supervisor.NotStarted(err)

@@ -1,0 +1,41 @@
+package fleet
+
+import (
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// 4e5f285d starts beside a viewer's certificate or a second password, and then refuses whoever shows one.
+// That narrows the way back to it. It holds up no rollback, which may be urgent.
+
+// NewerCredentials are those in use on a host that 4e5f285d does not know.
+type NewerCredentials struct {
+	// Viewer means that a viewer has called since the host started. SecondPassword is [Options.SecondPassword].
+	Viewer         bool `json:"viewer,omitempty"`
+	SecondPassword bool `json:"second_password,omitempty"`
+}
+
+var (
+	viewerRefused   = hindrance{WayBackNarrowed, "a viewer's certificate is in use on %s: the old build would refuse it, so scrapers would need --open-metrics"}
+	passwordRefused = hindrance{WayBackNarrowed, "a second password is in force on %s: the old build would refuse it, so finish the rotation before going back"}
+)
+
+func (a *Agent) newerCredentials() NewerCredentials {
+	return NewerCredentials{Viewer: a.viewerCalled.Load(), SecondPassword: a.options.SecondPassword != nil && a.options.SecondPassword()}
+}
+
+// foretellRefusedCredentials adds the hosts that would go back to 4e5f285d in the open rollout, and then refuse some caller.
+func (s *survey) foretellRefusedCredentials(hosts map[hindrance][]afloat.HostID) {
+	for _, id := range sortedKeys(s.reports) {
+		if !s.hasLeftStart(id) || !strings.Contains(s.dir.Rollout.start(id).build(), "4e5f285") {
+			continue
+		}
+		if s.reports[id].NewerCredentials.Viewer {
+			hosts[viewerRefused] = append(hosts[viewerRefused], id)
+		}
+		if s.reports[id].NewerCredentials.SecondPassword {
+			hosts[passwordRefused] = append(hosts[passwordRefused], id)
+		}
+	}
+}
