@@ -1,11 +1,16 @@
 package fleet
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
@@ -108,4 +113,29 @@ func TestAHealerMovesNoGroupWhoseLeaderMayBeWrong(t *testing.T) {
 			t.Errorf("got %s (%v), want %s", got, err, want)
 		}
 	}
+}
+
+// Host 3 reports as an old copy would that leads group 1 with two hosts which have long left it.
+func TestAFleetsBackupFailsWhileTwoSetsOfVotersRunAGroup(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.must(f.Transfer(f.ctx, 1, 1))
+		own, err := f.agent(3).Host().Group(1).Status(f.ctx)
+		f.must(err)
+		c := f.clientBehind(3*time.Second, func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
+			resp, err := next.RoundTrip(r)
+			if err != nil || r.URL.Path != "/v1/report" || !f.isFor(r, 3) {
+				return resp, err
+			}
+			var report Report
+			err = errors.Join(json.NewDecoder(resp.Body).Decode(&report), resp.Body.Close())
+			report.Led = []Replica{{Group: 1, Kind: own.Kind, Incarnation: own.Incarnation, Leader: 3, Term: 99, Voters: []afloat.HostID{3, 8, 9}}}
+			forged, failure := json.Marshal(report)
+			resp.Body, resp.ContentLength = io.NopCloser(bytes.NewReader(forged)), int64(len(forged))
+			return resp, errors.Join(err, failure)
+		})
+		_, err = c.BackupFleet(f.ctx, t.TempDir(), nil)
+		f.mustFail(err, nil, "no backup was made", "two sets of voters run group 1")
+	})
 }

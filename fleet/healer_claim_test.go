@@ -74,3 +74,22 @@ func TestAPauseKeepsARolloutThatHasHaltedFromGoingBackByItself(t *testing.T) {
 		}
 	})
 }
+
+func TestAPauseThatAFailedHealerHasSeenIsNotHiddenByTheNext(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3).healing().up("v1")
+		f.must(f.drive(f.ctx, "an earlier command", Goal{}, nil, doNothing))
+		outset := f.outset(f.ctx, nil)
+		time.Sleep(testRepairAfter) // The healer sees that claim.
+		f.mustFail(f.drive(f.ctx, actionHeal, Goal{}, nil, func(ctx context.Context, d *driver) error {
+			_, err := d.submit(ctx, command{Op: opPause})
+			return errors.Join(err, errors.New("failed"))
+		}), nil, "failed")
+		f.awaitStatus("the next healer has let go", func(st Status) bool {
+			claim := st.Rollout
+			return claim != nil && claim.Epoch > outset.Epoch+1 && !claim.Held
+		})
+		f.mustFail(f.newClient(ClientOptions{}).driveSince(f.ctx, outset, "a command", Goal{}, nil, doNothing), ErrRefused, "may have been a pause")
+	})
+}
