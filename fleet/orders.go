@@ -108,7 +108,7 @@ func (a *Agent) mountOrders() {
 			return a.host.RecoverEmpty(ctx, DirectoryGroup, directoryKind, o.Incarnation)
 		},
 
-		"group/set-aside": func(ctx context.Context, o order) error { return a.host.Group(o.Group).SetStateAside(ctx, o.Reason) },
+		"group/set-aside": a.obeySetAside,
 		"group/refill":    func(ctx context.Context, o order) error { return a.host.Group(o.Group).Refill(ctx, o.From...) },
 		"probation/end":   a.endProbation,
 		"findings":        a.takeFindings,

@@ -68,7 +68,7 @@ func (a *Agent) promisesEqualBytes(kind string) bool {
 // compareOwn compares one of this host's groups, and sets its own replica aside if that has diverged.
 // It returns no comparison for a replica that was set aside already. Hosts on probation are left to the driver, which may have been told not to compare them.
 func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasion) (*comparison, error) {
-	own := a.host.Group(group)
+	own, orders := a.host.Group(group), a.setAsideOrders.Load()
 	st, err := own.Status(ctx)
 	if err != nil || st.Diverged != "" || a.probation.on.Load() {
 		return nil, err
@@ -79,6 +79,9 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 	c, err := comparer.compare(ctx, Placement{Group: group, Hosts: view.members()}, &view)
 	if err != nil {
 		return nil, err
+	}
+	if a.setAsideOrders.Load() != orders {
+		return nil, fmt.Errorf("host %d was told to set a replica aside meanwhile, so the state that it has compared may be gone", a.self.ID)
 	}
 	if a.findings.discountChance(c); c.state.agreement > incomparable && why != forInheritedState && !a.promisesEqualBytes(c.kind) {
 		c.state = verdict{agreement: incomparable}

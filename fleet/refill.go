@@ -86,6 +86,11 @@ func (c *Client) setAside(ctx context.Context, by holder, host afloat.HostID, gr
 	})
 }
 
+func (a *Agent) obeySetAside(ctx context.Context, o order) error {
+	a.setAsideOrders.Add(1)
+	return a.host.Group(o.Group).SetStateAside(ctx, o.Reason)
+}
+
 // Going back needs no refill of its own. The old build refills every replica that the new one has set aside, as soon as it starts.
 
 // setAsideBeforeGoingBack compares a host's replicas with the old build's, where any of those are left, and sets aside the ones that have diverged.

@@ -69,7 +69,7 @@ func (r *replica) noteDamage(d store.Damage) {
 	case r.damage == nil:
 		r.damage = &d
 		r.shard.damaged = append(r.shard.damaged, r)
-	case r.mendsFirst(&d, r.damage):
+	case r.mended() || r.mendsFirst(&d, r.damage): // What was mended stays listed until the next heartbeat.
 		r.damage = &d
 	}
 }
