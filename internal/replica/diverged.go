@@ -46,6 +46,8 @@ func SetStateAside(reason string) Task {
 			return raft.Done, nil
 		case d != nil:
 			return raft.Appended, d.failure
+		case r.node.Withdrawn(): // Its commit index is tentative, and a void snapshot would store that.
+			return raft.Waiting, r.refusal()
 		case len(r.node.Members()) < 2:
 			return raft.Waiting, fmt.Errorf("the group has no other replica that could refill this one: %w", ErrInvalid)
 		case r.node.Commit() <= 1: // No peer offers a snapshot for the group's first entry.
@@ -69,7 +71,9 @@ func (r *replica) diverge(reason string) {
 }
 
 // Refill has a replica whose state was set aside take a snapshot from one of some peers, or from any if none is named. It ends once the replica serves.
+// The sources of a later call replace those of an earlier one.
 func Refill(sources []backend.HostID) Task {
+	var named *divergence
 	return Task{needsNoMachine: true, step: func(r *replica, _ bool) (raft.Progress, error) {
 		for _, host := range sources {
 			if _, member := r.node.Members().Find(host); !member || host == r.shard.host.ID {
@@ -80,11 +84,24 @@ func Refill(sources []backend.HostID) Task {
 		if d == nil {
 			return raft.Done, nil
 		}
-		if d.stage >= awaitsRefill {
-			d.stage, d.sources = refilling, sources
+		if d.stage >= awaitsRefill && d != named {
+			named, d.stage, d.sources = d, refilling, sources
+			r.dropOtherSources()
 		}
 		return raft.Waiting, d.failure
 	}}
+}
+
+// dropOtherSources gives up an offer or a pull from a peer that may no longer refill the replica.
+func (r *replica) dropOtherSources() {
+	if may, _ := r.mayBeRepairedBy(r.offeredBy); !may {
+		r.peerOffer = nil
+	}
+	if p := r.pull; p != nil && p.repairs {
+		if may, _ := r.mayBeRepairedBy(p.from); !may {
+			r.endTransfers()
+		}
+	}
 }
 
 // holdsDivergedState reports whether the state machine must be left as it is. It begins to void the snapshot once nothing else writes one.

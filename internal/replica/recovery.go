@@ -76,6 +76,8 @@ func recoverTask(random uint64, departed []backend.HostID, choose func(*replica)
 			return raft.Done, nil
 		case started:
 			return raft.Waiting, nil
+		case r.diverged != nil: // since the probes began. The new incarnation would begin with that state.
+			return raft.Waiting, r.refusal()
 		case r.node.Empty() || r.node.Blank():
 			return raft.Waiting, fmt.Errorf("this replica holds nothing to recover the group from: %w", ErrInvalid)
 		case own == nil:

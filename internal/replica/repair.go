@@ -169,6 +169,9 @@ func (r *replica) onRepair(m *raft.Message) {
 }
 
 func (r *replica) onRepairReply(m *raft.Message) {
+	if may, _ := r.mayBeRepairedBy(m.From); !may { // It answers a question from before the sources were named.
+		return
+	}
 	if p := r.pull; p != nil && p.repairs && p.from == m.From {
 		p.offeredAt = r.shard.host.Now
 		return
