@@ -173,7 +173,7 @@ func (v *vouchings) isDue(h *host) (due bool) {
 	for _, g := range w.groups {
 		final := w.now >= max(v.settledAt, v.ledAt[g])+2*w.electionTimeout
 		st, _ := h.running.shard.Status(g.id)
-		if st.Standing == status.Unproven && h.deservesVouching() && g.paysThePrice() && !isGiven(g, true) && !isGiven(g, final) {
+		if st.Standing == status.Unproven && h.deservesVouching() && (g.paysThePrice() || h.running.asksInVain(&st)) && !isGiven(g, true) && !isGiven(g, final) {
 			if isGiven(g, false) {
 				w.reach("second vouching is needed")
 			}
@@ -190,6 +190,17 @@ func (v *vouchings) givesUpNewerLog(h *host) bool {
 		st, _ := h.running.shard.Status(g.id)
 		return strings.Contains(st.Withholds, "to go on without that log, restart host") && w.now >= max(v.settledAt, v.ledAt[g])+8*w.electionTimeout
 	})
+}
+
+// asksInVain reports whether a replica's status asks for a vouching, because two of the hosts that it waits for can be neither
+// started nor accepted. Those are dead, or on an empty folder that has joined no cluster.
+func (p *process) asksInVain(st *replica.Status) bool {
+	beyondHelp := 0
+	for _, id := range p.unanswered {
+		h := p.world.host(id)
+		beyondHelp += count(h.retired || h.running != nil && h.running.store.ClusterID() == 0)
+	}
+	return beyondHelp > 1 && st.Leader == 0 && strings.Contains(st.Withholds, "have not answered since the reboot")
 }
 
 // paysThePrice reports whether, with a lost disk or a dead host among them, or with fewer than three, too few voters count

@@ -112,6 +112,9 @@ func (h *host) rollBack(tool *release, o store.Options) {
 		}
 	case h.hasWayBack() && !h.dying && !h.hadError && !errors.Is(err, store.ErrFloor):
 		w.fail("host %d was killed with its mirror attached, and release %q cannot go back: %v", h.id, tool.Name, err)
+	case errors.Is(err, store.ErrNoAnchor) && h.original != nil:
+		w.reach("rollback of a copy is refused for want of its anchor")
+		h.giveUpAnchor(err)
 	case errors.Is(err, store.ErrStale) && !o.AllowStale && (tool == w.oldest() || h.full):
 		w.reach("stale take-up is refused without the flag")
 		h.release = w.newest()
