@@ -94,7 +94,7 @@ func TestAfterAPowerLossAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *te
 
 // The batch is on the device, and the power fails before it has been read back.
 func TestAWrongLastBatchIsNotTakenUpAfterAPowerLoss(t *testing.T) {
-	r, mirror := notedWayBackSpied(t, nil)
+	r, mirror := wayBackSpied(t, nil)
 	r.options.AllowStale = false
 	changeEntry(6, flipByte)(mirror)
 	var w wreck
@@ -111,7 +111,7 @@ func TestAWrongLastBatchIsNotTakenUpAfterAPowerLoss(t *testing.T) {
 
 // A build that knows of no witness leaves the file alone, and acknowledges writes that the mirror lacks.
 func TestAWitnessDoesNotOutlastTheNextStart(t *testing.T) {
-	r, _ := notedWayBackSpied(t, nil)
+	r, _ := wayBackSpied(t, nil)
 	r.options.AllowStale = false
 	r.write(r.extend(1, 1, 10))
 	witness, err := disk.ReadFile(r.disk, r.witnessPath())
@@ -126,14 +126,14 @@ func TestAWitnessDoesNotOutlastTheNextStart(t *testing.T) {
 }
 
 func TestNoWriteIsAcknowledgedWithoutTheMirrorWhileTheWitnessStands(t *testing.T) {
-	r, _ := notedWayBackSpied(t, nil)
+	r, _ := wayBackSpied(t, nil)
 	r.detach()
 	r.disk.SetFault(func(op disk.Op) error { return map[disk.OpKind]error{disk.OpRemove: syscall.EIO}[op.Kind] })
 	r.wantErr(r.try(Write{Updates: []backend.Update{r.extend(1, 1, 10)}}), syscall.EIO)
 }
 
 func TestANoteThatCannotBeSyncedCostsOnlyTheWitness(t *testing.T) {
-	r, _ := notedWayBackSpied(t, nil)
+	r, _ := wayBackSpied(t, nil)
 	r.options.AllowStale = false
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind.Changes() && (op.Path == r.notePathOf(0) || op.Path == r.notePathOf(1)) {
@@ -177,10 +177,10 @@ func TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder(t *testing.T) {
 // The operator goes by status. It is asked after each step, from when the mirror is attached until its witness stands.
 func TestTheOldProgramGoesBackAfterAPowerLossWheneverStatusSaysThatItCan(t *testing.T) {
 	t.Run("in STORE", func(t *testing.T) {
-		goBackByStatus(t, wayBackSpied, func(*rig) string { return "/data/" + stagedName })
+		goBackByStatus(t, flaggedWayBackSpied, func(*rig) string { return "/data/" + stagedName })
 	})
 	t.Run("with notes", func(t *testing.T) {
-		goBackByStatus(t, notedWayBackSpied, func(r *rig) string { return r.notePathOf(0) })
+		goBackByStatus(t, wayBackSpied, func(r *rig) string { return r.notePathOf(0) })
 	})
 }
 

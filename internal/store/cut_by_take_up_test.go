@@ -16,7 +16,6 @@ func TestAStaleTakeUpDoesNotDestroyEntriesThatOnlyTheMirrorCanStillRead(t *testi
 	r.write(u)
 	r.migrate("pebble")
 	r.reboot()
-	r.loseWitness()
 	for path := range files(t, r.disk, r.current().authority.dir("/data")) {
 		if strings.Contains(path, "/MANIFEST-") {
 			r.must(r.disk.FlipBit(path, 20))
@@ -46,7 +45,6 @@ func onlyInTheMirror(t *testing.T, entryBytes int) (*rig, backend.Entry) {
 	r.write(u)
 	r.migrate("twin")
 	r.reboot()
-	r.loseWitness()
 	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
 	return r, u.Entries[49]
 }
@@ -102,7 +100,6 @@ func TestAStaleTakeUpSetsItsCutsAsideWithNoFreeInode(t *testing.T) {
 	r.write(u)
 	r.migrate("twin")
 	r.reboot()
-	r.loseWitness()
 	r.takeInodes()
 	if r.must(Rollback(r.oldRelease(), "flat")); !r.hasSetAside(u.Entries[49].Data) {
 		t.Fatal("the entries are gone")

@@ -95,9 +95,9 @@ func (r *rig) beginDualWriting() *rig {
 // withEachWitness runs a test both ways on a rig that is dual writing, once with the flag in STORE and once with the file and its notes.
 func withEachWitness(t *testing.T, seed uint64, test func(t *testing.T, r *rig)) {
 	bothWays(t, func(t *testing.T, shares bool) {
-		t.Run("in STORE", func(t *testing.T) { test(t, dualWriting(t, seed, shares)) })
-		if !testing.Short() { // The notes more than double the time.
-			t.Run("with notes", func(t *testing.T) { test(t, newRig(t, seed).shareBlobs(shares).withNotes().beginDualWriting()) })
+		t.Run("with notes", func(t *testing.T) { test(t, dualWriting(t, seed, shares)) })
+		if !testing.Short() {
+			t.Run("in STORE", func(t *testing.T) { test(t, newRig(t, seed).shareBlobs(shares).withFlag().beginDualWriting()) })
 		}
 	})
 }
@@ -187,13 +187,13 @@ func TestARunningStoreCanBeTakenBackWheneverItSaysThatItsMirrorIsAttached(t *tes
 // takeUpAlone does the checking. The way back may be on Pebble, which loses its unsynced tail even in a kill.
 func TestAMirrorThatLacksASavedWriteIsNeverTakenUpAsComplete(t *testing.T) {
 	t.Parallel()
-	for name, oneIn := range map[string]int{"flat": 3, "flat with notes": 3, "pebble": 12} {
+	for name, oneIn := range map[string]int{"flat": 3, "flat with the flag": 3, "pebble": 12} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			name, noted := strings.CutSuffix(name, " with notes")
+			name, flagged := strings.CutSuffix(name, " with the flag")
 			r := newRig(t, 6, name, "twin").shareBlobs(true)
-			if noted {
-				r.withNotes()
+			if flagged {
+				r.withFlag()
 			}
 			r.beginDualWriting()
 			r.options.StepBytes = 0
@@ -261,9 +261,9 @@ func wayBackSpied(t *testing.T, before func(call string) error) (*rig, *hooks) {
 	return newRig(t, 1).spyOnWayBack(before)
 }
 
-// notedWayBackSpied is wayBackSpied, with a way back that is read back after each batch, and has notes.
-func notedWayBackSpied(t *testing.T, before func(call string) error) (*rig, *hooks) {
-	return newRig(t, 1).withNotes().spyOnWayBack(before)
+// flaggedWayBackSpied is wayBackSpied, with a way back that previews.
+func flaggedWayBackSpied(t *testing.T, before func(call string) error) (*rig, *hooks) {
+	return newRig(t, 1).withFlag().spyOnWayBack(before)
 }
 
 func (r *rig) spyOnWayBack(before func(call string) error) (*rig, *hooks) {
@@ -297,9 +297,6 @@ func TestAWayBackThatHangsIsDetachedWhileWritesGoOnAndIsAttachedAgain(t *testing
 			var slow atomic.Bool
 			release := make(chan struct{})
 			r := newRig(t, 1)
-			if tc.call == "Entries" {
-				r.withNotes()
-			}
 			r.spyOnWayBack(func(call string) error {
 				if call == tc.call && slow.Load() {
 					select {

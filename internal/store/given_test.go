@@ -70,8 +70,8 @@ func holdTheWayBackToWhatItWasGiven(t *testing.T, noted bool) {
 		for _, garbled := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", garbled: ", garbled), func(t *testing.T) {
 				r := newRig(t, 1)
-				if noted {
-					r.withNotes()
+				if !noted {
+					r.withFlag()
 				}
 				r.options.AllowStale, r.options.TrustDisk, r.options.ScrubInterval = false, true, -1
 				mirror := r.spyOn("flat")
@@ -169,7 +169,7 @@ func TestAStaleRollbackGoesPastAnAuthorityThatItMayNotRead(t *testing.T) {
 // withAWrongBatchBeyondTheSums returns what is left at the moment when flat has synced a wrong entry, and has yet to read it back.
 // Other groups have taken all the room for sums, so only the batch's own note can show the fault. The rig's drivers are then plain flat.
 func withAWrongBatchBeyondTheSums(t *testing.T) (r *rig, w wreck, entry backend.Entry) {
-	r, mirror := notedWayBackSpied(t, nil)
+	r, mirror := wayBackSpied(t, nil)
 	r.options.AllowStale = false
 	for g := range backend.GroupID(maxTails) {
 		r.write(r.create(g+2, 1, 10))
@@ -191,7 +191,7 @@ func withAWrongBatchBeyondTheSums(t *testing.T) (r *rig, w wreck, entry backend.
 	u := r.extend(1, 1, 64)
 	r.write(u)
 	r.options.Drivers = drivers("flat", "twin")
-	return r.withNotes(), w, u.Entries[0]
+	return r, w, u.Entries[0]
 }
 
 func TestANoteAloneShowsAWrongLastBatch(t *testing.T) {

@@ -13,16 +13,28 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// withNotes makes the way back a backend that cannot preview, so that its witness is the file with its notes. It comes before the store is opened.
-func (r *rig) withNotes() *rig {
-	r.options.Drivers[0].Previews = false
+// withFlag makes the way back a backend that previews, so that its witness is the flag in STORE. No shipped driver does, so that is
+// not the rig's default. It comes before the store is opened.
+func (r *rig) withFlag() *rig {
+	r.options.Drivers[0].Previews = true
+	return r
+}
+
+// switchedWithFlag is switched, for such a way back.
+func switchedWithFlag(t *testing.T) *rig {
+	r := newRig(t, 1).withFlag()
+	r.open()
+	r.churn(40)
+	r.write(r.create(1, 5, 10))
+	r.migrate("twin")
+	r.write(r.extend(1, 5, 10))
 	return r
 }
 
 // withEachForm runs a test with the flag, and with notes. The rig is not open yet.
 func withEachForm(t *testing.T, test func(*testing.T, *rig)) {
-	t.Run("with the flag", func(t *testing.T) { test(t, newRig(t, 1)) })
-	t.Run("with notes", func(t *testing.T) { test(t, newRig(t, 1).withNotes()) })
+	t.Run("with the flag", func(t *testing.T) { test(t, newRig(t, 1).withFlag()) })
+	t.Run("with notes", func(t *testing.T) { test(t, newRig(t, 1)) })
 }
 
 // storedRecord reads the STORE of a stopped store.
@@ -39,7 +51,7 @@ func (r *rig) storedRecord() *record {
 func (r *rig) loseWitness() { r.t.Helper(); r.must(ForgetWitness(r.disk, r.options.Dir)) }
 
 func TestFromTheSwitchOnABatchTakesASyncAndAnAttestationOfEachBackendAndNoReadOrNote(t *testing.T) {
-	r := switched(t)
+	r := switchedWithFlag(t)
 	var synced []string
 	watch := func(op disk.Op) error {
 		if op.Kind == disk.OpSync {
@@ -71,7 +83,7 @@ func TestAWayBackThatPreviewsWritesNoWrongBatch(t *testing.T) {
 		"sync number":         func(h *hooks) { h.apply = func(b *backend.Batch) { b.Sequence++ } },
 		"the mirror lacks":    func(h *hooks) { h.apply = func(b *backend.Batch) { b.Updates = nil } },
 	} {
-		r, mirror := wayBackSpied(t, nil)
+		r, mirror := flaggedWayBackSpied(t, nil)
 		dir := r.current().mirror.dir("/data")
 		before := files(t, r.disk, dir)
 		plant(mirror)
@@ -118,7 +130,7 @@ func TestNoWriteIsAcknowledgedWithoutTheMirrorWhileTheFlagCannotBeCleared(t *tes
 	for kind, failure := range map[disk.OpKind]error{
 		disk.OpWrite: syscall.ENOSPC, disk.OpSync: syscall.EIO, disk.OpRename: syscall.EIO, disk.OpSyncDir: syscall.EIO,
 	} {
-		r := dualWriting(t, 1, true)
+		r := newRig(t, 1).shareBlobs(true).withFlag().beginDualWriting()
 		r.detach()
 		r.disk.SetFault(func(op disk.Op) error {
 			if op.Kind == kind && (op.Path == "/data" || strings.HasPrefix(op.Path, "/data/"+recordName)) {
@@ -136,7 +148,7 @@ func TestNoWriteIsAcknowledgedWithoutTheMirrorWhileTheFlagCannotBeCleared(t *tes
 }
 
 func TestTheFlagOutlastsNeitherASwitchBackNorAStartThatLeavesTheMirrorDetached(t *testing.T) {
-	r := switched(t)
+	r := switchedWithFlag(t)
 	if r.migrate("flat"); r.storedRecord().inStep {
 		t.Error("the flag vouches for the new backend, which is not synced for each batch")
 	}
@@ -150,7 +162,7 @@ func TestTheFlagOutlastsNeitherASwitchBackNorAStartThatLeavesTheMirrorDetached(t
 
 // STORE has the authority's very sync number then, as it has after a clean stop.
 func TestAWayBackThatIsABatchAheadOfTheFlagIsNoMismatchAndOutlastsASecondPowerLoss(t *testing.T) {
-	r := dualWriting(t, 3, true)
+	r := newRig(t, 3).shareBlobs(true).withFlag().beginDualWriting()
 	r.options.TrustDisk = true
 	r.write(r.create(1, 1, 10))
 	for r.sequence%2 == 0 { // the mirror goes first for even numbers
@@ -196,7 +208,7 @@ func TestAWayBackThatHasLostItsLastBatchIsNotTakenUp(t *testing.T) {
 		},
 	} {
 		for _, reboots := range []bool{false, true} {
-			r := switched(t)
+			r := switchedWithFlag(t)
 			r.options.AllowStale, r.options.TrustDisk = false, true
 			old, u := r.copyOf(), r.extend(1, 1, 64)
 			if r.write(u); reboots {

@@ -40,7 +40,7 @@ func TestAStoreThatStartedFromAnOldCopyCanBeTakenBackAfterAKillAtAnyStep(t *test
 
 // The mirror is a batch ahead, and the start takes that back. It is killed before it has read back what the mirror made of that.
 func TestTheBatchByWhichAStartTakesOneBackIsComparedToo(t *testing.T) {
-	r := newRig(t, 1).withNotes()
+	r := newRig(t, 1)
 	mirror := r.spyOn("flat")
 	r.open()
 	r.write(r.create(1, 5, 10))

@@ -10,7 +10,7 @@ import (
 
 // The kill comes after the mirror has stored a batch wrongly, and before that is read back.
 func TestABatchThatWasNeverComparedIsNotTakenUpAsComplete(t *testing.T) {
-	r, mirror := notedWayBackSpied(t, nil)
+	r, mirror := wayBackSpied(t, nil)
 	changeEntry(6, flipByte)(mirror)
 	var w wreck
 	mirror.before = func(call string) error {
@@ -35,7 +35,7 @@ func TestABatchThatWasNeverComparedIsNotTakenUpAsComplete(t *testing.T) {
 // The same kill, but the new program starts again first, and must not vouch for that batch either.
 func TestAStartDoesNotCallAMirrorCompleteWhoseLastBatchIsWrong(t *testing.T) {
 	for _, wrong := range []bool{false, true} {
-		r, mirror := notedWayBackSpied(t, nil)
+		r, mirror := wayBackSpied(t, nil)
 		if r.sequence%2 == 1 { // the authority goes first for odd numbers
 			r.write(r.create(2, 1, 1))
 		}

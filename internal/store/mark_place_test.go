@@ -241,7 +241,7 @@ func TestADiskThatHasOftenRunWithoutItsMarkExcusesOnlyAnOlderMark(t *testing.T) 
 }
 
 func TestARollbackFindsTheMarkWhereTheHostLastKeptIt(t *testing.T) {
-	r := realRig(t).withNotes()
+	r := realRig(t)
 	r.options.AllowStale = false
 	r.restarted()
 	r.stopCleanly()

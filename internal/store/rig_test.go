@@ -37,7 +37,6 @@ func drivers(names ...string) (list []backend.Driver) {
 			d = bolt.Driver()
 		}
 		d.Name, d.SharesBlobs = name, false // see shareBlobs
-		d.Previews = name == "flat"         // a twin stands for a new backend
 		list = append(list, d)
 	}
 	return list
@@ -585,6 +584,6 @@ func (s spy) AppendChunk(id backend.BlobID, n int, chunk []byte) error {
 // bigFlat is flat as it ships, for tests that store megabytes.
 func bigFlat(name string) backend.Driver {
 	d := flat.Driver()
-	d.Name, d.SharesBlobs, d.Previews = name, false, name == "flat"
+	d.Name, d.SharesBlobs = name, false
 	return d
 }

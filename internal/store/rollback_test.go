@@ -140,7 +140,7 @@ func TestTheWayBackNeedsNoFreeSpace(t *testing.T) {
 }
 
 func TestAStaleTakeUpKeepsNoEntryThatWasNotVerified(t *testing.T) {
-	r := newRig(t, 1).withNotes()
+	r := newRig(t, 1)
 	flat := r.spyOn("flat")
 	r.open()
 	r.write(r.create(1, 5, 10))

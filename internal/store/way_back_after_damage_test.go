@@ -227,7 +227,7 @@ func TestAnEntryThatWasNeverReadBackDoesNotStandInForADamagedOne(t *testing.T) {
 
 // withGarbledWayBack returns a store whose way back has stored entry 6 wrongly, under a good checksum. It read that back from its memory, as it was given.
 func withGarbledWayBack(t *testing.T, name string) (*rig, backend.Entry) {
-	r := newRig(t, 1).withNotes()
+	r := newRig(t, 1)
 	r.options.AllowStale, r.options.ScrubInterval = false, -1
 	mirror := r.spyOn(name)
 	r.open()
@@ -480,7 +480,7 @@ func TestAWayBackWaitsOnlyOnceForAFailingDiskHoweverManyGroupsItHas(t *testing.T
 
 // The damage of one group has lasted, and the read of another's entry fails only once.
 func TestAnotherGroupsDamageDoesNotLetOneFailedReadSpareTheWayBackItsComparison(t *testing.T) {
-	r := newRig(t, 1).withNotes()
+	r := newRig(t, 1)
 	r.options.AllowStale, r.options.ScrubInterval = false, -1
 	mirror, authority := r.spyOn("flat"), r.spyOn("twin")
 	r.open()

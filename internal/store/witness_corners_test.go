@@ -13,7 +13,7 @@ import (
 
 // An earlier build knows of no witness, so after a power loss it can only take the mirror up stale. It leaves the file as it is.
 func TestAMirrorThatAnUnfinishedStaleTakeUpHasCutIsNotComplete(t *testing.T) {
-	r, _ := notedWayBackSpied(t, nil)
+	r, _ := wayBackSpied(t, nil)
 	r.idle()
 	r.write(r.extend(1, 3, 10))
 	r.crash(false)
@@ -99,8 +99,8 @@ func TestAStartThatCannotAttachTheMirrorAndDiesDoesNotMakeTheFormerAuthorityLook
 // Each sync takes so long that the three which begin a witness would use up the writer's patience.
 func TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk(t *testing.T) {
 	t.Parallel()
-	t.Run("in STORE", func(t *testing.T) { beginAWitnessOnASlowDisk(t, newRig(t, 1)) })
-	t.Run("with notes", func(t *testing.T) { beginAWitnessOnASlowDisk(t, newRig(t, 1).withNotes()) })
+	t.Run("in STORE", func(t *testing.T) { beginAWitnessOnASlowDisk(t, newRig(t, 1).withFlag()) })
+	t.Run("with notes", func(t *testing.T) { beginAWitnessOnASlowDisk(t, newRig(t, 1)) })
 }
 
 func beginAWitnessOnASlowDisk(t *testing.T, r *rig) {
