@@ -40,3 +40,16 @@ Moved to the anchor in a folder:
 |---|---|
 | `TestAFailingPathIsDialledAgainOnlyIfTwoMachinesHaveTakenTurnsOnIt` | None. It was an expected failure for some minutes. |
 | `TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone` | The other founders' pre-votes stay held to the end. A blank founder may now be elected, and rightly replaces the entry, which would hide what the proposer does. The form with a plain `Resign` stays too, as `TestUnreadableEntriesAreReplacedOnlyIf…`. |
+
+## The simulated operator
+
+| change | why the check is as strict |
+|---|---|
+| It vouches where a status waits for two hosts that are dead or in no cluster ([check-13](../bugs/check/check-13-no-vouching-for-silent-hosts.md)). | That wait is documented. Any other still fails the run, and only a disk that is not old is vouched for. |
+| It makes the anchor's files when the rollback of a copy names them ([check-14](../bugs/check/check-14-a-rollback-without-its-anchor.md)). | It did so for a start already. |
+
+## The store's rig
+
+Its flat driver no longer previews unless a test asks for that with `withFlag`, so the store's tests run against the shipped form again, as at 4e5f285d.
+Every test that named both forms still runs both, and those of `in_step_test.go` keep the flag. Under `-short`, `withEachWitness` now runs the shipped form, and leaves the flag to the full run.
+The three calls of `loseWitness` that the merge had added to `cut_by_take_up_test.go` are gone, so that file is 4e5f285d's again. The tests that named no form no longer cover the flag.

@@ -12,3 +12,6 @@ No host was waiting for answers, so [core-141](core-141-old-disks-outran-their-a
 That loosens a rule of safety to gain availability after two restores within a second, and was not tried.
 
 **The test.** `TestAReplicaWhoseVoteWasNotNeededIsSparedByLateNewsOnceItHasCaughtUp` is expected to fail. It passes if the request for the vote is held back.
+
+**Seen again** in seed 101746 at ba9a1e0c, with the same steps: host 1 votes in a handover, is proven by a `Rejoin`, and is shown to be old by the restored host 3. The seed passes if the vote is not held against it.
+A rule for handovers alone would not close the case, since an ordinary election can do without the vote too.
