@@ -11,7 +11,7 @@ func TestALongLogThatIsReadAheadIsStillReadFromTheDevice(t *testing.T) {
 	for _, rots := range []bool{false, true} {
 		r := newRig(t, 1)
 		r.options.Drivers = []backend.Driver{bigFlat("flat"), bigFlat("twin")}
-		r.open()
+		r.withFlag().open() // Only a mirror that previews is read ahead.
 		r.write(r.create(1, 1, 10), r.create(2, 1, 10))
 		r.migrate("twin")
 		for range 20 {

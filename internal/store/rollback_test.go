@@ -262,7 +262,7 @@ func theMirrorIsAWholeReplicaAtEveryStep(t *testing.T, shares bool) {
 }
 
 func TestATakeUpThatCrashesAtAnyStepCanBeRunAgain(t *testing.T) {
-	for name, end := range map[string]func(*rig){"complete": (*rig).stopCleanly, "stale": func(r *rig) { r.reboot(); r.loseWitness() }} {
+	for name, end := range map[string]func(*rig){"complete": (*rig).stopCleanly, "stale": (*rig).reboot} {
 		r := switched(t)
 		end(r)
 		w := wreckAt(r, 1, 0)

@@ -52,4 +52,4 @@ Moved to the anchor in a folder:
 
 Its flat driver no longer previews unless a test asks for that with `withFlag`, so the store's tests run against the shipped form again, as at 4e5f285d.
 Every test that named both forms still runs both, and those of `in_step_test.go` keep the flag. Under `-short`, `withEachWitness` now runs the shipped form, and leaves the flag to the full run.
-The three calls of `loseWitness` that the merge had added to `cut_by_take_up_test.go` are gone, so that file is 4e5f285d's again. The tests that named no form no longer cover the flag.
+The three calls of `loseWitness` that the merge had added to `cut_by_take_up_test.go` are gone, so that file is 4e5f285d's again, and so is the stale case of `TestATakeUpThatCrashesAtAnyStepCanBeRunAgain`. `TestALongLogThatIsReadAhead…` asks for the flag, since only such a mirror is read ahead. The tests that named no form no longer cover the flag.
