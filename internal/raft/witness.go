@@ -161,6 +161,9 @@ func (n *Node) withheld() string {
 		return "the group was recovered by force without this replica; add its host to that group, or if that was a mistake, vouch for the host"
 	case !n.votes():
 	case n.hearsay.lacksWitnessedLog(n.host, last) && !n.missesNewerLog(n.hearsay.witness.last):
+		if answers := n.awaitedAnswers(); answers != "" { // That wait also keeps this replica from electing the newer log.
+			return answers + ". Besides, " + newerLogAt(n.hearsay.witness.host)
+		}
 		return newerLogAt(n.hearsay.witness.host)
 	case n.missesNewerLog(last):
 		return fmt.Sprintf("host %d has shown a newer log, and may have saved writes that this disk lacks; start that host, and mend its links; "+

@@ -23,6 +23,7 @@ Each fix was applied to the commit at which the seed fails, and the seed then pa
 | 463; 417 with `--anchor`; 76016762 | ba9a1e0c; ba9a1e0c; 4e5f285d | [check-13](../bugs/check/check-13-no-vouching-for-silent-hosts.md): the simulated operator did not give the vouching that status asked for. |
 | 2998 with `--anchored` | 2db1eb06. It passes at ba9a1e0c only because it is another run | [check-14](../bugs/check/check-14-a-rollback-without-its-anchor.md): nor did it follow a rollback's advice. |
 | 101746 | ba9a1e0c | [core-154](../bugs/core/core-154-a-vote-that-was-not-needed.md), which is open, and has its expected failure. |
+| 6037 | a later commit | [core-160](../bugs/core/core-160-one-wait-hid-another.md): status hid one wait behind another. |
 
 ## Rereading
 
