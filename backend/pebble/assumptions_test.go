@@ -99,7 +99,7 @@ func TestNoFailedReadOfASweepLosesAnything(t *testing.T) {
 			}
 			return nil
 		})
-		b.scheduler.start()
+		b.scheduler.Start()
 		ctx, cancel := context.WithCancel(context.Background())
 		context.AfterFunc(b.fuse, func() { time.Sleep(20 * time.Millisecond); cancel() }) // as the instance does, once its scheduler has stopped
 		_ = b.write(func() error { return b.sweep(ctx, true) })

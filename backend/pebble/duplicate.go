@@ -54,8 +54,8 @@ func (fsys *files) duplicate(through disk.FS, table string, content []byte) {
 }
 
 func (fsys *files) hasRoomForDuplicate(bytes int) bool {
-	free, err := fsys.fs.Free(fsys.dir)
-	return err == nil && free >= int64(bytes)+duplicateSlackBytes && !fsys.scarce() && fsys.fuse.err() == nil
+	free, err := fsys.FS.Free(fsys.Dir)
+	return err == nil && free >= int64(bytes)+duplicateSlackBytes && !fsys.Scarce() && fsys.Fuse.Cause() == nil
 }
 
 // dropDuplicates gives their room back to a disk that has run short. One goes only once its table has been read from the device, and is sound.
@@ -80,7 +80,7 @@ func (b *instance) isDurable(table string) bool {
 	if err != nil {
 		return false
 	}
-	if errors.Join(f.Sync(), f.Evict(), f.Close(), b.options.FS.SyncDir(b.files.dir)) != nil {
+	if errors.Join(f.Sync(), f.Evict(), f.Close(), b.options.FS.SyncDir(b.files.Dir)) != nil {
 		return false
 	}
 	_, err = b.readTable(table) // a duplicate that cannot be read shows no loss
@@ -98,8 +98,8 @@ func (fsys *files) readDuplicate(through disk.FS, table string) []byte {
 
 // lostContent returns what a table should hold, if it does not, and its duplicate does.
 func (fsys *files) lostContent(table string) []byte {
-	content := fsys.readDuplicate(fsys.fs, table)
-	if found, _ := disk.ReadFile(fsys.fs, table); bytes.Equal(found, content) {
+	content := fsys.readDuplicate(fsys.FS, table)
+	if found, _ := disk.ReadFile(fsys.FS, table); bytes.Equal(found, content) {
 		return nil
 	}
 	return content
@@ -119,7 +119,7 @@ func (b *instance) rewrite(table string, content []byte) error {
 	if _, err = f.WriteAt(content, 0); err != nil {
 		return err
 	}
-	return errors.Join(f.Truncate(int64(len(content))), f.Sync(), b.options.FS.SyncDir(b.files.dir))
+	return errors.Join(f.Truncate(int64(len(content))), f.Sync(), b.options.FS.SyncDir(b.files.Dir))
 }
 
 // prepareDuplicates comes before Pebble is opened, and is given the folder's files. An instance that only reads
@@ -134,7 +134,7 @@ func (b *instance) prepareDuplicates(list []disk.Info) error {
 		if !ok {
 			continue
 		}
-		table, content, err := filepath.Join(b.files.dir, name), []byte(nil), error(nil)
+		table, content, err := filepath.Join(b.files.Dir, name), []byte(nil), error(nil)
 		if o.Mend {
 			content = b.files.lostContent(table)
 		}
@@ -155,7 +155,7 @@ func (b *instance) prepareDuplicates(list []disk.Info) error {
 
 // restoreTable is for a running instance. Whoever reads the table next finds out if it has failed.
 func (b *instance) restoreTable(table string) {
-	if filepath.Ext(table) != ".sst" || b.options.ReadOnly || b.fuse.err() != nil {
+	if filepath.Ext(table) != ".sst" || b.options.ReadOnly || b.fuse.Cause() != nil {
 		return
 	}
 	if content := b.files.lostContent(table); content != nil {

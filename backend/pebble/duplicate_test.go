@@ -129,7 +129,7 @@ func TestNoDuplicateOutlastsItsTable(t *testing.T) {
 	t.Run("when the scrub makes it during a compaction", func(t *testing.T) {
 		x := newDuplicated(t)
 		b := x.Backend.(*instance)
-		b.scheduler.start()
+		b.scheduler.Start()
 		check(t, x.sim.Remove(duplicateOf(x.entries)))
 		var met atomic.Bool
 		x.sim.SetFault(func(op disk.Op) error {

@@ -27,11 +27,11 @@ func (f *file) gather(p []byte) {
 	for g := &f.gathered; len(p) > 0; {
 		if g.memory == nil {
 			g.memory = gatherBuffers.Get().(*[]byte) //nolint:forcetypeassert // the pool has nothing else
-			g.bytes = disk.Aligned(g.memory, gatherBytes, f.offset)
+			g.bytes = disk.Aligned(g.memory, gatherBytes, f.Offset)
 		}
-		room := gatherBytes - int(f.offset%gatherBytes)
+		room := gatherBytes - int(f.Offset%gatherBytes)
 		n := min(len(p), room)
-		if g.bytes, f.offset, p = append(g.bytes, p[:n]...), f.offset+int64(n), p[n:]; n == room {
+		if g.bytes, f.Offset, p = append(g.bytes, p[:n]...), f.Offset+int64(n), p[n:]; n == room {
 			f.writeGathered()
 		}
 	}
@@ -42,19 +42,19 @@ func (f *file) writeGathered() {
 	if g.memory == nil {
 		return
 	}
-	offset := f.offset - int64(len(g.bytes))
-	written, size := len(g.bytes), max(f.size, f.grown)
-	if f.isLog && pageEnd(offset) < f.offset && f.offset < size {
+	offset := f.Offset - int64(len(g.bytes))
+	written, size := len(g.bytes), max(f.Size, f.grown)
+	if f.isLog && pageEnd(offset) < f.Offset && f.Offset < size {
 		// A write that enters a page fills it, since the kernel would otherwise first read the rest of that page from the disk.
 		// Pebble takes zeros for the end of a log, as it does those of its own preallocation.
-		g.bytes = append(g.bytes, zeros[:min(pageEnd(f.offset), size)-f.offset]...)
+		g.bytes = append(g.bytes, zeros[:min(pageEnd(f.Offset), size)-f.Offset]...)
 	}
 	_, _ = f.WriteAt(g.bytes, offset) // a failure blows the fuse
 	gatherBuffers.Put(g.memory)
-	if f.gathered = (gathered{}); f.isLog && f.offset > size && !f.files.scarce() {
-		if ahead := disk.ZerosAhead(f.offset, written, f.files.logGrowthBytes); len(ahead) > 0 {
-			_, _ = f.WriteAt(ahead, f.offset)
-			f.grown = f.offset + int64(len(ahead))
+	if f.gathered = (gathered{}); f.isLog && f.Offset > size && !f.files.Scarce() {
+		if ahead := disk.ZerosAhead(f.Offset, written, f.files.logGrowthBytes); len(ahead) > 0 {
+			_, _ = f.WriteAt(ahead, f.Offset)
+			f.grown = f.Offset + int64(len(ahead))
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // These tests look for panics on goroutines that no caller owns, which end the process.
@@ -133,7 +134,7 @@ func TestAnyOneHarmWhileRunningOrOpeningOnlyFails(t *testing.T) {
 				stopReading()
 			}
 			check(t, l.Close())
-			if err != nil && !errors.Is(err, backend.ErrDamaged) && !errors.Is(err, syscall.EIO) || l.Backend.(*instance).fuse.panicked.Load() {
+			if err != nil && !errors.Is(err, backend.ErrDamaged) && !errors.Is(err, syscall.EIO) || l.Backend.(*instance).fuse.Panicked() {
 				t.Fatalf("got %v", err)
 			}
 		})
@@ -155,7 +156,7 @@ func TestAPanicWhilePebbleClosesDoesNotEndTheProcess(t *testing.T) {
 	b := l.Backend.(*instance)
 	check(t, l.churn(1), b.db.Flush())
 	must(b.db.NewIter(nil)).First()
-	if check(t, l.Close()); !b.fuse.panicked.Load() {
+	if check(t, l.Close()); !b.fuse.Panicked() {
 		t.Fatal("Pebble did not panic")
 	}
 	check(t, must(openSim(sim)).Close())
@@ -175,7 +176,7 @@ func TestDamageInALargeEntryIsFoundBeforePebbleSeesIt(t *testing.T) {
 	f := must(sim.Edit("/p/db/" + values.Name))
 	defer f.Close()
 	must(f.WriteAt(make([]byte, 512), 500<<10))
-	if _, err := b.Entries(1, 1, 1, 1); !errors.Is(err, backend.ErrDamaged) || !errors.As(err, new(readError)) {
+	if _, err := b.Entries(1, 1, 1, 1); !errors.Is(err, backend.ErrDamaged) || !errors.As(err, new(pebbledb.ReadError)) {
 		t.Fatalf("the damaged entry: %v", err)
 	}
 	if got := must(b.Entries(1, 2, 2, 1)); !bytes.Equal(got[0].Data, entries[1].Data) {

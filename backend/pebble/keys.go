@@ -2,10 +2,10 @@ package pebble
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // The first byte of each kind of key. Numbers are big-endian, so that Pebble's
@@ -24,7 +24,9 @@ func key(prefix byte, numbers ...uint64) []byte {
 	return b
 }
 
-func commitKey(commit uint64) []byte { return key(commitPrefix, commit) }
+var commitChain = pebbledb.Chain{commitPrefix}
+
+func commitKey(commit uint64) []byte { return commitChain.Key(commit) }
 
 func stateKey(group backend.GroupID) []byte { return key(statePrefix, uint64(group)) }
 
@@ -41,8 +43,4 @@ func decodeState(key, value []byte) *backend.State {
 		return &state
 	}
 	return nil
-}
-
-func malformed(key []byte) error {
-	return fmt.Errorf("%w: the record under the key %x is malformed", backend.ErrDamaged, key)
 }

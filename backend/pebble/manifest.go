@@ -38,18 +38,18 @@ func duplicateOfManifest(path string) (duplicate string, ok bool) {
 // duplicateManifest brings the duplicate up to date if this is a manifest, and if it can. It does not sync it.
 func (f *file) duplicateManifest() {
 	fsys := f.files
-	path, ok := duplicateOfManifest(f.name)
+	path, ok := duplicateOfManifest(f.Name)
 	if !ok {
 		return
 	}
-	content := fsys.copies.all()[f.name]
+	content := fsys.copies.all()[f.Name]
 	if !fsys.hasRoomForDuplicate(len(content)) {
 		return
 	}
-	to, err := fsys.fs.Edit(path)
+	to, err := fsys.FS.Edit(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		f.duplicated = 0
-		to, err = fsys.fs.Create(path)
+		to, err = fsys.FS.Create(path)
 	}
 	if err != nil {
 		return
@@ -67,9 +67,9 @@ func (fsys *files) dropDuplicateOfManifest() {
 		if !ok {
 			continue
 		}
-		if f, err := fsys.fs.Open(path); err == nil && errors.Join(f.Evict(), f.Close()) == nil {
-			if found, _ := disk.ReadFile(fsys.fs, path); bytes.HasPrefix(found, written) {
-				_ = fsys.fs.Remove(duplicate) // failing that, it goes with the manifest
+		if f, err := fsys.FS.Open(path); err == nil && errors.Join(f.Evict(), f.Close()) == nil {
+			if found, _ := disk.ReadFile(fsys.FS, path); bytes.HasPrefix(found, written) {
+				_ = fsys.FS.Remove(duplicate) // failing that, it goes with the manifest
 			}
 		}
 	}
@@ -77,7 +77,7 @@ func (fsys *files) dropDuplicateOfManifest() {
 
 // standInForManifest shows Pebble the markers that are lost, and the manifest's duplicate if more of that can be read.
 func (v *salvager) standInForManifest(list []disk.Info) {
-	dir, manifest, marked := v.files.dir, "", false
+	dir, manifest, marked := v.files.Dir, "", false
 	for _, info := range list { // by name, so the markers come last
 		if isMarker := strings.HasPrefix(info.Name, manifestMarker); isMarker || strings.HasPrefix(info.Name, manifestPrefix) {
 			manifest, marked = info.Name[strings.LastIndex(info.Name, ".")+1:], isMarker

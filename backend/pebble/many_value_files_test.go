@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"testing"
+
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // Each flush makes a value file. Once a range of keys is spread over more of them than valuesDepth, an ordinary compaction
@@ -31,7 +33,7 @@ func TestOneRottenValueAmongThousandsOfValueFilesDoesNotStopTheInstance(t *testi
 }
 
 func TestAnOrdinaryCompactionCopiesValuesOnlyIfItMayFail(t *testing.T) {
-	b := &instance{fuse: newFuse(), files: new(files)}
+	b := &instance{fuse: pebbledb.NewFuse(), files: &files{Files: new(pebbledb.Files)}}
 	copies := func() bool { return b.valuePolicy().MaxBlobReferenceDepth <= valuesDepth }
 	if copies() {
 		t.Fatal("it may copy, though nothing has said that there are many files")
@@ -40,7 +42,7 @@ func TestAnOrdinaryCompactionCopiesValuesOnlyIfItMayFail(t *testing.T) {
 		t.Fatal("value files would add up without end")
 	}
 	b.backgroundFailed(errors.New("a value cannot be read"))
-	if check(t, b.fuse.err()); copies() {
+	if check(t, b.fuse.Cause()); copies() {
 		t.Fatal("it would fail again and again")
 	}
 }

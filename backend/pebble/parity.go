@@ -110,7 +110,7 @@ func (b *instance) mendTable(path string) {
 	b.restoreTable(path) // a table need have no duplicate, as on a disk that is short of room
 	known, _ := b.files.parities.Load(path)
 	p, ok := known.(*parity)
-	if !ok || b.fuse.err() != nil {
+	if !ok || b.fuse.Cause() != nil {
 		return
 	}
 	f, err := b.options.FS.Edit(path)
@@ -132,10 +132,10 @@ func (b *instance) mendTable(path string) {
 
 // mendTables is for a failure that names no table.
 func (b *instance) mendTables() {
-	list, _ := b.options.FS.List(b.files.dir) // failing that, the next start or read finds the duplicate
+	list, _ := b.options.FS.List(b.files.Dir) // failing that, the next start or read finds the duplicate
 	for _, info := range list {
 		if table, ok := tableOf(info.Name); ok {
-			b.restoreTable(filepath.Join(b.files.dir, table))
+			b.restoreTable(filepath.Join(b.files.Dir, table))
 		}
 	}
 	for path := range b.files.parities.Range {

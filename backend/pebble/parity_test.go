@@ -64,7 +64,7 @@ func TestOneDamagedPageOfATableIsMendedByWhoeverMeetsItFirst(t *testing.T) {
 		"the scrub": (*tabled).renew,
 		"a compaction": func(x *tabled) { // which may still stop the instance
 			b := x.Backend.(*instance)
-			b.scheduler.start()
+			b.scheduler.Start()
 			_ = b.write(func() error {
 				_ = b.db.DeleteRange(entryKey(0, 100), endOfEntries(0), pebble.NoSync)
 				_ = b.db.DeleteRange(entryKey(199, 100), endOfEntries(199), pebble.NoSync)

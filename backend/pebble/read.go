@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 func (b *instance) Sequence() uint64 {
@@ -24,7 +25,7 @@ func (b *instance) commitCount() uint64 {
 func (b *instance) Replicas() ([]backend.Replica, error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if err := b.fuse.err(); err != nil {
+	if err := b.fuse.Cause(); err != nil {
 		return nil, err
 	}
 	return b.groups.Replicas(), nil
@@ -33,7 +34,7 @@ func (b *instance) Replicas() ([]backend.Replica, error) {
 func (b *instance) Replica(group backend.GroupID) (backend.Replica, error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if err := b.fuse.err(); err != nil {
+	if err := b.fuse.Cause(); err != nil {
 		return backend.Replica{}, err
 	}
 	return b.groups.Replica(group)
@@ -51,7 +52,7 @@ func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes i
 		}
 		entries, err = readEntries(it, group, first, last, maxBytes)
 		if closeErr := it.Close(); closeErr != nil {
-			err = classify(closeErr)
+			err = pebbledb.Classify(closeErr)
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", group, err)
@@ -109,7 +110,7 @@ func upTo(entries []backend.Entry, maxBytes int) (_ []backend.Entry, left int) {
 func appendRunAt(entries []backend.Entry, it *pebble.Iterator, group backend.GroupID) ([]backend.Entry, error) {
 	value, err := valueOf(it)
 	if err != nil {
-		return nil, classify(err)
+		return nil, pebbledb.Classify(err)
 	}
 	return appendRun(entries, it.Key(), bytes.Clone(value), group)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/syncguard"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // Pebble often takes damage in its log or its manifest for a torn tail, and
@@ -26,13 +27,13 @@ import (
 // prepare learns how much Pebble must recover. Nothing need be synced here:
 // Pebble copies what it recovers into new tables and a new manifest, and syncs those.
 func (b *instance) prepare() error {
-	o, dir := b.options, b.files.dir
+	o, dir := b.options, b.files.Dir
 	if o.Create {
 		return o.FS.MkdirAll(dir)
 	}
 	list, err := o.FS.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return classify(err)
+		return pebbledb.Classify(err)
 	} else if err != nil {
 		return err
 	}
@@ -138,7 +139,7 @@ func (b *instance) load() error {
 		}
 	}
 	if closeErr := it.Close(); closeErr != nil {
-		return classify(closeErr)
+		return pebbledb.Classify(closeErr)
 	}
 	return err
 }
@@ -155,28 +156,13 @@ func (b *instance) refuseLostKeys() error {
 	return err
 }
 
-// loadCommits checks that no commit is missing from the middle of the history, as
-// happens when the manifest loses a flush. The first commit writes the keys 0 and 1,
-// and each later one deletes the key of the one before. So a whole history leaves
-// the key 0 and the last. A hole at its start leaves no 0, and any other a third key.
+// loadCommits checks that no commit is missing from the middle of the history.
 func (b *instance) loadCommits(it *pebble.Iterator) error {
-	var found []uint64
-	it.SetBounds(key(commitPrefix), key(commitPrefix+1))
-	for valid := it.First(); valid; valid = it.Next() {
-		value, err := it.ValueAndErr()
-		if err != nil {
-			return classify(err)
-		}
-		if len(it.Key()) != len(commitKey(0)) || len(value) != 8 {
-			return malformed(it.Key())
-		}
-		b.commits, b.sequence = binary.BigEndian.Uint64(it.Key()[1:]), binary.BigEndian.Uint64(value)
-		found = append(found, b.commits)
+	commits, sequence, err := commitChain.Read(it, 8)
+	if commits > 0 {
+		b.commits, b.sequence = commits, binary.BigEndian.Uint64(sequence)
 	}
-	if len(found) > 0 && (len(found) != 2 || found[0] != 0) {
-		return fmt.Errorf("%w: some commits before number %d are missing", backend.ErrDamaged, b.commits)
-	}
-	return nil
+	return err
 }
 
 func (b *instance) loadStates(it *pebble.Iterator) error {
@@ -184,11 +170,11 @@ func (b *instance) loadStates(it *pebble.Iterator) error {
 	for valid := it.First(); valid; valid = it.Next() {
 		value, err := it.ValueAndErr()
 		if err != nil {
-			return classify(err)
+			return pebbledb.Classify(err)
 		}
 		state := decodeState(it.Key(), value)
 		if state == nil {
-			return malformed(it.Key())
+			return pebbledb.Malformed(it.Key())
 		}
 		b.groups.Table[state.Group] = &backend.Replica{State: *state, Last: state.Base.Index}
 	}
@@ -201,7 +187,7 @@ func (b *instance) loadLastIndexes(it *pebble.Iterator) error {
 	for group, r := range b.groups.Table {
 		if it.SetBounds(entryKey(group, r.Base.Index), endOfEntries(group)); it.Last() {
 			if len(it.Key()) != len(entryKey(group, 0)) {
-				return malformed(it.Key())
+				return pebbledb.Malformed(it.Key())
 			}
 			r.Last = binary.BigEndian.Uint64(it.Key()[1+8:])
 			b.liveEntries.Add(r.Last - r.Base.Index)

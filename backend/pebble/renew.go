@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // Renew implements [backend.Renewer]. A start reads INSTANCE, the manifest, the options, the tables, and the log.
@@ -31,7 +33,7 @@ type copies struct {
 }
 
 func (c *copies) add(name string, b []byte) {
-	if !holdsData(name) {
+	if !pebbledb.HoldsData(name) {
 		c.Lock()
 		defer c.Unlock()
 		c.of[name] = append(c.of[name], b...)
@@ -49,7 +51,7 @@ func (c *copies) addMarker(path string) {
 
 // move follows a file to its new name, or forgets it if that is "".
 func (c *copies) move(from, to string) {
-	if holdsData(from) { // such a file must not wait for a mending
+	if pebbledb.HoldsData(from) { // such a file must not wait for a mending
 		return
 	}
 	c.Lock()
@@ -65,10 +67,10 @@ func (fsys *files) mendCopies() error {
 	fsys.copies.Lock()
 	defer fsys.copies.Unlock()
 	for name, want := range fsys.copies.of {
-		f, err := fsys.fs.Edit(name)
-		if errors.Is(err, fs.ErrNotExist) && !fsys.isOpen(name) && fsys.fuse.err() == nil { // Pebble would go on writing to the one that is open
-			if f, err = fsys.fs.Create(name); err == nil {
-				fsys.fuse.change(func() error { return errors.Join(f.Sync(), fsys.fs.SyncDir(fsys.dir)) })
+		f, err := fsys.FS.Edit(name)
+		if errors.Is(err, fs.ErrNotExist) && !fsys.isOpen(name) && fsys.Fuse.Cause() == nil { // Pebble would go on writing to the one that is open
+			if f, err = fsys.FS.Create(name); err == nil {
+				fsys.Fuse.Change(func() error { return errors.Join(f.Sync(), fsys.FS.SyncDir(fsys.Dir)) })
 			}
 		}
 		if err != nil {
@@ -77,7 +79,7 @@ func (fsys *files) mendCopies() error {
 		_ = f.Evict() // failing that, the cache is read
 		found := make([]byte, len(want))
 		if n, _ := f.ReadAt(found, 0); !bytes.Equal(found[:n], want) {
-			fsys.fuse.change(func() error {
+			fsys.Fuse.Change(func() error {
 				if _, err := f.WriteAt(want, 0); err != nil {
 					return err
 				}
@@ -86,12 +88,12 @@ func (fsys *files) mendCopies() error {
 		}
 		_ = f.Close() // what had to be durable was synced
 	}
-	return fsys.fuse.err()
+	return fsys.Fuse.Cause()
 }
 
 func (fsys *files) isOpen(name string) bool {
-	for f := range fsys.opened.Range {
-		if f.(*file).name == name {
+	for f := range fsys.OpenFiles() {
+		if f, ours := f.(*file); ours && f.Name == name {
 			return true
 		}
 	}

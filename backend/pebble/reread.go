@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // rereader reads what a start would: INSTANCE, the tables, the logs (reread_logs.go), the manifest, the markers and the options.
@@ -71,9 +72,9 @@ func (b *instance) filesInUse() (paths []string, err error) {
 	err = b.use(func() error {
 		levels, err := b.db.SSTables()
 		for _, table := range slices.Concat(levels...) {
-			paths = append(paths, filepath.Join(b.files.dir, table.BackingSSTNum.String()+".sst"))
+			paths = append(paths, filepath.Join(b.files.Dir, table.BackingSSTNum.String()+".sst"))
 			for _, id := range table.GetBlobReferenceFiles() {
-				paths = append(paths, filepath.Join(b.files.dir, valueFileName(uint64(id))))
+				paths = append(paths, filepath.Join(b.files.Dir, valueFileName(uint64(id))))
 			}
 		}
 		return err
@@ -92,7 +93,7 @@ func (r *rereader) check(path string) (int, error) {
 		if b.renumbered[filepath.Base(path)] {
 			return 0, nil
 		}
-		return 0, classify(err)
+		return 0, pebbledb.Classify(err)
 	}
 	read, err := r.checkValues(path)
 	if err != nil { // a start needs only the file's name

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // A run is some consecutive entries of one group, stored as one value under the key of the last. Pebble's work
@@ -41,12 +42,12 @@ func appendRun(entries []backend.Entry, key, value []byte, group backend.GroupID
 	for start := len(entries); ; {
 		e, rest, err := backend.DecodeEntry(value)
 		if err != nil || len(entries) > start && e.Index != entries[len(entries)-1].Index+1 {
-			return nil, malformed(key)
+			return nil, pebbledb.Malformed(key)
 		}
 		if entries, value = append(entries, e), rest; len(rest) > 0 {
 			continue
 		} else if !bytes.Equal(key, entryKey(group, e.Index)) {
-			return nil, malformed(key)
+			return nil, pebbledb.Malformed(key)
 		}
 		return entries, nil
 	}
@@ -104,7 +105,7 @@ func (b *instance) survivors(changes *pebble.Batch, group backend.GroupID, cut u
 	}
 	defer it.Close()
 	if !it.First() {
-		return nil, cmp.Or(classify(it.Error()), malformed(entryKey(group, cut-1)))
+		return nil, cmp.Or(pebbledb.Classify(it.Error()), pebbledb.Malformed(entryKey(group, cut-1)))
 	} else if bytes.Equal(it.Key(), entryKey(group, cut-1)) {
 		return nil, nil
 	}

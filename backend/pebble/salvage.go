@@ -20,6 +20,7 @@ import (
 	"github.com/afloat-raft/afloat/backend/internal/salvage"
 	"github.com/afloat-raft/afloat/backend/syncguard"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // A salvage has three sources. Pebble reads the tables that its manifest names, and is shown an empty table in the place of each that is
@@ -50,7 +51,7 @@ func (s settings) salvage(o backend.Options) (backend.Remains, error) {
 		return nil, err
 	}
 	v := &salvager{instance: newInstance(o, s, readings{}), view: view, damaged: map[string]bool{}, loose: map[backend.GroupID]looseState{}}
-	v.files.fs = view
+	v.files.FS = view
 	remains, err := v.collect(s)
 	if err != nil {
 		_ = v.close()
@@ -60,8 +61,8 @@ func (s settings) salvage(o backend.Options) (backend.Remains, error) {
 }
 
 func (v *salvager) close() error {
-	v.fuse.blow(errClosed)
-	v.closeEngine()
+	v.fuse.Blow(errClosed)
+	v.engine.Close(v.db)
 	return nil
 }
 
@@ -73,21 +74,21 @@ func (v *salvager) collect(s settings) (backend.Remains, error) {
 	}
 	var list []disk.Info
 	if err == nil {
-		list, err = o.FS.List(v.files.dir)
+		list, err = o.FS.List(v.files.Dir)
 	}
 	if err == nil {
 		err = v.prepareDuplicates(list)
 	}
 	var commits []commit
 	for i := 0; i < len(list) && err == nil; i++ {
-		path := filepath.Join(v.files.dir, list[i].Name)
+		path := filepath.Join(v.files.Dir, list[i].Name)
 		if number, _, isLog := wal.ParseLogFilename(list[i].Name); isLog {
 			commits, err = v.appendCommits(commits, path, uint32(number))
 		} else if strings.HasPrefix(list[i].Name, "MANIFEST-") {
 			// This bit has no second checksum, and need have none: it only says where to look for entries, each of which is then checked.
 			err = v.mendLog(path, 0, func([]byte) bool { return true })
 		} else if table, isDuplicate := tableOf(list[i].Name); isDuplicate {
-			err = v.collectLoose(v.files.readDuplicate(o.FS, filepath.Join(v.files.dir, table)))
+			err = v.collectLoose(v.files.readDuplicate(o.FS, filepath.Join(v.files.Dir, table)))
 		} else if filepath.Ext(path) == ".sst" {
 			err = v.inspectTable(path)
 		}
@@ -170,8 +171,8 @@ func (v *salvager) openTables(s settings) error {
 		err := v.use(func() (err error) {
 			o := v.engineOptions(s)
 			o.DisableConsistencyCheck, o.DisableTableStats, o.Experimental.CompactionScheduler = true, true, nil
-			v.db, err = pebble.Open(v.files.dir, o)
-			return classify(err)
+			v.db, err = pebble.Open(v.files.Dir, o)
+			return pebbledb.Classify(err)
 		})
 		if err != nil {
 			return err
@@ -179,7 +180,7 @@ func (v *salvager) openTables(s settings) error {
 		again = false
 		for _, level := range v.db.DebugCurrentVersion().Levels { // SSTables fails if one is missing
 			for table := range level.All() {
-				path := filepath.Join(v.files.dir, table.TableBacking.DiskFileNum.String()+".sst")
+				path := filepath.Join(v.files.Dir, table.TableBacking.DiskFileNum.String()+".sst")
 				spoilsStates := v.damaged[path] && table.Smallest().UserKey[0] < entryPrefix // All states are read at once.
 				if _, err := v.files.Stat(path); (err != nil || spoilsStates) && !v.view.lost[path] {
 					v.view.lost[path], again = true, true
@@ -296,7 +297,7 @@ func (v *salvager) read(group backend.GroupID, first uint64, values []*backend.E
 			return err
 		}
 		entries, err = readEntries(it, group, first, last, maxBytes)
-		return cmp.Or(classify(it.Close()), err)
+		return cmp.Or(pebbledb.Classify(it.Close()), err)
 	})
 	return entries, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -116,7 +117,7 @@ func TestCompactionsArePacedAndTheLogAndFlushesAreNot(t *testing.T) {
 // Each of these flushes overlaps only the one before. Level 0 then has many sublevels, but is not deep.
 func TestAWriterNeverWaitsForACompactionThatPebbleDoesNotWant(t *testing.T) {
 	l, _ := simLogs(t, small)
-	for range 2 * stopDepth {
+	for range 2 * pebbledb.StopDepth {
 		l.add(1, 1, 100)
 		check(t, l.commit(), l.Backend.(*instance).db.Flush())
 	}
@@ -143,16 +144,16 @@ func TestAFailureWakesAWriterThatWaitsForLevel0(t *testing.T) {
 		result <- err
 	}()
 	// Only a writer that waits takes the signal.
-	for b.scheduler.depth.Load() < stopDepth || len(b.scheduler.measured) > 0 {
+	for !b.scheduler.HoldsWrites() {
 		select {
 		case err := <-result:
-			b.fuse.blow(syscall.EIO)
+			b.fuse.Blow(syscall.EIO)
 			t.Fatalf("the writer never waited (%v)", err)
 		default:
 		}
 		time.Sleep(time.Millisecond)
 	}
-	b.fuse.blow(syscall.EIO)
+	b.fuse.Blow(syscall.EIO)
 	if err := <-result; !errors.Is(err, syscall.EIO) {
 		t.Fatalf("got %v", err)
 	}

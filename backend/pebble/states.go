@@ -16,6 +16,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // The tables of states and commit keys hold nothing that the instance does not have in memory, and only a start or a
@@ -69,7 +70,7 @@ func (b *instance) tables(filter ...pebble.SSTablesOption) (paths []string, err 
 	err = b.use(func() error {
 		levels, err := b.db.SSTables(filter...)
 		for _, table := range slices.Concat(levels...) {
-			paths = append(paths, filepath.Join(b.files.dir, table.BackingSSTNum.String()+".sst"))
+			paths = append(paths, filepath.Join(b.files.Dir, table.BackingSSTNum.String()+".sst"))
 		}
 		return err
 	})
@@ -110,7 +111,7 @@ func (b *instance) readTable(path string) ([]byte, error) {
 	if err == nil {
 		err = errors.Join(table.ValidateBlockChecksums(), table.Close())
 	}
-	return content, classify(err)
+	return content, pebbledb.Classify(err)
 }
 
 // replaceStates holds mu throughout, so the new table is that of the last commit. That commit is durable before the table is:
@@ -118,7 +119,7 @@ func (b *instance) readTable(path string) ([]byte, error) {
 func (b *instance) replaceStates() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	path := filepath.Join(b.files.dir, stagedStates)
+	path := filepath.Join(b.files.Dir, stagedStates)
 	f, _ := b.files.Create(path, vfs.WriteCategoryUnspecified) // a failure blows the fuse
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(f), sstable.WriterOptions{
 		TableFormat: b.db.TableFormat(), Compression: sstable.NoCompression,

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // Apply drops entries with range deletions. A value file goes once compactions have
@@ -61,7 +62,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 	if b.options.ReadOnly {
 		return false, nil
 	}
-	b.scheduler.start()
+	b.scheduler.Start()
 	signal(b.sweeper.wanted)
 	// A copy can fail long after it began. An entry that has been dropped meanwhile is no damage any more.
 	if e := b.sweeper.culprit.Swap(nil); e != nil {
@@ -69,7 +70,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 			return false, e
 		}
 	}
-	return false, b.fuse.err()
+	return false, b.fuse.Cause()
 }
 
 // runSweeps sweeps whenever it is woken and a sweep is due, until ctx ends.
@@ -95,7 +96,7 @@ func (b *instance) runSweeps(ctx context.Context) {
 				if idle := s.credit.Load() == 0; err == nil && (idle || scarce) {
 					err = b.emptySpareLogs()
 				}
-				return classify(err)
+				return pebbledb.Classify(err)
 			})
 			last = time.Now()
 		}
@@ -151,7 +152,7 @@ func (b *instance) backgroundFailed(err error) {
 		b.sweeper.copyFailed.Store(true)
 	} else {
 		b.mendTables() // or every start would meet the same damage, with no parity
-		b.fuse.blow(classify(err))
+		b.fuse.Blow(pebbledb.Classify(err))
 	}
 }
 
@@ -210,4 +211,11 @@ func (b *instance) compactEntries(ctx context.Context, mostTables int) error {
 		tables, keyBytes = tables+1, keyBytes+table.Size
 	}
 	return b.db.Compact(ctx, start, key(entryPrefix+1), false)
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

@@ -323,7 +323,7 @@ func TestCopiesThatFailLateNeitherStopTheInstanceNorReportWhatWasDropped(t *test
 	for range maxCompactions {
 		b.backgroundFailed(errors.New("a value cannot be read"))
 	}
-	check(t, b.fuse.err())
+	check(t, b.fuse.Cause())
 	culprit := b.findUnreadable()
 	if culprit == nil || culprit.Group != 1 || !errors.Is(culprit, backend.ErrDamaged) {
 		t.Fatalf("the failure was traced to %v", culprit)
@@ -370,7 +370,7 @@ func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
 				}
 			}
 			check(t, l.Close())
-			if err != nil && !errors.Is(err, backend.ErrDamaged) && !errors.Is(err, syscall.EIO) || l.Backend.(*instance).fuse.panicked.Load() {
+			if err != nil && !errors.Is(err, backend.ErrDamaged) && !errors.Is(err, syscall.EIO) || l.Backend.(*instance).fuse.Panicked() {
 				t.Fatalf("got %v", err)
 			}
 		})

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // With Pebble's value separation, a flush writes entries to value files (Pebble
@@ -76,7 +77,7 @@ func (b *instance) checkValueFiles() error {
 	if absent != "" {
 		return b.countValueFiles(absent)
 	}
-	return classify(err)
+	return pebbledb.Classify(err)
 }
 
 // countValueFiles decides whether a file is lost, or stock Pebble has rewritten it under another number. Pebble tells only how
@@ -98,7 +99,7 @@ func (b *instance) countValueFiles(absent string) error {
 }
 
 func (b *instance) listValueFiles() (names map[string]bool, bytes uint64, err error) {
-	list, err := b.options.FS.List(b.files.dir)
+	list, err := b.options.FS.List(b.files.Dir)
 	names = map[string]bool{}
 	for _, info := range list {
 		if filepath.Ext(info.Name) == valuesSuffix {
@@ -129,7 +130,7 @@ func (f *file) checkBlock(b []byte, offset int64) error {
 	if !f.readsValues.Load() || len(b) < checkedBlockBytes || unmask(b[end:]) == crc32.Checksum(b[:end], castagnoli) {
 		return nil
 	}
-	return readError{fmt.Errorf("%w: the block at byte %d of %s fails its checksum", backend.ErrDamaged, offset, f.name)}
+	return pebbledb.ReadError{Err: fmt.Errorf("%w: the block at byte %d of %s fails its checksum", backend.ErrDamaged, offset, f.Name)}
 }
 
 // tryValueFile opens a value file with Pebble's own reader. It reports damage as a
@@ -137,7 +138,7 @@ func (f *file) checkBlock(b []byte, offset int64) error {
 func (fsys *files) tryValueFile(name string) error {
 	f, err := fsys.open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return readError{classify(err)}
+		return pebbledb.ReadError{Err: pebbledb.Classify(err)}
 	} else if err != nil {
 		return err
 	}
@@ -147,7 +148,7 @@ func (fsys *files) tryValueFile(name string) error {
 		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 	}
 	if err != nil {
-		return readError{classify(err)}
+		return pebbledb.ReadError{Err: pebbledb.Classify(err)}
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ var tiers = [][]string{
 	{"internal/machine"},
 	{"internal/raft", "internal/wire"},
 	{"internal/clock", "internal/leadership", "internal/runs"},
-	{"internal/legacy", "internal/tombstones", "backend", "statemachine", "status"},
+	{"internal/legacy", "internal/pebbledb", "internal/tombstones", "backend", "statemachine", "status"},
 	{"disk"},
 	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/starvation", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks", "internal/timerslack"},
 }

@@ -1,4 +1,4 @@
-package pebble
+package pebbledb
 
 import (
 	"sync/atomic"
@@ -12,30 +12,30 @@ const (
 	compactDepth = 4
 	// urgentDepth is where compactions are no longer paced.
 	urgentDepth = 10
-	// stopDepth is where Apply waits for them.
-	stopDepth = 24
+	// StopDepth is where writes wait for them.
+	StopDepth = 24
 )
 
-// scheduler is a [pebble.CompactionScheduler]. It decides when compactions start,
+// Scheduler is a [pebble.CompactionScheduler]. It decides when compactions start,
 // whether they are paced, and when they are so far behind that writes must wait.
 //
 // Pebble's own starts compactions while opening, which then needs time and room
 // for them, and retries failed ones for ever. And a writer that waits at Pebble's
 // own limit on level 0 cannot be woken if they fail.
-type scheduler struct {
+type Scheduler struct {
 	db pebble.DBForCompaction
-	// started is set by the first Apply or Reclaim. No compaction begins before
+	// started is set by Start. No compaction begins before
 	// that, since a host that is still starting cannot wait for room on a full disk.
 	started  atomic.Bool
 	running  atomic.Int64  // compactions
-	paced    atomic.Int64  // their calls to Options.Bulk that have not returned
+	paced    atomic.Int64  // their calls to Files.Bulk that have not returned
 	depth    atomic.Int64  // of level 0
 	stale    chan struct{} // the tree has changed, or wants a compaction
 	measured chan struct{} // depth was set
 }
 
-func newScheduler() *scheduler {
-	return &scheduler{stale: make(chan struct{}, 1), measured: make(chan struct{}, 1)}
+func newScheduler() *Scheduler {
+	return &Scheduler{stale: make(chan struct{}, 1), measured: make(chan struct{}, 1)}
 }
 
 func signal(c chan struct{}) {
@@ -45,16 +45,20 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (s *scheduler) start() {
+// HasStarted reports whether Start has been called.
+func (s *Scheduler) HasStarted() bool { return s.started.Load() }
+
+// Start lets compactions begin. Call it before each write.
+func (s *Scheduler) Start() {
 	if !s.started.Swap(true) {
 		signal(s.stale)
 	}
 }
 
 // step takes in the tree's shape, and starts the compactions that are due. Only
-// the instance's watcher calls it, so none starts once the fuse has blown.
-func (s *scheduler) step(m *pebble.Metrics) {
-	// This is the measure by which Pebble picks compactions, so Apply never waits for one that will not come.
+// Engine.Watch calls it, so none starts once the fuse has blown.
+func (s *Scheduler) step(m *pebble.Metrics) {
+	// This is the measure by which Pebble picks compactions, so a write never waits for one that will not come.
 	s.depth.Store(int64(m.Levels[0].FillFactor * compactDepth))
 	signal(s.measured)
 	for s.started.Load() && s.running.Load() < int64(s.db.GetAllowedWithoutPermission()) && s.db.Schedule(s) {
@@ -64,12 +68,15 @@ func (s *scheduler) step(m *pebble.Metrics) {
 
 // urgent reports whether compactions must go unpaced. It covers them all, since
 // a deeper one may hold the very tables that level 0 is waiting for.
-func (s *scheduler) urgent() bool { return s.depth.Load() >= urgentDepth }
+func (s *Scheduler) urgent() bool { return s.depth.Load() >= urgentDepth }
 
-// awaitRoom returns once another write may be made, or stop is closed. It does not
+// HoldsWrites reports whether level 0 is so deep that writes must wait, and a writer has seen that.
+func (s *Scheduler) HoldsWrites() bool { return s.depth.Load() >= StopDepth && len(s.measured) == 0 }
+
+// AwaitRoom returns once another write may be made, or stop is closed. It does not
 // wait for a compaction that is still in a paced call, since such a call may take any time.
-func (s *scheduler) awaitRoom(stop <-chan struct{}) {
-	for s.depth.Load() >= stopDepth && s.paced.Load() == 0 {
+func (s *Scheduler) AwaitRoom(stop <-chan struct{}) {
+	for s.depth.Load() >= StopDepth && s.paced.Load() == 0 {
 		select {
 		case <-s.measured:
 		case <-stop:
@@ -81,22 +88,24 @@ func (s *scheduler) awaitRoom(stop <-chan struct{}) {
 // The rest is called by Pebble, often with its own lock held.
 
 // TrySchedule always says "later", which leaves the compaction waiting for step.
-func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+func (s *Scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	signal(s.stale)
 	return false, nil
 }
 
 // Done ends a compaction that step began.
-func (s *scheduler) Done() {
+func (s *Scheduler) Done() {
 	s.running.Add(-1)
 	signal(s.stale)
 }
 
 // UpdateGetAllowedWithoutPermission follows every flush.
-func (s *scheduler) UpdateGetAllowedWithoutPermission() { signal(s.stale) }
+func (s *Scheduler) UpdateGetAllowedWithoutPermission() { signal(s.stale) }
 
-func (s *scheduler) Register(_ int, db pebble.DBForCompaction)       { s.db = db }
-func (*scheduler) Unregister()                                       {}
-func (*scheduler) Started()                                          {}
-func (*scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
-func (*scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+// Register tells the scheduler of its database.
+func (s *Scheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
+
+func (*Scheduler) Unregister()                                       {}
+func (*Scheduler) Started()                                          {}
+func (*Scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*Scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,138 @@
+// Package pebbledb is the one way in which Afloat opens Pebble: for the backend's log, and for the kit's state.
+//
+// Pebble alone would end the process on some I/O errors, retry others for ever, and open without complaint after losing the middle
+// of its history to damage. Here it reaches the disk only through package disk (files.go), is never told of a failed write (fuse.go),
+// compacts only when and as fast as it is allowed to (schedule.go), and has its commits chained, so that a hole shows (chain.go).
+//
+// One more trap is left to the caller, who knows which commits matter to which reads. Pebble can begin to flush a batch before that is
+// visible, and a snapshot or an iterator from that instant later reads what its keys held before the memtable. So take either only
+// while no commit to those keys is under way. See journal/design/one-pebble.md.
+package pebbledb
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Engine guards one Pebble database.
+type Engine struct {
+	Files *Files
+	log   *slog.Logger
+	// gate is held for reading by each Use, and for writing by Close.
+	gate sync.RWMutex
+}
+
+// New returns an engine on some files, to which it gives their fuse and their scheduler.
+func New(files *Files, log *slog.Logger) *Engine {
+	files.Fuse, files.Scheduler = NewFuse(), newScheduler()
+	return &Engine{Files: files, log: log}
+}
+
+// Options returns what every database needs. The caller adds its sizes, and the listeners for DataCorruption and BackgroundError.
+// By default the first ends the process. The second must blow the fuse or change something, since Pebble tries again at once.
+func (e *Engine) Options() *pebble.Options {
+	files := e.Files
+	o := &pebble.Options{
+		FS: files, ReadOnly: files.ReadOnly, Logger: logger{e.log},
+		// Named, so that a newer Pebble cannot raise it behind an older release's back.
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// A compaction's file is synced on the way by its pacing, and a flush would only be kept waiting.
+		BytesPerSync:          math.MaxInt32,
+		L0CompactionThreshold: 2 * compactDepth, // Pebble counts the depth twice
+		L0StopWritesThreshold: math.MaxInt32,    // see Scheduler
+		EventListener: &pebble.EventListener{
+			TableCreated:    func(t pebble.TableCreateInfo) { files.created(t.Path, t.Reason) },
+			BlobFileCreated: func(v pebble.BlobFileCreateInfo) { files.created(v.Path, v.Reason) },
+			// Some compactions only delete tables, and the scheduler does not hear of those.
+			CompactionEnd: func(pebble.CompactionInfo) { signal(files.Scheduler.stale) },
+		},
+	}
+	o.Experimental.CompactionScheduler = files.Scheduler
+	return o
+}
+
+// Open opens Pebble. Unless a write or a read was refused, its error matches backend.ErrDamaged. Call Close in any case.
+func (e *Engine) Open(o *pebble.Options) (db *pebble.DB, err error) {
+	err = e.Use(func() (err error) {
+		db, err = pebble.Open(e.Files.Dir, o)
+		return Classify(err)
+	})
+	return db, err
+}
+
+// Use runs f, which may call Pebble, unless the fuse has blown. Since Pebble is
+// not told of failed writes, f's success counts only if the fuse still holds.
+func (e *Engine) Use(f func() error) (err error) {
+	e.gate.RLock()
+	defer e.gate.RUnlock()
+	fuse := e.Files.Fuse
+	if err := fuse.Cause(); err != nil {
+		return err
+	}
+	defer func() {
+		if r := recover(); r != nil {
+			fuse.panicked.Store(true)
+			cause := fmt.Errorf("pebble panicked: %v", r)
+			if e.Files.ReadOnly { // Then only its files can be at fault, as with some damage to its log.
+				cause = Classify(cause)
+			}
+			fuse.Blow(cause)
+		}
+		if cause := fuse.Cause(); cause != nil {
+			err = cause
+		}
+	}()
+	return f()
+}
+
+// Watch runs the scheduler until the fuse blows. It calls measured whenever the tree has changed.
+func (e *Engine) Watch(db *pebble.DB, measured func(*pebble.Metrics)) {
+	for fuse, scheduler := e.Files.Fuse, e.Files.Scheduler; fuse.Cause() == nil; {
+		_ = e.Use(func() error {
+			metrics := db.Metrics()
+			measured(metrics)
+			scheduler.step(metrics)
+			return nil
+		})
+		select {
+		case <-scheduler.stale:
+		case <-fuse.Done():
+		}
+	}
+}
+
+// Close closes the database, which may be nil, and all its files. The fuse must have blown, and Watch returned.
+// So Pebble stops as a kill would stop it, which spares the wait for compactions and leaves one way to start instead of two.
+func (e *Engine) Close(db *pebble.DB) {
+	e.gate.Lock()
+	defer e.gate.Unlock()
+	defer e.Files.closeAll()
+	fuse := e.Files.Fuse
+	defer func() {
+		if r := recover(); r != nil {
+			fuse.panicked.Store(true)
+			e.log.Error("pebble panicked while closing, and was abandoned", "panic", r)
+		}
+	}()
+	// After a panic Pebble may hold its own locks, so it is abandoned instead.
+	if db != nil && !fuse.Panicked() {
+		_ = db.Close() // it no longer reaches the disk
+	}
+}
+
+type logger struct{ log *slog.Logger }
+
+func (l logger) Infof(format string, args ...any) {
+	l.log.Debug("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.log.Warn("pebble: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return. No I/O error leads here, because of the fuse, so Pebble has found a bug of its own.
+func (l logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

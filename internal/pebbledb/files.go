@@ -1,0 +1,264 @@
+package pebbledb
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Files is Pebble's view of its one folder, which must exist. Changes pass through the fuse.
+// What a write can come to wait for goes to FS, and the rest to Bulk.
+type Files struct {
+	Dir      string
+	FS, Bulk disk.FS
+	ReadOnly bool
+	// Scarce, unless nil, reports whether room is wanted on the disk.
+	Scarce func() bool
+	// OnRefusal, unless nil, hears of each read that the disk refuses.
+	OnRefusal func(error)
+
+	// [New] sets these.
+	Fuse      *Fuse
+	Scheduler *Scheduler
+
+	opened sync.Map  // of the vfs.File that Pebble was given, by its *File
+	lock   io.Closer // nil until Pebble asks for it
+}
+
+// Track notes a file as open, and returns as. That is f, or a type that embeds it.
+func (fsys *Files) Track(f *File, as vfs.File) vfs.File {
+	fsys.opened.Store(f, as)
+	return as
+}
+
+// OpenFiles yields what Track was given for each file that is still open.
+func (fsys *Files) OpenFiles() iter.Seq[vfs.File] {
+	return func(yield func(vfs.File) bool) {
+		fsys.opened.Range(func(_, as any) bool { return yield(as.(vfs.File)) }) //nolint:forcetypeassert // nothing else is put there
+	}
+}
+
+// closeAll closes what Pebble left open when it failed, and then the lock.
+func (fsys *Files) closeAll() {
+	for f := range fsys.OpenFiles() {
+		_ = f.Close()
+	}
+	if fsys.lock != nil {
+		_ = fsys.lock.Close()
+	}
+}
+
+// Refused marks a read's error, except those by which Pebble finds its way.
+func (fsys *Files) Refused(err error) error {
+	if err == nil || err == io.EOF || errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if fsys.OnRefusal != nil {
+		fsys.OnRefusal(err)
+	}
+	return ReadError{err}
+}
+
+// HoldsData reports whether a file is a log, a table or a value file.
+func HoldsData(name string) bool {
+	ext := filepath.Ext(name)
+	return ext == ".log" || ext == ".sst" || ext == ".blob"
+}
+
+// orderNames makes earlier names durable before any other kind of file is made or removed, which is rare.
+// Pebble makes a manifest, makes the marker that names it, removes the old marker,
+// and only then syncs the folder. A power loss may keep any of the three.
+func (fsys *Files) orderNames(name string) {
+	if !HoldsData(name) {
+		fsys.Fuse.Change(func() error { return fsys.FS.SyncDir(fsys.Dir) })
+	}
+}
+
+// created hears from Pebble why it has made a table or a value file, before it writes to it.
+func (fsys *Files) created(name, reason string) {
+	for f := range fsys.opened.Range {
+		if f := f.(*File); f.Name == name { //nolint:forcetypeassert // nothing else is put there
+			f.compacted.Store(reason == "compacting")
+		}
+	}
+}
+
+// CreateFile is Create for a caller that tracks the file. A failure blows the fuse.
+func (fsys *Files) CreateFile(name string) *File {
+	fsys.orderNames(name)
+	f := &File{Name: name, files: fsys}
+	fsys.Fuse.Change(func() (err error) {
+		f.Direct, err = fsys.FS.Create(name)
+		return err
+	})
+	return f
+}
+
+// ReuseFile is ReuseForWrite for a caller that tracks the file. It renames a log, and opens it with FS.Edit, or FS.Create to empty it.
+func (fsys *Files) ReuseFile(oldname, newname string, open func(string) (disk.File, error)) *File {
+	f := &File{Name: newname, files: fsys}
+	fsys.Fuse.Change(func() (err error) {
+		if err = fsys.FS.Rename(oldname, newname); err == nil {
+			f.Direct, err = open(newname)
+		}
+		if err == nil { // Pebble asks, to know how much its spare logs take
+			f.Size, err = f.Direct.Size()
+		}
+		return err
+	})
+	return f
+}
+
+// OpenFile is Open for a caller that tracks the file.
+func (fsys *Files) OpenFile(name string) (*File, error) {
+	if err := fsys.Fuse.Cause(); err != nil {
+		return nil, ReadError{err}
+	}
+	direct, err := fsys.FS.Open(name)
+	if err != nil {
+		return nil, fsys.Refused(err)
+	}
+	size, err := direct.Size()
+	if err != nil {
+		_ = direct.Close()
+		return nil, fsys.Refused(err)
+	}
+	return &File{Name: name, Direct: direct, Size: size, files: fsys}, nil
+}
+
+// RemoveWith is Remove, but first removes a companion, if that is not "" and it can.
+func (fsys *Files) RemoveWith(name, companion string) {
+	fsys.orderNames(name)
+	through, remove := fsys.FS, disk.FS.Remove
+	// Pebble removes these from a goroutine that nothing waits for, once no start will read them.
+	// They go at once when room is wanted, as it may be at a start, which has just copied its logs.
+	hurry := fsys.Scheduler.urgent() || !fsys.Scheduler.HasStarted() || fsys.Scarce != nil && fsys.Scarce()
+	if HoldsData(name) && !hurry {
+		through, remove = fsys.Bulk, disk.RemoveInSteps
+	}
+	fsys.Fuse.Change(func() error {
+		if companion != "" {
+			_ = remove(through, companion)
+		}
+		if err := remove(through, name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+}
+
+// The rest implements [vfs.FS].
+
+func (fsys *Files) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	f := fsys.CreateFile(name)
+	return fsys.Track(f, f), nil
+}
+
+// ReuseForWrite recycles a log. Overwriting is cheaper to sync than growing.
+func (fsys *Files) ReuseForWrite(oldname, newname string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	f := fsys.ReuseFile(oldname, newname, fsys.FS.Edit)
+	return fsys.Track(f, f), nil
+}
+
+func (fsys *Files) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fsys.OpenFile(name)
+	if err != nil {
+		return nil, err
+	}
+	return fsys.Track(f, f), nil
+}
+
+func (fsys *Files) OpenDir(name string) (vfs.File, error) {
+	return folder{&File{Name: name, files: fsys}}, nil
+}
+
+func (fsys *Files) Remove(name string) error {
+	fsys.RemoveWith(name, "")
+	return nil
+}
+
+func (fsys *Files) Rename(oldname, newname string) error {
+	fsys.Fuse.Change(func() error { return fsys.FS.Rename(oldname, newname) })
+	return nil
+}
+
+// List blows the fuse rather than fail. Pebble's opening lists the folder after
+// it has started goroutines, and on an error frees what they are still using.
+func (fsys *Files) List(dir string) (names []string, _ error) {
+	list, err := fsys.FS.List(dir)
+	if err != nil {
+		fsys.Fuse.Blow(err)
+	}
+	for _, info := range list {
+		names = append(names, info.Name)
+	}
+	return names, nil
+}
+
+func (fsys *Files) Stat(name string) (vfs.FileInfo, error) { return fsys.StatBy(name, fsys.Open) }
+
+// StatBy is Stat for a caller that has its own Open.
+func (fsys *Files) StatBy(name string, open func(string, ...vfs.OpenOption) (vfs.File, error)) (vfs.FileInfo, error) {
+	if name == fsys.Dir || name == filepath.Dir(fsys.Dir) {
+		return fileInfo{name: name, mode: fs.ModeDir}, nil
+	}
+	f, err := open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.Stat()
+}
+
+// GetDiskUsage lets Pebble keep its compactions small when there is little room for their output.
+func (fsys *Files) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	free, err := fsys.FS.Free(dir)
+	if err != nil {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported // any other error would count as a failed compaction
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(free)}, nil
+}
+
+// Lock keeps every other Pebble out of the folder. It lasts until closeAll, since a Pebble that has panicked
+// would never release it. An instance that only reads takes none, for it may not even make the file.
+func (fsys *Files) Lock(name string) (io.Closer, error) {
+	if fsys.ReadOnly {
+		return io.NopCloser(nil), nil
+	}
+	lock, err := fsys.FS.Lock(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, _ := fsys.Create(name, vfs.WriteCategoryUnspecified) // a failure blows the fuse
+		_ = f.Close()
+		lock, err = fsys.FS.Lock(name)
+	}
+	if err != nil {
+		return nil, ReadError{err} // which is not damage
+	}
+	fsys.lock = lock
+	return io.NopCloser(nil), nil
+}
+
+// MkdirAll has nothing to do: the folder is made before Pebble is opened.
+func (*Files) MkdirAll(string, os.FileMode) error { return nil }
+
+func (*Files) PathBase(path string) string    { return filepath.Base(path) }
+func (*Files) PathDir(path string) string     { return filepath.Dir(path) }
+func (*Files) PathJoin(elem ...string) string { return filepath.Join(elem...) }
+func (*Files) Unwrap() vfs.FS                 { return nil }
+
+// These serve features that are not used.
+
+func (*Files) Link(string, string) error { return vfs.ErrUnsupported }
+func (*Files) RemoveAll(string) error    { return vfs.ErrUnsupported }
+
+func (*Files) OpenReadWrite(string, vfs.DiskWriteCategory, ...vfs.OpenOption) (vfs.File, error) {
+	return nil, vfs.ErrUnsupported
+}

@@ -1,0 +1,71 @@
+package pebbledb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// ErrFailedWrite is matched by the cause of a fuse that a failed write has blown.
+var ErrFailedWrite = errors.New("pebble has stopped after a failed write")
+
+// Fuse cuts Pebble off from the disk at the first failed write.
+//
+// Pebble has no safe answer to such a failure. Depending on the file it panics
+// with locks held, ends the process from a background goroutine, or retries for
+// ever while writers wait. So it is never told. The failure blows the fuse, and
+// from then on every change succeeds without happening. The disk stays as a
+// kill at that moment would have left it, Pebble's work in flight runs to its
+// end, and the database's users get the cause.
+type Fuse struct {
+	context.Context // ends when the fuse blows
+	Blow            context.CancelCauseFunc
+	// panicked means that Pebble's own state cannot be trusted either.
+	panicked atomic.Bool
+}
+
+// NewFuse returns a fuse that holds.
+func NewFuse() *Fuse {
+	f := new(Fuse)
+	f.Context, f.Blow = context.WithCancelCause(context.Background())
+	return f
+}
+
+// Panicked reports whether Pebble has panicked, and was abandoned.
+func (f *Fuse) Panicked() bool { return f.panicked.Load() }
+
+// Cause returns why the fuse blew, or nil while it holds.
+func (f *Fuse) Cause() error {
+	if f.Err() == nil { // which, unlike context.Cause, takes no lock
+		return nil
+	}
+	return context.Cause(f.Context)
+}
+
+// Change makes a change to the disk while the fuse holds.
+func (f *Fuse) Change(do func() error) {
+	if f.Cause() != nil {
+		return
+	}
+	if err := do(); err != nil {
+		f.Blow(fmt.Errorf("%w: %w", ErrFailedWrite, err))
+	}
+}
+
+// ReadError marks a read that the disk refused, as it passes through Pebble.
+type ReadError struct{ Err error }
+
+func (e ReadError) Error() string { return e.Err.Error() }
+func (e ReadError) Unwrap() error { return e.Err }
+
+// Classify explains an error from Pebble. It is never told of failed writes, so
+// unless a read was refused, it has found its files missing or wrong.
+func Classify(err error) error {
+	if err == nil || errors.As(err, new(ReadError)) {
+		return err
+	}
+	return fmt.Errorf("%w: %v", backend.ErrDamaged, err)
+}
