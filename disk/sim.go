@@ -163,24 +163,31 @@ func (s *Sim) Kill() {
 }
 
 // PowerLoss is Kill, and keeps an arbitrary part of what was not synced.
-func (s *Sim) PowerLoss() {
+func (s *Sim) PowerLoss() { s.losePower(drawLuck) }
+
+// PowerLossKeeping is PowerLoss, and keeps each change that was not synced with a chance of so many percent.
+func (s *Sim) PowerLossKeeping(percent int) {
+	s.losePower(func(random *rand.Rand) luck { return luck{random, percent} })
+}
+
+func (s *Sim) losePower(draw func(*rand.Rand) luck) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.life++
-	luck := drawLuck(s.random)
+	luck := draw(s.random)
 	for _, r := range s.relinks {
 		if luck.holds() {
 			r.persist()
 		}
 	}
 	s.relinks, s.used = nil, 0
-	s.restart(s.root, map[*node]bool{}, map[*inode]bool{})
+	s.restart(s.root, map[*node]bool{}, map[*inode]bool{}, draw)
 	// A real disk lends nobody the room of a deletion that is not durable, so it is never overfull.
 	s.capacity = max(s.capacity, s.used)
 }
 
 // restart rebuilds a folder from what is durable in it.
-func (s *Sim) restart(folder *node, seen map[*node]bool, settled map[*inode]bool) {
+func (s *Sim) restart(folder *node, seen map[*node]bool, settled map[*inode]bool, draw func(*rand.Rand) luck) {
 	for _, name := range slices.Sorted(maps.Keys(folder.durable)) {
 		n := folder.durable[name]
 		if seen[n] { // renamed twice, and only the second rename was kept
@@ -189,12 +196,12 @@ func (s *Sim) restart(folder *node, seen map[*node]bool, settled map[*inode]bool
 		}
 		switch seen[n] = true; {
 		case n.isFolder():
-			s.restart(n, seen, settled)
+			s.restart(n, seen, settled, draw)
 		case settled[n.inode]:
 			n.links++
 		default:
 			settled[n.inode] = true
-			*n.inode = inode{n.afterPowerLoss(s.random), 1, n.bad}
+			*n.inode = inode{n.afterPowerLoss(s.random, draw), 1, n.bad}
 			s.used += n.size()
 		}
 	}

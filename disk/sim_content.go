@@ -115,11 +115,11 @@ func (c *content) evict() {
 
 // afterPowerLoss returns the file with each sector, and its size, as they were
 // at some moment since the last sync.
-func (c *content) afterPowerLoss(random *rand.Rand) content {
+func (c *content) afterPowerLoss(random *rand.Rand, draw func(*rand.Rand) luck) content {
 	if len(c.unsynced)+len(c.abandoned) == 0 {
 		return content{data: c.data, zeros: c.zeros}
 	}
-	luck := drawLuck(random)
+	luck := draw(random)
 	extent := c.size()
 	for _, ch := range slices.Concat(c.unsynced, c.abandoned) {
 		extent = max(extent, ch.end, ch.oldSize)
@@ -157,7 +157,7 @@ func (c *content) failSync(random *rand.Rand) {
 		return
 	}
 	c.fillTo(c.size())
-	image := c.afterPowerLoss(random).data
+	image := c.afterPowerLoss(random, drawLuck).data
 	if random.IntN(2) == 0 {
 		*c = content{data: image}
 		return

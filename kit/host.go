@@ -8,11 +8,11 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/route"
@@ -21,12 +21,12 @@ import (
 
 // Storage says where a host keeps the state of its groups.
 type Storage struct {
-	// Dir is the folder of the database that they share. It is required, and must not be in the store's folder.
+	// Dir is the folder of the database that they share. It is made private to the user if it does not exist. It is required, and must not be in the store's folder.
 	Dir string
 	// CacheBytes is the memory for rows that are read again. The default is 256 MiB. Writes take half as much again, up to 256 MiB.
 	CacheBytes int64
 	// FS replaces the real disk, for tests.
-	FS vfs.FS
+	FS disk.FS
 }
 
 // protocolWithTime is the protocol level that brings [afloat.Request.Timed].
@@ -37,7 +37,7 @@ func (s *Service) open(storage Storage, log *slog.Logger, report func(afloat.Gro
 		return afloat.Kind{}, nil, errors.New("kit: Service.Name and Storage.Dir are required, and Storage.CacheBytes must not be negative")
 	}
 	s.inUse.Store(true)
-	db, err := state.OpenDB(cmp.Or(storage.FS, vfs.Default), storage.Dir, cmp.Or(storage.CacheBytes, 256<<20), log)
+	db, err := state.OpenDB(cmp.Or(storage.FS, disk.OS()), storage.Dir, cmp.Or(storage.CacheBytes, 256<<20), log)
 	if err != nil {
 		return afloat.Kind{}, nil, fmt.Errorf("kit: %w", err)
 	}
@@ -93,6 +93,7 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	db.Pace(agent.Host().Storage().Budget())
 	groups := route.Serve(agent, s.admit)
 	h := &Host{agent: agent, db: db, client: &Client{groups: groups, admin: agent.Client()}, done: make(chan struct{})}
 	ownCuts.client.Store(h.client)
@@ -107,10 +108,18 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	}()
 	go func() {
 		defer close(h.done)
+		var scrubbing sync.WaitGroup
+		scrubbing.Go(func() { h.scrub(ctx, cmp.Or(config.ScrubInterval, 24*time.Hour)) })
 		duties.run(ctx, hostFleet{groups, db, agent.Host()})
+		scrubbing.Wait()
 		h.closeErr = errors.Join(agent.Close(), db.Close())
 	}()
 	return h, nil
+}
+
+// scrub has each replica whose rows are wrong answer a query. That fails, so the host refills even a replica that is idle.
+func (h *Host) scrub(ctx context.Context, interval time.Duration) {
+	h.db.Scrub(ctx, interval, func(group afloat.GroupID) { _, _ = h.agent.Host().Group(group).Peek(ctx, nil) })
 }
 
 // hostFleet is the courier's view of a host.

@@ -15,12 +15,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/testenv"
@@ -39,6 +39,8 @@ type hosts struct {
 	client       *Client
 	// full is the host whose database can write nothing, or 0.
 	full atomic.Uint64
+	// scrubInterval is for the hosts that start from now on.
+	scrubInterval time.Duration
 }
 
 func startHosts(t *testing.T, count, groups int) *hosts {
@@ -78,15 +80,38 @@ func startHosts(t *testing.T, count, groups int) *hosts {
 	return h
 }
 
+// fillingFS refuses every write to a file while it is full.
+type fillingFS struct {
+	disk.FS
+	full func() bool
+}
+
+type fillingFile struct {
+	disk.File
+	full func() bool
+}
+
+func (f fillingFS) Create(path string) (disk.File, error) { return f.wrap(f.FS.Create(path)) }
+func (f fillingFS) Edit(path string) (disk.File, error)   { return f.wrap(f.FS.Edit(path)) }
+
+func (f fillingFS) wrap(file disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return fillingFile{file, f.full}, nil
+}
+
+func (f fillingFile) WriteAt(p []byte, offset int64) (int, error) {
+	if f.full() {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(p, offset)
+}
+
 func (h *hosts) start(id afloat.HostID, s *Service) {
-	files := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if h.full.Load() == uint64(id) && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
+	files := fillingFS{disk.OS(), func() bool { return h.full.Load() == uint64(id) }}
 	host, err := Start(s, Storage{Dir: fmt.Sprint(h.dir, "/state-", id), CacheBytes: 1 << 10, FS: files},
-		afloat.Config{ID: id, Dir: fmt.Sprint(h.dir, "/store-", id), RuntimeDir: h.runtime, Logger: slog.New(slog.DiscardHandler)}, fleet.Options{Cluster: h.cluster})
+		afloat.Config{ID: id, Dir: fmt.Sprint(h.dir, "/store-", id), RuntimeDir: h.runtime, ScrubInterval: h.scrubInterval, Logger: slog.New(slog.DiscardHandler)}, fleet.Options{Cluster: h.cluster})
 	check(h.t, err)
 	h.running[id] = host
 }
@@ -238,16 +263,21 @@ func TestAHostWhoseDatabaseFailsStopsAndIsMendedByARestart(t *testing.T) {
 	}
 	h.underLoad(func() {
 		check(t, h.running[2].Close())
+		h.start(2, h.Service) // A start turns the log into a table, whereas a stop does not wait for a flush.
+		check(t, h.running[2].Close())
 		tables, _ := filepath.Glob(h.dir + "/state-2/pebble/*.sst")
 		for _, table := range tables {
 			data, err := os.ReadFile(table)
-			check(t, err)
-			data[len(data)/3] ^= 1
-			check(t, os.WriteFile(table, data, 0o600))
+			if check(t, err); len(data) > 0 {
+				data[len(data)/3] ^= 1
+				check(t, os.WriteFile(table, data, 0o600))
+			}
 		}
 		h.start(2, h.Service)
-		awaitStop(2, "damaged")
-		h.start(2, h.Service)
+		if _, err := os.Stat(h.dir + "/state-2/set-aside-pebble-1"); err != nil { // The start reads a few blocks, and may find the damage itself.
+			awaitStop(2, "damaged")
+			h.start(2, h.Service)
+		}
 		h.awaitHealthy()
 		if kept, _ := filepath.Glob(h.dir + "/state-2/set-aside-pebble-1/*.sst"); len(kept) == 0 {
 			t.Fatal("the damaged database was not kept")
@@ -255,6 +285,37 @@ func TestAHostWhoseDatabaseFailsStopsAndIsMendedByARestart(t *testing.T) {
 	}, func() {
 		h.full.Store(3)
 		awaitStop(3, "cannot write")
-		h.full.Store(0) // Only the end of the process would release the database.
+		h.full.Store(0)
+		h.start(3, h.Service)
+		h.awaitHealthy()
+	})
+}
+
+func TestAnIdleReplicaWhoseRowsAreWrongIsRefilledByItsScrub(t *testing.T) {
+	h := startHosts(t, 3, 1)
+	_, err := h.run.Do(h.ctx, h.client, "key", "1", []Step{{"count", "the row that is lost", 0}})
+	check(t, err)
+	h.await("host 2 has the row", func() bool {
+		got, _, _ := h.show.Peek(h.ctx, h.running[2].Client(), "key", Position{1, route.Latest}, struct{}{})
+		return len(got.Notes) == 1
+	})
+	check(t, h.running[2].Close())
+	db := must(pebble.Open(h.dir+"/state-2/pebble", nil))
+	it := must(db.NewIter(nil))
+	for it.First(); it.Valid(); it.Next() {
+		if strings.HasSuffix(string(it.Key()), "the row that is lost") {
+			check(t, db.Delete(it.Key(), pebble.Sync))
+		}
+	}
+	check(t, errors.Join(it.Close(), db.Close()))
+	h.scrubInterval = time.Second
+	h.start(2, h.Service)
+	h.await("the state is set aside", func() bool {
+		_, err := os.Stat(h.dir + "/state-2/set-aside-group-1-1")
+		return err == nil
+	})
+	h.await("host 2 has the row again", func() bool {
+		got, _, _ := h.show.Peek(h.ctx, h.running[2].Client(), "key", Position{1, route.Latest}, struct{}{})
+		return len(got.Notes) == 1
 	})
 }

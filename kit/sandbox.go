@@ -10,9 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/route"
 )
@@ -84,7 +83,7 @@ type memoryFleet struct {
 }
 
 func newMemoryFleet(s *Service, now time.Time, report func(afloat.GroupID, state.Work)) *memoryFleet {
-	_, db, err := s.open(Storage{Dir: "sandbox", CacheBytes: 4 << 20, FS: vfs.NewMem()}, slog.Default(), report)
+	_, db, err := s.open(Storage{Dir: "sandbox", CacheBytes: 4 << 20, FS: disk.NewSim(0)}, slog.Default(), report)
 	f := &memoryFleet{DB: must(db, err), level: max(s.Level, 1), now: now, machines: map[afloat.GroupID]*state.Machine{}, work: map[afloat.GroupID]state.Work{}}
 	f.applied.L = &f.mu
 	for group := afloat.GroupID(1); group <= sandboxGroups; group++ {

@@ -76,12 +76,17 @@ func (s *Scheduler) HoldsWrites() bool { return s.depth.Load() >= StopDepth && l
 // AwaitRoom returns once another write may be made, or stop is closed. It does not
 // wait for a compaction that is still in a paced call, since such a call may take any time.
 func (s *Scheduler) AwaitRoom(stop <-chan struct{}) {
+	waited := false
 	for s.depth.Load() >= StopDepth && s.paced.Load() == 0 {
 		select {
 		case <-s.measured:
+			waited = true
 		case <-stop:
 			return
 		}
+	}
+	if waited {
+		signal(s.measured) // Other writers may be waiting too.
 	}
 }
 

@@ -65,6 +65,8 @@ func (c *check) run() (err error) {
 		c.alternate(c.Build, c.Build)
 		c.begin("power cuts")
 		c.cutPower()
+		c.cutPowerAfterSync()
+		c.cutPowerInRestore()
 		c.begin("setting aside and removing")
 		c.discard()
 	}
@@ -173,6 +175,30 @@ func (c *check) cutPower() {
 		left := r.disk.cut()
 		r.stop()
 		r = c.reopen(c.Build, left, goal)
+	}
+}
+
+// cutPowerAfterSync leaves nothing but what a Sync has made durable. A cut at random seldom comes just then.
+func (c *check) cutPowerAfterSync() {
+	r := c.start(c.Build)
+	r.advance(c.ahead(1), maxBatch)
+	r.sync()
+	r.disk.cutAfter(0, 0)
+	left := r.disk.cut()
+	r.stop()
+	c.reopen(c.Build, left, r.applied).stop()
+}
+
+// cutPowerInRestore cuts it at the first steps of a Restore over an older state, and keeps all that was written.
+func (c *check) cutPowerInRestore() {
+	for _, steps := range []int{1, 2, 3, 5, 8, 13} {
+		r := c.start(c.Build)
+		r.advance(c.ahead(1), maxBatch)
+		r.disk.cutAfter(steps, 100)
+		r.restore(c.last(), c.log[c.last()].state.snapshot)
+		left := r.disk.cut()
+		r.stop()
+		c.reopen(c.Build, left, c.last()).stop()
 	}
 }
 

@@ -6,17 +6,15 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/afloat-raft/afloat/disk"
 )
 
-// disk is a real folder and a simulated one. A power cut copies both as the cut would leave them.
+// device is a real folder and a simulated one. A power cut copies both as the cut would leave them.
 // The process does not notice, and is later stopped in good order, and the next one starts on the copy.
-type disk struct {
-	dir    string
-	memory *vfs.MemFS
-	// fs counts the operations on memory as steps. An engine may make those on goroutines of its own.
-	fs vfs.FS
+type device struct {
+	dir string
+	// memory counts its changes as steps. An engine may make those on goroutines of its own.
+	memory *disk.Sim
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -32,21 +30,21 @@ type disk struct {
 type image struct {
 	// copied, unless "", is a copy of the real folder dir.
 	dir, copied string
-	memory      *vfs.MemFS
+	memory      *disk.Sim
 	durable     int
 	err         error
 }
 
-func (c *check) newDisk() *disk {
+func (c *check) newDisk() *device {
 	dir, err := os.MkdirTemp(c.dir, "disk-")
 	must("making a folder", err)
-	memory := vfs.NewCrashableMem()
-	must("making a folder", memory.MkdirAll(dir, 0o700))
-	return c.mount(dir, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.random}))
+	memory := disk.NewSim(0)
+	must("making a folder", memory.MkdirAll(dir))
+	return c.mount(dir, memory)
 }
 
 // putBack makes a disk of an image. The process that ran on the original must have stopped.
-func (c *check) putBack(i image) *disk {
+func (c *check) putBack(i image) *device {
 	must("copying a folder", i.err)
 	if i.copied != "" {
 		must("deleting a folder", os.RemoveAll(i.dir))
@@ -55,31 +53,31 @@ func (c *check) putBack(i image) *disk {
 	return c.mount(i.dir, i.memory)
 }
 
-func (c *check) mount(dir string, memory *vfs.MemFS) *disk {
-	d := &disk{dir: dir, memory: memory, random: rand.New(rand.NewPCG(c.random.Uint64(), 0))}
-	d.fs = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+func (c *check) mount(dir string, memory *disk.Sim) *device {
+	d := &device{dir: dir, memory: memory, random: rand.New(rand.NewPCG(c.random.Uint64(), 0))}
+	memory.SetFault(func(op disk.Op) error {
+		if op.Kind.Changes() {
 			d.step()
 		}
 		return nil
-	}))
+	})
 	return d
 }
 
-func (d *disk) promise(durable int) {
+func (d *device) promise(durable int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.durable = durable
 }
 
-func (d *disk) cutAfter(steps, keptPercent int) {
+func (d *device) cutAfter(steps, keptPercent int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.armed, d.stepsLeft, d.keptPercent = true, steps, keptPercent
 }
 
 // step is a moment at which the power may fail.
-func (d *disk) step() {
+func (d *device) step() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.stepsLeft--; d.stepsLeft < 0 {
@@ -88,7 +86,7 @@ func (d *disk) step() {
 }
 
 // cut returns what the power cut has left, and lets it happen now if it has not yet.
-func (d *disk) cut() image {
+func (d *device) cut() image {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.fail()
@@ -96,13 +94,15 @@ func (d *disk) cut() image {
 }
 
 // asItIs returns the disk of a process that has stopped, without a power cut.
-func (d *disk) asItIs() image { return image{dir: d.dir, memory: d.memory, durable: d.durable} }
+func (d *device) asItIs() image { return image{dir: d.dir, memory: d.memory, durable: d.durable} }
 
-func (d *disk) fail() {
+func (d *device) fail() {
 	if !d.armed {
 		return
 	}
-	i := image{dir: d.dir, durable: d.durable, memory: d.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: d.keptPercent, RNG: d.random})}
+	i := image{dir: d.dir, durable: d.durable, memory: d.memory.Clone()}
+	i.memory.Reseed(d.random.Uint64())
+	i.memory.PowerLossKeeping(d.keptPercent)
 	if i.copied, i.err = os.MkdirTemp(filepath.Dir(d.dir), "image-"); i.err == nil {
 		i.err = os.CopyFS(i.copied, os.DirFS(d.dir))
 	}

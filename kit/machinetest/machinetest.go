@@ -20,9 +20,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // Suite says what to check. Build and Command are required.
@@ -50,7 +49,7 @@ type Disk struct {
 	Dir string
 	// FS is simulated, and a power cut takes from it some or all of what was not synced. A build that uses the real disk instead loses only its memory,
 	// and only between calls or while Restore reads. That finds a stamp that is ahead of the state or behind it, but not a missing fsync.
-	FS vfs.FS
+	FS disk.FS
 }
 
 // Run checks a kind, and fails the test with the first rule that it breaks.

@@ -13,8 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/machinetest"
 	"github.com/afloat-raft/afloat/statemachine"
@@ -30,21 +28,15 @@ type counter struct {
 
 func (c *counter) path() string { return c.disk.Dir + "/counts" }
 
-func (c *counter) syncDir() error {
-	dir, err := c.disk.FS.OpenDir(c.disk.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (c *counter) syncDir() error { return c.disk.FS.SyncDir(c.disk.Dir) }
 
 func (c *counter) save(stamp afloat.Stamp) error {
 	c.Stamp = stamp
-	f, err := c.disk.FS.Create(c.path()+".new", vfs.WriteCategoryUnspecified)
+	f, err := c.disk.FS.Create(c.path() + ".new")
 	if err != nil {
 		return err
 	}
-	if err = json.NewEncoder(f).Encode(c); c.mistake != "renames a file that is not synced" {
+	if err = json.NewEncoder(io.NewOffsetWriter(f, 0)).Encode(c); c.mistake != "renames a file that is not synced" {
 		err = errors.Join(err, f.Sync())
 	}
 	return errors.Join(err, f.Close(), c.disk.FS.Rename(c.path()+".new", c.path()))
@@ -126,7 +118,7 @@ func counterThat(mistake string, level uint16) machinetest.Build {
 					return c, afloat.Stamp{}, nil
 				}
 				defer f.Close()
-				err = json.NewDecoder(f).Decode(c)
+				err = json.NewDecoder(io.NewSectionReader(f, 0, 1<<20)).Decode(c)
 				return c, c.Stamp, err
 			},
 			SetAside: func(afloat.GroupID) error {

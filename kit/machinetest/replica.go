@@ -25,7 +25,7 @@ func stampAt(index int) (s afloat.Stamp) {
 // replica is one run of a build's process, with one state machine.
 type replica struct {
 	*check
-	disk    *disk
+	disk    *device
 	kind    afloat.Kind
 	shared  io.Closer
 	machine afloat.StateMachine
@@ -38,8 +38,8 @@ func (c *check) start(build Build) *replica {
 	return r
 }
 
-func (c *check) open(build Build, d *disk) (r *replica, stamp afloat.Stamp) {
-	kind, shared, err := build(Disk{Dir: d.dir, FS: d.fs})
+func (c *check) open(build Build, d *device) (r *replica, stamp afloat.Stamp) {
+	kind, shared, err := build(Disk{Dir: d.dir, FS: d.memory})
 	must("the Build", err)
 	kind = kind.Bind(context.Background(), func(g afloat.GroupID) statemachine.Replica {
 		return statemachine.Replica{Cluster: 1, Host: 1, Group: g}
@@ -147,7 +147,7 @@ func (r *replica) restore(at int, snapshot []byte) {
 // steppingReader gives a snapshot in a few parts, between which the power may fail.
 type steppingReader struct {
 	rest []byte
-	disk *disk
+	disk *device
 }
 
 func (s *steppingReader) Read(p []byte) (int, error) {

@@ -7,162 +7,241 @@
 package state
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
 // These are the names in a DB's folder. The file damageNote asks the next start to set the engine's folder aside.
-const engineFolder, damageNote, asidePrefix = "pebble", "DAMAGED", "set-aside-"
+const engineFolder, newFolder, damageNote, asidePrefix = "pebble", "pebble.new", "DAMAGED", "set-aside-"
+
+var (
+	errClosed = errors.New("the kit's database is closed")
+	// errDamaged is not backend.ErrDamaged, since it reaches the host, whose own store is sound.
+	errDamaged = errors.New("the kit's database is damaged")
+)
 
 // DB holds the state of all of a host's groups.
 type DB struct {
+	files      disk.FS
+	dir        string
+	cacheBytes int64
+	log        *slog.Logger
+	lock       io.Closer
+	budget     atomic.Pointer[disk.Budget]
+
+	*opening
+	series    sync.Map // afloat.GroupID to *series
+	watching  sync.WaitGroup
+	closeOnce sync.Once
+}
+
+// opening is Pebble, from one Open to its Close. Its fuse blows when it has found damage or could not write.
+type opening struct {
 	engine *pebble.DB
-	files  vfs.FS
-	dir    string
-	log    *slog.Logger
-	opened atomic.Bool
-	// health ends, with the cause, when the engine has found damage or could not write.
-	health context.Context
-	fail   context.CancelCauseFunc
+	guard  *pebbledb.Engine
 }
 
 // OpenDB opens or creates a database. It sets a damaged one aside and begins again, so that the replicas are refilled from their peers.
-func OpenDB(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
-	db := &DB{files: files, dir: dir, log: log}
-	err := db.open(cacheBytes)
-	if pebble.IsCorruptionError(err) {
+func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
+	db := &DB{files: files, dir: dir, cacheBytes: cacheBytes, log: log}
+	err := files.MkdirAll(dir)
+	if err == nil {
+		db.lock, err = files.Lock(dir)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the kit's folder: %w", err)
+	}
+	if err = db.open(); errors.Is(err, errDamaged) || errors.Is(err, backend.ErrDamaged) {
 		log.Error("the kit's database is damaged, so it is set aside, and its groups will be refilled", "dir", dir, "err", err)
 		if err = db.setAside(engineFolder, engineFolder); err == nil {
-			err = db.open(cacheBytes)
+			err = db.open()
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open the kit's database in %s: %w", dir, err)
+		return nil, errors.Join(fmt.Errorf("open the kit's database in %s: %w", dir, err), db.lock.Close())
 	}
-	db.opened.Store(true)
+	db.watching.Go(func() { db.guard.Watch(db.engine, func(*pebble.Metrics) {}) })
 	return db, nil
 }
 
-func (db *DB) path(names ...string) string {
-	return db.files.PathJoin(append([]string{db.dir}, names...)...)
+func (db *DB) path(names ...string) string { return filepath.Join(db.dir, filepath.Join(names...)) }
+
+func hasName(list []disk.Info, name string) bool {
+	return slices.ContainsFunc(list, func(f disk.Info) bool { return f.Name == name })
 }
 
-func (db *DB) open(cacheBytes int64) (err error) {
-	if _, err := db.files.Stat(db.path(engineFolder, damageNote)); err == nil {
-		return pebble.ErrCorruption
+func (db *DB) open() error {
+	list, err := db.files.List(db.path(engineFolder))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = db.create()
+	case hasName(list, damageNote):
+		err = fmt.Errorf("%w: that was found while it last ran", errDamaged)
+	case err == nil:
+		// Pebble deletes the tables that a damaged manifest has lost, and they may be the last copy. To open it for reading changes nothing.
+		if err = db.openEngine(engineFolder, true); err == nil {
+			db.opening.close()
+		}
 	}
-	db.health, db.fail = context.WithCancelCause(context.Background())
-	memtableBytes := min(max(cacheBytes/4, 256<<10), 64<<20)
-	o := &pebble.Options{
-		FS: fusedFS{db.files, db}, Logger: engineLog{db},
-		// The format is named, so that a newer Pebble cannot raise it behind an older build's back.
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.noteDamage(info.Details) },
-			BackgroundError: db.noteFailure,
-		},
-		// Pebble takes the room for its memtables out of the cache.
-		CacheSize: cacheBytes + 2*memtableBytes, MemTableSize: uint64(memtableBytes), MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold: 40, LBaseMaxBytes: 4 * memtableBytes,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },
+	if err != nil {
+		return err
 	}
+	return db.openEngine(engineFolder, false)
+}
+
+// create gives the folder its name only once it holds a whole database. So one that lacks a file is damaged, and is never taken for a new one.
+func (db *DB) create() error {
+	err := disk.RemoveAll(db.files, db.path(newFolder))
+	if err == nil {
+		err = db.files.MkdirAll(db.path(newFolder))
+	}
+	if err == nil {
+		err = db.openEngine(newFolder, false)
+	}
+	if err != nil {
+		return err
+	}
+	db.opening.close()
+	return db.rename(newFolder, engineFolder)
+}
+
+// openEngine opens Pebble, and checks that no group lacks a commit.
+func (db *DB) openEngine(folder string, readOnly bool) (err error) {
+	files := &pebbledb.Files{Dir: db.path(folder), FS: db.files, Bulk: pacedFS{db.files, db}, ReadOnly: readOnly}
+	files.OnRefusal = func(err error) {
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) { // Other errors, such as too many open files, say nothing of the file.
+			noteDamage(files, err)
+		}
+	}
+	db.opening = &opening{guard: pebbledb.New(files, db.log)}
+	o := db.guard.Options()
+	o.ErrorIfNotExists = folder != newFolder
+	o.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { noteDamage(files, info.Details) }
+	o.EventListener.BackgroundError = func(err error) { noteFailure(files, err) }
+	// Pebble takes the room for its memtables out of the cache.
+	memtableBytes := min(max(db.cacheBytes/4, 256<<10), 64<<20)
+	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = db.cacheBytes+2*memtableBytes, uint64(memtableBytes), 4
+	o.LBaseMaxBytes, o.CompactionConcurrencyRange = 4*memtableBytes, func() (lower, upper int) { return 1, 4 }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Nearly every idempotency key is new. The other levels inherit this.
-	db.engine, err = pebble.Open(db.path(engineFolder), o)
+	if db.engine, err = db.guard.Open(o); err == nil {
+		err = db.guard.Use(db.loadSeries)
+	}
+	if err != nil {
+		db.opening.close()
+	}
 	return err
 }
 
+func (o *opening) close() {
+	o.guard.Files.Fuse.Blow(errClosed)
+	o.guard.Close(o.engine)
+}
+
 // noteDamage stops the database. One damaged table stops compaction for every group, so no group can be mended alone.
-func (db *DB) noteDamage(cause error) {
-	if db.Err() == nil {
-		err := db.writeFile(func(io.Writer) error { return nil }, engineFolder, damageNote)
-		db.fail(errors.Join(fmt.Errorf("the kit's database is damaged; start the host again, and its peers will refill it: %w", cause), err))
+func noteDamage(files *pebbledb.Files, cause error) {
+	if files.Fuse.Cause() == nil {
+		err := errors.Join(writeFile(files.FS, filepath.Join(files.Dir, damageNote), func(io.Writer) error { return nil }), files.FS.SyncDir(files.Dir))
+		files.Fuse.Blow(errors.Join(fmt.Errorf("%w: %w", errDamaged, cause), err))
 	}
 }
 
 // noteFailure stops the database after a flush or a compaction has failed. Pebble would try again for ever, and hold up every write.
-func (db *DB) noteFailure(cause error) {
-	if pebble.IsCorruptionError(cause) {
-		db.noteDamage(cause)
-	} else if !errors.Is(cause, pebble.ErrCancelledCompaction) {
-		db.fail(fmt.Errorf("%w: %w", errWedged, cause))
+func noteFailure(files *pebbledb.Files, cause error) {
+	switch {
+	case errors.Is(cause, pebble.ErrCancelledCompaction):
+	case errors.As(cause, new(pebbledb.ReadError)):
+		files.Fuse.Blow(cause)
+	default:
+		noteDamage(files, cause)
 	}
 }
 
-// Failed is closed once the database can no longer be used, and Err then says why.
-func (db *DB) Failed() <-chan struct{} { return db.health.Done() }
+// Failed is closed once the database can no longer be used.
+func (db *DB) Failed() <-chan struct{} { return db.guard.Files.Fuse.Done() }
 
-// Err returns nil unless the database has failed.
+// Err returns nil unless the database has failed, and then says why.
 func (db *DB) Err() error {
-	if db.health.Err() == nil {
+	switch cause := db.guard.Files.Fuse.Cause(); {
+	case cause == nil || errors.Is(cause, errClosed):
 		return nil
+	case errors.Is(cause, errDamaged):
+		return fmt.Errorf("%w; start the host again, and its peers will refill it", cause)
+	case errors.Is(cause, pebbledb.ErrFailedWrite):
+		return fmt.Errorf("the kit's database cannot write: %w", cause)
+	default:
+		return fmt.Errorf("the kit's database has stopped: %w", cause)
 	}
-	return context.Cause(db.health)
 }
 
-// Close closes the database. Its machines must be closed first.
+// Close syncs the database if it can, and closes it. Its machines must be closed first.
 func (db *DB) Close() error {
-	if err := db.Err(); errors.Is(err, errWedged) {
-		return err
-	}
-	return db.engine.Close()
+	db.closeOnce.Do(func() {
+		_ = db.sync() // A failure is in Err.
+		db.guard.Files.Fuse.Blow(errClosed)
+		db.watching.Wait()
+		db.opening.close()
+		_ = db.lock.Close() // Nothing was written through it.
+	})
+	return db.Err()
 }
 
-// commit writes a batch, and closes it. Pebble's log keeps batches in order, so a crash loses only the last ones.
-func (db *DB) commit(b *pebble.Batch, o *pebble.WriteOptions) error {
-	if err := db.Err(); err != nil {
-		return err
-	}
-	return errors.Join(b.Commit(o), b.Close())
+// Pace has compactions, deletions and the scrub wait for a budget from now on.
+func (db *DB) Pace(budget *disk.Budget) { db.budget.Store(budget) }
+
+// pacedFS is the disk for bulk work. The database is opened before the host whose budget it shares.
+type pacedFS struct {
+	disk.FS
+	db *DB
 }
+
+func (p pacedFS) view() disk.FS {
+	if budget := p.db.budget.Load(); budget != nil {
+		return disk.Paced(p.FS, budget, func() disk.Pacing { return disk.PaceWrites })
+	}
+	return p.FS
+}
+
+func (p pacedFS) Edit(path string) (disk.File, error) { return p.view().Edit(path) }
+func (p pacedFS) Remove(path string) error            { return p.view().Remove(path) }
 
 // writeFile makes a file whose bytes are durable, though its name may not be yet.
-func (db *DB) writeFile(write func(io.Writer) error, names ...string) error {
-	f, err := db.files.Create(db.path(names...), vfs.WriteCategoryUnspecified)
+func writeFile(files disk.FS, path string, write func(io.Writer) error) error {
+	f, err := files.Create(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(f), f.Sync(), f.Close())
+	return errors.Join(write(io.NewOffsetWriter(f, 0)), f.Sync(), f.Close())
 }
 
 // setAside durably gives a file or a folder the first free name such as set-aside-label-1.
 func (db *DB) setAside(name, label string) error {
-	for n := 1; ; n++ {
-		aside := db.path(fmt.Sprint(asidePrefix, label, "-", n))
-		if _, err := db.files.Stat(aside); err == nil {
-			continue
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
+	list, err := db.files.List(db.dir)
+	for n := 1; err == nil; n++ {
+		if aside := fmt.Sprint(asidePrefix, label, "-", n); !hasName(list, aside) {
+			return db.rename(name, aside)
 		}
-		if err := db.files.Rename(db.path(name), aside); err != nil {
-			return err
-		}
-		dir, err := db.files.OpenDir(db.dir)
-		if err != nil {
-			return err
-		}
-		return errors.Join(dir.Sync(), dir.Close())
 	}
+	return err
 }
 
-type engineLog struct{ db *DB }
-
-func (l engineLog) Infof(format string, args ...any) {
-	l.db.log.Debug("pebble: " + fmt.Sprintf(format, args...))
-}
-
-func (l engineLog) Errorf(format string, args ...any) {
-	if l.db.Err() == nil {
-		l.db.log.Warn("pebble: " + fmt.Sprintf(format, args...))
+func (db *DB) rename(from, to string) error {
+	if err := db.files.Rename(db.path(from), db.path(to)); err != nil {
+		return err
 	}
+	return db.files.SyncDir(db.dir)
 }
-
-func (l engineLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

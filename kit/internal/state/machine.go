@@ -152,7 +152,7 @@ func (m *Machine) write(stamp afloat.Stamp, o *pebble.WriteOptions) error {
 	changed := m.copyInto(b)
 	m.stamp = stamp
 	m.storeHead(b, stamp)
-	err := m.db.commit(b, o)
+	err := m.db.commit(m.stored.group, b, o)
 	m.tellMover(changed)
 	m.forgetCells()
 	return err
@@ -195,12 +195,12 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 
 // Query implements [afloat.StateMachine]. It reads a snapshot of the database, so it can run beside Apply.
 func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
-	if err := m.db.Err(); err != nil {
-		return nil, err
-	}
 	r := field.NewReader(query)
 	o, founded := readOp(&r)
-	snapshot := m.db.engine.NewSnapshot()
+	snapshot, err := m.db.snapshotOf(m.stored.group)
+	if err != nil {
+		return nil, err
+	}
 	defer snapshot.Close()
 	from := stored{snapshot, m.stored.group}
 	h, _, err := from.head()

@@ -283,7 +283,10 @@ var ErrStaleTenure = errors.New("the group's state has changed since its last re
 // Outbox visits in order the undelivered messages of the slots that a group serves, from after one number up to another, until visit returns false.
 // It fails unless the machine is in the given tenure, and has come as far as that number.
 func (db *DB) Outbox(group afloat.GroupID, tenure, after, upTo uint64, visit func(Message) bool) error {
-	snapshot := db.engine.NewSnapshot()
+	snapshot, err := db.snapshotOf(group)
+	if err != nil {
+		return err
+	}
 	defer snapshot.Close()
 	from := stored{snapshot, group}
 	h, _, err := from.head()

@@ -87,8 +87,13 @@ func cloneRow(r move.Row) move.Row {
 type store struct{ *Machine }
 
 func (s store) Scan(slots route.Range, cursor []byte) (rows []move.Row, next []byte, err error) {
+	snapshot, err := s.db.snapshotOf(s.stored.group) // The mover reads beside Apply.
+	if err != nil {
+		return nil, nil, err
+	}
+	defer snapshot.Close()
 	size := 0
-	next, err = walk(s.stored, slots, cursor, func(row move.Row, theirs bool) bool {
+	next, err = walk(stored{snapshot, s.stored.group}, slots, cursor, func(row move.Row, theirs bool) bool {
 		if size >= move.PageBytes {
 			return false
 		} else if theirs {

@@ -107,7 +107,7 @@ func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
 		}
 		sum += hashOf(key, value)
 		if _ = b.Set(m.stored.fullKey(key), value, nil); b.Len() >= pageBytes {
-			if err := m.db.commit(b, pebble.NoSync); err != nil {
+			if err := m.db.commit(m.stored.group, b, pebble.NoSync); err != nil {
 				return err
 			}
 			b = m.db.engine.NewBatch()
@@ -116,7 +116,7 @@ func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
 	if err == nil && sum != m.head.sum {
 		err = errWrongSum
 	}
-	return errors.Join(err, m.db.commit(b, pebble.NoSync))
+	return errors.Join(err, m.db.commit(m.stored.group, b, pebble.NoSync))
 }
 
 // ReadField reads a length and that many bytes, into buf if that has room. Without an error, the bytes are not nil.
@@ -135,21 +135,6 @@ func ReadField(r *bufio.Reader, buf []byte) ([]byte, error) {
 	return buf, err
 }
 
-// clear durably deletes a group's head and rows, in one step.
-func (db *DB) clear(group afloat.GroupID) error {
-	s, empty := stored{db.engine, group}, true
-	err := s.scan(nil, endSpace.key(), func(_, _ []byte) bool {
-		empty = false
-		return false
-	})
-	if err != nil || empty { // A deleted range slows every read down until it is compacted.
-		return err
-	}
-	b := db.engine.NewBatch()
-	_ = b.DeleteRange(s.fullKey(nil), s.fullKey(endSpace.key()), nil)
-	return db.commit(b, pebble.Sync)
-}
-
 // SetAside moves a group's state out of the database, into a file of its own that holds a snapshot.
 func (db *DB) SetAside(group afloat.GroupID) error {
 	s := stored{db.engine, group}
@@ -158,10 +143,10 @@ func (db *DB) SetAside(group afloat.GroupID) error {
 		return err
 	}
 	label := fmt.Sprint("group-", group)
-	err = db.writeFile(func(w io.Writer) error {
+	err = writeFile(db.files, db.path(label+".tmp"), func(w io.Writer) error {
 		_, err := s.writeTo(w, h)
 		return err
-	}, label+".tmp")
+	})
 	if err == nil {
 		err = db.setAside(label+".tmp", label)
 	}
