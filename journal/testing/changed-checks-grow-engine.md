@@ -47,6 +47,7 @@ Moved to the anchor in a folder:
 |---|---|
 | It vouches where a status waits for two hosts that are dead or in no cluster ([check-13](../bugs/check/check-13-no-vouching-for-silent-hosts.md)). | That wait is documented. Any other still fails the run, and only a disk that is not old is vouched for. |
 | It makes the anchor's files when the rollback of a copy names them ([check-14](../bugs/check/check-14-a-rollback-without-its-anchor.md)). | It did so for a start already. |
+| `checkStillAttached` leaves out a start that finishes making an old store stale, as `checkStandingsKept` does. | A disk that is known to be old resumes no mirror, by design, and all of its replicas are stale. Every other start is checked. Seed 7823 showed it; it has no script. |
 
 ## The store's rig
 

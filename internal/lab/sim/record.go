@@ -365,9 +365,9 @@ func (h *host) checkRecovery(st *store.Store) {
 	}
 	if h.foundOldAs == 0 || h.foundOldAs == st.ID() { // otherwise this start has finished what becomeStale began
 		h.checkStandingsKept(found, withDoubtful)
+		h.checkStillAttached(st)
 	}
 	h.foundOldAs = 0
-	h.checkStillAttached(st)
 	h.judgeLoss(found, whole, best)
 	h.noteFloors(st)
 	for _, u := range h.doubtful { // damage elsewhere in the log may keep these from being read back
