@@ -32,11 +32,10 @@ type requests struct {
 func (q requests) Export() []byte {
 	t := q.machine.sessions
 	if t.resultBytes > exportedResultBytes {
-		limits := *t.limits
-		limits.ResultBytes = 2 * exportedResultBytes
-		t, _ = decodeSessions(t.appendTo(nil), &limits) // This makes a copy.
+		t, _ = decodeSessions(t.appendTo(nil), t.limits) // This makes a copy.
 		t.reserves = q.machine.reserves()
-		t.dropResults()
+		t.dropResultsTo(exportedResultBytes, t.limits.ResultBytes/2/t.limits.Records)
+		t.dropResultsTo(exportedResultBytes, exportedResultBytes/t.limits.Records) // only if the reserved results alone are too many
 	}
 	return t.appendTo(field.AppendUint(field.AppendUint(nil, q.machine.history.Group), t.base+q.index))
 }
@@ -74,6 +73,7 @@ func (t *sessions) merge(other *sessions) {
 			s.forgotten = max(s.forgotten, other.forgotten)
 		}
 	}
+	ours := t.newestFirst()
 	var merged []*session
 	for e := other.order.Front(); e != nil; e = e.Next() {
 		theirs := sessionOf(e)
@@ -85,9 +85,25 @@ func (t *sessions) merge(other *sessions) {
 		merged = append(merged, sessionOf(element))
 	}
 	t.forgotten = max(t.forgotten, other.forgotten)
+	// Two groups' indexes do not say whose client wrote last. So the tables take turns, and each keeps at least its newer half.
+	theirs := other.newestFirst()
+	for i := max(len(ours), len(theirs)) - 1; i >= 0; i-- {
+		for _, clients := range [...][]uint64{ours, theirs} {
+			if i < len(clients) {
+				t.order.MoveToBack(t.byClient[clients[i]])
+			}
+		}
+	}
 	for _, s := range merged {
 		t.trim(s)
 	}
+}
+
+func (t *sessions) newestFirst() (clients []uint64) {
+	for e := t.order.Back(); e != nil; e = e.Prev() {
+		clients = append(clients, sessionOf(e).client)
+	}
+	return clients
 }
 
 // absorb adds one client's session from another table to its session in this one.

@@ -123,3 +123,50 @@ func TestOnlyARequestThatHasNotRunIsDeclinedAndItCanRunLater(t *testing.T) {
 		}
 	}
 }
+
+func reservingDesk(t *testing.T, group backend.GroupID) (*Machine, *desk) {
+	kind := blankKind
+	kind.ReserveLevel = 1
+	m := New(&kind, History{Group: group}, &defaults, nil)
+	m.sessions.reserves = true
+	return m, &desk{t: t, table: m.sessions, ran: map[[2]uint64]bool{}}
+}
+
+func TestAnImportBetweenFullTablesKeepsTheNewestClientsOfEach(t *testing.T) {
+	giver, givers := reservingDesk(t, 1)
+	taker, takers := reservingDesk(t, 2)
+	for client := range uint64(defaults.Sessions) {
+		givers.send(RequestID{Client: client + 1, Seq: 1}, []byte{1})
+		takers.send(RequestID{Client: client + 1, Seq: 1}, []byte{2})
+	}
+	for range 2 { // The second time the taker has an old session of the giver's newest client.
+		_, err := requests{taker, takers.index}.Import(requests{giver, givers.index}.Export())
+		must(t, err)
+		for _, client := range giver.sessions.newestFirst()[:defaults.Sessions/4] {
+			if taker.sessions.byClient[client^taker.flipFor(1)] == nil {
+				t.Fatalf("the giver's client %d is forgotten", client)
+			}
+		}
+		for client := defaults.Sessions; client > defaults.Sessions*3/4; client-- {
+			if result, refusal := takers.send(RequestID{Client: uint64(client), Seq: 1}, nil); refusal != NotRefused || result[0] != 2 {
+				t.Fatalf("the taker's client %d gets %v, %v", client, result, refusal)
+			}
+		}
+		givers.send(RequestID{Client: uint64(defaults.Sessions/2 + 1), Seq: 2}, []byte{1})
+	}
+}
+
+func TestAnExportKeepsTheReservedResultsBesideLargeOnes(t *testing.T) {
+	giver, givers := reservingDesk(t, 1)
+	quiet := RequestID{Client: 1, Seq: 1}
+	givers.send(quiet, make([]byte, 64))
+	for seq := range uint64(3) {
+		givers.send(RequestID{Client: 2, Seq: seq + 1}, make([]byte, 1<<20))
+	}
+	taker, takers := reservingDesk(t, 2)
+	_, err := requests{taker, 1}.Import(requests{giver, givers.index}.Export())
+	must(t, err)
+	if result, refusal := takers.send(taker.inTable(quiet, 1), nil); len(result) != 64 {
+		t.Fatalf("the quiet client gets %v, %v", result, refusal)
+	}
+}

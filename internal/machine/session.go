@@ -219,6 +219,11 @@ func (t *sessions) drop(s *session, n int) {
 // dropResults frees the oldest results, until the rest take half of Limits.ResultBytes.
 // It spares the small results of reserved records, which together cannot take more than that half.
 func (t *sessions) dropResults() {
+	t.dropResultsTo(t.limits.ResultBytes/2, t.limits.ResultBytes/2/t.limits.Records)
+}
+
+// dropResultsTo frees the oldest results until the rest take keepBytes, but for reserved ones of up to smallBytes.
+func (t *sessions) dropResultsTo(keepBytes, smallBytes int) {
 	if t.spilled == nil {
 		t.spilled = map[[2]uint64]*record{}
 		for _, data := range t.awaited {
@@ -226,10 +231,9 @@ func (t *sessions) dropResults() {
 			t.spilled[[2]uint64{id.Client, id.Seq}] = nil
 		}
 	}
-	smallBytes := t.limits.ResultBytes / 2 / t.limits.Records
 	for e := t.order.Front(); e != nil; e = e.Next() {
 		records := sessionOf(e).records
-		for i := 0; i < len(records) && t.resultBytes > t.limits.ResultBytes/2; i++ {
+		for i := 0; i < len(records) && t.resultBytes > keepBytes; i++ {
 			reserved := t.reserves && i >= len(records)-t.share()
 			if r := &records[i]; len(r.result) > smallBytes || len(r.result) > 0 && !reserved {
 				key := [2]uint64{sessionOf(e).client, r.seq}
