@@ -534,6 +534,9 @@ One file for each decision: the problem, the options with their figures, what fa
 **Comparing builds, and the kit**
 - [probation](design/probation.md): a new build answers nothing until its state has matched the old one's.
 - [kit](design/kit.md): a typed state machine on one Pebble database for each host.
+- [one-pebble](design/one-pebble.md): one package guards Pebble for the backend and the kit.
+- [kit-attempts-and-event-names](design/kit-attempts-and-event-names.md): an attempt's last valid time, and names of events that outlast a restore.
+- [take-up-kit](testing/take-up-kit.md): rereading the merge where moves meet request ids.
 - [kit-messages](design/kit-messages.md): messages between groups, and a consistent cut of them.
 - [replicated-time](design/replicated-time.md): a command's time is the median of a majority's clocks.
 
