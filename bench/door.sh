@@ -23,7 +23,7 @@ trap finish EXIT
 
 # rate prints redis-benchmark's commands a second, or "none" if it gave up or ran out of time.
 rate() {
-	{ timeout "$limit" redis-benchmark -p $port --csv "$@" 2>/dev/null || true; } | awk -F'"' 'END { if ($4 + 0 > 0) printf "%.0f", $4; else printf "none" }'
+	{ timeout "$limit" redis-benchmark --user no-resend -a any -p $port --csv "$@" 2>/dev/null || true; } | awk -F'"' 'END { if ($4 + 0 > 0) printf "%.0f", $4; else printf "none" }'
 }
 
 # leader prints the port that a cluster client would use for a key, for redis-benchmark follows no redirect.
@@ -45,7 +45,7 @@ measure() {
 	printf 'set_c50_P200=%s ' "$(rate "${set[@]}" -c 50 -P 200 -n 200000)"
 	at=$(leader "$key")
 	began=$EPOCHREALTIME
-	timeout "$limit" redis-benchmark -p "$at" -q -c 1 -P 12000 -n 12000 incr "$key" >/dev/null 2>&1 || true
+	timeout "$limit" redis-benchmark --user no-resend -a any -p "$at" -q -c 1 -P 12000 -n 12000 incr "$key" >/dev/null 2>&1 || true
 	seconds=$(awk "BEGIN { printf \"%.3f\", $EPOCHREALTIME - $began }")
 	sum=$(redis-cli -c -p $port get "$key")
 	printf 'incr_12000_s=%s counted=%s ' "$seconds" "$sum"

@@ -1,18 +1,14 @@
 package kv
 
 import (
-	"bufio"
-	"crypto/tls"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/certs"
 )
 
 const behindFailure = "-ERR an earlier"
@@ -26,20 +22,52 @@ func (s *stage) failPipeline(c *terminal) *terminal {
 	return c
 }
 
-func TestASlotIsClosedBehindAFailureUntilTheClientHasPausedForASecond(t *testing.T) {
+func TestASlotIsClosedBehindAFailureUntilTheClientHasHadAllReplies(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		c := s.failPipeline(s.terminal(1)).expect("-DISKFULL", behindFailure)
-		time.Sleep(500 * time.Millisecond)
-		c.send("SET b 3", "SET a 1").expect(behindFailure, "+OK")
+		for _, stall := range []time.Duration{0, time.Second, time.Second, time.Minute, time.Hour} {
+			time.Sleep(stall)
+			_ = c.SetDeadline(time.Now().Add(giveUpTime))
+			c.sendOn("SET b 3", "GET b", "SET a 1").expect(behindFailure, behindFailure, "+OK")
+		}
 		s.terminal(1).send("GET b").expect("$-1")
-		time.Sleep(time.Second)
 		c.send("SET b 4").expect("+OK")
+	})
+}
+
+// A client's own timeout may end its wait for a reply.
+func TestALeadingMarkOpensNothingWhileAReplyIsOwed(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		c := s.terminal(1).send("SET a 1", "INCRBY b x")
+		slow := s.next()
+		s.automatic.Store(true)
+		c.sendSlowly([]string{"InCR b\r\n"})
+		slow.answer("+OK\r\n")
+		c.expect("+OK", "-ERR value", behindFailure)
+	})
+}
+
+func TestAClientThatMarksNothingLosesItsConnectionAndNeverHasItsSlotOpened(t *testing.T) {
+	atServerAndDoor(t, ServerOptions{}, func(_ *testing.T, s entrance) {
+		s.automatic.Store(true)
+		c := s.connect().sendUnmarked("ONCE 1 1 0 0 INCRBY b x").expect("-ERR value")
+		time.Sleep(900 * time.Millisecond)
+		c.sendUnmarked("ONCE 1 2 0 0 INCR b", "GET b", "GET a").expect(behindFailure, behindFailure, "$-1").expectEnd()
+		s.connect().sendUnmarked("GET b", "ONCE 1 2 0 0 INCR b").expect("$-1", ":1")
+	})
+}
+
+func TestAMistakeThatCameAloneIsAnsweredAtOnce(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		c := s.terminal(1)
+		_ = c.SetDeadline(time.Now().Add(100 * time.Millisecond))
+		c.send("SETEX b 60 1").expect("-ERR unknown")
 	})
 }
 
 func TestASlotStaysClosedHoweverLongItsFailureWaitsToBeTold(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		c := s.terminal(1).send("SET c 1 EX 1", "SET a 1").expect("-ERR syntax") // The pauses are being counted.
+		c := s.terminal(1).send("SET c 1 EX 1", "SET a 1").expect("-ERR syntax")
 		slow := s.next()
 		s.failPipeline(c)
 		time.Sleep(2 * time.Second)
@@ -72,56 +100,6 @@ func TestASlotStaysClosedToTheEndOfASlowPipelineHoweverItIsCutUp(t *testing.T) {
 	}
 }
 
-// TLS yields nothing until a record is whole. These take longer than a pause would, though a packet comes every 150 ms.
-func TestTheWaitForTheRestOfATLSRecordIsNoPause(t *testing.T) {
-	t.Parallel()
-	const pings = 2500
-	host, guest, _ := credentials(t, "")
-	s, client := newStage(t, ServerOptions{TLS: host.ServerConfig(certs.Client)}), guest.ClientConfig()
-	link := &narrowLink{Conn: s.terminal(1).Conn}
-	client.DynamicRecordSizingDisabled = true
-	secure := tls.Client(link, client)
-	c := s.failPipeline(&terminal{t, secure, bufio.NewReader(secure)})
-	link.pause = 150 * time.Millisecond
-	c.send(append(slices.Repeat([]string{"PING"}, pings), "SET b 3")...)
-	c.expect("-DISKFULL", behindFailure).expect(slices.Repeat([]string{"+PONG"}, pings)...).expect(behindFailure)
-}
-
-// narrowLink pauses behind each packet.
-type narrowLink struct {
-	net.Conn
-	pause time.Duration
-}
-
-func (c *narrowLink) Write(p []byte) (sent int, err error) {
-	for sent < len(p) && err == nil {
-		var n int
-		n, err = c.Conn.Write(p[sent:min(sent+1448, len(p))])
-		sent += n
-		time.Sleep(c.pause)
-	}
-	return sent, err
-}
-
-// Many libraries send all their callers' commands on one connection, which is never silent.
-func TestASlotOpensAgainForAClientThatKeepsSending(t *testing.T) {
-	t.Parallel()
-	for _, size := range []int{1, 2000} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-				c := s.failPipeline(s.terminal(1)).expect("-DISKFULL", behindFailure)
-				c.named("ioredis") // No reply is withheld from it.
-				for began, line := time.Now(), ""; line != "+OK\r\n"; time.Sleep(20 * time.Millisecond) {
-					if line, _ = c.send("SET b "+strings.Repeat("x", size), "PING").in.ReadString('\n'); time.Since(began) > 6*time.Second {
-						t.Fatalf("it still gets %q", line)
-					}
-					c.expect("+PONG")
-				}
-			})
-		})
-	}
-}
-
 func TestAfterFailuresInMoreSlotsThanAreTrackedEverySlotIsClosedUntilTheLastIsTold(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		mistakes := map[int]string{}
@@ -144,13 +122,12 @@ func TestAfterFailuresInMoreSlotsThanAreTrackedEverySlotIsClosedUntilTheLastIsTo
 }
 
 // The client sends each pipeline as soon as it has the last one's replies.
-func TestOnlyOneMorePipelineFailsBehindAFailure(t *testing.T) {
+func TestTheNextPipelineRunsAfterAFailure(t *testing.T) {
 	for _, library := range []string{"go-redis", "redis-py"} {
 		t.Run(library, func(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 				c := s.failPipeline(s.terminal(1).named(library)).expect("-DISKFULL", behindFailure)
 				pipeline := append(slices.Repeat([]string{"INCR b"}, 200), "SET a 1")
-				c.send(pipeline...).expect(slices.Repeat([]string{behindFailure}, 200)...).expect("+OK")
 				c.send(pipeline...).expect(":1\r")
 			})
 		})
@@ -160,7 +137,7 @@ func TestOnlyOneMorePipelineFailsBehindAFailure(t *testing.T) {
 // A lost packet, or a busy thread of the client's, holds up the rest of a pipeline.
 func TestASlotStaysClosedThroughAStallBehindAFullPacket(t *testing.T) {
 	t.Parallel()
-	large := "SET b " + strings.Repeat("x", 8000)
+	large := "SEt b " + strings.Repeat("x", 8000)
 	for _, library := range []string{"any", "redis-py", "go-redis", "ioredis"} {
 		for _, packets := range []int{0, 3} {
 			for _, stall := range []time.Duration{1500 * time.Millisecond, 20 * time.Second} {
@@ -185,8 +162,8 @@ func TestNothingRunsBehindAFailedFirstCommandThatArrivedByItself(t *testing.T) {
 	t.Parallel()
 	large := strings.Repeat("x", 6000)
 	for name, c := range map[string][2]string{
-		"a large failure":        {"SETEX b 60 " + large, "INCR b\r\n"},
-		"a large second command": {"SETEX b 60 1", "SET b " + large + "\r\n"},
+		"a large failure":        {"SETEX b 60 " + large, "INcR b\r\n"},
+		"a large second command": {"SETEX b 60 1", "SEt b " + large + "\r\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
@@ -204,7 +181,7 @@ func TestASlotDoesNotOpenWhileTheCommandBehindItsFailureIsArriving(t *testing.T)
 		c := s.terminal(1).send("SET b 1")
 		first := s.next()
 		s.automatic.Store(true)
-		c.sendSlowly([]string{"SET b"})
+		c.sendSlowly([]string{"SEt b"})
 		first.fail(afloat.ErrDiskFull)
 		c.expect("-DISKFULL").send(" 2").expect(behindFailure)
 	})
@@ -218,25 +195,12 @@ func TestACallerMayGoOnAfterALargeMistakeThatCameAlone(t *testing.T) {
 	})
 }
 
-func TestOnlyOneMorePipelineFailsBehindAFailureInALargeOne(t *testing.T) {
+func TestTheNextPipelineRunsAfterAFailureInALargeOne(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)
 		adds, refusals := slices.Repeat([]string{"INCR b"}, 200), slices.Repeat([]string{behindFailure}, 200)
 		c := s.terminal(1).send(append([]string{"INCRBY b x"}, adds...)...).expect("-ERR value").expect(refusals...)
-		c.send(adds...).expect(refusals...).send(adds...).expect(":1\r")
-	})
-}
-
-func TestASlotOpensAgainForANamelessClientThatKeepsUsingIt(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		c := s.failPipeline(s.terminal(1)).expect("-DISKFULL", behindFailure)
-		const sets = 600
-		c.sendSlowly([]string{""})
-		for range sets {
-			c.send("SET b 3")
-			time.Sleep(20 * time.Millisecond)
-		}
-		c.expect(slices.Repeat([]string{""}, sets-1)...).expect("+OK")
+		c.send(adds...).expect(":1\r")
 	})
 }
 
@@ -246,7 +210,7 @@ func TestASlotStaysClosedToAPipelineThatComesOneCommandAtATime(t *testing.T) {
 		t.Run(library, func(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 				const pieces = 400
-				c := s.failPipeline(s.terminal(1).named(library)).sendSlowly(slices.Repeat([]string{"SET b 2\r\n"}, pieces))
+				c := s.failPipeline(s.terminal(1).named(library)).sendSlowly(slices.Repeat([]string{"SEt b 2\r\n"}, pieces))
 				c.expect("-DISKFULL").expect(slices.Repeat([]string{behindFailure}, pieces+1)...)
 				s.terminal(1).send("GET b").expect("$-1")
 			})
@@ -257,16 +221,7 @@ func TestASlotStaysClosedToAPipelineThatComesOneCommandAtATime(t *testing.T) {
 func TestNothingRunsBehindASmallFailureWhoseClientWritesEachCommandByItself(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)
-		s.terminal(1).sendSlowly([]string{"INCRBY b x\r\n", "SET b 1\r\n"}).expect("-ERR value", behindFailure)
-	})
-}
-
-func TestTheCallersOfAnOldIORedisDoNotKeepASlotClosed(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		c := s.terminal(1).sendArrays("info")
-		c.bulk()
-		s.failPipeline(c).expect("-DISKFULL", behindFailure).sendSlowly(slices.Repeat([]string{"SET b 3\r\n"}, 300))
-		c.expect(slices.Repeat([]string{""}, 299)...).expect("+OK")
+		s.terminal(1).sendSlowly([]string{"INcRBY b x\r\n", "SEt b 1\r\n"}).expect("-ERR value", behindFailure)
 	})
 }
 
@@ -277,7 +232,6 @@ func TestACallerMayGoOnWithALargeWriteAfterASmallMistakeThatCameAlone(t *testing
 	})
 }
 
-// The second mistake comes between two ticks of the clock that the first has started.
 func TestACallerMayGoOnAfterSeveralMistakesThatEachCameAlone(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)
@@ -310,7 +264,7 @@ func TestASlotStaysClosedThroughAStallInWhichItsDoorIsReplaced(t *testing.T) {
 		c := d.terminal().send("INCRBY b x", "SET b "+strings.Repeat("x", 8000)).expect("-ERR value", behindFailure)
 		d.handOver()
 		d.handOver()
-		c.send("SET b 1").expect(behindFailure).send("GET b").expect("$-1")
+		c.sendOn("SET b 1").expect(behindFailure).send("GET b").expect("$-1")
 	})
 }
 
@@ -323,7 +277,7 @@ func TestAConnectionThatKeepsFailingIsHandedOverWithItsClosedSlots(t *testing.T)
 		c, sent := d.terminal().named("ioredis").send("EXPIRE b 1").expect("-ERR"), make(chan struct{})
 		go func() {
 			defer close(sent)
-			c.sendSlowly(slices.Repeat([]string{"INCR b\r\nEXPIRE b 1\r\n"}, mistakes))
+			c.sendSlowly(slices.Repeat([]string{"INcR b\r\nEXpIRE b 1\r\n"}, mistakes))
 		}()
 		defer func() { <-sent }()
 		d.handOver()

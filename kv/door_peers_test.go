@@ -19,6 +19,7 @@ import (
 func (c *terminal) bulk() string {
 	c.t.Helper()
 	var size int
+	c.awaits = false
 	line, _ := c.in.ReadString('\n')
 	if _, err := fmt.Sscanf(line, "$%d", &size); err != nil {
 		c.t.Fatalf("read %q; want a string", line)
@@ -66,17 +67,19 @@ func (s *stage) masterAt(door string) string {
 	return regexp.MustCompile(`(\S+)@.* 0-16383`).FindStringSubmatch(s.network.terminal(s.t, door).send("CLUSTER NODES").bulk())[1]
 }
 
-func TestDoorsKeepAMachinesMasterAsHostsAreAdded(t *testing.T) {
+func TestAMachinesMasterChangesOnlyToANewHostAndAllDoorsAgree(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		f := s.changingFleet(3)
 		first := f.doorOf(1, nil)
 		master := f.masterAt(first)
 		for id := afloat.HostID(4); id < 60; id++ {
 			f.add(id)
-			if atNew, atFirst := f.masterAt(f.doorOf(id, nil)), f.masterAt(first); atNew != master || atFirst != master {
+			time.Sleep(11 * time.Second) // A door asks every 5 s which hosts there are.
+			atNew, atFirst := f.masterAt(f.doorOf(id, nil)), f.masterAt(first)
+			if atNew != atFirst || atNew != master && atNew != f.current.Load().Hosts[id] {
 				t.Fatalf("the master was %s; the door of host %d names %s, and the first %s", master, id, atNew, atFirst)
 			}
-			time.Sleep(5 * time.Second) // ioredis 4 asks so often
+			master = atNew
 		}
 	})
 }
@@ -143,54 +146,9 @@ func (s *stage) loseSecondGroup() {
 	}
 }
 
-func TestTheReadyCheckOfIORedisPassesWhileOneGroupIsDownThoughNobodyIsToldOK(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		s.loseSecondGroup()
-		_, door := s.door()
-		expect := func(c *terminal, state string) {
-			t.Helper()
-			if info := c.send("CLUSTER INFO").bulk(); !strings.HasPrefix(info, "cluster_state:"+state+"\r\n") || !strings.Contains(info, "slots_fail:8192") {
-				t.Errorf("want %s, and got %q", state, info)
-			}
-		}
-		expect(s.network.terminal(t, door).named("ioredis"), "fail")
-		s.network.terminal(t, door).send("CLUSTER SLOTS").expect("*1")
-		c := s.network.terminal(t, door).named("ioredis")
-		expect(c, "fail ")
-		expect(c, "fail")
-		expect(s.network.terminal(t, door), "fail")
-	})
-}
-
-func TestADoorBesideAnApplicationDoesNotMoveItsMachinesMaster(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		f := s.changingFleet(1)
-		atHost := f.doorOf(1, nil)
-		master := f.masterAt(atHost)
-		_, beside := openDoor(t, s.network, DoorOptions{Hosts: ClientOptions{Addrs: []string{master}}})
-		for id := afloat.HostID(2); id < 60; id++ {
-			f.add(id)
-		}
-		for range 2 {
-			f.masterAt(beside)
-			s.network.terminal(t, beside).send("INCR a").expect(":")
-			time.Sleep(3 * time.Second)
-		}
-		if now := f.masterAt(atHost); now != master {
-			t.Errorf("the master was %s, and is %s", master, now)
-		}
-	})
-}
-
-func TestAHealthCheckOfIORedisBesideAClusterClientHearsThatAGroupIsDown(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		s.infoBesideAClusterClient().expect("$", "cluster_state:fail")
-	})
-}
-
 func TestAHealthCheckOfIORedisBesideAClusterClientFindsTheExactLineOfAFailure(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		if info := s.infoBesideAClusterClient().bulk(); !strings.Contains(info, "cluster_state:fail\r\ncluster_slots") {
+		if info := s.infoBesideAClusterClient().bulk(); !strings.HasPrefix(info, "cluster_state:fail\r\ncluster_slots") || !strings.Contains(info, "slots_fail:8192") {
 			t.Errorf("it got %q", info)
 		}
 	})
@@ -204,13 +162,11 @@ func (s *stage) infoBesideAClusterClient() *terminal {
 	return s.network.terminal(s.t, door).named("ioredis").send("CLUSTER INFO")
 }
 
-// Once it has lost its master, ioredis 5 picks among the other doors for each command.
-func TestIORedisIsToldOfOnlyOneDoorToFallBackOn(t *testing.T) {
+func TestEveryClientIsToldOfThreeDoors(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		door := s.changingFleet(3).doorOf(1, nil)
-		for greeting, doors := range map[string]int{"SETINFO LIB-NAME ioredis": 2, "SETNAME ioredis-cluster(refresher)": 2, "SETNAME other": 3} {
-			s.network.terminal(t, door).send("CLIENT "+greeting, "CLUSTER SLOTS").expect("+OK", "*1", fmt.Sprint("*", 2+doors))
+		for _, greeting := range []string{"SETINFO LIB-NAME ioredis", "SETNAME ioredis-cluster(refresher)", "SETNAME other"} {
+			s.network.terminal(t, door).send("CLIENT "+greeting, "CLUSTER SLOTS").expect("+OK", "*1", "*5")
 		}
-		s.network.terminal(t, door).send("CLIENT SETINFO LIB-VER 6.2.0").expect("+OK").named("ioredis").send("CLUSTER SLOTS").expect("*1", "*5")
 	})
 }

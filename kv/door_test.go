@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -20,6 +19,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
@@ -53,6 +53,18 @@ func (s *stage) door() (*Door, string) {
 	return openDoor(s.t, s.network, DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}})
 }
 
+// atNewDoor connects to a door of its own.
+func (s *stage) atNewDoor() *terminal {
+	_, addr := s.door()
+	return s.network.terminal(s.t, addr)
+}
+
+func TestCommandIsAnsweredInTheFormThatGoRedis8Reads(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		s.terminal(1).send("COMMAND").expect("*", "*7", "$4", "auth", ":-2", "*0", ":0", ":0", ":0", "*0", "*7")
+	})
+}
+
 // A pipeline of go-redis has 3 s, so this does not share the cores with other tests.
 func TestADoorServesEveryKeyToPlainAndClusterClients(t *testing.T) {
 	s := newService(t, ServerOptions{})
@@ -62,8 +74,8 @@ func TestADoorServesEveryKeyToPlainAndClusterClients(t *testing.T) {
 	} {
 		_, addr := openDoor(t, loopback, o)
 		for mode, c := range map[string]redis.UniversalClient{
-			"plain":   redis.NewClient(&redis.Options{Addr: addr, MaxRetries: -1}),
-			"cluster": redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr}, MaxRedirects: -1}),
+			"plain":   goredis.Wrap(redis.NewClient(&redis.Options{Addr: addr, MaxRetries: -1})),
+			"cluster": goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr}, MaxRedirects: -1})),
 		} {
 			pipe := c.Pipeline()
 			var sums []*redis.IntCmd
@@ -202,7 +214,7 @@ func TestADoorNeedsTLSAndPasswordsOnBothSides(t *testing.T) {
 			t.Errorf("with the password %q, Ready gave %v", inner, err)
 		}
 		secure := tls.Client(dialTerminal(t, addr).Conn, guest.ClientConfig())
-		c := &terminal{t, secure, bufio.NewReader(secure)}
+		c := terminalOn(t, secure)
 		c.send("INCR a", "AUTH inner", "AUTH outer", "INCR a").expect("-NOAUTH", "-WRONGPASS", "+OK", want)
 		if line, err := dialTerminal(t, addr).send("AUTH outer").in.ReadString('\n'); err == nil {
 			t.Errorf("a client without TLS was told %q", line)
@@ -281,7 +293,7 @@ func TestAllDoorsNameOneMasterThatAcceptsConnections(t *testing.T) {
 	nodes := func(o DoorOptions) (addrs []string) {
 		o.Hosts.Addrs = slices.Collect(maps.Values(s.topology.Hosts))
 		_, addr := openDoor(t, loopback, o)
-		c := redis.NewClient(&redis.Options{Addr: addr})
+		c := goredis.Wrap(redis.NewClient(&redis.Options{Addr: addr}))
 		defer c.Close()
 		slots, err := c.ClusterSlots(t.Context()).Result() //nolint:staticcheck // cluster clients still send it
 		if err != nil || len(slots) != 1 || slots[0].Start != 0 || slots[0].End != Slots-1 {

@@ -66,7 +66,8 @@ func withLateAnswers(t *testing.T, o ServerOptions, test func(*testing.T, entran
 func (s *stage) doorWith(o ServerOptions) entrance {
 	door, addr := openDoor(s.t, s.network, DoorOptions{
 		Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: o.TLS, Password: o.Password, Passwords: o.Passwords,
-		MaxConnections: o.MaxConnections, MaxBufferedBytes: o.MaxBufferedBytes, StallTimeout: o.StallTimeout,
+		AllowUnmarkedWrites: o.AllowUnmarkedWrites,
+		MaxConnections:      o.MaxConnections, MaxBufferedBytes: o.MaxBufferedBytes, StallTimeout: o.StallTimeout,
 	})
 	return entrance{s, addr, door.Stats}
 }
@@ -77,7 +78,7 @@ func TestInlineCommandsRunAsTheyComeThoughThereAreMoreThanAConnectionCanHold(t *
 		const adds = 5000
 		s.automatic.Store(true)
 		c := s.connect()
-		go func() { _, _ = io.WriteString(c, strings.Repeat("INCR b\r\n", adds)+"IN") }()
+		go func() { _, _ = io.WriteString(c, strings.Repeat("INcR b\r\n", adds)+"IN") }()
 		_ = c.expect(slices.Repeat([]string{":"}, adds)...).Close()
 	})
 }
@@ -86,7 +87,7 @@ func TestAPipelineRunsThoughItsSenderClosesItsSideAtOnce(t *testing.T) {
 	alsoOnRealSockets(t, ServerOptions{}, func(_ *testing.T, s entrance) {
 		const adds = 2000
 		s.automatic.Store(true)
-		c := s.connect().sendSlowly([]string{strings.Repeat("*2\r\n$4\r\nINCR\r\n$1\r\nb\r\n", adds)})
+		c := s.connect().sendSlowly([]string{strings.Repeat("*2\r\n$4\r\nINcR\r\n$1\r\nb\r\n", adds)})
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		for range adds {
 			if _, isReal := c.expect(":").Conn.(*net.TCPConn); isReal { // the limit for all replies together is the fake clock's to check

@@ -1,12 +1,10 @@
 package kv
 
 import (
-	"bufio"
 	"crypto/tls"
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -55,30 +53,5 @@ func TestTheClientEndsAConnectionWhenTheHostsCertificateExpires(t *testing.T) {
 	go func() { ended <- l.converse(new(session)) }()
 	if err := receive(t, ended); time.Now().Before(expiry) {
 		t.Fatal(err)
-	}
-}
-
-func TestAPipelineThatAnExpiryCutsBetweenTwoCommandsIsNotRunAgain(t *testing.T) {
-	for _, library := range []string{"go-redis", "redis-py", "ioredis"} {
-		t.Run(library, func(t *testing.T) {
-			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-				s.automatic.Store(true)
-				host, client, expiry := credentials(t, certs.Client)
-				config := host.ServerConfig(certs.Client)
-				config.VerifyConnection = func(state tls.ConnectionState) error {
-					time.Sleep(time.Nanosecond) // A certificate is valid in its last instant, at which the fake clock would stand still.
-					return host.ServerConfig(certs.Client).VerifyConnection(state)
-				}
-				_, addr := openDoor(t, s.network, DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: config})
-				stream := tls.Client(s.network.terminal(t, addr).Conn, client.ClientConfig())
-				first, head := &terminal{t, stream, bufio.NewReader(stream)}, slices.Repeat([]string{"INCR a"}, 100)
-				first.named(library)
-				time.Sleep(time.Until(expiry) - 10*time.Millisecond)
-				first.send(head...).expect(":1\r")
-				_, _ = io.ReadAll(first.in)
-				time.Sleep(200 * time.Millisecond)
-				_ = s.atNewDoor().named(library).send(head...).expect("-UNKNOWN").Close()
-			})
-		})
 	}
 }

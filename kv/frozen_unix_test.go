@@ -57,7 +57,7 @@ func TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, c := range clients {
-		c.send("SET b 3")
+		c.sendOn("SET b 3")
 	}
 	time.Sleep(2 * time.Second) // the passing of this time is what is tested
 	_ = host.Process.Signal(syscall.SIGCONT)

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -89,7 +88,9 @@ func TestAConnectionKeepsItsStateThroughAHandover(t *testing.T) {
 		d := s.doors(DoorOptions{Password: "sesame"})
 		stranger, inMulti := d.terminal().send("PING").expect("-NOAUTH"), d.terminal().send("AUTH sesame", "MULTI").expect("+OK", "+OK")
 		resp3 := d.terminal().send("HELLO 3 AUTH default sesame").expect("%7").expect(slices.Repeat([]string{""}, 25)...)
+		promised := d.terminal().send("AUTH no-resend sesame").expect("+OK")
 		d.handOver()
+		promised.sendUnmarked("INCR a").expect(":1")
 		stranger.send("GET b", "AUTH sesame").expect("-NOAUTH", "+OK")
 		inMulti.send("INCR b", "EXEC").expect("-ERR transactions", "-EXECABORT")
 		resp3.send("GET b").expect("_")
@@ -109,7 +110,7 @@ func TestAConnectionMustShowThePasswordAgainIfItsNextDoorHasAnother(t *testing.T
 	})
 }
 
-func TestAConnectionFromADoorOf93481c62StaysAuthenticated(t *testing.T) {
+func TestAConnectionThatComesWithoutAPasswordsDigestMustAuthenticate(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		s.automatic.Store(true)
 		d := s.doors(DoorOptions{Password: "sesame"})
@@ -118,7 +119,7 @@ func TestAConnectionFromADoorOf93481c62StaysAuthenticated(t *testing.T) {
 		if err := d.current.Adopt(socket, []byte(`{"Authenticated":true,"Strikes":0,"RESP3":false,"InMulti":false,"Library":"ioredis","Unread":null}`)); err != nil {
 			t.Fatal(err)
 		}
-		c.send("GET b").expect("$-1")
+		c.send("GET b").expect("-NOAUTH")
 	})
 }
 
@@ -135,23 +136,23 @@ func TestTheStateOfAConnectionKeepsItsGoldenBytes(t *testing.T) {
 	})
 }
 
-func TestAHandoverWaitsForRepliesForTheRestOfACommandAndForAClosedSlot(t *testing.T) {
+func TestAHandoverWaitsForRepliesAndForTheRestOfACommand(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		d := s.doors(DoorOptions{Hosts: ClientOptions{Patience: time.Hour}}) // The stage would run a second attempt too.
 		waiting := d.terminal().send("INCR a")
 		slow := s.next()
 		failed := s.failPipeline(d.terminal()).expect("-DISKFULL", behindFailure)
-		halfway := d.terminal().sendSlowly([]string{"INCR"})
+		halfway := d.terminal().sendSlowly([]string{"INcR"})
 		var handover sync.WaitGroup
 		handover.Go(d.handOver)
 		time.Sleep(200 * time.Millisecond)
-		failed.send("SET b 3").expect(behindFailure)
+		failed.sendOn("SET b 3").expect(behindFailure)
 		halfway.send(" c", "INCR c")
 		slow.answer(":7\r\n")
 		handover.Wait()
 		waiting.expect(":7").send("INCR d").expect(":1")
 		halfway.expect(":1", ":2")
-		failed.send("SET b 4").expect("+OK")
+		failed.sendOn("SET b 4").expect(behindFailure).send("SET b 4").expect("+OK")
 	})
 }
 
@@ -165,7 +166,7 @@ func TestAStreamOfCommandsRunsOnceAndInOrderThroughHandovers(t *testing.T) {
 		var others sync.WaitGroup
 		defer others.Wait()
 		others.Go(func() { // Its writes seldom end where a command does.
-			for piece := range slices.Chunk(bytes.Repeat([]byte("INCR b\r\n"), adds), 301) {
+			for piece := range slices.Chunk(bytes.Repeat([]byte("INcR b\r\n"), adds), 301) {
 				_, _ = c.Write(piece)
 				time.Sleep(5 * time.Millisecond)
 			}
@@ -206,7 +207,7 @@ func TestAConnectionUnderTLSStaysWithItsDoorUntilItsClientClosesIt(t *testing.T)
 	s.automatic.Store(true)
 	d := s.doors(DoorOptions{TLS: host.OpenServerConfig()})
 	secure, old := tls.Client(d.terminal().Conn, guest.ClientConfig()), d.current
-	c := (&terminal{t, secure, bufio.NewReader(secure)}).send("INCR b").expect(":1")
+	c := (terminalOn(t, secure)).send("INCR b").expect(":1")
 	var handover sync.WaitGroup
 	handover.Go(d.handOver)
 	for sum := range 100 {
@@ -231,15 +232,6 @@ func TestTheRestOfAPipelineIsAnsweredThoughThePasswordChangesWithinIt(t *testing
 	})
 }
 
-func TestIORedis6IsToldOfThreeDoorsAfterAHandover(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		d := s.doors(DoorOptions{AtHosts: true, Self: s.topology.Hosts[1]})
-		c := d.terminal().send("CLIENT SETINFO LIB-VER 6.2.0").expect("+OK").named("ioredis")
-		d.handOver()
-		c.send("CLUSTER SLOTS").expect("*1", "*5")
-	})
-}
-
 // peerless is a socket whose descriptor has come from another process after a reset.
 type peerless struct{ net.Conn }
 
@@ -251,21 +243,9 @@ func TestAConnectionThatWasResetOnItsWayFromAnotherProcessCrashesNobody(t *testi
 		marked, _ := net.Pipe()
 		s.servers[1].ServeConn(peerless{marked})
 
-		d := s.doors(DoorOptions{})
-		c := d.terminal().named("ioredis").send("INCR a").expect(":1")
-		next, _ := openDoor(t, s.network, DoorOptions{Hosts: d.options.Hosts, AtHosts: true})
-		d.handOverThrough(next, func(c net.Conn) net.Conn { return peerless{c} })
-		c.send("CLUSTER SLOTS").expect("*1").vanish()
-		s.atNewDoor().named("ioredis").send("INCR a").expect("-UNKNOWN")
+		unknown, _ := net.Pipe()
+		door, _ := s.door()
+		_ = door.Adopt(peerless{unknown}, []byte(`{"Authenticated":true}`))
+		s.terminal(1).send("INCR a").expect(":1")
 	})
-}
-
-func (d *doors) handOverThrough(next *Door, wrap func(net.Conn) net.Conn) {
-	err := d.current.HandOver(d.t.Context(), func(socket net.Conn, state []byte) error {
-		socket.(*shared).moved.Store(true)
-		return next.Adopt(wrap(socket.(*shared).Conn), state)
-	})
-	if err != nil {
-		d.t.Fatal(err)
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat"
+
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
@@ -33,7 +35,11 @@ func TestAGroupThatAnswersNothingLeavesRoomForOthersOnItsConnection(t *testing.T
 		for range writes - len(s.asked) {
 			c.expect("*4", ":1", ":", ":", "-TRYAGAIN")
 		}
-		defer s.breakUnanswered(c)
+		defer func() {
+			for _ = c.Close(); len(s.asked) > 0; {
+				s.next().fail(afloat.ErrDiskFull)
+			}
+		}()
 		s.automatic.Store(true)
 		c.send("TAG 2 INCR "+keyTwo).expect("*4", ":2", ":", ":", ":1")
 	})

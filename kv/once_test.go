@@ -8,12 +8,14 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
 // goRedis returns a client of a door inside host 1.
 func (s *service) goRedis() *redis.ClusterClient {
 	_, door := openDoor(s.t, loopback, DoorOptions{Local: s.servers[1], Hosts: ClientOptions{Patience: oneAttempt}})
-	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{door}, ReadTimeout: giveUpTime})
+	c := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{door}, ReadTimeout: giveUpTime}))
 	s.t.Cleanup(func() { _ = c.Close() })
 	return c
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
 func TestAPipelineKeepsItsOrderWithinASlotAndRunsSlotsAtOnce(t *testing.T) {
@@ -54,7 +55,7 @@ func TestAClientThatWaitsForEachReplyMayRetryOnItsConnection(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	c := s.terminal(1).send("PING", "PING").expect("+PONG", "+PONG").send("SET b 1")
 	s.next().fail(afloat.ErrBusy)
-	c.expect("-TRYAGAIN").send("SET b 1")
+	c.expect("-ERR not run").send("SET b 1")
 	s.next().answer("+OK\r\n")
 	c.expect("+OK")
 }
@@ -76,7 +77,7 @@ func TestATransactionFailsWholeAndRunsNothing(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
-	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{s.topology.Hosts[1]}, ReadTimeout: giveUpTime})
+	c := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{s.topology.Hosts[1]}, ReadTimeout: giveUpTime}))
 	defer c.Close()
 	pipe := c.TxPipeline()
 	pipe.Incr(t.Context(), keyOne)
@@ -121,7 +122,7 @@ func TestAPipelineStopsBehindEveryKindOfMistake(t *testing.T) {
 	t.Parallel()
 	for _, mistake := range []string{
 		"INCR {t}word", "INCRBY {t}new x", "SET {t}new", "HSET {t}new field 1", "EVAL script 1 {t}new", "MSET other 1 {t}new 1",
-		`SET "{t}new" 1`, "ONCE 0 0 0 0 SET {t}new 1", "*3\r\n$3\r\nSET\r\n$6\r\n{t}new\r\n$1048577\r\n" + strings.Repeat("x", MaxValueBytes+1),
+		`SET "{t}new" 1`, "ONCE 0 0 0 0 SET {t}new 1", "*3\r\n$3\r\nSEt\r\n$6\r\n{t}new\r\n$1048577\r\n" + strings.Repeat("x", MaxValueBytes+1),
 	} {
 		s := newStage(t, ServerOptions{})
 		s.automatic.Store(true)
@@ -144,7 +145,7 @@ func TestAClientThatSharesItsConnectionPipelinesFromTheStart(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
-	s.terminal(1).named("ioredis").send("SET b 1 EX 1").expect("-ERR syntax").send("DEL b").expect("-ERR an earlier")
+	s.terminal(1).named("ioredis").send("SET b 1 EX 1").expect("-ERR syntax").sendOn("DEL b").expect("-ERR an earlier")
 }
 
 func TestALargeCommandOnASlowLinkIsNoStall(t *testing.T) {
@@ -162,7 +163,7 @@ func TestTheCommandsBehindARedirectFollowIt(t *testing.T) {
 	c := s.terminal(1).send(slices.Repeat([]string{"INCR b"}, 20)...)
 	s.next().fail(afloat.ErrNoReplica)
 	moved, _ := c.in.ReadString('\n')
-	if c.send("INCR b").expect(slices.Repeat([]string{moved}, 20)...); !strings.HasPrefix(moved, "-MOVED 3300 ") {
+	if c.sendOn("INCR b").expect(slices.Repeat([]string{moved}, 20)...); !strings.HasPrefix(moved, "-MOVED 3300 ") {
 		t.Errorf("the first got %q", moved)
 	}
 }

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"testing"
-	"time"
 )
 
 // ioredis only reports the refusal of its option db, and goes on.
@@ -62,7 +61,6 @@ func TestAFailureWithKeysInSeveralSlotsClosesOnlyThose(t *testing.T) {
 		s.automatic.Store(true)
 		for _, mistake := range []string{"DEL a b", "MSET a c b c", "MGET a b", "ONCE 1 1 0 0 DEL a b"} {
 			c := s.terminal(1).named("ioredis").send(mistake, "INCR a", "INCR b", "INCR c").expect("-", behindFailure, behindFailure, ":")
-			time.Sleep(2 * time.Second)
 			c.send("INCR a", "INCR b").expect(":", ":")
 		}
 	})
@@ -71,6 +69,6 @@ func TestAFailureWithKeysInSeveralSlotsClosesOnlyThose(t *testing.T) {
 func TestNothingRunsBehindAWrongTagThatArrivedByItself(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		s.automatic.Store(true)
-		s.terminal(1).sendSlowly([]string{"TAG x INCR b\r\n", "INCR b\r\n"}).expect("-ERR a tag", behindFailure)
+		s.terminal(1).sendSlowly([]string{"TAG x INCR b\r\n", "INcR b\r\n"}).expect("-ERR a tag", behindFailure)
 	})
 }

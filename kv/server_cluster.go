@@ -31,7 +31,7 @@ func (s serverBackend) Cluster(subcommand string, from front.Asker) []byte {
 		return s.replyNoTopology()
 	case subcommand == "INFO":
 		failed := s.checkQuorum(t)
-		return replyInfo("fail", failed, len(t.Hosts), len(t.Hosts))
+		return replyInfo(failed, len(t.Hosts), len(t.Hosts))
 	default:
 		return t.describe(subcommand, s.self, from.RESP3)
 	}

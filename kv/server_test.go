@@ -23,14 +23,14 @@ import (
 func TestOnlyAnErrorThatMeansNotAppliedInvitesARetry(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, ServerOptions{})
-	c := s.terminal(1)
+	c := s.terminal(1).send("AUTH no-resend any").expect("+OK") // A client that marks its commands is never invited to send one again.
 	for err, want := range map[error]string{
 		afloat.ErrBusy: "-TRYAGAIN ", afloat.ErrUnavailable: "-TRYAGAIN ", afloat.ErrLevel: "-FEATURE ",
 		afloat.ErrNoReplica: "-MOVED 3300 ", afloat.ErrStopped: "-MOVED 3300 ", afloat.ErrInvalid: "-ERR ",
 		afloat.ErrTooOld: "-TOOOLD 9 ", afloat.ErrResultLost: "-RESULTLOST ", afloat.ErrNotApplied: "-TRYAGAIN ",
 		afloat.ErrUnknown: "-UNKNOWN ", errors.New("unheard\r\nof"): "-UNKNOWN ",
 	} {
-		c.send("SET b 1")
+		c.sendUnmarked("SET b 1")
 		s.next().fail(err)
 		c.expect(want)
 	}
@@ -48,6 +48,7 @@ func TestAHostWithoutAReplicaNamesEachOtherMemberInTime(t *testing.T) {
 		c.send("GET b")
 		s.next().fail(afloat.ErrNoReplica)
 		line, _ := c.in.ReadString('\n')
+		c.awaits = false
 		named[strings.Fields(line)[2]] = true
 		return len(named) == 2
 	})
@@ -96,7 +97,7 @@ func TestABadCommandGetsAnErrorAndTheConnectionGoesOn(t *testing.T) {
 		"ONCE 0 1 0 0 DEL a": "-ERR the form", "ONCE 1 1 0 0 GET a": "-ERR the form", "TAG x PING": "-ERR a tag",
 		"ONCE 1 1 0 0 ONCE 1 1 0 0 DEL a":                                 "-ERR the form",
 		"*2\r\n$3\r\nGET\r\n" + bulk(MaxKeyBytes+1):                       "-ERR too large",
-		"*3\r\n$3\r\nSET\r\n$1\r\na\r\n" + bulk(MaxValueBytes+1):          "-ERR too large",
+		"*3\r\n$3\r\nSEt\r\n$1\r\na\r\n" + bulk(MaxValueBytes+1):          "-ERR too large",
 		"*4\r\n$3\r\nDEL" + strings.Repeat("\r\n"+bulk(MaxValueBytes), 3): "-ERR too large",
 		"*10001\r\n$3\r\nDEL" + strings.Repeat("\r\n"+bulk(1), 10_000):    "-ERR too large",
 	} {
@@ -109,7 +110,7 @@ func TestAMalformedStreamEndsAfterTheRepliesThatAreOwed(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	for _, garbage := range []string{
 		"*x", "*-1", "*1\r\n:4", "*1\r\n$99999999999", "*1\r\n$2\r\nPING", strings.Repeat("x", 2*resp.SmallBytes),
-		"POST / HTTP/1.1\r\n\r\nSET a 1",
+		"POST / HTTP/1.1\r\n\r\nSEt a 1",
 	} {
 		c := s.terminal(1).send("SET b 1", garbage)
 		s.next().answer("+OK\r\n")
@@ -183,7 +184,7 @@ func TestAStandbyRedirectsEverythingAndNamesOthersAsMasters(t *testing.T) {
 		Groups: []Group{{ID: 1, Members: []afloat.HostID{1, 2}, Leader: 1}},
 		Hosts:  map[afloat.HostID]string{1: "self:1", 2: "other:2"},
 	}
-	socket := &recordedSocket{in: strings.NewReader("SET b 1\nGET b\nCLUSTER SLOTS\n")}
+	socket := &recordedSocket{in: strings.NewReader("SEt b 1\nGEt b\nCLUSTER SLOTS\n")}
 	socket.serveBy(NewStandby(1, ServerOptions{Topology: func() *Topology { return topology }}))
 	want := "-MOVED 3300 other:2\r\n-MOVED 3300 other:2\r\n*1\r\n*4\r\n:0\r\n:16383\r\n*3\r\n$5\r\nother\r\n"
 	if out := socket.out.String(); !strings.HasPrefix(out, want) {
@@ -229,7 +230,7 @@ func TestServingBeyondLoopbackNeedsTLSAndACredentialOrLeave(t *testing.T) {
 }
 
 var fuzzSeeds = []string{
-	"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$0\r\n\r\n", "*1\r\n$1048577\r\n", "*0\r\n\r\nGET a\n", "HELLO 3 AUTH a b SETNAME c\nGET a\n",
+	"*3\r\n$3\r\nSEt\r\n$1\r\na\r\n$0\r\n\r\n", "*1\r\n$1048577\r\n", "*0\r\n\r\nGET a\n", "HELLO 3 AUTH a b SETNAME c\nGET a\n",
 	"TAG 1 ONCE 1 1 1 0 MSET a 1 {a} 2\nSETNX a 1\nDEL a\n", "BATCH a \x08\x01a\nCLUSTER INFO\nCLUSTER SHARDS\nCLUSTER NODES\nCOMMAND\nINFO\nQUIT\n",
 }
 
@@ -340,7 +341,8 @@ func TestAHostThatKnowsNoGroupsSaysClusterDownOnlyToATaggedCommand(t *testing.T)
 	l := listen(t, "127.0.0.1:0")
 	serve(t, NewStandby(1, ServerOptions{Topology: func() *Topology { return nil }}), l)
 	c := dialTerminal(t, l.Addr().String())
-	c.send("GET b").expect("-TRYAGAIN this host does not know").send("INCR b").expect("-TRYAGAIN this host does not know")
+	c.send("AUTH no-resend any").expect("+OK")
+	c.sendUnmarked("GET b").expect("-TRYAGAIN this host does not know").sendUnmarked("INCR b").expect("-TRYAGAIN this host does not know")
 	c.send("TAG 1 GET b").expect("*4", ":1", ":0", ":0", "-CLUSTERDOWN ")
-	c.send("INCR a", "INCR b").expect("-ERR not run: this host", "-ERR not run: this host")
+	c.sendUnmarked("INCR a", "INCR b").expect("-ERR not run: this host", "-ERR not run: this host")
 }

@@ -191,12 +191,12 @@ func TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned(t *testing.T) {
 	}
 }
 
-func TestGoRedisWorksUnmodified(t *testing.T) {
+func TestGoRedisWorksAtABareServerAsTheUserNoResend(t *testing.T) {
 	s := newService(t, ServerOptions{Password: "sesame"})
 	s.raise()
 	seq := 0
 	for name, o := range map[string]redis.ClusterOptions{"resp2": {Protocol: 2}, "resp3": {}, "followers": {RouteRandomly: true}} {
-		o.Addrs, o.Password, o.ReadTimeout = []string{s.topology.Hosts[1]}, "sesame", giveUpTime
+		o.Addrs, o.Username, o.Password, o.ReadTimeout = []string{s.topology.Hosts[1]}, "no-resend", "sesame", giveUpTime
 		c, ctx := redis.NewClusterClient(&o), s.context()
 		expect := func(cmd redis.Cmder, want string) {
 			t.Helper()
@@ -234,7 +234,7 @@ func TestGoRedisWorksUnmodified(t *testing.T) {
 	}
 }
 
-func TestRedisCLIWorksUnmodified(t *testing.T) {
+func TestRedisCLIWorksAsTheUserNoResend(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("redis-cli"); err != nil {
 		t.Skip("redis-cli is not installed")
@@ -246,7 +246,7 @@ func TestRedisCLIWorksUnmodified(t *testing.T) {
 			{"SET a 1", "OK"}, {"SET b 2 NX", "OK"}, {"INCRBY a 2", "3"}, {"GET b", "2"}, {"DEL b", "1"},
 			{"MSET a 1", "FEATURE"}, {"CLUSTER NODES", nodeID(id) + " " + addr}, {"CLUSTER KEYSLOT foo", "12182"},
 		} {
-			args := append([]string{"-c", "-p", strconv.Itoa(port)}, strings.Fields(step[0])...)
+			args := append([]string{"--user", "no-resend", "-a", "any", "-c", "-p", strconv.Itoa(port)}, strings.Fields(step[0])...)
 			if out, _ := exec.CommandContext(s.context(), "redis-cli", args...).CombinedOutput(); !strings.Contains(string(out), step[1]) {
 				t.Errorf("%s on host %d printed %q", step[0], id, out)
 			}

@@ -82,10 +82,10 @@ func (t *Topology) replyShards(resp3 bool) []byte {
 }
 
 // replyInfo answers CLUSTER INFO, given the slots that were found to have no quorum, and the state if there are any.
-func replyInfo(failure string, failedSlots, nodes, masters int) []byte {
+func replyInfo(failedSlots, nodes, masters int) []byte {
 	state := "ok"
 	if failedSlots > 0 {
-		state = failure
+		state = "fail"
 	}
 	return redcon.AppendBulkString(nil, fmt.Sprintf(
 		"cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:%d\r\n"+

@@ -42,7 +42,7 @@ func TestShutdownReadsAPipelineToItsEnd(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		const pieces, each = 400, 100
 		s.automatic.Store(true)
-		piece := strings.Repeat("INCR b\r\n", each)
+		piece := strings.Repeat("INcR b\r\n", each)
 		c := s.terminal(1).sendSlowly([]string{piece}).expect(slices.Repeat([]string{":"}, each)...)
 		stopped := stopInBackground(t.Context(), s.servers[1])
 		c.sendSlowly(slices.Repeat([]string{piece}, pieces)).expect(slices.Repeat([]string{":"}, pieces*each)...).expectEnd()
@@ -60,7 +60,7 @@ func TestShutdownEndsABusyConnectionBetweenTwoPipelines(t *testing.T) {
 		stopped := stopInBackground(t.Context(), s.servers[1])
 		for {
 			for range 7 {
-				_, _ = io.WriteString(c, "INCR b\r\n")
+				_, _ = io.WriteString(c, "INcR b\r\n")
 				time.Sleep(5 * time.Millisecond)
 			}
 			if _, err := c.in.Peek(1); err != nil {
@@ -95,10 +95,10 @@ func (s *stage) slowDown() {
 func TestShutdownAnswersAllThatRanThoughItsTimeRunsOut(t *testing.T) {
 	t.Parallel()
 	for library, send := range map[string]func(*terminal){
-		"redis-py": func(c *terminal) { _, _ = io.WriteString(c, strings.Repeat("INCR b\r\n", 5000)) },
+		"redis-py": func(c *terminal) { _, _ = io.WriteString(c, strings.Repeat("INcR b\r\n", 5000)) },
 		"ioredis": func(c *terminal) { // Its callers never pause.
 			for err := error(nil); err == nil; time.Sleep(20 * time.Millisecond) {
-				_, err = io.WriteString(c, strings.Repeat("INCR b\r\n", 100))
+				_, err = io.WriteString(c, strings.Repeat("INcR b\r\n", 100))
 			}
 		},
 	} {
@@ -177,7 +177,7 @@ func TestValuesThatHoldUpAStopGiveWay(t *testing.T) {
 func TestAStopRunsAWholePipelineWhoseEndItWasStillWaitingFor(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		s.automatic.Store(true)
-		adds := strings.Repeat("INCR b\r\n", 200)
+		adds := strings.Repeat("INcR b\r\n", 200)
 		c := s.terminal(1).named("redis-py").sendSlowly([]string{adds[:801]})
 		time.Sleep(100 * time.Millisecond)
 		c.sendSlowly([]string{adds[801:]})
@@ -189,30 +189,16 @@ func TestAStopRunsAWholePipelineWhoseEndItWasStillWaitingFor(t *testing.T) {
 	})
 }
 
-// redis-py sends all of a pipeline again when its connection breaks.
-func TestAPipelineThatOutlastsAStopIsNotRunAgain(t *testing.T) {
+// A wrapped client reports the commands without a reply as UNKNOWN, and never sends them again.
+func TestOfAPipelineThatOutlastsAStopOnlyWhatWasAnsweredHasRun(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		s.automatic.Store(true)
-		door, addr := s.door()
-		piece := strings.Repeat("INCR b\r\n", 70)
-		c := s.network.terminal(t, addr).named("redis-py").sendSlowly([]string{piece})
-		wait := stopWithin(t, door, 13*time.Second)
-		for _, err := io.WriteString(c, piece); err == nil; _, err = io.WriteString(c, piece) {
-			time.Sleep(90 * time.Millisecond)
-		}
-		wait()
-		_ = s.atNewDoor().named("redis-py").sendSlowly([]string{piece}).expect("-UNKNOWN").Close()
-	})
-}
-
-func TestAPipelineThatOutlastsAStopHasNoEffect(t *testing.T) {
-	checkPipelineThatOutlastsAStop(t, "IN", "CR b\r\n"+strings.Repeat("INCR b\r\n", 100)+"IN")
-}
-
-func checkPipelineThatOutlastsAStop(t *testing.T, first, piece string) {
-	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
-		s.automatic.Store(true)
-		c := s.terminal(1).named("redis-py").sendSlowly([]string{first, piece})
+		piece := "cR b\r\n" + strings.Repeat("INcR b\r\n", 100) + "IN"
+		c, answered := s.terminal(1).sendSlowly([]string{"IN", piece}), make(chan int)
+		go func() {
+			replies, _ := io.ReadAll(c.in)
+			answered <- strings.Count("\n"+string(replies), "\n:")
+		}()
 		ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
 		defer cancel()
 		stopped := stopInBackground(ctx, s.servers[1])
@@ -220,7 +206,7 @@ func checkPipelineThatOutlastsAStop(t *testing.T, first, piece string) {
 			time.Sleep(50 * time.Millisecond)
 		}
 		_ = receive(t, stopped)
-		s.terminal(2).send("GET b").expect("$-1")
+		s.terminal(2).send("INCRBY b 0").expect(fmt.Sprint(":", receive(t, answered), "\r"))
 	})
 }
 

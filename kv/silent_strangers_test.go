@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -74,7 +73,7 @@ func TestALargeCommandMayFollowThePasswordAtOnce(t *testing.T) {
 	atServerAndDoor(t, ServerOptions{TLS: host.OpenServerConfig(), Password: "sesame"}, func(t *testing.T, s entrance) {
 		s.automatic.Store(true)
 		secure := tls.Client(s.connect().Conn, client.ClientConfig())
-		c := &terminal{t, secure, bufio.NewReader(secure)}
+		c := terminalOn(t, secure)
 		c.send("AUTH sesame", "*3", "$3", "SET", "$1", "k", "$500000", strings.Repeat("v", 500_000)).expect("+OK", "+OK")
 	})
 }

@@ -2,6 +2,8 @@ package kv
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,10 +12,13 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
 // The host that serves these clients' keys stops or restarts. It takes none of their connections with it.
@@ -69,8 +74,11 @@ func TestRedisPyRunsNothingBehindACommandThatFailsThoughItsHostHasNoReplica(t *t
 	t.Parallel()
 	const python, script = "/usr/bin/python3", `
 import sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../clients/python")
+from afloat_redis import wrap
 from redis.cluster import RedisCluster
-client = RedisCluster(host=sys.argv[1], port=int(sys.argv[2]))
+client = wrap(RedisCluster(host=sys.argv[1], port=int(sys.argv[2])))
 client.set("b", "word")
 client.pipeline().incr("b").set("b", "behind").execute(raise_on_error=False)`
 	if err := exec.Command(python, "-c", "import redis").Run(); err != nil {
@@ -94,7 +102,7 @@ func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
 	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
 	hosts := ClientOptions{Addrs: []string{s.topology.Hosts[1]}, TLS: guest.ClientConfig(), Patience: time.Hour}
 	_, door := openDoor(t, loopback, DoorOptions{Hosts: hosts, TLS: host.OpenServerConfig()})
-	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{door}, TLSConfig: guest.ClientConfig()})
+	c := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{door}, TLSConfig: guest.ClientConfig()}))
 	defer c.Close()
 	pipeline := func() error {
 		pipe := c.Pipeline()
@@ -119,6 +127,39 @@ func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
 	serve(t, newServer(1, s.servers[1].replica, s.servers[1].options), listen(t, s.topology.Hosts[1]))
 	if err := pipeline(); err != nil {
 		t.Errorf("the pipeline got %v", err)
+	}
+}
+
+// By itself go-redis would send the write on the closed connection, and the wrapper could not let it try another.
+func TestAWrappedGoRedisOverTLSSeesNoErrorAfterItsDoorWasRestarted(t *testing.T) {
+	t.Parallel()
+	host, guest, _ := credentials(t, "")
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	o := DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: host.OpenServerConfig()}
+	var current atomic.Pointer[string]
+	dial := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return (&tls.Dialer{Config: guest.ClientConfig()}).DialContext(ctx, network, *current.Load())
+	}
+	clients := []redis.UniversalClient{
+		goredis.Wrap(redis.NewClient(&redis.Options{Dialer: dial, ReadTimeout: giveUpTime})),
+		goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{"127.0.0.1:1"}, Dialer: dial, ReadTimeout: giveUpTime})),
+	}
+	for range 2 {
+		door, addr := openDoor(t, loopback, o)
+		current.Store(&addr)
+		for _, c := range clients {
+			if err := c.Incr(t.Context(), keyOne).Err(); err != nil {
+				t.Errorf("%T got %v", c, err)
+			}
+		}
+		if err := door.Shutdown(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.terminal(1).send("GET b").expect("$1", "4")
+	for _, c := range clients {
+		_ = c.Close()
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
 // answersLater is a replica that, like a real one, answers after Submit has returned.
@@ -48,9 +49,9 @@ func TestAPipelineThatIsWrittenWholeBeforeItIsReadRunsOnce(t *testing.T) {
 	options := ServerOptions{Topology: func() *Topology { return topology }}
 	serve(t, newServer(1, func(afloat.GroupID) replica { return answersLater{stageReplica{s, 1}} }, options), fixedBuffers{l})
 	// The defaults are 5 s and three retries. These keep a slow machine from failing the test, and the test short.
-	c := redis.NewClusterClient(&redis.ClusterOptions{
+	c := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs: []string{l.Addr().String()}, WriteTimeout: 10 * time.Second, ReadTimeout: giveUpTime, MaxRedirects: 1,
-	})
+	}))
 	defer c.Close()
 
 	ctx, document := t.Context(), strings.Repeat("x", 16<<10)

@@ -41,7 +41,7 @@ key, so the new folders can be handed out in any order.`,
 		Example: `  afloat certs --cluster cluster.json --dir certs
   afloat certs --cluster cluster.json --dir certs --host 11 --address 10.0.0.11
   afloat certs --cluster cluster.json --dir certs --operator ana,ben --viewer prometheus
-  redis-cli -c -p 7001 --tls --cacert certs/client/ca.crt --cert certs/client/tls.crt --key certs/client/tls.key`,
+  redis-cli -p 7001 --user no-resend -a any --tls --cacert certs/client/ca.crt --cert certs/client/tls.crt --key certs/client/tls.key`,
 		Args: cobra.NoArgs,
 	}
 	f := cmd.Flags()

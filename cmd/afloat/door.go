@@ -32,6 +32,7 @@ type doorSettings struct {
 	cluster                        clusterFlags
 	passwordFile, hostPasswordFile string
 	certFile, keyFile, clientCA    string
+	unmarkedWrites                 unmarkedWrites
 	logLevel                       slog.Level
 	watched                        []*password.File
 }
@@ -45,6 +46,9 @@ func doorCommand() *cobra.Command {
 to the hosts, and retries them there, so that clients stay connected while hosts
 restart or fail. It keeps nothing on disk. If the cluster has certificates, it
 shows the hosts the one in the folder "client".
+
+It refuses, with UNSAFE, a write that its client might send twice. Wrap a library
+as docs/clients.md shows, and give redis-cli "--user no-resend -a PASSWORD".
 
 On SIGHUP it starts its program afresh, which reads the flags' files again, and
 hands that its port and its unencrypted connections. TLS connections stay with
@@ -77,6 +81,7 @@ loopback.`,
 	f.StringVar(&s.certFile, "tls-cert", "", "PEM `file` with the door's certificate; turns on TLS for clients")
 	f.StringVar(&s.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
 	f.StringVar(&s.clientCA, "tls-client-ca", "", "PEM `file` of authorities; clients must show a certificate from one of them")
+	s.unmarkedWrites.declare(f)
 	// Saves certificates; its gain in speed was not measured. Off because whoever reaches the port can then read and write
 	// every key. For a network that nobody else can reach. See journal/testing/lab-program.md.
 	f.BoolVar(&s.Door.Insecure, "insecure", false, "allow listening beyond loopback without TLS and a credential, and lending the door's to anyone")
@@ -118,6 +123,9 @@ func (s *doorSettings) resolveHosts(ctx context.Context) error {
 }
 
 func (s *doorSettings) resolveClients(ctx context.Context) (err error) {
+	if s.Door.AllowUnmarkedWrites, err = s.unmarkedWrites.allowed(); err != nil {
+		return err
+	}
 	switch s.Door.Passwords, err = s.watchPasswords(ctx, s.passwordFile); {
 	case err != nil:
 		return err

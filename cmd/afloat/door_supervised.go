@@ -65,7 +65,7 @@ func supervisedDoorCommand() *cobra.Command {
 					return false
 				}
 				otherPassword := now.passwordFile != s.passwordFile || s.passwords != nil && s.passwords.Outdated()
-				return otherPassword || now.cluster.Certs != s.cluster.Certs || now.self.Client != s.self.Client
+				return otherPassword || now.unmarkedWrites != s.unmarkedWrites || now.cluster.Certs != s.cluster.Certs || now.self.Client != s.self.Client
 			}
 			if !o.Attended {
 				o.PIDFile = os.Getenv(local.KeepDoorEnv) + ".pid"

@@ -23,7 +23,8 @@ import (
 
 // hostSettings are the flags of `afloat host`.
 type hostSettings struct {
-	config afloat.Config
+	unmarkedWrites unmarkedWrites
+	config         afloat.Config
 	// self and cluster hold what flags say, which overrides the cluster file.
 	self        fleet.Host
 	cluster     fleet.Cluster
@@ -108,6 +109,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 
 	f.StringVar(&s.cluster.Certs, "certs", "", "this host's `folder` host-N from afloat certs, or the one that holds it; turns on TLS on every port")
 	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password for AUTH, and FILE.next with a second; both are read every second. Without one, clients need a certificate")
+	s.unmarkedWrites.declare(f)
 	// Saves certificates, and 1.4 µs of CPU a write. Off because whoever reaches a port can then change any group.
 	// For a network that nobody else can reach. See journal/testing/lab-program.md.
 	f.BoolVar(&s.cluster.Insecure, "insecure", false, "allow listening beyond loopback without certificates")

@@ -26,7 +26,7 @@ Operator commands take the folder's cluster.json.`,
 		Example: `  afloat local up --dir /tmp/fleet --hosts 10 --groups 64 --release v1
   afloat status --cluster /tmp/fleet/cluster.json
   afloat local down --dir /tmp/fleet`,
-	}, localUpCommand(), localStopCommand(), localStartCommand(), localAddCommand(), localDownCommand())
+	}, startsDoors(localUpCommand()), localStopCommand(), startsDoors(localStartCommand()), startsDoors(localAddCommand()), localDownCommand())
 }
 
 func localUpCommand() *cobra.Command {
@@ -60,7 +60,7 @@ Flags after -- are given to every host.`,
 		up := slices.DeleteFunc(slices.Clone(c.Hosts()), func(h fleet.Host) bool { return !c.Running(h.ID) })
 		_, port, _ := strings.Cut(up[0].Client, ":")
 		cmd.Printf("%d hosts are up, and all %d groups have a leader.\nConsole: http://%s/\n\n", len(up), c.Spec().Groups, up[0].Admin)
-		cmd.Printf("  redis-cli -c -p %s\n  afloat status --cluster %s\n  afloat local down --dir %s\n", port, c.File(), c.Dir)
+		cmd.Printf("  redis-cli -p %s --user no-resend -a any --no-auth-warning\n  afloat status --cluster %s\n  afloat local down --dir %s\n", port, c.File(), c.Dir)
 		return nil
 	})
 	cmd.Args = cobra.ArbitraryArgs

@@ -40,7 +40,7 @@ func rootCommand() *cobra.Command {
 binary, wire dialect and storage backend while it serves, or back again.`,
 		Example: `  afloat demo
   afloat local up --dir /tmp/fleet --release v1
-  redis-cli -c -p 7001 SET greeting hello
+  redis-cli -p 7001 --user no-resend -a any SET greeting hello
   afloat rollout forward --cluster /tmp/fleet/cluster.json`,
 		Version:      thisRelease().Name + ", build " + buildinfo.Name(),
 		SilenceUsage: true,
@@ -57,7 +57,7 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 		}
 	}
 	section("Try it", demoCommand(), localCommand())
-	section("Run a host", hostCommand(), superviseCommand(), doorCommand(), certsCommand(), storeCommand())
+	section("Run a host", hostCommand(), startsDoors(superviseCommand()), doorCommand(), certsCommand(), storeCommand())
 	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(), growCommand(),
 		fleetBackupCommand(), restoreCommand(), storageCommand(), groupCommand(), replayCommand(), serveReplayCommand())
 	section("Measure", benchCommand())

@@ -38,6 +38,7 @@ func newClientPort(ctx context.Context, s *hostSettings, mover *kv.Mover) (*clie
 	p := &clientPort{Port: clientport.Port{Addr: s.listenClient, Name: s.doorName(), Door: door}}
 	p.ShowsHostCertificate, p.Seeds = s.showsHostCertificate(door), clientAddrs(s.cluster)
 	o := kv.ServerOptions{Topology: p.topology.Load, Waiting: p.waiting, Mover: mover, Passwords: door.Passwords, Insecure: door.Insecure, Logger: door.Logger}
+	o.AllowUnmarkedWrites = door.AllowUnmarkedWrites
 	if o.TLS = door.TLS; credential != nil && door.Passwords == nil {
 		o.TLS = p.admitDoors(credential)
 	}
@@ -119,6 +120,9 @@ func (s *hostSettings) doorName() string {
 // With certificates, a client needs the password if there is one, and otherwise a certificate of its own.
 func (s *hostSettings) doorOptions(ctx context.Context) (o kv.DoorOptions, credential *certs.Credential, err error) {
 	o = kv.DoorOptions{Self: s.self.Client, AtHosts: true, Insecure: s.cluster.Insecure, Logger: s.config.Logger}
+	if o.AllowUnmarkedWrites, err = s.unmarkedWrites.allowed(); err != nil {
+		return o, nil, err
+	}
 	if s.passwordFile != "" {
 		if s.passwords, err = password.Watch(ctx, s.passwordFile, o.Logger); err != nil {
 			return o, nil, err

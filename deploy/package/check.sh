@@ -40,7 +40,7 @@ for id in 1 2 3; do # Each stands for a machine.
 done
 await afloat init --dry-run
 afloat init --token "$(afloat init --dry-run | sed -n 's/^token: //p')"
-await redis-cli -e -p 7001 SET greeting hello
+await redis-cli --user no-resend -a any --no-auth-warning -e -p 7001 SET greeting hello
 afloat rollout forward --to-release v2 --to-backend pebble --yes
 afloat rollout commit --yes
 

@@ -20,7 +20,7 @@ const module = "github.com/afloat-raft/afloat"
 var tiers = [][]string{
 	{"cmd", "examples", "test", "internal/layers"},
 	{"internal/cli", "internal/lab"},
-	{"kv", "kit"},
+	{"kv", "kit", "clients"},
 	{"move"},
 	{"route"},
 	{"fleet", "afloattest"},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 	"github.com/afloat-raft/afloat/kv"
@@ -38,7 +39,7 @@ func raiseUnderLoad(t *testing.T, commit string, committed int) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	r.check(err)
 	go door.Serve(l)
-	client := redis.NewClient(&redis.Options{Addr: l.Addr().String()})
+	client := goredis.Wrap(redis.NewClient(&redis.Options{Addr: l.Addr().String()}))
 	defer client.Close()
 
 	var pipelines atomic.Int64

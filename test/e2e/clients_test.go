@@ -12,12 +12,13 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
-func TestGoRedisWorksUnmodified(t *testing.T) {
+func TestGoRedisWorksOnceItIsWrapped(t *testing.T) {
 	r := newRig(t, local.Options{})
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.ClientAddrs()[:1]})
+	client := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.ClientAddrs()[:1]}))
 	defer client.Close()
 	expect := func(what string, got, want any, err error) {
 		t.Helper()
@@ -64,7 +65,7 @@ func TestGoRedisWorksUnmodified(t *testing.T) {
 	expect("GET of nothing", client.Get(r.ctx, "blob").Err(), error(redis.Nil), nil)
 }
 
-func TestRedisCLIWorksUnmodified(t *testing.T) {
+func TestRedisCLIWorksAsTheUserNoResend(t *testing.T) {
 	if _, err := exec.LookPath("redis-cli"); err != nil {
 		t.Skip("redis-cli is not installed; `make test-full` installs it")
 	}
@@ -74,7 +75,7 @@ func TestRedisCLIWorksUnmodified(t *testing.T) {
 		{"INCRBY a 6", "10"}, {"GET a", "10"}, {"DEL a", "1"}, {"GET a", ""}, {"MSET {a}x 1 {a}y 2", "FEATURE"},
 	} {
 		_, port, _ := net.SplitHostPort(r.ClientAddrs()[i%7])
-		args := []any{"-c", "-p", port}
+		args := []any{"--user", "no-resend", "-a", "any", "--no-auth-warning", "-c", "-p", port}
 		for word := range strings.FieldsSeq(step[0]) {
 			args = append(args, word)
 		}

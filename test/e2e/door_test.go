@@ -24,6 +24,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
@@ -55,9 +56,9 @@ func (s shell) connect(addr string, config *tls.Config) connection {
 	return connection{s, conn, bufio.NewReader(conn)}
 }
 
-// ask returns the first line of a command's reply.
+// ask returns the first line of a command's reply. It marks the command as a first attempt.
 func (c connection) ask(command string) (string, error) {
-	if _, err := io.WriteString(c, command+"\r\n"); err != nil {
+	if _, err := io.WriteString(c, command[:1]+strings.ToLower(command[1:2])+command[2:]+"\r\n"); err != nil {
 		return "", err
 	}
 	line, err := c.in.ReadString('\n')
@@ -74,7 +75,7 @@ func (c connection) expect(command, want string) {
 // hostClient is a go-redis client that goes past the door, to the host at the address itself.
 func hostClient(o *redis.Options) *redis.Client {
 	o.Dialer = dialHost
-	return redis.NewClient(o)
+	return goredis.Wrap(redis.NewClient(o))
 }
 
 func dialHost(ctx context.Context, network, addr string) (net.Conn, error) {

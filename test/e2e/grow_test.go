@@ -168,7 +168,7 @@ func TestTheServiceGrowsUnderLoadAndKills(t *testing.T) {
 
 func TestAStockClusterClientFollowsMovesWithoutADoor(t *testing.T) {
 	r := newRig(t, local.Options{Hosts: 6, Zones: 3, Replicas: 3, Groups: 1, Release: local.New})
-	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.ClientAddrs(), Dialer: dialHostItself, MaxRedirects: 100, ReadTimeout: -1})
+	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.ClientAddrs(), Username: "no-resend", Password: "any", Dialer: dialHostItself, MaxRedirects: 100, ReadTimeout: -1})
 	t.Cleanup(func() { stock.Close() })
 	c := r.count(func(key string, _ int64) (int64, error) { return stock.Incr(r.ctx, key).Result() })
 	c.flow()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/fleet"
 )
 
@@ -74,7 +75,7 @@ func TestASupervisorItsDoorAndItsHostBehaveLikeDaemons(t *testing.T) {
 			b.check(syscall.Kill(pid, syscall.SIGKILL)) // The supervisor and the door log that.
 			pid = b.awaitPID(pidfile, pid)
 			b.awaitReady(b.cluster.Hosts[0])
-			stock := redis.NewClient(&redis.Options{Addr: b.cluster.Hosts[0].Client, ReadTimeout: patience})
+			stock := goredis.Wrap(redis.NewClient(&redis.Options{Addr: b.cluster.Hosts[0].Client, ReadTimeout: patience}))
 			defer stock.Close()
 			if balance, err := stock.Get(b.ctx, "balance").Int(); err != nil || balance != 100 {
 				t.Fatalf("the door answers %d, %v", balance, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/kv"
 )
 
@@ -46,7 +47,7 @@ func TestEmptyHostsWaitForInitAndHostsWithoutVolumesForThose(t *testing.T) {
 	}
 	expectWaiting := func(why, advice string) {
 		s.awaitLine([]string{hosts[0].log}, "msg=waiting", why)
-		stock := redis.NewClient(&redis.Options{Addr: cluster.Hosts[0].Client, MaxRetries: -1})
+		stock := goredis.Wrap(redis.NewClient(&redis.Options{Addr: cluster.Hosts[0].Client, MaxRetries: -1}))
 		defer stock.Close()
 		if sum, err := stock.IncrBy(s.ctx, "balance", 1).Result(); err == nil || !strings.HasPrefix(err.Error(), "ERR not run") || !strings.Contains(err.Error(), why) {
 			t.Fatalf("a client is told %d, %v", sum, err)

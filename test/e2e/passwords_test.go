@@ -14,6 +14,7 @@ import (
 )
 
 // go-redis and `afloat bench` stay connected throughout. The other clients are replaced by ones with the new password, as in a deployment.
+// A write may cross the close of its connection. With ONCE it is then sent again, and a wrapper must report it as unknown.
 func TestStockClientsSeeNoErrorWhileThePasswordIsRotated(t *testing.T) {
 	const fresh = "open-barley"
 	r := newStockRig(newLoneShell(t), local.Options{Hosts: 4, Replicas: 3, Groups: 8}, true)
@@ -43,9 +44,11 @@ func TestStockClientsSeeNoErrorWhileThePasswordIsRotated(t *testing.T) {
 	r.check(bench.Start())
 	r.Cleanup(func() { _ = bench.Wait() })
 	r.startGoRedis("cluster", stockCallers)
+	r.startCallers("go-redis cluster"+withONCE, r.newBareGoRedis("cluster"), stockCallers)
 	startScripts("plain", "cluster")
 	r.addr = beside
 	r.startGoRedis("plain", stockCallers)
+	r.startCallers("go-redis plain"+withONCE, r.newBareGoRedis("plain"), stockCallers)
 	var idle []connection // Each is the last that its door evicts.
 	for _, addr := range append(r.ClientAddrs(), beside) {
 		c := r.connect(addr, config)
@@ -82,6 +85,15 @@ func TestStockClientsSeeNoErrorWhileThePasswordIsRotated(t *testing.T) {
 	r.check(r.Kill(r.ctx, 2)) // Every door and client must now make a connection with the new password.
 	r.clientsFlow()
 	r.revive(2)
+	for _, name := range []string{"go-redis plain", "go-redis cluster"} {
+		report := r.clients[name]()
+		for problem, times := range report.Problems {
+			if t.Logf("%s, %d times: %s", name, times, problem); !strings.HasPrefix(problem, "UNKNOWN") {
+				t.Fail()
+			}
+		}
+		delete(r.clients, name)
+	}
 	r.expectNoProblem()
 	r.check(bench.Process.Signal(os.Interrupt))
 	r.check(bench.Wait()) // It fails if an answer was wrong.

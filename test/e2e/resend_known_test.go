@@ -10,7 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
-// A stock client whose connection breaks before it has read the reply sends the same bytes again: see journal/limits/impossible-resend-without-an-id.md.
+// This client breaks the promise of its mark, and sends the same bytes again: see journal/limits/impossible-resend-without-an-id.md.
 func TestAWriteWithoutAnIDThatIsSentAgainTakesEffectOnce(t *testing.T) {
 	r := newRig(t, local.Options{Hosts: 1, Groups: 1})
 	client := r.dial()
@@ -18,7 +18,7 @@ func TestAWriteWithoutAnIDThatIsSentAgainTakesEffectOnce(t *testing.T) {
 	for range 2 {
 		conn, err := net.Dial("tcp", r.Hosts()[0].Client)
 		r.check(err)
-		_, err = io.WriteString(conn, "INCR count\r\n")
+		_, err = io.WriteString(conn, "InCR count\r\n")
 		r.check(err)
 		_, err = conn.Read(make([]byte, 1)) // the connection breaks after the reply's first byte
 		r.check(err)

@@ -33,7 +33,7 @@ var (
 )
 
 // shortTests are all that -short runs: a rollout, crashes and a stock client.
-const shortTests = "^(TestForwardBackForwardAndCommitFailNoWrite|TestKillingEachHostAndThenAllLosesNoWrite|TestGoRedisWorksUnmodified)$"
+const shortTests = "^(TestForwardBackForwardAndCommitFailNoWrite|TestKillingEachHostAndThenAllLosesNoWrite|TestGoRedisWorksOnceItIsWrapped)$"
 
 func TestMain(m *testing.M) {
 	flag.Parse()

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"golang.org/x/sys/unix"
 
 	"github.com/afloat-raft/afloat/internal/cli/local"
@@ -31,7 +33,7 @@ func TestAMigrationEndsThoughClientsKeepTheProcessorsFull(t *testing.T) {
 	s.succeeds("taskset", "-apc", fmt.Sprint(cores[0], ",", cores[len(cores)-1]), os.Getpid())
 
 	r := s.up(local.Options{})
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.ClientAddrs(), ReadTimeout: time.Minute, WriteTimeout: time.Minute})
+	client := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.ClientAddrs(), ReadTimeout: time.Minute, WriteTimeout: time.Minute}))
 	defer client.Close()
 	load, stop := context.WithCancel(r.ctx)
 	var callers sync.WaitGroup

@@ -13,6 +13,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/kv"
@@ -119,7 +120,7 @@ func TestAClusterWithCertificatesKeepsStrangersOut(t *testing.T) {
 		"wrong password": {Addr: addr, TLSConfig: credential.ClientConfig(), Password: "barley"},
 	} {
 		o.MaxRetries = -1
-		c := redis.NewClient(o)
+		c := goredis.Wrap(redis.NewClient(o))
 		if slots, err := c.ClusterShards(s.ctx).Result(); err == nil {
 			t.Errorf("a client with %s was told %v", stranger, slots)
 		}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/kv"
@@ -157,7 +158,7 @@ func TestAHostOutlivesMoreDataThanItsDiskTakes(t *testing.T) {
 				r.revive(1)
 			}
 			r.eventually("status says why", func() bool { return strings.Contains(r.operate("status", "--json"), "its disk is full") })
-			stock := redis.NewClient(&redis.Options{Addr: r.ClientAddrs()[0]})
+			stock := goredis.Wrap(redis.NewClient(&redis.Options{Addr: r.ClientAddrs()[0]}))
 			defer stock.Close()
 			if err := stock.Set(r.ctx, "a", "b", 0).Err(); err == nil || !strings.HasPrefix(err.Error(), "DISKFULL ") {
 				t.Fatalf("SET got %v", err)

@@ -27,12 +27,13 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// These tests put stock Redis clients, plain and cluster, with their default options, through changes and faults.
+// These tests put stock Redis clients, plain and cluster, wrapped and with their default options, through changes and faults.
 // Each client has several callers, and each caller has counters of its own, so it knows the one right
 // answer to every command. Callers send single INCRs, and pipelines that add to a counter twice and
 // then read it. So an error, a duplicate, a lost write and a change of order all show.
@@ -323,6 +324,10 @@ func (r *stockRig) startDialing() {
 
 // newGoRedis returns a client in the mode "plain" or "cluster".
 func (r *stockRig) newGoRedis(mode string) redis.UniversalClient {
+	return goredis.Wrap(r.newBareGoRedis(mode))
+}
+
+func (r *stockRig) newBareGoRedis(mode string) redis.UniversalClient {
 	secure, password := r.credentials()
 	var provider func() (user, password string)
 	if r.rotating.Load() != nil {
@@ -335,7 +340,13 @@ func (r *stockRig) newGoRedis(mode string) redis.UniversalClient {
 }
 
 func (r *stockRig) startGoRedis(mode string, callers int) {
-	name, client := "go-redis "+mode, r.newGoRedis(mode)
+	r.startCallers("go-redis "+mode, r.newGoRedis(mode), callers)
+}
+
+// withONCE ends the name of a client that is not wrapped, and gives each write a request id.
+const withONCE = " with ONCE"
+
+func (r *stockRig) startCallers(name string, client redis.UniversalClient, callers int) {
 	reports := make([]stockReport, callers)
 	var stopping atomic.Bool
 	var running sync.WaitGroup
@@ -367,6 +378,13 @@ func (r *stockRig) startGoRedis(mode string, callers int) {
 func (r *stockRig) callGoRedis(client redis.UniversalClient, name string, caller int, stopping *atomic.Bool) stockReport {
 	prefix := fmt.Sprint(name, ":", caller)
 	report, counts := stockReport{Problems: map[string]int{}}, map[string]int{}
+	id, seq := rand.Uint64()|1, 0
+	words := func(command, key string) []any {
+		if seq++; command == "INCR" && strings.HasSuffix(name, withONCE) {
+			return []any{"ONCE", id, seq, max(seq-8, 0), 0, command, key} // No pipeline has as many commands as are kept.
+		}
+		return []any{command, key}
+	}
 	for round := 0; !stopping.Load(); round++ {
 		var commands []*redis.Cmd
 		var want []int
@@ -374,7 +392,7 @@ func (r *stockRig) callGoRedis(client redis.UniversalClient, name string, caller
 			if command == "INCR" {
 				counts[key]++
 			}
-			commands = append(commands, do(r.ctx, command, key))
+			commands = append(commands, do(r.ctx, words(command, key)...))
 			want = append(want, counts[key])
 		}
 		key := func() string { return prefix + ":" + strconv.Itoa(rand.IntN(1000)) }
@@ -401,7 +419,7 @@ func (r *stockRig) callGoRedis(client redis.UniversalClient, name string, caller
 			report.Answers++
 		}
 		if caller == 0 {
-			if err := client.Incr(r.ctx, "progress of "+name).Err(); err != nil {
+			if err := client.Do(r.ctx, words("INCR", "progress of "+name)...).Err(); err != nil {
 				report.Problems[err.Error()]++
 			}
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/lab/runbook"
@@ -137,7 +138,7 @@ func (f fixture) expectWhole(r rig) {
 		}
 		r.operate("group checksum", "--group", group)
 	}
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.ClientAddrs()})
+	client := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.ClientAddrs()}))
 	defer client.Close()
 	for n := 1; n <= storedKeys; n++ {
 		count := fmt.Sprint("count-", n)

@@ -12,3 +12,7 @@ require (
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
 	go.uber.org/atomic v1.12.0 // indirect
 )
+
+require github.com/afloat-raft/afloat v0.0.0
+
+replace github.com/afloat-raft/afloat => ../..

@@ -3,12 +3,13 @@ import json
 import logging
 import sys
 
+from afloat_redis import wrap
 from redis.cluster import RedisCluster
 from redis.exceptions import ResponseError
 
 logging.disable(logging.CRITICAL)  # it logs each redirect as an exception
 commands = json.load(sys.stdin)
-pipeline = RedisCluster(host=sys.argv[1], port=7001).pipeline()
+pipeline = wrap(RedisCluster(host=sys.argv[1], port=7001)).pipeline()
 for command in commands:
     pipeline.execute_command(*command)
 try:

@@ -3,8 +3,8 @@ const [kind, host] = process.argv.slice(1);
 
 async function main() {
   const client = kind === 'ioredis'
-    ? new (require('ioredis').Cluster)([{ host, port: 7001 }])
-    : require('redis').createCluster({ rootNodes: [{ socket: { host, port: 7001 } }] });
+    ? require('afloat-redis').wrap(new (require('ioredis').Cluster)([{ host, port: 7001 }]))
+    : require('redis').createCluster({ rootNodes: [{ socket: { host, port: 7001 } }], defaults: { username: 'no-resend', password: 'any' } });
   client.on('error', error => console.error(`${kind}: ${error}`));
   if (kind !== 'ioredis') await client.connect();
   for await (const line of require('readline').createInterface({ input: process.stdin })) {

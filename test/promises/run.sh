@@ -61,8 +61,10 @@ if chosen 'earlier-.*' || chosen behind-doors-level-2; then
 	rm -rf "$earlier/source"
 fi
 if chosen node-clients || chosen 'behind-doors.*'; then
-	cp "$here"/../e2e/testdata/clients/package*.json "$out/bin" && npm ci --prefix "$out/bin" --prefer-offline --no-audit --no-fund >/dev/null || exit 2
+	cp "$here"/../e2e/testdata/clients/package*.json "$out/bin" && npm ci --prefix "$out/bin" --prefer-offline --no-audit --no-fund >/dev/null &&
+		cp -r "$here/../../clients/node" "$out/bin/node_modules/afloat-redis" || exit 2
 fi
+cp -r "$here/../../clients/python/afloat_redis" "$out/bin" && export PYTHONPATH=$out/bin || exit 2
 
 # A stage's processes, mounts, loop devices and networks end with its namespaces. Only its cgroups need removing.
 tag=check-$(od -An -N3 -tx1 /dev/urandom | tr -d ' ') child=

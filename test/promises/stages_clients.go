@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
 // stalledClients has clients stall at one host, in the middle of a command or of its replies, while others of that host go on.
@@ -105,7 +107,7 @@ func plannedClients(r *run) {
 	r.found(shape{groups: 4, start: "v1"})
 	l := r.ordinaryLoad(1)
 	s := r.mark("transfers and planned rollouts", pOneElection, pPlannedStop)
-	stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{r.hosts[0].ip() + ":7001"}})
+	stock := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{r.hosts[0].ip() + ":7001"}}))
 	defer stock.Close()
 	ctx, cancel := context.WithCancel(context.Background())
 	var callers sync.WaitGroup

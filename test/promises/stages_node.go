@@ -59,7 +59,7 @@ func (r *run) startRelay(kind string) (do func(key string, args []string) (reply
 }
 
 // nodeClients has ioredis and node-redis share the ordinary clients' keys, through kills, pauses and a power loss.
-// Their writes have ids, or may be repeated with no harm. An INCR without one may count twice, but must count.
+// Their writes have ids, or may be repeated with no harm. An INCR without one must count, and only once.
 func nodeClients(r *run) {
 	r.found(shape{groups: 4, start: pick(r, "v1", "v2", "committed")})
 	l := r.ordinaryLoad(1)
@@ -133,7 +133,7 @@ func nodeClients(r *run) {
 		r.expect(pNeverLost, ok && n >= plain.done, "%d INCRs of %s were answered, and it reads %d", plain.done, plain.key, n)
 		twice += max(0, n-plain.done-plain.unknown)
 	}
-	r.note("at least %d INCRs without an id counted twice", twice)
+	r.expect(pRightAnswers, twice == 0, "at least %d INCRs without an id counted twice", twice)
 	r.judges = append(r.judges, func(history []*attempt) {
 		for _, kind := range kinds {
 			counts, _ := outcomes(history, interval{0, never}, func(a *attempt) bool { return a.Stream == kind })

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
 // An outcome is what a stock client told its caller of one command of a pipeline.
@@ -29,7 +31,7 @@ type stockClient struct {
 }
 
 func sendWithGoRedis(ctx context.Context, through *host, commands [][]string) (outcomes []outcome, _ error) {
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{through.ip() + ":7001"}})
+	client := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{through.ip() + ":7001"}}))
 	defer client.Close()
 	pipe := client.Pipeline()
 	for _, c := range commands {

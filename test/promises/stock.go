@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
 var (
@@ -104,7 +106,7 @@ func (r *run) goRedis(w route) func(*exchange) []string {
 	if r.tls {
 		options.TLSConfig = r.credential("client")
 	}
-	client, ctx := redis.NewUniversalClient(options), context.Background()
+	client, ctx := goredis.Wrap(redis.NewUniversalClient(options)), context.Background()
 	return func(e *exchange) (replies []string) {
 		var sent []*redis.Cmd
 		for _, args := range e.Commands {
@@ -163,6 +165,9 @@ func (c *crowd) enter(port int, doors ...string) (leave func()) {
 	var running sync.WaitGroup
 	for _, library := range []string{"go-redis", "redis-py", "ioredis", "node-redis"} {
 		for _, cluster := range []bool{false, true} {
+			if cluster && library == "node-redis" { // Its wrapper refuses that mode.
+				continue
+			}
 			w, send := route{library, cluster, pick(c.r, doors...), port, currentPassword()}, c.node
 			switch library {
 			case "go-redis":

@@ -1,19 +1,19 @@
-// Sends the commands in each line of standard input with ioredis or node-redis, with default options, and prints what came of each.
-const fs = require('fs'), certs = process.env.CERTS;
+// Sends the commands in each line of standard input with ioredis or node-redis, wrapped and with default options, and prints what came of each.
+const { wrap } = require('afloat-redis'), fs = require('fs'), certs = process.env.CERTS;
 const tls = certs ? { cert: fs.readFileSync(`${certs}/tls.crt`), key: fs.readFileSync(`${certs}/tls.key`), rejectUnauthorized: false } : undefined;
 
 async function connect(library, cluster, host, port, password) {
   const complain = error => console.error(`${library}: ${error}`);
   if (library === 'ioredis') {
     const Redis = require('ioredis');
-    const client = cluster ? new Redis.Cluster([{ host, port }], { redisOptions: { tls, password } }) : new Redis({ host, port, tls, password });
+    const client = wrap(cluster ? new Redis.Cluster([{ host, port }], { redisOptions: { tls, password } }) : new Redis({ host, port, tls, password }));
     client.on('error', complain);
     return args => client.call(...args);
   }
   const redis = require('redis'), socket = tls ? { tls: true, ...tls } : {};
-  const client = cluster ? redis.createCluster({ rootNodes: [{ socket: { host, port } }], defaults: { socket, password } }) : redis.createClient({ socket: { host, port, ...socket }, password });
+  const client = wrap(redis.createClient({ socket: { host, port, ...socket }, password }));
   await client.on('error', complain).connect();
-  return args => cluster ? client.sendCommand(args[1], false, args) : client.sendCommand(args);
+  return args => client.sendCommand(args);
 }
 
 async function main() {

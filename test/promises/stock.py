@@ -1,4 +1,4 @@
-"""Sends the commands in each line of standard input with redis-py, and prints what came of each.
+"""Sends the commands in each line of standard input with redis-py, wrapped, and prints what came of each.
 
 The options are the defaults, but that a plain client gives up after 5 s and sends again, as redis-py 8 does.
 """
@@ -7,6 +7,7 @@ import os
 import sys
 import threading
 
+from afloat_redis import wrap
 from redis import Redis
 from redis.backoff import NoBackoff
 from redis.cluster import RedisCluster
@@ -37,7 +38,7 @@ def serve(order):
     commands = order["Commands"]
     try:
         if order["Caller"] not in clients:
-            clients[order["Caller"]] = connect(order)
+            clients[order["Caller"]] = wrap(connect(order))
         client = clients[order["Caller"]]
         if len(commands) == 1:
             replies = [client.execute_command(*commands[0])]

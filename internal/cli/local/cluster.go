@@ -189,7 +189,7 @@ func Create(o Options) (*Cluster, error) {
 	}
 	s := setup{
 		Releases: o.Releases, Release: cmp.Or(o.Release, o.Releases[0].Name), Founders: hosts,
-		Zones: cmp.Or(o.Zones, 5), HostArgs: o.HostArgs, ArgsByHost: o.ArgsByHost, Env: o.Env,
+		Zones: cmp.Or(o.Zones, 5), HostArgs: o.HostArgs, ArgsByHost: o.ArgsByHost, Env: o.Env, Unmarked: os.Getenv(UnmarkedWritesEnv),
 	}
 	if _, err := s.program(s.Release); err != nil {
 		return nil, err

@@ -19,6 +19,10 @@ import (
 // to which ".pid" and ".log" are added for the door's files. It is no flag, since a supervisor of f88932a2 would refuse that.
 const KeepDoorEnv = "AFLOAT_KEEP_DOOR"
 
+// UnmarkedWritesEnv stands in for --unmarked-writes. Unlike that flag, it does not keep a program of 4e5f285d from starting.
+// A cluster remembers the value that it was made with, for the commands that are given none.
+const UnmarkedWritesEnv = "AFLOAT_UNMARKED_WRITES"
+
 // OpenDoorLog opens the output of a door that is kept. It holds a lock, which the door's
 // successors inherit. So the lock lasts as long as any of those processes, and no longer.
 func OpenDoorLog(path string) (*os.File, error) {

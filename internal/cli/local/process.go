@@ -171,7 +171,7 @@ func (c *Cluster) command(id afloat.HostID, release string) (*exec.Cmd, error) {
 	cmd := exec.Command(program, slices.Concat(args, c.setup.HostArgs, c.setup.ArgsByHost[id])...)
 	// Hosts that each believe they have the whole machine waste it on idle spinning.
 	share := fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/len(c.Hosts())))
-	cmd.Env = slices.Concat([]string{share}, os.Environ(), c.setup.Env, []string{KeepDoorEnv + "=" + c.doorFile(id, "")})
+	cmd.Env = slices.Concat([]string{share, UnmarkedWritesEnv + "=" + c.setup.Unmarked}, os.Environ(), c.setup.Env, []string{KeepDoorEnv + "=" + c.doorFile(id, "")})
 	cmd.Dir = c.Dir
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return cmd, nil

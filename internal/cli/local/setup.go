@@ -35,6 +35,7 @@ type setup struct {
 	HostArgs   []string                   `json:"host_args,omitempty"`
 	ArgsByHost map[afloat.HostID][]string `json:"args_by_host,omitempty"`
 	Env        []string                   `json:"env,omitempty"`
+	Unmarked   string                     `json:"unmarked_writes,omitempty"`
 }
 
 func loadSetup(dir string) (s setup, err error) {

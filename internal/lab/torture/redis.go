@@ -57,7 +57,10 @@ func (c *plainClient) forwarded(limit time.Duration, words ...string) (redcon.RE
 
 func (c *plainClient) exchange(limit time.Duration, words []string) (redcon.RESP, error) {
 	b := redcon.AppendArray(nil, len(words))
-	for _, word := range words {
+	for i, word := range words {
+		if i == 0 && word != "TAG" || i == 2 && words[0] == "TAG" { // The mark says that this is a first attempt, and that no reply is awaited.
+			word = word[:1] + strings.ToLower(word[1:2]) + word[2:]
+		}
 		b = redcon.AppendBulkString(b, word)
 	}
 	_ = c.conn.SetDeadline(time.Now().Add(limit)) // if it is closed, the write says so

@@ -200,8 +200,11 @@ func (c *client) line(host string) *line {
 	return c.lines[host]
 }
 
+// leading marks a command's name as a first attempt, from a client that has had all its replies. See docs/clients.md.
+func leading(name string) string { return name[:1] + strings.ToLower(name[1:2]) + name[2:] }
+
 func (c *client) attempt(r *request, host string) (a Attempt, text string) {
-	args := r.args
+	args := append([]string{leading(r.args[0])}, r.args[1:]...)
 	if !c.roams && r.Op != opGet {
 		args = append([]string{"TAG", "1"}, args...) // any replica takes these
 	}

@@ -37,17 +37,17 @@ func (d *digest) among(all []digest) bool {
 	return found == 1
 }
 
-// authenticate leaves the connection as it was if the password is wrong, as Redis does.
+// authenticate leaves the connection as it was if the password is wrong, as Redis does. A front without a password takes any.
 func (c *conn) authenticate(user, password []byte) []byte {
 	if c.front.Passwords != nil {
 		given := digest(sha256.Sum256(password))
-		if !given.among(c.front.digests()) || string(user) != "default" {
+		if !given.among(c.front.digests()) || string(user) != "default" && string(user) != noResendUser {
 			c.guessed = true
 			return replyWrongPassword
 		}
 		c.admittedBy.Store(&given)
 	}
-	c.Authenticated = true
+	c.Authenticated, c.NoResend = true, string(user) == noResendUser
 	c.guest.Admit()
 	return resp.OK
 }

@@ -14,6 +14,7 @@ type Stats struct {
 	Reads, Writes              uint64
 	Batches, BatchedCommands   uint64
 	Errors                     map[string]uint64
+	UnmarkedWriters            []UnmarkedWriter
 }
 
 type counts struct {
@@ -42,6 +43,7 @@ func (f *Front) Stats() Stats {
 		Accepted:      c.accepted.Load(), Refused: c.refused.Load(), Stalled: c.stalled.Load(),
 		Reads: c.reads.Load(), Writes: c.writes.Load(),
 		Batches: c.batches.Load(), BatchedCommands: c.batchedCommands.Load(),
+		UnmarkedWriters: f.unmarked.list(),
 	}
 	f.mu.Lock()
 	s.Connections = len(f.conns)

@@ -16,7 +16,7 @@ start() { "$AFLOAT" local start --dir "$DIR" --timeout 60s --host "$@" > /dev/nu
 stop() { "$AFLOAT" local stop --dir "$DIR" --timeout 60s --host "$1" > /dev/null; }
 pid() { cat "$DIR/host-$1.pid"; }
 crash() { for h in "$@"; do kill -9 "$(pid "$h")"; done; sleep 0.3; }
-cli() { timeout 10 redis-cli -p $((PORT + $1)) "${@:2}"; }
+cli() { timeout 10 redis-cli --user no-resend -a any --no-auth-warning -p $((PORT + $1)) "${@:2}"; }
 # await SECONDS JQ-CONDITION waits until the status meets the condition.
 await() {
   local end=$((SECONDS + $1))

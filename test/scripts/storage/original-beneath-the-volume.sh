@@ -4,7 +4,7 @@
 # The fleet may wait for an operator. It must not read an older count than it has acknowledged.
 . "$(dirname "$0")/lib.sh"
 fail() { echo "$*"; "$NEW" status; exit 1; }
-redis() { timeout 3 redis-cli -c -p $((PORT + 1)) "$@" 2> /dev/null; }
+redis() { timeout 3 redis-cli --user no-resend -a any --no-auth-warning -c -p $((PORT + 1)) "$@" 2> /dev/null; }
 add() { for _ in $(seq "$1"); do reply=$(redis INCR count); [[ $reply =~ ^[0-9]+$ ]] || return; acknowledged=$reply; done; }
 reboot_host() { stop "$1" KILL; rm -f "${RUN:?}/host-$1-"*; }
 # Folders that change places stand in for the mount.

@@ -4,7 +4,7 @@
 # The fleet must not serve the old count, nor delete the mirrors. What status advises must bring the right count back.
 . "$(dirname "$0")/lib.sh"
 fail() { echo "$*"; "$NEW" status; exit 1; }
-redis() { timeout 5 redis-cli -c -p $((PORT + 1)) "$@" 2> /dev/null; }
+redis() { timeout 5 redis-cli --user no-resend -a any --no-auth-warning -c -p $((PORT + 1)) "$@" 2> /dev/null; }
 add() { for _ in $(seq "$1"); do reply=$(redis INCR count); [[ $reply =~ ^[0-9]+$ ]] || return; acknowledged=$reply; done; }
 each() { for i in 1 2 3; do "$1" $i "$2"; done; }
 

@@ -1,4 +1,4 @@
-// Runs a Node client with its default options, for test/e2e/stock_test.go, which describes the workload and the report.
+// Runs a Node client that is wrapped, with its default options, for test/e2e/stock_test.go, which describes the workload and the report.
 // usage: node callers.js ioredis|node-redis plain|cluster HOST PORT CALLERS [CA_FILE PASSWORD]
 const [kind, mode, host, port, callers, caFile, password] = process.argv.slice(2);
 const tls = caFile && { ca: require('fs').readFileSync(caFile) };
@@ -12,11 +12,13 @@ function problem(what) {
 async function connect() {
   const Redis = require('ioredis'), { createClient, createCluster } = require('redis');
   const node = { host, port: +port }, socket = tls ? { tls: true, ...tls } : {};
+  const { wrap } = require('../../../../clients/node');
   const client = {
-    'ioredis plain': () => new Redis({ ...node, tls, password }),
-    'ioredis cluster': () => new Redis.Cluster([node], { redisOptions: { tls, password } }),
-    'node-redis plain': () => createClient({ password, socket: { ...node, ...socket } }),
-    'node-redis cluster': () => createCluster({ rootNodes: [{ socket: node }], defaults: { password, socket } }),
+    'ioredis plain': () => wrap(new Redis({ ...node, tls, password })),
+    'ioredis cluster': () => wrap(new Redis.Cluster([node], { redisOptions: { tls, password } })),
+    'node-redis plain': () => wrap(createClient({ password, socket: { ...node, ...socket } })),
+    // This one cannot be wrapped, but never sends a command again.
+    'node-redis cluster': () => createCluster({ rootNodes: [{ socket: node }], defaults: { username: 'no-resend', password: password ?? 'any', socket } }),
   }[`${kind} ${mode}`]();
   client.on('error', error => problem(`error event: ${error}`));
   if (kind !== 'ioredis') await client.connect();

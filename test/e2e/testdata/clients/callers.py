@@ -1,4 +1,4 @@
-"""Runs redis-py with its default options, for test/e2e/stock_test.go, which describes the workload and the report.
+"""Runs redis-py, wrapped, with its default options, for test/e2e/stock_test.go, which describes the workload and the report.
 
 usage: callers.py redis-py|redis-py-8 plain|cluster HOST PORT CALLERS [CA_FILE PASSWORD]
 
@@ -6,6 +6,7 @@ redis-py-8 gives the installed version the defaults of version 8: it waits 5 s f
 """
 import collections
 import json
+import pathlib
 import random
 import sys
 import threading
@@ -16,13 +17,17 @@ from redis.backoff import FullJitterBackoff
 from redis.cluster import RedisCluster
 from redis.retry import Retry
 
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[4] / "clients/python"))
+from afloat_redis import wrap
+
 library, mode, host, port, callers, *secure = sys.argv[1:]
 options = dict(ssl=True, ssl_ca_certs=secure[0], password=secure[1]) if secure else {}
 if library == "redis-py-8":
     options.update(socket_timeout=5, socket_connect_timeout=5, retry_on_timeout=True, retry=Retry(FullJitterBackoff(cap=1, base=0.01), 10))
     if mode == "cluster":
         options.update(cluster_error_retry_attempts=10)
-client = (Redis if mode == "plain" else RedisCluster)(host=host, port=int(port), **options)
+client = wrap((Redis if mode == "plain" else RedisCluster)(host=host, port=int(port), **options))
 stopping = threading.Event()
 answers, problems = [], []
 

@@ -1,15 +1,12 @@
-// Runs pipelines through a Node client with its default options, for test/e2e/pipelines_test.go, which describes them.
+// Runs pipelines through a Node client that is wrapped, with its default options, for test/e2e/pipelines_test.go, which describes them.
 // usage: node pipelines.js ioredis|node-redis HOST PORT [CA_FILE PASSWORD]
 const [kind, host, port, caFile, password] = process.argv.slice(2);
 const tls = caFile && { ca: require('fs').readFileSync(caFile) };
 
 async function connect() {
-  const client = kind === 'ioredis'
+  const client = require('../../../../clients/node').wrap(kind === 'ioredis'
     ? new (require('ioredis').Cluster)([{ host, port: +port }], { redisOptions: { tls, password } })
-    : require('redis').createCluster({
-      rootNodes: [{ socket: { host, port: +port } }],
-      defaults: { password, socket: tls ? { tls: true, ...tls } : {} },
-    });
+    : require('redis').createClient({ password, socket: { host, port: +port, ...(tls ? { tls: true, ...tls } : {}) } }));
   client.on('error', error => console.error(`${kind}: ${error}`));
   if (kind !== 'ioredis') await client.connect();
   await client.get('warm-up');

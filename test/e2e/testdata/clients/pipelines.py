@@ -4,15 +4,20 @@ usage: pipelines.py HOST PORT [CA_FILE PASSWORD]
 """
 import json
 import logging
+import pathlib
 import sys
 
 import redis
 from redis.cluster import RedisCluster
 
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[4] / "clients/python"))
+from afloat_redis import wrap
+
 logging.disable(logging.CRITICAL)  # it logs each redirect as an exception
 host, port, *secure = sys.argv[1:]
 options = dict(ssl=True, ssl_ca_certs=secure[0], password=secure[1]) if secure else {}
-client = RedisCluster(host=host, port=int(port), **options)
+client = wrap(RedisCluster(host=host, port=int(port), **options))
 print(redis.__version__, flush=True)
 
 for line in sys.stdin:

@@ -20,7 +20,7 @@ send() {
 	local want=$1 got
 	shift
 	for _ in $(seq 100); do
-		got=$(redis-cli -c -p $((port + 1)) "$@" 2>&1) && [ "$got" = "$want" ] && return
+		got=$(redis-cli --user no-resend -a any --no-auth-warning -c -p $((port + 1)) "$@" 2>&1) && [ "$got" = "$want" ] && return
 		sleep 0.1
 	done
 	echo "$*: $got" >&2 && exit 1
@@ -91,7 +91,7 @@ committed() {
 
 # write_batches adds up a counter in one pipeline, which a door sends as batches, the entries of level 3.
 write_batches() {
-	printf 'INCR batched\r\n%.0s' {1..100} | redis-cli -p $((port + 1)) --pipe
+	printf 'INCR batched\r\n%.0s' {1..100} | redis-cli --user no-resend -a any --no-auth-warning -p $((port + 1)) --pipe
 	send 100 GET batched
 }
 

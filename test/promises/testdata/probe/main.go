@@ -145,7 +145,7 @@ func answer(host *afloat.Host, args []string) string {
 	if args[0] == "TAG" {
 		args = args[2:]
 	}
-	if args[0] == "ONCE" {
+	if args[0] = strings.ToUpper(args[0]); args[0] == "ONCE" { // The rig marks its commands, as a door asks.
 		id, args = afloat.RequestID{Client: number(args[1]), Seq: number(args[2]), Done: number(args[3])}, args[5:]
 	}
 	if args[0] == "READONLY" {

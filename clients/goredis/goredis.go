@@ -1,0 +1,125 @@
+// Package goredis makes a client of go-redis 9 safe for an Afloat door: none of its writes is ever sent twice.
+//
+//	rdb := goredis.Wrap(redis.NewClient(options)) // or redis.NewClusterClient
+//
+// go-redis encodes a command anew for each attempt, on whatever path it retries. The wrapper lets that succeed once,
+// and writes the command's name with the mark by which a door knows a first attempt. See docs/clients.md.
+package goredis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// ErrUnknown says that a command was sent and got no reply. A write may or may not be applied.
+var ErrUnknown = errors.New("UNKNOWN the command was sent once, and its reply was lost")
+
+// Wrap returns its argument, which must not have sent a command yet. Add the application's own hooks first.
+//
+// The wrapper changes a command's first argument while the command runs. So calls of Do that run at once must not share one slice.
+func Wrap[C interface{ AddHook(redis.Hook) }](client C) C {
+	client.AddHook(hook{})
+	client.AddHook(showSockets{})
+	if cluster, ok := any(client).(interface{ OnNewNode(func(*redis.Client)) }); ok {
+		cluster.OnNewNode(func(node *redis.Client) { node.AddHook(showSockets{}) })
+	}
+	return client
+}
+
+// The mark is the one letter of a name that is in lower case. A leading command's connection has had all its replies.
+const leads, follows = 1, 2
+
+// name takes the place of a command's name.
+type name struct {
+	given      string
+	mark       int
+	once, sent bool
+}
+
+func (n *name) String() string { return n.given }
+
+func (n *name) MarshalBinary() ([]byte, error) {
+	if n.once && n.sent {
+		return nil, ErrUnknown
+	}
+	n.sent = true
+	marked := []byte(n.given)
+	for i, letter := range marked {
+		if 'a' <= letter && letter <= 'z' && i != n.mark {
+			marked[i] -= 'a' - 'A'
+		} else if 'A' <= letter && letter <= 'Z' && i == n.mark {
+			marked[i] += 'a' - 'A'
+		}
+	}
+	return marked, nil
+}
+
+func nameOf(cmd redis.Cmder) (given string) {
+	if args := cmd.Args(); len(args) > 0 {
+		given, _ = args[0].(string)
+	}
+	return given
+}
+
+func writes(cmd redis.Cmder) bool {
+	switch strings.ToLower(nameOf(cmd)) {
+	case "set", "setnx", "mset", "del", "incr", "incrby", "batch", "once":
+		return true
+	}
+	return false
+}
+
+// send marks some commands while run sends them, which it does on a connection that is theirs alone.
+func send(cmds []redis.Cmder, run func() error) error {
+	// A read is not sent again either if a write is with it, since it could see that write.
+	once := slices.ContainsFunc(cmds, writes) && (len(cmds) > 1 || !strings.EqualFold(nameOf(cmds[0]), "once"))
+	names, mark := make([]name, len(cmds)), leads
+	for i, cmd := range cmds {
+		if names[i] = (name{given: nameOf(cmd), mark: mark, once: once}); names[i].given != "" {
+			cmd.Args()[0] = &names[i]
+		}
+		mark = follows
+	}
+	err := run()
+	for i, n := range names {
+		if n.given != "" {
+			cmds[i].Args()[0] = n.given
+		}
+		if once && n.sent && err != nil {
+			cmds[i].SetErr(inDoubt(cmds[i].Err()))
+			err = inDoubt(err)
+		}
+	}
+	return err
+}
+
+// inDoubt leaves only the door's replies to a command as they are. If a greeting fails, it does so after an attempt was lost.
+func inDoubt(err error) error {
+	var reply redis.Error
+	if err == nil || errors.Is(err, ErrUnknown) ||
+		errors.As(err, &reply) && !redis.HasErrorPrefix(err, "WRONGPASS") && !redis.HasErrorPrefix(err, "max number of clients") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnknown, err)
+}
+
+type hook struct{}
+
+func (hook) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		return send([]redis.Cmder{cmd}, func() error { return next(ctx, cmd) })
+	}
+}
+
+func (hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, cmds []redis.Cmder) error {
+		return send(cmds, func() error { return next(ctx, cmds) })
+	}
+}

@@ -1,0 +1,72 @@
+// ioredis encodes a command anew for each attempt, on whatever path it retries, and only then is its connection known.
+// So that is where an attempt is judged. One that must not run becomes a PING, which keeps its place among the replies.
+"use strict";
+const { GREETINGS, Line, NotRun, Unknown, hashTag, marked } = require("./line");
+
+const WRITES = new Set(["SET", "SETNX", "MSET", "DEL", "INCR", "INCRBY", "BATCH", "ONCE"]);
+const PING = "*1\r\n$4\r\nPING\r\n";
+
+function wrapIORedis(client) {
+  const sendCommand = client.sendCommand, line = new Line();
+  const promises = new WeakMap(); // of each command that has been seen; a pipeline that retries gives it another
+  let last, writesSent = 0;
+  // A cluster client would otherwise serve no key while any one group lacks its quorum.
+  if (client.isCluster) client.options.enableReadyCheck = false;
+
+  function guard(command, word, leads) {
+    const { name, toWritable, transformReply } = command, failures = line.failures;
+    const self = { socket: undefined, settled: false, succeeded: false };
+    let ahead = leads ? undefined : last, writesWhenSent, refusal;
+    last = self;
+    const settle = succeeded => {
+      Object.assign(self, { settled: true, succeeded });
+      ahead = undefined;
+    };
+    command.promise.then(() => settle(true), () => settle(false));
+
+    // A read, or a write with a request id, is sent again only if no write has followed it, which it could see or overtake.
+    const mayBeSent = () => !self.socket || (!WRITES.has(word) || word === "ONCE") && writesWhenSent === writesSent;
+    // A door keeps the order of one connection only.
+    const isInOrder = socket => !ahead || ahead.socket === socket || ahead.succeeded && failures === line.failures;
+
+    command.toWritable = socket => {
+      if (self.settled || refusal || !mayBeSent() || !isInOrder(socket)) {
+        // Once it has lost its master, a cluster client picks a door at random for each command, until it has asked for the slots.
+        if (client.isCluster && !refusal) client.refreshSlotsCache();
+        refusal ??= self.socket ? new Unknown() : new NotRun();
+        return PING;
+      }
+      if (!self.socket && WRITES.has(word)) writesSent++;
+      [self.socket, writesWhenSent, command.name] = [socket, writesSent, marked(word, leads)];
+      try {
+        return toWritable.call(command, socket);
+      } finally {
+        command.name = name;
+      }
+    };
+    command.transformReply = reply => {
+      if (refusal) throw refusal;
+      return transformReply.call(command, reply);
+    };
+  }
+
+  client.sendCommand = (command, pipeline, ...rest) => {
+    const word = command.name.toUpperCase(), seen = promises.get(command);
+    const pass = () => sendCommand.call(client, command, pipeline, ...rest);
+    promises.set(command, command.promise);
+    if (GREETINGS.has(word) && !pipeline || seen === command.promise) return pass();
+    if (seen) {
+      line.track(undefined, command.promise);
+      return pass();
+    }
+    // A pipeline is written only when all its commands have been passed on. Without a tag, they are refused all or none.
+    line.submit(pipeline ? undefined : hashTag(word, command.args), leads => {
+      guard(command, word, leads);
+      pass();
+      return command.promise;
+    }, error => command.reject(error));
+    return command.promise;
+  };
+}
+
+module.exports = { wrapIORedis };

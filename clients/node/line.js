@@ -1,0 +1,77 @@
+// All callers of a Node client share one connection, and do not wait for each other's replies. After a failure, a door
+// refuses that slot's commands until one is marked as leading: its client has had every reply. So after a failure
+// the line keeps new commands back until all others are answered, which as a rule takes one round trip.
+"use strict";
+
+class Unknown extends Error {
+  name = "Unknown";
+  message = "UNKNOWN the command was sent once, and its reply was lost";
+}
+
+class NotRun extends Error {
+  name = "NotRun";
+  message = "ERR not run: an earlier command has failed, or went by another connection";
+}
+
+// These concern no key. The libraries send them to connect, so they must never wait for other commands.
+const GREETINGS = new Set(["ASKING", "AUTH", "CLIENT", "CLUSTER", "COMMAND", "HELLO", "INFO", "PING", "QUIT", "READONLY", "SELECT"]);
+// Of these commands, the argument at that position is a key, and all their keys share its slot unless they are mistaken.
+const KEY_AT = new Map([["GET", 0], ["SET", 0], ["SETNX", 0], ["INCR", 0], ["INCRBY", 0], ["ONCE", 5]]);
+
+/** Returns a command's name with its mark, which is the one letter in lower case. */
+function marked(word, leads) {
+  const at = leads ? 1 : 2;
+  return word.slice(0, at) + word.charAt(at).toLowerCase() + word.slice(at + 1);
+}
+
+/** Returns what decides a command's slot, or undefined if it may concern any. */
+function hashTag(word, args) {
+  if (!KEY_AT.has(word)) return undefined;
+  const key = String(args[KEY_AT.get(word)]);
+  return /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
+}
+
+class Line {
+  /** How many commands have failed so far. */
+  failures = 0;
+  #unanswered = 0;
+  #draining = false;
+  #held = [];
+
+  /**
+   * Calls send, now or later, with whether the command leads. That returns a promise of the reply.
+   * It calls refuse instead, if a command that may share the slot fails meanwhile.
+   */
+  submit(tag, send, refuse) {
+    if (this.#draining) {
+      this.#held.push({ tag, send, refuse });
+    } else {
+      this.track(tag, send(this.#unanswered === 0));
+    }
+  }
+
+  /** Counts a command as unanswered until its reply settles. */
+  track(tag, reply) {
+    this.#unanswered++;
+    reply.then(() => this.#answered(), () => this.#failed(tag));
+  }
+
+  #failed(tag) {
+    const isBehind = held => tag === undefined || held.tag === undefined || held.tag === tag;
+    this.failures++;
+    this.#draining = true;
+    // What is refused here has failed in its turn, so nothing that is held behind it for its slot may run either.
+    const first = this.#held.findIndex(isBehind);
+    if (first >= 0) this.#held.splice(first).forEach(held => held.refuse(new NotRun()));
+    this.#answered();
+  }
+
+  #answered() {
+    if (--this.#unanswered === 0 && this.#draining) {
+      this.#draining = false;
+      for (const { tag, send, refuse } of this.#held.splice(0)) this.submit(tag, send, refuse);
+    }
+  }
+}
+
+module.exports = { GREETINGS, Line, NotRun, Unknown, hashTag, marked };
