@@ -168,7 +168,7 @@ ci-clients:
 test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools promtool:prometheus spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
-	npm ci --prefix test/e2e/testdata/clients --no-audit --no-fund
+	test/e2e/testdata/clients/install.sh
 	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./internal/store ./test/e2e
 	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
 	AFLOAT_LONG=1 AFLOAT_STRESS=60s $(GO) test -count=1 -timeout 90m ./...

@@ -93,6 +93,8 @@ func send(cmds []redis.Cmder, run func() error) error {
 		if once && n.sent && err != nil {
 			cmds[i].SetErr(inDoubt(cmds[i].Err()))
 			err = inDoubt(err)
+		} else if n.given != "" && !n.sent && cmds[i].Err() == nil {
+			cmds[i].SetErr(err) // Old versions leave a pipeline's commands without an error if they cannot connect.
 		}
 	}
 	return err
