@@ -17,6 +17,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/clients/goredis"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/kv"
 	"github.com/afloat-raft/afloat/move"
@@ -87,7 +88,7 @@ func dialHostItself(ctx context.Context, network, addr string) (net.Conn, error)
 // The six hosts are two cells, so slots also go to hosts that their giver is not on.
 func TestTheServiceGrowsUnderLoadAndKills(t *testing.T) {
 	r := newRig(t, local.Options{Hosts: 6, Zones: 3, Replicas: 3, Groups: 2, Release: local.New})
-	client, door := r.dial(), redis.NewClient(&redis.Options{Addr: r.ClientAddrs()[0], MaxRetries: -1, DisableIdentity: true, ReadTimeout: -1})
+	client, door := r.dial(), goredis.Wrap(redis.NewClient(&redis.Options{Addr: r.ClientAddrs()[0], MaxRetries: -1, DisableIdentity: true, ReadTimeout: -1}))
 	t.Cleanup(func() { door.Close() })
 	r.eachFiller(func(key string, value []byte) error { return client.Set(r.ctx, key, value) })
 	payOnce := func() {
