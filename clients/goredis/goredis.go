@@ -85,13 +85,18 @@ func send(cmds []redis.Cmder, run func() error) error {
 		}
 		mark = follows
 	}
-	err := run()
+	err, lost := run(), false
 	for i, n := range names {
 		if n.given != "" {
 			cmds[i].Args()[0] = n.given
 		}
 		if once && n.sent && err != nil {
-			cmds[i].SetErr(inDoubt(cmds[i].Err()))
+			// The cluster client overwrites the results that had come, but for nil and errors. Those would seem to have run behind a failure.
+			if cmds[i].SetErr(inDoubt(cmds[i].Err())); errors.Is(cmds[i].Err(), ErrUnknown) {
+				lost = true
+			} else if lost {
+				cmds[i].SetErr(ErrUnknown)
+			}
 			err = inDoubt(err)
 		} else if n.given != "" && !n.sent && cmds[i].Err() == nil {
 			cmds[i].SetErr(err) // Old versions leave a pipeline's commands without an error if they cannot connect.

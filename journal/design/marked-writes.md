@@ -53,6 +53,7 @@ A slot now stays closed until a command says that its client has had all replies
 - **The user `no-resend` really goes on behind an error.** In the prototype, commands that had already queued in the failure's lane were refused, and later ones ran. Behind `UNKNOWN` or a lost quorum
   the queued ones are still refused, or a pipeline of 12,000 would wait 4 s for each.
 - **go-redis does not see that a TLS connection has closed.** Its retries used to hide that. Wrapped, each pooled connection cost one `UNKNOWN` after a door's restart or a change of password (9 of 9 in the test of rotation). The wrapper now shows the socket to the pool's check.
+- **Two faults that the tests found in the Go wrapper:** go-redis 9.7 leaves a pipeline's commands without any error if it cannot connect, so they read as done; and the cluster client turns answered commands into errors but keeps a later nil.
 - **One time limit, 4 s, for every client.** Node's 15 s and go-redis's budget for a whole pipeline went with the table of libraries.
 
 ## What got worse

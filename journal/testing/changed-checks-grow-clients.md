@@ -21,6 +21,7 @@ or wanted an innocent equal write served. A door now keeps nothing by which timi
 | all of `kv` that use `terminal`; e2e's `connection`; the torture, the witness and the rig of promises | They mark their commands. `send` begins a pipeline if the terminal has read since it last sent, and `sendOn` continues one. | The same commands and the same expectations. |
 | all that write with go-redis, redis-py, ioredis or node-redis | The client is wrapped. | A wrapper only turns a retry into an error, so "no error" is harder to meet. |
 | `callers.js`, `relay.js`; `TestAStockClusterClientFollowsMovesWithoutADoor`; scripts with `redis-cli` | The user `no-resend`, for node-redis's cluster client, go-redis at a bare server, and `redis-cli`. | The same expectations. |
+| `TestStockClientsRunLargePipelinesOnceAndInOrder` | It no longer excuses a command that node-redis drops from its queue. | Stricter. |
 | `pipelines.js`, and the rig's `stock.js` | node-redis uses its plain client. | Its cluster client has no wrapper, and so no promise of order. |
 | `TestStockClientsSeeNoErrorWhileThePasswordIsRotated` | Two clients of go-redis with `ONCE` must see no error. The two without may see `UNKNOWN`, and nothing else. | **Weaker for those two.** A write can cross the close of its connection, and only a resend hid that. It happened once in the first two runs. |
 | `TestOnlyAnErrorThatMeansNotAppliedInvitesARetry`, `TestAHostThatKnowsNoGroupsSaysClusterDownOnlyToATaggedCommand` | They use the user `no-resend`. | The same replies. A marked command gets `ERR not run` in place of `TRYAGAIN`, as `TestAClientThatWaitsForEachReplyMayRetryOnItsConnection` now expects. |

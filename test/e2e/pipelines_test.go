@@ -41,10 +41,6 @@ type pipelineResult struct {
 	Replies []string `json:"replies"`
 }
 
-// neverSent is node-redis's own reply to a command that it has dropped from its queue. No server has seen that command,
-// so it must not count, and it is no refusal: the client may still send the next, whose time runs out a moment later.
-const neverSent = "-Error: Command timed out after 5000ms waiting to be sent"
-
 var largePipelines = []largePipeline{
 	{Prefix: "long", Steps: 12_000, Keys: 1},
 	{Prefix: "wide", Steps: 12_000, Keys: 4000},
@@ -164,8 +160,6 @@ func (r *stockRig) checkPipeline(p largePipeline, send func(largePipeline) (pipe
 	for i, reply := range replies {
 		key := p.key(i / perStep)
 		switch {
-		case reply == neverSent:
-			reasons[reply]++
 		case strings.HasPrefix(reply, "-"):
 			if refusals[key] == "" {
 				refusals[key] = reply
