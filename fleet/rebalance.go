@@ -177,7 +177,7 @@ func mostWanted(groups []Placement) int {
 // which hosts belong to it, and a second pass may choose others. So passes are made until one gives a placement that was
 // seen before, usually the second. A later rebalance then comes back to that same placement, and has nothing to do.
 func (d *Directory) rebalance(hosts []Host) {
-	const mostPasses = 32
+	mostPasses := max(32, 32_000/max(1, len(hosts))) // Forty hosts have needed 60. A large fleet's passes are slow, so it gets fewer.
 	var seen [][]Placement
 	for range mostPasses {
 		now := d.all()

@@ -60,6 +60,11 @@ One case is left: if a healer lets go just before a command asks it to, the requ
 1. A host's own comparison takes up to twelve checksums, and can end after an operator's refill. It then set the sound replica aside. `TestAComparisonFromBeforeARefillSetsNoReplicaAside`.
 2. Damage that is mended stays listed until the next heartbeat, and hid the second void snapshot. On the real clock that spins for a heartbeat, and on the fake one for ever. `TestAReplicaCanBeRefilledAgainAtOnce`.
 
+## A rare failure of a property
+
+`TestARebalanceOfAnyFleetKeepsZonesAndLeavesNothingToDo` draws its cases at random, and failed once. The code is that of 4e5f285d. A plan makes up to 32 passes, and of 120,000 random fleets two needed more, 33 and 60.
+That is about one run of the test in 600. Small fleets now get up to 800 passes or more. The failing case, which needs 35, is in `fleet/testdata/rapid`, where the test replays it.
+
 ## A figure of the shelf
 
 The page on backups had this, and it was not measured again: with ten hosts on one busy machine, 4,000 small groups of five were saved in 2 to 5 s, and restored in 10 to 17 s (three runs of `test/scripts/backup/time-a-restore.sh 10 4000 100000 256`).
