@@ -8,34 +8,85 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// If every founder loses its disk, no replica is left to object to a second founding. So once a group is founded, its proposer tells
-// the other hosts that it knows, and each notes that durably. So does the proposer, if it has an anchor, which outlasts its disk.
-// A later founding asks those hosts anyway, and is refused if one has such a note.
+// If every founder loses its disk, no replica is left to object to a second founding. So before it proposes a group, the proposer tells
+// the other hosts that it knows, and waits until each has noted that durably. So does the proposer, if it has an anchor, which outlasts its disk.
+// A later founding asks those hosts anyway, and is refused if one has such a note. Only a store that Init accepted can have missed
+// no note, so one of those must answer too, unless the application keeps a record of its own.
+//
+// A founding that was cut off may be repeated in spite of its own notes, but only by the store that began it, which notes that first.
+// Had the group been founded, that store would have its replica or its tombstone. It gives that right up once the group is founded, or
+// another host announces it.
 
-// announcement tells some hosts that a group has been founded.
+// announcement tells some hosts that a group is being founded, or has been.
 type announcement struct {
 	group backend.GroupID
 	kind  string
-	// number tells its answers from those to the founding. A host of an earlier build answers it as a question, and notes nothing.
+	// number tells its answers from those to the founding.
 	number  backend.Incarnation
 	awaited []backend.HostID
-	until   time.Duration
-	done    func()
+	// proposer waits for every answer. Without one, the announcement ends at until.
+	proposer *proposer
+	until    time.Duration
 }
 
-// announce calls done once every host has answered, or has had its time. A caller who says NeverServed has a record of its own.
-func (s *Shard) announce(f *Founding, done func()) {
+func (s *Shard) newAnnouncement(f *Founding) *announcement {
 	awaited := slices.DeleteFunc(slices.Clone(f.Peers), func(host backend.HostID) bool { return slices.Contains(f.Founders, host) })
 	if s.store.Anchored() {
 		awaited = append(awaited, s.host.ID)
 	}
-	if f.NeverServed || len(awaited) == 0 {
-		done()
+	return &announcement{group: f.Group, kind: f.Kind, number: backend.NewIncarnation(^f.Random), awaited: awaited, until: s.host.In(raft.AnnounceTime)}
+}
+
+// announceAgain tells the hosts of a group that exists. A caller who says NeverServed has a record of its own.
+func (s *Shard) announceAgain(f *Founding) {
+	if a := s.newAnnouncement(f); !f.NeverServed && len(a.awaited) > 0 {
+		s.announcements = append(s.announcements, a)
+		s.repeatAnnouncement(a)
+	}
+}
+
+// announce reports whether every host has noted the founding. Otherwise it sees to that, and has the proposer advance afterwards.
+func (p *proposer) announce() bool {
+	s := p.shard
+	if p.announcement == nil && !p.NeverServed && !p.restores() { // The peers of a restore are about to be members.
+		a := s.newAnnouncement(&p.Founding)
+		if a.proposer, p.announcement = p, a; len(a.awaited) > 0 {
+			var err error
+			s.env.Background(closureJob{func() { err = s.store.NoteProposal(p.Group) }, func() {
+				if err != nil {
+					s.config.Logger.Warn("if this host restarts before a group is founded, the next Create needs NeverServed", "group", p.Group, "err", err)
+				}
+				s.announcements = append(s.announcements, a)
+				s.repeatAnnouncement(a)
+			}})
+		}
+	}
+	return len(p.unnoted()) == 0
+}
+
+// unnoted returns the hosts whose notes the proposer waits for. A later call may have left some out.
+func (p *proposer) unnoted() []backend.HostID {
+	if p.announcement == nil || p.NeverServed {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.announcement.awaited), func(host backend.HostID) bool {
+		return host != p.shard.host.ID && !slices.Contains(p.Peers, host)
+	})
+}
+
+// endProposal calls then once the store can no longer pass over the notes of a group's founding.
+func (s *Shard) endProposal(group backend.GroupID, then func()) {
+	if !s.store.Proposes(group) {
+		then()
 		return
 	}
-	a := &announcement{f.Group, f.Kind, backend.NewIncarnation(^f.Random), awaited, s.host.In(raft.AnnounceTime), done}
-	s.announcements = append(s.announcements, a)
-	s.repeatAnnouncement(a)
+	var err error
+	s.env.Background(closureJob{func() { err = s.store.EndProposal(group) }, func() {
+		if err != nil {
+			s.config.Logger.Warn("after a restart, this host may not stop a second founding of a group", "group", group, "err", err)
+		}
+		then()
+	}})
 }
 
 func (s *Shard) repeatAnnouncement(a *announcement) {
@@ -55,23 +106,28 @@ func (s *Shard) takeAnnounced(group backend.GroupID, number backend.Incarnation,
 		if a.awaited = slices.DeleteFunc(a.awaited, func(host backend.HostID) bool { return host == from }); len(a.awaited) == 0 {
 			s.endAnnouncement(a)
 		}
+		if a.proposer != nil {
+			a.proposer.advance()
+		}
 	}
 }
 
 func (s *Shard) tickAnnouncements() {
 	for _, a := range slices.Clone(s.announcements) {
-		if s.host.Now < a.until {
+		switch {
+		case a.proposer != nil && a.proposer.ended():
+			s.endAnnouncement(a)
+		case a.proposer != nil || s.host.Now < a.until:
 			s.repeatAnnouncement(a)
-			continue
+		default:
+			s.config.Logger.Warn("some hosts have not confirmed that they know of a group, and may not stop a second founding of it", "group", a.group, "hosts", a.awaited)
+			s.endAnnouncement(a)
 		}
-		s.config.Logger.Warn("some hosts have not confirmed that they know of a group, and may not stop a second founding of it", "group", a.group, "hosts", a.awaited)
-		s.endAnnouncement(a)
 	}
 }
 
 func (s *Shard) endAnnouncement(a *announcement) {
 	s.announcements = slices.DeleteFunc(s.announcements, func(other *announcement) bool { return other == a })
-	a.done()
 }
 
 // noteFounding calls then once the store has the note. It does not if the note is being written already, so the announcer must ask again.

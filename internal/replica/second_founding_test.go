@@ -155,3 +155,47 @@ func TestWhatIsLeftOfAnEarlierAttemptIsNotReportedAsAnotherHistory(t *testing.T)
 		t.Fatalf("hosts %v are reported, and only host 3 has an entry", got)
 	}
 }
+
+// confirmNote answers for a host that is cut off, and that has been told of a founding.
+func (c *trio) confirmNote(host backend.HostID) {
+	for i := range c.held {
+		if m := &c.held[i]; m.To == host && m.Type == raft.MsgFound && m.Found().Done {
+			answer := raft.Message{Group: m.Group, From: host, To: m.From, Incarnation: m.Incarnation}
+			raft.FoundReply{Noted: true}.Pack(&answer)
+			c.deliver(answer)
+			return
+		}
+	}
+}
+
+// Host 3 is no founder. It answers every question, but the announcement does not reach it at first.
+func TestNoGroupIsFoundedUntilEveryOtherHostHasNotedThat(t *testing.T) {
+	c := emptyTrio(t)
+	c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgFound && m.Found().Done }
+	founding := propose(c.hosts[0].shard, Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2}, Peers: []backend.HostID{2, 3}})
+	c.pass(10 * time.Second)
+	founding.wantWaiting(t)
+	c.wantNoReplica(t)
+	c.hold = nil
+	c.finish(t, founding).want(t, nil)
+	if !c.hosts[2].shard.store.KnowsFounding(1) || c.hosts[0].shard.store.Proposes(1) {
+		t.Error("host 3 has no note, or host 1 may still pass over it")
+	}
+}
+
+func TestOnlyTheStoreThatBeganAFoundingMayRepeatItInSpiteOfItsNotes(t *testing.T) {
+	for lost, want := range map[bool]error{false: nil, true: ErrMayHaveServed} {
+		c := emptyTrio(t)
+		f := Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2}, Peers: []backend.HostID{2, 3}}
+		c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgFoundReply && m.FoundReply().Noted }
+		propose(c.hosts[0].shard, f)
+		c.pass(time.Second)
+		if c.hold, c.held = nil, nil; lost {
+			c.wipe(t, 1)
+		} else {
+			c.crash(t, 1)
+		}
+		f.Random = 99
+		c.finish(t, propose(c.hosts[0].shard, f)).want(t, want)
+	}
+}

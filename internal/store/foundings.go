@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -15,6 +16,9 @@ import (
 
 // joinedName is a file among the store's own. It says that the store joined a cluster that was founded already, and so may have missed foundings.
 const joinedName = "joined"
+
+// proposalPrefix and a group's id name the file for [Store.Proposes].
+const proposalPrefix = "proposed-"
 
 // foundingsFolder is one place for those files.
 type foundingsFolder struct {
@@ -41,7 +45,10 @@ func (s *Store) recallFoundings(cluster uint64) error {
 			return fmt.Errorf("read which groups were founded: %w", err)
 		}
 		for _, n := range names {
-			if group, err := strconv.ParseUint(n.Name, 10, 64); err == nil {
+			id, proposed := strings.CutPrefix(n.Name, proposalPrefix)
+			if group, err := strconv.ParseUint(id, 10, 64); err == nil && proposed {
+				s.proposed.Store(backend.GroupID(group), true)
+			} else if err == nil {
 				s.founded.Store(backend.GroupID(group), true)
 			} else if n.Name == joinedName {
 				s.joinedLater.Store(true)
@@ -81,18 +88,38 @@ func (s *Store) noteJoined(cluster uint64) error {
 	return nil
 }
 
-// Newcomer reports whether the store joined after its cluster was founded, and has neither a record nor a note of any group.
-func (s *Store) Newcomer() bool {
-	if !s.joinedLater.Load() {
-		return false
-	}
-	for range s.founded.Range {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.ledger.groups) == 0
+// Newcomer reports whether the store joined after its cluster was founded, so that its lack of a note shows nothing.
+func (s *Store) Newcomer() bool { return s.joinedLater.Load() }
+
+// Proposes reports whether every note of a group's founding is from an unfinished one that this very store has begun. It never blocks.
+func (s *Store) Proposes(group backend.GroupID) bool {
+	_, proposes := s.proposed.Load(group)
+	return proposes
 }
+
+// NoteProposal durably makes Proposes true. The file is not kept beside the anchor, since the next store cannot know what became of the founding.
+func (s *Store) NoteProposal(group backend.GroupID) error {
+	s.noteMu.Lock()
+	defer s.noteMu.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	defer s.proposed.Store(group, true)
+	return s.foundingsFolders(s.ClusterID())[0].note(proposalName(group))
+}
+
+// EndProposal durably makes Proposes false.
+func (s *Store) EndProposal(group backend.GroupID) error {
+	s.noteMu.Lock()
+	defer s.noteMu.Unlock()
+	if _, proposed := s.proposed.LoadAndDelete(group); !proposed || s.Err() != nil {
+		return s.Err()
+	}
+	folder := s.foundingsFolders(s.ClusterID())[0]
+	return errors.Join(ignoreAbsent(folder.fs.Remove(filepath.Join(folder.dir, proposalName(group)))), folder.fs.SyncDir(folder.dir))
+}
+
+func proposalName(group backend.GroupID) string { return fmt.Sprint(proposalPrefix, uint64(group)) }
 
 func (f foundingsFolder) note(name string) error {
 	if err := f.fs.MkdirAll(f.dir); err != nil {

@@ -12,19 +12,6 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-func TestASecondCreateFoundsNoSecondHistoryThoughTheNewDisksHaveAnotherGroup(t *testing.T) {
-	testenv.Run(t, func(t *testing.T) {
-		c := startGroup(t, 3, 3, oldBuild)
-		write(t, c.Leader(1), 3)
-		replaceEveryDisk(t, c)
-		_, err := c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 2, Kind: "tally", Founders: c.IDs(), NeverServed: true})
-		check(t, err)
-		if g, err := c.Host(1).Create(c.Context(), 1, "tally", 1, 2, 3); err == nil {
-			wantCount(t, g, 3)
-		}
-	})
-}
-
 func TestOneOldDiskLosesNoWriteThoughDisksAreTrusted(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		trusting := with(oldBuild, func(c *afloat.Config) { c.TrustDisk = true })

@@ -111,6 +111,20 @@ func TestHostsRememberAfterABlackoutThatTheyHaveAllJoinedOnNewDisks(t *testing.T
 		wantErr(t, err, afloat.ErrExists)
 		_, err = c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 2, Kind: "tally", Founders: c.IDs(), NeverServed: true})
 		check(t, err)
-		c.Create(3, "tally") // or a cluster whose disks were replaced one by one would always need NeverServed
+		_, err = c.Host(1).Create(c.Context(), 3, "tally", 1, 2, 3) // the hosts cannot tell it from group 1
+		wantErr(t, err, afloat.ErrExists)
+	})
+}
+
+func TestASecondCreateFoundsNoSecondHistoryThoughTheNewDisksHaveAnotherGroup(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 3, oldBuild)
+		write(t, c.Leader(1), 3)
+		replaceEveryDisk(t, c)
+		_, err := c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 2, Kind: "tally", Founders: c.IDs(), NeverServed: true})
+		check(t, err)
+		if g, err := c.Host(1).Create(c.Context(), 1, "tally", 1, 2, 3); err == nil {
+			wantCount(t, g, 3)
+		}
 	})
 }
