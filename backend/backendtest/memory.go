@@ -92,6 +92,9 @@ func update(logs map[backend.GroupID]memoryLog, u backend.Update) error {
 	return nil
 }
 
+// Attest implements [backend.Backend].
+func (m *Memory) Attest() error { return nil }
+
 // Sequence implements [backend.Backend].
 func (m *Memory) Sequence() uint64 {
 	m.mu.Lock()

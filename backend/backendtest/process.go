@@ -115,5 +115,6 @@ type unanswered struct{ *Memory }
 
 var errUnanswered = errors.New("no answer")
 
+func (unanswered) Attest() error                                 { return errUnanswered }
 func (unanswered) Sync() error                                   { return errUnanswered }
 func (unanswered) AppendChunk(backend.BlobID, int, []byte) error { return errUnanswered }

@@ -26,6 +26,7 @@ func (*stateLister) Replicas() ([]backend.Replica, error)          { return nil,
 func (*stateLister) Blobs() ([]backend.Blob, error)                { return nil, nil }
 func (*stateLister) AppendChunk(backend.BlobID, int, []byte) error { return nil }
 func (*stateLister) Sequence() uint64                              { return 0 }
+func (*stateLister) Attest() error                                 { return nil }
 func (*stateLister) Sync() error                                   { return nil }
 
 func (l *stateLister) Apply(batch backend.Batch) error {

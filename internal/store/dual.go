@@ -118,7 +118,7 @@ func (s *Store) putDelivery(d *delivery) {
 	defer mirror.writing.Unlock()
 	err := mirror.put(d.batch, d.records)
 	if err == nil && s.witness.syncing.Load() == mirror {
-		err = spoiling(mirror.attest())
+		err = spoiling(mirror.Attest())
 	}
 	if err != nil {
 		_ = s.mark.vouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next

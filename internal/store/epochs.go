@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -14,37 +16,69 @@ import (
 
 // A salvage must not join the entries behind a lost batch to a state from before it, if that batch gave the group another history.
 // The file EPOCHS rules that out. A start lists in it the epoch of each group that was ever recovered by force, and the writer durably
-// removes it before any replica changes its history. It names the boot, so it lapses with any start of an earlier build, which ignores it.
+// strikes a group out before its replica changes its history. It names the boot, so it lapses with any start of a build that ignores it.
 
 const epochsName, epochsMagic = "EPOCHS", "AFLOATE1"
+
+// struckEpoch is that of no incarnation.
+const struckEpoch = math.MaxUint64
 
 func (s *Store) epochsPath() string { return filepath.Join(s.options.Dir, epochsName) }
 
 // noteEpochs ends a start. It only warns, since a host with a full disk must start.
 func (s *Store) noteEpochs() {
-	recovered := slices.DeleteFunc(slices.Clone(s.opened), func(r backend.Replica) bool { return r.Incarnation.Epoch() == 0 })
-	b := field.AppendUint(field.AppendUint([]byte(epochsMagic), s.current().boot), len(recovered))
-	for _, r := range recovered {
-		b = field.AppendUint(field.AppendUint(b, r.Group), r.Incarnation.Epoch())
+	s.epochs = map[backend.GroupID]uint64{}
+	for i := range s.opened {
+		if r := &s.opened[i]; r.Incarnation.Epoch() != 0 {
+			s.epochs[r.Group] = uint64(r.Incarnation.Epoch())
+		}
 	}
-	if err := disk.ReplaceFile(s.options.FS, s.epochsPath(), seal(b)); err != nil {
+	if err := s.writeEpochs(); err != nil {
+		s.epochs = nil
 		s.log.Warn("could not record the groups' epochs, so a salvage may keep fewer entries", "err", err)
 	}
 }
 
-// changesHistory reports whether a batch makes EPOCHS untrue.
-func (l *ledger) changesHistory(updates []backend.Update) bool {
-	return slices.ContainsFunc(updates, func(u backend.Update) bool {
-		if u.State == nil {
-			return false
-		} else if old := l.extentOf(u.Group).state; old != nil && old.Incarnation != 0 {
-			return old.Incarnation != u.State.Incarnation
-		}
-		return u.State.Incarnation.Epoch() != 0
-	})
+func (s *Store) writeEpochs() error {
+	b := field.AppendUint(field.AppendUint([]byte(epochsMagic), s.current().boot), len(s.epochs))
+	for _, g := range slices.Sorted(maps.Keys(s.epochs)) {
+		b = field.AppendUint(field.AppendUint(b, g), s.epochs[g])
+	}
+	return disk.ReplaceFile(s.options.FS, s.epochsPath(), seal(b))
 }
 
-// forgetEpochs comes before such a batch.
+// changingHistory returns the groups of which a batch makes EPOCHS untrue.
+func (l *ledger) changingHistory(updates []backend.Update) (groups []backend.GroupID) {
+	for i := range updates {
+		u := &updates[i]
+		if u.State == nil {
+			continue
+		}
+		changes := u.State.Incarnation.Epoch() != 0
+		if old := l.extentOf(u.Group).state; old != nil && old.Incarnation != 0 {
+			changes = old.Incarnation != u.State.Incarnation
+		}
+		if changes {
+			groups = append(groups, u.Group)
+		}
+	}
+	return groups
+}
+
+// strikeEpochs comes before such a batch. If the file cannot be written, as on a full disk, it goes altogether.
+func (s *Store) strikeEpochs(groups []backend.GroupID) error {
+	if s.epochs != nil {
+		for _, g := range groups {
+			s.epochs[g] = struckEpoch
+		}
+		if s.writeEpochs() == nil {
+			return nil
+		}
+	}
+	s.epochs = nil
+	return s.forgetEpochs()
+}
+
 func (s *Store) forgetEpochs() error {
 	err := s.fs.Remove(s.epochsPath())
 	if err == nil {

@@ -94,6 +94,7 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 		if err := s.removeInstance(s.fs, p); err != nil {
 			return nil, nil, err
 		}
+		s.expendable.Store(p.instance, true)
 	}
 	i := &instance{id: p.instance, store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}, arrivals: map[backend.BlobID]arrival{}}
 	defer func() {

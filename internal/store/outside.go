@@ -150,6 +150,9 @@ func (s *Store) removeInstance(fsys disk.FS, p place) error {
 	var o outside
 	err := s.lockForDeletion(&o, p)
 	if err == nil {
+		err = s.setAsideIfUnknown(p)
+	}
+	if err == nil {
 		err = disk.RemoveAll(fsys, p.dir(s.options.Dir))
 	}
 	if o.release(); err != nil || !s.isOutside(p) {

@@ -393,3 +393,16 @@ func TestACopyDoesNotSwitchToAMirrorInsideItsOriginal(t *testing.T) {
 		t.Fatalf("%+v", r.Status())
 	}
 }
+
+// An earlier build notes nothing of a mirror that it could not see.
+func TestABackendThatHasServedAnEarlierBuildIsKeptThoughSuchABuildHasStartedTheOldStore(t *testing.T) {
+	r, second, old := withoutItsNewerVolume(t, true)
+	r.stopCleanly()
+	r.must(os.Remove(r.unseenPath()))
+	r.openAs(old)
+	r.must(os.Rename(second+".late", second))
+	r.must(r.Abort())
+	if r.drain(); len(files(t, disk.OS(), second)) == 0 {
+		t.Fatal("the newer backend is deleted")
+	}
+}

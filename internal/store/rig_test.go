@@ -555,6 +555,9 @@ func (s spy) Flush() error {
 	return nil
 }
 
+// Attest is left to the tests that use a backend itself.
+func (spy) Attest() error { return nil }
+
 func (s spy) Sync() error {
 	if err := s.call("Sync"); err != nil {
 		return err

@@ -257,8 +257,8 @@ func TestEPOCHSVouchesOnlyForTheHistoryThatTheLastStartFound(t *testing.T) {
 	recovered := old
 	recovered.Incarnation += 1 << 32
 	c.write(backend.Update{Group: 1, Erase: true, State: &recovered})
-	if c.recallEpochs() != nil {
-		t.Fatal("the file has outlasted a change of history")
+	if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || isLast(1, recovered.Incarnation) {
+		t.Fatal("the group's epoch has outlasted a change of history")
 	}
 	c.crash(true)
 	c.open()

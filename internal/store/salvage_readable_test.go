@@ -63,7 +63,9 @@ func TestReadsThatFailByChanceCostASalvageNothing(t *testing.T) {
 	c.crash(false)
 	c.must(garbleSector(c.disk, path, 512))
 	salvaged := func() map[backend.GroupID]bool {
-		remains, err := newStore(c.options).openRemains(c.current().authority)
+		s := newStore(c.options)
+		s.record.Store(c.current())
+		remains, err := s.openRemains(c.current().authority)
 		c.must(err)
 		defer remains.Close()
 		readable, err := readableParts(remains)

@@ -13,6 +13,7 @@ import (
 // A volume may come only after a host has started on an old STORE, which takes the backend on it for a mirror, though that has since been
 // the authority. Sync numbers (newer_mirror.go) show that only until the host has outrun them. So a file beside an authority in another folder
 // names the run that it last served. No store changes or deletes that backend unless its own history has that run.
+// A backend there that has no such file is deleted only by a run that has made or opened it. Any other sets it aside.
 
 const servedMagic = "AFLOATZ1"
 
@@ -49,6 +50,7 @@ func (s *Store) keepIfServedLater(p place) error {
 		return nil
 	}
 	if past.Covers(served) {
+		s.expendable.Store(p.instance, true)
 		return nil
 	} else if past.IsNew() && served.Generation <= s.found.generation { // RUNS was lost since that run, which no later start could tell
 		return s.forgetServed(p)
@@ -86,5 +88,26 @@ func (s *Store) forgetServed(p place) error {
 	if p.parent == "" {
 		return nil
 	}
+	s.expendable.Store(p.instance, true)
 	return ignoreAbsent(s.fs.Remove(p.servedPath()))
+}
+
+// setAsideIfUnknown moves a backend in another folder to set-aside/ there, unless this run knows that it has no write which the store lacks.
+func (s *Store) setAsideIfUnknown(p place) error {
+	dir := p.dir(s.options.Dir)
+	if _, known := s.expendable.Load(p.instance); known || p.parent == "" {
+		return nil
+	}
+	if files, err := s.fs.List(dir); err != nil || len(files) == 0 {
+		return ignoreAbsent(err)
+	}
+	aside := filepath.Join(p.parent, asideFolder, fmt.Sprintf("%s-%d", filepath.Base(dir), s.current().generation))
+	if err := s.fs.MkdirAll(filepath.Dir(aside)); err != nil {
+		return err
+	}
+	if err := s.fs.Rename(dir, aside); err != nil {
+		return err
+	}
+	s.log.Warn("a former mirror is set aside, since nothing shows that it was never the authority; delete it once the fleet is healthy", "folder", aside)
+	return errors.Join(s.fs.SyncDir(filepath.Dir(aside)), s.fs.SyncDir(p.parent))
 }

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package store
 
 import (
@@ -9,7 +7,6 @@ import (
 	"github.com/afloat-raft/afloat/backend/flat"
 )
 
-// EPOCHS goes with the first recovered history of a run, whichever group has that.
 func TestASalvageKeepsTheEntriesBesideASnapshotThoughAnotherGroupWasRecovered(t *testing.T) {
 	c := newChronicle(t, 1, flat.Driver())
 	recovered := c.create(2, 1, 2000)
