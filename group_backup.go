@@ -88,7 +88,7 @@ func (h *Host) RestoreGroup(ctx context.Context, saved GroupBackup, r io.Reader,
 		defer from.Close()
 		founded <- h.propose(ctx, g, replica.Founding{
 			Group: saved.Group, Kind: saved.Kind, Level: saved.Level, After: backend.Position{Index: saved.Index, Term: saved.Term},
-			Founders: []HostID{h.ID()}, Peers: slices.Clone(others), Random: rand.Uint64(),
+			Founders: []HostID{h.ID()}, Peers: slices.Clone(others), IsNew: true, Random: rand.Uint64(),
 			Snapshot: func(w io.Writer) error { return saved.Copy(w, from) },
 		})
 	}()

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -109,9 +108,4 @@ func (s *survey) misaddressed() []afloat.HostID {
 		listed, isMember := s.dir.Host(id)
 		return !isMember || listed.movedTo(s.reports[id].Self) == listed
 	})
-}
-
-// lacksHealing reports whether a goal is a released build from before self-healing and its flags.
-func (g Goal) lacksHealing() bool {
-	return strings.Contains(g.build(), "4e5f285")
 }

@@ -26,12 +26,9 @@ type Announcement struct {
 	From Host `json:"from"`
 	// HoldsUnlisted means that it holds a group which the directory does not list.
 	HoldsUnlisted bool `json:"holds_unlisted,omitempty"`
-	// Unlisted has the lowest ids of those groups, up to 64, and of any that the host has lost with a store.
+	// Unlisted has those groups, any in which the host is about to vote, and any that it has lost with a store. A host of 4e5f285d names only the lowest 64.
 	Unlisted []afloat.GroupID `json:"unlisted,omitempty"`
 }
-
-// maxAnnouncedGroups bounds the directory, and how often it is sent to every host while an application founds groups.
-const maxAnnouncedGroups = 64
 
 // announceGap is how often a host checks its announcement, unless its copy of the directory changes sooner.
 const announceGap = 2 * time.Second
@@ -112,36 +109,47 @@ func (a *Agent) keepAnnouncing() {
 
 // announce tells the directory's hosts what this host's copy has wrong about it, if anything. The others have requests open at those.
 func (a *Agent) announce() error {
+	told, err := a.renewAnnouncement()
+	if len(told) == 0 {
+		return err
+	}
+	fanOut(len(told), func(i int) { _ = a.client.handAnnouncements(a.ctx, told[i], a.newest()) }) // refresh goes on trying
+	return sleep(a.ctx, announceGap)                                                              // or two processes under one id would take turns at full speed
+}
+
+// renewAnnouncement puts this host's own copy right. If that has changed anything, it returns the hosts that should be told.
+func (a *Agent) renewAnnouncement() ([]Host, error) {
+	a.announcing.Lock()
+	defer a.announcing.Unlock()
 	dir := a.newest()
 	listed, isMember := dir.Host(a.self.ID)
 	if !isMember {
-		return nil
+		return nil, nil
 	}
 	st, err := a.host.Status(a.ctx)
 	if err != nil {
-		return nil //nolint:nilerr // the host is stopping
+		return nil, nil //nolint:nilerr // the host is stopping
 	}
 	last, self := dir.Announced[listed.ID], a.relocated(listed)
 	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, &st)}
 	if said.Unlisted, err = a.unlistedToAnnounce(dir, said.HoldsUnlisted); err != nil {
-		return nil //nolint:nilerr // likewise
+		return nil, nil //nolint:nilerr // likewise
 	}
+	said.HoldsUnlisted = said.HoldsUnlisted || slices.ContainsFunc(said.Unlisted, a.expected.has)
 	if said.HoldsUnlisted == last.HoldsUnlisted && slices.Equal(said.Unlisted, last.Unlisted) && self == listed {
-		return nil
+		return nil, nil
 	}
 	if self != listed {
 		if err := a.refuseTwin(listed, st.Boot); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	said.Stamp = max(last.Stamp+1, time.Now().UnixMilli()) // the clock puts it after any that this copy has missed
 	a.offer(dir.withAnnouncementsOf(&Directory{ClusterID: dir.ClusterID, Hosts: []Host{self}, Announced: map[afloat.HostID]Announcement{self.ID: said}}))
-	told := a.sources(dir, false)
 	if self != listed && dir.Own.Has(self.ID) { // the others may know of none of the directory's hosts that is still where it was
-		told = slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return h.ID == self.ID })
+		return slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return h.ID == self.ID }), nil
 	}
-	fanOut(len(told), func(i int) { _ = a.client.handAnnouncements(a.ctx, told[i], a.newest()) }) // refresh goes on trying
-	return sleep(a.ctx, announceGap)                                                              // or two processes under one id would take turns at full speed
+	return a.sources(dir, false), nil
 }
 
 func (c *Client) handAnnouncements(ctx context.Context, to Host, dir *Directory) error {
@@ -163,8 +171,11 @@ func (a *Agent) takeAnnouncements(r *http.Request) (any, error) {
 	if dir == nil {
 		return nil, errors.New("this host has not heard of the directory yet")
 	}
-	a.offer(dir.withAnnouncementsOf(&handed))
-	return "ok", nil
+	dir = dir.withAnnouncementsOf(&handed)
+	a.offer(dir)
+	return "ok", a.awaitAdoption(r.Context(), func(adopted *Directory) bool {
+		return adopted.Version > 0 && adopted.withAnnouncementsOf(dir) == adopted
+	})
 }
 
 // followAnnouncements fetches those that some hosts have reported, and that the survey's copy may lack. A silent host that has moved is to be asked again.

@@ -1,8 +1,10 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,8 @@ const (
 	probeNote = "probe"
 	// recentSync is for how long a sync of the log makes a probe needless.
 	recentSync = time.Second
+	// linkTrialGap is the pause between two of a host's regular trials. Each sends 16 KiB there and back.
+	linkTrialGap = 10 * time.Second
 )
 
 type diskProbe struct {
@@ -50,16 +54,33 @@ func (s *survey) probesFor(host afloat.HostID) map[afloat.HostID]probeOrder {
 	return orders
 }
 
-// probePeers gives such orders. The outcome is in the hosts' next reports.
-func (c *Client) probePeers(ctx context.Context, orders map[afloat.HostID]probeOrder) {
+// probePeers gives such orders, and fails if some host has not carried its own out. The outcome is in the hosts' next reports.
+func (c *Client) probePeers(ctx context.Context, orders map[afloat.HostID]probeOrder) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+c.timeout)
 	defer cancel()
 	hosts := sortedKeys(orders)
+	errs := make([]error, len(hosts))
 	fanOut(len(hosts), func(i int) {
-		if h, err := c.find(ctx, hosts[i]); err == nil {
-			_ = c.call(ctx, h, callTimeout+c.timeout, "/v1/storage/probe", orders[hosts[i]], nil)
+		h, err := c.find(ctx, hosts[i])
+		if err == nil {
+			err = c.call(ctx, h, callTimeout+c.timeout, "/v1/storage/probe", orders[hosts[i]], nil)
+		}
+		if err != nil {
+			errs[i] = fmt.Errorf("it is not known whether host %d can write, and reach its peers, since it was not tried: %w", hosts[i], err)
 		}
 	})
+	return cmp.Or(errs...)
+}
+
+// keepTryingLinks tries one link after another, so that status learns of an idle one that has failed. A probe goes both ways, so the lower id sends it.
+func (a *Agent) keepTryingLinks() {
+	for last := a.self.ID; sleep(a.ctx, linkTrialGap) == nil; {
+		ctx, cancel := context.WithTimeout(a.ctx, callTimeout)
+		if last = a.host.TryNextLink(ctx, max(last, a.self.ID)); last == 0 {
+			last = a.host.TryNextLink(ctx, a.self.ID)
+		}
+		cancel()
+	}
 }
 
 func (a *Agent) probeDiskAndLinks(o probeOrder) {

@@ -51,10 +51,10 @@ func TestTheWayBackIsNotOpenToAProgramThatCannotStart(t *testing.T) {
 		f.awaitNarrowed("the old release has failed on host 1")
 
 		f.stop(1)
-		named, err := Start(f.config(1, "v1.1"), Options{Cluster: f.file, NewerFlags: true, Releases: sortedKeys(f.programs), Restart: func(string) error { return nil }})
+		named, err := Start(f.config(1, "v1.1"), Options{Cluster: f.file, Check: lackingSpare, Releases: sortedKeys(f.programs), Restart: func(string) error { return nil }})
 		f.must(err)
 		defer named.Close()
-		f.awaitNarrowed("--spare")
+		f.awaitNarrowed("could not start on host 1")
 		plan, err := f.PlanBack(f.ctx, Rollout{})
 		if f.must(err); !strings.Contains(plan.String(), "--spare") {
 			t.Errorf("the plan is\n%s", plan)

@@ -71,6 +71,9 @@ func (s *survey) splits() (problems []string) {
 				}
 				continue
 			}
+			if s.isRemnant(&r) {
+				continue
+			}
 			// A stale replica may be the backup that the group is about to be recovered from.
 			givenUp := s.dir.gaveUp(r.Group, r.Incarnation) && r.Standing != standingStale
 			if seen[r.Group] == 0 && !givenUp {
@@ -81,7 +84,8 @@ func (s *survey) splits() (problems []string) {
 			}
 		}
 		for group, others := range report.OtherHistory {
-			if !s.dir.awaitsRecord(s.adrift(id, group)) {
+			differs := func(host afloat.HostID) bool { return !s.isInOneHistory(host, group) }
+			if !s.dir.awaitsRecord(s.adrift(id, group)) && (differs(id) || slices.ContainsFunc(others, differs)) {
 				groups[group] = true
 				mark(hosts, others)
 			}
@@ -103,6 +107,35 @@ func (s *survey) splits() (problems []string) {
 		problems = append(problems, fmt.Sprintf("retired, but still leading groups: %s; stop them, since the fleet never sees what they acknowledge", listed("host", s.retired)))
 	}
 	return problems
+}
+
+// isRemnant reports whether a replica, which may be nil, is of a history that was given up, and cannot lead it, while the group has a leader.
+// A restored backup is one, until a repair refills its host.
+func (s *survey) isRemnant(r *Replica) bool {
+	return r != nil && r.Standing == standingStale && r.Leader == 0 && s.dir.gaveUp(r.Group, r.Incarnation) && s.leads[r.Group] != nil
+}
+
+// isInOneHistory reports whether a host shows now that it has no other history of a group than the leader's. A meeting of two is reported for a while afterwards.
+func (s *survey) isInOneHistory(host afloat.HostID, group afloat.GroupID) bool {
+	lead, own := s.leads[group], s.adrift(host, group)
+	switch {
+	case lead == nil || s.reports[host] == nil:
+		return false
+	case own != nil:
+		return own.Incarnation == lead.Incarnation || s.isRemnant(own)
+	}
+	return slices.Contains(lead.Voters, host) && !slices.Contains(lead.Unhealthy, host)
+}
+
+// remnantNotices names the hosts that keep such replicas.
+func (s *survey) remnantNotices() []string {
+	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		return !slices.ContainsFunc(s.reports[id].Adrift, func(r Replica) bool { return s.isRemnant(&r) })
+	})
+	if len(hosts) == 0 {
+		return nil
+	}
+	return []string{"stale replicas that a recovery has given up remain on " + listed("host", hosts) + "; `afloat repair` or `afloat group add-replica` refills them"}
 }
 
 // awaitsRecord reports whether a replica, which may be nil, is the survivor of a recovery that the record has neither listed nor given up.

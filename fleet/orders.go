@@ -223,6 +223,9 @@ func (a *Agent) restart(ctx context.Context, o order) error {
 	if err := a.stillOpen(ctx, o); err != nil {
 		return err
 	}
+	if err := a.checkStart(o.Release); err != nil {
+		return errors.Join(err, a.endBriefDrain(ctx))
+	}
 	if err := a.drain(ctx); err != nil {
 		return err
 	}

@@ -32,6 +32,11 @@ func (f ProgramFile) Now() ProgramFile {
 	return now
 }
 
+func programFiles() (files map[string]ProgramFile) {
+	_ = json.Unmarshal([]byte(os.Getenv(SupervisorFilesEnv)), &files) // It stays nil if there is none.
+	return files
+}
+
 // inspect says which of the supervisor's releases it could not start now, and which have another file than when it last started them.
 // Supervisors of 93481c62 name no files.
 func (s *Supervisor) inspect() (missing, replaced []string) {
@@ -41,8 +46,7 @@ func (s *Supervisor) inspect() (missing, replaced []string) {
 	if os.Getppid() != s.parent {
 		return slices.Clone(s.installed()), nil
 	}
-	var files map[string]ProgramFile
-	_ = json.Unmarshal([]byte(os.Getenv(SupervisorFilesEnv)), &files)
+	files := programFiles()
 	for _, name := range sortedKeys(files) {
 		if then, now := files[name], files[name].Now(); now.Size == 0 {
 			missing = append(missing, name)

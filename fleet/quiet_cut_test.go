@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"net"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -85,5 +86,48 @@ func TestSafeToStopDoesNotCountOnAnIdleLinkThatLosesLargePackets(t *testing.T) {
 		f := startWithHole(t, 1400)
 		f.must(sleep(f.ctx, 15*time.Second))
 		f.mustFail(f.SafeToStop(f.ctx, 1), nil, "host 1 cannot be spared")
+	})
+}
+
+func TestStatusNoticesAnIdleLinkThatLosesLargePackets(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithHole(t, 1400)
+		f.must(sleep(f.ctx, 30*time.Second))
+		if st, err := f.Status(f.ctx); err != nil || st.Healthy {
+			t.Errorf("status calls the fleet healthy (%v)", err)
+		}
+	})
+}
+
+func TestSafeToStopDoesNotCountOnAPeerThatWasNotTried(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.awaitHealth()
+		c := f.newClient(ClientOptions{})
+		c.http.Transport = withoutProbes{c.http.Transport}
+		f.mustFail(c.SafeToStop(f.ctx, 1), nil, "it was not tried")
+	})
+}
+
+// withoutProbes loses the orders to try a disk and links.
+type withoutProbes struct{ http.RoundTripper }
+
+func (w withoutProbes) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/storage/probe" {
+		return nil, net.ErrClosed
+	}
+	return w.RoundTripper.RoundTrip(r)
+}
+
+func TestAHostThatLosesALinkWhichItsGroupsNeedIsNoLongerReady(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithHole(t, 0)
+		f.agent(2).readiness.countedOn.Store(new([]afloat.HostID)) // as after a probe from before the cut
+		f.awaitStatus("host 2 is not ready", func(Status) bool {
+			err := f.agent(2).Ready(f.ctx)
+			return err != nil && strings.Contains(err.Error(), "not connected to host 3")
+		})
 	})
 }

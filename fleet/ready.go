@@ -15,10 +15,11 @@ import (
 
 // Tools that restart one host after another go on as soon as /readyz says 200. So it must not say that before the host's groups can count on it,
 // by the judgement of [Client.SafeToStop]. Only the leaders know whether it has caught up. They are asked until they have said so once,
-// and again after any trouble of the host's own, or if it lacks a committed entry, as after a freeze. So a probe of a sound host costs its peers nothing.
+// and again after any trouble of the host's own, or if it lacks a committed entry, as after a freeze, or has lost or regained a link. So a probe of a sound host costs its peers nothing.
 
 type readiness struct {
-	countedOn atomic.Bool
+	// countedOn is nil until the leaders have said so. It has the peers that the host could not reach at the time.
+	countedOn atomic.Pointer[[]afloat.HostID]
 	asking    singleflight.Group
 }
 
@@ -39,15 +40,17 @@ func (a *Agent) ready() error {
 	ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // not the probe's, which may give up sooner than a silent peer is given up
 	defer cancel()
 	r, err := a.serving(ctx)
-	if err != nil || !r.keepsUp() {
-		a.readiness.countedOn.Store(false)
+	if known := a.readiness.countedOn.Load(); err != nil || !r.keepsUp() || known != nil && !slices.Equal(r.Unreachable, *known) {
+		a.readiness.countedOn.Store(nil)
 	}
-	if err != nil || a.readiness.countedOn.Load() {
+	if err != nil || a.readiness.countedOn.Load() != nil {
 		return err
 	}
 	_, err, _ = a.readiness.asking.Do("", func() (any, error) {
 		err := a.askIfCountedOn(ctx)
-		a.readiness.countedOn.Store(err == nil && r.keepsUp())
+		if err == nil && r.keepsUp() {
+			a.readiness.countedOn.Store(&r.Unreachable)
+		}
 		return struct{}{}, err
 	})
 	return err

@@ -31,7 +31,9 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.setAsideBeforeGoingBack(ctx); err != nil {
 		return err
 	}
-	j.probePeers(ctx, j.spared.probesFor(j.id)) // the look after the drain has the outcome
+	if err := j.tryPeers(ctx); err != nil {
+		return err
+	}
 	err := j.restartOn(ctx, j.goal)
 	if err == nil && (j.course.action == actionForward || j.course.action == actionRestart) {
 		if j.watch(j.report); j.report.revived() { // sooner than the driver could see its first start
@@ -54,6 +56,20 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 		return fmt.Errorf("%w; nor could it be returned to %s: %w", err, former.name(), undo)
 	}
 	return fmt.Errorf("%w; it is back on %s, and its log should say why", err, former.name())
+}
+
+// tryPeers has the host's peers try their disks and links. The look after the drain has the outcome.
+func (j *hostJob) tryPeers(ctx context.Context) error {
+	return retry(ctx, j.patience, func() error {
+		untried := j.probePeers(ctx, j.spared.probesFor(j.id))
+		if untried == nil {
+			return nil
+		}
+		if err := j.untilSpare(ctx, j.objection); err != nil { // The peer may have died since the last look.
+			return final(err)
+		}
+		return untried
+	})
 }
 
 func (j *hostJob) returnTo(ctx context.Context, former Goal) error {

@@ -114,7 +114,7 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 	if len(staying.Hosts) > 0 && cell == 0 {
 		cell = s.cells[staying.Hosts[0]]
 	}
-	i := s.next(staying, func(id afloat.HostID) int {
+	prefer := func(id afloat.HostID) int {
 		switch {
 		case !s.fit(id), s.learners[replicaID{id, staying.Group}], s.room != nil && !s.room.fits(id, staying.Group):
 			return unfit
@@ -126,7 +126,19 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 			return 2
 		}
 		return 3
-	})
+	}
+	i := -1
+	if leaver == 0 && len(s.givenUp) > 0 { // A group that a recovery has left short goes back to its hosts, whatever their zones.
+		i = s.next(staying, func(id afloat.HostID) int {
+			if !s.givenUp[replicaID{id, staying.Group}] {
+				return unfit
+			}
+			return prefer(id)
+		})
+	}
+	if i < 0 {
+		i = s.next(staying, prefer)
+	}
 	if i < 0 {
 		return 0, false
 	}

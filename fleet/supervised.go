@@ -80,6 +80,19 @@ func (s *Supervisor) installed() []string {
 	return s.releases
 }
 
+// Path returns the program of a release, or "" if the supervisor has not named one.
+func (s *Supervisor) Path(release string) string {
+	if s == nil {
+		return ""
+	}
+	for _, p := range s.installation.Programs() {
+		if p.Name == release {
+			return p.Path
+		}
+	}
+	return programFiles()[release].Path
+}
+
 // guessed reports whether this release runs only because it is the first of the supervisor's list.
 func (s *Supervisor) guessed() bool { return s != nil && os.Getenv(SupervisorGuessedEnv) == "true" }
 

@@ -45,7 +45,7 @@ func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
 	return slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return dir.lacks(g.Group) })
 }
 
-// unlistedToAnnounce returns the unlisted groups that this host holds, and those that it has announced before and is not known to have left.
+// unlistedToAnnounce returns the unlisted groups that this host holds or expects, and those that it has announced before and is not known to have left.
 func (a *Agent) unlistedToAnnounce(dir *Directory, holdsAny bool) ([]afloat.GroupID, error) {
 	var ids []afloat.GroupID
 	if holdsAny {
@@ -59,10 +59,9 @@ func (a *Agent) unlistedToAnnounce(dir *Directory, holdsAny bool) ([]afloat.Grou
 			}
 		}
 	}
-	ids = slices.DeleteFunc(append(ids, a.unlistedNotLeft(a.ctx, dir)...), func(group afloat.GroupID) bool { return !dir.lacks(group) })
+	ids = slices.DeleteFunc(a.expected.apply(ids, a.unlistedNotLeft(a.ctx, dir)), func(group afloat.GroupID) bool { return !dir.lacks(group) })
 	slices.Sort(ids)
-	ids = slices.Compact(ids)
-	return ids[:min(len(ids), maxAnnouncedGroups)], nil
+	return slices.Compact(ids), nil
 }
 
 // unlistedNotLeft returns the groups that this host has announced, less those that its store or a leader has shown it to have left.
@@ -73,11 +72,11 @@ func (a *Agent) unlistedNotLeft(ctx context.Context, dir *Directory) []afloat.Gr
 	})
 }
 
-// unlistedMissing returns those of them that the host does not hold.
+// unlistedMissing returns those of them that the host does not hold, and does not merely expect.
 func (a *Agent) unlistedMissing(ctx context.Context, dir *Directory) []afloat.GroupID {
 	return slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), func(group afloat.GroupID) bool {
 		_, err := a.host.Group(group).Status(ctx)
-		return err == nil
+		return err == nil || a.expected.has(group)
 	})
 }
 
@@ -89,7 +88,7 @@ func (a *Agent) hasLeft(ctx context.Context, group afloat.GroupID) bool {
 // unlistedMemberships returns the unlisted groups that this host should hold, which it cannot know if it has lost its disk.
 // Those are the ones that other hosts report it to be a member of, and those that it has announced and no host reports. It notes those that it has left.
 func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) []afloat.GroupID {
-	groups := a.unlistedNotLeft(ctx, dir)
+	groups := slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), a.expected.has)
 	holders := slices.DeleteFunc(dir.hostIDs(), func(id afloat.HostID) bool { return !dir.Announced[id].HoldsUnlisted })
 	if len(holders) == 0 {
 		return groups

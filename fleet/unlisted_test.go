@@ -159,3 +159,60 @@ func withUnlistedOn456(t *testing.T, hosts int) *testFleet {
 	f.must(err)
 	return f
 }
+
+func TestNoHostIsRetiredThoughItsUnlistedGroupWasNeverAnnounced(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		f := withUnlistedOn456(t, 6)
+		f.stop(4, 5, 6)
+		f.mustFail(f.RemoveHost(f.ctx, 5, nil), nil, "not retired")
+	})
+}
+
+func TestNoHostIsRetiredThatHasJustBecomeAVoterOfAnUnlistedGroup(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := withUnlistedOn456(t, 7)
+		f.must(f.agent(4).Host().Group(unlistedGroup).AddVoter(f.ctx, 7, f.agent(7).Self().Raft))
+		f.stop(7, 4, 5, 6)
+		f.mustFail(f.newClient(ClientOptions{Patience: 3 * time.Second}).RemoveHost(f.ctx, 7, nil), nil, "not retired")
+	})
+}
+
+func TestAFoundingThatFailsSpoilsNoBackupAndIsForgotten(t *testing.T) {
+	t.Parallel()
+	testenv.RunOnFakeClock(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		_, err := f.agent(1).Host().Create(f.ctx, unlistedGroup, "no such kind", 1, 2, 3)
+		f.mustFail(err, afloat.ErrInvalid)
+		f.backUp(1, 2)
+		expected := &f.agent(2).expected
+		expected.mu.Lock()
+		expected.until[unlistedGroup] = time.Now()
+		expected.mu.Unlock()
+		f.must(sleep(f.ctx, 3*announceGap))
+		if said := f.agent(1).Directory().Announced[2]; said.HoldsUnlisted || len(said.Unlisted) > 0 {
+			t.Errorf("host 2 still announces %+v", said)
+		}
+		f.backUp(1, 2)
+	})
+}
+
+// Each host is refilled before the next loses its disk, and so the directory outlasts every note of the founding.
+func TestAFleetRefusesASecondFoundingThoughEveryDiskIsNew(t *testing.T) {
+	t.Parallel()
+	testenv.RunOnFakeClock(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		_, err := f.agent(1).Host().Create(f.ctx, unlistedGroup, "counter", 1)
+		f.must(err)
+		for id := range afloat.HostID(3) {
+			f.renew(id + 1)
+			f.awaitStatus("it has the directory", func(Status) bool { return f.agent(id+1).Directory() != nil })
+			f.accept(id + 1)
+			f.awaitHealth()
+		}
+		_, err = f.agent(1).Host().Create(f.ctx, unlistedGroup, "counter", 1)
+		f.mustFail(err, afloat.ErrExists, "NeverServed")
+		_, err = f.agent(1).Host().Create(f.ctx, unlistedGroup+1, "counter", 1)
+		f.must(err)
+	})
+}

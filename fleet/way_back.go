@@ -54,7 +54,7 @@ var (
 	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
 	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
 	badCertificate = hindrance{WayBackNarrowed, "going back would pass over %s, until the certificate's files there are mended"}
-	newerFlag      = hindrance{WayBackNarrowed, "the old build lacks " + newerFlags + ": going back would pass over %s, until you start it without those flags"}
+	cannotStart    = hindrance{WayBackNarrowed, "the old release could not start on %s: going back would pass over those hosts, until you mend what the notice names"}
 	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s, or last ran under a supervisor that kept no record of it: going back starts whatever build that is now"}
 	startTooOld    = hindrance{WayBackBlocked, "the rollout began on a build from before 4e5f285d, which cannot serve beside this one: restart %s on 4e5f285d, and go back with its command"}
@@ -63,7 +63,7 @@ var (
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, startTooOld,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
 		passwordRefused, viewerRefused,
-		badCertificate, newerFlag, oldHasFailed,
+		badCertificate, cannotStart, oldHasFailed,
 	}
 )
 
@@ -169,7 +169,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		note(r.revived(), hostCrashes)
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)
 		note(restarted[id] && r.Certificate.Error != "", badCertificate)
-		note(restarted[id] && r.NewerFlags && start.lacksHealing(), newerFlag)
+		note(restarted[id] && r.Unstartable[start.name()] != "", cannotStart)
 		note(r.fellBack(start), oldHasFailed)
 		note(r.mayStray(start), otherFile)
 	}
@@ -206,14 +206,14 @@ func (r *Report) keepsOnlyForExport() bool {
 	return len(kept) > 0 && kept[len(kept)-1].Stale && r.Replicas.Stale > 0
 }
 
-// newerCopies warns against a recovery from stale replicas whose hosts keep newer ones. It returns one problem, or none.
+// newerCopies warns against a recovery from stale replicas whose hosts may keep newer ones. It returns one problem, or none.
 func (s *survey) newerCopies() []string {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return !s.reports[id].keepsOnlyForExport() })
 	if len(hosts) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("stale, with a kept backend that may be newer: %s; before you recover their groups, "+
-		"stop those hosts, and restore each from what `afloat store export --kept` writes", listed("host", hosts))}
+	return []string{fmt.Sprintf("stale, with a kept backend that may be newer, or older: %s; before you recover their groups, "+
+		"stop those hosts, and save it with `afloat store export --kept`. It is newer only if the volume of the host's store was put back or came late", listed("host", hosts))}
 }
 
 // takenUpStale returns the hosts that have stale replicas, and keep the former authority that could bring those back.
@@ -225,6 +225,3 @@ func (s *survey) takenUpStale() (hosts []afloat.HostID, backend string) {
 	}
 	return hosts, backend
 }
-
-// newerFlags are those of [Options.NewerFlags] in the reference service.
-const newerFlags = "--spare, --prefer-leading or --repair-after"

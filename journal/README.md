@@ -598,3 +598,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [probing-recoveries-and-the-kit](testing/probing-recoveries-and-the-kit.md): probing forced recoveries, the kit and read-only replicas.
 - [second-reading-of-operations](testing/second-reading-of-operations.md): second reading of the checks that changed with operations.
 - [take-up-engine](testing/take-up-engine.md): rereading the core and the store after the merge, with [check-13](bugs/check/check-13-no-vouching-for-silent-hosts.md) and [check-14](bugs/check/check-14-a-rollback-without-its-anchor.md).
+- [enlisting](design/enlisting.md): foundings that the other hosts know of beforehand.
+- [checking-before-a-restart](design/checking-before-a-restart.md): asking a program whether it can start.
+- [last-rows-of-losses](design/last-rows-of-losses.md): idle links, advice to vouch, former mirrors, salvage, and two recoveries.
+- [changed-checks-grow-rows](testing/changed-checks-grow-rows.md): the checks that changed with those.

@@ -26,10 +26,10 @@ func readHostArgs(args []string) (s hostSettings, err error) {
 	flags := pflag.NewFlagSet("host", pflag.ContinueOnError)
 	flags.ParseErrorsAllowlist.UnknownFlags = true
 	flags.SetOutput(io.Discard)
-	file := flags.String("config", "", "")
+	flags.StringVar(&s.configFile, "config", "", "")
 	s.declare(flags)
 	if err = flags.Parse(args); err == nil {
-		err = setFlagsFrom(*file, flags)
+		err = setFlagsFrom(s.configFile, flags)
 	}
 	if err == nil {
 		err = s.resolveAddresses()

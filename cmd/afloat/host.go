@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -29,12 +28,12 @@ type hostSettings struct {
 	self        fleet.Host
 	cluster     fleet.Cluster
 	clusterFile string
+	configFile  string
 	join        []string
 
 	listenClient, listenAdmin string
 	passwordFile              string
 	dialect                   int
-	newerFlags                bool
 	pacing, openMetrics       bool
 	drainTimeout              time.Duration
 	spare                     bool
@@ -48,7 +47,7 @@ type hostSettings struct {
 
 func hostCommand() *cobra.Command {
 	var s hostSettings
-	var file string
+	var check bool
 	cmd := &cobra.Command{
 		Use:   "host",
 		Short: "Run one host; its subcommands add, drain and retire hosts",
@@ -69,15 +68,18 @@ It listens beyond loopback only with certificates, or with --insecure.`,
       --join 10.0.0.1:7201 --raft 10.0.0.11:7101 --client 10.0.0.11:7001 --admin 10.0.0.11:7201`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := setFlagsFrom(file, cmd.Flags()); err != nil {
+			if err := setFlagsFrom(s.configFile, cmd.Flags()); err != nil {
 				return err
 			}
-			s.newerFlags = slices.ContainsFunc([]string{"spare", "prefer-leading", "repair-after"}, cmd.Flags().Changed)
+			if check {
+				return s.check(cmd.Context())
+			}
 			s.config.Logger = runAsDaemon(cmd, s.logLevel)
 			return serveAcrossMounts(cmd.Context(), s)
 		},
 	}
-	cmd.Flags().StringVar(&file, "config", "", "JSON `file` of flags; the command line overrides it")
+	cmd.Flags().StringVar(&s.configFile, "config", "", "JSON `file` of flags; the command line overrides it")
+	cmd.Flags().BoolVar(&check, "check", false, "only check the flags and the files that they name, beside a running host if need be")
 	s.declare(cmd.Flags())
 	cmd.AddCommand(hostSubcommands()...)
 	return cmd

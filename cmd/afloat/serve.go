@@ -84,7 +84,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	supervisor := fleet.Supervised()
 	name := cmp.Or(os.Getenv(fleet.SupervisorRunningEnv), s.config.Release.Name)
 	agent, err := fleet.Start(s.config, fleet.Options{
-		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin, NewerFlags: s.newerFlags,
+		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin, Check: newStartChecker(supervisor).check,
 		Spare: s.spare, RepairAfter: cmp.Or(s.repairAfter, -1),
 		Versions: map[string]fleet.Version{kv.KindName: kv.SlotsVersion},
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },

@@ -540,7 +540,7 @@ type FoundReply struct {
 	Noted bool
 	// Full means that the sender has no replica, and as many other groups as it can carry.
 	Full bool
-	// Newcomer means that the sender's store joined after the cluster was founded, and knows of no group.
+	// Newcomer means that the sender's store joined after the cluster was founded. Up to 4e5f285d, it also knows of no group.
 	Newcomer bool
 	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
 	NextBoot uint64
@@ -662,11 +662,12 @@ func (m *Message) PathProbe() PathProbe {
 // IsPadding reports whether a message is a PathProbe, and so is for [Host.TakePadding].
 func (m *Message) IsPadding() bool { return m.Type == MsgForward && m.Token == 0 && len(m.Entries) > 0 }
 
-// LinkTrial is the Timing of a PathProbe that a transport has sent, and no shard's policy.
+// LinkTrial is the Timing of a PathProbe that a transport has sent on the bulk lane, and no shard's policy. The two
+// numbers below it are those of the other lanes. A host of 4e5f285d returns both of those on the data lane.
 const LinkTrial = math.MaxUint64
 
 // IsLinkTrial reports whether a message is such a probe, on its way out or back.
-func (m *Message) IsLinkTrial() bool { return m.IsPadding() && m.Index == LinkTrial }
+func (m *Message) IsLinkTrial() bool { return m.IsPadding() && m.Index >= LinkTrial-2 }
 
 // ChangeRequest asks the leader to take one step of a change of members or level.
 type ChangeRequest struct {

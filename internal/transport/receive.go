@@ -105,7 +105,7 @@ func (r *reader) takeReports(msgs []raft.Message) []raft.Message {
 			r.from.reported.Store(max(r.from.reported.Load(), int64(msgs[i].Silence().Length)))
 			msgs = slices.Delete(msgs, i, i+1)
 		} else if msgs[i].IsLinkTrial() && !msgs[i].PathProbe().Outbound {
-			r.from.passTrial()
+			r.from.passTrial(triedLane(&msgs[i]))
 			msgs = slices.Delete(msgs, i, i+1)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +61,28 @@ func awaitPassedTrial(t *testing.T, a, b *host, meanwhile func()) {
 		}
 		return returned > 0 && !a.link().Unreachable
 	})
+}
+
+func TestATrialPassesOnlyOnceEachLaneHasReturnedItsProbe(t *testing.T) {
+	peers := []backend.HostID{2}
+	a, b := pair(t, brisk, brisk)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	a.KeepConnected(peers)
+	a.TryLinks(ctx, peers)
+	for _, id := range []laneID{bulkLane, controlLane, dataLane} {
+		var back [1]raft.Message
+		eventually(t, "a probe arrives on the "+id.String()+" lane", func() bool {
+			a.KeepConnected(peers)
+			return slices.ContainsFunc(b.messages(), func(m raft.Message) bool {
+				raft.PathProbe{Timing: m.PathProbe().Timing}.Pack(&back[0])
+				return m.IsLinkTrial() && laneOf(&m, false) == id
+			})
+		})
+		if !a.link().Unreachable {
+			t.Fatalf("the trial has passed without the %s lane", id)
+		}
+		b.Send(1, back[:])
+	}
+	awaitPassedTrial(t, a, b, func() {})
 }

@@ -14,8 +14,10 @@ import (
 // of a pair of Unix sockets. A host that is about to restart sends its listener into one, and the next host receives it from the other.
 // A host that did not take the listener could not open its port.
 
-// mailboxEnv is set if the pair is descriptors 4 and 5.
-const mailboxEnv, firstFD = "AFLOAT_HANDOFF", 4
+// Env is set if the pair is descriptors 4 and 5.
+const Env = "AFLOAT_HANDOFF"
+
+const firstFD = 4
 
 // Mailbox is the pair of sockets. A nil Mailbox is always empty, and drops what it is given.
 type Mailbox struct{ in, out *os.File }
@@ -31,7 +33,7 @@ type Port struct {
 
 // Inherited returns the mailbox that this process was given by its supervisor, or nil.
 var Inherited = sync.OnceValue(func() *Mailbox {
-	if os.Getenv(mailboxEnv) == "" {
+	if os.Getenv(Env) == "" {
 		return nil
 	}
 	return adopt(firstFD, firstFD+1)

@@ -1,26 +1,13 @@
-//go:build known_failures
-
 package fleet
 
 import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
-
-func TestStatusNoticesAnIdleLinkThatLosesLargePackets(t *testing.T) {
-	testenv.Run(t, func(t *testing.T) {
-		f := startWithHole(t, 1400)
-		f.must(sleep(f.ctx, 30*time.Second))
-		if st, err := f.Status(f.ctx); err != nil || st.Healthy {
-			t.Errorf("status calls the fleet healthy (%v)", err)
-		}
-	})
-}
 
 // Each case kills a recovery after one of the requests with which it refills its hosts, and has it run again.
 func finishAndExpectNoSplit(t *testing.T, group afloat.GroupID) {

@@ -1,0 +1,116 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A false vouching can lose writes, so status advises one only where it knows of nothing against it, and of no safer way.
+
+// lacksOnlyProof returns a group's unproven voters, if it has no quorum as they are, and would have one were they proven.
+// Such a group may have a leader, kept in office by a voter that answers but gets nothing onto its disk.
+func (s *survey) lacksOnlyProof(p Placement) []afloat.HostID {
+	lead := s.leads[p.Group]
+	view := cmp.Or(lead, s.anyView(p))
+	if view == nil {
+		return nil
+	}
+	if view.Leader == 0 {
+		view = s.latestView(p, view) // a candidate with other voters would be refused
+	}
+	var proven, unproven []afloat.HostID
+	for _, id := range view.Voters {
+		switch standing := s.standing(p, id); {
+		case lead != nil && !slices.Contains(lead.Unhealthy, id), lead == nil && standing == standingProven:
+			proven = append(proven, id)
+		case standing == standingUnproven:
+			unproven = append(unproven, id)
+		}
+	}
+	present, voters := slices.Concat(proven, unproven), len(view.Voters)
+	waits := slices.ContainsFunc(unproven, func(id afloat.HostID) bool { return s.reports[id].AwaitsAnswers })
+	if hasQuorum := view.isMajority(proven) || len(present) == voters && voters > 2 && !waits; hasQuorum || !view.isMajority(present) {
+		return nil
+	}
+	return unproven
+}
+
+// wantsVouching is lacksOnlyProof, unless one of those hosts is suspect.
+func (s *survey) wantsVouching(p Placement) []afloat.HostID {
+	if unproven := s.lacksOnlyProof(p); !slices.ContainsFunc(unproven, s.isSuspect) {
+		return unproven
+	}
+	return nil
+}
+
+// isSuspect reports whether a host waits for proof in a group that has a known old copy. Disks are restored together, and
+// only some are found out. A vouching holds for all of a host's groups, so none is advised for that host.
+func (s *survey) isSuspect(host afloat.HostID) bool {
+	isOld := func(id afloat.HostID) bool { return s.reports[id] != nil && s.reports[id].OldDisk }
+	return slices.ContainsFunc(s.reports[host].Adrift, func(r Replica) bool {
+		p, _ := s.dir.placement(r.Group)
+		return r.Standing == standingUnproven && (slices.ContainsFunc(r.Voters, isOld) || slices.ContainsFunc(p.Hosts, isOld))
+	})
+}
+
+// suspicions returns a problem for the groups to which no vouching is advised for that reason, or none.
+func (s *survey) suspicions() []string {
+	var groups []afloat.GroupID
+	for _, p := range s.dir.all() {
+		if slices.ContainsFunc(s.lacksOnlyProof(p), s.isSuspect) {
+			groups = append(groups, p.Group)
+		}
+	}
+	if len(groups) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("no quorum: %s; do not vouch, since the disk of %s is an old copy, and others may have been restored with it. "+
+		"Start the hosts on their newest disks, and bring back those that are down. If those are gone for good, see `afloat group recover --dry-run`",
+		listed("group", groups), listed("host", s.oldDisks()))}
+}
+
+// toAcceptInstead returns the hosts on new stores, if the groups that lack proof have all their voters, and wait only for the answers of those.
+func (s *survey) toAcceptInstead() []afloat.HostID {
+	if len(s.down) > 1 {
+		return nil
+	}
+	fresh := except(s.unaccepted(sortedKeys(s.reports)), s.oldDisks()...)
+	for _, p := range s.dir.all() {
+		isMissing := func(id afloat.HostID) bool { return s.standing(p, id) == standingStale || slices.Contains(fresh, id) }
+		if len(s.wantsVouching(p)) > 0 && (len(p.Hosts) < 3 || slices.ContainsFunc(p.Hosts, isMissing)) {
+			return nil
+		}
+	}
+	return fresh
+}
+
+// vouchingAdvice names the one command that gives every group a quorum which lacks it only for want of vouching, and the directory too.
+func (s *survey) vouchingAdvice(sum GroupSummary) string {
+	if fresh := s.toAcceptInstead(); len(fresh) > 0 {
+		return "let the new stores answer, which needs no vouching: " + acceptAdvice(fresh)
+	}
+	hosts := sum.VouchFor
+	return fmt.Sprintf("if the disks of %s were not restored from a backup since they last ran, and no copy of them has run, run `afloat host vouch --host %s`",
+		listed("host", hosts), commaList(hosts))
+}
+
+// vouchingCaveat explains why a host is to be vouched for though its store is old: each group replaces a store by itself, and some have not.
+func (s *survey) vouchingCaveat(sum GroupSummary) string {
+	old := map[afloat.HostID]bool{}
+	for _, id := range sum.NeedVouching {
+		p, _ := s.dir.placement(id)
+		for _, host := range sum.VouchFor {
+			if p.Has(host) && s.standing(p, host) == standingStale {
+				old[host] = true
+			}
+		}
+	}
+	if len(old) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". Only some of those groups need %s; in the others those replicas are stale or replaced, and stay so when you vouch",
+		listed("host", sortedKeys(old)))
+}
