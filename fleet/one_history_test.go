@@ -30,10 +30,12 @@ func finishAndExpectNoSplit(t *testing.T, group afloat.GroupID) {
 }
 
 func TestStatusSeesOneHistoryAfterARepeatedRecoveryOfTheDirectory(t *testing.T) {
+	t.Parallel()
 	finishAndExpectNoSplit(t, DirectoryGroup)
 }
 
 func TestStatusSeesOneHistoryAfterARestoreFromTheMidstOfARecovery(t *testing.T) {
+	t.Parallel()
 	finishAndExpectNoSplit(t, 1)
 }
 

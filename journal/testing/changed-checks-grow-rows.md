@@ -6,6 +6,8 @@
 `TestStatusNoticesAnIdleLinkThatLosesLargePackets`, `TestANewLeaderCallsNoVoterHealthyWhoseStateMachineHangs`, `TestABackendThatHasServedAnEarlierBuildIsKeptThoughSuchABuildHasStartedTheOldStore`, `TestASalvageKeepsTheEntriesBesideASnapshotThoughAnotherGroupWasRecovered`,
 `TestStatusSeesOneHistoryAfterARepeatedRecoveryOfTheDirectory`, `TestStatusSeesOneHistoryAfterARestoreFromTheMidstOfARecovery` and `TestARepairRefillsTheReplicaThatARecoveryLeftThoughASpareIsInAnEmptierZone`.
 
+The two of one history now run in parallel with other tests.
+
 ## Changed
 
 | test | change | why it is as strict |

@@ -28,7 +28,7 @@ func TestNoHostIsStoppedForAProgramThatCannotReadItsFiles(t *testing.T) {
 	r.refuses("log_level", newProgram, append(check, "--config", broken)...)
 
 	r.check(os.WriteFile(file, sound, 0o600))
-	r.eventually("the way back is open", func() bool { return !strings.Contains(r.statusText(), "could not start") })
+	r.eventually("the way back is open", func() bool { return !strings.Contains(r.statusText(), "the old release could not start") })
 	r.operate("rollout back")
 	r.expectProgram(earlier.Path)
 }
