@@ -536,6 +536,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [kit](design/kit.md): a typed state machine on one Pebble database for each host.
 - [one-pebble](design/one-pebble.md): one package guards Pebble for the backend and the kit.
 - [kit-attempts-and-event-names](design/kit-attempts-and-event-names.md): an attempt's last valid time, and names of events that outlast a restore.
+- [take-up-fleet](testing/take-up-fleet.md): healers, backups and restores after the merge, with [the decisions](design/take-up-of-the-fleet.md) and [the changed checks](testing/changed-checks-grow-fleet.md).
 - [take-up-kit](testing/take-up-kit.md): rereading the merge where moves meet request ids.
 - [kit-messages](design/kit-messages.md): messages between groups, and a consistent cut of them.
 - [replicated-time](design/replicated-time.md): a command's time is the median of a majority's clocks.

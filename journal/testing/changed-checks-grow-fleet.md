@@ -9,6 +9,7 @@
 | `TestAHostChangesItsAddressesAndZoneAndChangesThemBack`, `TestAHostReturnsAtAnotherAddressAndInAnotherZone` | Expected failures, unchanged. | A host of 4e5f285d would pass an announcement on without its zone, under the same stamp. Copies of both without the change of zone are ordinary tests. |
 | `TestADrainLastsUntilAnOperatorEndsIt`, `TestGroupsServeThoughAllTheirHostsStartDrained`, the rig's stage `daemons` (promise 159) | They drain with `--lasting`. | That is the drain that they were written for. Every assertion stands. |
 | `TestARolloutNeverTakesASecondReplica`, `TestADrainThatAKilledDriverLeftBlocksNoPlan` | Back to their text in 4e5f285d. | The shelf had adapted them to a drain that lasts. Its two added lines are now in `TestALastingDrainOutlastsARestartAndBlocksARolloutUntilItIsEnded`. |
+| the helpers `stuckHealer` and `sends` | One takes steps to run first, and the other is split in two. | Their callers do as before. |
 | `TestEveryRouteAdmitsOnlyTheRolesThatAreListedForIt` | `GET /v1/leaders` is on its list, for hosts and viewers. | The route is back. It shows less than `/v1/report`, which has the same roles. |
 | `TestABackupTakesNothingFromAReplicaThatIsNotTrusted` | It plants its finding through the driver's order, and clears it from the record too. | It used to write the host's memory directly, which is no longer the record. Every assertion stands. |
 | `TestSmallSyncsAreSpacedToStayWithinAQuota` and `TestStallsThatSpacingCannotCureDelayNoSync` in `disk`, `TestAskingWhoLeadsCostsNoMoreInALargerFleetAndNeedsNoDirectory` | Back, unchanged, with their API. | |

@@ -1,6 +1,6 @@
 # The fleet after the take-up: what was tried
 
-The decisions are in [the design note](../design/take-up-of-the-fleet.md). Each test named here was run without its fix and failed, except the two marked †, which were not run that way.
+The decisions are in [the design note](../design/take-up-of-the-fleet.md). Each test named here was run without its fix and failed.
 
 ## What 4e5f285d offers
 
@@ -35,7 +35,7 @@ A fork was not made on real processes: the peers recognised the old disks. Its t
 | A pause, a command that clears its mark, and then a healer at work | **The planned command ran.** `takeClaim` dropped its outset whenever it met a healer. | `TestAHealerAtWorkHidesNoPauseFromACommand` |
 | One whole repair between a plan and its run | **Refused for nothing,** as "paused" if an old pause was put back. | `TestAutomaticRepairsSinceACommandBeganDoNotGetItRefused` |
 | A command halts while the healer plans | **The healer would put back the claim from before,** and the halt would vanish from status. | `TestAHealerTakesOnlyTheClaimThatItWillPutBack` |
-| A healer fails with a pause's mark, and the next puts back the former claim | A hole in my own first fix. | `TestAPauseThatAFailedHealerHasSeenIsNotHiddenByTheNext` † |
+| A healer fails with a pause's mark, and the next puts back the former claim | A hole in my own first fix. | `TestAPauseThatAFailedHealerHasSeenIsNotHiddenByTheNext` |
 | A pause as `--auto-back` is about to turn round | **Hosts were restarted after the pause had returned.** | `TestAPauseKeepsARolloutThatHasHaltedFromGoingBackByItself` |
 | `preferAsIn`, by reading: other hosts than planned, a changed placement, a shared slice | It only reorders an equal set of hosts, in a copy, and every change is still held against the plan. | |
 | `rank`, by reading: can probation put a shorter log first? | No. It comes after history, position and incarnation. | |
@@ -49,7 +49,7 @@ One case is left: if a healer lets go just before a command asks it to, the requ
 | found | test |
 |---|---|
 | The healer called `moveAll`, past the check for forks, and read no record of differences. | `TestAHealerMovesNoGroupWhoseLeaderMayBeWrong` |
-| `afloat backup` saved the wrong leader's state after `group checksum` had shown it. | `TestAFleetsBackupTakesAGroupThatDiffersOnlyFromItsReference`, `TestAFleetsBackupFailsWhileTwoSetsOfVotersRunAGroup` † |
+| `afloat backup` saved the wrong leader's state after `group checksum` had shown it. | `TestAFleetsBackupTakesAGroupThatDiffersOnlyFromItsReference`, `TestAFleetsBackupFailsWhileTwoSetsOfVotersRunAGroup` |
 | A restart forgot a driver's finding. | `TestADifferenceThatADriverHasFoundOutlastsARestartUntilAHostFindsAllReplicasEqual` |
 | `group refill` left the fleet unhealthy. | `TestARefillTakesAGroupOffTheRecordOfDifferences` |
 
