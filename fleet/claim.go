@@ -43,6 +43,8 @@ type Claim struct {
 	Paused   bool          `json:"paused,omitempty"`
 	// Halted says why the driver stopped short.
 	Halted string `json:"halted,omitempty"`
+	// Extensions has what later drivers have added. A driver that does not name a tag leaves it as it is.
+	Extensions Extensions `json:"extensions,omitempty"`
 }
 
 // holder names a driver and the claim that it acts under. It is zero in an operator's own order.

@@ -54,6 +54,8 @@ type Directory struct {
 	Commit *Commit `json:"commit,omitempty"`
 	// Releases has the programs that hosts have run in a rollout or at a commit: each by its name, and again by its name and build, as in [Goal.Release].
 	Releases map[string]Abilities `json:"releases,omitempty"`
+	// Extensions has what later builds have added.
+	Extensions Extensions `json:"extensions,omitempty"`
 }
 
 // Host finds a host by its id.

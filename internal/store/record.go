@@ -77,6 +77,9 @@ type record struct {
 
 	protocolFloor uint16
 	appFloors     map[string]uint16
+
+	// extensions is never changed in place.
+	extensions []extension
 }
 
 // place names one instance of a backend. The zero place is none.
@@ -188,7 +191,10 @@ func (r *record) encode() []byte {
 	for _, kind := range slices.Sorted(maps.Keys(r.appFloors)) {
 		b = field.AppendUint(field.AppendBytes(b, kind), r.appFloors[kind])
 	}
-	if r.anchorDir != "" {
+	if len(r.extensions) > 0 {
+		copy(b, extendedMagic)
+		b = appendExtensions(field.AppendBytes(b, r.anchorDir), r.extensions)
+	} else if r.anchorDir != "" {
 		copy(b, anchoredMagic)
 		b = field.AppendBytes(b, r.anchorDir)
 	}
@@ -216,8 +222,10 @@ func unseal(b []byte, magic string) ([]byte, error) {
 
 func decodeRecord(b []byte) (*record, error) {
 	magic := recordMagic
-	if bytes.HasPrefix(b, []byte(anchoredMagic)) {
-		magic = anchoredMagic
+	for _, other := range []string{anchoredMagic, extendedMagic} {
+		if bytes.HasPrefix(b, []byte(other)) {
+			magic = other
+		}
 	}
 	body, err := unseal(b, magic)
 	if err != nil {
@@ -247,14 +255,20 @@ func decodeRecord(b []byte) (*record, error) {
 		kind := string(in.Bytes())
 		r.appFloors[kind] = uint16(in.UpTo(math.MaxUint16))
 	}
-	if magic == anchoredMagic {
+	if magic != recordMagic {
 		r.anchorDir = string(in.Bytes())
+	}
+	if magic == extendedMagic {
+		r.extensions = readExtensions(&in)
 	}
 	if in.End() != nil || !r.authority.exists() {
 		if format, ok := legacy.OfRecord(body); ok {
 			return nil, fmt.Errorf("%w, that of build %s", ErrEarlierFormat, format)
 		}
 		return nil, fmt.Errorf("%w: its fields are malformed", backend.ErrDamaged)
+	}
+	if err := r.checkExtensions(); err != nil {
+		return nil, err
 	}
 	return r, nil
 }

@@ -47,3 +47,9 @@ The proposal was to stop both when they meet, and have the operator name one. Fo
 4. The expected failure demands that the later recovery wins though its clock is behind, which stopping both would not satisfy either.
 
 What stopping would gain is that the wrong history takes no more writes between the meeting and the operator's choice. A narrower rule could have that: stop only if both histories have live replicas. It needs each recovery's parent on record, and was not built.
+
+## Room for new fields
+
+No row needed a new stored field in the end, so nothing writes an extension yet. The readers are built all the same, since they help only from the release after the one that has them.
+`STORE` takes its new magic only while it has an extension, so every store of today stays as 4e5f285d reads it. The directory's tags have no mark for "required": a replica that refused such a command while a later one applied it would diverge, and a level already keeps older builds out.
+The data that earlier fixes hid in other fields stays where it is, because 4e5f285d reads it there.

@@ -1,0 +1,27 @@
+package fleet
+
+import (
+	"encoding/json"
+	"maps"
+)
+
+// Extensions has the fields of later builds, by their tags. A build drops any other field that it does not know, but keeps these as they are.
+// 4e5f285d drops them too, so none may be set until the directory is at protocol level 3. One that a build must not ignore needs a level of its own.
+type Extensions map[string]json.RawMessage
+
+// with returns a copy with some tags set, or deleted if their value is null. It is nil if none is left.
+func (e Extensions) with(changes Extensions) Extensions {
+	next := Extensions{}
+	maps.Copy(next, e)
+	maps.Copy(next, changes)
+	if maps.DeleteFunc(next, func(_ string, value json.RawMessage) bool { return string(value) == "null" }); len(next) == 0 {
+		return nil
+	}
+	return next
+}
+
+func (r *registry) extend(changes Extensions) error {
+	next := r.Directory.next()
+	next.Extensions = next.Extensions.with(changes)
+	return r.install(next)
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// extendedMagic begins a record that ends with the anchor's folder, which may be empty, and with extensions.
+// 4e5f285d refuses it, so a build may add an extension only once the store's floor is protocol level 3.
+const extendedMagic = "AFLOATSX"
+
+// extension is a field that a later build has added to the record. A build keeps those that it does not know, unless one is required.
+// This one knows none.
+type extension struct {
+	tag      string
+	required bool
+	value    string
+}
+
+func appendExtensions(b []byte, extensions []extension) []byte {
+	b = field.AppendUint(b, len(extensions))
+	for _, e := range extensions {
+		b = field.AppendBytes(field.AppendBool(field.AppendBytes(b, e.tag), e.required), e.value)
+	}
+	return b
+}
+
+func readExtensions(in *field.Reader) (extensions []extension) {
+	for range in.Count(3) {
+		extensions = append(extensions, extension{string(in.Bytes()), in.Bool(), string(in.Bytes())})
+	}
+	return extensions
+}
+
+func (r *record) checkExtensions() error {
+	for _, e := range r.extensions {
+		if e.required {
+			return fmt.Errorf("%w: it needs a build that knows the extension %q", ErrFloor, e.tag)
+		}
+	}
+	return nil
+}
