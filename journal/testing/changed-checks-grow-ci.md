@@ -40,3 +40,9 @@ The names of the tests of both commits were compared with the merge's. Eleven of
 | The parts of `make test-ci` | Fewer tests run at once, and parts were split. | The same tests run, on the same clocks, with and without the race detector as before. |
 | The time limits of a test of `test/e2e`, `fleet`, `kit` and the examples | They come from `testenv.WithLimit`, which notes a test that uses over half. | The limits are the same. |
 | The tests of `test/e2e/stored_test.go` | Each runs in a network namespace of its own. They had shared the machine's ports 3370 to 3575, for which each waited within its time limit. | Nothing else changed. Free ports were tried first: the tests passed alone, but a host sends clients to the recorded addresses until the new ones are announced, and beside a second run those led into that run's fleet. |
+
+## After others' changes
+
+| check | change | why it is as strict |
+|---|---|---|
+| `TestJointConsensusAndCompressionBeginWithTheCommit` | Before the commit it demands one more membership, "learner and voter". | A single voter now becomes a learner before it is removed. The whole sequence is still compared, and has no joint membership. |

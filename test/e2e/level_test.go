@@ -115,7 +115,7 @@ func TestJointConsensusAndCompressionBeginWithTheCommit(t *testing.T) {
 	if stored := r.writeText(client, "BEFORE", text); stored < len(text) {
 		t.Errorf("before the commit, %d bytes were stored as %d, which the old release cannot read", len(text), stored)
 	}
-	if steps, want := r.replaceHost(1), []string{"voter and learner", "voter and voter", "gone and voter"}; !slices.Equal(steps, want) {
+	if steps, want := r.replaceHost(1), []string{"voter and learner", "voter and voter", "learner and voter", "gone and voter"}; !slices.Equal(steps, want) {
 		t.Errorf("before the commit, the old and the new host were %q; want %q", steps, want)
 	}
 
