@@ -44,6 +44,7 @@ A start opens the database twice, first for reading. Pebble's ordinary opening d
 
 The review's patch held a lock across the commit and its sync. Here the batch is committed unsynced under the group's lock, and an empty record is synced after it, so a query never waits for the disk's sync.
 The mover's scan had the same race with an iterator, and now takes a snapshot too. No hook stops Pebble at the instant of the race, so the test holds the rule and not the symptom.
+The review's stress test, on one core, missed 16 commands after 14 s without the lock, and nothing in 90 s and 4,504 flushes with it (one run each).
 
 ## The scrub
 
