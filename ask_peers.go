@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/runs"
 )
 
 // The hosts that know a store to be an old copy may be in none of its logs, and may not know where it now is. So its host asks all that it knows.
@@ -23,14 +24,13 @@ const (
 // inquiry is the state of the questions that a start has asked.
 type inquiry struct {
 	sync.Mutex
-	// unanswered is shared with the shards, so it is replaced and never changed.
-	unanswered raft.Unanswered
+	runs.Inquiry
 }
 
 func (q *inquiry) silent() raft.Unanswered {
 	q.Lock()
 	defer q.Unlock()
-	return q.unanswered
+	return q.Unanswered()
 }
 
 // askPeers gives each known host that can be reached the chance to show that this store is an old copy.
@@ -100,13 +100,15 @@ func (h *Host) askPeersAtStart() {
 	if !servesAtOnce && !unproven {
 		return
 	}
+	members := map[HostID]bool{}
 	for _, l := range h.loops {
 		l.shard.AnnounceAddresses()
+		l.shard.AddMembers(members)
 	}
 	peers := h.peersToAsk()
-	h.inquiry.unanswered = peers
+	h.inquiry.Inquiry = runs.NewInquiry(h.ID(), h.store.ID(), peers, members)
 	for _, l := range h.loops {
-		l.shard.SetUnanswered(peers)
+		l.shard.SetAnswers(replica.AnswersTo(&h.inquiry.Inquiry))
 	}
 	var patience time.Duration
 	if servesAtOnce {
@@ -124,15 +126,20 @@ func (h *Host) askPeersAtStart() {
 // keepAsking asks a host until it has answered, and calls tried after each attempt. No attempt waits for an earlier one, whose packets may have been lost.
 func (h *Host) keepAsking(peer HostID, tried func()) {
 	answered := make(chan struct{})
-	noteAnswer := sync.OnceFunc(func() {
-		h.noteAnswer(peer)
-		close(answered)
-	})
+	var once sync.Once
+	end := func(note func(*runs.Inquiry)) {
+		once.Do(func() {
+			h.amendInquiry(note)
+			close(answered)
+		})
+	}
 	for pause := h.config.ElectionTimeout; ; pause = min(2*pause, longestAskPause) {
 		go func() {
 			defer tried()
-			if h.transport.Address(peer) == "" || h.transport.AskForNotesPatiently(peer) { // a banned host has no address
-				noteAnswer()
+			if h.transport.Address(peer) == "" { // a banned host has no address
+				end(func(q *runs.Inquiry) { q.Drop(peer) })
+			} else if answer, ok := h.transport.AskForNotesPatiently(peer); ok {
+				end(func(q *runs.Inquiry) { q.Take(peer, answer) })
 			}
 		}()
 		if silent := h.inquiry.silent(); silent.TooMany() { // a group may be waiting, so the pause does not grow
@@ -148,13 +155,13 @@ func (h *Host) keepAsking(peer HostID, tried func()) {
 	}
 }
 
-// noteAnswer tells the shards of an answer. If that has shown the store to be old, they have been told so before.
-func (h *Host) noteAnswer(peer HostID) {
+// amendInquiry tells the shards of an answer. If that has shown the store to be old, they have been told so before.
+func (h *Host) amendInquiry(amend func(*runs.Inquiry)) {
 	h.inquiry.Lock()
 	defer h.inquiry.Unlock()
-	rest := slices.DeleteFunc(slices.Clone(h.inquiry.unanswered), func(id HostID) bool { return id == peer })
-	h.inquiry.unanswered = rest
+	amend(&h.inquiry.Inquiry)
+	answers := replica.AnswersTo(&h.inquiry.Inquiry)
 	for _, l := range h.loops {
-		l.post(func() { l.shard.SetUnanswered(rest) })
+		l.post(func() { l.shard.SetAnswers(answers) })
 	}
 }

@@ -43,6 +43,8 @@ type order struct {
 	Add     []afloat.HostID `json:"add,omitzero"`
 	Promote []afloat.HostID `json:"promote,omitzero"`
 	Remove  []afloat.HostID `json:"remove,omitzero"`
+	// Dead are the hosts that the operator has declared dead. Only a group at protocol level 3 is sent them: see [afloat.Host.CountAsDead].
+	Dead []afloat.HostID `json:"dead,omitzero"`
 
 	// These are for setting a replica aside, refilling it, ending a probation, and recording what was compared.
 	Reason   string          `json:"reason,omitzero"`
@@ -137,6 +139,7 @@ func (a *Agent) changeGroup(ctx context.Context, o order) error {
 			return err
 		}
 	}
+	a.host.CountAsDead(o.Dead...)
 	return g.Change(ctx, afloat.Change{Add: o.Add, Promote: o.Promote, Remove: o.Remove})
 }
 

@@ -579,6 +579,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [aged-benchmark](testing/aged-benchmark.md): ageing a host in two minutes, one harness for two releases, and peaks after the disk's burst.
 - [flakes-52-the-kit-starved-kv](bugs/flakes/flakes-52-the-kit-starved-kv.md): the kit's tests starved those of kv.
 - [remote-anchor](design/remote-anchor.md): an anchor outside the disks.
+- [keepers](design/keepers.md): who hears how far a store has come, and whose answers a reboot waits for.
 - [changing-addresses](design/changing-addresses.md): changing a host's addresses.
 - [fleet-backups](design/fleet-backups.md): backing up and restoring a whole fleet.
 - [hashicorp-adapter](design/hashicorp-adapter.md): the adapter for hashicorp/raft.

@@ -2,6 +2,15 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
+// Answers says how far the other hosts have answered the question of this start, whether the store is an old copy.
+type Answers struct {
+	Unanswered Unanswered
+	// IsLargeFleet means that the host's leaders fence. MeetsFences means that few enough hosts are silent for that: see fence.go.
+	IsLargeFleet, MeetsFences bool
+	// LacksKeepers means that hardly any of the host's keepers has answered.
+	LacksKeepers bool
+}
+
 // Unanswered are the known hosts that have not yet said, since this host started, whether its store is an old copy.
 //
 // A group may have grown or moved since old disks were copied, and their logs then name no host that knows better. So an unproven
@@ -15,6 +24,9 @@ func (u Unanswered) TooMany() bool { return len(u) > 1 }
 // lacksAnswers reports whether too many hosts are silent for this replica. A host whose store is not accepted never answers. If it is
 // an empty learner of the replica, that is left to the roll call. If the log itself has it as a voter on such a store, its vote is needed anyway.
 func (n *Node) lacksAnswers() bool {
+	if n.restsOnFences() && !n.hasUnconfirmedLearner() {
+		return false
+	}
 	var silent Unanswered
 	for _, host := range n.host.Unanswered {
 		member, _ := n.members.Find(host)
@@ -26,6 +38,11 @@ func (n *Node) lacksAnswers() bool {
 		}
 	}
 	return false
+}
+
+// awaitsKeepers reports whether this replica has nothing but its own disk to say that it is current, and too few keepers have answered.
+func (n *Node) awaitsKeepers() bool {
+	return n.host.LacksKeepers && n.isOnTrust
 }
 
 // renewal says whether something in this boot has made up for what an old disk would have forgotten.

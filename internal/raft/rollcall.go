@@ -137,7 +137,10 @@ func (n *Node) rollSince() uint64 {
 // a replica ignores such a message if its term is 0. So a host that has ignored one probe is sent a heartbeat of term 0 with the next.
 func (n *Node) callRoll() {
 	r, since, last := &n.roll, n.rollSince(), n.log.lastPosition()
-	if since == 0 || n.host.Now < r.nextAt || !n.rollObjectsTo(last, since) {
+	if since == 0 || n.host.Now < r.nextAt {
+		return
+	}
+	if needsAll := n.restsOnFences() && n.lacksAnswers(); !needsAll && !n.rollObjectsTo(last, since) {
 		return
 	}
 	if r.hosts == nil {
@@ -215,10 +218,14 @@ func (n *Node) awaitedInRollCall() string {
 	case newer != 0:
 		return newerLogAt(newer)
 	case silent != nil:
-		return fmt.Sprintf("the learners %v cannot be asked or have lost their disks, and may have been promoted since the voters' disks were copied; "+
-			"start them, with their volumes, or vouch for a majority of the voters if their disks are not old", silent)
+		return silentLearners(silent)
 	}
 	return ""
+}
+
+func silentLearners(hosts []backend.HostID) string {
+	return fmt.Sprintf("the learners %v cannot be asked or have lost their disks, and may have been promoted since the voters' disks were copied; "+
+		"start them, with their volumes, or vouch for a majority of the voters if their disks are not old", hosts)
 }
 
 // mayOutgrow reports whether this leader may change its voters to those of a target. If more old disks would be a minority then than

@@ -3,6 +3,7 @@ package raft
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -149,6 +150,9 @@ func (n *Node) asksInVain() bool {
 func (n *Node) withholdsFrom(last backend.Position) bool {
 	listens := n.standing == backend.Unproven && (n.host.Now < n.hearsay.listensUntil || n.lacksAnswers())
 	callsRoll := n.standing == backend.Unproven && n.rollObjectsTo(last, 1)
+	if n.awaitsKeepers() {
+		return true
+	}
 	return listens || callsRoll || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last) || n.missesNewerLog(last)
 }
 
@@ -185,8 +189,11 @@ const mostNamed = 8
 
 func (n *Node) awaitedAnswers() string {
 	silent := n.host.Unanswered
-	if n.standing != backend.Unproven || !n.lacksAnswers() || n.host.Now < n.hearsay.listensUntil {
+	if (n.standing != backend.Unproven || !n.lacksAnswers()) && !n.awaitsKeepers() || n.host.Now < n.hearsay.listensUntil {
 		return ""
+	}
+	if n.restsOnFences() {
+		return silentLearners(slices.Collect(n.unconfirmedLearners))
 	}
 	return fmt.Sprintf("%d hosts have not answered since the reboot, among them %v, and may know that this disk is an old copy; "+
 		"start them, with their volumes, accept those whose disks are new for good, or vouch for a majority of the voters if their disks are not old", len(silent), silent[:min(len(silent), mostNamed)])

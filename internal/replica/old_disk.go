@@ -46,20 +46,35 @@ func (s *Shard) HasSoleVoter() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.ServesAlone() })
 }
 
+// AddMembers adds the members of this shard's groups to a set.
+func (s *Shard) AddMembers(hosts map[backend.HostID]bool) {
+	for _, r := range s.ordered {
+		for _, m := range r.node.Members() {
+			hosts[m.Host] = true
+		}
+	}
+}
+
 // HasUnproven reports whether some replica is unproven.
 func (s *Shard) HasUnproven() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Standing() == backend.Unproven })
 }
 
-// SetUnanswered says which hosts have yet to answer the question of this start. Once few enough are left, the network may only just
+// SetAnswers says how far the other hosts have answered the question of this start. Once few enough are left, the network may only just
 // have come up, so the time for which the replicas have listened so far does not count.
-func (s *Shard) SetUnanswered(hosts raft.Unanswered) {
-	if s.host.Unanswered.TooMany() && !hosts.TooMany() {
+func (s *Shard) SetAnswers(answers raft.Answers) {
+	was := s.host.Answers
+	if was.Unanswered.TooMany() && (!answers.Unanswered.TooMany() || answers.MeetsFences && !was.MeetsFences) {
 		for _, r := range s.ordered {
 			r.node.ListenAgain()
 		}
 	}
-	s.host.Unanswered = hosts
+	s.host.Answers = answers
+}
+
+// AnswersTo returns the state of an inquiry.
+func AnswersTo(q *runs.Inquiry) raft.Answers {
+	return raft.Answers{Unanswered: q.Unanswered(), IsLargeFleet: q.IsLarge(), MeetsFences: q.MeetsFences(), LacksKeepers: q.LacksKeepers()}
 }
 
 // AnnounceAddresses tells [Config.OnAddress] of every member before the first round, which would do so too.

@@ -42,3 +42,91 @@ func MayBeSilent(hosts int) int {
 	}
 	return 2 + hosts/40
 }
+
+// A start waits for all but one of the hosts that it knows. In a large fleet some are always dead, so it may do without a few more,
+// for a group whose leaders have fenced each promotion. Old disks can lose a write of which they are a minority of the voters only
+// after a promotion, and only if its leader's disk is among them. A fence has that disk noted by so many hosts that those which may
+// be silent, and half of the fleet on old disks too, still leave one. test/spec/keepers is a model of this.
+
+// FenceSize returns how many other hosts must have synced a note for a fence. A small fleet needs none.
+func FenceSize(hosts int) int {
+	if hosts < LargeFleet {
+		return 0
+	}
+	return hosts/2 + MayBeSilent(hosts)
+}
+
+// enoughKeepers is one more than the other hosts of a cell of five, which may have been restored too.
+const enoughKeepers = 5
+
+// Answer is what a host has said in a handshake.
+type Answer struct {
+	// Notes are its notes of the asker's stores. Hosts is how many hosts it knows, with itself, or 0 if it does not say.
+	Notes []Point
+	Hosts int
+}
+
+// RanOnAnother reports whether the host of a store was last heard on another store. That may have fenced in its place.
+func (a Answer) RanOnAnother(store uint64) bool {
+	return len(a.Notes) > 0 && a.Notes[len(a.Notes)-1].Store != store
+}
+
+// Inquiry counts the answers to the question of one start.
+type Inquiry struct {
+	store   uint64
+	keepers []backend.HostID
+	peers   map[backend.HostID]bool
+	// unanswered is replaced and never changed, so that it can be shared.
+	unanswered []backend.HostID
+	// hosts is the size of the fleet by this start, and mostHosts by any answer. elsewhere counts the answers that RanOnAnother.
+	hosts, mostHosts, elsewhere int
+	keepersHeard                int
+}
+
+// NewInquiry begins the inquiry of a host's store. Its peers are the members of its groups.
+func NewInquiry(self backend.HostID, store uint64, known []backend.HostID, peers map[backend.HostID]bool) Inquiry {
+	return Inquiry{store: store, keepers: Keepers(self, known), peers: peers, unanswered: known, hosts: len(known) + 1, mostHosts: len(known) + 1}
+}
+
+// Take counts a known host's answer, once. If that shows the store to be old, the store must have been told so.
+func (q *Inquiry) Take(host backend.HostID, a Answer) {
+	q.Drop(host)
+	q.mostHosts = max(q.mostHosts, a.Hosts)
+	if a.RanOnAnother(q.store) {
+		q.elsewhere++
+	}
+	if slices.Contains(q.keepers, host) {
+		q.keepersHeard++
+	}
+}
+
+// Drop ends the wait for a host that was retired.
+func (q *Inquiry) Drop(host backend.HostID) {
+	q.unanswered = slices.DeleteFunc(slices.Clone(q.unanswered), func(other backend.HostID) bool { return other == host })
+}
+
+// Unanswered returns the hosts that are silent so far.
+func (q *Inquiry) Unanswered() []backend.HostID { return q.unanswered }
+
+// IsLarge reports whether the fleet is one whose leaders fence.
+func (q *Inquiry) IsLarge() bool { return q.hosts >= LargeFleet }
+
+// MeetsFences reports whether the answers would have shown a disk from before any fence to be old. A fence may have counted hosts
+// that have joined since the disk was copied, so each of those is as good as silent.
+//
+// Peers hear a store sooner than its keepers, and may hear it while those are cut off. So only one of them may be silent, as in any fleet.
+func (q *Inquiry) MeetsFences() bool {
+	silentPeers := 0
+	for _, host := range q.unanswered {
+		if q.peers[host] {
+			silentPeers++
+		}
+	}
+	return q.IsLarge() && silentPeers <= 1 && len(q.unanswered)+q.elsewhere+q.mostHosts-q.hosts <= MayBeSilent(q.hosts)
+}
+
+// LacksKeepers reports whether too few keepers have answered even for a replica that needs no other host to prove it.
+// In a small fleet such a replica must serve though all other hosts are down.
+func (q *Inquiry) LacksKeepers() bool {
+	return q.IsLarge() && q.keepersHeard < enoughKeepers && len(q.unanswered) > 1
+}

@@ -67,6 +67,7 @@ func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
 	pause := t.limits.tellInterval
 	for {
 		if c, err := t.openLine(ctx, host, t.limits.patientDialTimeout); err == nil {
+			t.succeedFormerStore(c.hello)
 			t.tellOver(ctx, c)
 			pause = t.limits.tellInterval
 		}

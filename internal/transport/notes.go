@@ -38,7 +38,7 @@ var (
 func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 	if book := t.opts.Notebook; book != nil {
 		ours.KeepsNotes, ours.Notes = true, book.NotesOf(to)
-		ours.Ancestry = book.Ancestry()
+		ours.Ancestry, ours.Hosts = book.Ancestry(), len(t.Known())+1
 	}
 }
 
@@ -206,41 +206,41 @@ func (t *Transport) saveNotes() (err error) {
 // If that host knows this store to be old, [Options.Behind] has returned by the end of it. A host that belongs to no cluster does not join.
 // It reports whether the host is up, on whichever store.
 func (t *Transport) AskForNotes(host backend.HostID) bool {
-	err := t.askForNotes(host, t.limits.dialTimeout)
+	_, err := t.askForNotes(host, t.limits.dialTimeout)
 	return err == nil || errors.Is(err, errBehind) || errors.Is(err, errUnaccepted) || errors.Is(err, ErrNotJoined)
 }
 
 // AskForNotesPatiently does so with a dial that outlasts a slow resolver, and reports whether the host's notes have been seen.
 // A host whose store is not accepted has shown none, since it may run beneath a volume that has some.
-func (t *Transport) AskForNotesPatiently(host backend.HostID) bool {
-	err := t.askForNotes(host, t.limits.patientDialTimeout)
-	return err == nil || errors.Is(err, errBehind)
+func (t *Transport) AskForNotesPatiently(host backend.HostID) (runs.Answer, bool) {
+	answer, err := t.askForNotes(host, t.limits.patientDialTimeout)
+	return answer, err == nil || errors.Is(err, errBehind)
 }
 
-func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) error {
+func (t *Transport) askForNotes(host backend.HostID, dialTimeout time.Duration) (runs.Answer, error) {
 	p := t.ensurePeer(host)
 	p.mu.Lock()
-	connected, unaccepted := p.readers > 0, p.unaccepted
+	connected, unaccepted, answer := p.readers > 0, p.unaccepted, p.answer
 	p.mu.Unlock()
 	if connected && !unaccepted {
-		return nil
+		return answer, nil
 	}
 	addr := p.knownAddress()
 	raw, err := t.open(t.ctx, addr, dialTimeout)
 	if err != nil {
-		return err
+		return runs.Answer{}, err
 	}
 	ours := t.helloFor(host, bulkLane) // on the other lanes it could replace a connection that is just being made
 	ours.Idle, ours.OnlyAsks = true, unaccepted
 	c, err := t.call(raw, ours, addr)
 	if err != nil {
-		return err
+		return runs.Answer{}, err
 	}
 	c.close(errIdle)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.unaccepted = c.hello.Unaccepted; p.unaccepted {
-		return errUnaccepted
+		return runs.Answer{}, errUnaccepted
 	}
-	return nil
+	return answerOf(c.hello), nil
 }

@@ -143,7 +143,7 @@ func TestAStoreThatIsNotAcceptedGivesNoAnswerAndKeepsItsConnectionsWhileItIsAske
 	}
 	before := bulk()
 	for range 10 {
-		if a.AskForNotesPatiently(b.opts.Host) {
+		if _, ok := a.AskForNotesPatiently(b.opts.Host); ok {
 			t.Fatal("a store that is not accepted has answered")
 		}
 	}
@@ -151,7 +151,7 @@ func TestAStoreThatIsNotAcceptedGivesNoAnswerAndKeepsItsConnectionsWhileItIsAske
 		t.Fatal("a question has replaced the connection")
 	}
 	accepted.Store(true)
-	eventually(t, "the accepted store answers", func() bool { return a.AskForNotesPatiently(b.opts.Host) })
+	eventually(t, "the accepted store answers", func() bool { _, ok := a.AskForNotesPatiently(b.opts.Host); return ok })
 }
 
 // Builds before 4e5f285d keep no notes, so an old disk among them would go unnoticed.

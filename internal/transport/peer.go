@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/runs"
 )
 
 var (
@@ -49,7 +50,8 @@ type peer struct {
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
 	trial         trial
-	lines         []*conn // those that the peer has opened, oldest first
+	answer        runs.Answer // of its last handshake
+	lines         []*conn     // those that the peer has opened, oldest first
 	processes     Processes
 	// dials, unless nil, is the context of the dials that were begun since an address last changed.
 	dials    context.Context
@@ -167,7 +169,7 @@ func (p *peer) attachLocked(c *conn) {
 		p.closeAll(errReplaced)
 	}
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
-	p.unaccepted = c.hello.Unaccepted
+	p.unaccepted, p.answer = c.hello.Unaccepted, answerOf(c.hello)
 	p.electionTimeout.Store(int64(c.hello.ElectionTimeout))
 	p.protocol = c.hello.Protocol
 	p.forgetFailures()

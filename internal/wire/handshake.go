@@ -73,6 +73,8 @@ type Hello struct {
 	OnlyAsks bool
 	// Line says that the connection is to carry the dialler's points, and no message. The dialler also sets OnlyAsks, for 4e5f285d.
 	Line bool
+	// Hosts is how many hosts the sender knows, with itself, or 0 if it does not say.
+	Hosts int
 }
 
 // Echo says that a host has claimed, under one of its lineages, to have read some number of bytes.
@@ -92,6 +94,7 @@ const (
 	flagUnaccepted
 	flagOnlyAsks
 	flagLine
+	flagHosts // Hosts comes after the details of the notes
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -116,6 +119,7 @@ func (h *Hello) flags() (flags uint16) {
 	set(flagUnaccepted, h.Unaccepted)
 	set(flagOnlyAsks, h.OnlyAsks)
 	set(flagLine, h.Line)
+	set(flagHosts, h.KeepsNotes && h.Hosts != 0)
 	return flags
 }
 
@@ -149,8 +153,11 @@ func AppendHello(b []byte, h *Hello) []byte {
 	if h.ElectionTimeout != 0 {
 		b = field.AppendUint(b, uint64(h.ElectionTimeout))
 	}
-	if h.KeepsNotes && h.Ancestry != (runs.Ancestry{}) {
+	if h.KeepsNotes && (h.Ancestry != (runs.Ancestry{}) || h.Hosts != 0) {
 		b = runs.AppendDetails(h.Ancestry.Append(b), h.Notes)
+	}
+	if h.KeepsNotes && h.Hosts != 0 {
+		b = field.AppendUint(b, h.Hosts)
 	}
 	SealFrame(b[start:])
 	return b
@@ -220,6 +227,9 @@ func decodeHello(body []byte) (*Hello, error) {
 	if h.KeepsNotes && r.Len() > 0 {
 		h.Ancestry = runs.ReadAncestry(&r)
 		runs.ReadDetails(&r, h.Notes)
+	}
+	if flags&flagHosts != 0 {
+		h.Hosts = int(r.UpTo(math.MaxInt32))
 	}
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)

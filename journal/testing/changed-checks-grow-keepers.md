@@ -21,3 +21,11 @@ Each of these checks demanded that a group serve in a run which no host can tell
 | the simulator's `hasLeaptWithout` | A removed replica may be set aside, in place of being deleted, if any term has passed since a leap. The copy is still checked. |
 
 `TestOldDisksLoseNoWriteThoughEveryLearnerThatTheyKnowWasReplacedAndErased` and `TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasShownTheWriteAndFallsSilent` were expected failures, and pass unchanged.
+
+## Fences
+
+| check | change | why it is as strict |
+|---|---|---|
+| the simulator's sweep | One seed in fifty has 15 hosts at level 3. Hosts that keep notes also tell keepers. | Every check is the same. A third of the seeds still keep no notes. |
+| the test of `AskForNotesPatiently` in `transport/notes_test.go` | It drops a new first result. | The assertions are the same. |
+| the planted bugs `seat-earlier-changes-not-committed` and `standing-heard-commit-ignored` | Their lines have changed. | They take out the same clauses. |

@@ -1,7 +1,10 @@
 package scenario
 
 import (
+	"context"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,5 +41,170 @@ func TestAGroupWhoseEveryHostIsRestoredDoesNotAnswerWithoutItsWrites(t *testing.
 		for id := range old {
 			waitFoundOld(t, c, id)
 		}
+	})
+}
+
+// fenced founds its groups at the protocol level from which promotions are fenced.
+var fenced = afloattest.Build{Release: newBuild.Release, Kinds: []afloat.Kind{{
+	Name: "tally", MinProtocol: 3, New: func(afloat.GroupID) afloat.StateMachine { return new(tally) },
+}}}
+
+// blackOutBut reboots every host at once, and leaves some dead.
+func blackOutBut(t *testing.T, c *afloattest.Cluster, build afloattest.Build, dead ...afloat.HostID) {
+	for _, id := range c.IDs() {
+		c.Kill(id)
+		c.Reboot(id)
+	}
+	for _, id := range c.IDs() {
+		if !slices.Contains(dead, id) {
+			check(t, c.Start(id, build))
+		}
+	}
+}
+
+func waitWithholds(t *testing.T, c *afloattest.Cluster, id afloat.HostID, reason string) {
+	t.Helper()
+	c.Eventually("the host says that it waits for "+reason, func() bool {
+		return strings.Contains(statusOf(t, c.Host(id).Group(1)).Withholds, reason)
+	})
+}
+
+func TestAfterABlackoutOfFifteenHostsAGroupWaitsForAllButTwoOfThem(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 15, 3, fenced)
+		write(t, c.Leader(1), 5)
+		blackOutBut(t, c, fenced, 13, 14, 15)
+		waitWithholds(t, c, 1, "[13 14 15]")
+		check(t, c.Start(13, fenced))
+		c.WaitHealthy(1, 1, 2, 3)
+		wantCount(t, c.Host(1).Group(1), 5)
+	})
+}
+
+// A leader of 4e5f285d may have promoted without a fence.
+func TestBelowTheLevelOfFencesAGroupWaitsForAllButOneHost(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 15, 3, oldBuild)
+		write(t, c.Leader(1), 5)
+		blackOutBut(t, c, oldBuild, 14, 15)
+		waitWithholds(t, c, 1, "[14 15]")
+		wantCountOrNoAnswer(t, c.Host(1).Group(1), 0)
+	})
+}
+
+func TestLearnersThatAreUpDoNotKeepAGroupFromDoingWithoutTwoHosts(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 15, 3, fenced)
+		check(t, change(c, afloat.Change{Add: ids(4, 5)}))
+		write(t, c.Leader(1), 5)
+		c.WaitHealthy(1, 1, 2, 3, 4, 5)
+		blackOutBut(t, c, fenced, 5, 15)
+		waitWithholds(t, c, 1, "learners [5]")
+		blackOutBut(t, c, fenced, 14, 15)
+		c.WaitHealthy(1, 1, 2, 3, 4, 5)
+		wantCount(t, c.Host(1).Group(1), 5)
+	})
+}
+
+// The group moves to hosts 4 and 5, which are then silent. Its former hosts are restored, and five of their keepers with them.
+func TestAFormerCellThatIsRestoredWithFiveKeepersAnswersNothing(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 16, 3, fenced)
+		old := copyDisks(t, c, fenced, 1, 2, 3, 6, 7, 8, 9, 10)
+		c.WaitHealthy(1, 1, 2, 3)
+		check(t, change(c, afloat.Change{Add: ids(4, 5), Promote: ids(4, 5)}))
+		c.WaitHealthy(1, 1, 2, 3, 4, 5)
+		check(t, transfer(c, 4))
+		check(t, change(c, afloat.Change{Remove: ids(1, 2, 3)}))
+		write(t, c.Leader(1), 5)
+		c.Kill(4)
+		c.Kill(5)
+		putBack(t, c, fenced, old)
+		wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
+	})
+}
+
+func TestNoLearnerIsPromotedUntilMostHostsHaveNotedThatOrAreDeclaredDead(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 15, 3, fenced)
+		for _, id := range c.IDs()[9:] {
+			c.Kill(id)
+		}
+		check(t, change(c, afloat.Change{Add: ids(4)}))
+		c.WaitHealthy(1, 1, 2, 3, 4)
+		promote := func(ctx context.Context, g *afloat.Group) error { return g.Change(ctx, afloat.Change{Promote: ids(4)}) }
+		if err := c.Lead(1, promote); err == nil || !strings.Contains(err.Error(), "9 of the 15 hosts") {
+			t.Fatalf("with eight other hosts up, a promotion ends with: %v", err)
+		}
+		write(t, c.Leader(1), 5)
+		for _, id := range ids(1, 2, 3) {
+			c.Host(id).CountAsDead(15)
+		}
+		check(t, c.Lead(1, promote))
+	})
+}
+
+// Host 1 has fenced, so hosts other than its keepers have a note of the store that it then loses.
+func TestAHostOnANewStoreMayDoWithoutTwoHostsToo(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 20, 3, fenced)
+		check(t, transfer(c, 1))
+		check(t, change(c, afloat.Change{Add: ids(4), Promote: ids(4)}))
+		c.Kill(1)
+		c.Wipe(1)
+		check(t, c.Start(1, fenced))
+		c.WaitHealthy(1, 1, 2, 3, 4)
+		c.Accept(1)
+		write(t, c.Leader(1), 5)
+		time.Sleep(4 * time.Second) // nothing shows when it has told every host
+		blackOutBut(t, c, fenced, 19, 20)
+		c.WaitHealthy(1, 1, 2, 3, 4)
+	})
+}
+
+// The keepers start later than the two timeouts for which a start waits.
+func TestAnOldDiskThatNeedsNoOtherHostWaitsForItsKeepers(t *testing.T) {
+	for name, founders := range map[string]int{"it is the only voter": 1, "disks are trusted": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				trusting := with(oldBuild, func(c *afloat.Config) { c.TrustDisk = true })
+				c := startGroup(t, 15, founders, trusting)
+				old := copyDisks(t, c, trusting, c.IDs()[:founders]...)
+				c.WaitHealthy(1, c.IDs()[:founders]...)
+				write(t, c.Leader(1), 5)
+				time.Sleep(5 * time.Second)
+				for _, id := range c.IDs()[founders:] {
+					c.Stop(id)
+				}
+				putBack(t, c, trusting, old)
+				wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
+				waitWithholds(t, c, 1, "have not answered")
+				check(t, c.Start(15, trusting))
+				waitFoundOld(t, c, 1)
+			})
+		})
+	}
+}
+
+func TestASoleVoterThatIsVouchedForServesWithoutItsKeepers(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 15, 1, oldBuild)
+		write(t, c.Leader(1), 5)
+		for _, id := range c.IDs() {
+			c.Stop(id)
+		}
+		check(t, c.Start(1, oldBuild))
+		waitWithholds(t, c, 1, "have not answered")
+		check(t, c.Host(1).Vouch(c.Context()))
+		c.WaitHealthy(1, 1)
+		wantCount(t, c.Host(1).Group(1), 5)
 	})
 }

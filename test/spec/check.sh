@@ -7,9 +7,9 @@ here=$(cd "$(dirname "$0")" && pwd)
 
 # Each of the next two searches a model, writes the file out, and sets found, size and reason.
 
-search_seats() {
+search_go() {
 	found=incomplete
-	if go run -C "$here/seats" . "$@" >out 2>&1; then
+	if go run -C "$here/$model" . "$@" >out 2>&1; then
 		found=fails
 		[ "$(head -n 1 out)" != holds ] || found=holds
 	fi
@@ -42,7 +42,7 @@ verify() {
 	trap 'rm -rf "$work"' EXIT
 	cd "$work"
 	began=$(date +%s)
-	if [ "$model" = seats ]; then search_seats "$@"; else search_promela "$@"; fi
+	if [ -d "$here/$model" ]; then search_go "$@"; else search_promela "$@"; fi
 	printf '%-10s %24s %4d s  %s %s\n' "$found" "$size" $(($(date +%s) - began)) "$model" "$*"
 	[ -z "${VERBOSE:-}" ] || echo "$reason"
 	[ "$found" = "$expected" ] || { echo "FAIL: expected that it $expected"; cat out; exit 1; }

@@ -196,7 +196,7 @@ func (v *vouchings) givesUpNewerLog(h *host) bool {
 // started nor accepted. Those are dead, or on an empty folder that has joined no cluster.
 func (p *process) asksInVain(st *replica.Status) bool {
 	beyondHelp := 0
-	for _, id := range p.unanswered {
+	for _, id := range p.inquiry.Unanswered() {
 		h := p.world.host(id)
 		beyondHelp += count(h.retired || h.running != nil && h.running.store.ClusterID() == 0)
 	}

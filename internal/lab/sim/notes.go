@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
-	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/runs"
 	"github.com/afloat-raft/afloat/internal/wire"
 )
@@ -52,46 +50,6 @@ func (p *process) keepNotes() {
 	p.onDisk(noteInterval, func() {
 		p.saveNotes()
 		p.keepNotes()
-	})
-}
-
-// askPeers stands for Host.askPeersAtStart. The handshake of a question leaves no connection, so it needs no sockets here.
-func (p *process) askPeers() {
-	if p.store.ClusterID() == 0 || !p.shard.HasUnproven() {
-		return
-	}
-	for _, h := range p.world.hosts {
-		if h.id != p.id {
-			p.unanswered = append(p.unanswered, h.id)
-			p.keepAsking(h.id)
-		}
-	}
-	p.shard.SetUnanswered(p.unanswered)
-}
-
-func (p *process) keepAsking(id backend.HostID) {
-	w := p.world
-	p.after(2*w.latency, func() {
-		far := w.host(id).atItsAddress()
-		q := far.running
-		if q == nil || q.pausedUntil > w.now || w.isCut(p.host, far) || w.isCut(far, p.host) || q.store.ClusterID() != p.store.ClusterID() {
-			p.after(w.electionTimeout, func() { p.keepAsking(id) })
-			return
-		}
-		if answer := (&wire.Hello{From: id, Notes: q.store.NotesOf(p.id)}); p.isBehind(answer) {
-			w.reach("question of a start shows a disk to be old")
-			p.becomeStale(answer.Notes)
-		}
-		if !q.store.Accepted() {
-			p.after(w.electionTimeout, func() { p.keepAsking(id) })
-			return
-		}
-		p.onDisk(0, func() { // behind becomeStale
-			p.enqueue(func() {
-				p.unanswered = slices.DeleteFunc(slices.Clone(p.unanswered), func(other backend.HostID) bool { return other == id })
-				p.shard.SetUnanswered(p.unanswered)
-			})
-		})
 	})
 }
 

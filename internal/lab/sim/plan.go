@@ -10,6 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/runs"
 )
 
 // plan is the shape of a run. Each seed draws its own, and leaves most faults
@@ -100,6 +101,9 @@ func (w *world) drawPlan() plan {
 	}
 	if p.foundsAtTop = w.chance(0.25); p.foundsAtTop { // Most of these seeds have so few requests that faults find the groups asleep.
 		p.oldShare, p.requestGap = 0, p.requestGap*pick[time.Duration](w, 1, 10, 10, 50)
+	}
+	if w.seed%50 == 49 { // Its leaders fence, and its starts may do without two answers.
+		p.hostCount, p.foundsAtTop, p.oldShare = runs.LargeFleet, true, 0
 	}
 	return p
 }
@@ -233,6 +237,6 @@ func (p *process) config() replica.Config {
 		Host: p.id, Boot: p.boot, Protocol: p.release.Level, Kinds: p.kinds(), AwaitsRecord: w.keepsRecord(),
 		ElectionTimeout: w.electionTimeout, RequestTimeout: w.requestTimeout,
 		MaxPendingBytes: w.maxPendingBytes, KeepLogBytes: w.keepLogBytes, SharedLogBytes: 2000, Limits: limits,
-		Logger: p.logger, OnLeader: p.onLeader, OnPeers: p.keepConnected, Processor: p.host,
+		Logger: p.logger, OnLeader: p.onLeader, OnPeers: p.keepConnected, Processor: p.host, BeginFence: p.beginFence,
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/runs"
 	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/internal/transport"
 	"github.com/afloat-raft/afloat/internal/wire"
@@ -55,7 +56,7 @@ type process struct {
 	switches   uint64
 	vouched    bool
 	oldID      uint64 // the last id of its store that a peer has shown to be old
-	unanswered raft.Unanswered
+	inquiry    runs.Inquiry
 	doubted    map[backend.GroupID]bool     // the groups whose replicas it has set aside on the word of a removal
 	givenUp    []heldTicket                 // those that it has replaced on its disk
 	syncsFiles bool                         // its kind has Sync
@@ -124,6 +125,7 @@ func (h *host) run(st *store.Store) {
 	p.watchPeers()
 	p.keepNotes()
 	p.askPeers()
+	p.tellKeepers()
 	p.awaitGreeting()
 }
 

@@ -220,10 +220,10 @@ func (p *process) acceptAwaited() {
 		p.world.reach("replica waits for another store to be accepted")
 		p.world.host(id).accept()
 	}
-	if !p.unanswered.TooMany() || !slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool { return strings.Contains(st.Withholds, "accept those") }) {
+	if len(p.inquiry.Unanswered()) < 2 || !slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool { return strings.Contains(st.Withholds, "accept those") }) {
 		return
 	}
-	for _, id := range p.unanswered {
+	for _, id := range p.inquiry.Unanswered() {
 		if q := p.world.host(id).running; q != nil && q.store.ClusterID() != 0 {
 			q.host.accept()
 		}

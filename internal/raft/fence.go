@@ -1,0 +1,79 @@
+package raft
+
+import (
+	"errors"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// From LevelFences a leader promotes a learner only after a fence: most of the fleet has synced a note of how far the leader's store has
+// come (see package runs). Writes go on meanwhile. A copy of that store from before the fence is then found out, though several hosts
+// are silent. A later copy has the learner in its log, with its seat, and waits for that learner's own answer. So a replica at that level
+// need not wait for all but one of the hosts: see lacksAnswers. test/spec/keepers is a model of these rules.
+
+// LevelFences is the first protocol level that no build without fences can serve.
+var LevelFences = backend.Level{Protocol: 3, App: 1}
+
+// ErrFencing means that a fence has yet to end.
+var ErrFencing = errors.New("the fence is under way")
+
+// Fence returns nil once it has passed, ErrFencing until then, or why it has failed. It never blocks.
+type Fence func() error
+
+// fencing is a leader's latest fence, which began when its log was synced up to an index.
+type fencing struct {
+	upTo    uint64
+	outcome Fence
+}
+
+// awaitFence reports whether a fence covers the last entry that this leader has appended for the protocol. It begins one if need be.
+//
+// That includes the learner's seat, and this term's first entry. An earlier copy would vote for a deposed leader's log that has dropped the learner.
+func (n *Node) awaitFence() (bool, error) {
+	if n.host.BeginFence == nil || !n.log.levelsAt(n.log.last).Active.Covers(LevelFences) {
+		return true, nil
+	}
+	if n.log.synced < n.announceAt {
+		return false, nil
+	}
+	if n.fence.upTo < n.announceAt {
+		n.fence = fencing{n.log.synced, n.host.BeginFence()}
+	}
+	switch err := n.fence.outcome(); {
+	case errors.Is(err, ErrFencing):
+		return false, nil
+	case err != nil:
+		n.fence = fencing{}
+		return false, err
+	}
+	return true, nil
+}
+
+// restsOnFences reports whether this replica's host has the answers that a fence calls for, and the log has had fences.
+func (n *Node) restsOnFences() bool {
+	return n.host.MeetsFences && n.log.levelsAt(n.log.last).Active.Covers(LevelFences)
+}
+
+// unconfirmedLearners yields the learners that may have been promoted after a fence that this log has passed, and have not shown otherwise.
+func (n *Node) unconfirmedLearners(yield func(backend.HostID) bool) {
+	for host := range n.learners {
+		c := n.roll.hosts[host]
+		confirmed := c.answered != 0 && !n.hasForgotten(host) && !c.outdoes(n.log.lastPosition())
+		if n.seat(host) != nil && !confirmed && !yield(host) {
+			return
+		}
+	}
+}
+
+func (n *Node) hasUnconfirmedLearner() bool {
+	for range n.unconfirmedLearners {
+		return true
+	}
+	return false
+}
+
+// withholdsFromRollCall reports whether this learner's answer must wait for its own host's answers. It may have been promoted, and have
+// fenced as the leader, since its own disk was copied.
+func (n *Node) withholdsFromRollCall() bool {
+	return n.standing == backend.Unproven && n.host.Unanswered.TooMany() && !n.host.MeetsFences && n.host.IsLargeFleet
+}

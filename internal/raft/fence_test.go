@@ -1,0 +1,106 @@
+package raft
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// fencedThree returns a group of three voters and a seated learner, host 4, at the level of fences.
+func fencedThree(t *testing.T) *world {
+	w := threeOf(t, 4)
+	for host := range id(4) {
+		w.at(host + 1).supports = LevelFences
+		w.restart(host + 1)
+	}
+	w.elect(1)
+	w.beat(1)
+	_, _ = w.change(1, Change{Add: []id{4}})
+	w.pass(2 * time.Second)
+	w.at(1).ProposeLevel(LevelFences)
+	w.pass(time.Second)
+	w.expect(w.at(2).Levels().Active == LevelFences, "the level is active")
+	return w
+}
+
+// holdFences returns the outcomes of the fences that a host begins from now on. Each is under way until the test sets it.
+func (w *world) holdFences(host id) *[]error {
+	outcomes := new([]error)
+	w.at(host).host.BeginFence = func() Fence {
+		i := len(*outcomes)
+		*outcomes = append(*outcomes, ErrFencing)
+		return func() error { return (*outcomes)[i] }
+	}
+	return outcomes
+}
+
+func TestALearnerIsPromotedOnlyAfterAFenceThatCoversTheLastChange(t *testing.T) {
+	w, promotion := fencedThree(t), Change{Promote: []id{4}}
+	fences := w.holdFences(1)
+	progress, _ := w.change(1, promotion)
+	w.expect(progress == Waiting && len(*fences) == 1, "it waits for one fence")
+	w.expect(w.propose(1, "meanwhile") == w.at(1).commit, "writes go on")
+
+	(*fences)[0] = nil
+	_, _ = w.change(1, Change{Addresses: map[backend.HostID]string{2: "moved"}})
+	progress, _ = w.change(1, promotion)
+	w.expect(progress == Waiting && len(*fences) == 2, "a fence from before another change does not count")
+
+	failure := errors.New("too few")
+	(*fences)[1] = failure
+	_, err := w.change(1, promotion)
+	w.expect(errors.Is(err, failure) && countVoters(w.at(1).members) == 3, "a fence that fails ends the change")
+	_, _ = w.change(1, promotion)
+	(*fences)[2] = nil
+	progress, _ = w.change(1, promotion)
+	w.expect(progress == Done, "the next one lets it through")
+}
+
+func TestAFenceDoesNotOutliveItsTerm(t *testing.T) {
+	w, promotion := fencedThree(t), Change{Promote: []id{4}}
+	fences := w.holdFences(1)
+	_, _ = w.change(1, promotion)
+	(*fences)[0] = nil
+	w.at(1).becomeFollower(0)
+	w.pass(3 * time.Second)
+	w.at(w.leader()).HandOver(1)
+	w.pass(2 * time.Second)
+	progress, _ := w.change(1, promotion)
+	w.expect(progress == Waiting && len(*fences) == 2, "the new term has its own")
+}
+
+// twoSilent tells some hosts that two of a large fleet have not answered, which is few enough for a fence or not.
+func (w *world) twoSilent(meetsFences bool, hosts ...id) {
+	for _, host := range hosts {
+		w.at(host).host.Answers = Answers{Unanswered: Unanswered{20, 21}, IsLargeFleet: true, MeetsFences: meetsFences}
+	}
+}
+
+// The voters' disks may be from between the fence and the promotion.
+func TestAGroupDoesWithoutTwoHostsOnlyOnceItsLearnerHasAnsweredWithItsSeatAndItsOwnAnswers(t *testing.T) {
+	w := fencedThree(t)
+	own := w.at(4).disk.clone()
+	w.blackout(1, 2, 3, 4)
+	w.twoSilent(true, 1, 2, 3)
+	w.expect(!w.serves(1, 2, 3) && strings.Contains(w.at(1).Status().Withholds, "learners [4]"), "even a sole learner must answer")
+	w.wipe(4)
+	w.expect(!w.serves(1, 2, 3, 4), "an erased one does not count")
+	w.restore(4, own)
+	w.twoSilent(false, 4)
+	w.expect(!w.serves(1, 2, 3, 4), "nor does one whose own disk may yet be found old")
+	w.twoSilent(true, 4)
+	w.expect(w.serves(1, 2, 3, 4), "the group serves")
+}
+
+func TestADemotedLearnerShowsARollCallThatItWasPromoted(t *testing.T) {
+	w := fencedThree(t)
+	before := w.at(1).log.lastPosition()
+	_, _ = w.change(1, Change{Promote: []id{4}})
+	_, _ = w.change(1, Change{Demote: []id{4}})
+	_, _ = w.change(1, Change{Demote: []id{3}})
+	w.blackout(4)
+	w.expect(isLater(w.at(4).lastForRollCall(RecoveryProbe{RollCall: true}), before), "it does so though it knows of no commit")
+}

@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// fenceWidth bounds how many hosts are told at once.
+const fenceWidth = 64
+
+var errNoPoint = errors.New("this host's store has no point to tell")
+
+// FenceOutcome says what has come of telling some hosts.
+type FenceOutcome struct {
+	// Noted counts the hosts on accepted stores that have synced the note.
+	Noted int
+	// Empty counts those that are up, but on no store that an operator has accepted. No start takes their answers.
+	Empty int
+	// Missed are the others that were tried.
+	Missed []backend.HostID
+}
+
+// Fence has some hosts sync a note of how far this host's store has come by now. It returns once enough have, or all were tried.
+func (t *Transport) Fence(hosts []backend.HostID, enough int) (outcome FenceOutcome) {
+	type attempt struct {
+		host backend.HostID
+		err  error
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	waiting, ended, running := runs.Ranked(t.opts.Host, hosts), make(chan attempt, len(hosts)), 0
+	for outcome.Noted < enough && len(waiting)+running > 0 {
+		for ; running < fenceWidth && len(waiting) > 0; running, waiting = running+1, waiting[1:] {
+			go func(host backend.HostID) { ended <- attempt{host, t.tellDurably(ctx, host)} }(waiting[0])
+		}
+		running--
+		switch a := <-ended; {
+		case a.err == nil:
+			outcome.Noted++
+		case errors.Is(a.err, errUnaccepted) || errors.Is(a.err, ErrNotJoined):
+			outcome.Empty++
+		default:
+			outcome.Missed = append(outcome.Missed, a.host)
+		}
+	}
+	slices.Sort(outcome.Missed)
+	return outcome
+}
+
+// tellDurably returns nil once a host has synced a note of the store's present point. Only its dial ends with ctx.
+func (t *Transport) tellDurably(ctx context.Context, host backend.HostID) error {
+	c, err := t.openLine(ctx, host, t.limits.dialTimeout)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, t.limits.acceptTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { c.close(errIdle) })
+	point, ok := t.opts.Notebook.Reached()
+	if !ok {
+		return errNoPoint
+	}
+	c.writeOnLine(wire.AppendKeepalive(wire.AppendPoint(nil, point)))
+	if _, _, err := c.readOnLine(); err != nil {
+		return err
+	}
+	if c.hello.Unaccepted {
+		return errUnaccepted
+	}
+	return nil
+}
+
+// succeedFormerStore tells every known host of this host's store, once, if a keeper has last heard the host on another.
+// The answer of a host that has such a note counts for less: see [runs.Inquiry].
+func (t *Transport) succeedFormerStore(keepers *wire.Hello) {
+	point, ok := t.opts.Notebook.Reached()
+	if !ok || !answerOf(keepers).RanOnAnother(point.Store) || t.introduced.Swap(point.Store) == point.Store {
+		return
+	}
+	if known := t.Known(); runs.FenceSize(len(known)+1) > 0 {
+		t.running.Go(func() { t.Fence(known, len(known)) })
+	}
+}
+
+func answerOf(theirs *wire.Hello) runs.Answer {
+	return runs.Answer{Notes: theirs.Notes, Hosts: theirs.Hosts}
+}
