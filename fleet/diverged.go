@@ -118,8 +118,11 @@ func partialForDivergence(groups []afloat.GroupID) error {
 }
 
 // CheckExport says what [afloat.ExportStore] cannot know of a fleet's stopped store. Its error matches
-// [afloat.ErrPartialBackup] if the store holds a group whose replicas differed when they were last compared.
+// [afloat.ErrPartialBackup] if the store holds a group whose replicas differed when they were last compared, or if its host was on probation.
 func CheckExport(c afloat.Config) error {
+	if err := checkPassed(c); err != nil {
+		return err
+	}
 	var groups []afloat.GroupID
 	data, err := afloat.ReadNote(c, divergedNote)
 	if err != nil || json.Unmarshal(data, &groups) != nil || len(groups) == 0 {

@@ -63,9 +63,8 @@ func TestTheLastRightStateIsNotSetAsideWhenTheNewBuildComesToItsHost(t *testing.
 	testenv.Run(t, func(t *testing.T) {
 		f := startTaught(t)
 		f.snapshotAll(3)
-		third := []afloat.HostID{3}
-		f.mustFail(f.Forward(f.ctx, Rollout{Hosts: third}), ErrDiffers, "than host 3", "no reference")
-		f.must(f.Forward(f.ctx, Rollout{Hosts: third, NoCompare: true}))
+		f.mustFail(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{3}}), ErrDiffers, "than host 3", "no reference")
+		f.must(f.EndProbation(f.ctx, 3))
 		f.must(errors.Join(f.Refill(f.ctx, 1, 1, 3), f.Refill(f.ctx, 1, 2, 3)))
 		f.must(f.Back(f.ctx, Rollout{}))
 		f.expectCountOfOne()
@@ -107,5 +106,20 @@ func TestAnOldReplicaThatRotsInARolloutIsSetAsideByOriginalOnes(t *testing.T) {
 		if f.must(err); c.state.agreement != diverged || len(c.state.dissenters) != 1 || c.state.dissenters[0] != 2 {
 			t.Fatalf("the verdict is %+v", c.state)
 		}
+	})
+}
+
+func TestAnExportOfAHostOnProbationIsPartial(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.leaveCanaryOnProbation()
+		f.stop(1)
+		f.mustFail(CheckExport(f.config(1, "v2")), afloat.ErrPartialBackup, "on probation")
+		f.must(f.start(1, "v2"))
+		f.awaitHealth()
+		f.must(f.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{1}}))
+		f.stop(1)
+		f.must(CheckExport(f.config(1, "v2")))
 	})
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/afloat-raft/afloat"
@@ -118,11 +119,35 @@ func (a *Agent) saveProbation(record probationRecord) error {
 	return err
 }
 
+// checkPassed makes an export partial if a build on probation has computed the states in a stopped store.
+func checkPassed(c afloat.Config) error {
+	var record probationRecord
+	if data, _ := afloat.ReadNote(c, probationNote); json.Unmarshal(data, &record) == nil && record.Build != "" && !record.Passed {
+		if dir := readCache(c).dir; dir == nil || dir.Rollout != nil && dir.Rollout.Stage != WentBack { // 4e5f285d leaves the record as it finds it.
+			return fmt.Errorf("%w: the host was on probation, so its states may be wrong; export a host of the old build", afloat.ErrPartialBackup)
+		}
+	}
+	return nil
+}
+
 // isWaived reports whether this build is not to be compared with the old one of the open rollout.
 func (a *Agent) isWaived() bool {
 	a.probation.Lock()
 	defer a.probation.Unlock()
 	return a.probation.record.Waived && a.newest().Rollout.isNewBuild(a.self.ID, a.identity)
+}
+
+// EndProbation lets a host lead and answer, although no comparison has passed it. It needs no other host. It is for a group that waits for a
+// state which only this host has. If the host's build is faulty, its wrong states spread.
+func (c *Client) EndProbation(ctx context.Context, host afloat.HostID) error {
+	r := c.surveyOf(ctx, []afloat.HostID{host}).reports[host]
+	switch {
+	case r == nil:
+		return fmt.Errorf("host %d does not answer; nothing was changed", host)
+	case !r.OnProbation && r.Replicas.OnProbation == 0:
+		return nil
+	}
+	return c.order(ctx, host, "probation/end", order{Boot: r.Boot})
 }
 
 // endProbation is a driver's order. It names the start of this host whose replicas that driver has compared.

@@ -16,6 +16,13 @@ import (
 // host whose replica the operator takes to be right.
 func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from afloat.HostID) error {
 	s, p, err := c.surveyGroup(ctx, group)
+	if err == nil && s.leaderOf(group) == nil { // The refill before this one may have made the leader hand over.
+		_ = c.insist(ctx, c.patience, func() error {
+			_, err := c.leaderOf(ctx, group, p.Hosts)
+			return err
+		})
+		s, p, err = c.surveyGroup(ctx, group)
+	}
 	if err != nil {
 		return err
 	}

@@ -585,6 +585,12 @@ One file for each decision: the problem, the options with their figures, what fa
 - [hashicorp-adapter](design/hashicorp-adapter.md): the adapter for hashicorp/raft.
 - [kubernetes](design/kubernetes.md): the Kubernetes recipe.
 - [leaders-by-load](design/leaders-by-load.md): measuring traffic, and spreading leaders by it.
+- [what-a-checksum-covers](design/what-a-checksum-covers.md): a trail of all that the kit's commands have done.
+- [what-leaves-a-replica-on-probation](design/what-leaves-a-replica-on-probation.md): the courier, the mover, and a leader without a successor.
+- [lineage](design/lineage.md): trusting a replica by where its state has come from.
+- [one-mark-for-a-lane](design/one-mark-for-a-lane.md): a message's cost after many moves.
+- [closed-after-a-recovery](design/closed-after-a-recovery.md): slots and messages that wait for an operator, and the slot that had no group.
+- [changed-checks-grow-compare](testing/changed-checks-grow-compare.md): the checks that changed with those five.
 - [moving-slots](design/moving-slots.md): moving slots between groups.
 - [packages](design/packages.md): packages, and what an upgrade of one may touch.
 - [passwords-roles-and-audit](design/passwords-roles-and-audit.md): passwords roles and audit.

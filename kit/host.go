@@ -89,6 +89,7 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	ownCuts, otherCuts := new(cuts), options.Cuts
 	options.Cuts = map[string]fleet.Cuts{s.Name: ownCuts}
 	maps.Copy(options.Cuts, otherCuts)
+	options.Closures = duties.mover
 	agent, err := fleet.Start(config, options)
 	if err != nil {
 		return nil, errors.Join(err, db.Close())

@@ -111,6 +111,8 @@ func (r rules) Query(v *state.View, name string, payload []byte) ([]byte, error)
 	return handle(v, payload)
 }
 
+func (r rules) HasMessages() bool { return len(r.messages) > 0 }
+
 func (r rules) Message(tx *state.Tx, name string, payload []byte) error {
 	handle, err := find(r.messages, "message", name)
 	if err == nil {

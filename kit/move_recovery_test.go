@@ -25,6 +25,13 @@ func (d *stepped) survivorOf(group afloat.GroupID) (recoverFromIt func()) {
 	}
 }
 
+// reopenAll does what an operator would who gives up all that recoveries have lost.
+func (d *stepped) reopenAll() {
+	for group := range d.mover.Closed() {
+		check(d.t, d.mover.Reopen(d.t.Context(), group, must(d.mover.Closure(d.t.Context(), group))))
+	}
+}
+
 // recoverAmidAMove takes some groups back from one step of a move to an earlier one. Step 0 is before the move, and the last is after it.
 func recoverAmidAMove(t *testing.T, from, to int, whom func(move.Move) []afloat.GroupID) {
 	d, steps := newStepped(t, newScripted(1, 0)), 0
@@ -38,6 +45,10 @@ func recoverAmidAMove(t *testing.T, from, to int, whom func(move.Move) []afloat.
 			}
 		}
 		if steps++; steps == from+1 {
+			if len(recoveries) > 1 { // Two groups go back at one moment, so the first one's mover must not read the second meanwhile.
+				d.mover.SetLeads(m.From, false)
+				defer d.mover.SetLeads(m.From, true)
+			}
 			for _, recovery := range recoveries {
 				recovery()
 			}
@@ -54,13 +65,21 @@ func recoverAmidAMove(t *testing.T, from, to int, whom func(move.Move) []afloat.
 	step(0, afloat.Request{})
 	slots, err := d.Client().Slots(ctx)
 	check(t, err)
+	// The slot may lack rows only if the taker alone goes back before its copy is sealed, once the giver may have finished.
+	const firstPage, sealed, finish = 3, 5, 8
+	mayLack := whom(m)[0] == m.To && to <= sealed && from >= finish
+	if servers := d.fleet.servers(m.Slots.First); len(servers) > 0 {
+		d.want("before any reopening", "a=1 ", nil, scan)
+	} else if !mayLack {
+		t.Fatal("the slot is closed, though its rows are not lost")
+	}
+	d.reopenAll()
 	if servers := d.fleet.servers(m.Slots.First); len(servers) != 1 || servers[0] != slots.GroupOf(m.Slots.First) || steps <= from {
 		t.Fatalf("after %d steps, groups %v serve the slot, and the moves are %v", steps, servers, slots.Moves)
 	}
 	_, err = d.Client().Move(ctx, d.moveOf("key"))
 	check(t, err)
 	// The key is lost only if the taker alone goes back before its first page, once the giver may have finished.
-	const firstPage, finish = 3, 8
 	if whom(m)[0] != m.To || to > firstPage || from < finish {
 		d.want("2", "a=1 ", nil, scan)
 	}
@@ -106,6 +125,7 @@ func TestARecoveryWhileAnotherGroupSettlesLeavesTheSlotOneGroup(t *testing.T) {
 			recoverTaker()
 			time.Sleep(time.Minute)
 			synctest.Wait()
+			d.reopenAll()
 			if servers := d.fleet.servers(m.Slots.First); len(servers) != 1 || steps < late {
 				t.Fatalf("with step %d of %d late, groups %v serve the slot", late, steps, servers)
 			}

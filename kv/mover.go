@@ -31,7 +31,7 @@ const (
 // Mover is one host's part in moving slots between a fleet's groups. It carries out the moves of the groups that the host leads,
 // and learns where slots have gone: from the host's own replicas, and from the other hosts.
 //
-// Register [Mover.Kind], make [Mover.SetLeads] the host's event Leads, set [ServerOptions.Mover], give the fleet [SlotsVersion], and call [Mover.Run].
+// Register [Mover.Kind], make [Mover.SetLeads] the host's event Leads, set [ServerOptions.Mover], give the fleet [SlotsVersion] and [Mover.Closures], and call [Mover.Run].
 // Every host of a fleet must do so before [NewGrowth] is used on it.
 type Mover struct {
 	mover *move.Mover
@@ -56,6 +56,9 @@ func (m *Mover) Kind(level uint16) afloat.Kind { return kind(level, m) }
 
 // SetLeads is for [afloat.Events.Leads]. It does not block.
 func (m *Mover) SetLeads(group afloat.GroupID, leads bool) { m.mover.SetLeads(group, leads) }
+
+// Closures is for [fleet.Options].
+func (m *Mover) Closures() fleet.Closures { return m.mover }
 
 // Run adds the endpoints of moves to the host's admin port, and works until ctx ends.
 func (m *Mover) Run(ctx context.Context, agent *fleet.Agent) {

@@ -15,16 +15,22 @@ import (
 func TestTheFormatsKeepTheirGoldenBytes(t *testing.T) {
 	slots := route.Range{First: 1, Last: 2}
 	moves, ending := route.Moves{{Slots: slots, Group: 3, Epoch: 4}}, Ending{5, "why"}
-	e := entry{sweep, 1, 2, 3, slots, 4, 5, []Row{{Key: []byte("gone")}, {Key: []byte("empty"), Value: []byte{}}}, true, []byte{6}, moves, ending, nil}
+	e := entry{sweep, 1, 2, 3, slots, 4, 5, []Row{{Key: []byte("gone")}, {Key: []byte("empty"), Value: []byte{}}}, true, []byte{6}, moves, ending, nil, 0, nil}
 	s := State{
 		1, 2, []route.Range{slots}, moves, []afloat.GroupID{3}, Giving{Undone, slots, 4}, Taking{5, slots, 6, 7, true},
-		8, map[afloat.GroupID]uint64{9: 10, 1: 2}, ending, []route.Range{slots}, []byte{11}, false,
+		8, map[afloat.GroupID]uint64{9: 10, 1: 2}, ending, []route.Range{slots}, []byte{11}, false, 0, nil, false,
 	}
 	if got := fmt.Sprintf("%x %x", xxhash.Sum64(encode(&e)), xxhash.Sum64(encode(&s))); got != "62d14637c4526263 d093ddd492987dd4" {
 		t.Fatalf("the hashes are %s, of\n%q\n%q", got, encode(&e), encode(&s))
 	}
-	if got := fmt.Sprintf("%s %s", encode(&entry{Step: reclaim, Takers: []afloat.GroupID{1}}), Doubt(nil, 2)); got != "\xa2dStep\x0dfTakers\x81\x01 \xa3gFounded\x02gInDoubt\xf5gVersion\x00" {
+	doubt, _ := Decode(Doubt(nil, 2))
+	doubt.Recovery = 0 // It is random.
+	if got := fmt.Sprintf("%s %s", encode(&entry{Step: reclaim, Takers: []afloat.GroupID{1}}), encode(&doubt)); got != "\xa2dStep\x0dfTakers\x81\x01 \xa3gFounded\x02gInDoubt\xf5gVersion\x00" {
 		t.Fatalf("a recovery's bytes are %q", got)
+	}
+	e, s = entry{Step: reopen, Recovery: 1, Ranges: []route.Range{slots}}, State{Recovery: 1, Closed: []route.Range{slots}, HoldsMessages: true}
+	if got := fmt.Sprintf("%x %x", xxhash.Sum64(encode(&e)), xxhash.Sum64(encode(&s))); got != "276df82526963965 9ed561cbba9ee91" {
+		t.Fatalf("the hashes are %s, of\n%q\n%q", got, encode(&e), encode(&s))
 	}
 }
 

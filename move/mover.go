@@ -43,11 +43,16 @@ type Mover struct {
 	pending map[afloat.GroupID]*Replica
 	leads   map[afloat.GroupID]bool
 	working map[afloat.GroupID]context.CancelFunc
+	// closed has the state of each replica that is in doubt, or waits for an operator.
+	closed map[afloat.GroupID]*State
 }
 
 // NewMover returns a mover that only takes notes until [Mover.Run] is called.
 func NewMover(log *slog.Logger) *Mover {
-	return &Mover{log: log, pending: map[afloat.GroupID]*Replica{}, leads: map[afloat.GroupID]bool{}, working: map[afloat.GroupID]context.CancelFunc{}}
+	return &Mover{
+		log: log, pending: map[afloat.GroupID]*Replica{}, leads: map[afloat.GroupID]bool{},
+		working: map[afloat.GroupID]context.CancelFunc{}, closed: map[afloat.GroupID]*State{},
+	}
 }
 
 // Run works until ctx ends, and returns once all of its goroutines have.
@@ -73,7 +78,11 @@ func (m *Mover) Report(r *Replica) {
 		delete(m.pending, r.group)
 		m.attend(r.group)
 	}
-	if s := r.written.Load(); s != nil && (s.InDoubt || s.Out.Phase != Idle || len(s.Trash) > 0) {
+	s := r.written.Load()
+	if delete(m.closed, r.group); s != nil && (s.InDoubt || s.awaitsOperator()) {
+		m.closed[r.group] = s
+	}
+	if s != nil && (s.InDoubt || s.Out.Phase != Idle || len(s.Trash) > 0) {
 		m.pending[r.group] = r
 	} else {
 		delete(m.pending, r.group)
@@ -143,7 +152,7 @@ func (m *Mover) settle(ctx context.Context, group afloat.GroupID) {
 	w := writer{groups: m.groups}
 	switch before, after, err := w.settle(ctx, group); {
 	case err == nil && before.InDoubt:
-		m.log.Warn("a recovered group has learned which slots are its own", "group", group, "had", before.Owned, "has", after.Owned)
+		m.log.Warn("a recovered group has learned which slots are its own", "group", group, "had", before.Owned, "has", after.Owned, "closed", after.Closed)
 	case err != nil && ctx.Err() == nil:
 		m.log.Warn("a recovered group serves no slot until every other group has answered it", "group", group, "err", err)
 		sleep(ctx, maxPause)

@@ -71,6 +71,15 @@ func (o Operator) Survey(ctx context.Context, more ...afloat.GroupID) (Layout, e
 	return layout, nil
 }
 
+// surveyAll is [Operator.Survey] for every group of the service, and one that the directory may not have shown yet.
+func (o Operator) surveyAll(ctx context.Context, group afloat.GroupID) (Layout, error) {
+	all, err := o.Groups.Groups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return o.Survey(ctx, append(all, group)...)
+}
+
 // Settled is [Operator.Survey], once no move is under way. Every slot is then in exactly one group of the layout.
 func (o Operator) Settled(ctx context.Context, more ...afloat.GroupID) (Layout, error) {
 	for before := Layout(nil); ; sleep(ctx, pollPause) {
@@ -140,6 +149,8 @@ func (o Operator) do(ctx context.Context, m Move) (time.Duration, error) {
 			return 0, err
 		case taker.owns(m.Slots):
 			return giver.Last.Frozen, nil
+		case giver.awaitsOperator() && !giver.InDoubt:
+			return 0, fmt.Errorf("group %d: %w", m.From, ErrClosed)
 		case !giver.owns(m.Slots):
 			return 0, fmt.Errorf("group %d does not have all of those slots: %w", m.From, afloat.ErrInvalid)
 		}

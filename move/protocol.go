@@ -45,6 +45,8 @@ const (
 	settle
 	reclaim
 	learn
+	adopt
+	reopen
 )
 
 // Row is one key of a state machine, with its value. A nil value stands for a row that was deleted.
@@ -71,7 +73,10 @@ type entry struct {
 	Moves   route.Moves `cbor:",omitempty"`
 	Ending  Ending      `cbor:",omitzero"`
 
-	Takers []afloat.GroupID `cbor:",omitempty"`
+	// These are for the steps after a forced recovery. In a settle, Seal means that the group's sealed copy is the one that was committed.
+	Takers   []afloat.GroupID `cbor:",omitempty"`
+	Recovery uint64           `cbor:",omitempty"`
+	Ranges   []route.Range    `cbor:",omitempty"`
 }
 
 // verdict says whether a step was taken, now or earlier.
@@ -124,12 +129,19 @@ func (s *State) take(self afloat.GroupID, e *entry, store Store) (verdict, error
 	case activate:
 		return s.activate(e), nil
 	case settle:
+		if s.InDoubt && e.Recovery != s.Recovery {
+			return refused, nil
+		}
 		return s.settle(self, e), nil
 	case learn:
 		if s.InDoubt {
-			s.Moves = s.Moves.Merge(e.Moves)
+			s.learn(self, e.Moves)
 		}
 		return taken, nil
+	case adopt:
+		return s.adopt(self, e), nil
+	case reopen:
+		return s.reopen(self, e), nil
 	case reclaim:
 		return s.reclaim(self, e), nil
 	case drop:
@@ -143,7 +155,7 @@ func (s *State) give(self afloat.GroupID, e *entry) verdict {
 	switch {
 	case s.Out.Phase != Idle:
 		return busy
-	case e.Peer == 0 || e.Peer == self || !e.Slots.Valid() || !s.owns(e.Slots):
+	case e.Peer == 0 || e.Peer == self || !e.Slots.Valid() || !s.owns(e.Slots) || s.awaitsOperator():
 		return refused
 	}
 	s.Out, s.Last = Giving{Copying, e.Slots, e.Peer}, Ending{}

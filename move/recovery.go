@@ -3,6 +3,7 @@ package move
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/afloat-raft/afloat"
@@ -16,18 +17,77 @@ import (
 // The second reads the moves that all groups know of. A group that serves a slot knows the move that brought it, and a group that
 // has given one up knows where to. So the last known move of a slot says whether it is the recovered group's.
 //
-// The only group that knew of a move may be recovered before the settle step arrives. So a group records what it has learned, and surveys again.
-// Of two groups that settle side by side, at least one then sees the other's record, and waits until they agree.
+// The only group that knew of a move may be recovered before the settle step arrives. So the mover has every group in doubt record what it has
+// learned, and surveys again until nothing is new. A group that settles later then sees a record, and one that has settled is seen with its slots.
+//
+// But the move's taker may have been recovered and have settled, all before any record was made. It knows nothing of the move, and its giver would
+// leave the slots to it. So the mover also has such a taker adopt them.
+//
+// Whenever a group learns from others that slots have come to it, it lacks the entries that brought their rows. It closes them: see closed.go.
 
 // Doubt returns the state that a machine must put in place of [Replica.Encoded] in a snapshot that is [afloat.Point.Recovering].
 // founded is how many groups the service was founded with, or 0 if the machine does not know.
 func Doubt(encoded []byte, founded int) []byte {
 	s, _ := Decode(encoded) // Open has read it already.
-	s.InDoubt, s.Founded = true, max(s.Founded, founded)
+	s.InDoubt, s.Founded, s.Recovery = true, max(s.Founded, founded), rand.Uint64()
 	return encode(&s)
 }
 
-// settle ends the doubt. The group gives up the slots that have moved on, and takes those that have come, with such rows as it has.
+// within returns the moves of some slots.
+func within(moves route.Moves, slots []route.Range) (theirs route.Moves) {
+	for _, moved := range moves {
+		for _, common := range route.Common([]route.Range{moved.Slots}, slots) {
+			moved.Slots = common
+			theirs = append(theirs, moved)
+		}
+	}
+	return theirs
+}
+
+// unheardOf returns the slots whose last move has brought them to the group, if the group has no record of that move.
+func (s *State) unheardOf(self afloat.GroupID, known route.Moves) (slots []route.Range) {
+	for _, moved := range s.Moves.Merge(known) {
+		if moved.Group != self {
+			continue
+		}
+		news := []route.Range{moved.Slots}
+		for _, own := range within(s.Moves, news) {
+			if own.Epoch == moved.Epoch {
+				news = route.Without(news, own.Slots)
+			}
+		}
+		slots = route.Union(slots, news)
+	}
+	return slots
+}
+
+func (s *State) learn(self afloat.GroupID, known route.Moves) {
+	s.Closed, s.Moves = route.Union(s.Closed, s.unheardOf(self, known)), s.Moves.Merge(known)
+}
+
+// orphans returns the slots that have moved to a group which has no trace of that. In any move that it has not lost, it has a sealed copy, or the record.
+func (s *State) orphans(self afloat.GroupID, known route.Moves) []route.Range {
+	slots := route.Minus(s.unheardOf(self, known), s.Owned)
+	if s.In.Sealed {
+		return route.Without(slots, s.In.Slots)
+	}
+	return slots
+}
+
+// adopt has a group that is not in doubt own its orphans, and keep them closed.
+func (s *State) adopt(self afloat.GroupID, e *entry) verdict {
+	slots := s.orphans(self, e.Moves)
+	if s.In.From != 0 && route.Touched(slots, s.In.Slots) { // That attempt is of a lost history, since its giver does not have the slots.
+		s.hear(&entry{Peer: s.In.From, Attempt: s.In.Attempt})
+	}
+	if len(slots) > 0 && (len(s.Trash) > 0 || s.Out.Phase != Idle && route.Touched(slots, s.Out.Slots)) {
+		return busy
+	}
+	s.Owned, s.Closed, s.Moves = route.Union(s.Owned, slots), route.Union(s.Closed, slots), s.Moves.Merge(within(e.Moves, slots))
+	return taken
+}
+
+// settle ends the doubt. The group gives up the slots that have moved on. It takes those that have come, and closes them unless it has their whole copy.
 func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 	switch {
 	case !s.InDoubt:
@@ -35,12 +95,16 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 	case len(s.Trash) > 0: // A sweep must never meet a slot that the group owns.
 		return busy
 	}
-	known, held := s.Moves.Merge(e.Moves), s.Owned
+	s.learn(self, e.Moves)
+	known, held, whole := s.Moves, s.Owned, route.Minus(s.Owned, s.Closed)
 	if s.In.From != 0 {
-		held = route.With(held, s.In.Slots)
+		if held = route.With(held, s.In.Slots); e.Seal && s.In.Sealed {
+			whole = route.With(whole, s.In.Slots)
+		}
 	}
 	s.InDoubt, s.In, s.Owned = false, Taking{}, route.Map{Founded: s.Founded, Moves: known}.RangesOf(self)
-	if s.discard(held...); (s.Out.Phase == Copying || s.Out.Phase == Frozen) && !s.owns(s.Out.Slots) {
+	s.Closed = route.Minus(s.Owned, whole)
+	if s.discard(held...); (s.Out.Phase == Copying || s.Out.Phase == Frozen) && (!s.owns(s.Out.Slots) || route.Touched(s.Closed, s.Out.Slots)) {
 		s.Out.Phase = Undone
 	}
 	// A client may know of a commit that was lost. The clock makes the group's slots outrank it.
@@ -68,70 +132,114 @@ func (w *writer) settle(ctx context.Context, self afloat.GroupID) (before, after
 	if err != nil {
 		return before, after, err
 	}
-	all, err := w.groups.Groups(ctx)
-	if err != nil {
-		return before, after, err
-	}
 	o := Operator{w.groups, slots.Founded}
-	layout, err := o.Survey(ctx, append(all, self)...)
+	// The group is read before all others, so that no survey can be older than the recovery that it settles.
+	if before, err = o.state(ctx, self); err != nil || !before.InDoubt {
+		return before, before, err
+	}
+	layout, err := o.surveyAll(ctx, self)
 	if err == nil {
-		err = w.decideMoves(ctx, self, layout)
+		err = w.decideMoves(ctx, o, self, layout)
 	}
 	if err == nil {
-		layout, err = w.agree(ctx, o, self, layout.Groups())
+		layout, err = w.agree(ctx, o, layout.Groups())
+	}
+	if err == nil {
+		err = w.houseOrphans(ctx, o, layout)
 	}
 	if err != nil {
 		return before, after, err
 	}
-	e := entry{Step: settle, Founded: o.Founded, Moves: layout.moves(), Attempt: clock()}
+	e := entry{Step: settle, Founded: o.Founded, Moves: layout.moves(), Attempt: clock(), Recovery: before.Recovery, Seal: layout.hasWholeCopy(self)}
 	for _, group := range layout.Groups() {
 		if layout[group].Heard[self] > 0 {
 			e.Takers = append(e.Takers, group)
 		}
 	}
 	a, err := w.write(ctx, self, e)
-	return layout[self], a.State, err
+	return before, a.State, err
 }
 
-var errDisagreement = errors.New("another recovered group has yet to learn of a move")
+// hasWholeCopy reports whether a group's sealed copy is that of its giver's last attempt, and whether the slots have not moved since.
+func (l Layout) hasWholeCopy(self afloat.GroupID) bool {
+	in := l[self].In
+	giver, slots := l[in.From], []route.Range{in.Slots}
+	committed := giver.Out.Phase == Given && giver.Attempt == in.Attempt || giver.Out.Phase == Idle && giver.Attempt == in.Attempt+1 && giver.Last.Undone == ""
+	return in.Sealed && committed && slices.Equal(within(giver.Moves, slots), within(l.moves(), slots))
+}
 
-// agree is the second round. It returns a survey in which every group in doubt, this one included, has on record which slots are this one's.
-func (w *writer) agree(ctx context.Context, o Operator, self afloat.GroupID, groups []afloat.GroupID) (Layout, error) {
-	own := func(moves route.Moves) []route.Range {
-		return route.Map{Founded: o.Founded, Moves: moves}.RangesOf(self)
-	}
-	for range 2 {
+// maxSurveys bounds the second round, since other groups may go on moving slots.
+const maxSurveys = 4
+
+var errDisagreement = errors.New("slots have kept moving while a recovered group learned of their moves")
+
+// agree is the second round. It returns a survey in which every group in doubt has on record which group has each slot.
+func (w *writer) agree(ctx context.Context, o Operator, groups []afloat.GroupID) (Layout, error) {
+	for range maxSurveys {
 		layout, err := o.Survey(ctx, groups...)
-		known := layout.moves()
-		disagrees := func(group afloat.GroupID) bool {
-			return layout[group].InDoubt && !slices.Equal(own(layout[group].Moves), own(known))
-		}
-		if err != nil || !slices.ContainsFunc(groups, disagrees) {
-			return layout, err
-		}
-		if _, err := w.write(ctx, self, entry{Step: learn, Founded: o.Founded, Moves: known}); err != nil {
+		if err != nil {
 			return nil, err
+		}
+		known, agreed := layout.moves(), true
+		for group, s := range layout {
+			if s.InDoubt && !slices.Equal(s.Moves, known) {
+				agreed = false
+				if _, err := w.write(ctx, group, entry{Step: learn, Founded: o.Founded, Moves: known}); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if agreed {
+			return layout, nil
 		}
 	}
 	return nil, errDisagreement
 }
 
+// houseOrphans gives each slot of a survey that has no group to the one that its last move names. A giver that has not finished decides for itself.
+func (w *writer) houseOrphans(ctx context.Context, o Operator, layout Layout) error {
+	known := layout.moves()
+	for group, s := range layout {
+		slots := s.orphans(group, known)
+		if len(slots) == 0 {
+			continue
+		}
+		for _, other := range layout {
+			if !other.InDoubt {
+				slots = route.Minus(slots, other.Owned)
+			}
+			if other.Out.Phase == Given && other.Out.To == group {
+				slots = route.Without(slots, other.Out.Slots)
+			}
+		}
+		if len(slots) > 0 && !s.InDoubt {
+			if _, err := w.write(ctx, group, entry{Step: adopt, Founded: o.Founded, Moves: within(known, slots)}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // decideMoves is the first round. It does nothing if another mover has settled the doubt.
-func (w *writer) decideMoves(ctx context.Context, self afloat.GroupID, layout Layout) error {
+func (w *writer) decideMoves(ctx context.Context, o Operator, self afloat.GroupID, layout Layout) error {
 	// The group is read after all others, so no attempt in the layout can have begun since its doubt ended.
-	if s, err := (Operator{Groups: w.groups}).state(ctx, self); err != nil || !s.InDoubt {
+	if s, err := o.state(ctx, self); err != nil || !s.InDoubt {
 		return err
 	}
 	known := layout.moves()
+	own := route.Map{Founded: o.Founded, Moves: known}.RangesOf(self)
 	for group, s := range layout {
 		if s.Out.Phase != Idle && (group == self || s.Out.To == self) {
 			if err := w.decideGiving(ctx, group, known); err != nil {
 				return err
 			}
 		}
-		e := entry{Step: drop, Peer: self, Attempt: s.In.Attempt}
+		// A third group may be giving the group's slots away in a history that another recovery has lost, with its activation still on its way.
+		concerned := s.In.From == self || s.In.From != 0 && route.Touched(own, s.In.Slots)
+		e := entry{Step: drop, Peer: s.In.From, Attempt: s.In.Attempt}
 		switch committed := known.GroupOf(s.In.Slots.First) == group; {
-		case s.In.From != self || s.InDoubt: // A taker that is in doubt deals with its own copy.
+		case !concerned || s.InDoubt: // A taker that is in doubt deals with its own copy.
 			continue
 		case committed && s.In.Sealed:
 			e.Step, e.Moves = activate, known

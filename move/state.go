@@ -47,6 +47,12 @@ type State struct {
 
 	// InDoubt means that a forced recovery may have taken the group back, so that it serves no slot. It and Founded can be set while Version is 0.
 	InDoubt bool `cbor:",omitempty"`
+	// Recovery is a random name for the last such recovery, so that an entry which was meant for one does nothing after another.
+	Recovery uint64 `cbor:",omitempty"`
+	// Closed are slots that the group owns, and may lack rows of. HoldsMessages means that it takes no message from another
+	// group, and lets none go. Both last until an operator reopens the group: see closed.go.
+	Closed        []route.Range `cbor:",omitempty"`
+	HoldsMessages bool          `cbor:",omitempty"`
 }
 
 // Phase is how far a giver has come.
@@ -90,10 +96,12 @@ type Ending struct {
 func (s *State) Serving() []route.Range {
 	if s.InDoubt {
 		return nil
-	} else if s.Out.Phase == Frozen {
-		return route.Without(s.Owned, s.Out.Slots)
 	}
-	return s.Owned
+	open := route.Minus(s.Owned, s.Closed)
+	if s.Out.Phase == Frozen {
+		return route.Without(open, s.Out.Slots)
+	}
+	return open
 }
 
 func (s *State) owns(slots route.Range) bool {

@@ -28,7 +28,7 @@ func (m Moves) find(s Slot) Moved {
 	return Moved{}
 }
 
-// Merge returns the later of each slot's moves in two lists.
+// Merge returns the later of each slot's moves in two lists. Only forced recoveries can give two moves one epoch, and the higher group's then counts.
 func (m Moves) Merge(other Moves) (merged Moves) {
 	var edges []Slot
 	for _, moved := range slices.Concat(m, other) {
@@ -41,7 +41,7 @@ func (m Moves) Merge(other Moves) (merged Moves) {
 	for i := 1; i < len(edges); i++ {
 		first, last := edges[i-1], edges[i]-1
 		next := m.find(first)
-		if theirs := other.find(first); theirs.Epoch > next.Epoch {
+		if theirs := other.find(first); cmp.Or(cmp.Compare(theirs.Epoch, next.Epoch), cmp.Compare(theirs.Group, next.Group)) > 0 {
 			next = theirs
 		}
 		switch n := len(merged) - 1; {

@@ -25,7 +25,7 @@ func groupCommand() *cobra.Command {
 		replicaCommand("transfer", "Hand a group's leadership to a host",
 			(*fleet.Client).Transfer, "Group %d is led by host %d."),
 		addReadOnlyCommand(), removeReadOnlyCommand(),
-		listGroupsCommand(), recoverCommand(), checksumCommand(), refillCommand(), addGroupsCommand())
+		listGroupsCommand(), recoverCommand(), reopenCommand(), checksumCommand(), refillCommand(), addGroupsCommand())
 }
 
 func replicaCommand(name, short string, call func(*fleet.Client, context.Context, afloat.GroupID, afloat.HostID) error, outcome string) *cobra.Command {

@@ -31,7 +31,7 @@ func hostSubcommands() []*cobra.Command {
 		}, func(ctx context.Context, op operator, id afloat.HostID) error {
 			return op.conclude(op.RemoveHost(ctx, id, op.printEvent), "Host %d is retired.", id)
 		}),
-		replaceCommand(), acceptCommand(), vouchCommand(), drainCommand(),
+		replaceCommand(), acceptCommand(), vouchCommand(), endProbationCommand(), drainCommand(),
 		operateOnHost(&cobra.Command{
 			Use:     "undrain --host N",
 			Short:   "Let a drained host lead again",

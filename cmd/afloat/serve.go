@@ -86,7 +86,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	agent, err := fleet.Start(s.config, fleet.Options{
 		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin, Check: newStartChecker(supervisor).check,
 		Spare: s.spare, RepairAfter: cmp.Or(s.repairAfter, -1),
-		Versions: map[string]fleet.Version{kv.KindName: kv.SlotsVersion},
+		Versions: map[string]fleet.Version{kv.KindName: kv.SlotsVersion}, Closures: mover.Closures(),
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
 		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failedBefore(s.config.Dir, name, supervisor), KnowsCrashes: true,
 		Connections: port.Connections, SecondPassword: func() bool { return s.passwords != nil && len(s.passwords.Passwords()) > 1 },

@@ -49,10 +49,16 @@ func (s *Shard) EndProbation() {
 }
 
 // judgeProbation exempts a group of one or two members, since no other replicas of such a group could agree on its state.
+// A strict probation exempts only a sole member, so that it does not end when a dead member is removed.
 func (r *replica) judgeProbation() {
 	members := len(r.node.Members())
-	r.onProbation = members != 1 && members != 2 && slices.Contains(r.shard.config.Probation, r.kind)
+	r.onProbation = slices.Contains(r.shard.config.Probation, r.kind) && members != 1 && (members != 2 || r.strictProbation())
 	r.node.SetProbation(r.onProbation)
+}
+
+func (r *replica) strictProbation() bool {
+	kind := r.machine.Kind()
+	return kind != nil && kind.StrictProbation
 }
 
 // withholds reports whether probation keeps the replica from giving out anything that its state machine has computed.
@@ -60,7 +66,7 @@ func (r *replica) withholds() bool {
 	if !r.onProbation || !r.node.Leads() || r.leader != r.shard.host.ID || r.term != r.node.Term() {
 		return r.onProbation
 	}
-	if kind := r.machine.Kind(); kind != nil && kind.StrictProbation {
+	if r.strictProbation() {
 		return true
 	}
 	grace := loneGrace

@@ -79,6 +79,9 @@ func TestEachSlotHasOneGroupAfterARecoveryFromBeforeAMove(t *testing.T) {
 					}
 				}
 			}
+			if recovered == 2 {
+				reopenTaker(t, r, groups, moved)
+			}
 			addToAll(r.dial(), func(slot route.Slot) int64 {
 				switch {
 				case !dir.Groups[owners.GroupOf(slot)-1].Has(hosts[0]):
@@ -90,4 +93,24 @@ func TestEachSlotHasOneGroupAfterARecoveryFromBeforeAMove(t *testing.T) {
 			})
 		})
 	}
+}
+
+// reopenTaker demands that group 2 serves none of the slots whose rows it has lost, and that status says so, until the operator gives them up.
+func reopenTaker(t *testing.T, r rig, groups *route.Client, lost route.Range) {
+	for i := range 64 {
+		if key := fmt.Append(nil, "key-", i); lost.Has(route.Slot(kv.Slot(key))) {
+			if got, err := groups.Read(r.ctx, 2, key); err != nil || !bytes.HasPrefix(got, []byte("-TRYAGAIN")) {
+				t.Fatalf("the taker answers %q for %s (%v)", got, key, err)
+			}
+		}
+	}
+	named := fmt.Sprintf("slots %d-%d", lost.First, lost.Last)
+	r.eventually("status names the slots and the command", func() bool {
+		out, _ := r.command(newProgram, r.operatorArgs("status")...).CombinedOutput()
+		return bytes.Contains(out, []byte(named)) && bytes.Contains(out, []byte("afloat group reopen --group 2"))
+	})
+	if out, err := r.command(newProgram, r.operatorArgs("group reopen", "--group", 2)...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte(named)) {
+		t.Fatalf("without an answer to its question, the command gives %v: %s", err, out)
+	}
+	r.operate("group reopen", "--all", "--yes")
 }

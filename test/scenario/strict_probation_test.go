@@ -40,14 +40,26 @@ func TestOnlyALeaderWhoseStateIsTrustedIsToldThatItLeads(t *testing.T) {
 	})
 }
 
+// strict returns a build that starts on a strict probation.
+func strict(b afloattest.Build) afloattest.Build {
+	b.Kinds = slices.Clone(b.Kinds)
+	b.Kinds[0].StrictProbation = true
+	return with(b, func(config *afloat.Config) { config.Probation = []string{"tally"} })
+}
+
+func TestAStrictProbationHoldsInAGroupOfTwo(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 2, 2, soundBuild)
+		c.Restart(2, strict(faultyBuild))
+		write(t, c.Host(1).Group(1), 1)
+		wantCount(t, c.Host(2).Group(1), 1)
+	})
+}
+
 func TestALeaderOnStrictProbationGivesNothingOutThoughItHasNoSuccessor(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		strict := func(b afloattest.Build) afloattest.Build {
-			b.Kinds = slices.Clone(b.Kinds)
-			b.Kinds[0].StrictProbation = true
-			return with(b, func(config *afloat.Config) { config.Probation = []string{"tally"} })
-		}
 		c := startGroup(t, 3, 3, soundBuild)
 		c.Restart(3, strict(faultyBuild))
 		c.Stop(2)

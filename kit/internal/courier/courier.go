@@ -15,6 +15,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/move"
 	"github.com/afloat-raft/afloat/route"
 )
 
@@ -25,6 +26,8 @@ const (
 	retryPause = 100 * time.Millisecond
 	// movePause follows one that has met a move of slots.
 	movePause = 5 * time.Millisecond
+	// closedPause is added after one to a group that waits for an operator, since each refused delivery takes room in its log.
+	closedPause = 2 * time.Second
 )
 
 // Fleet is the courier's way to the groups.
@@ -160,6 +163,9 @@ func (c *Courier) try(what string, group afloat.GroupID, f func(context.Context)
 			return
 		}
 		c.complain.Do(func() { c.log.Warn("cannot "+what+" yet, and will go on trying", "group", group, "err", err) })
+		if errors.Is(err, move.ErrClosed) {
+			sleep(c.ctx, closedPause)
+		}
 		sleep(c.ctx, retryPause)
 	})
 	return succeeded

@@ -31,6 +31,8 @@ type tally struct{}
 
 func countIn(b []byte) uint64 { n, _ := binary.Uvarint(b); return n }
 
+func (tally) HasMessages() bool { return false }
+
 func (tally) Command(tx *Tx, _ string, padding []byte) ([]byte, bool, error) {
 	tx.Put("n", "", append(binary.AppendUvarint(nil, countIn(tx.Get("n", ""))+1), padding...))
 	return nil, false, nil

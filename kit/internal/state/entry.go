@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/move"
 	"github.com/afloat-raft/afloat/route"
 )
 
@@ -102,6 +103,7 @@ const (
 	outboxFull
 	late // The group's time follows.
 	unknownSlots
+	closed
 )
 
 func (v verdict) result() []byte { return []byte{byte(v)} }
@@ -109,7 +111,7 @@ func (v verdict) result() []byte { return []byte{byte(v)} }
 // A group does not remember these refusals, so the same entry may run later.
 var (
 	// ErrElsewhere comes with an outcome for [move.Learn].
-	ErrElsewhere = errors.New("the slot has moved to another group, or is moving")
+	ErrElsewhere = errors.New("the slot has moved to another group, is moving, or is closed after a forced recovery")
 	// ErrOutboxFull is for an entry that would add to a backlog: see backlog.go.
 	ErrOutboxFull = errors.New("too many messages wait for a group that is down or slow")
 	// ErrUnknownSlots is for a delivery that has only named a set of slots: see [Deliver].
@@ -133,6 +135,7 @@ var verdictErrors = [...]error{
 	outboxFull:   ErrOutboxFull,
 	late:         ErrLate,
 	unknownSlots: ErrUnknownSlots,
+	closed:       move.ErrClosed,
 }
 
 // Outcome returns what an entry or a query has answered, or why the group has not run it. It passes an error on.

@@ -21,13 +21,15 @@ type Rules interface {
 	Message(tx *Tx, name string, payload []byte) error
 	Timer(tx *Tx, name, id string) error
 	Query(v *View, name string, payload []byte) ([]byte, error)
+	// HasMessages reports whether the application has declared any message.
+	HasMessages() bool
 }
 
 // Work is what a group needs its leader to do.
 type Work struct {
 	// Due, unless it is Never, is the time from which a tick has something to do, in nanoseconds since 1970.
 	Due uint64
-	// Queued means that the outbox holds messages. The last has the number Seq, or a lower one.
+	// Queued means that the outbox holds messages that may go. The last has the number Seq, or a lower one.
 	Queued bool
 	Seq    uint64
 	// Sent are all the messages that were put in the outbox after the one numbered SentAfter. WasEmpty means that it holds no earlier one.
@@ -110,7 +112,7 @@ func (m *Machine) reportWork(before head) {
 		m.served = SetOf(h.owned)
 	}
 	w := Work{
-		Due: min(m.timers.next, m.ids.next), Queued: h.queued > 0, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
+		Due: min(m.timers.next, m.ids.next), Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
 		Sent: m.sent, SentAfter: before.seq, WasEmpty: before.queued == 0,
 	}
 	if h.tenure != before.tenure { // The outbox has gained or lost messages with their slots.

@@ -176,6 +176,8 @@ func (m *Machine) deliver(r *field.Reader) ([]byte, error) {
 	switch {
 	case r.End() != nil || len(parcels) == 0:
 		return malformed.result(), nil
+	case m.moves.State().HoldsMessages:
+		return closed.result(), nil
 	case !m.fillInSlots(&to, parcels):
 		return unknownSlots.result(), nil
 	case !m.servesAll(to, m.marks[markName{parcels[0].From.name, to.name}]):

@@ -49,6 +49,9 @@ func (m *Machine) Snapshot(at afloat.Point) func(io.Writer) error {
 	snapshot, h := m.db.engine.NewSnapshot(), m.head
 	if at.Recovering {
 		h.owned, h.tenure, h.moves = nil, h.tenure+1, move.Doubt(h.moves, int(h.founded))
+		if m.rules.HasMessages() {
+			h.moves = move.HoldMessages(h.moves)
+		}
 	}
 	return func(w io.Writer) error {
 		defer snapshot.Close()
