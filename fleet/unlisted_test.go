@@ -180,7 +180,7 @@ func TestNoHostIsRetiredThatHasJustBecomeAVoterOfAnUnlistedGroup(t *testing.T) {
 
 func TestAFoundingThatFailsSpoilsNoBackupAndIsForgotten(t *testing.T) {
 	t.Parallel()
-	testenv.RunOnFakeClock(t, func(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 1, 3, "v1")
 		_, err := f.agent(1).Host().Create(f.ctx, unlistedGroup, "no such kind", 1, 2, 3)
 		f.mustFail(err, afloat.ErrInvalid)
@@ -200,7 +200,7 @@ func TestAFoundingThatFailsSpoilsNoBackupAndIsForgotten(t *testing.T) {
 // Each host is refilled before the next loses its disk, and so the directory outlasts every note of the founding.
 func TestAFleetRefusesASecondFoundingThoughEveryDiskIsNew(t *testing.T) {
 	t.Parallel()
-	testenv.RunOnFakeClock(t, func(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 1, 3, "v1")
 		_, err := f.agent(1).Host().Create(f.ctx, unlistedGroup, "counter", 1)
 		f.must(err)
