@@ -13,7 +13,7 @@ STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
 .PHONY: build release demo test test-ci test-full test-kubernetes check format lint api vuln bench fuzz mutants known-failures promises clean
 .PHONY: short-sweeps short-store short-others short-e2e short-interop rules tools-tests promises-tests
-.PHONY: ci-compile ci-sweeps ci-store ci-store-race ci-kit ci-kv ci-examples ci-others-0 ci-others-1 ci-scenarios ci-scenarios-race
+.PHONY: ci-compile ci-sweeps ci-store ci-store-race ci-store-damage ci-kit ci-kv ci-examples ci-others-0 ci-others-1 ci-scenarios ci-scenarios-race
 .PHONY: ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-measuring-fleets ci-e2e-0 ci-e2e-1 ci-clients ci-hashicorp ci-bench ci-interop
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
@@ -78,7 +78,7 @@ short-interop:
 
 # The tests of open bugs fill and stall disks, so they run beside the parts that have no time limits. The longest parts come first.
 UNTIMED_PARTS := known-failures check ci-sweeps ci-compile
-TIMED_PARTS := test ci-e2e-0 ci-e2e-1 ci-clients ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-scenarios ci-others-0 ci-others-1 ci-kv ci-kit ci-store-race ci-store \
+TIMED_PARTS := test ci-clients ci-e2e-1 ci-kit ci-store-damage ci-e2e-0 ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-scenarios ci-others-0 ci-others-1 ci-kv ci-store-race ci-store \
 	ci-examples ci-scenarios-race ci-hashicorp ci-bench ci-busy-fleets ci-interop ci-measuring-fleets
 test-ci: ## on Linux: also whole sweeps, the real clock, the race detector, all short tests of real processes, check and known-failures
 	@.ci/lanes '$(UNTIMED_PARTS)' '$(TIMED_PARTS)'
@@ -109,7 +109,12 @@ ci-store:
 	$(TEST) -parallel $(AT_ONCE) ./internal/store
 
 ci-store-race:
-	$(RACE) -parallel $(AT_ONCE) -skip '$(STORE_SWEEPS)' ./internal/store
+	$(RACE) -parallel $(AT_ONCE) -skip '$(STORE_SWEEPS)|$(STORE_DAMAGE)' ./internal/store
+
+# These two take twice as long as all the others.
+STORE_DAMAGE := ADamagedSectorOfTheLogCostsOnly|NoDamageToAnyFileGives
+ci-store-damage:
+	$(RACE) -parallel $(AT_ONCE) -run '$(STORE_DAMAGE)' ./internal/store
 
 # With the detector, each of these packages keeps most of a lane busy by itself.
 HUNGRY := kit kv examples/ledger examples/payments

@@ -2,8 +2,9 @@
 
 package pebble
 
-import "time"
+import "golang.org/x/sys/unix"
 
 // lag holds up one of Pebble's flushes, compactions or removals, as a busy machine sometimes does.
 // A test that assumes such work to be done then fails every time. See "Writing a test" in docs/CONTRIBUTING.md.
-func lag() { time.Sleep(20 * time.Millisecond) }
+// The 20 ms are real ones, since a sleep on the fake clock would never end while another goroutine waits for a mutex.
+func lag() { _, _ = unix.Poll(nil, 20) }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -30,15 +31,19 @@ func TestInterleavedAppendsAreWrittenLessThanThreeTimes(t *testing.T) {
 }
 
 func TestASlowGroupDoesNotPinTheSpaceOfBusyOnes(t *testing.T) {
-	l, _ := simLogs(t, small)
-	check(t, l.churn(800))
-	// How far compactions lag at one moment depends on timing, so go on until one is good.
-	for limit := l.payload / 3; l.DiskBytes() > limit; check(t, l.churn(10)) {
-		if l.payload > 12*limit {
-			t.Fatalf("under 1 MiB of live entries take %d MiB", l.DiskBytes()>>20)
+	testenv.RunOnFakeClock(t, func(t *testing.T) {
+		l, _ := simLogs(t, small)
+		// The work that is under way is waited for, but no time passes, since idle time earns more sweeps.
+		settledBytes := func() int64 { synctest.Wait(); return l.DiskBytes() }
+		check(t, l.churn(800))
+		// A sweep may be nearly due at one moment, so go on until one is good.
+		for limit := l.payload / 3; settledBytes() > limit; check(t, l.churn(10)) {
+			if l.payload > 12*limit {
+				t.Fatalf("under 1 MiB of live entries take %d MiB", l.DiskBytes()>>20)
+			}
 		}
-	}
-	l.readAll()
+		l.readAll()
+	})
 }
 
 func TestAnIdleInstanceGivesBackTheSpaceOfDroppedEntries(t *testing.T) {
