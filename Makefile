@@ -97,8 +97,8 @@ bin/fleet.test: $(wildcard $(shell git ls-files '*.go' 2>/dev/null))
 STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
 BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses|KeepsTheApplicationsOwnGroupsServing|OnNoRecordYieldsToTheOldHistory
-# These tests judge latencies and rates, which the detector and busy cores would decide. So they keep the fake clock.
-MEASURING_FLEETS := ServesSlowlyHalts|RatesThatFollowTheTraffic
+# These tests judge latencies and rates, which the detector and busy cores would decide, or restore a dozen fleets each. So they keep the fake clock.
+MEASURING_FLEETS := ServesSlowlyHalts|RatesThatFollowTheTraffic|StatusSeesOneHistory
 STOCK_CLIENTS := StockClient|GoRedis|Ioredis|NodeRedis
 ci-%: export AFLOAT_REAL_CLOCK = 1
 

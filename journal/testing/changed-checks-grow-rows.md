@@ -6,7 +6,7 @@
 `TestStatusNoticesAnIdleLinkThatLosesLargePackets`, `TestANewLeaderCallsNoVoterHealthyWhoseStateMachineHangs`, `TestABackendThatHasServedAnEarlierBuildIsKeptThoughSuchABuildHasStartedTheOldStore`, `TestASalvageKeepsTheEntriesBesideASnapshotThoughAnotherGroupWasRecovered`,
 `TestStatusSeesOneHistoryAfterARepeatedRecoveryOfTheDirectory`, `TestStatusSeesOneHistoryAfterARestoreFromTheMidstOfARecovery` and `TestARepairRefillsTheReplicaThatARecoveryLeftThoughASpareIsInAnEmptierZone`.
 
-The two of one history now run in parallel with other tests.
+The two of one history now run in parallel with other tests. CI keeps them on the fake clock, as it did when they were expected failures. On the real one they passed once, in two and four minutes.
 
 ## Changed
 
