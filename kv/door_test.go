@@ -138,7 +138,7 @@ func TestADoorPassesOnARefusalOnlyIfNoAttemptCanHaveBeenApplied(t *testing.T) {
 	})
 }
 
-// A Go client of f88932a2 does not mark its connections as direct, so a door on a host's port gets them.
+// A Go client may be given the address of a door beside an application.
 func TestAGoClientWorksThroughADoor(t *testing.T) {
 	t.Parallel()
 	s := newService(t, ServerOptions{})

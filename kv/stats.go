@@ -24,13 +24,13 @@ type Stats struct {
 	// Errors counts the error replies by their first word, such as UNKNOWN.
 	Errors map[string]uint64 `json:"errors"`
 	// UnmarkedWriters are the clients of the last hour whose writes were refused with UNSAFE, or would have been
-	// without AllowUnmarkedWrites. It has the latest 64 at most.
+	// without AllowUnmarkedWrites. It has the latest 64 at most. A server's includes those that doors beside applications have told it of.
 	UnmarkedWriters []UnmarkedWriter `json:"unmarked_writers,omitempty"`
 }
 
 // UnmarkedWriter is a library on a machine, which has sent a write that it might send twice.
 type UnmarkedWriter struct {
-	// Machine is the IP address that it came from.
+	// Machine is the IP address that it came from. Another door's loopback address is followed by @ and the name of that door's machine.
 	Machine string `json:"machine"`
 	// Library is the name that it gave with CLIENT SETINFO. redis-cli and old libraries give none.
 	Library string `json:"library"`

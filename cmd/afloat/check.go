@@ -19,7 +19,6 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/clientport"
-	"github.com/afloat-raft/afloat/internal/cli/handoff"
 	"github.com/afloat-raft/afloat/kv"
 )
 
@@ -143,7 +142,7 @@ func runCheck(ctx context.Context, program string, args []string, flag string) (
 	cmd := exec.CommandContext(ctx, program, append(slices.Clip(args), flag)...) //nolint:gosec // the supervisor's own program and arguments
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {        // It must not speak to the supervisor or the door.
 		name, _, _ := strings.Cut(setting, "=")
-		return slices.Contains([]string{fleet.SupervisorEnv, handoff.Env, clientport.Env}, name)
+		return slices.Contains([]string{fleet.SupervisorEnv, clientport.Env}, name)
 	})
 	out, err := cmd.CombinedOutput()
 	if _, said, found := strings.Cut("\n"+string(out), "\nError: "); found && cmd.ProcessState.ExitCode() == 1 {

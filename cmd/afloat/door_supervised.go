@@ -57,7 +57,6 @@ func supervisedDoorCommand() *cobra.Command {
 				return err
 			}
 			o.Door.Hosts.Addrs = append(clientAddrs(s.cluster), s.self.Client)
-			o.ShowsHostCertificate = s.showsHostCertificate(o.Door)
 			o.Listen, o.Name, o.Attended = s.listenClient, s.doorName(), os.Getenv(local.KeepDoorEnv) == ""
 			o.Outdated = func() bool {
 				now, err := readHostArgs(args)
@@ -89,8 +88,7 @@ type supervisedDoor struct {
 	keeper    atomic.Pointer[clientport.Keeper] // nil while there is no door
 }
 
-// prepare sees to it that a door has the port, and tells the host. The supervisor cannot tell which kind of host it
-// starts. So one that takes descriptors is told the door's name, and one that does not is moved to a port on loopback.
+// prepare sees to it that a door has the port, and tells the host.
 // A retired host gets no door, since other hosts may refuse that for good, and its clients would never move.
 func (d *supervisedDoor) prepare(ctx context.Context, retired bool) (supervise.Additions, error) {
 	if retired {
@@ -111,14 +109,14 @@ func (d *supervisedDoor) prepare(ctx context.Context, retired bool) (supervise.A
 		d.log.Warn("the host starts without a door of its own process", "err", err)
 		return supervise.Additions{}, nil
 	default:
-		// The second program is this very one, for when its file has been deleted, or replaced by a build that has no door.
+		// The second program is this very one, for when its file has been deleted or damaged.
 		o := clientport.KeeperOptions{Name: s.doorName(), Start: d.start, Programs: []string{os.Args[0], "/proc/self/exe"}, Logger: d.log}
 		if keeper, err = clientport.Keep(ctx, o); err != nil {
 			return supervise.Additions{}, err
 		}
 		d.keeper.Store(keeper)
 	}
-	return supervise.Additions{Args: []string{"--listen-client", keeper.Relay}, Env: []string{clientport.Env + "=" + keeper.Name}}, nil
+	return supervise.Additions{Env: []string{clientport.Env + "=" + keeper.Name}}, nil
 }
 
 func (d *supervisedDoor) start(program string) (*exec.Cmd, error) {

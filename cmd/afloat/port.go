@@ -3,11 +3,8 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/json"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -16,7 +13,6 @@ import (
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/clientport"
-	"github.com/afloat-raft/afloat/internal/cli/handoff"
 	"github.com/afloat-raft/afloat/kv"
 	kvmetrics "github.com/afloat-raft/afloat/kv/metrics"
 	"github.com/afloat-raft/afloat/kv/password"
@@ -29,31 +25,20 @@ type clientPort struct {
 	agent    atomic.Pointer[fleet.Agent] // nil until the host runs
 }
 
-// newClientPort opens nothing, unless the process before this one left the port open.
+// newClientPort opens nothing.
 func newClientPort(ctx context.Context, s *hostSettings, mover *kv.Mover) (*clientPort, error) {
 	door, credential, err := s.doorOptions(ctx)
 	if err != nil {
 		return nil, err
 	}
 	p := &clientPort{Port: clientport.Port{Addr: s.listenClient, Name: s.doorName(), Door: door}}
-	p.ShowsHostCertificate, p.Seeds = s.showsHostCertificate(door), clientAddrs(s.cluster)
 	o := kv.ServerOptions{Topology: p.topology.Load, Waiting: p.waiting, Mover: mover, Passwords: door.Passwords, Insecure: door.Insecure, Logger: door.Logger}
 	o.AllowUnmarkedWrites = door.AllowUnmarkedWrites
 	if o.TLS = door.TLS; credential != nil && door.Passwords == nil {
 		o.TLS = p.admitDoors(credential)
 	}
 	p.Door.Local = kv.NewStandby(s.config.ID, o)
-	left, ok := handoff.Inherited().Take()
-	if !ok {
-		return p, nil
-	}
-	if left.Addr != p.Addr {
-		return p, left.Listener.Close()
-	}
-	if last := new(kv.Topology); json.Unmarshal(left.Note, last) == nil && len(last.Groups) > 0 {
-		p.topology.Store(last)
-	}
-	return p, p.ServeEarly(left.Listener)
+	return p, nil
 }
 
 // admitDoors admits the hosts' certificates as well, which their doors show, unless the host is retired.
@@ -88,13 +73,11 @@ func (p *clientPort) attach(agent *fleet.Agent) error {
 	return p.Attach(agent.Host())
 }
 
-// keepOpen leaves the port to the next process, if the host holds it and its supervisor keeps it.
-func (p *clientPort) keepOpen() error {
-	if p.Listener() == nil {
-		return nil
+func (p *clientPort) unsafeClients() (clients []fleet.UnsafeClient) {
+	for _, w := range p.UnmarkedWriters() {
+		clients = append(clients, fleet.UnsafeClient(w))
 	}
-	note, _ := json.Marshal(p.topology.Load()) // numbers and strings cannot fail
-	return handoff.Inherited().Leave(handoff.Port{Addr: p.Addr, Listener: p.Listener(), Note: note})
+	return clients
 }
 
 // Describe sends nothing, which tells a registry to take whatever Collect sends.
@@ -138,46 +121,9 @@ func (s *hostSettings) doorOptions(ctx context.Context) (o kv.DoorOptions, crede
 	o.Hosts.TLS, o.TLS = credential.ClientConfig(), credential.OpenServerConfig()
 	if o.Passwords == nil {
 		o.TLS = credential.ServerConfig(certs.Client, certs.Operator)
-		preferClientCertificate(o.Hosts.TLS, o.TLS, s.cluster.Certs)
 	}
 	return o, credential, nil
 }
-
-// preferClientCertificate has a door show the client's certificate, if the folder has one that is still valid.
-// Without a password, a host of f88932a2 admits no host's certificate on its client port.
-func preferClientCertificate(config, port *tls.Config, dir string) {
-	own := config.GetClientCertificate
-	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		if client := validClientCertificate(port, dir); client != nil {
-			return client, nil
-		}
-		return own(request)
-	}
-}
-
-// validClientCertificate returns nil unless the folder has one that the host's own client port would admit. A copy may be left from an earlier authority.
-func validClientCertificate(port *tls.Config, dir string) *tls.Certificate {
-	client, err := certs.Load(clientCerts(dir))
-	if err != nil {
-		return nil
-	}
-	pair, _ := client.ClientConfig().GetClientCertificate(nil) // It only returns what was loaded.
-	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...))
-	if err != nil || port.VerifyConnection(tls.ConnectionState{PeerCertificates: chain}) != nil {
-		return nil
-	}
-	return pair
-}
-
-// showsHostCertificate returns nil unless hosts admit a door by its certificate.
-func (s *hostSettings) showsHostCertificate(door kv.DoorOptions) func() bool {
-	if door.TLS == nil || door.Passwords != nil {
-		return nil
-	}
-	return func() bool { return validClientCertificate(door.TLS, s.cluster.Certs) == nil }
-}
-
-func clientCerts(dir string) string { return filepath.Join(dir, "client") }
 
 func clientAddrs(cluster fleet.Cluster) (addrs []string) {
 	for _, h := range cluster.Hosts {

@@ -129,6 +129,9 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(op.out, strings.TrimSpace(plan.String()))
+		if s.begins && len(plan.Of4e5f285d) > 0 {
+			fmt.Fprintln(op.out, strictDoorsWarning)
+		}
 		switch {
 		case *dryRun, s.final && !*yes && !plan.Committed && plan.Blocked() != nil:
 			return plan.Blocked()

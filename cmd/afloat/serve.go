@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -76,11 +75,6 @@ func serve(ctx context.Context, s hostSettings) error {
 	if err != nil {
 		return err
 	}
-	var restarting atomic.Bool
-	restart := func() {
-		restarting.Store(true)
-		stop()
-	}
 	supervisor := fleet.Supervised()
 	name := cmp.Or(os.Getenv(fleet.SupervisorRunningEnv), s.config.Release.Name)
 	agent, err := fleet.Start(s.config, fleet.Options{
@@ -88,8 +82,9 @@ func serve(ctx context.Context, s hostSettings) error {
 		Spare: s.spare, RepairAfter: cmp.Or(s.repairAfter, -1),
 		Versions: map[string]fleet.Version{kv.KindName: kv.SlotsVersion}, Closures: mover.Closures(),
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
-		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: failedBefore(s.config.Dir, name, supervisor), KnowsCrashes: true,
-		Connections: port.Connections, SecondPassword: func() bool { return s.passwords != nil && len(s.passwords.Passwords()) > 1 },
+		Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: failedBefore(s.config.Dir, name, supervisor), KnowsCrashes: true,
+		Connections: port.Connections, UnsafeClients: port.unsafeClients,
+		SecondPassword: func() bool { return s.passwords != nil && len(s.passwords.Passwords()) > 1 },
 	})
 	if err != nil {
 		return supervisor.NotStarted(err)
@@ -115,11 +110,6 @@ func serve(ctx context.Context, s hostSettings) error {
 	case <-ctx.Done():
 		drain(patience, agent.Host(), s.drainTimeout, log)
 	case <-agent.Done():
-	}
-	if restarting.Load() {
-		if err := port.keepOpen(); err != nil {
-			log.Warn("the client port will be closed during the restart", "err", err)
-		}
 	}
 	answering, cancel := context.WithTimeout(patience, clientport.StopTime)
 	defer cancel()

@@ -83,6 +83,7 @@ func printSummary(out io.Writer, st fleet.Status) error {
 		fmt.Fprintf(w, "Notice\t%s\n", strings.Join(st.Notices, "\n\t"))
 	}
 	printTraffic(w, st)
+	printUnmarkedWriters(w, st.UnsafeClients)
 	var tallies []string
 	for _, t := range st.Progress {
 		tallies = append(tallies, fmt.Sprintf("%d of %d hosts run %s", t.Hosts, len(st.Hosts), t.Goal))

@@ -389,7 +389,7 @@ func TestWithoutAPasswordADoorShowsItsHostsCertificate(t *testing.T) {
 	r.eventually("a retired host is refused", func() bool { return !admitted(config("host-4", kv.DirectProtocol)) })
 }
 
-// A host of the baseline cannot take descriptors, so its supervisor relays to it. Its own Go client goes through the doors.
+// The baseline's hosts and its Go client work with today's supervisors and doors.
 func TestTheBaselineRollsToTodaysBehindTodaysDoors(t *testing.T) {
 	earlier := shell{t, t.Context()}.buildBaseline()
 	for _, secure := range []bool{false, true} {

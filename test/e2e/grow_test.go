@@ -16,8 +16,8 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
-	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/clients/goredis"
+	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/kv"
 	"github.com/afloat-raft/afloat/move"

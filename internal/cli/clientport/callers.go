@@ -91,15 +91,13 @@ func (c *callers) awaitPredecessors() {
 	}
 }
 
-// recipient returns the line to the newest host, or else to the newest supervisor, or else nil.
+// recipient returns the line to the newest host, or nil.
 func (c *callers) recipient() *handoff.Line {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, as := range [...]handoff.Kind{callHost, callSupervisor} {
-		for _, have := range slices.Backward(c.lines) {
-			if have.as == as {
-				return have.line
-			}
+	for _, have := range slices.Backward(c.lines) {
+		if have.as == callHost {
+			return have.line
 		}
 	}
 	return nil
@@ -135,7 +133,7 @@ func (p *process) answer(conn *net.UnixConn) {
 		}
 		switch first.Kind {
 		case callStats:
-			stats, _ := json.Marshal(p.door.Stats()) // numbers cannot fail
+			stats, _ := json.Marshal(p.door.Stats()) // its fields cannot fail
 			_ = line.Send(callStats, stats, nil, sendTime)
 			return
 		case callSupervisor:

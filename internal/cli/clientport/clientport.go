@@ -6,8 +6,7 @@
 //   - A door's process ([RunDoor]) holds the port and a Unix socket, on which the others call it. It hands marked connections
 //     on as descriptors. To upgrade itself, it gives its sockets to a successor.
 //   - A host ([Port]) calls the door's process and takes those connections. If there is none, it holds the port, with a door inside.
-//   - A supervisor ([Keeper]) starts the door's process, and revives it. While no host has called, the supervisor gets the
-//     marked connections, and relays them to a port on loopback. That is how a host which cannot take descriptors is reached.
+//   - A supervisor ([Keeper]) starts the door's process, and revives it.
 //
 // A caller whose line ends calls again, and so finds the successor or the revived door. Only processes of one user talk to each other.
 package clientport

@@ -47,7 +47,7 @@ func (p *process) dial(ctx context.Context, addr string) (net.Conn, error) {
 	knowsCluster := p.Door.Hosts.Cluster != 0 || p.reached.Load()
 	switch {
 	case addr != p.Door.Self, p.callers.recipient() == nil && knowsCluster:
-		return dialTCP(ctx, addr)
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	case p.callers.recipient() == nil:
 		return nil, errHostDown
 	}

@@ -30,8 +30,6 @@ type DoorOptions struct {
 	Attended bool
 	// ClusterIDFile, if set, remembers which cluster a host's door serves.
 	ClusterIDFile string
-	// ShowsHostCertificate is set if the hosts admit by certificate. It reports whether the door has only its host's to show.
-	ShowsHostCertificate func() bool
 	// Outdated, if set, is asked whenever a host calls. If it says that the settings have changed, the door upgrades itself.
 	// A process that has handed over asks it every second, and then stops.
 	Outdated func() bool
@@ -54,7 +52,6 @@ const forClients, forCalls, forMetrics = "clients", "calls", "metrics"
 type process struct {
 	DoorOptions
 	log       *slog.Logger
-	seeds     []string // the hosts' addresses as they were given
 	door      *kv.Door
 	split     *splitter
 	listeners map[string]net.Listener
@@ -74,7 +71,7 @@ type process struct {
 
 // RunDoor serves until ctx ends, or until a successor has taken over and the last connection has moved or closed.
 func RunDoor(ctx context.Context, o DoorOptions) (err error) {
-	p := &process{DoorOptions: o, log: o.Door.Logger, seeds: o.Door.Hosts.Addrs, listeners: map[string]net.Listener{}, upgrades: make(chan upgrade, 1)}
+	p := &process{DoorOptions: o, log: o.Door.Logger, listeners: map[string]net.Listener{}, upgrades: make(chan upgrade, 1)}
 	ctx, p.stop = context.WithCancel(ctx)
 	defer p.stop()
 	defer p.callers.hangUp() // last, so that a supervisor knows that the door has stopped
@@ -104,7 +101,7 @@ func RunDoor(ctx context.Context, o DoorOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	p.serve(ctx)
+	p.serve()
 	inherited := make(chan struct{})
 	go func() {
 		defer close(inherited)
@@ -162,13 +159,13 @@ func (p *process) openForCalls() error {
 	return nil
 }
 
-func (p *process) serve(ctx context.Context) {
+func (p *process) serve() {
 	toDoor := func(conn *net.TCPConn) { p.door.ServeConn(conn) }
 	toHost := func(conn *net.TCPConn) { p.callers.giveDirect(conn) }
 	if p.Name == "" {
 		toHost = toDoor
 	}
-	p.split = newSplitter(toHost, watchRefusals(ctx, p.Door, p.seeds, p.ShowsHostCertificate).choose(toHost, toDoor), func(conn *net.TCPConn) {
+	p.split = newSplitter(toHost, toDoor, func(conn *net.TCPConn) {
 		defer conn.Close()
 		_ = p.passOn(giveUnsorted, nil, conn)
 	})

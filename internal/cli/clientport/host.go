@@ -29,15 +29,12 @@ type Port struct {
 	Addr, Name string
 	// Door describes the door inside the host, which runs unless another process has the port.
 	Door kv.DoorOptions
-	// ShowsHostCertificate is as in [DoorOptions]. Seeds are the addresses of some hosts, on which that certificate is tried.
-	ShowsHostCertificate func() bool
-	Seeds                []string
 
 	host    atomic.Pointer[afloat.Host] // nil until Attach
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	// doorConnections is what a door in another process has last reported.
-	doorConnections atomic.Int64
+	// polled is what a door in another process has last reported, or nil.
+	polled atomic.Pointer[kv.Stats]
 
 	// These are nil unless the door is inside.
 	listener net.Listener
@@ -45,16 +42,10 @@ type Port struct {
 	split    *splitter
 }
 
-// ServeEarly opens the door inside on a listener that the host's last process left open. Until Attach it serves through the other hosts.
-func (p *Port) ServeEarly(l net.Listener) error { return p.serve(l) }
-
-// Attach serves a running host's replicas. It opens the port, unless that is open.
+// Attach serves a running host's replicas. It opens the port, unless a door's process has that.
 func (p *Port) Attach(host *afloat.Host) error {
 	p.Door.Local.Attach(host)
 	p.host.Store(host)
-	if p.listener != nil {
-		return nil
-	}
 	if name := os.Getenv(Env); name != "" {
 		p.Name = name
 	} else if l, err := net.Listen("tcp", p.Addr); err == nil {
@@ -64,7 +55,7 @@ func (p *Port) Attach(host *afloat.Host) error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
-	go p.pollConnections(ctx) // A shutdown does not wait for this, since a frozen door would hold it up.
+	go p.pollStats(ctx) // A shutdown does not wait for this, since a frozen door would hold it up.
 
 	line, _ := call(p.Name, callHost) // before the host says that it serves
 	p.running.Go(func() {
@@ -102,21 +93,10 @@ func (p *Port) serve(l net.Listener) error {
 	p.listener = l
 	p.door.Store(door)
 	toDoor := func(conn *net.TCPConn) { door.ServeConn(conn) }
-	toHost := func(conn *net.TCPConn) { p.serveDirect(conn) }
-	ctx, stop := context.WithCancel(context.Background())
-	p.stop = stop
-	p.split = newSplitter(toHost, watchRefusals(ctx, p.Door, p.Seeds, p.ShowsHostCertificate).choose(toHost, toDoor), toDoor)
+	toHost := func(conn *net.TCPConn) { p.Door.Local.ServeConn(conn) }
+	p.split = newSplitter(toHost, toDoor, toDoor)
 	p.running.Go(func() { accept(l, p.Door.Logger, p.split.add) })
 	return nil
-}
-
-// serveDirect closes a connection while the host does not run, so that its caller goes to another host.
-func (p *Port) serveDirect(conn net.Conn) {
-	if p.host.Load() == nil {
-		_ = conn.Close()
-		return
-	}
-	p.Door.Local.ServeConn(conn)
 }
 
 // takeConnections serves what a door hands on, until the line or ctx ends.
@@ -136,13 +116,10 @@ func (p *Port) takeConnections(ctx context.Context, line *handoff.Line) {
 			return
 		}
 		if conn, err := handoff.Open[net.Conn](m.Socket, net.FileConn); err == nil {
-			p.serveDirect(conn)
+			p.Door.Local.ServeConn(conn)
 		}
 	})
 }
-
-// Listener returns the port's listener, or nil if a door's process has it.
-func (p *Port) Listener() net.Listener { return p.listener }
 
 // DoorStats returns the figures of the door on the port, whichever process it is in.
 func (p *Port) DoorStats() (stats kv.Stats, err error) {

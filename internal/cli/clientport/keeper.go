@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
-	"os"
 	"os/exec"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -39,9 +35,6 @@ type KeeperOptions struct {
 // a successor, or have been left by an earlier supervisor. The end of the line to it shows that it is gone.
 type Keeper struct {
 	KeeperOptions
-	// Relay is the address on loopback at which a host that cannot take descriptors is to listen.
-	Relay       string
-	reservation *os.File
 
 	line    atomic.Pointer[handoff.Line]
 	pid     atomic.Int64 // of the process at the other end of line, or 0
@@ -50,13 +43,10 @@ type Keeper struct {
 }
 
 // Keep returns once a door has the port, and from then on revives it.
-func Keep(ctx context.Context, o KeeperOptions) (_ *Keeper, err error) {
+func Keep(ctx context.Context, o KeeperOptions) (*Keeper, error) {
 	k := &Keeper{KeeperOptions: o}
-	if k.Relay, k.reservation, err = reservePort(); err != nil {
-		return nil, fmt.Errorf("reserve a port on loopback: %w", err)
-	}
 	if err := k.find(ctx); err != nil {
-		return nil, errors.Join(err, k.reservation.Close())
+		return nil, err
 	}
 	life, release := context.WithCancel(context.WithoutCancel(ctx))
 	k.release = release
@@ -98,10 +88,8 @@ func (k *Keeper) attend(ctx context.Context, line *handoff.Line) {
 			pid, _ := strconv.ParseInt(string(m.Body), 10, 32)
 			k.pid.Store(pid)
 			k.Logger.Info("following the door", "pid", pid)
-		case giveDirect:
-			if conn, err := handoff.Open[net.Conn](m.Socket, net.FileConn); err == nil {
-				go relay(conn, k.Relay)
-			}
+		case giveDirect: // A door of 4e5f285d sends these while its host is down. Closing one sends its caller to another host.
+			_ = m.Socket.Close()
 		}
 	})
 }
@@ -151,7 +139,6 @@ func (k *Keeper) Upgrade() error { return k.line.Load().Send(askUpgrade, nil, ni
 func (k *Keeper) Release() {
 	k.release()
 	k.running.Wait()
-	_ = k.reservation.Close()
 }
 
 // Stop returns once the door has answered what it has read, and has ended. It kills a door that takes too long.
@@ -177,43 +164,4 @@ func (k *Keeper) Stop() {
 func (k *Keeper) releaseAndTellPID() int64 {
 	defer k.Release()
 	return k.pid.Load()
-}
-
-// reservePort binds a socket that never listens. On Linux the host can still listen on its port, connections are refused
-// while none does, and the kernel gives the port to nobody who asks for a free one.
-func reservePort() (addr string, reservation *os.File, err error) {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
-	if err != nil {
-		return "", nil, err
-	}
-	syscall.CloseOnExec(fd)
-	reservation = os.NewFile(uintptr(fd), "reservation")
-	err = errors.Join(
-		syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}),
-		syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
-	bound, nameErr := syscall.Getsockname(fd)
-	if err = errors.Join(err, nameErr); err != nil {
-		return "", nil, errors.Join(err, reservation.Close())
-	}
-	if runtime.GOOS != "linux" {
-		_ = reservation.Close() // elsewhere it would keep the host out too
-	}
-	return fmt.Sprint("127.0.0.1:", bound.(*syscall.SockaddrInet4).Port), reservation, nil
-}
-
-// relay copies bytes both ways between a marked connection and the host at addr. If no host listens there, it closes conn at once.
-func relay(conn net.Conn, addr string) {
-	defer conn.Close()
-	host, err := net.DialTimeout("tcp", addr, sendTime)
-	if err != nil {
-		return
-	}
-	defer host.Close()
-	go func() {
-		_, _ = io.Copy(host, conn)
-		_ = host.(*net.TCPConn).CloseWrite() // the host answers what it has read, and then closes
-	}()
-	_, _ = io.Copy(conn, host)
 }

@@ -63,3 +63,10 @@ func TestASocketIsClosedIfItsReceiverEndsBeforeTakingIt(t *testing.T) {
 		t.Errorf("the socket's peer got %v", err)
 	}
 }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -16,7 +15,7 @@ import (
 )
 
 // KeepDoorEnv tells a supervisor to leave its door running when it ends, for the next supervisor to find. The value is a path,
-// to which ".pid" and ".log" are added for the door's files. It is no flag, since a supervisor of f88932a2 would refuse that.
+// to which ".pid" and ".log" are added for the door's files.
 const KeepDoorEnv = "AFLOAT_KEEP_DOOR"
 
 // UnmarkedWritesEnv stands in for --unmarked-writes. Unlike that flag, it does not keep a program of 4e5f285d from starting.
@@ -58,7 +57,7 @@ func (c *Cluster) DoorPID(id afloat.HostID) (int, error) {
 }
 
 // awaitDoors waits until the doors of some hosts know their cluster, and so can serve without those hosts.
-// It waits only briefly, since a door on a full disk cannot show that, and hosts of f88932a2 may refuse a door.
+// It waits only briefly, since a door on a full disk cannot show that.
 func (c *Cluster) awaitDoors(ctx context.Context, hosts []fleet.Host) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
@@ -92,12 +91,4 @@ func (c *Cluster) StopDoor(ctx context.Context, id afloat.HostID) error {
 		}
 	}
 	return removeFiles(c.doorFile(id, ".pid"))
-}
-
-// freePortFor stops a host's door if the next supervisor is a build without doors, whose host needs the port for itself.
-func (c *Cluster) freePortFor(ctx context.Context, id afloat.HostID, supervisor string) error {
-	if !c.doorRuns(id) || exec.CommandContext(ctx, supervisor, "door", "--help").Run() == nil {
-		return nil
-	}
-	return c.StopDoor(ctx, id)
 }

@@ -126,9 +126,6 @@ func (c *Cluster) launch(ctx context.Context, id afloat.HostID, release string) 
 			return 0, err
 		}
 	}
-	if err := c.freePortFor(ctx, id, cmd.Path); err != nil {
-		return 0, err
-	}
 	if err := cmd.Start(); err != nil {
 		return 0, fmt.Errorf("start host %d: %w", id, err)
 	}

@@ -81,7 +81,7 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 		return nil, nil, err
 	}
 	defer theirs.Close()
-	cmd := exec.CommandContext(ctx, r.Path, slices.Concat(o.Args, more.Args)...)
+	cmd := exec.CommandContext(ctx, r.Path, o.Args...)
 	cmd.Env = slices.Concat(os.Environ(), more.Env, []string{fleet.SupervisorEnv + "=" + o.names(), fleet.SupervisorFailedEnv + "=" + failed})
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }

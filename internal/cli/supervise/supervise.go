@@ -58,8 +58,8 @@ type Options struct {
 	guessed bool                         // kept by Run: the release runs only because it is the first, and none has come up yet
 }
 
-// Additions go behind a host's arguments, and into its environment.
-type Additions struct{ Args, Env []string }
+// Additions go into a host's environment.
+type Additions struct{ Env []string }
 
 // A host that keeps crashing is revived after pauses that grow between these two.
 const minRevivePause, maxRevivePause = 100 * time.Millisecond, 10 * time.Second

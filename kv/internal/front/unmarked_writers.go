@@ -6,8 +6,12 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 const (
@@ -15,8 +19,8 @@ const (
 	maxWriters, writerLife = 64, time.Hour
 	// noteEvery spares a busy connection the list's mutex.
 	noteEvery = time.Second
-	// maxLibraryBytes bounds the name that a client gives for its library.
-	maxLibraryBytes = 32
+	// maxNameBytes bounds the name of a library, and that of a machine.
+	maxNameBytes = 80
 )
 
 // UnmarkedWriter has the fields of kv.UnmarkedWriter, which documents them.
@@ -31,11 +35,11 @@ type unmarkedWriters struct {
 	last map[UnmarkedWriter]time.Time // The keys have no time.
 }
 
-// libraryNamed leaves out what libraries add in brackets. The name is shown to operators, so it keeps only plain characters.
-func libraryNamed(name []byte) string {
-	name, _, _ = bytes.Cut(name[:min(len(name), maxLibraryBytes)], []byte("("))
+// plainName leaves out what libraries add in brackets. A name is shown to operators, so it keeps only plain characters.
+func plainName(name []byte) string {
+	name, _, _ = bytes.Cut(name[:min(len(name), maxNameBytes)], []byte("("))
 	return string(bytes.Map(func(r rune) rune {
-		if 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '-' || r == '.' {
+		if 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || strings.ContainsRune("-.:@", r) {
 			return r
 		}
 		return '_'
@@ -54,15 +58,28 @@ func (c *conn) noteUnmarkedWrite() {
 	}
 }
 
+// hearOfUnmarkedWriter is CLUSTER UNMARKED machine library seconds, by which a door says that it had such a write so long ago.
+func (f *Front) hearOfUnmarkedWriter(machine, library, seconds []byte) (reply []byte) {
+	age, ok := resp.ParseUint(seconds)
+	if !ok || age > uint64(writerLife/time.Second) {
+		return command.ReplySyntax
+	}
+	f.unmarked.note(UnmarkedWriter{Machine: plainName(machine), Library: plainName(library)}, time.Now().Add(-time.Duration(age)*time.Second))
+	return resp.OK
+}
+
 // note reports whether the writer is new to a list that has room. In a full list it replaces the longest silent one.
-func (u *unmarkedWriters) note(w UnmarkedWriter, now time.Time) (isNew bool) {
+func (u *unmarkedWriters) note(w UnmarkedWriter, at time.Time) (isNew bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.last == nil {
 		u.last = map[UnmarkedWriter]time.Time{}
 	}
-	_, known := u.last[w]
-	if u.last[w] = now; len(u.last) <= maxWriters {
+	last, known := u.last[w]
+	if at.After(last) {
+		u.last[w] = at
+	}
+	if len(u.last) <= maxWriters {
 		return !known
 	}
 	delete(u.last, slices.MinFunc(slices.Collect(maps.Keys(u.last)), func(a, b UnmarkedWriter) int { return u.last[a].Compare(u.last[b]) }))
