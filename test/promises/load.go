@@ -31,7 +31,7 @@ const (
 
 	streamBallast, streamLarge, streamPiped, streamOffered, streamReader = "ballast", "large", "pipelined", "offered", "reader"
 
-	streamDoor = "door"
+	streamDoor, streamUnmarked = "door", "unmarked"
 
 	notSent, noReply, garbled = "not-sent", "no-reply", "garbled"
 )
@@ -50,6 +50,7 @@ type attempt struct {
 	Final  bool          `json:"final,omitempty"`  // part of the read-back
 	Stream string        `json:"s,omitempty"`      // empty for the ordinary clients
 	Door   bool          `json:"door,omitempty"`   // it went to the door on that host's port
+	Tagged bool          `json:"tagged,omitempty"` // its reply was that of a TAG
 	Call   time.Duration `json:"t0"`
 	Return time.Duration `json:"t1"`
 	Reply  string        `json:"r,omitempty"`    // empty for nil
@@ -445,7 +446,7 @@ func (l *load) record(r *request, h *host, call time.Duration, got reply, err er
 	a := r.attempt
 	a.Host, a.Call, a.Return = h.id, call, now()
 	if len(got.items) == 4 { // the reply to TAG
-		got = got.items[3]
+		got, a.Tagged = got.items[3], true
 	}
 	switch {
 	case errors.Is(err, errNotSent):

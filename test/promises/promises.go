@@ -128,9 +128,7 @@ const (
 	pRestoredMemory    promise = 122
 	pToken             promise = 123
 	pNamedBuilds       promise = 124
-	pEarlierFleet      promise = 125
 	pOneProcess        promise = 126
-	pEarlierAlone      promise = 127
 	pRuns              promise = 128
 	pSleeps            promise = 129
 	pWakes             promise = 130
@@ -171,4 +169,10 @@ const (
 	pAudit             promise = 171
 	pTraffic           promise = 172
 	pByLoad            promise = 173
+	pNoMoneyMade       promise = 180
+	pEarlierFleet      promise = 181
+	pEarlierAlone      promise = 182
+	pUnmarked          promise = 184
+	pKeepers           promise = 190
+	pFewSilent         promise = 191
 )

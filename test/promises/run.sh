@@ -34,11 +34,22 @@ if chosen 'wrong-.*' || chosen earlier-wrong; then
 		printf '{"Replace": {"%s": "%s"}}' $book "$out/bin/book.go" >"$out/bin/book.json" &&
 		build ledger-wrong -overlay "$out/bin/book.json" ./examples/ledger || exit 2
 fi
-if chosen payments; then
+if chosen '.*payments' || chosen control-no-compare; then
 	sed 's/mux := http.NewServeMux()/&; handlePositions(mux, client)/' "$bin/../examples/payments/api.go" >"$out/bin/api.go" &&
 		printf '{"Replace": {"examples/payments/api.go": "%s", "examples/payments/positions.go": "%s"}}' "$out/bin/api.go" "$here/testdata/positions.go" >"$out/bin/payments.json" &&
 		build payments -overlay "$out/bin/payments.json" ./examples/payments &&
 		build payments-next -overlay "$out/bin/payments.json" -ldflags "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp=next" ./examples/payments || exit 2
+fi
+wrong_payments() { # the build's name, and the edit of bank.go
+	sed "$2" "$bin/../examples/payments/bank.go" >"$out/bin/$1.go"
+	grep -q '1<<50' "$out/bin/$1.go" || { echo "$0: the fault of $1 no longer fits examples/payments/bank.go" >&2; return 1; }
+	sed "s|}}\$|, \"examples/payments/bank.go\": \"$out/bin/$1.go\"}}|" "$out/bin/payments.json" >"$out/bin/$1.json" &&
+		build "$1" -overlay "$out/bin/$1.json" -ldflags "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp=$1" ./examples/payments
+}
+if chosen wrong-payments || chosen control-no-compare; then
+	wrong_payments payments-message 's/credit.Send(tx, p.To, p.Cents/& + 1<<50/' &&
+		wrong_payments payments-row 's/add(tx, Account{Cents: cents/& + 1<<50/' &&
+		wrong_payments payments-event 's/payments.Publish(tx, p)/p.Cents += 1<<50; &/' || exit 2
 fi
 if chosen adapter; then # The example keeps its marks in /dev/shm, and the rig gives each machine a folder of its own for them.
 	sed 's|afloat.Config{|&RuntimeDir: filepath.Join(*dir, "../runtime"), |' "$bin/../hashicorp/example/main.go" >"$out/bin/example.go" &&

@@ -193,8 +193,7 @@ func faultyRelease(r *run) {
 
 // faultyCells has three cells of three hosts, with a group each. The first also has the directory, and no fault.
 func faultyCells(r *run) {
-	r.foundFaulty(shape{groups: 3, size: 9, voters: 3,
-		placement: map[string]any{"directory": []int{1, 2, 3}, "groups": [][]int{{1, 2, 3}, {4, 5, 6}, {7, 8, 9}}}})
+	r.foundFaulty(shape{groups: 3, size: 9, voters: 3, placement: threeCells})
 	first, second, third := r.all[:3], r.all[3:6], r.all[6:]
 
 	r.startAfresh()

@@ -123,9 +123,13 @@ func (r *run) put(path, format string, args ...any) {
 	}, pHeals)
 }
 
-// payments rolls to another build, back and forward again, under faults. The clock of one host is eight days fast all the time.
-func payments(r *run) {
-	r.found(shape{groups: 16, payments: true, programs: []string{r.bin + "/payments", r.bin + "/payments-next"}})
+// foundPayments funds the accounts and places the holds. It sends no load yet. The builds beside the two sound ones are v3 and so on.
+func (r *run) foundPayments(builds ...string) *load {
+	programs := []string{r.bin + "/payments", r.bin + "/payments-next"}
+	for _, name := range builds {
+		programs = append(programs, r.bin+"/"+name)
+	}
+	r.found(shape{groups: 16, payments: true, programs: programs})
 	l := r.newLoad()
 	for id := 1; id <= r.groups; id++ {
 		g := &group{id: id, tag: fmt.Sprint(keyMark, "payer", id), keys: map[string]bool{}}
@@ -143,12 +147,22 @@ func payments(r *run) {
 		r.put(g.tag+"-holder/holds/short", `{"to": "nobody", "cents": 2, "seconds": %d}`, id)
 	}
 	r.addsUp()
+	return l
+}
+
+func (l *load) startPayers() {
 	for _, g := range l.groups {
-		for _, h := range r.hosts {
+		for _, h := range l.r.hosts {
 			l.spawn(l.newClient(g, h, false, ""), (*client).runPayer)
 		}
 		l.spawn(l.newClient(g, nil, false, ""), (*client).runPositions)
 	}
+}
+
+// payments rolls to another build, back and forward again, under faults. The clock of one host is eight days fast all the time.
+func payments(r *run) {
+	l := r.foundPayments()
+	l.startPayers()
 	feed := r.followFeed()
 	faults := shuffled(r, killed, paused, cut, mute, deaf, unpowered, unpowered, wiped, restored, blackout, blackout, allKilled)
 	for i, line := range []string{"forward --to-release v2", "back", "forward --to-release v2"} {

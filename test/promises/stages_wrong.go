@@ -3,6 +3,8 @@ package main
 // In these stages the new build computes wrong answers. The general checks of the history show whether any reached a client.
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
 )
 
@@ -16,8 +18,9 @@ func (r *run) alarm(format string, args ...any) {
 	}
 }
 
-// rollWrongBuild rolls towards a wrong build, with one fault while its canary is on probation and two after the halt, and goes back.
-func (r *run) rollWrongBuild(flags string) {
+// rollWrongBuild rolls towards a wrong build, with faults while its canary is on probation and two after the halt, and goes back.
+// The former hit so many of the other hosts in turn, and each gives the canary a chance to win elections.
+func (r *run) rollWrongBuild(flags string, victims int) {
 	before, phase := r.settle(), "forward "+flags
 	r.wrongBuild.Store(true)
 	r.mark(phase, pOneElection, pWrongBuild)
@@ -41,11 +44,21 @@ func (r *run) rollWrongBuild(flags string) {
 		r.await("up again", func(s fleetStatus) bool {
 			return s.Groups.Leaderless == 0 && s.all(r.hosts, func(h hostStatus) bool { return h.Replicas.Total > 0 && h.Replicas.Stale+h.Replicas.Unproven == 0 })
 		}, pHeals)
+		if r.payments && f.bound == 0 { // All were down, so the bound on pauses begins once each group has served.
+			from := now()
+			served := r.load.resumesWithin(returnLimit, func() {})
+			r.expectInTime(pHeals, interval{from, now()}, served, "after %s, a group that had a leader did not serve in %v", f.name, returnLimit)
+			r.note("after %s, all groups served %v after they had leaders", f.name, round(now()-from))
+		}
 		r.mark(phase, pOneElection, pWrongBuild)
 		sleep(1)
 	}
 	sleep(1)
-	strike(pick(r, killed, paused, cut, unpowered), pick(r, without(r.hosts, canary)...))
+	for others := without(r.hosts, canary); victims > 0; victims-- {
+		f, victim := pick(r, killed, paused, cut, unpowered), pick(r, others...)
+		strike(f, victim)
+		others = without(others, victim)
+	}
 
 	out, err := r.offline(newProgram, "rollout forward %s", flags)
 	if err == nil || !strings.Contains(out, "replicas differ") {
@@ -78,7 +91,7 @@ func wrongBuild(start string) func(*run) {
 		r.found(shape{groups: 4, start: start, programs: []string{r.bin + "/" + oldProgram, r.bin + "/" + newProgram, r.bin + "/" + wrongAmount, r.bin + "/" + wrongResult}})
 		r.ordinaryLoad(4)
 		for _, release := range shuffled(r, "v3", "v4") {
-			r.rollWrongBuild("--to-backend pebble --to-release " + release)
+			r.rollWrongBuild("--to-backend pebble --to-release "+release, 1)
 		}
 	}
 }
@@ -88,15 +101,87 @@ func earlierWrong(r *run) {
 	r.found(shape{groups: 4, start: pick(r, "v1", "committed"), lacksDoors: true, founder: earlier + newProgram,
 		programs: []string{r.bin + "/" + earlier + oldProgram, r.bin + "/" + earlier + newProgram, r.bin + "/" + wrongAmount}})
 	r.ordinaryLoad(4)
-	r.rollWrongBuild("--to-backend pebble --to-release v3")
+	r.rollWrongBuild("--to-backend pebble --to-release v3", 1)
 }
 
 // wrongBooks has a ledger that credits a cent too little. A sound build follows it.
 func wrongBooks(r *run) {
 	r.foundLedger(0, r.bin+"/ledger-wrong")
-	r.rollWrongBuild("--to-release v3")
+	r.rollWrongBuild("--to-release v3", 1)
 	r.wrongBuild.Store(false)
 	r.mark("forward to a sound build", pOneElection, pUndone)
 	r.insist(pEmbedded, "rollout forward --to-release v2")
 	r.insist(pEmbedded, "rollout commit --yes")
+}
+
+// These builds of examples/payments add a payer's whole funds: to the message, to the payee's row, or to the event. They answer the payer rightly.
+var wrongPaymentBuilds = []string{"payments-message", "payments-row", "payments-event"}
+
+// runAuditor reads and peeks at payees on every host. None can rightly get as much as its payer began with.
+func (c *client) runAuditor() {
+	for c.rest(think) {
+		h, name := c.r.all[c.random.IntN(len(c.r.all))], payee(c.group.tag, c.random.Int64N(payees))
+		var cents string
+		if c.random.IntN(2) == 0 {
+			got, err := callAccount("GET", h, name, "")
+			if err != nil || got.failed {
+				continue
+			}
+			cents = got.text
+		} else {
+			status, answer, err := callHTTP("GET", h, "positions/"+name+"/0-0", "")
+			if err != nil || status != http.StatusOK {
+				continue
+			}
+			_, cents, _ = strings.Cut(string(answer), " ")
+		}
+		possible := 0 <= number(cents) && number(cents) < funds
+		c.r.expect(pNoMoneyMade, possible, "after %v, host %d showed a payee of payer %d with %s cents", round(now()), h.id, c.group.id, cents)
+		if !possible {
+			return
+		}
+		c.r.locked(func() { c.r.Counts["audits of a payee"]++ })
+	}
+}
+
+func (l *load) startAuditedPayers() {
+	l.startPayers()
+	for _, g := range l.groups {
+		l.spawn(l.newClient(g, nil, false, ""), (*client).runAuditor)
+	}
+	sleep(1)
+}
+
+// wrongPayments pays between groups while each of those builds is tried. A sound build follows them.
+func wrongPayments(r *run) {
+	l := r.foundPayments(wrongPaymentBuilds...)
+	feed := r.followFeed()
+	audited := func(do func()) {
+		l.startAuditedPayers()
+		do()
+		r.mark("the last transfers arrive", 0, pMoneyAddsUp, pNoMoneyMade)
+		l.stop()
+		r.addsUp()
+	}
+	for i, victims := range []int{4, 1, 1} { // A wrong message is the one that leaves by itself, as soon as its replica leads.
+		audited(func() { r.rollWrongBuild(fmt.Sprint("--to-release v", 3+i), victims) })
+	}
+	r.wrongBuild.Store(false)
+	audited(func() {
+		r.mark("forward to a sound build", pOneElection, pUndone)
+		r.insist(pEmbedded, "rollout forward --to-release v2")
+		r.insist(pEmbedded, "rollout commit --yes")
+	})
+	r.holdsAreRight()
+	feed.check()
+}
+
+// controlNoCompare rolls to the build with the wrong message, and tells the driver not to look.
+func controlNoCompare(r *run) {
+	r.foundPayments(wrongPaymentBuilds[0]).startAuditedPayers()
+	r.wrongBuild.Store(true)
+	r.count("wrong build")
+	r.mark("forward with --no-compare", 0)
+	r.insist(pEmbedded, "rollout forward --to-release v3 --no-compare")
+	sleep(2)
 }
