@@ -55,14 +55,21 @@ func recoverAmidAMove(t *testing.T, from, to int, whom func(move.Move) []afloat.
 		}
 		return nil
 	}
-	step(0, afloat.Request{})
-	d.before = step
+	// A recovery wakes the mover, whose writes are steps too. So the test takes its own steps in the mover's turn.
+	ownStep := func() (taken int) {
+		d.turn <- struct{}{}
+		defer func() { <-d.turn }()
+		d.before = step
+		step(0, afloat.Request{})
+		return steps
+	}
+	ownStep()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	d.Client().Move(ctx, m) // The recovery may undo it.
 	time.Sleep(time.Minute)
 	synctest.Wait()
-	step(0, afloat.Request{})
+	taken := ownStep()
 	slots, err := d.Client().Slots(ctx)
 	check(t, err)
 	// The slot may lack rows only if the taker alone goes back before its copy is sealed, once the giver may have finished.
@@ -74,8 +81,8 @@ func recoverAmidAMove(t *testing.T, from, to int, whom func(move.Move) []afloat.
 		t.Fatal("the slot is closed, though its rows are not lost")
 	}
 	d.reopenAll()
-	if servers := d.fleet.servers(m.Slots.First); len(servers) != 1 || servers[0] != slots.GroupOf(m.Slots.First) || steps <= from {
-		t.Fatalf("after %d steps, groups %v serve the slot, and the moves are %v", steps, servers, slots.Moves)
+	if servers := d.fleet.servers(m.Slots.First); len(servers) != 1 || servers[0] != slots.GroupOf(m.Slots.First) || taken <= from {
+		t.Fatalf("after %d steps, groups %v serve the slot, and the moves are %v", taken, servers, slots.Moves)
 	}
 	_, err = d.Client().Move(ctx, d.moveOf("key"))
 	check(t, err)

@@ -37,6 +37,7 @@ The names of the tests of both commits were compared with the merge's. Eleven of
 |---|---|---|
 | `TestAPowerLossWhileSpaceIsGivenBackLosesNoEntry` | It runs on the fake clock, and calls `testenv.Settle` where it polled. | The files must still be gone within a minute. |
 | `TestASlowGroupDoesNotPinTheSpaceOfBusyOnes` | It runs on the fake clock, and waits for the work that is under way before each look. | The load and both limits are the same. No time passes, so it earns no sweep by the time that it takes, as it did before. With `afloat_lag` it had failed one run in seven, and now passed 20 of 20. |
+| `TestAForcedRecoveryFromAnyStepOfAMoveToAnyEarlierLeavesTheSlotOneGroup` | It takes its first and last step in the mover's turn. | That ends a data race on its hook. The steps and assertions are the same. |
 | `TestBudgetsOnOneDiskShareIt` | Its `sleeper` is now `testenv.Sleeper`. | The code only moved. |
 | The parts of `make test-ci` | Fewer tests run at once, and parts were split. | The same tests run, on the same clocks, with and without the race detector as before. |
 | The time limits of a test of `test/e2e`, `fleet`, `kit` and the examples | They come from `testenv.WithLimit`, which notes a test that uses over half. | The limits are the same. |
