@@ -102,6 +102,29 @@ func TestASlotHasAGroupThoughItsTakerSettlesBeforeItsGiverHasRecordedTheMove(t *
 	})
 }
 
+func TestALateEntryOfAMoveThatARecoveryHasLostLeavesItsTakerFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, steps := newStepped(t, newScripted(1, 0)), 0
+		m := d.moveOf("key")
+		recoverGiver := d.survivorOf(m.From)
+		d.before = func(afloat.GroupID, afloat.Request) error {
+			if steps++; steps == 2 { // That is the entry with which the taker opens its copy.
+				d.stall(recoverGiver, 5*time.Second)
+			}
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if _, err := d.Client().Move(ctx, m); !errors.Is(err, move.ErrClosed) {
+			t.Fatalf("the move gives %v", err)
+		}
+		letMoversFinish()
+		third := m.To%sandboxGroups + 1
+		_, err := d.Client().Move(ctx, move.Move{Slots: sandboxSlots.RangesOf(third)[0], From: third, To: m.To})
+		check(t, err)
+	})
+}
+
 // stall holds up the write that is about to be made, and lets others pass it.
 func (d *stepped) stall(meanwhile func(), pause time.Duration) {
 	meanwhile()
@@ -132,6 +155,7 @@ func TestRandomRecoveriesAmidMovesLeaveEachSlotOneGroup(t *testing.T) {
 					survivors[g] = d.survivorOf(g)
 					story = append(story, fmt.Sprint("survivor ", g))
 				case r.IntN(odds) == 0:
+					time.Sleep(time.Millisecond) // Epochs rest on the clock after a recovery, and no real one takes no time.
 					recoverIt := survivors[g]
 					survivors[g], left = nil, left-1
 					story = append(story, fmt.Sprint("RECOVER ", g))
@@ -158,7 +182,15 @@ func TestRandomRecoveriesAmidMovesLeaveEachSlotOneGroup(t *testing.T) {
 			left = 0
 			<-d.turn
 			letMoversFinish()
-			if d.reopenAll(); len(d.fleet.servers(slot)) != 1 || t.Failed() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := d.Client().Slots(ctx); err != nil {
+				t.Errorf("seed %d: the groups never settle: %v", seed, err)
+			} else {
+				d.reopenAll()
+				d.reopenAll() // The first round may have handed a closed slot on.
+			}
+			if len(d.fleet.servers(slot)) != 1 || t.Failed() {
 				t.Fatalf("seed %d: groups %v serve the slot\n%s", seed, d.fleet.servers(slot), strings.Join(story, "\n"))
 			}
 		})

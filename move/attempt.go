@@ -117,7 +117,10 @@ func (a *attempt) run(ctx context.Context, undoFor error) error {
 
 // copyAndSeal returns nil once the slots are frozen, and the taker has all that belongs to them.
 func (a *attempt) copyAndSeal(ctx context.Context) error {
-	if err := a.toTaker(ctx, entry{Step: open, Slots: a.out.Slots}); err != nil {
+	if err := a.toTaker(ctx, entry{Step: open, Slots: a.out.Slots}); errors.Is(err, errBusy) {
+		a.dropAbandonedCopy(ctx, a.out.To)
+		return err
+	} else if err != nil {
 		return err
 	}
 	if err := a.awaitClaim(ctx); err != nil {

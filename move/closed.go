@@ -90,11 +90,19 @@ func (m *Mover) Reopen(ctx context.Context, group afloat.GroupID, closure string
 	if len(s.Closed) > 0 {
 		layout, err = o.surveyAll(ctx, group)
 	}
-	if err == nil {
-		w := writer{groups: o.Groups}
-		_, err = w.write(ctx, group, entry{Step: reopen, Recovery: s.Recovery, Ranges: s.Closed, Moves: layout.moves()})
+	if err != nil {
+		return err
 	}
-	return err
+	w := writer{groups: o.Groups}
+	a, err := w.write(ctx, group, entry{Step: reopen, Recovery: s.Recovery, Ranges: s.Closed, Moves: layout.moves()})
+	if err != nil || len(route.Minus(s.Closed, a.State.Owned)) == 0 {
+		return err
+	}
+	// The group has left slots to another, which may have been recovered since the survey.
+	if layout, err = w.agree(ctx, o, layout.Groups()); err != nil {
+		return err
+	}
+	return w.houseOrphans(ctx, o, layout)
 }
 
 // settledState reads a group's state once it is not in doubt.

@@ -52,7 +52,7 @@ func (s *State) unheardOf(self afloat.GroupID, known route.Moves) (slots []route
 		}
 		news := []route.Range{moved.Slots}
 		for _, own := range within(s.Moves, news) {
-			if own.Epoch == moved.Epoch {
+			if own.Epoch == moved.Epoch && own.Group == self {
 				news = route.Without(news, own.Slots)
 			}
 		}
@@ -80,7 +80,7 @@ func (s *State) adopt(self afloat.GroupID, e *entry) verdict {
 	if s.In.From != 0 && route.Touched(slots, s.In.Slots) { // That attempt is of a lost history, since its giver does not have the slots.
 		s.hear(&entry{Peer: s.In.From, Attempt: s.In.Attempt})
 	}
-	if len(slots) > 0 && (len(s.Trash) > 0 || s.Out.Phase != Idle && route.Touched(slots, s.Out.Slots)) {
+	if len(slots) > 0 && len(s.Trash) > 0 { // It must not wait for its own move to end, whose taker may be the group that settles.
 		return busy
 	}
 	s.Owned, s.Closed, s.Moves = route.Union(s.Owned, slots), route.Union(s.Closed, slots), s.Moves.Merge(within(e.Moves, slots))
@@ -118,7 +118,7 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 
 // reclaim undoes a committed move whose taker has lost its copy. The giver has all of the rows until it has finished.
 func (s *State) reclaim(self afloat.GroupID, e *entry) verdict {
-	if s.Out.Phase != Given || s.Attempt != e.Attempt {
+	if s.Out.Phase != Given || s.Attempt != e.Attempt || s.Outrun {
 		return refused
 	}
 	s.Out.Phase, s.Last = Undone, Ending{Undone: "a forced recovery of the taker has lost its copy"}
@@ -208,7 +208,10 @@ func (w *writer) houseOrphans(ctx context.Context, o Operator, layout Layout) er
 			if !other.InDoubt {
 				slots = route.Minus(slots, other.Owned)
 			}
-			if other.Out.Phase == Given && other.Out.To == group {
+			if !other.InDoubt && other.In.Sealed {
+				slots = route.Without(slots, other.In.Slots)
+			}
+			if other.Out.Phase == Given && other.Out.To == group && !other.movedOn(known) {
 				slots = route.Without(slots, other.Out.Slots)
 			}
 		}
@@ -251,6 +254,20 @@ func (w *writer) decideMoves(ctx context.Context, o Operator, self afloat.GroupI
 	return nil
 }
 
+// dropAbandonedCopy frees a taker that a late entry has left with an attempt which its giver has lost in a forced recovery. Nothing else would end that.
+// A giver that is not in doubt, and is not at that attempt, can never commit it, or has had it activated. If this fails, the next try does it.
+func (w *writer) dropAbandonedCopy(ctx context.Context, taker afloat.GroupID) {
+	o := Operator{Groups: w.groups}
+	s, err := o.state(ctx, taker)
+	if err != nil || s.InDoubt || s.In.From == 0 {
+		return
+	}
+	giver, err := o.state(ctx, s.In.From)
+	if err == nil && !giver.InDoubt && (giver.Attempt != s.In.Attempt || giver.Out.To != taker) {
+		_, _ = w.write(ctx, taker, entry{Step: drop, Peer: s.In.From, Attempt: s.In.Attempt})
+	}
+}
+
 // decideGiving keeps a giver's attempt from committing. If it has committed, and its taker has lost the copy, the giver takes the slots back.
 func (w *writer) decideGiving(ctx context.Context, group afloat.GroupID, known route.Moves) error {
 	a, err := w.write(ctx, group, entry{Step: claim, Attempt: clock()})
@@ -270,11 +287,17 @@ func (w *writer) decideGiving(ctx context.Context, group afloat.GroupID, known r
 	return err
 }
 
+// noteOutrun follows each step. Once a later move has replaced the record of the group's own, nothing else would show that there was one.
+func (s *State) noteOutrun(before *State) {
+	slots := []route.Range{s.Out.Slots}
+	s.Outrun = s.Out.Phase == Given && before.Out.Phase == Given && (s.Outrun || !slices.Equal(within(s.Moves, slots), within(before.Moves, slots)))
+}
+
 // movedOn reports whether any of the slots that the group has given is known to have moved again.
 func (s *State) movedOn(known route.Moves) bool {
 	others := func(m route.Moved) bool { return !m.Slots.Overlaps(s.Out.Slots) }
 	own, last := slices.DeleteFunc(slices.Clone(s.Moves), others), slices.DeleteFunc(s.Moves.Merge(known), others)
-	return nextEpoch(last) > nextEpoch(own) || slices.ContainsFunc(last, func(m route.Moved) bool { return m.Group != s.Out.To })
+	return s.Outrun || nextEpoch(last) > nextEpoch(own) || slices.ContainsFunc(last, func(m route.Moved) bool { return m.Group != s.Out.To })
 }
 
 // moves returns the last move of each slot that any of the groups knows of.

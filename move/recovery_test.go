@@ -24,3 +24,32 @@ func TestSlotsHaveMovedOnThoughTheirGiverHasLearnedOfThat(t *testing.T) {
 		t.Fatal("a giver would take back slots that a third group has, or leave those that no group has")
 	}
 }
+
+// That move cannot end while its taker is in doubt, and the taker settles only after the adoption.
+func TestAGroupAdoptsSlotsThoughItsOlderMoveOfThemHasNotEnded(t *testing.T) {
+	slots := route.Range{Last: 9}
+	s := State{Version: 3, Founded: 1, Moves: route.Moves{{Slots: slots, Group: 2, Epoch: 1}}, Out: Giving{Given, slots, 2}}
+	if v := s.adopt(1, &entry{Moves: route.Moves{{Slots: slots, Group: 1, Epoch: 2}}}); v != taken || !s.owns(slots) || len(s.Serving()) > 0 {
+		t.Fatalf("the verdict is %d, and the state is %+v", v, s)
+	}
+}
+
+// The slots have gone from the taker to a third group and back. The giver learns only of the last of those moves, which names the same group as its own.
+func TestARecoveredGiverTakesNoSlotsBackThatHaveMovedSince(t *testing.T) {
+	slots := route.Range{Last: 9}
+	giver := State{Version: 3, Founded: 1, Moves: route.Moves{{Slots: slots, Group: 2, Epoch: 1}}, Out: Giving{Given, slots, 2}, InDoubt: true}
+	r, err := Open(1, noRows{}, encode(&giver))
+	for _, e := range []entry{{Step: learn, Moves: route.Moves{{Slots: slots, Group: 2, Epoch: 3}}}, {Step: reclaim}} {
+		if err == nil {
+			_, err = r.Apply(1, encode(&e))
+		}
+	}
+	if s := r.State(); err != nil || s.owns(slots) || !s.movedOn(s.Moves) {
+		t.Fatalf("the state is %+v (%v)", s, err)
+	}
+}
+
+// noRows is a store for steps that touch none.
+type noRows struct{ Store }
+
+func (noRows) Pass(uint64) uint64 { return 0 }

@@ -75,6 +75,7 @@ func (r *Replica) Apply(level uint16, data []byte) (result []byte, err error) {
 		if a.Verdict, err = next.take(r.group, &e, r.store); err != nil {
 			return nil, err
 		}
+		next.noteOutrun(r.state)
 	}
 	if a.Verdict != refused {
 		r.state, r.encoded = &next, encode(&next)

@@ -35,6 +35,8 @@ type State struct {
 	// A group gives one range at a time, and takes one at a time.
 	Out Giving `cbor:",omitzero"`
 	In  Taking `cbor:",omitzero"`
+	// Outrun means that the group has given the slots of Out, and has since heard of a later move of them. Its rows of them are then old.
+	Outrun bool `cbor:",omitempty"`
 	// Attempt numbers the group's latest attempt to give slots, and Heard the latest that it has heard of from each other group.
 	Attempt uint64                    `cbor:",omitempty"`
 	Heard   map[afloat.GroupID]uint64 `cbor:",omitempty"`

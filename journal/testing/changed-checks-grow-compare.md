@@ -12,3 +12,4 @@
 | the rig's stage `doors` | `group/reopen` is among the orders that only an operator may give. | It only adds. |
 
 New and expected to fail: `TestNoAnswerLeavesALeaderOnProbationThoughItHasNoSuccessor`. New and only in `make test-full`: `TestRandomRecoveriesAmidMovesLeaveEachSlotOneGroup`, whose runs do not repeat.
+After its first push that test gained a demand that the groups settle, a second round of reopening, and a millisecond before each recovery. The last hides [a case that is not mended](../design/closed-after-a-recovery.md), which is among the known issues.
