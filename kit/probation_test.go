@@ -37,3 +37,13 @@ func TestNoMessageOrAnswerLeavesALeaderOnProbation(t *testing.T) {
 	}
 	h.await("the message has arrived", func() bool { return h.undelivered() == 0 })
 }
+
+// The hosts take turns as the first founder of a new group.
+func TestAHostOnProbationCanFoundTheGroupThatASplitNeeds(t *testing.T) {
+	h := startHosts(t, 3, 1)
+	check(t, h.running[1].Agent().Host().BeginProbation(h.ctx, h.Name))
+	for range 3 {
+		_, err := h.client.Split(h.ctx, 1)
+		check(t, err)
+	}
+}

@@ -81,3 +81,9 @@ func (r *replica) seeksSuccessor() bool { return r.withholds() && r.node.Leads()
 
 // sharesSnapshots reports whether peers may be given this replica's snapshots.
 func (r *replica) sharesSnapshots() bool { return !r.withholds() && r.diverged == nil }
+
+// sharesFirstSnapshot reports whether a blob is the group's first snapshot, which even a replica on probation gives out. No command
+// has run in it, and the other founders can get it nowhere else, so the group would never be founded.
+func (r *replica) sharesFirstSnapshot(blob uint64) bool {
+	return r.diverged == nil && r.node.HasFirstSnapshot() && r.node.Snapshot().Blob == blob
+}
