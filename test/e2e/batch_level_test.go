@@ -20,19 +20,46 @@ import (
 )
 
 func TestAFleetThat4e5f285dCommittedIsRaisedToMovesUnderLoad(t *testing.T) {
-	raiseUnderLoad(t, "4e5f285d", kv.LevelReserve)
-}
-
-// raiseUnderLoad has a door beside the application serve pipelines throughout: from an earlier commit's hosts at their highest level, through their restarts, and across the raise.
-func raiseUnderLoad(t *testing.T, commit string, committed int) {
-	earlier := shell{t, t.Context()}.buildCommit(commit)
+	earlier := shell{t, t.Context()}.buildBaseline()
 	s := newShell(t)
 	installed := filepath.Join(s.TempDir(), "afloat")
 	s.check(os.Symlink(earlier[1].Path, installed))
 	r := s.up(local.Options{Releases: []supervise.Release{earlier[0], {Name: local.New, Path: installed}}, Hosts: 3, Groups: 4})
 	r.succeeds(earlier[1].Path, r.operatorArgs("rollout forward")...)
 	r.succeeds(earlier[1].Path, r.operatorArgs("rollout commit", "--yes")...)
+	r.raiseUnderLoad(kv.LevelReserve, func(expectUnraised func()) {
+		for _, program := range []string{newProgram, earlier[1].Path, newProgram} { // Until the commit, the way back is open.
+			r.check(errors.Join(os.Remove(installed), os.Symlink(program, installed)))
+			r.operate("rollout restart")
+			r.expectProgram(program)
+			expectUnraised()
+		}
+	})
+}
 
+// Hosts of these commits may no longer serve, but a fleet stays at the levels that they have committed until it is raised.
+func TestAStoredFleetThatAnEarlierBuildCommittedIsRaisedUnderLoad(t *testing.T) {
+	levels := map[string]int{"f88932a2": kv.LevelMSet, "93481c62": kv.LevelBatch}
+	eachFixture(t, []string{"f88932a2", "93481c62"}, func(f fixture) {
+		if f.level == 1 {
+			return
+		}
+		r := f.emptyFleet()
+		for _, h := range r.Hosts() {
+			r.check(os.Rename(f.store(h.ID), h.Data))
+			r.check(r.Start(r.ctx, h.ID, local.New))
+		}
+		r.eventually("the fleet is healthy", func() bool { return r.status().Healthy })
+		r.raiseUnderLoad(levels[f.commit], func(expectUnraised func()) {
+			r.operate("rollout restart")
+			expectUnraised()
+		})
+	})
+}
+
+// raiseUnderLoad has a door beside the application serve pipelines throughout: at a committed application level, through some restarts, and across the raise.
+func (r rig) raiseUnderLoad(committed int, restart func(expectUnraised func())) {
+	t := r.T
 	door, err := kv.NewDoor(kv.DoorOptions{Hosts: kv.ClientOptions{Addrs: []string{r.Hosts()[0].Client}}})
 	r.check(err)
 	defer door.Shutdown(context.WithoutCancel(t.Context()))
@@ -75,12 +102,7 @@ func raiseUnderLoad(t *testing.T, commit string, committed int) {
 		}
 	}
 	expectLevel(2, committed)
-	for _, program := range []string{newProgram, earlier[1].Path, newProgram} { // Until the commit, the way back is open.
-		r.check(errors.Join(os.Remove(installed), os.Symlink(program, installed)))
-		r.operate("rollout restart")
-		r.expectProgram(program)
-		expectLevel(2, committed)
-	}
+	restart(func() { expectLevel(2, committed) })
 	r.operate("rollout commit", "--yes")
 	r.eventually("commands share log entries", func() bool { return door.Stats().Batches > 100 || t.Failed() })
 	expectLevel(3, kv.LevelMove)
