@@ -17,5 +17,6 @@ The two of one history now run in parallel with other tests. CI keeps them on th
 | `TestEPOCHSVouchesOnlyForTheHistoryThatTheLastStartFound` | After a change of history, neither incarnation may be confirmed. It had demanded that the file is gone. | A salvage asks nothing else of the file. |
 | `TestTheWayBackTo4e5f285dIsNarrowedByFlagsThatItLacks`, `TestTheWayBackIsNotOpenToAProgramThatCannotStart` | They give `Options.Check` in place of `NewerFlags`, which is deleted. They wait for status, which names the flag in a notice. | Both still demand the narrowing and the refusal. The first also demands a refusal before any report has the cause, and that the host is left undrained. `TestNoHostIsStoppedForAProgramThatCannotReadItsFiles` has the real 4e5f285d. |
 | `TestReadsThatFailByChanceCostASalvageNothing` | Its store is given its record, as any real one has. | It had done without, since `EPOCHS` was gone by then. |
+| `TestARollingRestartChangesAFlag` | Its canary fails for an address that is in use, not for an unknown flag. | No host is stopped for such a flag any more. The canary still does not come up, and every demand is as it was. |
 | The table of roles in `fleet/audit_test.go` | It has the new endpoint. | |
 | `watched` of the simulator, and `spy` of the store's rig | They have an `Attest` that does nothing. | They hid it before, so each seed runs as it did. |

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,7 +25,10 @@ func TestARollingRestartChangesAFlag(t *testing.T) {
 		return n
 	}
 
-	r.check(os.WriteFile(config, []byte(`{"no-such-flag": true}`), 0o644))
+	taken, err := net.Listen("tcp", "127.0.0.1:0") // No check beforehand finds that an address is in use.
+	r.check(err)
+	defer taken.Close()
+	r.check(os.WriteFile(config, fmt.Appendf(nil, `{"listen-raft": %q}`, taken.Addr()), 0o644))
 	r.says("restart: 0 of 5 hosts are done", "rollout restart", "--dry-run")
 	r.refuses("host 1 did not come up", newProgram, r.operatorArgs("rollout restart", "--start-timeout=3s")...)
 	load.flows()
