@@ -2,15 +2,21 @@ package kv
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
 // go-redis and redis-py 8 give up after 5 s.
@@ -51,7 +57,7 @@ func (s *stage) refuseScouts() {
 	}
 }
 
-func TestALongPipelineOfGoRedisGetsNoError(t *testing.T) {
+func TestALongPipelineInOneSlotIsNotCutShort(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
 		const adds = 1000
 		s.slowDown()
@@ -107,13 +113,64 @@ func TestAPipelineBeyondTheMemoryRunsWholeAtTheGroupsPace(t *testing.T) {
 }
 
 // A pool keeps its connections for long, and each pipeline has its own time.
-func TestAConnectionsAgeDoesNotCountTowardsAWritesTime(t *testing.T) {
-	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		s.slowDown()
-		c := s.atNewDoor()
-		for _, size := range []int{1, 1, 2900, 2900, 1} {
-			c.send("SET b " + strings.Repeat("x", size)).expect("+OK")
-			time.Sleep(5 * time.Second)
-		}
-	})
+func TestEachPipelineOfGoRedisHasItsOwnDeadlineWithAndWithoutTLS(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		t.Run(fmt.Sprint("TLS ", secure), func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				s.automatic.Store(true)
+				host, guest, _ := credentials(t, "")
+				o := DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}}
+				if secure {
+					o.TLS = host.OpenServerConfig()
+				}
+				_, addr := openDoor(t, s.network, o)
+				c := s.network.terminal(t, addr)
+				if secure {
+					stream := tls.Client(c.Conn, guest.ClientConfig())
+					c = terminalOn(t, stream)
+				}
+				c.named("go-redis")
+				for _, size := range []int{1, 1, 1, 2900, 2900, 2900, 1} {
+					c.send(slices.Repeat([]string{"INCR b"}, size)...).expect(slices.Repeat([]string{":"}, size)...)
+					time.Sleep(2 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+// slowReplies receives a packet every 10 ms, which is about 1 Mbit/s.
+type slowReplies struct{ net.Conn }
+
+func (c slowReplies) Read(p []byte) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return c.Conn.Read(p[:min(len(p), 1448)])
+}
+
+// The value takes over 5 s to arrive, so go-redis would send the pipeline again.
+func TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
+	_, door := s.door()
+	c := goredis.Wrap(redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: []string{door},
+		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return slowReplies{socket}, nil
+		},
+	}))
+	defer c.Close()
+
+	pipe := c.Pipeline()
+	pipe.Incr(t.Context(), keyTwo)
+	pipe.Get(t.Context(), keyOne)
+	_, err := pipe.Exec(t.Context())
+	if count, _ := c.Get(t.Context(), keyTwo).Int(); count != 1 {
+		t.Errorf("one increment was asked for, and the counter reads %d; the pipeline ended with: %v", count, err)
+	}
 }

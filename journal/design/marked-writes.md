@@ -62,3 +62,12 @@ Unwrapped writers break. Doors no longer remember a machine's master, so a new h
 Wrapped clients do not follow a bare `kv.Server`'s redirects. A stopping door no longer waits for a busy Node client to read its last replies, which it may then report as unknown.
 
 The Go wrapper is a package of the main module, though a module of its own would spare users our `go.mod`. The main module's tests import it, and would then need a `replace`, which breaks `go install`.
+
+## A second reading of the handover and the door's credentials
+
+I tried to get a connection past a password through `Adopt` and `accepts`, to read metrics without one, and to borrow a door's credentials past `checkLending`.
+
+- `Adopt` believed a connection that came without a digest, and assumed the first password in force. That served only doors of 93481c62, and is gone: such a connection must authenticate.
+- **`--metrics` could listen beyond loopback without TLS, though it asks for the clients' password.** A door on loopback thus exposed its password to eavesdroppers, and to guesses from the network. That is now refused.
+- Guesses at the metrics' port have no limit but its 64 connections. A client port limits them only by connection, so that is no weaker.
+- I found nothing in `checkLending`, nor in a chain of handovers through a door without a password: the digest of the password that admitted a connection travels with it.

@@ -23,7 +23,7 @@ or wanted an innocent equal write served. A door now keeps nothing by which timi
 | `callers.js`, `relay.js`; `TestAStockClusterClientFollowsMovesWithoutADoor`; scripts with `redis-cli` | The user `no-resend`, for node-redis's cluster client, go-redis at a bare server, and `redis-cli`. | The same expectations. |
 | `TestStockClientsRunLargePipelinesOnceAndInOrder` | It no longer excuses a command that node-redis drops from its queue. | Stricter. |
 | `pipelines.js`, and the rig's `stock.js` | node-redis uses its plain client. | Its cluster client has no wrapper, and so no promise of order. |
-| `TestStockClientsSeeNoErrorWhileThePasswordIsRotated` | Two clients of go-redis with `ONCE` must see no error. The two without may see `UNKNOWN`, and nothing else. | **Weaker for those two.** A write can cross the close of its connection, and only a resend hid that. It happened once in the first two runs. |
+| `TestStockClientsSeeNoErrorWhileThePasswordIsRotated` | Two clients of go-redis with `ONCE` must see no error. The two without may see `UNKNOWN`, and nothing else. | **Weaker for those two.** A write can cross the close of its connection, and only a resend hid that. It happened once in the first two runs. It is a known issue, and breaks promise 169. |
 | `TestOnlyAnErrorThatMeansNotAppliedInvitesARetry`, `TestAHostThatKnowsNoGroupsSaysClusterDownOnlyToATaggedCommand` | They use the user `no-resend`. | The same replies. A marked command gets `ERR not run` in place of `TRYAGAIN`, as `TestAClientThatWaitsForEachReplyMayRetryOnItsConnection` now expects. |
 | `TestAFailureWithKeysInSeveralSlotsClosesOnlyThose` | It no longer sleeps before it goes on. | Stricter. |
 | `TestAConnectionThatWasResetOnItsWayFromAnotherProcessCrashesNobody` | The door closes such a connection, which it kept only for its notice. | It still must not crash. |
@@ -33,6 +33,7 @@ or wanted an innocent equal write served. A door now keeps nothing by which timi
 | e2e's `TestNodeRedisKeepsADeleteAheadOfTheNextCommandForItsKey`, an expected failure | Deleted. | The wrapper refuses that client: `TestTheWrapperRefusesTheClusterClientOfNodeRedis`. |
 | e2e's `TestGoRedisWorksUnmodified`, `TestRedisCLIWorksUnmodified` | Renamed `…OnceItIsWrapped` and `…AsTheUserNoResend`. | The same commands. |
 | the rig's stage `node-clients` | An `INCR` that counts twice is now a broken promise, and was a note. | Stricter. |
+| `cmd/afloat/client_certificate_test.go`, and the tests of `handoff/mailbox.go` | Deleted with their code. | That served only hosts and supervisors of f88932a2. |
 | the planted bug `kv-link-waits-open-a-slot` | Replaced by `kv-time-opens-a-slot`, `kv-any-mark-opens-a-slot` and `kv-lower-case-is-a-mark`. | Its line is gone. |
 
 ## Tests that are gone or renamed
@@ -185,11 +186,9 @@ or wanted an innocent equal write served. A door now keeps nothing by which timi
 | `TestAWriteOfIORedisRunsOnceThoughItComesAgainAfterHalfAMinute` | successor | D |
 | `TestNothingRunsOfALongResendOfIORedisThatStallsAheadOfItsNamedWrites` | successor | D |
 | `TestALateSuccessorOfIORedisThatCrashesAtEachRefusalIsNotRefusedForMinutes` | successor | E |
-| `TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink` | timeouts | D |
 | `TestTheHeadOfAPipelineThatRanEarlyIsNotRunAgain` | timeouts | D |
 | `TestAPipelineThatRanInTwoPartsCountsOnceThoughItsRepliesAreTooLargeForTheLink` | timeouts | D |
 | `TestAPipelineWhoseRepliesHaveArrivedMayBeSentAgain` | timeouts | E |
-| `TestALongPipelineIsCutShortOnlyForAClientThatWouldTimeOut` | timeouts | `TestALongPipelineOfGoRedisGetsNoError`, which was an expected failure. A go-redis that times out reports unknown (D) |
+| `TestALongPipelineIsCutShortOnlyForAClientThatWouldTimeOut` | timeouts | `TestALongPipelineInOneSlotIsNotCutShort`. **Weaker** for go-redis, which was told `ERR not run` and now times out. `TestALongPipelineOfGoRedisGetsNoError` stays an expected failure, with that timeout |
 | `TestAPipelineBeyondTheMemoryIsReadBeforeRedisPyTimesOut` | timeouts | `TestAPipelineBeyondTheMemoryRunsWholeAtTheGroupsPace`, and D |
-| `TestEachPipelineOfGoRedisHasItsOwnDeadlineWithAndWithoutTLS` | timeouts | `TestAConnectionsAgeDoesNotCountTowardsAWritesTime` |
 | `TestARepeatThatOvertakesItsCloseIsNotRunButAnotherCallersPipelineIs` | timeouts | D |

@@ -23,4 +23,4 @@ Errors are not judged at a faulty host's own door, nor for cluster clients while
 
 A later tester's harness ran once, with seed 5151, on four cores. Its checker caught every forged record, and judged 1,622,561 operations. It found no lost acknowledged write.
 Ten promises were broken (2, 3, 9, 13, 15, 28, 37, 39, 114 and 255), against fifteen at b81417cd, and 95 held. Six of that tester's fourteen finds still showed.
-Under faults, three additions without `ONCE` ran twice, and three writes with it were out of order, through go-redis's and ioredis's cluster clients and plain redis-py. The run at b81417cd had both kinds too. These six were not traced one by one.
+Under faults, three additions without `ONCE` ran twice, and three writes with it were out of order, through go-redis's and ioredis's cluster clients and plain redis-py. The run at b81417cd had both kinds too. These six were not traced one by one; [a later experiment](../bugs/service/three-writes-with-once-out-of-order.md) shows the likely cause.

@@ -464,6 +464,7 @@ func TestADoorWithAPasswordShowsItsMetricsToNoStranger(t *testing.T) {
 	r := newRig(t, local.Options{Hosts: 1, Groups: 1})
 	spare, password := r.spareHost(), t.TempDir()+"/password"
 	r.check(os.WriteFile(password, []byte("barley"), 0o600))
+	r.refuses("listen for metrics", newProgram, "door", "--cluster", r.File(), "--listen", spare.Client, "--metrics", "0.0.0.0:0", "--password-file", password)
 	r.install(newProgram).start("door", "--cluster", r.File(), "--listen", spare.Client, "--metrics", spare.Admin, "--password-file", password)
 	r.connect(spare.Client, nil).expect("PING", "-NOAUTH")
 	if _, page := fetch(http.DefaultClient, "http://"+spare.Admin+"/metrics", ""); strings.Contains(page, "afloat_door_") {

@@ -93,6 +93,12 @@ func RunDoor(ctx context.Context, o DoorOptions) (err error) {
 	if err := p.door.Check(p.listeners[forClients]); err != nil {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
+	// Scrapers give the clients' password, so that would cross the network in the clear, and could be guessed from there.
+	if l := p.listeners[forMetrics]; l != nil && (p.Door.Passwords != nil || p.Door.Password != "") {
+		if err := p.door.Check(l); err != nil {
+			return fmt.Errorf("listen for metrics, which ask for the door's password: %w", err)
+		}
+	}
 	if predecessor != nil {
 		err = p.takeOver(ctx, predecessor, bequest)
 	} else if err = p.notePID(); err == nil {
