@@ -83,8 +83,11 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 	if a.setAsideOrders.Load() != orders {
 		return nil, fmt.Errorf("host %d was told to set a replica aside meanwhile, so the state that it has compared may be gone", a.self.ID)
 	}
-	if a.findings.discountChance(c); c.state.agreement > incomparable && why != forInheritedState && !a.promisesEqualBytes(c.kind) {
-		c.state = verdict{agreement: incomparable}
+	// An inherited state gets no benefit of the doubt. To refill it costs little, and it may itself be why another group's replicas differ.
+	if why != forInheritedState {
+		if a.findings.discountChance(c); c.state.agreement > incomparable && !a.promisesEqualBytes(c.kind) {
+			c.state = verdict{agreement: incomparable}
+		}
 	}
 	v := c.worst()
 	settled := v.agreement == diverged

@@ -113,6 +113,50 @@ func TestTheOldBuildAnswersNothingFromWhatAnUncomparedCanaryHasLeft(t *testing.T
 	})
 }
 
+// While host 2 is down, each group has two replicas of the old build that differ, as if its snapshots varied by chance.
+func TestTheOldBuildRefillsWhatACanaryHasLeftThoughAPeerWasDownAtFirst(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 2, 3)
+		f.amendRelease = map[string]func(*afloat.Kind){"v2": withFlaw(wrongAmount)}
+		ctx, kill := context.WithCancel(f.up("v1").ctx)
+		defer kill()
+		f.mustFail(f.Forward(ctx, Rollout{To: Goal{"v2", "flat"}, OnEvent: func(e Event) {
+			if e.Phase == PhaseComparing {
+				kill()
+			}
+		}}), context.Canceled)
+		for group := range afloat.GroupID(2) {
+			_, err := f.add(group+1, afloat.RequestID{})
+			f.must(err)
+			own := f.agent(1).Host().Group(group + 1)
+			f.awaitStatus("host 1 has run the command", func(Status) bool {
+				lead, err := f.leaderOf(f.ctx, group+1, []afloat.HostID{2, 3})
+				st, ownErr := own.Status(f.ctx)
+				return errors.Join(err, ownErr) == nil && st.Applied >= lead.Last
+			})
+			f.must(own.Snapshot(f.ctx))
+		}
+		f.stop(1, 2)
+		f.must(f.start(1, "v1"))
+		f.awaitNotice("could not be compared: groups 1, 2")
+		f.must(f.start(2, "v1"))
+		for group := range afloat.GroupID(2) {
+			own := f.agent(1).Host().Group(group + 1)
+			f.must(retry(f.ctx, forever, func() error {
+				if st, err := own.Status(f.ctx); err != nil || st.OnProbation {
+					return errors.Join(err, afloat.ErrProbation)
+				}
+				got, err := own.Read(f.ctx, nil)
+				if err == nil && binary.BigEndian.Uint64(got) != 1 {
+					t.Fatalf("host 1 answers %v in group %d, want 1", got, group+1)
+				}
+				return err
+			}))
+		}
+	})
+}
+
 func TestAMendedBuildRefillsWhatAFaultyOneHasSetAside(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
