@@ -4,36 +4,34 @@ import (
 	"context"
 	"testing"
 	"time"
-
-	"github.com/afloat-raft/afloat"
 )
 
-// The message first waits for its receiver's level, so that it is in the outbox when the probation begins.
+// The message first waits for its receiver's level, so that it is in the outbox when the probation begins. The receiver has hosts that are trusted.
 func TestNoMessageOrAnswerLeavesALeaderOnProbation(t *testing.T) {
-	h := startHosts(t, 3, 2)
+	h := startHosts(t, 6, 2)
 	h.rollTo(newScripted(2, 0).Service)
 	h.raise(1)
 	from, to := keyIn(1, 2), keyIn(2, 2)
 	must(h.run.Do(h.ctx, h.client, from, "1", []Step{{"send", to, 0}}))
-	for _, host := range h.running {
-		check(t, host.Agent().Host().BeginProbation(h.ctx, h.Name))
+	senders := must(h.admin.Directory(h.ctx)).Groups[0].Hosts
+	for _, id := range senders {
+		check(t, h.running[id].Agent().Host().BeginProbation(h.ctx, h.Name))
 	}
-	h.raise(2)
-	entries := func() (last uint64) {
-		for _, host := range h.running {
-			st := must(host.Agent().Host().Group(2).Status(h.ctx))
-			last = max(last, st.Last-st.Term) // Each election adds an entry.
+	ask := func() {
+		ctx, cancel := context.WithTimeout(h.ctx, 1500*time.Millisecond)
+		defer cancel()
+		if got, err := h.show.Ask(ctx, h.client, from, struct{}{}); err == nil {
+			t.Fatalf("a query gives %v", got)
 		}
-		return last
 	}
-	before := entries()
-	ctx, cancel := context.WithTimeout(h.ctx, 3*time.Second)
-	defer cancel()
-	if got, err := h.show.Ask(ctx, h.client, from, struct{}{}); err == nil || entries() > before {
-		t.Fatalf("a query gives %v and %v, and the receiver has gone from %d entries to %d", got, err, before, entries())
+	ask() // A delivery that was under way is refused meanwhile.
+	h.raise(2)
+	ask()
+	if got := must(h.show.Ask(h.ctx, h.client, to, struct{}{})); len(got.Received) > 0 {
+		t.Fatalf("the receiver has %v", got)
 	}
-	for id := range afloat.HostID(3) {
-		check(t, h.running[id+1].Agent().Host().EndProbation(h.ctx))
+	for _, id := range senders {
+		check(t, h.running[id].Agent().Host().EndProbation(h.ctx))
 	}
 	h.await("the message has arrived", func() bool { return h.undelivered() == 0 })
 }

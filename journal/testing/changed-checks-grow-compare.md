@@ -9,6 +9,7 @@
 | the same, case "both" | The giver's mover is held until both groups are back. | The case means one moment. By a race, the mover could read the taker in between, which is two recoveries in turn and loses the row. The old test would have failed then too. The new `TestASlotHasAGroupThough…` has that order. |
 | `kit.TestARecoveryWhileAnotherGroupSettles…` | It reopens the groups before it counts. | It still demands exactly one group. |
 | `e2e.TestEachSlotHasOneGroupAfterARecovery…`, case "taker" | It demands that the slots are refused and named in status, and runs `group reopen`, before the same writes. | It only adds. |
+| `kit.TestNoMessageOrAnswerLeavesALeaderOnProbation`, which is new | Only the sender's hosts are on probation, of six, and the receiver is read. | In its first form the receiver was on probation too, so it passed without the fix of the courier. |
 | the rig's stage `doors` | `group/reopen` is among the orders that only an operator may give. | It only adds. |
 
 New and expected to fail: `TestNoAnswerLeavesALeaderOnProbationThoughItHasNoSuccessor`. New and only in `make test-full`: `TestRandomRecoveriesAmidMovesLeaveEachSlotOneGroup`, whose runs do not repeat.
