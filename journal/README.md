@@ -452,6 +452,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [init-token](design/init-token.md), [whose-learner](design/whose-learner.md) and [ends-are-programs](design/ends-are-programs.md): what an operator's command may found, touch and call done.
 - [door](design/door.md) and [door-processes](design/door-processes.md): stock clients never change connections.
 - [leadership-package](design/leadership-package.md), [the-cores-state-and-messages](design/the-cores-state-and-messages.md) and [machine-package](design/machine-package.md): the engine's parts.
+- [ci-that-refuses-only-bad-work](design/ci-that-refuses-only-bad-work.md): the causes of failures by chance, and what removed them.
 - [test-tiers](design/test-tiers.md): three tiers of tests, and a fake clock.
 
 **Consensus**

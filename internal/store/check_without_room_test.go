@@ -3,6 +3,7 @@ package store
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -24,6 +25,10 @@ func TestAQuotaThatIsUsedUpCostsTheMirrorAndNotTheWrites(t *testing.T) {
 			r.write(r.create(1, 300, 10_000))
 			r.migrate(name)
 			r.idle()
+			// A file that Pebble removed later would make room. The store's locks rule out the fake clock.
+			for before := int64(-1); before != r.disk.Used(); time.Sleep(500 * time.Millisecond) {
+				before = r.disk.Used()
+			}
 			r.disk.SetCapacity(r.disk.Used())
 			mirror := r.current().mirror
 			r.run()

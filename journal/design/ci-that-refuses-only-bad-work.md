@@ -23,9 +23,12 @@ The notes in `journal/bugs/flakes` name the causes: a test that raced the system
 
 - **Free ports for the fixtures.** All twenty cases passed alone. Beside a second run they failed with wrong values: a host sends clients to the addresses in its directory until the new ones are announced, and those led into the other run's fleet.
 - **A delay by `time.Sleep`.** On the fake clock it hung a test, probably because time stands still while a goroutine waits for one of Pebble's mutexes. The delay is now a system call.
+- **The fake clock for a running store.** `TestAQuotaThatIsUsedUpCostsTheMirrorAndNotTheWrites` hung on it, so it waits in real time for its disk to stand still.
 - **One part for the store under the race detector.** It took 15 minutes on busy cores, of the 20 that a package may take. Two sweeps of damage were two thirds of that, and are now a part of their own.
 
 ## What is left
 
-Five tests of `fleet` use over half of their minute because they wait out a constant of the system, or sleep. They take that long on the fake clock too, so they cannot be made cheaper without changing what they test. The closest has 13 s to spare, and needs about one.
+Six tests of `fleet` use over half of their minute because they wait out a constant of the system, or sleep. They take that long on the fake clock too, so they cannot be made cheaper without changing what they test. The closest has 13 s to spare, and needs about one.
 `TestMessagesSurviveMovesAndARollout` took 81 s of its 120 under the race detector, on cores that were shared.
+
+The short tests of `backend/pebble` and `internal/store` were run once with `afloat_lag`. In both cases of `TestNoOrderOfCommandsLosesAWriteOrRaisesAFalseAlarm`, a switch to Pebble under unpaced load did not finish in its minute. Without the delay the whole test takes 14 to 19 s. That was not traced.

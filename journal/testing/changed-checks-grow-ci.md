@@ -16,7 +16,7 @@ The names of the tests of both commits were compared with the merge's. Eleven of
 
 | test of 259e59f9 | now | why it is as strict |
 |---|---|---|
-| `TestAFailingPathIsDialledAgainOnlyIfTwoMachinesHaveTakenTurnsOnIt` | Back unchanged, as an expected failure. | The transport of 4e5f285d dials again after 1.5 timeouts of silence, and not at the first verdict. |
+| `TestAFailingPathIsDialledAgainOnlyIfTwoMachinesHaveTakenTurnsOnIt` | Back unchanged. | It failed until the transport had got that rule again. |
 | `TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone` | Back, with `Resign` for `ResignUnreadable`. In the case "a term lies between" the entry must now be dropped, and the group must serve. | That case demanded a limit of the deleted mechanism: the leader could cut only in the very next term. Both other founders are proven and blank there, so the entry cannot have been committed, and one of them now leads. The other six cases are unchanged. |
 | `TestALineIsWrittenBeforeWriteReturnsIfTheReaderKeepsUp`, `TestAStalledReaderHoldsNothingUpAndIsToldWhatItMissed` | Back in `cmd/afloat`, on `impatientLog`. | The lines, counts and comparisons are the same. The constants and the notice's words are those of the log that stayed. |
 | `TestTheLookupOfANameDoesNotUseUpADialsTime` | Back, on a whole transport. | The timeout is 1 s and the name server takes 1.2 s, as before. A message must arrive, where a socket had to connect. |
@@ -29,7 +29,7 @@ The names of the tests of both commits were compared with the merge's. Eleven of
 |---|---|---|
 | `TestDissolvedGroupsLeaveNothingInMemory` | Replaced by `TestADissolvedGroupKeepsOnlyAPackedTombstoneInMemory`. | It was an expected failure, and its bug is mended. [A second reader agreed](changed-checks-failures.md). |
 | `TestAReplyThatNamesAnUnknownCopyIsAnError` | Gone with the reply 304 that it tested. | `TestAHostCannotPassOffItsCopyAsThatOfOthers` [tests what took its place](changed-checks-wide-fleets.md). |
-| `TestAskingWhoLeadsCostsNoMoreInALargerFleetAndNeedsNoDirectory` | It comes back with `Client.Leaders`. | |
+| `TestAskingWhoLeadsCostsNoMoreInALargerFleetAndNeedsNoDirectory` | Back, with `Client.Leaders`. | It is the same test. |
 
 ## Against failures by chance
 
@@ -38,6 +38,7 @@ The names of the tests of both commits were compared with the merge's. Eleven of
 | `TestAPowerLossWhileSpaceIsGivenBackLosesNoEntry` | It runs on the fake clock, and calls `testenv.Settle` where it polled. | The files must still be gone within a minute. |
 | `TestASlowGroupDoesNotPinTheSpaceOfBusyOnes` | It runs on the fake clock, and waits for the work that is under way before each look. | The load and both limits are the same. No time passes, so it earns no sweep by the time that it takes, as it did before. With `afloat_lag` it had failed one run in seven, and now passed 20 of 20. |
 | `TestAForcedRecoveryFromAnyStepOfAMoveToAnyEarlierLeavesTheSlotOneGroup` | It takes its first and last step in the mover's turn. | That ends a data race on its hook. The steps and assertions are the same. |
+| `TestAQuotaThatIsUsedUpCostsTheMirrorAndNotTheWrites` | It sets the quota once the disk's use has stood still for half a second. | The rest is the same. With `afloat_lag` it had failed 7 runs of 10, since Pebble freed a megabyte after the quota was set, so that the mirror was never in danger. |
 | `TestBudgetsOnOneDiskShareIt` | Its `sleeper` is now `testenv.Sleeper`. | The code only moved. |
 | The parts of `make test-ci` | Fewer tests run at once, and parts were split. | The same tests run, on the same clocks, with and without the race detector as before. |
 | The time limits of a test of `test/e2e`, `fleet`, `kit` and the examples | They come from `testenv.WithLimit`, which notes a test that uses over half. | The limits are the same. |
