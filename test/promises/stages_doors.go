@@ -163,7 +163,7 @@ func behindDoors(r *run) {
 	r.withoutQuorum()
 }
 
-// behindDoorsAtLevel2 has a fleet that the earlier build has committed, and which then comes to today's build and to level 3.
+// behindDoorsAtLevel2 has a fleet that the earlier build has committed to protocol level 2, and which then comes to today's build and to level 3.
 func behindDoorsAtLevel2(r *run) {
 	r.found(shape{groups: 4, start: "committed", founder: earlier + newProgram, programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", earlier+newProgram, "")}})
 	r.ordinaryLoad(1)
@@ -174,7 +174,9 @@ func behindDoorsAtLevel2(r *run) {
 	r.strikeBehindDoors("level 2")
 	leaveHosts()
 	r.strikeMachines("level 2")
-	r.commitToBatches()
+	r.expect(pBatches, r.batches() > 0, "a door sent no batch, though the earlier build had committed the application's level for them")
+	r.roll("commit --yes")
+	r.await("at protocol level 3", func(s fleetStatus) bool { return s.Groups.MinLevel >= 3 }, pFeaturesWork)
 	r.inject("level 3", killed, r.anyLeader())
 }
 
