@@ -106,7 +106,7 @@ func (h *Host) askPeersAtStart() {
 		l.shard.AddMembers(members)
 	}
 	peers := h.peersToAsk()
-	h.inquiry.Inquiry = runs.NewInquiry(h.ID(), h.store.ID(), peers, members)
+	h.inquiry.Inquiry = runs.NewInquiry(h.ID(), h.store.ID(), peers, members, h.transport.Banned())
 	for _, l := range h.loops {
 		l.shard.SetAnswers(replica.AnswersTo(&h.inquiry.Inquiry))
 	}

@@ -30,7 +30,8 @@ type fencing struct {
 //
 // That includes the learner's seat, and this term's first entry. An earlier copy would vote for a deposed leader's log that has dropped the learner.
 func (n *Node) awaitFence() (bool, error) {
-	if n.host.BeginFence == nil || !n.log.levelsAt(n.log.last).Active.Covers(LevelFences) {
+	// Another log may have activated the level that is only pending in this one.
+	if n.host.BeginFence == nil || !n.log.levelsAt(n.log.last).Pending.Covers(LevelFences) {
 		return true, nil
 	}
 	if n.log.synced < n.announceAt {
@@ -72,8 +73,8 @@ func (n *Node) hasUnconfirmedLearner() bool {
 	return false
 }
 
-// withholdsFromRollCall reports whether this learner's answer must wait for its own host's answers. It may have been promoted, and have
-// fenced as the leader, since its own disk was copied.
-func (n *Node) withholdsFromRollCall() bool {
-	return n.standing == backend.Unproven && n.host.Unanswered.TooMany() && !n.host.MeetsFences && n.host.IsLargeFleet
+// isUnchecked reports whether this replica's own disk may yet be found old. As a learner it then answers a roll call as a stale one does,
+// since it may have been promoted, and have fenced as the leader, since that disk was copied.
+func (n *Node) isUnchecked() bool {
+	return n.standing == backend.Unproven && !n.host.MeetsFences && n.lacksAnswersOfTwo()
 }

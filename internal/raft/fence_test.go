@@ -59,6 +59,16 @@ func TestALearnerIsPromotedOnlyAfterAFenceThatCoversTheLastChange(t *testing.T) 
 	w.expect(progress == Done, "the next one lets it through")
 }
 
+// A deposed leader's log may have activated the level, and would then do without two hosts.
+func TestALeaderFencesWhileTheLevelIsPending(t *testing.T) {
+	w := threeWithLearners(t, 4)
+	w.at(1).ProposeLevel(LevelFences)
+	w.beat(1)
+	fences := w.holdFences(1)
+	progress, _ := w.change(1, Change{Promote: []id{4}})
+	w.expect(w.at(1).Levels().Active == backend.FirstLevel && progress == Waiting && len(*fences) == 1, "the promotion waits")
+}
+
 func TestAFenceDoesNotOutliveItsTerm(t *testing.T) {
 	w, promotion := fencedThree(t), Change{Promote: []id{4}}
 	fences := w.holdFences(1)
@@ -75,7 +85,7 @@ func TestAFenceDoesNotOutliveItsTerm(t *testing.T) {
 // twoSilent tells some hosts that two of a large fleet have not answered, which is few enough for a fence or not.
 func (w *world) twoSilent(meetsFences bool, hosts ...id) {
 	for _, host := range hosts {
-		w.at(host).host.Answers = Answers{Unanswered: Unanswered{20, 21}, IsLargeFleet: true, MeetsFences: meetsFences}
+		w.at(host).host.Answers = Answers{Unanswered: Unanswered{20, 21}, MeetsFences: meetsFences}
 	}
 }
 

@@ -5,8 +5,8 @@ import "github.com/afloat-raft/afloat/backend"
 // Answers says how far the other hosts have answered the question of this start, whether the store is an old copy.
 type Answers struct {
 	Unanswered Unanswered
-	// IsLargeFleet means that the host's leaders fence. MeetsFences means that few enough hosts are silent for that: see fence.go.
-	IsLargeFleet, MeetsFences bool
+	// MeetsFences means that few enough hosts are silent for a group whose leaders fence: see fence.go.
+	MeetsFences bool
 	// LacksKeepers means that hardly any of the host's keepers has answered.
 	LacksKeepers bool
 }
@@ -21,12 +21,14 @@ type Unanswered []backend.HostID
 // and as a rule have heard the newer disks. So one may stay silent, and one dead host stops no group that it is not in.
 func (u Unanswered) TooMany() bool { return len(u) > 1 }
 
-// lacksAnswers reports whether too many hosts are silent for this replica. A host whose store is not accepted never answers. If it is
-// an empty learner of the replica, that is left to the roll call. If the log itself has it as a voter on such a store, its vote is needed anyway.
+// lacksAnswers reports whether too many hosts are silent for this replica.
 func (n *Node) lacksAnswers() bool {
-	if n.restsOnFences() && !n.hasUnconfirmedLearner() {
-		return false
-	}
+	return n.lacksAnswersOfTwo() && (!n.restsOnFences() || n.hasUnconfirmedLearner())
+}
+
+// lacksAnswersOfTwo reports whether more than one host is silent. A host whose store is not accepted never answers. If it is
+// an empty learner of the replica, that is left to the roll call. If the log itself has it as a voter on such a store, its vote is needed anyway.
+func (n *Node) lacksAnswersOfTwo() bool {
 	var silent Unanswered
 	for _, host := range n.host.Unanswered {
 		member, _ := n.members.Find(host)

@@ -49,11 +49,12 @@ func MayBeSilent(hosts int) int {
 // be silent, and half of the fleet on old disks too, still leave one. test/spec/keepers is a model of this.
 
 // FenceSize returns how many other hosts must have synced a note for a fence. A small fleet needs none.
+// A copy may be from when the fleet was a little larger, and more could be silent.
 func FenceSize(hosts int) int {
 	if hosts < LargeFleet {
 		return 0
 	}
-	return hosts/2 + MayBeSilent(hosts)
+	return hosts/2 + MayBeSilent(hosts+hosts/10)
 }
 
 // enoughKeepers is one more than the other hosts of a cell of five, which may have been restored too.
@@ -61,7 +62,7 @@ const enoughKeepers = 5
 
 // Answer is what a host has said in a handshake.
 type Answer struct {
-	// Notes are its notes of the asker's stores. Hosts is how many hosts it knows, with itself, or 0 if it does not say.
+	// Notes are its notes of the asker's stores. Hosts is how many hosts it knows, with itself and the retired ones, or 0 if it does not say.
 	Notes []Point
 	Hosts int
 }
@@ -78,41 +79,49 @@ type Inquiry struct {
 	peers   map[backend.HostID]bool
 	// unanswered is replaced and never changed, so that it can be shared.
 	unanswered []backend.HostID
-	// hosts is the size of the fleet by this start, and mostHosts by any answer. elsewhere counts the answers that RanOnAnother.
-	hosts, mostHosts, elsewhere int
-	keepersHeard                int
+	// hosts is the size of the fleet by this start. everHosts has the retired ones too, and mostEverHosts is the highest that any answer has named.
+	hosts, everHosts, mostEverHosts int
+	// void counts the hosts that have since been retired, and the answers that RanOnAnother.
+	void         int
+	keepersHeard int
 }
 
-// NewInquiry begins the inquiry of a host's store. Its peers are the members of its groups.
-func NewInquiry(self backend.HostID, store uint64, known []backend.HostID, peers map[backend.HostID]bool) Inquiry {
-	return Inquiry{store: store, keepers: Keepers(self, known), peers: peers, unanswered: known, hosts: len(known) + 1, mostHosts: len(known) + 1}
+// NewInquiry begins the inquiry of a host's store. Its peers are the members of its groups. It knows of some retired hosts besides the others.
+func NewInquiry(self backend.HostID, store uint64, known []backend.HostID, peers map[backend.HostID]bool, retired int) Inquiry {
+	hosts := len(known) + 1
+	return Inquiry{
+		store: store, keepers: Keepers(self, known), peers: peers, unanswered: known,
+		hosts: hosts, everHosts: hosts + retired, mostEverHosts: hosts + retired,
+	}
 }
 
 // Take counts a known host's answer, once. If that shows the store to be old, the store must have been told so.
 func (q *Inquiry) Take(host backend.HostID, a Answer) {
-	q.Drop(host)
-	q.mostHosts = max(q.mostHosts, a.Hosts)
+	q.stopAsking(host)
+	q.mostEverHosts = max(q.mostEverHosts, a.Hosts)
 	if a.RanOnAnother(q.store) {
-		q.elsewhere++
+		q.void++
 	}
 	if slices.Contains(q.keepers, host) {
 		q.keepersHeard++
 	}
 }
 
-// Drop ends the wait for a host that was retired.
+// Drop ends the wait for a host that was retired. A fence may have counted that host, or have been smaller for its absence.
 func (q *Inquiry) Drop(host backend.HostID) {
+	q.stopAsking(host)
+	q.void++
+}
+
+func (q *Inquiry) stopAsking(host backend.HostID) {
 	q.unanswered = slices.DeleteFunc(slices.Clone(q.unanswered), func(other backend.HostID) bool { return other == host })
 }
 
 // Unanswered returns the hosts that are silent so far.
 func (q *Inquiry) Unanswered() []backend.HostID { return q.unanswered }
 
-// IsLarge reports whether the fleet is one whose leaders fence.
-func (q *Inquiry) IsLarge() bool { return q.hosts >= LargeFleet }
-
 // MeetsFences reports whether the answers would have shown a disk from before any fence to be old. A fence may have counted hosts
-// that have joined since the disk was copied, so each of those is as good as silent.
+// that have joined since the disk was copied, so each of those is as good as silent, as is each that has been retired since.
 //
 // Peers hear a store sooner than its keepers, and may hear it while those are cut off. So only one of them may be silent, as in any fleet.
 func (q *Inquiry) MeetsFences() bool {
@@ -122,11 +131,11 @@ func (q *Inquiry) MeetsFences() bool {
 			silentPeers++
 		}
 	}
-	return q.IsLarge() && silentPeers <= 1 && len(q.unanswered)+q.elsewhere+q.mostHosts-q.hosts <= MayBeSilent(q.hosts)
+	return q.hosts >= LargeFleet && silentPeers <= 1 && len(q.unanswered)+q.void+q.mostEverHosts-q.everHosts <= MayBeSilent(q.hosts)
 }
 
 // LacksKeepers reports whether too few keepers have answered even for a replica that needs no other host to prove it.
 // In a small fleet such a replica must serve though all other hosts are down.
 func (q *Inquiry) LacksKeepers() bool {
-	return q.IsLarge() && q.keepersHeard < enoughKeepers && len(q.unanswered) > 1
+	return q.hosts >= LargeFleet && q.keepersHeard < enoughKeepers && len(q.unanswered) > 1
 }

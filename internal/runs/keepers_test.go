@@ -17,7 +17,7 @@ func othersOf(hosts int) (known []backend.HostID) {
 
 // mostSilent returns how many hosts may be silent for MeetsFences, if the others all give one answer; or -1.
 func mostSilent(hosts int, a Answer) int {
-	q := NewInquiry(1, 7, othersOf(hosts), nil)
+	q := NewInquiry(1, 7, othersOf(hosts), nil, 0)
 	for _, host := range othersOf(hosts) {
 		if q.Take(host, a); q.MeetsFences() {
 			return len(q.Unanswered())
@@ -26,13 +26,41 @@ func mostSilent(hosts int, a Answer) int {
 	return -1
 }
 
-// The copy knows some hosts, and the fleet has grown by the time of the fence, which has counted every newcomer.
+// mostSilentSince is mostSilent for a copy since which some hosts have joined, and some of those that it knows have been retired.
+// It counts only the silent hosts that are not retired.
+func mostSilentSince(hosts, joined, retired int, knowsOfThat bool) int {
+	const retiredEarlier = 9
+	others := othersOf(hosts)
+	q := NewInquiry(1, 7, others, nil, retiredEarlier)
+	for _, host := range others[:retired] {
+		if knowsOfThat {
+			q.Drop(host)
+		}
+	}
+	for i, host := range others[retired:] {
+		if q.Take(host, Answer{Hosts: hosts + retiredEarlier + joined}); q.MeetsFences() {
+			return len(others) - retired - i - 1
+		}
+	}
+	return -1
+}
+
+// The fence has counted every newcomer, and every host that was retired after it.
 func TestSomeHostThatHasNotedAFenceAnswersThoughHalfOfTheFleetIsRestored(t *testing.T) {
-	for hosts := LargeFleet; hosts <= 640; hosts += 1 + hosts/50 {
-		for grown := range 20 {
-			silent, noted := mostSilent(hosts, Answer{Hosts: hosts + grown}), FenceSize(hosts+grown)-grown
-			if restoredOthers := hosts/2 - 1; silent >= 0 && noted-silent-restoredOthers < 1 {
-				t.Errorf("of %d hosts that have grown by %d, %d have noted the fence, and %d may be silent", hosts, grown, noted, silent)
+	for _, hosts := range []int{15, 16, 17, 18, 20, 39, 40, 41, 42, 79, 80, 81, 83, 120, 121, 150, 200, 201} {
+		for change := range 8 * 8 * 2 {
+			joined, retired := change%8, change/8%8
+			silent := mostSilentSince(hosts, joined, retired, change >= 8*8)
+			if silent <= 1 { // The rule for small fleets allows that much, and rests on no fence.
+				continue
+			}
+			for goneBefore := range retired + 1 {
+				for joinedBefore := range joined + 1 {
+					noted := FenceSize(hosts+joinedBefore-goneBefore) - joinedBefore - (retired - goneBefore)
+					if restoredOthers := hosts/2 - 1; noted-silent-restoredOthers < 1 {
+						t.Errorf("of %d hosts, with %d joined and %d retired, %d have noted the fence, and %d may be silent", hosts, joined, retired, noted, silent)
+					}
+				}
 			}
 		}
 	}
@@ -72,7 +100,7 @@ func TestAHostThatJoinsDisplacesAtMostOneKeeper(t *testing.T) {
 }
 
 func TestOnlyOneMemberOfAHostsGroupsMayBeSilent(t *testing.T) {
-	q := NewInquiry(1, 7, othersOf(100), map[backend.HostID]bool{2: true, 3: true})
+	q := NewInquiry(1, 7, othersOf(100), map[backend.HostID]bool{2: true, 3: true}, 0)
 	for _, host := range othersOf(100)[2:] {
 		q.Take(host, Answer{})
 	}

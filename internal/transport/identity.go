@@ -120,6 +120,27 @@ func (t *Transport) Known() (hosts []backend.HostID) {
 	return hosts
 }
 
+// Banned returns how many hosts are banned.
+func (t *Transport) Banned() (hosts int) {
+	for _, p := range t.allPeers(nil) {
+		if p.isClosed() {
+			hosts++
+		}
+	}
+	return hosts
+}
+
+// everKnown counts this host, the known ones and the banned ones. It looks at each once, so that a ban does not change the count.
+func (t *Transport) everKnown() int {
+	hosts := 1
+	for _, p := range t.allPeers(nil) {
+		if p.knownAddress() != "" || p.isClosed() {
+			hosts++
+		}
+	}
+	return hosts
+}
+
 func (p *peer) knownAddress() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()

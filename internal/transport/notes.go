@@ -38,7 +38,7 @@ var (
 func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 	if book := t.opts.Notebook; book != nil {
 		ours.KeepsNotes, ours.Notes = true, book.NotesOf(to)
-		ours.Ancestry, ours.Hosts = book.Ancestry(), len(t.Known())+1
+		ours.Ancestry, ours.Hosts = book.Ancestry(), t.everKnown()
 	}
 }
 

@@ -73,7 +73,7 @@ type Hello struct {
 	OnlyAsks bool
 	// Line says that the connection is to carry the dialler's points, and no message. The dialler also sets OnlyAsks, for 4e5f285d.
 	Line bool
-	// Hosts is how many hosts the sender knows, with itself, or 0 if it does not say.
+	// Hosts is how many hosts the sender knows, with itself and the banned ones, or 0 if it does not say.
 	Hosts int
 }
 

@@ -38,6 +38,21 @@ A fleet that `afloat init` has founded begins at level 1, so it needs one `rollo
 - The leader that fenced ran on a later store of its host, whose notes say nothing of the old one. An answer whose last note is of another store counts as silent. A new store therefore tells every host once.
 - Peers hear a store sooner than keepers do. Only one member of a host's groups may be silent, as before.
 
+**A second reader,** a model that wrote none of this, found more in the counts. A fleet that shrank from 15 to 14 did not fence, while its old disks did without two answers, and retirements hid newcomers.
+So a retired host now counts as silent, the handshake counts retired hosts too, and a fence allows for a fleet a tenth larger. A learner whose own copy knew under 15 hosts had answered unchecked, and a leader had not fenced while the level was only pending.
+One case is left: level 3 is withdrawn after a deposed leader has appended its activation.
+
+**Measured,** once each, with 48 real hosts and 90 groups on three shared cores, under 30 operations a second:
+
+| | without keepers and fences | with them |
+|---|---:|---:|
+| CPU at rest, in 8 s | 11.7 s | 9.7 s |
+| open connections of the median host | 27 | 55 |
+| a repair of one host, beside two dead spares | 27 s, 935 dials | 35 s, 4,741 dials |
+| every group serves after a blackout with two dead | not run | 7.4 s |
+
+The second repair came just after that blackout. With 153 hosts the three cores were saturated at rest, and after a blackout the handshakes timed out, so that no group served in 60 s. Every host still asks every other, and that size is not shown.
+
 **What is given up.** Two hosts that joined a host's groups after the copy may both be silent now. If its keepers do not know better, and no promotion was fenced, a restored majority then goes unnoticed. Any rule that lets two be silent has such a case.
 A promotion fails while nearly half of a large fleet is silent, until the operator declares those hosts dead.
 

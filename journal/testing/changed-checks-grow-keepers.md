@@ -26,6 +26,6 @@ Each of these checks demanded that a group serve in a run which no host can tell
 
 | check | change | why it is as strict |
 |---|---|---|
-| the simulator's sweep | One seed in fifty has 15 hosts at level 3. Hosts that keep notes also tell keepers. | Every check is the same. A third of the seeds still keep no notes. |
+| the simulator's sweep | One seed in fifty has 15 hosts at level 3. Hosts that keep notes also tell keepers. | Every check is the same, but those seeds no longer run what they ran, so a sweep has 2% fewer small fleets. A third of the seeds still keep no notes. |
 | the test of `AskForNotesPatiently` in `transport/notes_test.go` | It drops a new first result. | The assertions are the same. |
 | the planted bugs `seat-earlier-changes-not-committed` and `standing-heard-commit-ignored` | Their lines have changed. | They take out the same clauses. |

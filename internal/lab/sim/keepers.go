@@ -50,7 +50,7 @@ func (p *process) askPeers() {
 	}
 	members := map[backend.HostID]bool{}
 	p.shard.AddMembers(members)
-	p.inquiry = runs.NewInquiry(p.id, p.store.ID(), p.others(), members)
+	p.inquiry = runs.NewInquiry(p.id, p.store.ID(), p.others(), members, 0)
 	for _, id := range p.others() {
 		p.keepAsking(id)
 	}
