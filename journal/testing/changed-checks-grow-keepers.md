@@ -27,5 +27,7 @@ Each of these checks demanded that a group serve in a run which no host can tell
 | check | change | why it is as strict |
 |---|---|---|
 | the simulator's sweep | One seed in fifty has 15 hosts at level 3. Hosts that keep notes also tell keepers. | Every check is the same, but those seeds no longer run what they ran, so a sweep has 2% fewer small fleets. A third of the seeds still keep no notes. |
+| the simulator's operator | If a survivor restarts as a sole voter in a fleet of 15 whose other hosts are dead, the operator vouches for it, as its status advises (seed 8449). | It is not: that wait is new, and is the price of waiting for keepers. Smaller fleets get no help. |
+| `TestSomeHostThatHasNotedAFenceAnswersThoughHalfOfTheFleetIsRestored` | It has retirements too, and 18 sizes around the steps of the formula in place of a sweep. | It makes the same demand whenever two or more may be silent. |
 | the test of `AskForNotesPatiently` in `transport/notes_test.go` | It drops a new first result. | The assertions are the same. |
 | the planted bugs `seat-earlier-changes-not-committed` and `standing-heard-commit-ignored` | Their lines have changed. | They take out the same clauses. |

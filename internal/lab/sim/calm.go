@@ -99,7 +99,7 @@ func (h *host) help(v *vouchings) {
 		h.note("folder with an entry of a lost founding is moved away", "")
 		h.crash(killed)
 		h.wipe()
-	case v.isDue(h):
+	case v.isDue(h) || h.running.hasLostItsKeepers():
 		h.vouch()
 	case v.givesUpNewerLog(h):
 		h.note("newer log is given up by a restart", "")

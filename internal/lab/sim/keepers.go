@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -134,4 +136,12 @@ func (p *process) beginFence() raft.Fence {
 		}
 		return raft.ErrFencing
 	}
+}
+
+// hasLostItsKeepers reports whether a sole voter's status asks for a vouching, and its keepers are dead or cut off for good.
+func (p *process) hasLostItsKeepers() bool {
+	if !p.inquiry.LacksKeepers() || !p.shard.HasSoleVoter() || p.world.now < p.startedAt+4*p.world.electionTimeout {
+		return false
+	}
+	return slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool { return strings.Contains(st.Withholds, "have not answered since the reboot") })
 }
