@@ -155,7 +155,6 @@ func TestRandomRecoveriesAmidMovesLeaveEachSlotOneGroup(t *testing.T) {
 					survivors[g] = d.survivorOf(g)
 					story = append(story, fmt.Sprint("survivor ", g))
 				case r.IntN(odds) == 0:
-					time.Sleep(time.Millisecond) // Epochs rest on the clock after a recovery, and no real one takes no time.
 					recoverIt := survivors[g]
 					survivors[g], left = nil, left-1
 					story = append(story, fmt.Sprint("RECOVER ", g))

@@ -127,7 +127,7 @@ func (s *State) take(self afloat.GroupID, e *entry, store Store) (verdict, error
 	case open:
 		return s.open(e), nil
 	case activate:
-		return s.activate(e), nil
+		return s.activate(self, e), nil
 	case settle:
 		if s.InDoubt && e.Recovery != s.Recovery {
 			return refused, nil
@@ -260,10 +260,15 @@ func (s *State) hasLost(e *entry) bool {
 	return s.isTaking(e) && !s.In.Sealed || s.Heard[e.Peer] < e.Attempt
 }
 
-func (s *State) activate(e *entry) verdict {
+func (s *State) activate(self afloat.GroupID, e *entry) verdict {
 	switch {
 	case s.isTaking(e) && s.In.Sealed:
-		s.Owned, s.Moves, s.In = route.With(s.Owned, s.In.Slots), s.Moves.Merge(e.Moves), Taking{}
+		slots := s.In.Slots
+		s.Owned, s.Moves, s.In = route.With(s.Owned, slots), s.Moves.Merge(e.Moves), Taking{}
+		// The group may know of a move that a forced recovery has lost, and that would outrank this one.
+		if slices.ContainsFunc(within(s.Moves, []route.Range{slots}), func(m route.Moved) bool { return m.Group != self }) {
+			s.Moves = s.Moves.Merge(route.Moves{{Slots: slots, Group: self, Epoch: nextEpoch(s.Moves)}})
+		}
 	case s.hasLost(e):
 		return refused
 	}

@@ -53,3 +53,12 @@ func TestARecoveredGiverTakesNoSlotsBackThatHaveMovedSince(t *testing.T) {
 type noRows struct{ Store }
 
 func (noRows) Pass(uint64) uint64 { return 0 }
+
+// Otherwise its giver, once recovered, would take the slots for its own.
+func TestATakersRecordOutranksAMoveOfALostHistory(t *testing.T) {
+	slots := route.Range{Last: 9}
+	s := State{Version: 3, Founded: 1, Moves: route.Moves{{Slots: slots, Group: 1, Epoch: 9}}, In: Taking{From: 1, Slots: slots, Attempt: 1, Sealed: true}}
+	if s.activate(2, &entry{Peer: 1, Attempt: 1, Moves: route.Moves{{Slots: slots, Group: 2, Epoch: 8}}}); !s.owns(slots) || s.Moves.GroupOf(0) != 2 {
+		t.Fatalf("the state is %+v", s)
+	}
+}

@@ -32,8 +32,8 @@ A random test then made eight moves and up to eight recoveries among three group
 | 13,828 | No group. A tie of epochs hid the orphan. | The group is compared too. |
 | 10,287 | Two groups. A recovered giver took back slots that had long moved on, since what it learned had replaced its own record. | `State.Outrun`. |
 | 20,205 | No group. The adoption waited for a giver whose move was outrun. | It does not. |
-| 13,961 | Two groups. Several recoveries fell in one instant of the fake clock, so a later move got a lower epoch than a lost one. | **Not mended.** The test now lets a millisecond pass before a recovery. Real hosts would need a clock that lags by more than the time between two recoveries of one group. |
+| 13,961 | Two groups. Several recoveries fell in one instant of the fake clock, so a later move got a lower epoch than a lost one. | A taker's activation outranks every move that it knows. I first let a millisecond pass in the test instead, which only hid the failure. A lost epoch that only a third group knows may still outrank a later one, if a clock lags. |
 
-5,000 runs passed after the first three fixes, and I pushed that too early. After all of them 18,000 passed. Each larger batch had found something new, and the protocol has no model, so expect rarer orders to remain.
+5,000 runs passed after the first three fixes, and I pushed that too early. After all of them 15,000 passed. Each larger batch had found something new, and the protocol has no model, so expect rarer orders to remain.
 
 Two more changes came from reading: a settle names its recovery, so that a late one cannot end a later doubt, and `Moves.Merge` breaks a tie of epochs alike in both directions.

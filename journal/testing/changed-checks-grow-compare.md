@@ -10,7 +10,8 @@
 | `kit.TestARecoveryWhileAnotherGroupSettles…` | It reopens the groups before it counts. | It still demands exactly one group. |
 | `e2e.TestEachSlotHasOneGroupAfterARecovery…`, case "taker" | It demands that the slots are refused and named in status, and runs `group reopen`, before the same writes. | It only adds. |
 | `kit.TestNoMessageOrAnswerLeavesALeaderOnProbation`, which is new | Only the sender's hosts are on probation, of six, and the receiver is read. | In its first form the receiver was on probation too, so it passed without the fix of the courier. |
+| `fleet.TestTheLastRightStateIsNotSetAside…`, which is new | It ends the probation by `EndProbation`, and no longer by a rollout with `NoCompare`. | That is the way that the manual now gives. No assertion changed. |
 | the rig's stage `doors` | `group/reopen` is among the orders that only an operator may give. | It only adds. |
 
 New and expected to fail: `TestNoAnswerLeavesALeaderOnProbationThoughItHasNoSuccessor`. New and only in `make test-full`: `TestRandomRecoveriesAmidMovesLeaveEachSlotOneGroup`, whose runs do not repeat.
-After its first push that test gained a demand that the groups settle, a second round of reopening, and a millisecond before each recovery. The last hides [a case that is not mended](../design/closed-after-a-recovery.md), which is among the known issues.
+After its first push that test gained a demand that the groups settle, and a second round of reopening. For some minutes it also let a millisecond pass before each recovery, which hid a failure. That is taken back, and the failure is mended.
