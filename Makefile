@@ -14,7 +14,7 @@ STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 .PHONY: build release demo test test-ci test-full test-kubernetes check format lint api vuln bench fuzz mutants known-failures promises clean
 .PHONY: short-sweeps short-store short-others short-e2e short-interop rules tools-tests promises-tests
 .PHONY: ci-compile ci-sweeps ci-store ci-store-race ci-store-damage ci-kit ci-kv ci-examples ci-others-0 ci-others-1 ci-scenarios ci-scenarios-race
-.PHONY: ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-measuring-fleets ci-e2e-0 ci-e2e-1 ci-clients ci-hashicorp ci-bench ci-interop
+.PHONY: ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-measuring-fleets ci-e2e-0 ci-e2e-1 ci-clients ci-heavy-clients ci-hashicorp ci-bench ci-interop
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
 	CGO_ENABLED=0 $(GO) build -ldflags='$(STAMP)' -o bin/afloat ./cmd/afloat
@@ -78,7 +78,7 @@ short-interop:
 
 # The tests of open bugs fill and stall disks, so they run beside the parts that have no time limits. The longest parts come first.
 UNTIMED_PARTS := known-failures check ci-sweeps ci-compile
-TIMED_PARTS := test ci-clients ci-e2e-1 ci-kit ci-store-damage ci-e2e-0 ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-scenarios ci-others-0 ci-others-1 ci-kv ci-store-race ci-store \
+TIMED_PARTS := test ci-heavy-clients ci-clients ci-e2e-1 ci-scenarios ci-kit ci-store-damage ci-e2e-0 ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-others-0 ci-others-1 ci-kv ci-store-race ci-store \
 	ci-examples ci-scenarios-race ci-hashicorp ci-bench ci-busy-fleets ci-interop ci-measuring-fleets
 test-ci: ## on Linux: also whole sweeps, the real clock, the race detector, all short tests of real processes, check and known-failures
 	@.ci/lanes '$(UNTIMED_PARTS)' '$(TIMED_PARTS)'
@@ -165,10 +165,14 @@ ci-e2e-0:
 ci-e2e-1:
 	$(TEST) -parallel $(AT_ONCE) -skip '^TestA|$(STOCK_CLIENTS)' ./test/e2e
 
-# These run with their long cases. One of them loads ten hosts with all clients, so it needs eight cores.
-HEAVY_CLIENTS = $(shell [ $(CORES) -ge 8 ] || echo -skip StockClientsSeeNoErrorAndNoDuplicate)
+# These run with their long cases. The longest loads ten hosts with all clients, so it needs eight cores.
+HEAVY_CLIENTS := StockClientsSeeNoErrorAndNoDuplicate
+CLIENT_TESTS = AFLOAT_LONG=1 $(TEST) -timeout 40m -parallel $$(($(CORES) < 4 ? 1 : $(AT_ONCE) < 4 ? $(AT_ONCE) : 4))
 ci-clients:
-	AFLOAT_LONG=1 $(TEST) -timeout 40m -parallel $$(($(CORES) < 4 ? 1 : $(AT_ONCE) < 4 ? $(AT_ONCE) : 4)) -run '$(STOCK_CLIENTS)' $(HEAVY_CLIENTS) ./test/e2e
+	$(CLIENT_TESTS) -run '$(STOCK_CLIENTS)' -skip $(HEAVY_CLIENTS) ./test/e2e
+
+ci-heavy-clients:
+	[ $(CORES) -lt 8 ] || $(CLIENT_TESTS) -run $(HEAVY_CLIENTS) ./test/e2e
 
 test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
@@ -234,7 +238,7 @@ mutants: ## plant known bugs one at a time, and see each one caught
 
 LIMIT ?= 8m
 known-failures: ## the tests of open bugs, which docs/known-failures.md lists; each is expected to fail. ONLY picks some by name, and all end after LIMIT
-	$(GO) run -C internal/tools ./knownfailures -run '$(ONLY)' -limit $(LIMIT)
+	AFLOAT_NEAR_LIMITS= $(GO) run -C internal/tools ./knownfailures -run '$(ONLY)' -limit $(LIMIT)
 
 SEED ?= 1
 OUT ?= bin/promises
