@@ -71,3 +71,9 @@ I tried to get a connection past a password through `Adopt` and `accepts`, to re
 - **`--metrics` could listen beyond loopback without TLS, though it asks for the clients' password.** A door on loopback thus exposed its password to eavesdroppers, and to guesses from the network. That is now refused.
 - Guesses at the metrics' port have no limit but its 64 connections. A client port limits them only by connection, so that is no weaker.
 - I found nothing in `checkLending`, nor in a chain of handovers through a door without a password: the digest of the password that admitted a connection travels with it.
+
+## The rig of promises, once
+
+Five stages ran with seed 1, on two cores each of a machine whose load was near 200. `commands`, `library-calls` and `node-clients` passed, and `doors` could not judge its handshake between hosts.
+`behind-doors-tls` had no wrong answer in 187,941, but broke promises 114 and 115: two pipelines of go-redis, of some 400 commands in one slot below level 3, outlasted its 5 s and ended as unknown.
+That is the known issue of long pipelines. The guard would have refused their ends in time, which broke only 114.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"os/exec"
 	"slices"
 	"strings"
@@ -37,8 +38,10 @@ func (d *doorBeside) killAndRestart() {
 	d.check(d.process.Process.Signal(syscall.SIGSTOP))
 	time.Sleep(100 * time.Millisecond) // the length of the fault, in which every caller sends
 	d.check(d.process.Process.Kill())
-	pid := d.process.Process.Pid
-	d.eventually("the door has died", func() bool { return !isAlive(pid) })
+	d.eventually("the door's port is free", func() bool { // A process that has been killed keeps its sockets for a moment.
+		l, err := net.Listen("tcp", d.addr)
+		return err == nil && l.Close() == nil
+	})
 	d.process = d.start(d.args...)
 }
 
