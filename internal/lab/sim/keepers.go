@@ -143,5 +143,11 @@ func (p *process) hasLostItsKeepers() bool {
 	if !p.inquiry.LacksKeepers() || !p.shard.HasSoleVoter() || p.world.now < p.startedAt+4*p.world.electionTimeout {
 		return false
 	}
-	return slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool { return strings.Contains(st.Withholds, "have not answered since the reboot") })
+	const needed = 5
+	inReach := 0
+	for _, id := range runs.Keepers(p.id, p.others()) {
+		h := p.world.host(id)
+		inReach += count(h.running != nil && h.running.store.ClusterID() == p.store.ClusterID() && h.running.store.Accepted() && !p.world.isCut(p.host, h))
+	}
+	return inReach < needed && slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool { return strings.Contains(st.Withholds, "have not answered since the reboot") })
 }

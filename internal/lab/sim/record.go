@@ -318,7 +318,7 @@ func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 }
 
 // hasLeaptWithout reports whether a host was no member at some committed entry whose term is far beyond the log of its replica.
-// Two histories that have both leapt differ only by the random parts of their leaps, so after a leap any later term counts.
+// Two histories that have both leapt differ only by the random parts of their leaps, so after a leap any other term counts, once the host was added.
 func (g *group) hasLeaptWithout(host backend.HostID, r *backend.Replica) bool {
 	const far = 256
 	last := r.Base.Term
@@ -326,7 +326,7 @@ func (g *group) hasLeaptWithout(host backend.HostID, r *backend.Replica) bool {
 		last = r.Terms[len(r.Terms)-1].Term
 	}
 	return slices.ContainsFunc(g.committed[1:], func(e *entry) bool {
-		return (e.Term > max(last+far-1, raft.TermLeap) || last >= raft.TermLeap && e.Term != last) && !isMember(e.members, host)
+		return (e.Term > max(last+far-1, raft.TermLeap) || last >= raft.TermLeap && e.Term != last && e.Index > r.Since) && !isMember(e.members, host)
 	})
 }
 
