@@ -1,13 +1,13 @@
 # Second reading of the take-up
 
-A model that wrote none of the code read the diff of the tests, the simulator, the models, the planted bugs, the rig, the Makefile and `.ci` since ba9a1e0c, up to dfd5504e.
+A model that wrote none of the code read the diff of the tests, the simulator, the models, the planted bugs, the rig, the Makefile and `.ci` since ba9a1e0c, up to a5ee80f7.
 It also compared the names and build tags of the tests with those of 4e5f285d and 259e59f9. The authors' lists are `changed-checks-grow-*.md`. What is not named here is as strict as before.
 
-It ran six planted bugs whose patches had changed or were new, and each was caught. It ran no model, no sweep of the simulator and no stage of the rig.
+It ran six planted bugs whose patches had changed or were new, and each was caught. It ran no model and no stage of the rig.
 
 ## Names
 
-Every test that is gone is on an author's list, or went with code for builds before 4e5f285d (the mailbox, and a door's client certificate). No ordinary test of 4e5f285d is now expected to fail.
+Every test that is gone is on an author's list. No ordinary test of 4e5f285d is now expected to fail.
 Seven of 259e59f9 are: the two of a change of zone, three of floods, `TestAnImpairedLeaderIsReplacedUnderOverloadToo` and `TestNoGroupStarvesUnderOverloadByLargeWrites`. The last two were expected failures at 4e5f285d too.
 
 ## Looser, with a sound reason
@@ -18,6 +18,7 @@ Seven of 259e59f9 are: the two of a change of zone, three of floods, `TestAnImpa
 | its rollback of a copy | That a copy rolls back without its anchor. | The refusal is right. The operator must be able to follow its advice, and an original still fails the run. |
 | its `checkStillAttached` | That a start which finishes making an old store stale resumes its mirror. | The store resumes none with the verdict `behind`. The exemption is that of `checkStandingsKept`. No script holds the case. |
 | its operator, `TestAGroupHealsAfterABlackoutThoughItsLearnersAreEmpty` and three tests of vouching | That a group serves beside erased learners, or after one vouching that leaves out a newer log. | Those runs cannot be told from ones that lose a write. Only availability is given up. |
+| its operator, for a sole voter | That one serves among 15 hosts while its keepers are dead. | That wait is new, and on purpose. |
 | its seeds | One seed in fifty is another run, with 15 hosts. | The checks are the same. |
 | `TestHostsRememberAfterABlackout…` | That `Create` succeeds once every disk is new. | That call could found a second history. |
 | `TestFromTheSwitchOnABatchTakes…` | Two syncs. It has four. | 4e5f285d attests each batch. The test is of a form that does not ship, which the store's other tests no longer cover by default. |
@@ -29,18 +30,19 @@ Seven of 259e59f9 are: the two of a change of zone, three of floods, `TestAnImpa
 | the door's tests | That the head of an unfinished pipeline does not run, that a stopping door waits for ioredis, that a machine keeps its master, that go-redis is answered within 3 s, and node-redis's order in cluster mode. | They went with the guard. No write twice and none behind a failure stay tested, on real libraries. Against a door of 4e5f285d the load has no mistakes. |
 | the rig's `documented` | `TRYAGAIN` for an untagged command. | `ERR not run` is a refusal too, and may have no effect. |
 
-## Looser, without one
+## Eased without one
 
 | check | what was eased | now |
 |---|---|---|
 | the two raises under load that were deleted | They began at kv's levels 2 and 3, and the one that stayed begins at 4. | Back, from the stored fleets, as `TestAStoredFleetThatAnEarlierBuildCommittedIsRaisedUnderLoad`. It passed 20 of 20 on busy cores. It restarts the hosts, but on no other build. |
-| the rig's `behind-doors-level-2` | 4e5f285d commits level 4, so the stage has no level 2. | Its author was told. |
-| `TestALongPipelineOfGoRedisGetsNoError` | It passes because its client waits 30 s. The pipeline takes 7 s, and go-redis gives up at 5 s. | Its author was told. |
-| `TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink` | Deleted. No other test has a real library time out amid its replies. | Its author was told. |
-| `TestAConnectionsAgeDoesNotCountTowardsAWritesTime` | Pipelines of 2,900 commands became values of 2,900 bytes, and TLS went. | Its author was told. |
-| `TestStockClientsSeeNoErrorWhileThePasswordIsRotated` | After it had failed, wrapped go-redis was allowed `UNKNOWN`. The promise still says that no request fails. | Its author was told. |
-| the simulator's `hasLeaptWithout` | After a leap, any entry from before a host was added excuses a replica that sets itself aside. | Its author was told. |
-| `TestRandomRecoveriesAmidMoves…`, which is new | A pause of a millisecond hides a case that is not mended. | Its author was told. |
+| the simulator's `hasLeaptWithout` | After a leap, any entry from before a host was added excused a replica that set itself aside. | Tightened. |
+| its `hasLostItsKeepers` | It vouched for any sole voter that waited, though its keepers could have answered. | Tightened. With both, the package's tests and the seeds up to 5,000 pass, and 8449. |
+| `TestALongPipelineOfGoRedisGetsNoError` | It passed because its client waited 30 s, where go-redis gives up at 5 s. | An expected failure again. |
+| `TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink` | It was deleted, though no other test has a real library time out amid its replies. | Back, wrapped. |
+| `TestEachPipelineOfGoRedisHasItsOwnDeadline…` | Pipelines of 2,900 commands had become values of 2,900 bytes, and TLS had gone. | Back. |
+| `TestStockClientsSeeNoErrorWhileThePasswordIsRotated` | After it had failed, wrapped go-redis was allowed `UNKNOWN`. | **Still looser.** It is a known issue, with no expected failure. |
+| the rig's `behind-doors-level-2` | 4e5f285d commits kv's level 4, so no stage strikes a fleet at its level 2. | **Still looser.** A fleet that f88932a2 has committed stays at that level until it is raised. |
+| `TestRandomRecoveriesAmidMoves…`, which is new | After it had failed, it got a pause of a millisecond before each recovery. | **Still looser.** A real recovery takes time, but a clock that lags gives the same run, in which a slot has two groups. That is a known issue, with no test. |
 
 ## Arguments
 
@@ -52,11 +54,14 @@ So the leader alone has the entry, among two voters or more. If an append still 
 **Row 11 is confirmed in part.** Two recoveries that know nothing of each other cannot be ordered, and to stop both saves no acknowledged write.
 [The argument](../design/last-rows-of-losses.md) leaves out the tie, which a wider incarnation would make negligible. So that is unbuilt, not impossible. It too needs a host that was named dead to run on, which the fault model excludes.
 
-**The shorter wait (717c0580) stands for a fleet that stays or grows, and is in doubt once hosts are retired.** The model assumes that a disk from before its host's fence is found out, so that rests on the counts alone.
-- A fleet that shrinks from 15 hosts to 14 does not fence. A copy that knew 15 drops the retired host, and does without two more answers.
-- An answer gives the fleet's present size, so hosts that were retired hide as many newcomers, which a fence may have counted.
+**The shorter wait stands as of 7f3f2731, and did not at 717c0580.** The model assumes that a disk from before its host's fence is found out, so that rests on the counts alone. Those had left out retirements.
+- A fleet that shrank from 15 hosts to 14 did not fence, while a copy that knew 15 dropped the retired host and did without two more answers.
+- An answer gave the fleet's present size, so retired hosts hid as many newcomers, which a fence may have counted.
+- A learner whose own copy knew under 15 hosts answered a roll call unchecked, which is the model's `LEARNER_DOES_NOT_ASK`.
 
-The periodic notes would still catch both as a rule. Neither was run.
+All three were found by reading, and are mended. Neither the model nor the simulator retires or adds a host; only the test of the counts does. These remain, and only the periodic notes cover them:
+- A deposed leader's log has activated level 3, and the group then withdraws that level and promotes without a fence.
+- Outside a fleet, hosts are added after the copy, and are later taken out of `Config.Peers` with no ban. No answer then counts them.
 
 ## Promises whose text is narrower than at 4e5f285d
 
@@ -66,7 +71,7 @@ The README's eight promises are not narrower. These are:
 |---|---|
 | docs/promises.md, on stock clients | Only wrapped ones see no error or duplicate. That is the deliberate break. |
 | docs/kv.md, Timeouts | A command is answered within 4 s *of its turn*. A door had answered go-redis and redis-py before their timeouts, whatever the pipeline. |
-| docs/SECURITY.md, Passwords | A write without `ONCE` may end in doubt in a rotation. |
+| docs/promises.md, on passwords | A write without `ONCE` may end in doubt in a rotation. That promise is 259e59f9's. |
 | docs/fault-model.md | With fences, two hosts that have heard the newer disk are sure to expose a copy only if they were in its groups then. Any shorter wait has such a case. |
 | `Start`, and docs/storage.md | Among 15 hosts or more, a sole voter or a trusted disk waits for five keepers, and a promotion for most of the fleet. |
 | docs/limits.md | A vouching may need a restart too, and a group whose learners were erased needs a vouching. |
