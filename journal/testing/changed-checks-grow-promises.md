@@ -11,5 +11,7 @@ All are in [the rig](../../test/promises/README.md). No limit, load or seed chan
 | `rollWrongBuild` | It takes the number of hosts that fail during the probation. Only in the new `wrong-payments`, the bound on pauses begins again after a kill of all hosts once each group has served, which must be within 15 s. | The older stages pass 1, draw in the same order, and are bounded as before. The bound is promised for one replica down. After a kill of all, every replica of the kit replays its log. |
 | founding by the earlier build | `init` gets its token there too. | 4e5f285d demands one, so five stages could not begin. |
 | `behind-doors-level-2` | Doors must send batches before this build's commit, where they had to send none. The commit must then reach protocol level 3. | The earlier build is now 4e5f285d, whose own commit allows batches. `behind-doors` and `behind-doors-tls` still demand none before a commit. No stage has the application's level 2 any more, at which no supported build stops. |
+| the rig's own handshake, in `doors` and `retired-calls` | It says that its sender keeps notes. | Without that it is refused as an old build, so neither stage would test the cluster's id or the retired key. |
+| `daemons` | Its finding prints the processes that it judged, and not a second reading. | The condition is the same. |
 | promises 125 and 127 | The stages `earlier-*` give their verdict on 181 and 182 instead. | They have run 4e5f285d since the older builds were refused, and must not say that f88932a2 works. |
 | `payments`, `faulty-cells` | Their set-up is shared with new stages. | They do the same. |

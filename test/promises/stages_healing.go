@@ -259,8 +259,9 @@ func daemons(r *run) {
 	shell("cp %s/%s %s/v2.1", r.bin, "afloat-planted", r.releaseFolder()) // It is another build, and sound until it is baited.
 	for _, step := range [][2]string{{"forward --to-release v2.1", r.releaseFolder() + "/v2.1"}, {"back", newProgram}} {
 		r.roll(step[0])
-		r.expect(pReleaseFolder, slices.Equal(slices.Compact(r.builds()), step[1:]) && slices.Equal(supervisors, pids("supervise")),
-			"after `rollout %s` the hosts run %v, and the supervisors %v are now %v", step[0], r.builds(), supervisors, pids("supervise"))
+		builds, after := slices.Compact(r.builds()), pids("supervise")
+		r.expect(pReleaseFolder, slices.Equal(builds, step[1:]) && slices.Equal(supervisors, after),
+			"after `rollout %s` the hosts run %v, and the supervisors %v are now %v", step[0], builds, supervisors, after)
 	}
 }
 

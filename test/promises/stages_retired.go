@@ -176,7 +176,8 @@ const magic = "AFLOAT\r\n"
 func hello(cluster string, clusterID uint64, from, to *host) []byte {
 	body := append([]byte{byte(len(cluster))}, cluster...)
 	body = append(body, byte(from.id), byte(to.id), 0, 0, 0, 1, 1, 1, 0, 0)
-	return append([]byte(magic), frame(append(binary.AppendUvarint(body, clusterID), 0, 1))...)
+	const keepsNotes, boot, notes = 32, 1, 0 // Without that flag it would be refused as a build before 4e5f285d, whatever its key.
+	return append([]byte(magic), frame(append(binary.AppendUvarint(body, clusterID), keepsNotes, boot, notes))...)
 }
 
 // welcomed reports whether the other end answers a hello, and does not refuse.
