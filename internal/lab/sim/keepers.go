@@ -149,5 +149,7 @@ func (p *process) hasLostItsKeepers() bool {
 		h := p.world.host(id)
 		inReach += count(h.running != nil && h.running.store.ClusterID() == p.store.ClusterID() && h.running.store.Accepted() && !p.world.isCut(p.host, h))
 	}
-	return inReach < needed && slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool { return strings.Contains(st.Withholds, "have not answered since the reboot") })
+	return inReach < needed && slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool {
+		return strings.Contains(st.Withholds, "have not answered since the reboot")
+	})
 }
