@@ -16,8 +16,6 @@ func TestOverloadOfFiveHostsCausesNoElectionAndFinishesWhatItAdmits(t *testing.T
 	overloadFiveHosts(t, nil)
 }
 
-func TestAnImpairedLeaderIsReplacedUnderOverloadToo(t *testing.T) { impairAnOverloadedLeader(t, nil) }
-
 // Each group has up to three writers, who try again at once. The links carry a write for each group in about three timeouts.
 func TestNoGroupStarvesUnderOverloadByLargeWrites(t *testing.T) {
 	g := newLoaded(t, load{groups: 8, leaders: 3})

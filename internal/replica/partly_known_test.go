@@ -30,10 +30,6 @@ func TestOverloadOfFiveHostsIsOrderlyUnlessOneWriteTakesMuchOfATimeout(t *testin
 	})
 }
 
-func TestAnImpairedLeaderIsReplacedUnderMostOverloads(t *testing.T) {
-	impairAnOverloadedLeader(t, []string{"stalled disk/disk, {groups:1 leaders:1 bytes:262144"})
-}
-
 // skipCases skips a case whose name has one of some parts.
 func skipCases(t testing.TB, parts []string) {
 	for _, part := range parts {
@@ -125,7 +121,7 @@ func overloadFiveHosts(t *testing.T, skips []string) {
 	}
 }
 
-func impairAnOverloadedLeader(t *testing.T, skips []string) {
+func TestAnImpairedLeaderIsReplacedUnderOverloadToo(t *testing.T) {
 	for name, impair := range map[string]func(*slowHost){
 		"hung state machine": func(h *slowHost) { h.jobTime = forever },
 		"stalled disk":       func(h *slowHost) { h.syncTime, h.diskFreeAt = forever, forever },
@@ -135,7 +131,6 @@ func impairAnOverloadedLeader(t *testing.T, skips []string) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			underTripleLoad(t, tripleLoads[:3], func(g *strained, l load) {
-				skipCases(g.t, skips)
 				offer := g.offer(l)
 				g.pass(5*timeout, offer)
 				impair(g.hosts[0])

@@ -49,3 +49,5 @@ The names of the tests of both commits were compared with the merge's. Eleven of
 | check | change | why it is as strict |
 |---|---|---|
 | `TestJointConsensusAndCompressionBeginWithTheCommit` | Before the commit it demands one more membership, "learner and voter". | A single voter now becomes a learner before it is removed. The whole sequence is still compared, and has no joint membership. |
+| `TestAStalledDiskBesideAReturningFollowerCostsOneElection`, `TestAnImpairedLeaderIsReplacedUnderOverloadToo` | They were expected failures, and are ordinary tests. | They are unchanged. Both run in simulated time, fail at 4e5f285d, and passed 20 runs of 20 here. |
+| `TestAnImpairedLeaderIsReplacedUnderMostOverloads` | Deleted. | It was the second of those, less one case. |

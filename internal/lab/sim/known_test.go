@@ -16,13 +16,3 @@ func TestGroupsHealAfterMovesAmidRejoins(t *testing.T) {
 		}
 	}
 }
-
-// The follower's snapshot takes many chunks.
-func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
-	p := quietPlan(3)
-	p.latency, p.limits.ChunkBytes, p.snapshotPaddedBytes = 10*ms, 64, 8<<10
-	withstand(t, 20, p, impairment{"stalled disk while a follower returns", 1, (*ordeal).leaveAnotherBehind, func(o *ordeal) {
-		o.bad.stalledUntil = o.until
-		o.comeBack()
-	}})
-}

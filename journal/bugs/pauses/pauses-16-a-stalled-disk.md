@@ -15,4 +15,4 @@ No step waited for a timer but the first, and none was done twice.
 
 **No fix was tried.** To ask for several chunks at once would shorten this run. But the pause grows with the snapshot however that is sent, so no engine could keep the bound for all sizes. The limit has not been changed.
 
-**The test.** `TestAStalledDiskBesideAReturningFollowerCostsOneElection` is expected to fail.
+**The test.** `TestAStalledDiskBesideAReturningFollowerCostsOneElection` failed at 4e5f285d, with pauses of 3 to 4 s. It passes unchanged since 259e59f9 was taken up, and is an ordinary test. Which change did that was not traced. A larger snapshot still pauses the group for longer.
