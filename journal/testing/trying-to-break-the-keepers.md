@@ -59,7 +59,7 @@ Every host was up, and no group served (2 of 2 runs). It did not say so of group
 
 ## What held
 
-Each ran once, at protocol level 3.
+Each ran once, at protocol level 3, unless it says otherwise. Three earlier runs of the rows with 15 groups are not counted, since their reader could not tell an error from its own timeout.
 
 | tried | result |
 |---|---|
@@ -67,7 +67,7 @@ Each ran once, at protocol level 3.
 | 15 hosts grow to 20, and a group moves to the new five. Blackout. Ten hosts are restored and start first, then three sound ones, then the rest. | No old value in 20 reads. After `host accept --old` it read 150. Status still named replicas left on four hosts 3 s later. |
 | 15 groups of one replica, and of three, are scattered and grown to five. Blackout. Seven hosts are restored and start alone, then with all but two, then with all. | No old value in 1,500 reads of each. After the vouching that status advised, 285 and 255 of 450 reads gave 150, and the rest an error. |
 | 15 groups of one replica. Blackout. Five hosts are restored and start first, then nine sound ones. | No old value in 570 reads. The sound groups waited too, for the old stores to be accepted. |
-| 17 hosts, two dead: `group add`, `repair`, a blackout, an emptied and accepted disk, a blackout, `repair --dead`, two more dead, a blackout. | Every command succeeded, and the key was read within 7 s of each blackout. After the last, the groups with a dead voter waited for a vouching, as documented. |
+| 17 hosts, two dead: `group add`, `repair`, a blackout, an emptied and accepted disk, a blackout, `repair --dead`, two more dead, a blackout. | Every command succeeded, and the key was read within about 8 s of each blackout. After the last, the groups with a dead voter waited for a vouching, as documented. |
 | `safe-to-stop` beside a dead voter, a frozen one, and two that had just rebooted. | Refused 3 of 3. |
 | A cell is emptied and accepted, then `group add`, `init` and `repair`. The directory's hosts are emptied, then `init`. | Nothing was founded again. |
 | 15 supervised hosts of 4e5f285d, committed there, roll to this build, back, forward again, and commit. Then a blackout. | All four commands succeeded in each of two runs. With every host back, all 24 keys were right. In the first run two voters stayed down, and their groups waited for a vouching, as documented. |
