@@ -1,6 +1,6 @@
 # Second reading of the take-up
 
-A model that wrote none of the code read the diff of the tests, the simulator, the models, the planted bugs, the rig, the Makefile and `.ci` since ba9a1e0c, up to a5ee80f7.
+A model that wrote none of the code read the diff of the tests, the simulator, the models, the planted bugs, the rig, the Makefile and `.ci` since ba9a1e0c, up to 6b9e90b0.
 It also compared the names and build tags of the tests with those of 4e5f285d and 259e59f9. The authors' lists are `changed-checks-grow-*.md`. What is not named here is as strict as before.
 
 It ran six planted bugs whose patches had changed or were new, and each was caught. It ran no model and no stage of the rig.
@@ -8,7 +8,7 @@ It ran six planted bugs whose patches had changed or were new, and each was caug
 ## Names
 
 Every test that is gone is on an author's list. No ordinary test of 4e5f285d is now expected to fail.
-Seven of 259e59f9 are: the two of a change of zone, three of floods, `TestAnImpairedLeaderIsReplacedUnderOverloadToo` and `TestNoGroupStarvesUnderOverloadByLargeWrites`. The last two were expected failures at 4e5f285d too.
+Six of 259e59f9 are: the two of a change of zone, three of floods, and `TestNoGroupStarvesUnderOverloadByLargeWrites`. The last was an expected failure at 4e5f285d too.
 
 ## Looser, with a sound reason
 
@@ -27,7 +27,7 @@ Seven of 259e59f9 are: the two of a change of zone, three of floods, `TestAnImpa
 | `TestKubernetesReschedulesHosts…` | A bare majority, without an anchor. | The new test with a second volume demands it. |
 | `TestAnIDIsRememberedUntilItExpires` | That an id is gone a second after `KeepIDs`. | It is kept 30 s longer on purpose. |
 | `TestAHostWhoseDatabaseFails…` | That the host stops, if its start has found the damage. | Another test holds the stop. |
-| the door's tests | That the head of an unfinished pipeline does not run, that a stopping door waits for ioredis, that a machine keeps its master, that go-redis is answered within 3 s, and node-redis's order in cluster mode. | They went with the guard. No write twice and none behind a failure stay tested, on real libraries. Against a door of 4e5f285d the load has no mistakes. |
+| the door's tests | That the head of an unfinished pipeline does not run, that a stopping door waits for ioredis, that a machine keeps its master, that go-redis is answered within 3 s, and node-redis's order in cluster mode. | They went with the guard, and have no expected failures. No write twice and none behind a failure stay tested, on real libraries. Against a door of 4e5f285d the load has no mistakes. |
 | the rig's `documented` | `TRYAGAIN` for an untagged command. | `ERR not run` is a refusal too, and may have no effect. |
 
 ## Eased without one
@@ -40,9 +40,9 @@ Seven of 259e59f9 are: the two of a change of zone, three of floods, `TestAnImpa
 | `TestALongPipelineOfGoRedisGetsNoError` | It passed because its client waited 30 s, where go-redis gives up at 5 s. | An expected failure again. |
 | `TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink` | It was deleted, though no other test has a real library time out amid its replies. | Back, wrapped. |
 | `TestEachPipelineOfGoRedisHasItsOwnDeadline…` | Pipelines of 2,900 commands had become values of 2,900 bytes, and TLS had gone. | Back. |
-| `TestStockClientsSeeNoErrorWhileThePasswordIsRotated` | After it had failed, wrapped go-redis was allowed `UNKNOWN`. | **Still looser.** It is a known issue, with no expected failure. |
+| `TestStockClientsSeeNoErrorWhileThePasswordIsRotated` | After it had failed, wrapped go-redis was allowed `UNKNOWN`. | **Still looser,** and the door is not mended. The original fails only by chance, so it cannot be an expected failure. `TestAWrappedGoRedisSeesNoErrorThoughItsWriteCrosses…` scripts the case, and is one. It failed 20 of 20. |
 | the rig's `behind-doors-level-2` | 4e5f285d commits kv's level 4, so no stage strikes a fleet at its level 2. | **Still looser.** A fleet that f88932a2 has committed stays at that level until it is raised. |
-| `TestRandomRecoveriesAmidMoves…`, which is new | After it had failed, it got a pause of a millisecond before each recovery. | **Still looser.** A real recovery takes time, but a clock that lags gives the same run, in which a slot has two groups. That is a known issue, with no test. |
+| `TestRandomRecoveriesAmidMoves…`, which is new | After it had failed, it got a pause of a millisecond before each recovery. | The pause is gone, and its author has mended the failure (e3eaf03d). |
 
 ## Arguments
 
