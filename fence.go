@@ -71,24 +71,27 @@ func (h *Host) runFences() {
 	fs := &h.fences
 	for {
 		fs.Lock()
-		f, dead := fs.next, fs.dead
+		f := fs.next
 		fs.next, fs.running = nil, f != nil
 		fs.Unlock()
 		if f == nil {
 			return
 		}
-		f.err = h.fence(dead)
+		f.err = h.fence()
 		close(f.done)
 	}
 }
 
 // fence counts a host that is up and empty, or dead for good, only once it has tried all the others.
-func (h *Host) fence(dead []HostID) error {
+func (h *Host) fence() error {
 	missed := h.transport.Known()
 	hosts := len(missed) + 1
 	lacking := runs.FenceSize(hosts)
 	for attempt := 1; ; attempt++ {
 		outcome := h.transport.Fence(missed, lacking)
+		h.fences.Lock()
+		dead := h.fences.dead
+		h.fences.Unlock()
 		missed = slices.DeleteFunc(slices.Clone(outcome.Missed), func(id HostID) bool { return slices.Contains(dead, id) })
 		if lacking -= outcome.Noted + outcome.Empty + len(outcome.Missed) - len(missed); lacking <= 0 {
 			return nil

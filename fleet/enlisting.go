@@ -81,7 +81,9 @@ func (a *Agent) enlist(ctx context.Context, group afloat.GroupID, hosts []afloat
 			return errors.New("this host has not heard of the directory yet")
 		}
 		if !dir.isAnnounced(group) {
-			a.foundNew.Store(group, true)
+			if err := a.host.Storage().SaveNote(foundNewNote(group), nil); err != nil {
+				return final(err)
+			}
 		}
 		errs := make([]error, len(hosts))
 		fanOut(len(hosts), func(i int) {
@@ -96,9 +98,13 @@ func (a *Agent) enlist(ctx context.Context, group afloat.GroupID, hosts []afloat
 		})
 		return cmp.Or(errs...)
 	})
-	_, isNew = a.foundNew.Load(group)
-	return isNew, err
+	_, missing := a.host.Storage().Note(foundNewNote(group))
+	return missing == nil, err
 }
+
+// foundNewNote names an empty note, which says that no host had announced a group when this store first enlisted its voters.
+// It is saved before the announcement, which outlasts a restart too, and would otherwise pass for that of a group which was lost.
+func foundNewNote(group afloat.GroupID) string { return fmt.Sprint("found-new-", uint64(group)) }
 
 func (d *Directory) isAnnounced(group afloat.GroupID) bool {
 	for _, said := range d.Announced {

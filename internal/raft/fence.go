@@ -2,6 +2,7 @@ package raft
 
 import (
 	"errors"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -24,6 +25,8 @@ type Fence func() error
 type fencing struct {
 	upTo    uint64
 	outcome Fence
+	// awaitedAt is when a change last waited for it.
+	awaitedAt time.Duration
 }
 
 // awaitFence reports whether a fence covers the last entry that this leader has appended for the protocol. It begins one if need be.
@@ -37,9 +40,11 @@ func (n *Node) awaitFence() (bool, error) {
 	if n.log.synced < n.announceAt {
 		return false, nil
 	}
-	if n.fence.upTo < n.announceAt {
-		n.fence = fencing{n.log.synced, n.host.BeginFence()}
+	// A failure that no change was waiting for says nothing of the present one, whose operator may have named the dead hosts since.
+	if n.fence.upTo < n.announceAt || n.host.Elapsed(Timeout, n.fence.awaitedAt) && n.fence.outcome() != nil {
+		n.fence = fencing{upTo: n.log.synced, outcome: n.host.BeginFence()}
 	}
+	n.fence.awaitedAt = n.host.Now
 	switch err := n.fence.outcome(); {
 	case errors.Is(err, ErrFencing):
 		return false, nil

@@ -59,6 +59,16 @@ func TestALearnerIsPromotedOnlyAfterAFenceThatCoversTheLastChange(t *testing.T) 
 	w.expect(progress == Done, "the next one lets it through")
 }
 
+func TestAFenceThatFailedAfterItsChangeWasGivenUpDoesNotFailTheNext(t *testing.T) {
+	w, promotion := fencedThree(t), Change{Promote: []id{4}}
+	fences := w.holdFences(1)
+	_, _ = w.change(1, promotion)
+	(*fences)[0] = errors.New("too few")
+	w.pass(2 * time.Second)
+	progress, err := w.change(1, promotion)
+	w.expect(err == nil && progress == Waiting && len(*fences) == 2, "it waits for a fence of its own")
+}
+
 // A deposed leader's log may have activated the level, and would then do without two hosts.
 func TestALeaderFencesWhileTheLevelIsPending(t *testing.T) {
 	w := threeWithLearners(t, 4)

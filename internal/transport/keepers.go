@@ -63,18 +63,19 @@ func awaitTick(ctx context.Context, ticks <-chan time.Time) bool {
 }
 
 // keepTelling opens one line after the other to a keeper, until ctx ends.
+// The pause does not grow while the keeper is down: it may return on an old disk that knows no newer host, and only this call shows it so.
 func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
-	pause := t.limits.tellInterval
 	for {
+		pause := t.limits.tellInterval
 		if c, err := t.openLine(ctx, host, t.limits.patientDialTimeout); err == nil {
 			t.succeedFormerStore(c.hello)
 			t.tellOver(ctx, c)
-			pause = t.limits.tellInterval
+		} else if errors.Is(err, errNoLines) {
+			pause = t.limits.noLinesPause
 		}
 		if !awaitTick(ctx, time.After(pause)) {
 			return
 		}
-		pause = min(2*pause, t.limits.longestTellPause)
 	}
 }
 

@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"context"
 	"errors"
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +28,19 @@ func TestAKeeperIsToldEachNewPointAndIsNoPeerForThat(t *testing.T) {
 	if peers := a.Peers(); len(peers) > 0 {
 		t.Errorf("the teller has the peers %v", peers)
 	}
+}
+
+// With a pause that doubled, the twentieth dial would come after minutes.
+func TestAKeeperThatIsDownIsDialledAsOftenAsItWouldBeTold(t *testing.T) {
+	var dials atomic.Int64
+	pair(t, both(both(newNotebook(11, runs.Notes{}).use, tellingOften), func(o *Options, l *limits) {
+		l.noLinesPause = time.Hour
+		o.Dial = func(context.Context, string) (net.Conn, error) {
+			dials.Add(1)
+			return nil, errors.New("the keeper is down")
+		}
+	}), plain)
+	eventually(t, "it is dialled twenty times", func() bool { return dials.Load() >= 20 })
 }
 
 // brokenNotebook cannot save.
