@@ -76,3 +76,11 @@ Each ran once, at protocol level 3, unless it says otherwise. Three earlier runs
 ## Not tried
 
 Read-only replicas, erased learners, `TrustDisk`, anchors, the application's own groups, a second `Create` through the library, Pebble, and fleets above 20 hosts.
+
+## What was mended afterwards
+
+- The pause between dials of a keeper that is down no longer grows: it is one second. With the newer hosts down, the founders still cannot tell.
+- A leader begins a new fence if no change has waited for the failed one for a timeout, and a running fence reads the dead hosts at each attempt. `repair --dead` then passed at its first run, in one try.
+- The check of promises had found that a fleet's first founder, restarted just after its announcement, got `ErrExists` for good. It now saves a note first.
+
+These three were written by the engineer who read the other changes, and nobody else has attacked them.
