@@ -220,7 +220,7 @@ func TestAFleetRefusesASecondFoundingThoughEveryDiskIsNew(t *testing.T) {
 // The first call got as far as the announcement, which outlasts the restart.
 func TestAFoundingIsRepeatedThoughItsFounderRestartedJustAfterAnnouncingIt(t *testing.T) {
 	t.Parallel()
-	testenv.RunOnFakeClock(t, func(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 1, 3, "v1")
 		_, err := f.agent(1).enlist(f.ctx, unlistedGroup, []afloat.HostID{1, 2, 3})
 		f.must(err)
