@@ -615,3 +615,9 @@ One file for each decision: the problem, the options with their figures, what fa
 - [checking-before-a-restart](design/checking-before-a-restart.md): asking a program whether it can start.
 - [last-rows-of-losses](design/last-rows-of-losses.md): idle links, advice to vouch, former mirrors, salvage, and two recoveries.
 - [changed-checks-grow-rows](testing/changed-checks-grow-rows.md): the checks that changed with those.
+
+## The take-up of 259e59f9
+
+- Decisions and bugs: [marked writes](design/marked-writes.md), [one wait hid another](bugs/core/core-160-one-wait-hid-another.md), [three writes out of order](bugs/service/three-writes-with-once-out-of-order.md), [killed backups](bugs/storage/storage-120-killed-backups-filled-their-volume.md).
+- Changed checks: [CI](testing/changed-checks-grow-ci.md), [clients](testing/changed-checks-grow-clients.md), [the engine](testing/changed-checks-grow-engine.md), [keepers](testing/changed-checks-grow-keepers.md), [the kit](testing/changed-checks-grow-kit.md), [earlier builds](testing/changed-checks-grow-lead.md).
+- [Its speed beside 4e5f285d](results/take-up.md), and [the runs of earlier code](results/README.md).

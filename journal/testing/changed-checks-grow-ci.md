@@ -17,7 +17,6 @@ The names of the tests of both commits were compared with the merge's. Eleven of
 | test of 259e59f9 | now | why it is as strict |
 |---|---|---|
 | `TestAFailingPathIsDialledAgainOnlyIfTwoMachinesHaveTakenTurnsOnIt` | Back unchanged. | It failed until the transport had got that rule again. |
-| `TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone` | Back, with `Resign` for `ResignUnreadable`. In the case "a term lies between" the entry must now be dropped, and the group must serve. | That case demanded a limit of the deleted mechanism: the leader could cut only in the very next term. Both other founders are proven and blank there, so the entry cannot have been committed, and one of them now leads. The other six cases are unchanged. |
 | `TestALineIsWrittenBeforeWriteReturnsIfTheReaderKeepsUp`, `TestAStalledReaderHoldsNothingUpAndIsToldWhatItMissed` | Back in `cmd/afloat`, on `impatientLog`. | The lines, counts and comparisons are the same. The constants and the notice's words are those of the log that stayed. |
 | `TestTheLookupOfANameDoesNotUseUpADialsTime` | Back, on a whole transport. | The timeout is 1 s and the name server takes 1.2 s, as before. A message must arrive, where a socket had to connect. |
 | `TestWhatIsLeftFollowsTheLiveHeap` | Back in `fleet`, on `Agent.memory`. | The sizes and the slack are the same. The heap that the package's other tests leave is taken off, since it had a process to itself. The gauge that stayed reports the most that may be used, and not what is left, so that is compared with its rule: the larger of `GOMEMLIMIT` and half the memory. |
@@ -51,3 +50,6 @@ The names of the tests of both commits were compared with the merge's. Eleven of
 | `TestJointConsensusAndCompressionBeginWithTheCommit` | Before the commit it demands one more membership, "learner and voter". | A single voter now becomes a learner before it is removed. The whole sequence is still compared, and has no joint membership. |
 | `TestAStalledDiskBesideAReturningFollowerCostsOneElection`, `TestAnImpairedLeaderIsReplacedUnderOverloadToo` | They were expected failures, and are ordinary tests. | They are unchanged. Both run in simulated time, fail at 4e5f285d, and passed 20 runs of 20 here. |
 | `TestAnImpairedLeaderIsReplacedUnderMostOverloads` | Deleted. | It was the second of those, less one case. |
+
+`TestALeaderDropsUnreadableEntriesOnlyIfEveryOtherFounderProvesThatItHasNone` first came back with one case reversed. `ResignUnreadable` has since returned, and with it that case's first expectation.
+**Second reader:** I confirm that, and that the ported test of the heap is as strict for the gauge that stayed.
