@@ -2,7 +2,7 @@
 
 [The rig](../../test/promises/README.md) ran on the merged tree while others still pushed to it. Whoever ran it wrote none of the product's code.
 
-**It saw no lost write, and no wrong value in 7.2 million answers. One call of the library gives a wrong error: `Create` can say that a group exists which does not.**
+**It saw no lost write, and no wrong value in 7.2 million answers. One call of the library gave a wrong error, [since mended](#again-after-the-last-fixes): `Create` could say that a group exists which does not.**
 It was not a whole run: 61 of the 106 stages ran, and only some of those on the last code. So it does not show that every promise holds.
 Others found losses and wrong answers that no stage has. The README's known issues have those.
 
@@ -24,7 +24,7 @@ A limit of time that was kept there was kept. Where one was missed, these runs c
 
 ## What broke
 
-1. **A founding that cannot be repeated (53). This is new, and open.** In all four foundings whose first founder was killed or lost power within 0.1 s, the next call said `ErrExists`, and no host had the group.
+1. **A founding that cannot be repeated (53). This was new.** In all four foundings whose first founder was killed or lost power within 0.1 s, the next call said `ErrExists`, and no host had the group.
    A fleet's hosts all join, so none has a store from `Init`, and `Create` rests on the fleet's word that the group is new. `foundNew` in fleet/enlisting.go keeps that word in memory, while the announcement that ends it is durable.
    A restart before `NoteProposal` leaves neither. The cause was read from the error and the code of 78f291e5 and cbacecd2. A durable note of its own would mend it: `Proposes` would also overrule other hosts' notes.
 2. **`grow` waits for an operator (24, 76).** A founder came back on an old disk in mid-founding. The founding then needs `host accept`, as the command says, but status advises only `group add`.
@@ -137,3 +137,16 @@ The numbers in bold are the promises that broke.
 Two later changes of the product, 752f87d3 (keepers) and e1ff2887, were not checked: their build did not end in time. Nor was anything after them.
 No stage judges the new promises 183, 185 to 189, and 192 to 200 of [the list](../../test/promises/ADDED.md). The simulator's 20,000 seeds and the stored fixtures were no part of this check.
 Of the new stages, only `wrong-payments` has a control. No bug was planted for `restored-cells`, `large-fleet` or `unmarked-writes`.
+
+## Again after the last fixes
+
+Eleven stages ran unchanged at bb21c80e, with seed 27011, on four cores each and beside the tests of CI. The engineer who ran them had written the last three fixes.
+Of 2,407,051 answers none was wrong, and no write was lost. 52 promises held, two broke, and 263 were not exercised.
+
+| stages | verdict |
+|---|---|
+| `rollout`, `payments`, `wrong-payments`, `earlier-v1`, `earlier-v2`, `two-restored`, `restored-cells`, `large-fleet`, `unmarked-writes` | passed |
+| `foundings` | passed, so (1) is mended |
+| `stock-pipelines` | **93, 114**: six pipelines of go-redis outlasted its 5 s, and all of their commands were unknown. Those of redis-py all ended, the slowest in 91 s. |
+
+The simulator ran 20,000 fresh seeds on the same product code. [Two failed](../../docs/known-failures.md#seen-and-not-traced), and neither lost a write.
