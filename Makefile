@@ -23,7 +23,9 @@ build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloa
 	CGO_ENABLED=0 $(GO) build -tags afloat_lab,afloat_v1 -ldflags='-s $(STAMP)' -o $(LAB_HOSTS)/afloat-v1 ./cmd/afloat
 	CGO_ENABLED=0 $(GO) build -tags afloat_lab -ldflags='$(STAMP)' -o bin/afloat-lab ./cmd/afloat-lab
 
-VERSION ?= 0.0.0-$(shell TZ=UTC git log -1 --format=%cd --date=format-local:%Y%m%d%H%M%S)
+# A version in development ends with its commit's time, so that a package manager takes the later package for the newer.
+SOURCE_VERSION := $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/buildinfo/buildinfo.go)
+VERSION ?= $(SOURCE_VERSION:-dev=-dev.$(shell TZ=UTC git log -1 --format=%cd --date=format-local:%Y%m%d%H%M%S))
 ARCHES ?= amd64 arm64
 release: ## in bin/release: static archives, Debian packages and container images; takes VERSION and ARCHES
 	LDFLAGS='$(STAMP)' deploy/package/release.sh $(VERSION) bin/release $(ARCHES)

@@ -61,8 +61,21 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(), growCommand(),
 		fleetBackupCommand(), restoreCommand(), storageCommand(), groupCommand(), replayCommand(), serveReplayCommand())
 	section("Measure", benchCommand())
+	root.AddCommand(versionCommand())
 	eachCommand(root, func(cmd *cobra.Command) { readInDecimal(cmd.Flags()) })
 	return root
+}
+
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Print this program's version, release and build",
+		Example: "  afloat version",
+		Args:    cobra.NoArgs,
+		Run: func(cmd *cobra.Command, _ []string) {
+			cmd.Printf("Afloat %s, release %s, build %s\n", buildinfo.Version, thisRelease().Name, buildinfo.Name())
+		},
+	}
 }
 
 func eachCommand(cmd *cobra.Command, visit func(*cobra.Command)) {

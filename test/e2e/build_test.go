@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/afloat-raft/afloat/internal/buildinfo"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
@@ -30,5 +31,13 @@ func TestStatusNamesEachHostsBuildBesideItsRelease(t *testing.T) {
 	}
 	if table := r.statusText(); !strings.Contains(table, host.Build) {
 		t.Errorf("status does not show build %s:\n%s", host.Build, table)
+	}
+}
+
+func TestTheCommandVersionGivesTheVersionTheReleaseAndTheBuild(t *testing.T) {
+	s := newShell(t)
+	_, build, _ := strings.Cut(s.succeeds(newProgram, "--version"), ", build ")
+	if got, want := s.succeeds(newProgram, "version"), "Afloat "+buildinfo.Version+", release v2, build "+build; got != want {
+		t.Errorf("it says %q, and not %q", got, want)
 	}
 }
