@@ -178,3 +178,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - Decisions and bugs: [marked writes](design/marked-writes.md), [one wait hid another](bugs/core/core-160-one-wait-hid-another.md), [three writes out of order](bugs/service/three-writes-with-once-out-of-order.md), [killed backups](bugs/storage/storage-120-killed-backups-filled-their-volume.md).
 - Changed checks: [CI](testing/changed-checks-grow-ci.md), [clients](testing/changed-checks-grow-clients.md), [the engine](testing/changed-checks-grow-engine.md), [keepers](testing/changed-checks-grow-keepers.md), [the kit](testing/changed-checks-grow-kit.md), [earlier builds](testing/changed-checks-grow-lead.md).
 - [Its speed beside 4e5f285d](results/take-up.md), and [the runs of earlier code](results/README.md).
+- [A salvage cannot keep an entry once the evidence of its history is gone](limits/impossible-salvage-without-evidence.md), and [the checks that changed with the store's syncs](testing/changed-checks-sync.md).

@@ -16,7 +16,9 @@ import (
 
 // A salvage must not join the entries behind a lost batch to a state from before it, if that batch gave the group another history.
 // The file EPOCHS rules that out. A start lists in it the epoch of each group that was ever recovered by force, and the writer durably
-// strikes a group out before its replica changes its history. It names the boot, so it lapses with any start of a build that ignores it.
+// lists the new epoch before a replica changes its history. It names the boot, so it lapses with any start of a build that ignores it.
+//
+// An epoch names one history only while it rises, as it does with every recovery. After any other change the group is struck out.
 
 const epochsName, epochsMagic = "EPOCHS", "AFLOATE1"
 
@@ -47,29 +49,39 @@ func (s *Store) writeEpochs() error {
 	return disk.ReplaceFile(s.options.FS, s.epochsPath(), seal(b))
 }
 
-// changingHistory returns the groups of which a batch makes EPOCHS untrue.
-func (l *ledger) changingHistory(updates []backend.Update) (groups []backend.GroupID) {
+// changingHistory returns the states by which a batch makes EPOCHS untrue, in order.
+func (l *ledger) changingHistory(updates []backend.Update) (states []*backend.State) {
 	for i := range updates {
 		u := &updates[i]
 		if u.State == nil {
 			continue
 		}
 		changes := u.State.Incarnation.Epoch() != 0
-		if old := l.extentOf(u.Group).state; old != nil && old.Incarnation != 0 {
+		old := l.extentOf(u.Group).state
+		for _, earlier := range states {
+			if earlier.Group == u.Group {
+				old = earlier
+			}
+		}
+		if old != nil && old.Incarnation != 0 {
 			changes = old.Incarnation != u.State.Incarnation
 		}
 		if changes {
-			groups = append(groups, u.Group)
+			states = append(states, u.State)
 		}
 	}
-	return groups
+	return states
 }
 
-// strikeEpochs comes before such a batch. If the file cannot be written, as on a full disk, it goes altogether.
-func (s *Store) strikeEpochs(groups []backend.GroupID) error {
+// raiseEpochs comes before such a batch. If the file cannot be written, as on a full disk, it goes altogether.
+func (s *Store) raiseEpochs(states []*backend.State) error {
 	if s.epochs != nil {
-		for _, g := range groups {
-			s.epochs[g] = struckEpoch
+		for _, state := range states {
+			epoch := uint64(state.Incarnation.Epoch())
+			if epoch <= s.epochs[state.Group] {
+				epoch = struckEpoch
+			}
+			s.epochs[state.Group] = epoch
 		}
 		if s.writeEpochs() == nil {
 			return nil

@@ -250,15 +250,21 @@ func TestASalvageKeepsTheEntriesOfAGroupThatWasWritingASnapshot(t *testing.T) {
 	}
 }
 
-func TestEPOCHSVouchesOnlyForTheHistoryThatTheLastStartFound(t *testing.T) {
+func TestEPOCHSVouchesOnlyForTheLastHistory(t *testing.T) {
 	c := newChronicle(t, 1, flat.Driver())
 	c.step(1)
 	old := c.replica(1).State
 	recovered := old
 	recovered.Incarnation += 1 << 32
 	c.write(backend.Update{Group: 1, Erase: true, State: &recovered})
-	if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || isLast(1, recovered.Incarnation) {
+	if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || !isLast(1, recovered.Incarnation) {
 		t.Fatal("the group's epoch has outlasted a change of history")
+	}
+	for _, state := range []*backend.State{&old, &recovered} {
+		c.write(backend.Update{Group: 1, Erase: true, State: state})
+		if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || isLast(1, recovered.Incarnation) {
+			t.Fatal("the file vouches for a history that the replica has had twice")
+		}
 	}
 	c.crash(true)
 	c.open()

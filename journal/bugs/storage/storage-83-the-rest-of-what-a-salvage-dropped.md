@@ -14,7 +14,7 @@ To record only the recoveries was rejected: an earlier build records none, so si
 **The same mistake elsewhere.** The front of a second damaged record of Pebble could be taken to follow the commit before the first, with no gap between. It no longer is.
 
 **The tests.** `TestASalvageKeepsTheEntriesOfAGroupThatWasWritingASnapshot` and `TestASalvageOfPebbleKeepsTheSoundRestOfADamagedBlock` were expected failures, and are unchanged. `TestASalvageNamesEveryGroupThatItLeavesOut` now has Pebble lose 13 and 7 groups, not all 40. `TestADamagedSectorOfALargeBatchDoesNotCostAllOfItsGroups` now demands the back of Pebble's batch too.
-`TestASalvageJoinsNoTwoHistories` and `TestEPOCHSVouchesOnlyForTheHistoryThatTheLastStartFound` guard the other side.
+`TestASalvageJoinsNoTwoHistories` and `TestEPOCHSVouchesOnlyForTheLastHistory` guard the other side.
 `TestASalvageKeepsTheEntriesBesideAnUnfinishedSnapshotAndNamesThoseBesideAFinishedOne` demanded the loss. It now deletes `EPOCHS` first, and so holds the same for what an earlier build has left.
 On a real host with 32 groups, 64 wrong bytes in Pebble's log cut one group short. 93481c62 and f6815574 opened the same store whole, and salvaged the damaged one with 10 and 11 groups cut.
 
