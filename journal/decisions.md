@@ -179,3 +179,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - Changed checks: [CI](testing/changed-checks-grow-ci.md), [clients](testing/changed-checks-grow-clients.md), [the engine](testing/changed-checks-grow-engine.md), [keepers](testing/changed-checks-grow-keepers.md), [the kit](testing/changed-checks-grow-kit.md), [earlier builds](testing/changed-checks-grow-lead.md).
 - [Its speed beside 4e5f285d](results/take-up.md), and [the runs of earlier code](results/README.md).
 - [A salvage cannot keep an entry once the evidence of its history is gone](limits/impossible-salvage-without-evidence.md), and [the checks that changed with the store's syncs](testing/changed-checks-sync.md).
+- [The kit's idempotency keys age by real time](design/ids-age-by-real-time.md).

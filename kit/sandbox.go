@@ -44,12 +44,12 @@ func (b *Sandbox) Advance(d time.Duration) {
 	f := b.fleet
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.now = f.now.Add(d)
+	f.now, f.elapsed = f.now.Add(d), f.elapsed+d
 	for busy := true; busy; {
 		busy = false
 		for group := afloat.GroupID(1); group <= sandboxGroups; group++ {
 			if w := f.work[group]; w.Due <= uint64(f.now.UnixNano()) {
-				f.apply(group, state.Tick(sandboxSlots))
+				f.apply(group, state.Tick(sandboxSlots, w.Horizon))
 				busy = true
 			} else if w.Queued {
 				f.applied.Wait()
@@ -79,13 +79,14 @@ type memoryFleet struct {
 	mu      sync.Mutex
 	applied sync.Cond
 	now     time.Time
+	elapsed time.Duration
 	work    map[afloat.GroupID]state.Work
 }
 
 func newMemoryFleet(s *Service, now time.Time, report func(afloat.GroupID, state.Work)) *memoryFleet {
 	_, db, err := s.open(Storage{Dir: "sandbox", CacheBytes: 4 << 20, FS: disk.NewSim(0)}, slog.Default(), report)
 	f := &memoryFleet{DB: must(db, err), level: max(s.Level, 1), now: now, machines: map[afloat.GroupID]*state.Machine{}, work: map[afloat.GroupID]state.Work{}}
-	f.applied.L = &f.mu
+	f.applied.L, db.Elapsed = &f.mu, func() time.Duration { return f.elapsed }
 	for group := afloat.GroupID(1); group <= sandboxGroups; group++ {
 		m, _, err := db.Open(group, rules{s}, func(group afloat.GroupID, w state.Work) {
 			f.work[group] = w

@@ -38,8 +38,10 @@ func checksumAfter(t *testing.T, command func(deeds, *Tx) int) string {
 		f.apply(1, state.Forget(sandboxSlots, 0, []state.Ref{sent.Ref}))
 	}
 	must(cover.Do(t.Context(), client, key, "2", 0))
-	f.now = f.now.Add(3 * time.Hour)
-	f.apply(1, state.Tick(sandboxSlots))
+	f.now, f.elapsed = f.now.Add(3*time.Hour), 3*time.Hour
+	for f.work[1].Due != state.Never {
+		f.apply(1, state.Tick(sandboxSlots, f.work[1].Horizon))
+	}
 	var checksum bytes.Buffer
 	check(t, f.machines[1].Checksum()(&checksum))
 	return checksum.String()

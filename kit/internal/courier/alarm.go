@@ -57,7 +57,7 @@ func (c *Courier) ring(group afloat.GroupID, a *alarm) {
 	}
 	a.due = w.Due
 	var wait time.Duration
-	tick := afloat.Request{Command: state.Tick(c.slots), Timed: true}
+	tick := afloat.Request{Command: state.Tick(c.slots, w.Horizon), Timed: true}
 	c.try("run timers", group, func(ctx context.Context) error {
 		now, err := c.fleet.Now(ctx, group)
 		if err != nil {

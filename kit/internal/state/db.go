@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -37,6 +38,9 @@ var (
 
 // DB holds the state of all of a host's groups.
 type DB struct {
+	// Elapsed reads the host's monotonic clock. A sandbox replaces it before it opens a machine.
+	Elapsed func() time.Duration
+
 	files      disk.FS
 	dir        string
 	cacheBytes int64
@@ -58,7 +62,8 @@ type opening struct {
 
 // OpenDB opens or creates a database. It sets a damaged one aside and begins again, so that the replicas are refilled from their peers.
 func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
-	db := &DB{files: files, dir: dir, cacheBytes: cacheBytes, log: log}
+	opened := time.Now()
+	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
 	err := files.MkdirAll(dir)
 	if err == nil {
 		db.lock, err = files.Lock(dir)

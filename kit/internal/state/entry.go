@@ -88,8 +88,10 @@ func CommandIn(entry []byte) (_ Call, found bool) {
 	return call, r.Err() == nil
 }
 
-// Tick returns the entry that only brings the group's time up, and so runs what is due.
-func Tick(m route.Map) []byte { return opTick.begin(m) }
+// Tick returns the entry that brings the group's time and its horizon up, and so runs what is due.
+func Tick(m route.Map, h Horizon) []byte {
+	return field.AppendUint(field.AppendUint(opTick.begin(m), h.intakes), h.time)
+}
 
 // verdict is the first byte of a result.
 type verdict byte

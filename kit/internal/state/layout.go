@@ -112,10 +112,11 @@ type head struct {
 	sum uint64
 	// trail is a hash of all that the group has ever done: see trail.go.
 	trail uint64
+	ageing
 }
 
-func (h *head) numbers() [8]*uint64 {
-	return [...]*uint64{&h.founded, &h.time, &h.seq, &h.queued, &h.tenure, &h.cut, &h.sum, &h.trail}
+func (h *head) numbers() [12]*uint64 {
+	return [...]*uint64{&h.founded, &h.time, &h.seq, &h.queued, &h.tenure, &h.cut, &h.sum, &h.trail, &h.horizon, &h.keptUntil, &h.keep, &h.intakes}
 }
 
 func (h *head) appendTo(b []byte) []byte {

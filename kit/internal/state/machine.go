@@ -28,7 +28,8 @@ type Rules interface {
 // Work is what a group needs its leader to do.
 type Work struct {
 	// Due, unless it is Never, is the time from which a tick has something to do, in nanoseconds since 1970.
-	Due uint64
+	Due     uint64
+	Horizon Horizon
 	// Queued means that the outbox holds messages that may go. The last has the number Seq, or a lower one.
 	Queued bool
 	Seq    uint64
@@ -55,6 +56,7 @@ type Machine struct {
 	level       uint16
 	cause       cause
 	timers, ids queue
+	stopwatch   stopwatch
 	// traced is the sum of the rows that the head's trail has last taken in.
 	traced uint64
 	post
@@ -96,9 +98,10 @@ func (m *Machine) rebuild() (err error) {
 	if m.moves, err = move.Open(m.stored.group, store{m}, m.head.moves); err != nil {
 		return err
 	}
+	m.stopwatch.restart(&m.head, m.db.Elapsed())
 	for _, q := range []*queue{&m.timers, &m.ids} {
 		q.next, q.skipped = 0, Never
-		if _, err := q.due(&m.rows, 0); err != nil {
+		if _, err := q.due(&m.rows, 0, 0); err != nil {
 			return err
 		}
 	}
@@ -111,8 +114,9 @@ func (m *Machine) reportWork(before head) {
 	if last := m.served.Ranges; len(last) != len(h.owned) || len(last) > 0 && &last[0] != &h.owned[0] { // The slots are never changed in place.
 		m.served = SetOf(h.owned)
 	}
+	horizon, forgetAt := m.vouch()
 	w := Work{
-		Due: min(m.timers.next, m.ids.next), Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
+		Due: min(m.timers.next, forgetAt), Horizon: horizon, Queued: h.queued > 0 && !m.moves.State().HoldsMessages, Seq: h.seq, Cut: h.cut, Tenure: h.tenure, Owned: m.served,
 		Sent: m.sent, SentAfter: before.seq, WasEmpty: before.queued == 0,
 	}
 	if h.tenure != before.tenure { // The outbox has gained or lost messages with their slots.
@@ -129,7 +133,7 @@ func (m *Machine) reportWork(before head) {
 func (m *Machine) Apply(batch []*afloat.Command) error {
 	m.cells = cellMaps.Get().(map[string]cell)
 	before := m.head
-	m.traced = before.sum
+	m.traced, m.stopwatch.now = before.sum, int64(m.db.Elapsed())
 	for i, c := range batch {
 		var err error
 		if c.Result, err = m.apply(c); err != nil {
@@ -177,7 +181,7 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 	case opCommand:
 		return m.command(&r)
 	case opTick:
-		return done.result(), m.tick()
+		return m.tick(&r)
 	case opDeliver:
 		return m.deliver(&r)
 	case opForget:

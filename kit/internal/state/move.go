@@ -15,7 +15,7 @@ import (
 // A slot's values, timers, idempotency keys and undelivered messages move as rows. A group may hold such rows of slots that it does
 // not serve: before it is given them, while they are frozen, and until they are swept. None of those is read, fires, expires or is delivered.
 //
-// The baggage has the giver's time and last message's number, its marks for the slots, and where each of its feeds stands.
+// The baggage has the giver's time, last message's number and horizon, its marks for the slots, and where each of its feeds stands.
 
 // sweepRows is how many rows one sweep looks at. It decides what an entry does, so it is part of the format.
 const sweepRows = 1024
@@ -164,7 +164,7 @@ func (s store) Pass(cut uint64) uint64 {
 }
 
 func (s store) Pack(slots route.Range) ([]byte, error) {
-	b := s.packMarks(field.AppendUint(field.AppendUint(nil, s.head.time), s.head.seq), slots)
+	b := s.packMarks(s.head.pack(field.AppendUint(field.AppendUint(nil, s.head.time), s.head.seq)), slots)
 	var packErr error
 	err := s.scan(extentSpace.key(), after(extentSpace.key()), func(key, _ []byte) bool {
 		name := field.NewReader(key[1:])
@@ -177,6 +177,7 @@ func (s store) Pack(slots route.Range) ([]byte, error) {
 func (s store) Unpack(giver afloat.GroupID, baggage []byte) (err error) {
 	r := field.NewReader(baggage)
 	s.head.time, s.head.seq = max(s.head.time, r.Uint()), max(s.head.seq, r.Uint())
+	s.unpackAgeing(&r)
 	s.unpackMarks(&r)
 	for r.Len() > 0 && err == nil {
 		err = s.unpackFeed(giver, &r)

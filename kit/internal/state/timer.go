@@ -52,16 +52,16 @@ func (q *queue) note(r *rows, key []byte, deadline uint64) {
 // reconsider follows a change of the slots that the group serves.
 func (q *queue) reconsider() { q.next, q.skipped = min(q.next, q.skipped), Never }
 
-// due returns the keys of up to so many rows whose deadlines have come, earliest first. The caller must delete or postpone them all.
-func (q *queue) due(r *rows, limit int) (keys [][]byte, err error) {
+// due returns the keys of up to so many rows whose deadlines have come by some time, earliest first. The caller must delete or postpone them all.
+func (q *queue) due(r *rows, now uint64, limit int) (keys [][]byte, err error) {
 	from := q.next
-	if from > r.head.time {
+	if from > now {
 		return nil, nil
 	}
 	q.next = Never
 	err = r.scan(q.space.at(from), after(q.space.key()), func(key, _ []byte) bool {
 		deadline, row := numberIn(key), key[1+numberBytes:]
-		if deadline > r.head.time || len(keys) == limit {
+		if deadline > now || len(keys) == limit {
 			q.next = deadline
 			return false
 		}
@@ -76,12 +76,12 @@ func (q *queue) due(r *rows, limit int) (keys [][]byte, err error) {
 }
 
 // expire deletes the rows that are due, and calls expired after each.
-func (q *queue) expire(r *rows, expired func(key []byte) error) error {
-	keys, err := q.due(r, maxDue)
+func (q *queue) expire(r *rows, now uint64, expired func(key []byte) error) error {
+	keys, err := q.due(r, now, maxDue)
 	for i := 0; i < len(keys) && err == nil; i++ {
 		var row []byte
 		// An earlier timer may have stopped or postponed this one.
-		if row, err = r.get(keys[i]); row != nil && binary.BigEndian.Uint64(row) <= r.head.time {
+		if row, err = r.get(keys[i]); row != nil && binary.BigEndian.Uint64(row) <= now {
 			q.replace(r, keys[i], row, nil)
 			err = expired(keys[i])
 		}
@@ -108,7 +108,7 @@ func (tx *Tx) putTimer(name, id string, row []byte) {
 }
 
 func (m *Machine) fireTimers() error {
-	return m.timers.expire(&m.rows, func(row []byte) error {
+	return m.timers.expire(&m.rows, m.head.time, func(row []byte) error {
 		r := field.NewReader(row[3:]) // The space and the slot come first.
 		key, name, id := string(r.Bytes()), string(r.Bytes()), string(r.Rest())
 		if err := m.rules.Timer(m.begin(key), name, id); err != nil {
@@ -118,9 +118,16 @@ func (m *Machine) fireTimers() error {
 	})
 }
 
-func (m *Machine) tick() error {
-	if err := m.fireTimers(); err != nil {
-		return err
+func (m *Machine) tick(r *field.Reader) ([]byte, error) {
+	vouched := Horizon{r.Uint(), r.Uint()}
+	if r.End() != nil {
+		return malformed.result(), nil
 	}
-	return m.ids.expire(&m.rows, func([]byte) error { return nil })
+	if m.observeTime(); vouched.intakes == m.head.intakes {
+		m.raiseHorizon(vouched.time)
+	}
+	if err := m.fireTimers(); err != nil {
+		return nil, err
+	}
+	return done.result(), m.ids.expire(&m.rows, m.head.horizon, func([]byte) error { return nil })
 }

@@ -97,7 +97,7 @@ func (tx *Tx) Put(table, id string, value []byte) {
 func (m *Machine) command(r *field.Reader) ([]byte, error) {
 	call := readCall(r)
 	until := call.Until * uint64(time.Second)
-	switch {
+	switch m.observeTime(); {
 	case r.Err() != nil:
 		return malformed.result(), nil
 	case !m.head.owns(route.SlotOf(call.Key)):
@@ -133,6 +133,7 @@ func (m *Machine) command(r *field.Reader) ([]byte, error) {
 	row := binary.BigEndian.AppendUint64(make([]byte, 0, 2*numberBytes+1+len(result)), deadline)
 	row = append(append(binary.BigEndian.AppendUint64(row, hash), byte(done)), result...)
 	m.ids.replace(&m.rows, key, nil, row)
+	m.head.keptUntil, m.head.keep = max(m.head.keptUntil, deadline), max(m.head.keep, uint64(call.Keep))
 	return row[2*numberBytes:], m.deliverLocal()
 }
 
@@ -140,6 +141,7 @@ func (m *Machine) command(r *field.Reader) ([]byte, error) {
 func (m *Machine) answerAgain(key, row []byte, hash, until uint64) []byte {
 	if binary.BigEndian.Uint64(row) < until {
 		m.ids.replace(&m.rows, key, row, append(binary.BigEndian.AppendUint64(nil, until), row[numberBytes:]...))
+		m.head.keptUntil = max(m.head.keptUntil, until)
 	}
 	if binary.BigEndian.Uint64(row[numberBytes:]) != hash {
 		return idReused.result()

@@ -1,0 +1,6 @@
+# Checks that changed with the kit's horizon and speed
+
+| check | change | why |
+|---|---|---|
+| `TestTheFormatsKeepTheirGoldenBytes` | Its golden files were written anew. | The kit's formats are not released yet. The head and a tick have new fields. |
+| `TestTheChecksumKeepsAllThatACommandHasDone` | It lets three hours pass on the monotonic clock too, and ticks until nothing is due, where it ticked once. | One tick no longer forgets a key. The assertions are the same. |
