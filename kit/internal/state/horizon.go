@@ -40,7 +40,9 @@ type Horizon struct{ intakes, time uint64 }
 // offsets are the lowest and the highest offset of the group's time from the monotonic clock.
 type offsets struct{ lowest, highest int64 }
 
-func (o *offsets) add(offset int64) { o.lowest, o.highest = min(o.lowest, offset), max(o.highest, offset) }
+func (o *offsets) add(offset int64) {
+	o.lowest, o.highest = min(o.lowest, offset), max(o.highest, offset)
+}
 
 // stopwatch is what one replica has seen of its group's time. Replicas need not agree on it.
 type stopwatch struct {
