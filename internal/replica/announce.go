@@ -13,6 +13,8 @@ import (
 // A later founding asks those hosts anyway, and is refused if one has such a note. Only a store that Init accepted can have missed
 // no note, so one of those must answer too, unless the application keeps a record of its own.
 //
+// A founding whose caller says NeverServed must go on while a host is down. So it tells the same hosts, but waits for none of them.
+//
 // A founding that was cut off may be repeated in spite of its own notes, but only by the store that began it, which notes that first.
 // Had the group been founded, that store would have its replica or its tombstone. It gives that right up once the group is founded, or
 // another host announces it.
@@ -24,10 +26,15 @@ type announcement struct {
 	// number tells its answers from those to the founding.
 	number  backend.Incarnation
 	awaited []backend.HostID
-	// proposer waits for every answer. Without one, the announcement ends at until.
+	// proposer, unless nil, is advanced by each answer. The announcement ends at until, unless that waits for it.
 	proposer *proposer
 	until    time.Duration
+	// begun means that the proposer's own note is written, and the hosts have been told once.
+	begun bool
 }
+
+// isAwaited reports whether a founding cannot go on without the answers.
+func (a *announcement) isAwaited() bool { return a.proposer != nil && !a.proposer.NeverServed }
 
 func (s *Shard) newAnnouncement(f *Founding) *announcement {
 	awaited := slices.DeleteFunc(slices.Clone(f.Peers), func(host backend.HostID) bool { return slices.Contains(f.Founders, host) })
@@ -37,18 +44,21 @@ func (s *Shard) newAnnouncement(f *Founding) *announcement {
 	return &announcement{group: f.Group, kind: f.Kind, number: backend.NewIncarnation(^f.Random), awaited: awaited, until: s.host.In(raft.AnnounceTime)}
 }
 
-// announceAgain tells the hosts of a group that exists. A caller who says NeverServed has a record of its own.
+// announceAgain tells the hosts of a group that exists.
 func (s *Shard) announceAgain(f *Founding) {
-	if a := s.newAnnouncement(f); !f.NeverServed && len(a.awaited) > 0 {
+	if a := s.newAnnouncement(f); f.leavesNotes() && len(a.awaited) > 0 {
 		s.announcements = append(s.announcements, a)
 		s.repeatAnnouncement(a)
 	}
 }
 
-// announce reports whether every host has noted the founding. Otherwise it sees to that, and has the proposer advance afterwards.
+// leavesNotes is false if the caller's word comes from a record that every later founding must pass too.
+func (f *Founding) leavesNotes() bool { return !f.NeverServed || !f.Enlisted }
+
+// announce reports whether the founding may be proposed, as far as notes go. Otherwise it sees to that, and has the proposer advance afterwards.
 func (p *proposer) announce() bool {
 	s := p.shard
-	if p.announcement == nil && !p.NeverServed && !p.restores() { // The peers of a restore are about to be members.
+	if p.announcement == nil && p.leavesNotes() && !p.restores() { // The peers of a restore are about to be members.
 		a := s.newAnnouncement(&p.Founding)
 		if a.proposer, p.announcement = p, a; len(a.awaited) > 0 {
 			var err error
@@ -56,12 +66,14 @@ func (p *proposer) announce() bool {
 				if err != nil {
 					s.config.Logger.Warn("if this host restarts before a group is founded, the next Create needs NeverServed", "group", p.Group, "err", err)
 				}
-				s.announcements = append(s.announcements, a)
+				s.announcements, a.begun = append(s.announcements, a), true
 				s.repeatAnnouncement(a)
+				p.advance()
 			}})
 		}
 	}
-	return len(p.unnoted()) == 0
+	a := p.announcement
+	return a == nil || (a.begun || len(a.awaited) == 0) && len(p.unnoted()) == 0
 }
 
 // unnoted returns the hosts whose notes the proposer waits for. A later call may have left some out.
@@ -115,9 +127,9 @@ func (s *Shard) takeAnnounced(group backend.GroupID, number backend.Incarnation,
 func (s *Shard) tickAnnouncements() {
 	for _, a := range slices.Clone(s.announcements) {
 		switch {
-		case a.proposer != nil && a.proposer.ended():
+		case a.isAwaited() && a.proposer.ended():
 			s.endAnnouncement(a)
-		case a.proposer != nil || s.host.Now < a.until:
+		case a.isAwaited() || s.host.Now < a.until:
 			s.repeatAnnouncement(a)
 		default:
 			s.config.Logger.Warn("some hosts have not confirmed that they know of a group, and may not stop a second founding of it", "group", a.group, "hosts", a.awaited)

@@ -14,7 +14,7 @@ That is safe because the same store would have the replica or its tombstone had 
 **A wrong guess.** The plan was to demand a store from `Init` everywhere. But `afloat init` has every host call `Join`, so no fleet has such a store, and 24 tests of `fleet` failed: every `Create` and every restore.
 So a fleet gives the word of its own record instead (`Config.Enlist`), and a restore has always been the caller's word.
 
-**What is left.** A first call that says `NeverServed` leaves no notes; with them, a fleet of 600 hosts and 4,000 groups would make 2.4 million files. A store from `Init` that the first caller did not know has no note either.
+**What is left.** In a fleet, a call that says `NeverServed` leaves no notes; with them, 600 hosts and 4,000 groups would make 2.4 million files. Elsewhere it leaves them with the hosts that are up. A store from `Init` that has heard nothing [cannot object](../limits/impossible-a-founding-that-nobody-heard.md).
 
 ## In a fleet
 

@@ -66,20 +66,43 @@ func TestAHostRemembersAFoundingAfterItsReboot(t *testing.T) {
 	})
 }
 
-// The first call leaves no note, as that of an earlier build would not.
+// The application says NeverServed while its own record lacks the group, and calls Create at every start.
+func TestAFoundingThatSaysNeverServedLeavesNotesWithTheHostsThatAreUp(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startCluster(t, 5, oldBuild)
+		c.Kill(5)
+		g, err := c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1, 2, 3), NeverServed: true})
+		check(t, err)
+		write(t, g, 3)
+		awaitNote(c, 4)
+		check(t, c.Start(5, oldBuild))
+		wantNoSecondFounding(t, c, oldBuild)
+	})
+}
+
+func awaitNote(c *afloattest.Cluster, host afloat.HostID) {
+	c.Eventually("the host has its note of group 1", func() bool {
+		_, err := os.Stat(filepath.Join(c.Dir(host), "founded", "1"))
+		return err == nil
+	})
+}
+
+// Host 4 loses its note, and so is as if it had missed the first call.
 func TestACreateThatIsRefusedTellsTheOtherHostsOfItsGroup(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startCluster(t, 4, oldBuild)
 		_, err := c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1, 2, 3), NeverServed: true})
 		check(t, err)
+		awaitNote(c, 4)
+		c.Stop(4)
+		check(t, os.Remove(filepath.Join(c.Dir(4), "founded", "1")))
+		check(t, c.Start(4, oldBuild))
 		if _, err := c.Host(1).Create(c.Context(), 1, "tally", 1, 2, 3); !errors.Is(err, afloat.ErrExists) {
 			t.Fatalf("the second Create ended with %v", err)
 		}
-		c.Eventually("host 4 has its note", func() bool {
-			_, err := os.Stat(filepath.Join(c.Dir(4), "founded", "1"))
-			return err == nil
-		})
+		awaitNote(c, 4)
 		c.Restart(4, oldBuild)
 		wantNoSecondFounding(t, c, oldBuild)
 	})

@@ -60,3 +60,25 @@ func TestTheReplicasOfASecondHistoryLeaveOnceTheirDisksAreFoundOld(t *testing.T)
 		})
 	})
 }
+
+func TestASecondCreateIsRefusedThoughNoHostThatRemainsHasHeardOfTheFirst(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		c := startCluster(t, 4, oldBuild)
+		c.Kill(4)
+		g, err := c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1, 2, 3), NeverServed: true})
+		check(t, err)
+		write(t, g, 3)
+		for _, id := range ids(1, 2, 3) {
+			c.Kill(id)
+			c.Wipe(id)
+		}
+		check(t, c.Start(4, oldBuild))
+		for _, id := range ids(1, 2, 3) {
+			check(t, c.Start(id, oldBuild))
+			check(t, c.Host(id).Join(c.Host(4).ClusterID()))
+		}
+		c.Accept(1, 2, 3)
+		_, err = c.Host(1).Create(c.Context(), 1, "tally", 1, 2, 3)
+		wantErr(t, err, afloat.ErrExists)
+	})
+}

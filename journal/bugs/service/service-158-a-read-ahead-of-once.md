@@ -10,4 +10,6 @@
 The first breaks the promise that a write with `ONCE` gets the same reply however often it is sent, which is the cure for all other resends. The second refuses readers that have nothing to do with it.
 A caller can take the old value from the write's own reply, or await the read first.
 
+[The full argument](../../limits/impossible-order-across-a-resend.md) has every rule that was considered.
+
 **The test.** `TestAReadThatComesAgainDoesNotSeeTheWriteWithAnIDBehindIt` is expected to fail.
