@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -48,10 +50,24 @@ func leaderOf(h *afloat.Host, name string) int {
 	return int(max(h.Group(groupOf(name)).Leader(), 1)) - 1
 }
 
-type kitLedger struct{ hosts []*kit.Host }
+type kitLedger struct {
+	hosts []*kit.Host
+	// dialed is nil unless the hosts are in other processes.
+	dialed *kit.Client
+}
 
-func (l *kitLedger) start(dir string, config afloat.Config, options fleet.Options) error {
-	h, err := kit.Start(bank, kit.Storage{Dir: dir, CacheBytes: *cacheMiB << 20}, config, options)
+func (*kitLedger) connect(context.Context, fleet.Cluster) error { return nil }
+
+func (l *kitLedger) clientFor(name string) *kit.Client {
+	if l.dialed != nil {
+		return l.dialed
+	}
+	return l.hosts[leaderOf(l.hosts[0].Agent().Host(), name)].Client()
+}
+
+func (l *kitLedger) start(spec hostSpec, listeners [2]net.Listener) error {
+	config, options := spec.settings(listeners)
+	h, err := kit.Start(bank, kit.Storage{Dir: spec.stateDir(), CacheBytes: *cacheMiB << 20}, config, options)
 	if err == nil {
 		l.hosts = append(l.hosts, h)
 	}
@@ -59,20 +75,20 @@ func (l *kitLedger) start(dir string, config afloat.Config, options fleet.Option
 }
 
 func (l *kitLedger) transfer(ctx context.Context, from, to, id string) error {
-	_, err := transfer.Do(ctx, l.hosts[leaderOf(l.hosts[0].Agent().Host(), from)].Client(), from, id, payment{to, 1})
+	_, err := transfer.Do(ctx, l.clientFor(from), from, id, payment{to, 1})
 	return err
 }
 
 func (l *kitLedger) settle(ctx context.Context) error {
 	for ; ; time.Sleep(10 * time.Millisecond) {
-		if n, err := l.hosts[0].Client().Undelivered(ctx); n == 0 || err != nil {
+		if n, err := l.clientFor("").Undelivered(ctx); n == 0 || err != nil {
 			return err
 		}
 	}
 }
 
 func (l *kitLedger) balance(ctx context.Context, name string) (int64, error) {
-	return balance.Ask(ctx, l.hosts[0].Client(), name, struct{}{})
+	return balance.Ask(ctx, l.clientFor(name), name, struct{}{})
 }
 
 func (l *kitLedger) close() {
@@ -85,9 +101,14 @@ type boltLedger struct {
 	agents []*fleet.Agent
 	// books has the accounts of each group that the audit has read.
 	books [groups + 1]map[string]bolt.Account
+	mu    sync.Mutex
 }
 
-func (l *boltLedger) start(dir string, config afloat.Config, options fleet.Options) error {
+func (*boltLedger) connect(context.Context, fleet.Cluster) error { return nil }
+
+func (l *boltLedger) start(spec hostSpec, listeners [2]net.Listener) error {
+	dir := spec.stateDir()
+	config, options := spec.settings(listeners)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -114,6 +135,8 @@ func (l *boltLedger) transfer(ctx context.Context, from, to, id string) error {
 func (*boltLedger) settle(context.Context) error { return nil }
 
 func (l *boltLedger) balance(ctx context.Context, name string) (int64, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	group := groupOf(name)
 	if l.books[group] == nil {
 		all, err := l.agents[0].Host().Group(group).Read(ctx, nil)

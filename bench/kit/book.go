@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// book is what the callers know.
+type book struct {
+	ledger
+	inGroup [groups + 1][]int32
+	cents   []atomic.Int32
+	// peak is the rate of the last phase that was not paced.
+	peak float64
+}
+
+func nameOf(account int) string {
+	return string(strconv.AppendInt(append(make([]byte, 0, 24), "account-"...), int64(account), 10))
+}
+
+func newBook(l ledger) *book {
+	b := &book{ledger: l, cents: make([]atomic.Int32, *accounts)}
+	for account := range *accounts {
+		group := groupOf(nameOf(account))
+		b.inGroup[group] = append(b.inGroup[group], int32(account))
+	}
+	return b
+}
+
+func (b *book) pay(ctx context.Context, from, to int) error {
+	b.cents[from].Add(-1)
+	b.cents[to].Add(1)
+	return b.transfer(ctx, nameOf(from), nameOf(to), strconv.FormatUint(rand.Uint64(), 36))
+}
+
+// skewed draws a number below n. A tenth of the draws fall on the first thousandth, and half on the first eighth.
+func skewed(n int) int {
+	u := rand.Float64()
+	return int(u * u * u * float64(n))
+}
+
+// payee draws another account, in the payer's group or else outside it.
+func (b *book) payee(from int, within bool) int {
+	for group := groupOf(nameOf(from)); ; {
+		among := b.inGroup[group]
+		if !within {
+			among = b.inGroup[(int(group)+rand.IntN(groups-1))%groups+1]
+		}
+		if to := int(among[skewed(len(among))]); to != from {
+			return to
+		}
+	}
+}
+
+// inParallel has the callers repeat a step until it reports that it was the last. Each has a deadline, as a server's callers do.
+func inParallel(ctx context.Context, step func(ctx context.Context, caller int) (more bool, err error)) error {
+	var all errgroup.Group
+	for caller := range *callers {
+		all.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, time.Hour)
+			defer cancel()
+			for more := true; more && err == nil; {
+				more, err = step(ctx, caller)
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+// forEach has the callers share the numbers below n.
+func forEach(ctx context.Context, n int, do func(ctx context.Context, i int) error) error {
+	var next atomic.Int64
+	return inParallel(ctx, func(ctx context.Context, _ int) (bool, error) {
+		if i := int(next.Add(1) - 1); i < n {
+			return true, do(ctx, i)
+		}
+		return false, nil
+	})
+}
+
+// fill opens every account, two with each transfer.
+func (b *book) fill(ctx context.Context) error {
+	var pairs [][2]int32
+	for _, accounts := range &b.inGroup {
+		for i := 0; i < len(accounts); i += 2 {
+			pairs = append(pairs, [2]int32(accounts[min(i, len(accounts)-2):]))
+		}
+	}
+	rand.Shuffle(len(pairs), func(i, j int) { pairs[i], pairs[j] = pairs[j], pairs[i] })
+	return forEach(ctx, len(pairs), func(ctx context.Context, i int) error { return b.pay(ctx, int(pairs[i][0]), int(pairs[i][1])) })
+}
+
+// tally is what one caller has done in a phase. It keeps the latency of one transfer in sampleEvery, so that its memory matters little.
+type tally struct {
+	transfers, inLastQuarter int
+	waits                    []time.Duration
+	due                      time.Time
+}
+
+const sampleEvery = 8
+
+// measure counts the time until the last credit has arrived.
+// In the phase "paced" transfers fall due at half of the last peak, whether or not earlier ones were answered, and their latency counts from then.
+func (b *book) measure(ctx context.Context, phase string) error {
+	began, before, tallies := time.Now(), usageNow(), make([]tally, *callers)
+	gap := time.Duration(2 * float64(*callers) / b.peak * float64(time.Second))
+	for i := range tallies {
+		tallies[i].due = began.Add(time.Duration(rand.Float64() * float64(gap)))
+	}
+	err := inParallel(ctx, func(ctx context.Context, caller int) (bool, error) {
+		t, from, asked := &tallies[caller], skewed(*accounts), time.Now()
+		if phase == "paced" {
+			time.Sleep(t.due.Sub(asked))
+			asked, t.due = t.due, t.due.Add(gap)
+		}
+		if asked.Sub(began) >= *duration {
+			return false, nil
+		} else if asked.Sub(began) >= *duration*3/4 {
+			t.inLastQuarter++
+		}
+		err := b.pay(ctx, from, b.payee(from, phase != "between"))
+		if t.transfers++; (t.transfers+caller)%sampleEvery == 0 {
+			t.waits = append(t.waits, time.Since(asked))
+		}
+		return true, err
+	})
+	answered := time.Now()
+	if err = errors.Join(err, b.settle(ctx)); err != nil {
+		return err
+	}
+	took, settling, after := time.Since(began), time.Since(answered), usageNow()
+	var all tally
+	for _, t := range tallies {
+		all.transfers, all.inLastQuarter, all.waits = all.transfers+t.transfers, all.inLastQuarter+t.inLastQuarter, append(all.waits, t.waits...)
+	}
+	slices.Sort(all.waits)
+	n := float64(all.transfers)
+	if phase != "paced" {
+		b.peak = n / took.Seconds()
+	}
+	fmt.Printf("%s %s: %.0f transfers/s (%.0f in the last quarter), %.1f µs of CPU and %.0f bytes written each, p50 %.1f ms, p99 %.1f ms, settled in %.2f s\n",
+		*system, phase, n/took.Seconds(), 4*float64(all.inLastQuarter)/duration.Seconds(), (after.cpu-before.cpu).Seconds()*1e6/n, float64(after.writtenBytes-before.writtenBytes)/n,
+		all.waits[len(all.waits)/2].Seconds()*1e3, all.waits[len(all.waits)*99/100].Seconds()*1e3, settling.Seconds())
+	return nil
+}
+
+// audit checks every balance.
+func (b *book) audit(ctx context.Context) error {
+	return forEach(ctx, *accounts, func(ctx context.Context, account int) error {
+		got, err := b.balance(ctx, nameOf(account))
+		if want := int64(b.cents[account].Load()); err != nil || got != want {
+			return errors.Join(fmt.Errorf("%s has %d cents, and should have %d", nameOf(account), got, want), err)
+		}
+		return nil
+	})
+}
