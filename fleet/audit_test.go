@@ -22,7 +22,7 @@ import (
 var widerRoutes = map[string]string{
 	"GET /healthz": "host viewer client", "GET /readyz": "host viewer client",
 	"GET /v1/report": "host viewer", "GET /v1/storage": "host viewer", "GET /v1/groups": "host viewer", "GET /v1/groups/{group}": "host viewer",
-	"GET /v1/directory": "host viewer", "GET /v1/directory/head": "host viewer", "GET /v1/leaders": "host viewer",
+	"GET /v1/directory": "host viewer", "GET /v1/directory/head": "host viewer", "GET /v1/leaders": "host viewer", "GET /v1/links": "host viewer",
 	"GET /v1/status": "viewer", "GET /v1/safe-to-stop": "viewer",
 	"POST /v1/directory": "host", "POST /v1/recoveries": "host", "POST /v1/announcements": "host", "POST /v1/introduction": "host",
 	"POST /v1/enlistment": "host", "POST /v1/storage/probe": "host",

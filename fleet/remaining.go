@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -57,6 +58,9 @@ func (s *survey) withRoom(hosts []afloat.HostID) []afloat.HostID {
 
 // isCut reports whether two hosts are up, and one of them fails to connect to the other. An empty host refuses its peers until it has joined.
 func (s *survey) isCut(a, b afloat.HostID) bool {
+	if s.presumedCut[link{min(a, b), max(a, b)}] {
+		return true
+	}
 	one, other := s.reports[a], s.reports[b]
 	return one != nil && other != nil && one.Cluster == other.Cluster && (slices.Contains(one.Unreachable, b) || slices.Contains(other.Unreachable, a))
 }
@@ -65,18 +69,21 @@ func (s *survey) isCut(a, b afloat.HostID) bool {
 type link [2]afloat.HostID
 
 // cutLinks returns the pairs of hosts that vote in the same group, and are cut from each other.
-func (s *survey) cutLinks() (cuts []link) {
+func (s *survey) cutLinks() []link { return s.linksThat(s.isCut) }
+
+// linksThat returns, in order, the pairs of hosts that vote in the same group and meet a condition.
+func (s *survey) linksThat(meet func(a, b afloat.HostID) bool) []link {
+	found := map[link]bool{}
 	for _, p := range append(s.groups(), s.unlistedWithLeaders()...) {
 		for _, a := range p.Hosts {
 			for _, b := range p.Hosts {
-				if a < b && s.isCut(a, b) {
-					cuts = append(cuts, link{a, b})
+				if a < b && meet(a, b) {
+					found[link{a, b}] = true
 				}
 			}
 		}
 	}
-	slices.SortFunc(cuts, func(x, y link) int { return cmp.Or(cmp.Compare(x[0], y[0]), cmp.Compare(x[1], y[1])) })
-	return slices.Compact(cuts)
+	return slices.SortedFunc(maps.Keys(found), func(x, y link) int { return cmp.Or(cmp.Compare(x[0], y[0]), cmp.Compare(x[1], y[1])) })
 }
 
 func listedLinks(links []link) string {

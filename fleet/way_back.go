@@ -22,9 +22,10 @@ type WayBack struct {
 // WayBackState is that of the host for which going back is hardest.
 type WayBackState string
 
-// The states of the way back. [Status.Reversible] is true in the first two.
+// The states of the way back. [Status.Reversible] is true in the first three.
 const (
 	WayBackOpen     WayBackState = "open"     // every host is on its old backend, or writes to an attached mirror on it, and can be restarted
+	WayBackUnknown  WayBackState = "unknown"  // nothing is known to be in the way, but going back needs a link that has not lately been shown to work
 	WayBackNarrowed WayBackState = "narrowed" // some host must first copy or verify, or would be passed over as things stand
 	WayBackBlocked  WayBackState = "blocked"  // some host cannot go back until an operator has mended it
 	WayBackClosed   WayBackState = "closed"   // the fleet is committed, or a level has been raised
@@ -58,12 +59,15 @@ var (
 	oldHasFailed   = hindrance{WayBackNarrowed, "the old release has failed on %s: going back needs what its log names to be mended"}
 	otherFile      = hindrance{WayBackNarrowed, "the old program's file has changed on %s, or last ran under a supervisor that kept no record of it: going back starts whatever build that is now"}
 	startTooOld    = hindrance{WayBackBlocked, "the rollout began on a build from before 4e5f285d, which cannot serve beside this one: restart %s on 4e5f285d, and go back with its command"}
+	linksUntried   = hindrance{WayBackUnknown, "going back on %s needs links between other hosts that have not lately been shown to work"}
+	routeUntried   = hindrance{WayBackUnknown, "the directory has not lately been shown to answer on %s: without that, no order to go back is obeyed there"}
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, startTooOld,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
 		passwordRefused, viewerRefused,
 		badCertificate, cannotStart, oldHasFailed,
+		linksUntried, routeUntried,
 	}
 )
 
@@ -131,6 +135,7 @@ func (s *survey) wayBack() WayBack {
 	if s.dir.Rollout != nil {
 		s.foretellBack(hosts)
 		s.foretellRefusedCredentials(hosts)
+		hosts[linksUntried] = except(s.neededIfUntriedAreCut(), hosts[hostNeeded]...)
 	}
 	way := WayBack{State: WayBackOpen}
 	for _, what := range hindrances {
@@ -165,6 +170,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		away, restarted[id] = true, !r.runs(start)
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
 		note(r.OutOfTouch, hostOutOfTouch)
+		note(!r.OutOfTouch && slices.Contains(s.untried.routes, id), routeUntried)
 		note(restarted[id] && start.isTooOld(), startTooOld)
 		note(r.revived(), hostCrashes)
 		note(restarted[id] && len(r.Installed) > 0 && !r.canStart(start.name()), notEquipped)

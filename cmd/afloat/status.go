@@ -79,6 +79,9 @@ func printSummary(out io.Writer, st fleet.Status) error {
 	} else {
 		fmt.Fprintf(w, "Healthy\tNO: %s\n", strings.Join(st.Problems, "\n\t    "))
 	}
+	if len(st.Unknown) > 0 {
+		fmt.Fprintf(w, "Unknown\t%s\n", strings.Join(st.Unknown, "\n\t"))
+	}
 	if len(st.Notices) > 0 {
 		fmt.Fprintf(w, "Notice\t%s\n", strings.Join(st.Notices, "\n\t"))
 	}

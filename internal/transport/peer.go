@@ -50,6 +50,7 @@ type peer struct {
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
 	trial         trial
+	triedAt       time.Time   // when a trial of every lane last passed
 	answer        runs.Answer // of its last handshake
 	lines         []*conn     // those that the peer has opened, oldest first
 	processes     Processes

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -16,8 +18,14 @@ type trial struct {
 	// returned, unless nil, is closed when no probe is awaited any more.
 	returned chan struct{}
 	awaited  laneSet
+	passed   laneSet
 	sentAt   int64 // a tick
 	failed   bool
+	// A trial that CheckLinks has begun fails at the tick failsAt, if the control lane still has the connection control.
+	// One that is excused may be queueing behind a snapshot, so only TryLinks can fail it.
+	failsAt int64
+	control *conn
+	excused bool
 }
 
 type laneSet uint8
@@ -52,6 +60,63 @@ func (t *Transport) TryLinks(ctx context.Context, hosts []backend.HostID) {
 	}
 }
 
+// CheckLinks returns those of some hosts whose links have not passed a trial of every lane within the given time. It first tries those, until ctx ends.
+// A trial that takes longer goes on, and fails once a probe that was repeated would be back.
+func (t *Transport) CheckLinks(ctx context.Context, within time.Duration, hosts []backend.HostID) (unknown []backend.HostID) {
+	since := time.Now().Add(-within)
+	passed := func(host backend.HostID) bool {
+		p := t.peer(host)
+		return p != nil && p.passedSince(since)
+	}
+	var begun []chan struct{}
+	for _, host := range hosts {
+		if p := t.peer(host); p != nil && !passed(host) {
+			if returned := p.beginCheck(); returned != nil {
+				begun = append(begun, returned)
+			}
+		}
+	}
+	for _, returned := range begun {
+		select {
+		case <-returned:
+		case <-t.ctx.Done():
+		case <-ctx.Done():
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(hosts), passed)
+}
+
+func (p *peer) passedSince(since time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.trial.failed && p.triedAt.After(since)
+}
+
+// beginCheck begins a trial of every lane, which fails by itself. It returns nil if there is nothing to wait for.
+func (p *peer) beginCheck() chan struct{} {
+	p.mu.Lock()
+	excused, under := !p.isFitForVerdict(), p.trial
+	p.mu.Unlock()
+	if under.failsAt != 0 {
+		return under.returned
+	}
+	returned := p.beginTrial(everyLane)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if returned != nil && p.trial.returned == returned {
+		p.trial.failsAt = p.t.ticks.Load() + 2*(p.t.limits.silenceTicks+p.t.limits.keepaliveTicks)
+		p.trial.control, p.trial.excused = p.lanes[controlLane].current, excused
+	}
+	return returned
+}
+
+// isFitForVerdict reports whether a probe that does not come back would show a fault of the link. It needs the lock.
+func (p *peer) isFitForVerdict() bool {
+	bulk := p.lanes[bulkLane].current
+	quiet := bulk == nil || p.t.ticks.Load()-bulk.activeAt.Load() > p.t.limits.silenceTicks
+	return p.lanes[controlLane].current != nil && !p.trial.failed && !p.trial.excused && (p.trial.returned != nil || quiet)
+}
+
 // TryNextLink tries the link to the next such host after one, and returns that host, or 0 after the last. It is for trials that nobody waits for,
 // so it uses only the bulk lane, where a probe that is lost holds up no entry. It gives no verdict on a lane that may be full of a snapshot,
 // or on a peer whose other connections have come or gone, which shows what is wrong by itself.
@@ -62,8 +127,7 @@ func (t *Transport) TryNextLink(ctx context.Context, after backend.HostID) backe
 			continue
 		}
 		p.mu.Lock()
-		control, bulk := p.lanes[controlLane].current, p.lanes[bulkLane].current
-		fit := control != nil && !p.trial.failed && (p.trial.returned != nil || bulk == nil || t.ticks.Load()-bulk.activeAt.Load() > t.limits.silenceTicks)
+		control, fit := p.lanes[controlLane].current, p.isFitForVerdict()
 		p.mu.Unlock()
 		if !fit {
 			continue
@@ -109,6 +173,9 @@ func (p *peer) beginTrial(lanes laneSet) (returned chan struct{}) {
 func (p *peer) repeatTrial(now int64) {
 	var due laneSet
 	p.mu.Lock()
+	if now == p.trial.failsAt && !p.trial.excused && p.lanes[controlLane].current == p.trial.control {
+		p.trial.failed = true
+	}
 	if p.trial.returned != nil && p.isWanted(now) && now-p.trial.sentAt > p.t.limits.silenceTicks+p.t.limits.keepaliveTicks {
 		p.trial.sentAt, due = now, p.trial.due()
 	}
@@ -130,7 +197,11 @@ func (p *peer) sendProbes(lanes laneSet) {
 func (p *peer) passTrial(id laneID) {
 	p.mu.Lock()
 	sent := p.trial.due()
+	p.trial.passed |= p.trial.awaited & (1 << id)
 	if p.trial.awaited &^= 1 << id; p.trial.awaited == 0 && p.trial.returned != nil {
+		if p.trial.passed == everyLane {
+			p.triedAt = time.Now()
+		}
 		close(p.trial.returned)
 		p.trial = trial{}
 	}

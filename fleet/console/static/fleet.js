@@ -40,7 +40,7 @@ function progress({rollout, hosts, progress}) {
 }
 
 function wayBack({way_back: {state, needs}, commit}) {
-  const tone = {open: 'good', narrowed: 'warn', blocked: 'bad'}[state];
+  const tone = {open: 'good', unknown: 'warn', narrowed: 'warn', blocked: 'bad'}[state];
   if (tone) return figure('way-back', 'Way back', tone, sentence(state), needs ? sentence(needs[0]) : 'Until you commit, every host can return');
   return figure('way-back', 'Way back', '', 'Closed',
     commit ? `Committed to ${commit.goal.release} on ${commit.goal.backend}` : 'A level has been raised');
@@ -85,7 +85,7 @@ function grid({hosts, rollout}) {
     h('div', {class: 'tiles'}, all.map(tile)))));
 }
 
-function next({next, obstacles, notices, elections, directory_leader}) {
+function next({next, obstacles, notices, unknown, elections, directory_leader}) {
   const causes = Object.entries(elections).filter(([, n]) => n).map(([cause, n]) => `${count(n)} ${cause.replace('_', ' ')}`);
   return card('Next', {id: 'next'},
     h('p', {class: 'advice'}, prose(sentence(next))),
@@ -93,6 +93,7 @@ function next({next, obstacles, notices, elections, directory_leader}) {
     obstacles.length
       ? h('ul', {id: 'obstacles'}, obstacles.map(text => h('li', {}, prose(sentence(text)))))
       : h('p', {class: 'good'}, 'Nothing'),
+    unknown?.length > 0 && [h('h2', {}, 'Not known'), h('ul', {id: 'unknown'}, unknown.map(text => h('li', {}, prose(sentence(text)))))],
     notices?.length > 0 && [h('h2', {}, 'To look into'), h('ul', {id: 'notices'}, notices.map(text => h('li', {}, prose(sentence(text)))))],
     facts(['Elections', causes.join(', ') || 'none'], ['Directory’s leader', hostLink(directory_leader)]));
 }
