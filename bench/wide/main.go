@@ -9,10 +9,13 @@
 //	admin kB   the packets to and from all admin ports, divided likewise
 //	client kB  those of all client ports, over which doors learn where the groups are
 //	driver ms  the CPU time of the operator's commands, divided likewise
+//	dials      the TCP connections that anyone has dialled, divided likewise
+//	open       those that are open at the end, for each host
 //	own ms     the mean CPU time of the host processes 6 to 10, in this step or since they started if that is later
 //	dir ms     the same for hosts 1 to 5, which hold the directory
 //
 // The step "one" restarts hosts 6 to 10 in turn, and is divided by five. The step "idle" is for one second, but for four in the last two columns.
+// In the step "use", a client writes and reads a few keys at every door. The step "blackout" is "restart" with the watermarks gone, as after a reboot.
 // The program needs ip and nft, and runs in namespaces of its own, so all that it counts is its own, and ends with it.
 package main
 
@@ -24,10 +27,11 @@ import (
 	"time"
 )
 
-const usualSteps = "start,init,idle,status,one,slots,restart,forward,back,forward,idle,repair,commit"
+const usualSteps = "start,init,idle,status,one,slots,use,restart,forward,back,forward,idle,repair,commit,blackout"
 
 type settings struct {
 	bin, steps, logs string
+	hostArgs         string
 	hosts, groups    int
 	timeout          time.Duration
 }
@@ -39,6 +43,7 @@ func main() {
 	flag.IntVar(&s.groups, "groups", 0, "how many groups of five (default: 20 for every 3 hosts)")
 	flag.StringVar(&s.steps, "steps", usualSteps, "the steps, which must begin with start and init")
 	flag.StringVar(&s.logs, "logs", "", "a folder to copy the logs to at the end")
+	flag.StringVar(&s.hostArgs, "host-args", "", "more flags for every host; --election-timeout=10s lets a small machine carry many")
 	flag.DurationVar(&s.timeout, "timeout", 3*time.Minute, "fail if a step takes longer")
 	flag.Parse()
 	if err := isolated(func(dir string) error { return run(s, dir) }); err != nil {
@@ -59,7 +64,7 @@ func run(s settings, dir string) error {
 		return err
 	}
 	defer r.keepLogs(s.logs)
-	fmt.Printf("%4d hosts %6s %7s %7s %8s %9s %9s %6s %6s\n", s.hosts, "wall s", "cpu ms", "work ms", "admin kB", "client kB", "driver ms", "own ms", "dir ms")
+	fmt.Printf("%4d hosts %6s %7s %7s %8s %9s %9s %6s %5s %6s %6s\n", s.hosts, "wall s", "cpu ms", "work ms", "admin kB", "client kB", "driver ms", "dials", "open", "own ms", "dir ms")
 	idleCores := 0.0
 	for _, name := range names {
 		cost, shares, err := r.measure(steps[name], s.timeout)
@@ -70,9 +75,9 @@ func run(s settings, dir string) error {
 		if name == "idle" {
 			idleCores = cpu / wall
 		}
-		fmt.Printf("%-10s %6.1f %7.1f %7.1f %8.1f %9.1f %9.2f %6.0f %6.0f\n", name, wall, 1e3*cpu/shares, 1e3*(cpu-idleCores*wall)/shares,
+		fmt.Printf("%-10s %6.1f %7.1f %7.1f %8.1f %9.1f %9.2f %6.1f %5.1f %6.0f %6.0f\n", name, wall, 1e3*cpu/shares, 1e3*(cpu-idleCores*wall)/shares,
 			float64(cost.adminBytes)/1e3/shares, float64(cost.clientBytes)/1e3/shares, 1e3*cost.driverCPU.Seconds()/shares,
-			cost.ordinary.meanMillis(), cost.directory.meanMillis())
+			float64(cost.dials)/shares, float64(cost.connections)/float64(len(r.live)), cost.ordinary.meanMillis(), cost.directory.meanMillis())
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,7 @@ import (
 type usage struct {
 	wall, fleetCPU, driverCPU time.Duration
 	adminBytes, clientBytes   int64
+	dials, connections        int64 // the second is of those that are open at the end
 	ordinary, directory       hostCPU
 }
 
@@ -67,6 +69,7 @@ func (r *rig) measure(do step, timeout time.Duration) (cost usage, shares float6
 	return usage{
 		wall: time.Since(began), fleetCPU: after.fleetCPU - before.fleetCPU, driverCPU: after.driverCPU - before.driverCPU,
 		adminBytes: after.adminBytes - before.adminBytes, clientBytes: after.clientBytes - before.clientBytes,
+		dials: after.dials - before.dials, connections: after.connections,
 		ordinary: after.ordinary.since(before.ordinary), directory: after.directory.since(before.directory),
 	}, float64(n), err
 }
@@ -91,11 +94,28 @@ func (r *rig) used() (usage, error) {
 	for _, item := range listing.Nftables {
 		counted[item.Counter.Name] = item.Counter.Bytes
 	}
+	tcp, err := tcpCounters()
+	if err != nil {
+		return usage{}, err
+	}
 	all, err := othersCPU()
 	return usage{
+		dials: tcp["ActiveOpens"], connections: tcp["CurrEstab"] / 2,
 		fleetCPU: all - r.driverCPU - r.toolCPU, driverCPU: r.driverCPU, adminBytes: counted["admin"], clientBytes: counted["client"],
 		directory: r.cpuOf(r.live[:5]), ordinary: r.cpuOf(r.live[5:10]),
 	}, err
+}
+
+// tcpCounters returns the kernel's, for this network namespace.
+func tcpCounters() (map[string]int64, error) {
+	text, err := os.ReadFile("/proc/net/snmp")
+	_, table, _ := strings.Cut(string(text), "\nTcp:")
+	names, rest, _ := strings.Cut(table, "\nTcp:")
+	values, counters := strings.Fields(rest), map[string]int64{}
+	for i, name := range strings.Fields(names) {
+		counters[name], _ = strconv.ParseInt(values[i], 10, 64)
+	}
+	return counters, err
 }
 
 // countPorts has the kernel count the packets to and from a range of ports.

@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +31,7 @@ type step func(*rig, context.Context) (shares int, err error)
 
 var steps = map[string]step{
 	"start": (*rig).start, "init": (*rig).bootstrap, "idle": (*rig).idle, "one": (*rig).restartSome, "slots": (*rig).askForSlots,
-	"restart": (*rig).restartAll, "repair": (*rig).repair,
+	"restart": (*rig).restartAll, "repair": (*rig).repair, "use": (*rig).useDoors, "blackout": (*rig).blackout,
 	"status":  command("status"),
 	"forward": command("rollout", "forward", "--yes", "--limit", "200"),
 	"back":    command("rollout", "back", "--yes", "--limit", "200"),
@@ -59,7 +61,8 @@ func newRig(s settings, dir string) (*rig, error) {
 	}
 	c, err := local.Create(local.Options{
 		Dir: dir, Hosts: s.hosts, Groups: cmp.Or(s.groups, s.hosts*20/3), Releases: local.ReleasesIn(bin), BasePort: basePort,
-		Env: []string{"GOMAXPROCS=1", "GOGC=100"}, // by default each host would keep up to 64 MiB of garbage
+		HostArgs: strings.Fields(s.hostArgs),
+		Env:      []string{"GOMAXPROCS=1", "GOGC=100"}, // by default each host would keep up to 64 MiB of garbage
 	})
 	if err != nil {
 		return nil, err
@@ -145,7 +148,27 @@ func (r *rig) restartSome(ctx context.Context) (int, error) {
 }
 
 func (r *rig) restartAll(ctx context.Context) (int, error) {
-	if err := errors.Join(r.onAll(ctx, r.killMachine), r.onAll(ctx, r.startHost)); err != nil {
+	if err := r.onAll(ctx, r.killMachine); err != nil {
+		return 0, err
+	}
+	return r.startAgain(ctx)
+}
+
+func (r *rig) blackout(ctx context.Context) (int, error) {
+	err := r.onAll(ctx, r.killMachine)
+	marks, _ := filepath.Glob("/dev/shm/*") // this namespace's own
+	for _, mark := range marks {
+		err = errors.Join(err, os.RemoveAll(mark))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return r.startAgain(ctx)
+}
+
+// startAgain starts every host, and waits until the fleet is healthy.
+func (r *rig) startAgain(ctx context.Context) (int, error) {
+	if err := r.onAll(ctx, r.startHost); err != nil {
 		return 0, err
 	}
 	for {
@@ -159,23 +182,50 @@ func (r *rig) restartAll(ctx context.Context) (int, error) {
 // askForSlots sends CLUSTER SLOTS to each host's client port.
 func (r *rig) askForSlots(ctx context.Context) (int, error) {
 	return len(r.live), r.onAll(ctx, func(ctx context.Context, id afloat.HostID) error {
-		h, _ := r.Host(id)
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", h.Client)
-		if err != nil {
-			return err
-		}
-		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		if _, err := io.WriteString(conn, "CLUSTER SLOTS\r\nPING\r\n"); err != nil {
-			return err
-		}
-		lines := bufio.NewScanner(conn)
-		for lines.Scan() && !strings.HasPrefix(lines.Text(), "-") {
-			if lines.Text() == "+PONG" {
-				return nil
-			}
-		}
-		return errors.Join(fmt.Errorf("host %d answers %q", id, lines.Text()), lines.Err())
+		_, err := r.converse(ctx, id, "CLUSTER SLOTS\r\n")
+		return err
 	})
+}
+
+// useDoors writes some keys at each door, and checks what it reads back. It then waits for whatever a door does after its first command.
+func (r *rig) useDoors(ctx context.Context) (int, error) {
+	const keys = 8
+	err := r.onAll(ctx, func(ctx context.Context, id afloat.HostID) error {
+		commands, want := "AUTH no-resend none\r\n", []string{"+OK"}
+		for i := range keys {
+			value := rand.Text()
+			commands += fmt.Sprintf("SET key-%d-%d %s\r\nGET key-%[1]d-%[2]d\r\n", id, i, value)
+			want = append(want, "+OK", fmt.Sprint("$", len(value)), value)
+		}
+		got, err := r.converse(ctx, id, commands)
+		if err == nil && !slices.Equal(got, want) {
+			err = fmt.Errorf("host %d answers %q, and not %q", id, got, want)
+		}
+		return err
+	})
+	time.Sleep(4 * settleTime)
+	return len(r.live), err
+}
+
+// converse sends some commands to a host's client port, and returns the lines of the replies. None may be an error.
+func (r *rig) converse(ctx context.Context, id afloat.HostID, commands string) (replies []string, err error) {
+	h, _ := r.Host(id)
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", h.Client)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if _, err := io.WriteString(conn, commands+"PING\r\n"); err != nil {
+		return nil, err
+	}
+	lines := bufio.NewScanner(conn)
+	for lines.Scan() && !strings.HasPrefix(lines.Text(), "-") {
+		if lines.Text() == "+PONG" {
+			return replies, nil
+		}
+		replies = append(replies, lines.Text())
+	}
+	return nil, errors.Join(fmt.Errorf("host %d answers %q", id, lines.Text()), lines.Err())
 }
 
 // repair loses the last host for good.
