@@ -181,3 +181,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [A salvage cannot keep an entry once the evidence of its history is gone](limits/impossible-salvage-without-evidence.md), and [the checks that changed with the store's syncs](testing/changed-checks-sync.md).
 - [The kit's idempotency keys age by real time](design/ids-age-by-real-time.md).
 - [A founding that nobody heard](limits/impossible-a-founding-that-nobody-heard.md), [its changed check](testing/changed-checks-founding-notes.md), and [order across a resend](limits/impossible-order-across-a-resend.md).
+- [Links that were not lately tried](design/untried-links.md) are unknown to status.
