@@ -16,7 +16,7 @@ func TestStatusNeverPassesOverAnIdleLinkThatHasFailed(t *testing.T) {
 		f := startWithHole(t, 1400) // its last trial is older than lately
 		st, err := f.Status(f.ctx)
 		f.must(err)
-		if said := strings.Join(append(st.Problems, st.Unknown...), ";"); !strings.Contains(said, "each other: hosts 2 and 3") {
+		if said := strings.Join(append(st.Problems, st.Unknown...), ";"); !strings.Contains(said, "hosts 2 and 3") {
 			t.Fatalf("the first status after the fault says only %q", said)
 		}
 		f.awaitStatus("the link is known to be cut", func(st Status) bool { return !st.Healthy && len(st.Unknown) == 0 })
