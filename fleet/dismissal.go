@@ -141,7 +141,7 @@ func (a *Agent) reconsider(earlier ...answer) (*Directory, error) {
 		a.checkNoted(a.host.Storage().SaveNote(dismissalNote, d.note()))
 		a.stop(err)
 	} else if len(accusations) > 0 && newest != nil && newest.ClusterID == a.host.ClusterID() {
-		_ = a.host.SetRecoveries(a.ctx, newest.Recoveries) // it fails only if the host is stopping
+		newest = a.heedRecord(newest)
 	}
 	for _, heard := range accusations {
 		a.accusers.release(heard.by, !heard.dismisses(a.self.ID) && newest.hasRecordOf(heard.dir))

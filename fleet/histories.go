@@ -53,6 +53,7 @@ func (s *survey) givenUpReplicas() replicaSet {
 
 // splits returns a problem for each kind of sign that some group has two histories.
 func (s *survey) splits() (problems []string) {
+	problems = s.rivalries()
 	seen := map[afloat.GroupID]afloat.Incarnation{}
 	for group, lead := range s.leads {
 		seen[group] = lead.Incarnation

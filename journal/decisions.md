@@ -182,3 +182,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [The kit's idempotency keys age by real time](design/ids-age-by-real-time.md).
 - [A founding that nobody heard](limits/impossible-a-founding-that-nobody-heard.md), [its changed check](testing/changed-checks-founding-notes.md), and [order across a resend](limits/impossible-order-across-a-resend.md).
 - [Links that were not lately tried](design/untried-links.md) are unknown to status.
+- [No clock chooses between two recoveries](design/rival-recoveries.md), or orders the moves after one.

@@ -81,12 +81,9 @@ func (a *attempt) toTaker(ctx context.Context, e entry) error {
 	return err
 }
 
-// clock only keeps a group that a forced recovery has taken back from using a number again.
-func clock() uint64 { return uint64(max(time.Now().UnixMicro(), 0)) }
-
 // run takes the move from wherever it is to its end. If undoFor is not nil and the move is not committed, that end is an undo.
 func (a *attempt) run(ctx context.Context, undoFor error) error {
-	giver, err := a.write(ctx, a.replica.group, entry{Step: claim, Attempt: clock()})
+	giver, err := a.write(ctx, a.replica.group, entry{Step: claim})
 	switch a.out, a.founded, a.number = giver.State.Out, giver.State.Founded, giver.State.Attempt; {
 	case err != nil || a.out.Phase == Idle:
 		return err

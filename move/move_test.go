@@ -18,7 +18,7 @@ func TestTheFormatsKeepTheirGoldenBytes(t *testing.T) {
 	e := entry{sweep, 1, 2, 3, slots, 4, 5, []Row{{Key: []byte("gone")}, {Key: []byte("empty"), Value: []byte{}}}, true, []byte{6}, moves, ending, nil, 0, nil}
 	s := State{
 		1, 2, []route.Range{slots}, moves, []afloat.GroupID{3}, Giving{Undone, slots, 4}, Taking{5, slots, 6, 7, true},
-		false, 8, map[afloat.GroupID]uint64{9: 10, 1: 2}, ending, []route.Range{slots}, []byte{11}, false, 0, nil, false,
+		false, 8, map[afloat.GroupID]uint64{9: 10, 1: 2}, ending, []route.Range{slots}, []byte{11}, false, 0, nil, false, 0,
 	}
 	if got := fmt.Sprintf("%x %x", xxhash.Sum64(encode(&e)), xxhash.Sum64(encode(&s))); got != "62d14637c4526263 d093ddd492987dd4" {
 		t.Fatalf("the hashes are %s, of\n%q\n%q", got, encode(&e), encode(&s))

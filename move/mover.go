@@ -150,7 +150,7 @@ func (m *Mover) work(ctx context.Context, r *Replica) {
 
 func (m *Mover) settle(ctx context.Context, group afloat.GroupID) {
 	w := writer{groups: m.groups}
-	switch before, after, err := w.settle(ctx, group); {
+	switch before, after, err := w.settle(ctx, group, time.Now()); {
 	case err == nil && before.InDoubt:
 		m.log.Warn("a recovered group has learned which slots are its own", "group", group, "had", before.Owned, "has", after.Owned, "closed", after.Closed)
 	case err != nil && ctx.Err() == nil:

@@ -47,6 +47,7 @@ const (
 	learn
 	adopt
 	reopen
+	raise
 )
 
 // Row is one key of a state machine, with its value. A nil value stands for a row that was deleted.
@@ -59,7 +60,7 @@ type Row struct {
 type entry struct {
 	Step step
 	Cut  uint64 `cbor:",omitempty"`
-	// Peer is the other group. In a claim, Attempt is the least number that the new attempt may have. In a settle, it is the least epoch.
+	// Peer is the other group. In a raise, Attempt is the new floor. In a settle, it is the least epoch.
 	Peer    afloat.GroupID `cbor:",omitempty"`
 	Attempt uint64         `cbor:",omitempty"`
 	Slots   route.Range    `cbor:",omitzero"`
@@ -100,7 +101,7 @@ type answer struct {
 
 // take takes a step. The caller keeps the changed state unless the verdict is refused.
 func (s *State) take(self afloat.GroupID, e *entry, store Store) (verdict, error) {
-	if s.InDoubt && !slices.Contains([]step{claim, drop, sweep, settle, reclaim, learn}, e.Step) {
+	if s.InDoubt && !slices.Contains([]step{claim, drop, sweep, settle, reclaim, learn, raise}, e.Step) {
 		return busy, nil
 	}
 	if s.Version == 0 {
@@ -120,9 +121,10 @@ func (s *State) take(self afloat.GroupID, e *entry, store Store) (verdict, error
 	case give:
 		return s.give(self, e), nil
 	case claim:
-		if s.Out.Phase == Copying || s.Out.Phase == Frozen {
-			s.Out.Phase, s.Attempt = Copying, max(s.Attempt+1, e.Attempt)
-		}
+		s.claim()
+		return taken, nil
+	case raise:
+		s.Floor = max(s.Floor, e.Attempt)
 		return taken, nil
 	case open:
 		return s.open(e), nil
@@ -160,6 +162,12 @@ func (s *State) give(self afloat.GroupID, e *entry) verdict {
 	}
 	s.Out, s.Last = Giving{Copying, e.Slots, e.Peer}, Ending{}
 	return taken
+}
+
+func (s *State) claim() {
+	if s.Out.Phase == Copying || s.Out.Phase == Frozen {
+		s.Out.Phase, s.Attempt = Copying, max(s.Attempt+1, s.Floor)
+	}
 }
 
 // advance takes the giver's latest attempt to its next phase.

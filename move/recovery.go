@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/route"
@@ -96,6 +97,7 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 		return busy
 	}
 	s.learn(self, e.Moves)
+	s.claim() // No late entry of a lost attempt may meet its own number.
 	known, held, whole := s.Moves, s.Owned, route.Minus(s.Owned, s.Closed)
 	if s.In.From != 0 {
 		if held = route.With(held, s.In.Slots); e.Seal && s.In.Sealed {
@@ -104,10 +106,10 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 	}
 	s.InDoubt, s.In, s.Owned = false, Taking{}, route.Map{Founded: s.Founded, Moves: known}.RangesOf(self)
 	s.Closed = route.Minus(s.Owned, whole)
-	if s.discard(held...); (s.Out.Phase == Copying || s.Out.Phase == Frozen) && (!s.owns(s.Out.Slots) || route.Touched(s.Closed, s.Out.Slots)) {
+	if s.discard(held...); s.Out.Phase == Copying && (!s.owns(s.Out.Slots) || route.Touched(s.Closed, s.Out.Slots)) {
 		s.Out.Phase = Undone
 	}
-	// A client may know of a commit that was lost. The clock makes the group's slots outrank it.
+	// A client may know of a commit that was lost. The floor makes the group's slots outrank it.
 	var kept route.Moves
 	for _, slots := range s.Owned {
 		kept = append(kept, route.Moved{Slots: slots, Group: self, Epoch: max(nextEpoch(known), e.Attempt)})
@@ -127,7 +129,7 @@ func (s *State) reclaim(self afloat.GroupID, e *entry) verdict {
 }
 
 // settle ends a group's doubt, and returns its state before and after. Every group of the service must answer, since any might have its slots.
-func (w *writer) settle(ctx context.Context, self afloat.GroupID) (before, after State, _ error) {
+func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time) (before, after State, _ error) {
 	slots, err := w.groups.Map(ctx)
 	if err != nil {
 		return before, after, err
@@ -147,10 +149,18 @@ func (w *writer) settle(ctx context.Context, self afloat.GroupID) (before, after
 	if err == nil {
 		err = w.houseOrphans(ctx, o, layout)
 	}
+	var known route.Moves
+	if err == nil {
+		known, err = layout.movesFor(self)
+	}
+	floor := layout.nextFloor(now)
+	if err == nil {
+		err = w.raiseFloors(ctx, o, layout, floor)
+	}
 	if err != nil {
 		return before, after, err
 	}
-	e := entry{Step: settle, Founded: o.Founded, Moves: layout.moves(), Attempt: clock(), Recovery: before.Recovery, Seal: layout.hasWholeCopy(self)}
+	e := entry{Step: settle, Founded: o.Founded, Moves: known, Attempt: floor, Recovery: before.Recovery, Seal: layout.hasWholeCopy(self)}
 	for _, group := range layout.Groups() {
 		if layout[group].Heard[self] > 0 {
 			e.Takers = append(e.Takers, group)
@@ -270,7 +280,7 @@ func (w *writer) dropAbandonedCopy(ctx context.Context, taker afloat.GroupID) {
 
 // decideGiving keeps a giver's attempt from committing. If it has committed, and its taker has lost the copy, the giver takes the slots back.
 func (w *writer) decideGiving(ctx context.Context, group afloat.GroupID, known route.Moves) error {
-	a, err := w.write(ctx, group, entry{Step: claim, Attempt: clock()})
+	a, err := w.write(ctx, group, entry{Step: claim})
 	giver := a.State
 	if err != nil || giver.Out.Phase != Given {
 		return err

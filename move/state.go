@@ -55,6 +55,8 @@ type State struct {
 	// group, and lets none go. Both last until an operator reopens the group: see closed.go.
 	Closed        []route.Range `cbor:",omitempty"`
 	HoldsMessages bool          `cbor:",omitempty"`
+	// Floor is the least number of a new attempt. It is raised in every group before a recovered one settles: see floor.go.
+	Floor uint64 `cbor:",omitempty"`
 }
 
 // Phase is how far a giver has come.

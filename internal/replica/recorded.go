@@ -157,6 +157,13 @@ func (r *replica) offRecord() bool {
 	return r.shard.config.AwaitsRecord && ours.Epoch() != 0 && ours != r.shard.recoveries.Last(r.group) && !r.node.HasOtherVoters()
 }
 
+// mayBeRivalOf reports whether this replica's recovery is on record, and a higher one is not known to count. The two may have known nothing
+// of each other, which only the record's owner can tell. So the replica stops, and is not set aside until the record names the other.
+func (r *replica) mayBeRivalOf(higher backend.Incarnation) bool {
+	record := r.shard.recoveries
+	return r.shard.config.AwaitsRecord && slices.Contains(record[r.group], r.node.Incarnation()) && higher != record.Last(r.group)
+}
+
 // provisional reports whether this replica's history is on no record, and has acknowledged no write. The log must show the second,
 // since a host can lose its record, and earlier builds served without one. So such a replica takes no snapshot of its own accord.
 func (r *replica) provisional() bool { return r.offRecord() && r.node.HoldsOnlyOrigin() }

@@ -1,6 +1,6 @@
 # fleet-42: two recoveries that know nothing of each other are ordered by their clocks, and can tie
 
-Open.
+Mended for package `fleet`: see [rival recoveries](../../design/rival-recoveries.md). Without a record it is [a limit](../../limits/impossible-order-of-unrecorded-recoveries.md). The rest is the earlier trace.
 
 **Found by** the design of [ordered histories](../../design/ordered-histories.md).
 
