@@ -11,7 +11,8 @@ import (
 
 // A host that starts on a new build while a rollout is going forward is on probation ([afloat.Config.Probation]), until the driver has
 // compared its replicas with the others. The host works that out from the directory before it starts any replica, so a probation
-// outlasts a crash or a lost disk. A note in the store says that it has ended. The directory's group is exempt, since the driver works through it.
+// outlasts a crash or a lost disk. A note in the store says that it has ended, and files that outlive that note are refilled.
+// The directory's group is exempt, since the driver works through it.
 
 // probationNote is the name under which the store keeps a probationRecord.
 const probationNote = "probation"
@@ -55,7 +56,7 @@ func (e *Ends) isNewBuild(id afloat.HostID, identity string) bool {
 // beginProbation puts the host on probation before it starts, if it should be. dir may be nil. Going back, a probation goes on, but none begins.
 func (a *Agent) beginProbation(dir *Directory) {
 	c, p := &a.config, &a.probation
-	a.identity = c.Release.Identity()
+	a.identity, c.DistrustFiles = c.Release.Identity(), true
 	var stored probationRecord
 	if data, err := afloat.ReadNote(*c, probationNote); err == nil && json.Unmarshal(data, &stored) == nil && stored.Build == a.identity {
 		p.record = stored

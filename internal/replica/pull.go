@@ -227,7 +227,11 @@ func (r *replica) writeChunk() {
 		r.askForChunks()
 	}
 	var err error
+	clearFiles := r.clearUnknownFiles()
 	write := func() {
+		if err = clearFiles(); err != nil {
+			return
+		}
 		if p.inflow == nil {
 			err = p.store(chunk, &header)
 		} else if err = p.inflow.take(chunk); err == nil && chunk.last {

@@ -23,7 +23,7 @@ The check of an inherited state now neither makes nor heeds that note. `TestTheO
 
 ### A canary that loses its store
 
-**This is open.** The canary has a wrong balance. Its store is emptied, the kit's folder stays, and it is started on the old build. In 2 of 2 runs it answered and led with 1,016 cents for 16.
+**This was [mended later](../design/files-that-outlive-their-store.md), in another way.** The canary has a wrong balance. Its store is emptied, the kit's folder stays, and it is started on the old build. In 2 of 2 runs it answered and led with 1,016 cents for 16.
 The note of the probation was in the store, and files of the group's own history are kept when a store is lost. Started on the new build, the host went on probation again, and no answer was wrong.
 
 A mend: a host that starts without a directory, has a kind with its own files, and then learns of an open rollout, treats its state as inherited.

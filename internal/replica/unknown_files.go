@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
+)
+
+// A stamp shows that a state machine's files are of the right history, but not which build has computed them. Only the store
+// records that a build has run on probation. So with Config.DistrustFiles, files that go beyond a store which is new or old are set aside.
+//
+// That waits until a peer can give the state. Until then the files may be the last copy, which a forced recovery would use.
+
+// unknownFiles is a replica's part in that.
+type unknownFiles struct {
+	// storeKnows is the last entry that the files may hold, if the store turns out to be new or old.
+	storeKnows uint64
+	// storeForgot means that it has turned out so.
+	storeForgot bool
+	// filesCleared means that a pull has left the replica no files from before its store.
+	filesCleared atomic.Bool
+}
+
+// noteWhatStoreKnows is called as the replica starts. A store that was taken up stale has forgotten entries, but none of its notes.
+func (r *replica) noteWhatStoreKnows() {
+	if r.storeKnows = math.MaxUint64; r.shard.config.DistrustFiles && !(r.found && r.shard.store.KeepsFormerAuthority()) {
+		r.storeKnows, r.storeForgot = r.node.Last(), !r.found
+	}
+}
+
+// checkFilesKnown has such files set aside once another replica leads.
+func (r *replica) checkFilesKnown() {
+	if r.storeKnows == math.MaxUint64 {
+		return
+	}
+	r.storeForgot = r.storeForgot || r.node.Standing() == backend.Stale
+	switch {
+	case r.recovery != nil, r.filesCleared.Load(), r.applied > 0 && r.kept.Index <= r.storeKnows:
+		r.storeKnows = math.MaxUint64 // A later machine opens files that this process has written.
+	case r.storeForgot && r.kept.Index > r.storeKnows && r.leader != 0 && r.leader != r.shard.host.ID:
+		r.machineFailed(machine.Foreign("they end with entry %d, and the store, which is new or was restored, does not know which build has applied that", r.kept.Index), 0)
+	}
+}
+
+// clearUnknownFiles returns a function, for a job, that sets aside the files of a replica that has no log. It must run before a peer's
+// snapshot is installed, since a restart would then take the files for the store's own.
+func (r *replica) clearUnknownFiles() func() error {
+	if r.storeKnows != 0 || r.filesCleared.Load() || !r.node.Empty() || r.machine.Kind().Open == nil || r.shard.proposers[r.group] != nil {
+		return func() error { return nil }
+	}
+	m := r.shard.newMachine(r.kind, r.group, r.node.Incarnation())
+	return func() error {
+		err := errors.Join(m.OpenUpTo(0), m.Close(false))
+		r.filesCleared.Store(err == nil)
+		return err
+	}
+}

@@ -1,0 +1,19 @@
+# Files that outlive their store
+
+**The problem.** A faulty canary lost its store, kept the kit's folder, and was started on the old build. It answered 1,016 cents for 16 ([how it was found](../testing/trying-to-break-the-kits-fixes.md#a-canary-that-loses-its-store)).
+The note of the probation was in the store. A stamp says which history the files are of, and not which build has computed them. An old copy of the store lacks the note too.
+
+| option | why not |
+|---|---|
+| Keep the note beside the files. | Afloat does not know where a kind's files are. It would mend the kit alone. |
+| A bit in the stamp. | The stamp is full, and frozen. An idle group would keep the bit after its host has passed. |
+| A host without a directory treats its state as inherited, and compares it. | It must wait for replicas that it does not have yet, and it misses an old copy of the store. |
+| Every start on the old build in a rollout compares first. | One group without a quorum would then hold up all groups of a host that had merely rebooted. |
+| **Refill files that go beyond a new or old store.** | Chosen. It needs no note, no comparison and no knowledge of the rollout. |
+
+A replica without a log sets the files aside as the first chunk of a peer's snapshot arrives, so before anything is installed. It was going to be sent that state anyway, and can now take it as a stream.
+A replica on an old store sets them aside once it hears a leader. Until then they may be the last copy, which a forced recovery would use.
+
+It is `Config.DistrustFiles`, which package `fleet` always sets. A host outside a fleet has no probation unless its program asks for one, and keeps its files as the guide has always said.
+
+**The test.** `TestTheOldBuildAnswersNothingFromTheFilesOfACanaryThatHasLostItsStore` answers 1,001 for 1 without the fix.
