@@ -72,3 +72,8 @@ func (h *Host) BeginProbation(ctx context.Context, kinds ...string) error {
 func (h *Host) EndProbation(ctx context.Context) error {
 	return h.eachShard(ctx, (*replica.Shard).EndProbation)
 }
+
+// SetProbation puts this one replica on probation, or ends that. It changes [Config.ProbationGroups], and leaves the probation of its kind as it is.
+func (g *Group) SetProbation(ctx context.Context, on bool) error {
+	return g.run(ctx, replica.SetProbation(on))
+}

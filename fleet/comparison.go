@@ -56,6 +56,9 @@ func (c *comparison) String() string {
 	if v.agreement == disputed && len(v.reference) == 1 {
 		text += ", and one replica alone is no reference"
 	}
+	if len(c.inDispute()) > 0 {
+		text += ", so the group answers nothing"
+	}
 	return text
 }
 

@@ -18,7 +18,8 @@ import (
 )
 
 // This file keeps the one record of the groups whose replicas differ, with none set aside. No replica can tell that by itself. So a host
-// notes it when its own comparison finds it, or when an operator or a driver tells it. It repeats that in its report, through restarts, until
+// notes it when its own comparison finds it, or when an operator or a driver tells it. Whoever finds it has every member note it.
+// It repeats that in its report, through restarts, until
 // a comparison has found all members equal. Status, the commit, backups, recoveries and automatic repair all read that record.
 
 // divergedNote is the name under which the store keeps the list of such groups.
@@ -45,7 +46,13 @@ func (a *Agent) loadDiverged() {
 
 // noteComparison returns the action by which a host is told whether a group's replicas differ.
 func (a *Agent) noteComparison(differ bool) action {
-	return func(ctx context.Context, o order) error { return a.recordDifference(ctx, differ, o.Group) }
+	return func(ctx context.Context, o order) error {
+		err := a.recordDifference(ctx, differ, o.Group)
+		if !differ {
+			err = errors.Join(err, a.withhold(ctx, false, o.Group))
+		}
+		return err
+	}
 }
 
 // recordComparison keeps the outcome of this host's own comparison. settled means that the replicas which differ are being set aside.

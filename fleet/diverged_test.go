@@ -73,7 +73,7 @@ func TestADifferenceThatADriverHasFoundOutlastsARestartUntilAHostFindsAllReplica
 		f.must(f.start(1, "v1"))
 		recordAfterComparing := func() []afloat.GroupID {
 			f.must(retry(f.ctx, forever, func() error {
-				if f.askToCompare(f.ctx, 1, 1) != nil {
+				if f.askToCompare(f.ctx, 1, 1, forAPeer) != nil {
 					return errAgain
 				}
 				return nil

@@ -112,6 +112,8 @@ func (a *Agent) mountOrders() {
 
 		"group/set-aside": a.obeySetAside,
 		"group/refill":    func(ctx context.Context, o order) error { return a.host.Group(o.Group).Refill(ctx, o.From...) },
+		"group/withhold":  a.obeyWithhold(true),
+		"group/trust":     a.obeyWithhold(false),
 		"probation/end":   a.endProbation,
 		"findings":        a.takeFindings,
 	} {

@@ -57,6 +57,7 @@ type occasion uint8
 const (
 	onPatrol occasion = iota // It has the other replicas that have diverged compare the group too.
 	forAPeer
+	forAPeersRecord // The peer has put the group on its record, or has taken it off.
 	forInheritedState
 )
 
@@ -90,24 +91,35 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 		}
 	}
 	v := c.worst()
-	settled := v.agreement == diverged
+	settled := v.agreement == diverged && (why != forAPeersRecord || len(except(v.dissenters, a.self.ID)) == 0)
 	for _, id := range v.dissenters {
-		if v.agreement == diverged && id != a.self.ID && why == onPatrol && a.client.askToCompare(ctx, id, group) != nil {
+		if v.agreement == diverged && id != a.self.ID && why == onPatrol && a.client.askToCompare(ctx, id, group, forAPeer) != nil {
 			settled = false
 		}
 	}
 	if a.findings.update(c, settled); v.agreement == diverged && slices.Contains(v.dissenters, a.self.ID) {
 		err = own.SetStateAside(ctx, c.String())
 	}
-	return c, cmp.Or(err, a.recordComparison(ctx, c, settled && err == nil))
+	wasRecorded := slices.Contains(*a.diverged.groups.Load(), group)
+	err = cmp.Or(err, a.heedDispute(ctx, c, err == nil), a.recordComparison(ctx, c, settled && err == nil))
+	if why == onPatrol && (wasRecorded && v.agreement == agreed || v.agreement >= disputed && !settled) {
+		for _, id := range except(sortedKeys(c.builds), a.self.ID) { // This host may be down when the record is needed.
+			_ = retry(ctx, callTimeout, func() error { return a.client.askToCompare(ctx, id, group, forAPeersRecord) })
+		}
+	}
+	return c, err
 }
 
-func (c *Client) askToCompare(ctx context.Context, id afloat.HostID, group afloat.GroupID) error {
+func (c *Client) askToCompare(ctx context.Context, id afloat.HostID, group afloat.GroupID, why occasion) error {
 	h, err := c.find(ctx, id)
 	if err != nil {
 		return err
 	}
-	return c.call(ctx, h, writeTimeout, "/v1/group/compare", checksumRequest{Group: group}, nil)
+	path := "/v1/group/compare"
+	if why == forAPeersRecord {
+		path += "?record"
+	}
+	return c.call(ctx, h, writeTimeout, path, checksumRequest{Group: group}, nil)
 }
 
 func (a *Agent) serveCompare(r *http.Request) (any, error) {
@@ -119,6 +131,10 @@ func (a *Agent) serveCompare(r *http.Request) (any, error) {
 		return nil, fmt.Errorf("host %d is comparing another group", a.self.ID)
 	}
 	defer a.comparing.Store(false)
-	_, err = a.compareOwn(r.Context(), req.Group, forAPeer)
+	why := forAPeer
+	if r.URL.Query().Has("record") {
+		why = forAPeersRecord
+	}
+	_, err = a.compareOwn(r.Context(), req.Group, why)
 	return "ok", err
 }

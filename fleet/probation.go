@@ -161,6 +161,9 @@ func (a *Agent) endProbation(ctx context.Context, o order) error {
 	if err := a.saveProbation(probationRecord{Build: a.identity, Passed: true, Waived: o.Waived}); err != nil {
 		return err
 	}
+	if err := a.withhold(ctx, false, a.disputes.read()...); err != nil {
+		return err
+	}
 	if o.Waived {
 		a.findings.replace(Findings{})
 	}

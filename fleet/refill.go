@@ -41,13 +41,14 @@ func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from af
 		return err
 	}
 	for err = errSlow; errors.Is(err, errSlow); {
+		c.tellEach(ctx, holder{}, sources, "group/trust", group) // In a dispute they would give out no state.
 		if err = c.order(ctx, host, "group/refill", order{Group: group, From: sources}); errors.Is(err, errSlow) && c.onWait != nil {
 			c.onWait(fmt.Errorf("host %d waits for the state of %s", host, listed("host", sources)))
 		}
 	}
 	for _, id := range lead.members() {
 		if r := s.reports[id]; err == nil && r != nil && r.Findings.Differences[group] != "" && s.adrift(id, group) == nil {
-			_ = c.askToCompare(ctx, id, group) // The host has noted a dispute. It also compares the group again by itself.
+			_ = c.askToCompare(ctx, id, group, forAPeer) // The host has noted a dispute. It also compares the group again by itself.
 		}
 	}
 	if err == nil && len(s.diverged()[group]) > 0 {
@@ -95,7 +96,10 @@ func (c *Client) setAside(ctx context.Context, by holder, host afloat.HostID, gr
 
 func (a *Agent) obeySetAside(ctx context.Context, o order) error {
 	a.setAsideOrders.Add(1)
-	return a.host.Group(o.Group).SetStateAside(ctx, o.Reason)
+	if err := a.host.Group(o.Group).SetStateAside(ctx, o.Reason); err != nil {
+		return err
+	}
+	return a.withhold(ctx, false, o.Group) // The disputed state is gone.
 }
 
 // Going back needs no refill of its own. The old build refills every replica that the new one has set aside, as soon as it starts.

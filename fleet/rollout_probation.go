@@ -151,6 +151,10 @@ func (j *hostJob) settle(ctx context.Context, s *survey, results []*comparison) 
 				errs[i] = cmp.Or(j.setAside(ctx, j.holder, id, results[i].group, results[i].String()), errs[i])
 			}
 		}
+		if c := results[i]; c.worst().agreement == disputed || errs[i] != nil {
+			j.tellEach(ctx, j.holder, c.inDispute(), "group/withhold", c.group)
+			j.tellEach(ctx, j.holder, sortedKeys(c.builds), "group/differs", c.group)
+		}
 	})
 	for i, c := range results {
 		if findings.add(c, c.worst().agreement == diverged && errs[i] == nil); c.worst().agreement >= disputed {

@@ -50,16 +50,6 @@ func (n *Node) SetDamaged(damaged bool) { n.damaged = damaged }
 // SetProbation says whether the replica's state is not trusted yet. Such a replica is healthy, but it leads only if no other can.
 func (n *Node) SetProbation(onProbation bool) { n.onProbation = onProbation }
 
-// HearsTrustedVoter reports whether this leader hears some other voter that is neither damaged nor on probation.
-func (n *Node) HearsTrustedVoter() bool {
-	for i := range n.peers {
-		if p := &n.peers[i]; !n.isSelf(p) && p.role != backend.Learner && p.boot != 0 && n.answers(p) && p.fitness < Damaged {
-			return true
-		}
-	}
-	return false
-}
-
 // view describes the group to the policy. All of a host's nodes fill the same View, so it is valid only until the next call.
 // Every leader does this on every beat, so it sets each field in place, and copies no struct.
 func (n *Node) view() *leadership.View {

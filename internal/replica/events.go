@@ -63,7 +63,7 @@ func (r *replica) announceStop() {
 	r.saidStopped = stopped
 }
 
-// announceLead says whether the owner may act for the group on what the replica has computed. A probation has no exception for that, since such work can wait.
+// announceLead says whether the owner may act for the group on what the replica has computed.
 func (r *replica) announceLead() {
 	r.sayLeads(r.leader == r.shard.host.ID && !r.onProbation && r.diverged == nil)
 }

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"slices"
-	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -12,25 +12,12 @@ import (
 // reads (remote_read.go), and it gives no peer a snapshot.
 //
 // It may still win an election, since it may have the only log that can. It then holds all requests, and transfers its leadership at once.
-// The one exception is a replica that has led for probationGrace and found no successor. Its group would otherwise not serve, so it does.
-// A kind with StrictProbation has no such exception, and its group waits for a trusted replica.
+// If no trusted replica can take over, the group waits for one: see journal/limits/impossible-to-serve-without-a-trusted-state.md.
 
-// probationGrace is long enough for a leader to bring any follower that is well up to date, and to hand over to it.
-// A leader that hears no trusted voter at all waits only for loneGrace, so that its group pauses little longer than for the election.
-const probationGrace, loneGrace = 2 * raft.Timeout, raft.Timeout / 2
-
-// probation is a replica's part in that.
-type probation struct {
-	onProbation bool
-	// leadsSince is when the replica last learned of a leader. It matters only while that leader is the replica itself.
-	leadsSince time.Duration
-}
-
-// BeginProbation puts the replicas of some kinds on probation. One that leads gets its full time to hand over.
+// BeginProbation puts the replicas of some kinds on probation.
 func (s *Shard) BeginProbation(kinds []string) {
 	s.config.Probation = kinds
 	for _, r := range s.ordered {
-		r.leadsSince = s.host.Now
 		r.judgeProbation()
 		r.announceLead()
 		s.touch(r)
@@ -48,32 +35,32 @@ func (s *Shard) EndProbation() {
 	}
 }
 
-// judgeProbation exempts a group of one or two members, since no other replicas of such a group could agree on its state.
-// A strict probation exempts only a sole member, so that it does not end when a dead member is removed.
+// SetProbation puts one replica on probation whatever its kind, or ends that.
+func SetProbation(on bool) Task {
+	return Task{needsNoMachine: true, step: func(r *replica, _ bool) (raft.Progress, error) {
+		groups := slices.DeleteFunc(slices.Clone(r.shard.config.ProbationGroups), func(g backend.GroupID) bool { return g == r.group })
+		if on {
+			groups = append(groups, r.group)
+		}
+		r.shard.config.ProbationGroups = groups
+		r.judgeProbation()
+		r.announceLead()
+		r.shard.touch(r)
+		return raft.Done, nil
+	}}
+}
+
+// judgeProbation exempts a sole member, since its group has no other state.
 func (r *replica) judgeProbation() {
-	members := len(r.node.Members())
-	r.onProbation = slices.Contains(r.shard.config.Probation, r.kind) && members != 1 && (members != 2 || r.strictProbation())
+	c := &r.shard.config
+	r.onProbation = (slices.Contains(c.Probation, r.kind) || slices.Contains(c.ProbationGroups, r.group)) && len(r.node.Members()) != 1
 	r.node.SetProbation(r.onProbation)
 }
 
-func (r *replica) strictProbation() bool {
-	kind := r.machine.Kind()
-	return kind != nil && kind.StrictProbation
-}
-
 // withholds reports whether probation keeps the replica from giving out anything that its state machine has computed.
+// A sole voter serves as a sole member does, so that to add a learner does not stop its group.
 func (r *replica) withholds() bool {
-	if !r.onProbation || !r.node.Leads() || r.leader != r.shard.host.ID || r.term != r.node.Term() {
-		return r.onProbation
-	}
-	if r.strictProbation() {
-		return true
-	}
-	grace := loneGrace
-	if r.node.HearsTrustedVoter() {
-		grace = probationGrace
-	}
-	return r.node.HasOtherVoters() && !r.shard.host.Elapsed(grace, r.leadsSince)
+	return r.onProbation && (!r.node.Leads() || r.node.HasOtherVoters())
 }
 
 // seeksSuccessor reports whether the replica leads and holds requests, so that it must try on every tick to hand over.

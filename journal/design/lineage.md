@@ -16,4 +16,19 @@ The evidence costs one read of the directory when a host starts, and one after s
 
 **What it costs.** An old replica that rots in a rollout is no longer set aside unasked, if every replica of the reference has restarted or taken a snapshot since the rollout began.
 
-**What is left.** In a dispute all replicas go on serving, the wrong ones too. If every old replica has been taught, all agree on the wrong state. Status then says that no reference is left, but only until their hosts restart.
+**What is left.** If every old replica has been taught, all agree on the wrong state. Status then says that no reference is left, but only until their hosts restart.
+
+## A dispute stops its group
+
+At first all replicas went on serving in a dispute, the wrong ones too.
+
+| option | why not |
+|---|---|
+| Only the side that may have the old build's state serves. | It can be one replica, which may have rotted or been taught. All of the group's answers would then be wrong. |
+| Set the dissenters aside. | That is the verdict which a dispute says cannot be given. |
+| **All go on probation, each by its own comparison or by a driver's order.** | Chosen. It deletes nothing, and a host's key still cannot stop a peer. |
+
+The exception is a dispute whose dissenters are all on probation, against replicas that are free of the new build. Otherwise a faulty canary and one dead host would stop every group of three.
+A host of 4e5f285d cannot be put on probation, and goes on serving the old build's state.
+
+A difference was also on the record of one host only, so that backups and repairs went ahead while that host was down. Now a driver tells every member, and a host that finds one has the others compare the group for their own records.

@@ -18,3 +18,6 @@
 3. **Delete it for a kind that asks.** In the kit a wrong state spreads to other groups, and going back cannot undo that. Chosen. For other kinds the exception stays, as a known failure.
 
 **A wrong guess.** I took `rollout forward --no-compare` for the way out of such a wait. A test showed that it waits for the host that is down. Hence `afloat host end-probation`.
+
+**Later, option 2 was taken for every kind,** and `StrictProbation` was deleted. A fault may cost time, but never a right answer, and [no rule can give both](../limits/impossible-to-serve-without-a-trusted-state.md).
+The promise that the exception kept is for one replica that is down *or* upgrading. The wait needs one of each, and a third that is behind the log. The two periods of grace went with it.

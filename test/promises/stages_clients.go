@@ -243,7 +243,7 @@ func doors(r *run) {
 		"a member": r.credential(fmt.Sprint("host-", pick(r, r.hosts...))), "another host": r.credential("host-4")} {
 		for order := range strings.FieldsSeq(`init init/propose init/join accept snapshot drain undrain vouch restart upgrade storage/migrate storage/pause storage/resume
 			storage/abort storage/verify storage/drop storage/shed group/transfer group/change group/recover group/create
-			group/set-aside group/refill group/reopen probation/end findings group/checksum group/compare`) {
+			group/set-aside group/refill group/withhold group/trust group/reopen probation/end findings group/checksum group/compare`) {
 			body := `{"release": "v1", "backend": "bolt", "group": 1}`
 			if order == "group/checksum" || order == "group/compare" { // Replicas compare their own groups, so the body decides who may ask.
 				if body = `{"group": 1}`; party == "a member" {

@@ -24,7 +24,7 @@ func wantPartial(t *testing.T, err error, words string, backup *bytes.Buffer, re
 	}
 }
 
-func TestABackupHasAReplicaOnProbationOnlyIfThatMayBeTheLastCopy(t *testing.T) {
+func TestABackupLeavesOutAReplicaOnProbation(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 3, 3, soundBuild)
@@ -39,7 +39,9 @@ func TestABackupHasAReplicaOnProbationOnlyIfThatMayBeTheLastCopy(t *testing.T) {
 		c.Restart(3, onProbation)
 		c.Kill(1)
 		c.Kill(2)
-		wantPartial(t, backUp(), "on probation", &backup, 1)
+		wantPartial(t, backUp(), "on probation", &backup, 0)
+		check(t, c.Host(3).EndProbation(t.Context()))
+		wantPartial(t, backUp(), "no quorum", &backup, 1)
 	})
 }
 

@@ -114,15 +114,25 @@ func TestAReplicaOnProbationThatIsElectedHandsOverBeforeItAnswers(t *testing.T) 
 	})
 }
 
-func TestAGroupThatHasOnlyReplicasOnProbationServes(t *testing.T) {
+func TestNoAnswerLeavesALeaderOnProbationThoughItHasNoSuccessor(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c, _ := electOnProbation(t, onProbation)
-		leader, elected := c.Leader(1), time.Now()
-		if write(t, leader, 1); !testenv.RealClock && time.Since(elected) > time.Second {
-			t.Fatalf("the leader has held a write for %v", time.Since(elected))
+		if got, err := c.Leader(1).Read(within(t, 5*time.Second), nil); err == nil && binary.BigEndian.Uint64(got) != 1 {
+			t.Fatalf("after one write, the count is %d", binary.BigEndian.Uint64(got))
 		}
-		wantCount(t, c.Host(2).Group(1), 4)
+	})
+}
+
+func TestASoleVoterOnProbationServesWhileItsGroupGrows(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 2, 1, soundBuild)
+		check(t, c.Host(1).BeginProbation(t.Context(), "tally"))
+		write(t, c.Host(1).Group(1), 1)
+		check(t, c.Host(1).Group(1).Snapshot(t.Context()))
+		check(t, c.Host(1).Group(1).AddVoter(c.Context(), 2, c.Host(2).Addr()))
+		wantCount(t, c.Host(2).Group(1), 1)
 	})
 }
 

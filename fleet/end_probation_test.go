@@ -10,11 +10,10 @@ import (
 )
 
 // Host 2 needs a snapshot, and only the canary is left to give one.
-func TestAGroupWaitsForAStateOnStrictProbationUntilItsOperatorTrustsThat(t *testing.T) {
+func TestAGroupWaitsForAStateOnProbationUntilItsOperatorTrustsThat(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 3, 1, 3)
-		f.amend = func(k *afloat.Kind) { k.StrictProbation = true }
 		f.up("v1")
 		f.leaveCanaryOnProbation()
 		f.stop(2)

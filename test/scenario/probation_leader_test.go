@@ -30,8 +30,8 @@ func TestOnlyALeaderWhoseStateIsTrustedIsToldThatItLeads(t *testing.T) {
 		for id := range afloat.HostID(3) {
 			check(t, c.Host(id+1).BeginProbation(t.Context(), "tally"))
 		}
-		if write(t, c.Leader(1), 1); len(told()) > 0 { // The leader serves, for want of any other.
-			t.Fatalf("on probation, hosts %v are told that they lead", told())
+		if _, err := c.Leader(1).Propose(within(t, time.Second), nil); err == nil || len(told()) > 0 {
+			t.Fatalf("on probation, a write gives %v, and hosts %v are told that they lead", err, told())
 		}
 		for id := range afloat.HostID(3) {
 			check(t, c.Host(id+1).EndProbation(t.Context()))
@@ -40,35 +40,33 @@ func TestOnlyALeaderWhoseStateIsTrustedIsToldThatItLeads(t *testing.T) {
 	})
 }
 
-// strict returns a build that starts on a strict probation.
-func strict(b afloattest.Build) afloattest.Build {
-	b.Kinds = slices.Clone(b.Kinds)
-	b.Kinds[0].StrictProbation = true
+// untrusted returns a build that starts on probation.
+func untrusted(b afloattest.Build) afloattest.Build {
 	return with(b, func(config *afloat.Config) { config.Probation = []string{"tally"} })
 }
 
-func TestAStrictProbationHoldsInAGroupOfTwo(t *testing.T) {
+func TestAProbationHoldsInAGroupOfTwo(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 2, 2, soundBuild)
-		c.Restart(2, strict(faultyBuild))
+		c.Restart(2, untrusted(faultyBuild))
 		write(t, c.Host(1).Group(1), 1)
 		wantCount(t, c.Host(2).Group(1), 1)
 	})
 }
 
-func TestALeaderOnStrictProbationGivesNothingOutThoughItHasNoSuccessor(t *testing.T) {
+func TestALeaderOnProbationGivesNothingOutThoughItHasNoSuccessor(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 3, 3, soundBuild)
-		c.Restart(3, strict(faultyBuild))
+		c.Restart(3, untrusted(faultyBuild))
 		c.Stop(2)
 		write(t, c.Leader(1), 1)
 		c.Kill(1)
 		var backup bytes.Buffer
 		wantPartial(t, c.Host(3).Storage().BackupWith(&backup, []afloat.GroupID{1}), "on probation", &backup, 0)
 
-		check(t, c.Start(2, strict(soundBuild)))
+		check(t, c.Start(2, untrusted(soundBuild)))
 		c.Eventually("host 3 leads", func() bool { return c.Host(2).Group(1).Leader() == 3 })
 		if got, err := c.Host(3).Group(1).Read(within(t, 3*time.Second), nil); err == nil {
 			t.Fatalf("a read gives %v", got)

@@ -1,0 +1,123 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// In a dispute some replicas are wrong, and nobody knows which. So all of them go on probation, and their group answers nothing.
+// Each host notes that in its store. It ends for a replica that an operator trusts or refills, or that a later comparison finds to be right.
+
+// disputedNote is the name under which the store keeps the list of the host's replicas that are in dispute.
+const disputedNote = "disputed"
+
+// disputePause is about how often a host compares such a group again, since a member that returns may decide the dispute.
+const disputePause = 10 * time.Second
+
+// disputes has the groups on that list. The lock is held while it changes.
+type disputes struct {
+	longLock
+	groups atomic.Pointer[[]afloat.GroupID]
+}
+
+func (d *disputes) read() []afloat.GroupID { return *d.groups.Load() }
+
+// inDispute returns the replicas that must stop answering. A dissenter that has not passed its probation answers nothing anyway.
+// So a faulty canary stops no replica that is free of the new build.
+func (c *comparison) inDispute() []afloat.HostID {
+	v := c.worst()
+	if v.agreement != disputed || len(except(v.dissenters, c.unpassed...)) == 0 && !slices.ContainsFunc(v.reference, c.isTouched) {
+		return nil
+	}
+	return sortedKeys(c.builds)
+}
+
+// loadDisputes is called before the host starts.
+func (a *Agent) loadDisputes() {
+	var groups []afloat.GroupID
+	if data, err := afloat.ReadNote(a.config, disputedNote); err == nil && json.Unmarshal(data, &groups) != nil {
+		a.log.Warn("the list of replicas that are in dispute cannot be read; their peers will have them compared again")
+	}
+	a.disputes.groups.Store(&groups)
+	a.config.ProbationGroups = slices.Concat(a.config.ProbationGroups, groups)
+}
+
+// withhold puts some replicas on the list and on probation, or takes them off both.
+func (a *Agent) withhold(ctx context.Context, on bool, groups ...afloat.GroupID) error {
+	a.disputes.Lock()
+	defer a.disputes.Unlock()
+	before := a.disputes.read()
+	list := slices.DeleteFunc(slices.Clone(before), func(g afloat.GroupID) bool { return slices.Contains(groups, g) })
+	if on {
+		list = append(list, groups...)
+	}
+	if len(list) == len(before) {
+		return nil
+	}
+	for _, group := range groups {
+		if err := a.host.Group(group).SetProbation(ctx, on); err != nil && !errors.Is(err, afloat.ErrNoReplica) {
+			return err
+		}
+	}
+	a.disputes.groups.Store(&list)
+	data, err := json.Marshal(list)
+	if err != nil {
+		return err
+	}
+	return a.host.Storage().SaveNote(disputedNote, data)
+}
+
+func (a *Agent) obeyWithhold(on bool) action {
+	return func(ctx context.Context, o order) error { return a.withhold(ctx, on, o.Group) }
+}
+
+// heedDispute acts on this host's own comparison. setAside means that its replica, if that has diverged, has been set aside.
+func (a *Agent) heedDispute(ctx context.Context, c *comparison, setAside bool) error {
+	switch v := c.worst(); {
+	case len(c.inDispute()) > 0:
+		return a.withhold(ctx, true, c.group)
+	case !slices.Contains(a.disputes.read(), c.group):
+	case v.agreement == diverged && setAside, v.agreement == agreed && a.absentAreSetAside(ctx, c):
+		return a.withhold(ctx, false, c.group)
+	}
+	return nil
+}
+
+// absentAreSetAside reports whether no member that was missing from a comparison can still have another state.
+func (a *Agent) absentAreSetAside(ctx context.Context, c *comparison) bool {
+	own, err := a.host.Group(c.group).Status(ctx)
+	return err == nil && !slices.ContainsFunc(own.Members, func(m afloat.MemberStatus) bool {
+		if c.builds[m.Host] != "" && !slices.Contains(c.unpassed, m.Host) || c.complete {
+			return false
+		}
+		var theirs afloat.GroupStatus
+		h, err := a.client.find(ctx, m.Host)
+		return err != nil || a.client.call(ctx, h, callTimeout, fmt.Sprint("/v1/groups/", c.group), nil, &theirs) != nil || theirs.Diverged == ""
+	})
+}
+
+// keepJudgingDisputes runs for as long as the agent does.
+func (a *Agent) keepJudgingDisputes() {
+	for pause := disputePause; sleep(a.ctx, pause/2+rand.N(pause)) == nil; {
+		began := time.Now()
+		for _, group := range a.disputes.read() {
+			if _, err := a.compareOwn(a.ctx, group, onPatrol); errors.Is(err, afloat.ErrNoReplica) && a.host.Group(group).Level() == (afloat.Level{}) {
+				_ = a.withhold(a.ctx, false, group) // The next pass tries again.
+			}
+		}
+		pause = min(max(disputePause, soakIdleFactor*time.Since(began)), defaultCompareInterval)
+	}
+}
+
+// tellEach gives some hosts an order about a group. A host that is down, or whose build lacks the order, goes without.
+func (c *Client) tellEach(ctx context.Context, by holder, hosts []afloat.HostID, what string, group afloat.GroupID) {
+	fanOut(len(hosts), func(i int) { _ = c.order(ctx, hosts[i], what, order{holder: by, Group: group}) })
+}
