@@ -33,6 +33,12 @@ func (q *inquiry) silent() raft.Unanswered {
 	return q.Unanswered()
 }
 
+func (q *inquiry) isSettled() bool {
+	q.Lock()
+	defer q.Unlock()
+	return !raft.Unanswered(q.Unanswered()).TooMany() || q.MeetsFences()
+}
+
 // askPeers gives each known host that can be reached the chance to show that this store is an old copy.
 // If one does, every shard has that news ahead of any later call. It returns the hosts that could not be reached.
 func (h *Host) askPeers(ctx context.Context) ([]HostID, error) {
@@ -106,7 +112,7 @@ func (h *Host) askPeersAtStart() {
 		l.shard.AddMembers(members)
 	}
 	peers := h.peersToAsk()
-	h.inquiry.Inquiry = runs.NewInquiry(h.ID(), h.store.ID(), peers, members, h.transport.Banned())
+	h.inquiry.Inquiry = runs.NewInquiry(h.ID(), h.store.ID(), peers, h.rosters.current().Last(), members, h.transport.Banned())
 	for _, l := range h.loops {
 		l.shard.SetAnswers(replica.AnswersTo(&h.inquiry.Inquiry))
 	}
@@ -160,6 +166,7 @@ func (h *Host) amendInquiry(amend func(*runs.Inquiry)) {
 	h.inquiry.Lock()
 	defer h.inquiry.Unlock()
 	amend(&h.inquiry.Inquiry)
+	h.rosters.wake()
 	answers := replica.AnswersTo(&h.inquiry.Inquiry)
 	for _, l := range h.loops {
 		l.post(func() { l.shard.SetAnswers(answers) })

@@ -42,7 +42,8 @@ func (f *fence) outcome() error {
 // It lasts until this host restarts.
 //
 // Among 15 hosts or more, and from protocol level 3, a leader promotes a learner only once a little over half of the known hosts have
-// noted how far its store has come. These are counted among them. If they return, they are as good as restored from old copies.
+// noted how far its store has come, and as many of those that it has known since its last such promotion. These are counted among them,
+// as banned hosts are. If they return, they are as good as restored from old copies.
 func (h *Host) CountAsDead(hosts ...HostID) {
 	h.fences.Lock()
 	defer h.fences.Unlock()
@@ -51,7 +52,7 @@ func (h *Host) CountAsDead(hosts ...HostID) {
 
 // beginFence is [raft.Host.BeginFence].
 func (h *Host) beginFence() raft.Fence {
-	if runs.FenceSize(len(h.transport.Known())+1) == 0 {
+	if h.rostersToFence().Unfenced(func(HostID) bool { return false }) == nil {
 		return func() error { return nil }
 	}
 	fs := &h.fences
@@ -82,21 +83,53 @@ func (h *Host) runFences() {
 	}
 }
 
-// fence counts a host that is up and empty, or dead for good, only once it has tried all the others.
+// rostersToFence ends with the hosts that are known now.
+func (h *Host) rostersToFence() runs.Rosters {
+	all, _ := h.rosters.current().With(h.transport.Known())
+	return all
+}
+
+// fence reaches enough hosts of each roster, and begins with the newest.
 func (h *Host) fence() error {
-	missed := h.transport.Known()
-	hosts := len(missed) + 1
-	lacking := runs.FenceSize(hosts)
+	point, rosters, counted := h.store.Point(), h.rostersToFence(), map[HostID]bool{}
+	for {
+		roster := rosters.Unfenced(func(id HostID) bool { return counted[id] })
+		if roster == nil {
+			h.rosters.passed(rosters, point)
+			return nil
+		}
+		if err := h.fenceRoster(roster, counted); err != nil {
+			return err
+		}
+	}
+}
+
+// fenceRoster adds to the hosts that are counted, until enough are of one roster.
+// It counts a host that is up and empty, banned or dead for good only once it has tried all the others.
+func (h *Host) fenceRoster(roster []HostID, counted map[HostID]bool) error {
+	hosts := len(roster) + 1
+	uncounted := func() []HostID {
+		return slices.DeleteFunc(slices.Clone(roster), func(id HostID) bool { return counted[id] })
+	}
+	lacking := func() int { return runs.FenceSize(hosts) - len(roster) + len(uncounted()) }
 	for attempt := 1; ; attempt++ {
-		outcome := h.transport.Fence(missed, lacking)
+		outcome := h.transport.Fence(uncounted(), lacking())
+		for _, id := range outcome.Noted {
+			counted[id] = true
+		}
+		if lacking() <= 0 {
+			return nil
+		}
 		h.fences.Lock()
 		dead := h.fences.dead
 		h.fences.Unlock()
-		missed = slices.DeleteFunc(slices.Clone(outcome.Missed), func(id HostID) bool { return slices.Contains(dead, id) })
-		if lacking -= outcome.Noted + outcome.Empty + len(outcome.Missed) - len(missed); lacking <= 0 {
+		for _, id := range slices.Concat(outcome.Empty, outcome.Missed) {
+			counted[id] = slices.Contains(outcome.Empty, id) || slices.Contains(dead, id) || h.transport.IsBanned(id)
+		}
+		if lacking() <= 0 {
 			return nil
 		}
-		if attempt == fenceAttempts {
+		if missed := uncounted(); attempt == fenceAttempts {
 			return fmt.Errorf("no learner gets a vote until %d of the %d hosts have noted that, and %d do not answer, among them %v; "+
 				"start those, or if they are gone for good, name them in `afloat repair --dead` or Host.CountAsDead",
 				runs.FenceSize(hosts), hosts, len(missed), missed[:min(len(missed), 8)])

@@ -184,3 +184,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [A founding that nobody heard](limits/impossible-a-founding-that-nobody-heard.md), [its changed check](testing/changed-checks-founding-notes.md), and [order across a resend](limits/impossible-order-across-a-resend.md).
 - [Links that were not lately tried](design/untried-links.md) are unknown to status.
 - [No clock chooses between two recoveries](design/rival-recoveries.md), or orders the moves after one.
+- [Rosters, and a level that is known to be committed](design/rosters.md), and [founders that know only each other](limits/impossible-founders-that-know-only-each-other.md).

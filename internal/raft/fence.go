@@ -55,9 +55,16 @@ func (n *Node) awaitFence() (bool, error) {
 	return true, nil
 }
 
-// restsOnFences reports whether this replica's host has the answers that a fence calls for, and the log has had fences.
+// restsOnFences reports whether this replica's host has the answers that a fence calls for, and every later leader has fenced.
 func (n *Node) restsOnFences() bool {
-	return n.host.MeetsFences && n.log.levelsAt(n.log.last).Active.Covers(LevelFences)
+	return n.host.MeetsFences && n.log.showsFences()
+}
+
+// showsFences reports whether the log by itself shows that LevelFences was committed. An activation that is not may be lost, and the
+// level withdrawn. A start knows of no commit beyond its snapshot, but each change of members or level shows that the one before is
+// committed. So a leader follows that activation with another such entry: see activateLevel.
+func (l *log) showsFences() bool {
+	return l.levelsAt(max(l.lastChange(), 1) - 1).Active.Covers(LevelFences)
 }
 
 // unconfirmedLearners yields the learners that may have been promoted after a fence that this log has passed, and have not shown otherwise.

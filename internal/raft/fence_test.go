@@ -124,3 +124,32 @@ func TestADemotedLearnerShowsARollCallThatItWasPromoted(t *testing.T) {
 	w.blackout(4)
 	w.expect(isLater(w.at(4).lastForRollCall(RecoveryProbe{RollCall: true}), before), "it does so though it knows of no commit")
 }
+
+// The activation may be lost, and the level withdrawn. Later leaders would then promote without a fence.
+func TestAnActivationThatMayNotBeCommittedDoesNotLetAGroupDoWithoutTwoHosts(t *testing.T) {
+	w := founded(t, 3)
+	for host := range id(3) {
+		w.at(host + 1).supports = LevelFences
+		w.restart(host + 1)
+	}
+	w.elect(1)
+	w.beat(1)
+	isActivated := func(host id) bool { return w.at(host).log.levelsAt(w.at(host).log.last).Active == LevelFences }
+	w.hold = func(m *Message) bool { return m.Type == MsgAppendReply && isActivated(m.From) }
+	w.at(1).ProposeLevel(LevelFences)
+	w.pass(500 * time.Millisecond)
+	w.expect(isActivated(2) && isActivated(3) && w.at(1).Levels().Active != LevelFences, "every log has the activation, and it is not committed")
+	w.blackout(1, 2, 3)
+	w.hold = nil
+	w.twoSilent(true, 1, 2, 3)
+	w.expect(!w.serves(1, 2, 3), "the group waits for all but one host")
+
+	for host := range id(3) {
+		w.at(host + 1).host.Answers = Answers{}
+	}
+	w.expect(w.serves(1, 2, 3), "it serves once those have answered")
+	w.pass(time.Second)
+	w.blackout(1, 2, 3)
+	w.twoSilent(true, 1, 2, 3)
+	w.expect(w.serves(1, 2, 3), "its leader has since shown the commit in the log")
+}

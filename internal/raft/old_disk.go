@@ -9,6 +9,8 @@ type Answers struct {
 	MeetsFences bool
 	// LacksKeepers means that hardly any of the host's keepers has answered.
 	LacksKeepers bool
+	// FewHosts means that the host knows fewer than 15.
+	FewHosts bool
 }
 
 // Unanswered are the known hosts that have not yet said, since this host started, whether its store is an old copy.
@@ -44,7 +46,16 @@ func (n *Node) lacksAnswersOfTwo() bool {
 
 // awaitsKeepers reports whether this replica has nothing but its own disk to say that it is current, and too few keepers have answered.
 func (n *Node) awaitsKeepers() bool {
+	if n.isLoneSurvivor() {
+		return false
+	}
 	return n.host.LacksKeepers && n.isOnTrust
+}
+
+// isLoneSurvivor reports whether a forced recovery has left this replica the only voter, in a fleet so small that the hosts which it
+// gave up may be all of the keepers. It must serve without those, also after a crash.
+func (n *Node) isLoneSurvivor() bool {
+	return n.host.FewHosts && n.incarnation.Epoch() != 0 && !n.HasOtherVoters()
 }
 
 // renewal says whether something in this boot has made up for what an old disk would have forgotten.

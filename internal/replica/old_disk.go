@@ -74,7 +74,7 @@ func (s *Shard) SetAnswers(answers raft.Answers) {
 
 // AnswersTo returns the state of an inquiry.
 func AnswersTo(q *runs.Inquiry) raft.Answers {
-	return raft.Answers{Unanswered: q.Unanswered(), MeetsFences: q.MeetsFences(), LacksKeepers: q.LacksKeepers()}
+	return raft.Answers{Unanswered: q.Unanswered(), MeetsFences: q.MeetsFences(), LacksKeepers: q.LacksKeepers(), FewHosts: q.HasFewHosts()}
 }
 
 // AnnounceAddresses tells [Config.OnAddress] of every member before the first round, which would do so too.

@@ -20,8 +20,9 @@ func Keepers(self backend.HostID, known []backend.HostID) []backend.HostID {
 
 // Ranked returns some hosts in an order that differs for each host that asks, and has nothing to do with their ids or zones.
 // A host that joins or leaves does not change the order of the others, so an old copy has nearly the same keepers.
+// A pair ranks the same from both ends, so a host's first keepers have it as a keeper too. They call it, even if its disk is too old to know them.
 func Ranked(self backend.HostID, hosts []backend.HostID) []backend.HostID {
-	rank := func(host backend.HostID) uint64 { return mix(mix(uint64(self)) + uint64(host)) }
+	rank := func(host backend.HostID) uint64 { return mix(mix(uint64(self)) + mix(uint64(host))) }
 	return slices.SortedFunc(slices.Values(hosts), func(a, b backend.HostID) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
@@ -81,17 +82,23 @@ type Inquiry struct {
 	unanswered []backend.HostID
 	// hosts is the size of the fleet by this start. everHosts has the retired ones too, and mostEverHosts is the highest that any answer has named.
 	hosts, everHosts, mostEverHosts int
-	// void counts the hosts that have since been retired, and the answers that RanOnAnother.
-	void         int
+	// rosterHosts is the size of the fleet by the roster on the disk.
+	rosterHosts int
+	// missing has the known hosts, and those of the roster, that have given no answer which counts.
+	missing      map[backend.HostID]bool
 	keepersHeard int
 }
 
-// NewInquiry begins the inquiry of a host's store. Its peers are the members of its groups. It knows of some retired hosts besides the others.
-func NewInquiry(self backend.HostID, store uint64, known []backend.HostID, peers map[backend.HostID]bool, retired int) Inquiry {
-	hosts := len(known) + 1
+// NewInquiry begins the inquiry of a host's store, which has a roster or none. Its peers are the members of its groups.
+// It knows of some retired hosts besides the others.
+func NewInquiry(self backend.HostID, store uint64, known, roster []backend.HostID, peers map[backend.HostID]bool, retired int) Inquiry {
+	hosts, missing := len(known)+1, map[backend.HostID]bool{}
+	for _, host := range slices.Concat(known, roster) {
+		missing[host] = true
+	}
 	return Inquiry{
-		store: store, keepers: Keepers(self, known), peers: peers, unanswered: known,
-		hosts: hosts, everHosts: hosts + retired, mostEverHosts: hosts + retired,
+		store: store, keepers: Keepers(self, known), peers: peers, unanswered: known, missing: missing,
+		hosts: hosts, everHosts: hosts + retired, mostEverHosts: hosts + retired, rosterHosts: len(roster) + 1,
 	}
 }
 
@@ -99,19 +106,16 @@ func NewInquiry(self backend.HostID, store uint64, known []backend.HostID, peers
 func (q *Inquiry) Take(host backend.HostID, a Answer) {
 	q.stopAsking(host)
 	q.mostEverHosts = max(q.mostEverHosts, a.Hosts)
-	if a.RanOnAnother(q.store) {
-		q.void++
+	if !a.RanOnAnother(q.store) {
+		delete(q.missing, host)
 	}
 	if slices.Contains(q.keepers, host) {
 		q.keepersHeard++
 	}
 }
 
-// Drop ends the wait for a host that was retired. A fence may have counted that host, or have been smaller for its absence.
-func (q *Inquiry) Drop(host backend.HostID) {
-	q.stopAsking(host)
-	q.void++
-}
+// Drop ends the wait for a host that was retired. It stays missing, since a fence may have counted it.
+func (q *Inquiry) Drop(host backend.HostID) { q.stopAsking(host) }
 
 func (q *Inquiry) stopAsking(host backend.HostID) {
 	q.unanswered = slices.DeleteFunc(slices.Clone(q.unanswered), func(other backend.HostID) bool { return other == host })
@@ -120,8 +124,8 @@ func (q *Inquiry) stopAsking(host backend.HostID) {
 // Unanswered returns the hosts that are silent so far.
 func (q *Inquiry) Unanswered() []backend.HostID { return q.unanswered }
 
-// MeetsFences reports whether the answers would have shown a disk from before any fence to be old. A fence may have counted hosts
-// that have joined since the disk was copied, so each of those is as good as silent, as is each that has been retired since.
+// MeetsFences reports whether the answers would have shown a disk from before any fence to be old. That goes by the roster, of which
+// each host that has been retired since is as good as silent. So is each host that has joined unseen, since it may have become a keeper.
 //
 // Peers hear a store sooner than its keepers, and may hear it while those are cut off. So only one of them may be silent, as in any fleet.
 func (q *Inquiry) MeetsFences() bool {
@@ -131,11 +135,18 @@ func (q *Inquiry) MeetsFences() bool {
 			silentPeers++
 		}
 	}
-	return q.hosts >= LargeFleet && silentPeers <= 1 && len(q.unanswered)+q.void+q.mostEverHosts-q.everHosts <= MayBeSilent(q.hosts)
+	hosts := min(q.hosts, q.rosterHosts)
+	return hosts >= LargeFleet && silentPeers <= 1 && len(q.missing)+q.mostEverHosts-q.everHosts <= MayBeSilent(hosts)
 }
 
 // LacksKeepers reports whether too few keepers have answered even for a replica that needs no other host to prove it.
-// In a small fleet such a replica must serve though all other hosts are down.
+// A majority of the fleet is always enough, so that trusted disks serve as in plain Raft where every host is a voter.
 func (q *Inquiry) LacksKeepers() bool {
-	return q.hosts >= LargeFleet && q.keepersHeard < enoughKeepers && len(q.unanswered) > 1
+	return q.keepersHeard < KeepersNeeded(q.hosts) && len(q.unanswered) > 1
 }
+
+// HasFewHosts reports whether the fleet is not a large one.
+func (q *Inquiry) HasFewHosts() bool { return q.hosts < LargeFleet }
+
+// KeepersNeeded returns how many keepers such a replica waits for.
+func KeepersNeeded(hosts int) int { return min(enoughKeepers, hosts/2) }

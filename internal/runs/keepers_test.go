@@ -17,7 +17,7 @@ func othersOf(hosts int) (known []backend.HostID) {
 
 // mostSilent returns how many hosts may be silent for MeetsFences, if the others all give one answer; or -1.
 func mostSilent(hosts int, a Answer) int {
-	q := NewInquiry(1, 7, othersOf(hosts), nil, 0)
+	q := NewInquiry(1, 7, othersOf(hosts), othersOf(hosts), nil, 0)
 	for _, host := range othersOf(hosts) {
 		if q.Take(host, a); q.MeetsFences() {
 			return len(q.Unanswered())
@@ -31,7 +31,7 @@ func mostSilent(hosts int, a Answer) int {
 func mostSilentSince(hosts, joined, retired int, knowsOfThat bool) int {
 	const retiredEarlier = 9
 	others := othersOf(hosts)
-	q := NewInquiry(1, 7, others, nil, retiredEarlier)
+	q := NewInquiry(1, 7, others, others, nil, retiredEarlier)
 	for _, host := range others[:retired] {
 		if knowsOfThat {
 			q.Drop(host)
@@ -100,7 +100,7 @@ func TestAHostThatJoinsDisplacesAtMostOneKeeper(t *testing.T) {
 }
 
 func TestOnlyOneMemberOfAHostsGroupsMayBeSilent(t *testing.T) {
-	q := NewInquiry(1, 7, othersOf(100), map[backend.HostID]bool{2: true, 3: true}, 0)
+	q := NewInquiry(1, 7, othersOf(100), othersOf(100), map[backend.HostID]bool{2: true, 3: true}, 0)
 	for _, host := range othersOf(100)[2:] {
 		q.Take(host, Answer{})
 	}
@@ -109,5 +109,36 @@ func TestOnlyOneMemberOfAHostsGroupsMayBeSilent(t *testing.T) {
 	}
 	if q.Take(2, Answer{}); !q.MeetsFences() {
 		t.Error("none may")
+	}
+}
+
+// An old disk may know none of its keepers, so they must call it.
+func TestMostOfAHostsKeepersHaveItAsAKeeper(t *testing.T) {
+	for _, hosts := range []int{50, 150, 600} {
+		all := append(othersOf(hosts), 1)
+		keepers := map[backend.HostID][]backend.HostID{}
+		for _, self := range all {
+			keepers[self] = Keepers(self, without(all, []backend.HostID{self}))
+		}
+		for _, self := range all {
+			if calling := countFunc(keepers[self], func(k backend.HostID) bool { return slices.Contains(keepers[k], self) }); calling < 2 {
+				t.Errorf("among %d hosts, %d keepers call host %d", hosts, calling, self)
+			}
+		}
+	}
+}
+
+// A start may be given more addresses than the store knew when it was copied.
+func TestOnlyAsManyMayBeSilentAsTheRosterOnTheDiskAllows(t *testing.T) {
+	for roster, want := range map[int]int{0: -1, 5: -1, 15: 2, 600: 17} {
+		q, got := NewInquiry(1, 7, othersOf(600), othersOf(roster), nil, 0), -1
+		for _, host := range slices.Backward(othersOf(600)) {
+			if q.Take(host, Answer{}); q.MeetsFences() && got < 0 {
+				got = len(q.Unanswered())
+			}
+		}
+		if got != want {
+			t.Errorf("with a roster of %d, %d may be silent", roster, got)
+		}
 	}
 }

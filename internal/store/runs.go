@@ -99,10 +99,16 @@ func (s *Store) Reached() (runs.Point, bool) {
 	if !s.hasCounted.Load() {
 		return runs.Point{}, false
 	}
+	point := s.Point()
+	return point, s.past.Load().oldID != point.Store
+}
+
+// Point returns how far the store has come, whether or not that may be told.
+func (s *Store) Point() runs.Point {
 	r := s.current()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return runs.Point{Store: r.id, Run: r.boot, Generation: r.generation, Sequence: s.sequence}, s.past.Load().oldID != r.id
+	return runs.Point{Store: r.id, Run: r.boot, Generation: r.generation, Sequence: s.sequence}
 }
 
 // Ancestry returns that of this run's points, which Reached leaves out.

@@ -17,10 +17,10 @@ var errNoPoint = errors.New("this host's store has no point to tell")
 
 // FenceOutcome says what has come of telling some hosts.
 type FenceOutcome struct {
-	// Noted counts the hosts on accepted stores that have synced the note.
-	Noted int
-	// Empty counts those that are up, but on no store that an operator has accepted. No start takes their answers.
-	Empty int
+	// Noted are the hosts on accepted stores that have synced the note.
+	Noted []backend.HostID
+	// Empty are those that are up, but on no store that an operator has accepted. No start takes their answers.
+	Empty []backend.HostID
 	// Missed are the others that were tried.
 	Missed []backend.HostID
 }
@@ -34,16 +34,16 @@ func (t *Transport) Fence(hosts []backend.HostID, enough int) (outcome FenceOutc
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	waiting, ended, running := runs.Ranked(t.opts.Host, hosts), make(chan attempt, len(hosts)), 0
-	for outcome.Noted < enough && len(waiting)+running > 0 {
+	for len(outcome.Noted) < enough && len(waiting)+running > 0 {
 		for ; running < fenceWidth && len(waiting) > 0; running, waiting = running+1, waiting[1:] {
 			go func(host backend.HostID) { ended <- attempt{host, t.tellDurably(ctx, host)} }(waiting[0])
 		}
 		running--
 		switch a := <-ended; {
 		case a.err == nil:
-			outcome.Noted++
+			outcome.Noted = append(outcome.Noted, a.host)
 		case errors.Is(a.err, errUnaccepted) || errors.Is(a.err, ErrNotJoined):
-			outcome.Empty++
+			outcome.Empty = append(outcome.Empty, a.host)
 		default:
 			outcome.Missed = append(outcome.Missed, a.host)
 		}

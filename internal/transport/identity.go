@@ -130,6 +130,12 @@ func (t *Transport) Banned() (hosts int) {
 	return hosts
 }
 
+// IsBanned reports whether a host is banned.
+func (t *Transport) IsBanned(host backend.HostID) bool {
+	p := t.peer(host)
+	return p != nil && p.isClosed() && t.ctx.Err() == nil // stopping closes every peer too
+}
+
 // everKnown counts this host, the known ones and the banned ones. It looks at each once, so that a ban does not change the count.
 func (t *Transport) everKnown() int {
 	hosts := 1

@@ -20,6 +20,7 @@ import (
 
 var (
 	errNoLines   = errors.New("the peer's build takes no points but from its groups' members")
+	errNoAddress = errors.New("the peer is banned, or has no address")
 	errNotALine  = errors.New("the peer has sent something other than a point")
 	errOtherLine = errors.New("the peer has opened newer lines")
 )
@@ -81,7 +82,10 @@ func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
 
 // openLine has this host's store checked against another host's notes, as any handshake does.
 func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeout time.Duration) (*conn, error) {
-	addr := t.ensurePeer(host).knownAddress()
+	addr := t.Address(host)
+	if addr == "" {
+		return nil, errNoAddress
+	}
 	raw, err := t.open(ctx, addr, dialTimeout)
 	if err != nil {
 		return nil, err

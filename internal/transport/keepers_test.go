@@ -61,10 +61,10 @@ func TestAFenceCountsOnlyAHostThatHasSavedTheNoteOnAnAcceptedStore(t *testing.T)
 			teller, keeper := newNotebook(11, runs.Notes{}), newNotebook(22, runs.Notes{})
 			a, _ := pair(t, teller.use, both(keeper.use, func(o *Options, _ *limits) { test.amend(o, keeper) }))
 			got := a.Fence([]backend.HostID{2}, 1)
-			if got.Noted != test.noted || got.Empty != test.empty || len(got.Missed) != 1-test.noted-test.empty {
+			if len(got.Noted) != test.noted || len(got.Empty) != test.empty || len(got.Missed) != 1-test.noted-test.empty {
 				t.Errorf("the outcome is %+v", got)
 			}
-			if got.Noted > 0 && (keeper.saved.Load() != 1 || !slices.Equal(keeper.NotesOf(1), []runs.Point{teller.own})) {
+			if len(got.Noted) > 0 && (keeper.saved.Load() != 1 || !slices.Equal(keeper.NotesOf(1), []runs.Point{teller.own})) {
 				t.Errorf("the notes are %v, and %d are saved", keeper.NotesOf(1), keeper.saved.Load())
 			}
 		})

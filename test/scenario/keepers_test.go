@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -207,4 +208,67 @@ func TestASoleVoterThatIsVouchedForServesWithoutItsKeepers(t *testing.T) {
 		c.WaitHealthy(1, 1)
 		wantCount(t, c.Host(1).Group(1), 5)
 	})
+}
+
+// knowing has a host know only some of the cluster's hosts at its start.
+func knowing(build afloattest.Build, hosts afloat.HostID) afloattest.Build {
+	return with(build, func(c *afloat.Config) {
+		maps.DeleteFunc(c.Peers, func(id afloat.HostID, _ string) bool { return id > hosts })
+	})
+}
+
+// Hosts 16 to 30 would be enough for a fence by themselves. They leave with no ban, and the hosts that were down never hear of them.
+func TestAFenceDoesNotRestOnHostsThatACopyNeverKnew(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		first := knowing(fenced, 15)
+		c := startCluster(t, 30, fenced)
+		for _, id := range c.IDs()[:15] {
+			c.Stop(id)
+			_ = os.Remove(c.Dir(id) + "/ROSTERS")
+			check(t, c.Start(id, first))
+		}
+		c.Create(1, "tally", 1, 2, 3)
+		check(t, change(c, afloat.Change{Add: ids(4, 5)}))
+		c.WaitHealthy(1, 1, 2, 3, 4, 5)
+		for _, id := range c.IDs()[5:15] {
+			c.Stop(id)
+		}
+		for _, id := range ids(1, 2, 3) {
+			c.Restart(id, fenced)
+			c.WaitHealthy(1, 1, 2, 3, 4, 5)
+		}
+		promote := func(ctx context.Context, g *afloat.Group) error { return g.Change(ctx, afloat.Change{Promote: ids(4)}) }
+		if err := c.Lead(1, promote); err == nil || !strings.Contains(err.Error(), "9 of the 15 hosts") {
+			t.Fatalf("with four of the first hosts up, a promotion ends with: %v", err)
+		}
+		for _, id := range c.IDs()[5:10] {
+			check(t, c.Start(id, first))
+		}
+		check(t, c.Lead(1, promote))
+	})
+}
+
+func TestInASmallFleetTooAnOldDiskThatNeedsNoOtherHostWaitsForItsKeepers(t *testing.T) {
+	for name, founders := range map[string]int{"it is the only voter": 1, "disks are trusted": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				trusting := with(oldBuild, func(c *afloat.Config) { c.TrustDisk = true })
+				c := startGroup(t, 2*founders+1, founders, trusting)
+				old := copyDisks(t, c, trusting, c.IDs()[:founders]...)
+				c.WaitHealthy(1, c.IDs()[:founders]...)
+				write(t, c.Leader(1), 5)
+				time.Sleep(3 * time.Second) // the promise is for copies that are older than a few seconds
+				for _, id := range c.IDs()[founders:] {
+					c.Stop(id)
+				}
+				putBack(t, c, trusting, old)
+				wantCountOrNoAnswer(t, c.Host(1).Group(1), 5)
+				waitWithholds(t, c, 1, "have not answered")
+				check(t, c.Start(c.IDs()[founders], trusting))
+				waitFoundOld(t, c, 1)
+			})
+		})
+	}
 }

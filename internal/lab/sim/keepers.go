@@ -46,13 +46,13 @@ func (p *process) call(id backend.HostID, as string) (q *process, behind bool) {
 
 // askPeers stands for Host.askPeersAtStart.
 func (p *process) askPeers() {
-	needsKeepers := len(p.world.hosts) >= runs.LargeFleet && (p.shard.HasSoleVoter() || p.store.TakenOnTrust())
+	needsKeepers := p.shard.HasSoleVoter() || p.store.TakenOnTrust()
 	if p.store.ClusterID() == 0 || !p.shard.HasUnproven() && !needsKeepers {
 		return
 	}
 	members := map[backend.HostID]bool{}
 	p.shard.AddMembers(members)
-	p.inquiry = runs.NewInquiry(p.id, p.store.ID(), p.others(), members, 0)
+	p.inquiry = runs.NewInquiry(p.id, p.store.ID(), p.others(), p.others(), members, 0)
 	for _, id := range p.others() {
 		p.keepAsking(id)
 	}
@@ -143,13 +143,12 @@ func (p *process) hasLostItsKeepers() bool {
 	if !p.inquiry.LacksKeepers() || !p.shard.HasSoleVoter() || p.world.now < p.startedAt+4*p.world.electionTimeout {
 		return false
 	}
-	const needed = 5
 	inReach := 0
 	for _, id := range runs.Keepers(p.id, p.others()) {
 		h := p.world.host(id)
 		inReach += count(h.running != nil && h.running.store.ClusterID() == p.store.ClusterID() && h.running.store.Accepted() && !p.world.isCut(p.host, h))
 	}
-	return inReach < needed && slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool {
+	return inReach < runs.KeepersNeeded(len(p.world.hosts)) && slices.ContainsFunc(p.shard.Statuses(), func(st replica.Status) bool {
 		return strings.Contains(st.Withholds, "have not answered since the reboot")
 	})
 }

@@ -1,0 +1,32 @@
+package store
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/runs"
+)
+
+const rostersName, rostersMagic = "ROSTERS", "AFLOATL1"
+
+// ReadRosters returns the rosters that were saved last. It does without a file that it cannot read.
+func (s *Store) ReadRosters() (rosters runs.Rosters) {
+	if err := s.readSealed(rostersName, rostersMagic, func(in *field.Reader) { rosters = runs.ReadRosters(in) }); err != nil {
+		s.log.Error("this host has lost its list of the hosts that it knew, so after this reboot it waits for all but one; check the disk", "file", rostersName, "err", err)
+		return runs.Rosters{}
+	}
+	return rosters
+}
+
+// SaveRosters makes the rosters durable. Only one call may run at a time. It does not draw on the reserve.
+func (s *Store) SaveRosters(rosters runs.Rosters) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if err := disk.ReplaceFile(s.options.FS, filepath.Join(s.options.Dir, rostersName), seal(rosters.Append([]byte(rostersMagic)))); err != nil {
+		return fmt.Errorf("write %s: %w", rostersName, err)
+	}
+	return nil
+}
