@@ -1,0 +1,9 @@
+# Checks that changed with the rosters and the relays
+
+No limit, load or assertion of a test was eased, unless it says so here.
+
+| check | change | why |
+|---|---|---|
+| The simulator's operator | It vouches for a sole voter whose keepers are dead for good in a fleet of any size. It did so only from 15 hosts. | Such a replica [now waits](../design/rosters.md#sole-voters-and-trusted-disks-in-small-fleets) in small fleets too, and its status asks for that. |
+| `internal/runs/keepers_test.go`, `internal/transport/keepers_test.go` | They follow new signatures, and give each inquiry a roster equal to its known hosts. | No expected value changed. |
+| The planted bugs `runs-told-before-the-sync` and `runs-fences-assumed-below-their-level` | They follow the lines that moved. | |
