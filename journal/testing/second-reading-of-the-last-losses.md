@@ -1,0 +1,28 @@
+# Second reading of the last known losses and wrong answers
+
+No change for speed was merged until each known loss and wrong answer was fixed, or had an argument that it cannot be. A reader who wrote none of them read each change to the product, each argument and each changed check.
+This was a reading, and no new run.
+
+| what was known | outcome |
+|---|---|
+| A salvage dropped the entries of a group that was recovered in that run | Fixed in cb3c6680. [Without any evidence](../limits/impossible-salvage-without-evidence.md) it cannot be. |
+| Two voters' clocks that jump made the kit forget ids | Fixed in b9057b08. |
+| A second `Create` after `NeverServed` | Fixed in b56f2610, unless [no disk that remains has heard of the first](../limits/impossible-a-founding-that-nobody-heard.md). |
+| Order across the resend of a client that is not wrapped | [No fix](../limits/impossible-order-across-a-resend.md) that keeps the documented use of `ONCE`. The history stays linearizable. |
+| Status passed over links that were not tried | Fixed in 0a662ee3. |
+| Rival recoveries, and a slot with two groups | Fixed in aee1655c for fleets. [Without a record](../limits/impossible-order-of-unrecorded-recoveries.md) they cannot be ordered. |
+| A canary that lost its store served its wrong state | Fixed in 68af6892. |
+| A leader on probation without a successor, and replicas in a dispute, answered | Fixed in 18f9cdb4. Such a group [now waits](../limits/impossible-to-serve-without-a-trusted-state.md). A host of 4e5f285d cannot be stopped. |
+| A rare command after the probation | [No fix](../limits/impossible-a-command-that-has-not-run.md). |
+| The founders of a grown fleet are restored | Narrowed in e9f2297e. With the newer hosts down there is [no fix](../limits/impossible-founders-that-know-only-each-other.md). |
+| A timer in small fleets, a withdrawn level, and hosts that leave unbanned | Fixed in e9f2297e. The lone survivor of a forced recovery in a small fleet keeps the timer: it must serve when every other host is gone, and silence looks the same. |
+
+## The changed checks
+
+| checks | verdict |
+|---|---|
+| [The store's](changed-checks-sync.md) | Stricter. The old assertion demanded the loss. |
+| [The kit's](changed-checks-kit-speed.md) | As strict. |
+| [The founding's](changed-checks-founding-notes.md) | As strict. Only the set-up changed. |
+| [Those of probation](changed-checks-probation.md) | Three demanded the wrong answer, and now demand its absence. That gives up a group's service when all of its live replicas are on probation. |
+| [The simulator's operator](changed-checks-blackouts.md) | It vouches in one more case, so its demand for progress is weaker there. That is the price of waiting for keepers in place of a timer. Its checks of safety are the same. |
