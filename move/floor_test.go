@@ -122,3 +122,11 @@ func TestARecoveredGroupsNumbersOutrankThoseThatNoOtherGroupHasHeardOf(t *testin
 		t.Fatalf("attempt %d and the moves %v follow %+v", n, moves, lost)
 	}
 }
+
+// Both groups have lost the move. An earlier mover's word of it reaches the taker between the survey and the settle.
+func TestAGroupDoesNotSettleByAMoveThatItAloneHasLearnedOf(t *testing.T) {
+	s, late := State{Version: 1, Founded: 2, InDoubt: true}, route.Moves{{Group: 2, Epoch: 1}}
+	if s.learn(2, late); s.settle(2, &entry{}) != refused || s.settle(2, &entry{Moves: late}) != taken {
+		t.Fatalf("the state is %+v", s)
+	}
+}

@@ -95,6 +95,8 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 		return taken
 	case len(s.Trash) > 0: // A sweep must never meet a slot that the group owns.
 		return busy
+	case !slices.Equal(e.Moves.Merge(s.Moves), e.Moves.Merge(nil)): // A late entry has told it of a move that the other groups in doubt may not know.
+		return refused
 	}
 	s.learn(self, e.Moves)
 	s.claim() // No late entry of a lost attempt may meet its own number.
