@@ -74,7 +74,7 @@ func (d *Directory) hasMoved(id afloat.HostID) bool {
 	return ok && said.From != now
 }
 
-// forTheLog returns a copy without its announcements, which a replica of an earlier build could not keep.
+// forTheLog returns a copy without its announcements and ancestries, which a replica of an earlier build could not keep.
 // It has the addresses from before those, since [Directory.hasMoved] must say whether a host is where the log has it.
 func (d *Directory) forTheLog() *Directory {
 	d = new(*d)
@@ -82,7 +82,7 @@ func (d *Directory) forTheLog() *Directory {
 	for i, h := range d.Hosts {
 		d.Hosts[i] = cmp.Or(d.Announced[h.ID].From, h)
 	}
-	d.Announced = nil
+	d.Announced, d.Ancestries = nil, nil
 	return d
 }
 

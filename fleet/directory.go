@@ -33,6 +33,8 @@ type Directory struct {
 	Retired []afloat.HostID `json:"retired,omitempty"`
 	// Recoveries are the forced ones. A host that learns of one stops the replica that it gave up.
 	Recoveries afloat.Recoveries `json:"recoveries,omitempty"`
+	// Ancestries say what each recovery knew of, in order. Only copies have them, and the directory's log does not.
+	Ancestries []Ancestry `json:"ancestries,omitempty"`
 	// Announced has what hosts have said of themselves. Only copies have it, and the directory's log does not.
 	Announced map[afloat.HostID]Announcement `json:"announced,omitempty"`
 	// Policy is how groups are placed, and Replicas is how many a new group gets.

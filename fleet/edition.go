@@ -105,7 +105,7 @@ func (a *Agent) serveDirectory(w http.ResponseWriter, r *http.Request) {
 
 // awaitEdition returns the edition that a request is for. With ?after=VERSION&incarnation=N it waits for one that replaces that revision,
 // and returns nil if none comes. If &recoveries=N is given too, that same revision will do once it has more of them on record,
-// and likewise with &announced=N.
+// and likewise with &ancestries=N and &announced=N.
 func (a *Agent) awaitEdition(r *http.Request) *edition {
 	e, query := a.edition.Load(), r.URL.Query()
 	version, err := strconv.ParseUint(query.Get("after"), 10, 64)
@@ -118,8 +118,10 @@ func (a *Agent) awaitEdition(r *http.Request) *edition {
 	}
 	recorded, err := strconv.Atoi(query.Get("recoveries"))
 	announced, unasked := strconv.ParseInt(query.Get("announced"), 10, 64)
+	ancestries, uncounted := strconv.Atoi(query.Get("ancestries"))
 	fuller := func(dir *Directory) bool {
-		return dir.revision() == after && (err == nil && dir.recorded() > recorded || unasked == nil && dir.announced() != announced)
+		return dir.revision() == after && (err == nil && dir.recorded() > recorded || uncounted == nil && len(dir.Ancestries) > ancestries ||
+			unasked == nil && dir.announced() != announced)
 	}
 	unless := r.Header.Get(unlessHeader)
 	ctx, cancel := context.WithTimeout(r.Context(), longPoll)

@@ -145,7 +145,7 @@ func restoredDirectory(saved *archive.Backup, draft *Directory, replicas int) (*
 	d.Version, d.ClusterID, d.Incarnation = 0, 0, 0
 	d.Cluster, d.Hosts, d.Own, d.Policy, d.Replicas = placed.Cluster, placed.Hosts, placed.Own, placed.Policy, placed.Replicas
 	d.Retired, d.Recoveries, d.Pending, d.ReadOnly, d.Rollout, d.Restart = nil, nil, nil, nil, nil, nil
-	d.Announced, d.Own.Founded = nil, false
+	d.Announced, d.Ancestries, d.Own.Founded = nil, nil, false
 	for i, p := range placed.Groups {
 		d.Groups[i].Hosts, d.Groups[i].Replicas, d.Groups[i].Founded = p.Hosts, p.Replicas, true
 	}

@@ -1,111 +1,128 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	"github.com/afloat-raft/afloat"
 )
 
 // Two recoveries of one group are rivals if neither knew of the other, as when the directory was restored in between. Only clocks have ordered
-// their incarnations, which may even be equal, and both histories may have acknowledged writes. So the record says what each recovery knew.
+// their incarnations, which may even be equal, and both histories may have acknowledged writes. So each recovery leaves its ancestry.
 // A host whose replica is of a rival of the last recovery adds a veto: an incarnation above both, which no replica has. That stops
 // both histories, on every build, and deletes nothing. The operator then recovers the group from the one that is to count.
 //
 // A rival that is only remembered stops nothing, since no host has shown a write of it.
 
-// A mark is listed among the reservations. Its low half says which recovery it is about, and in which sense. Its high half is its value.
-type markSense string
-
-const (
-	// A name is drawn at random for each recovery, so an incarnation with two names was given out twice.
-	nameMark markSense = "name"
-	// A parent is the epoch of a history that the recovery knew of.
-	parentMark markSense = "parent"
-)
-
-func (s markSense) of(made afloat.Incarnation, value uint32) afloat.Incarnation {
-	return afloat.Incarnation(value)<<32 | afloat.Incarnation(crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %d", s, made)))
+// Ancestry says what one recovery knew of. It passes from copy to copy of the directory, with the record.
+type Ancestry struct {
+	Made afloat.Incarnation `json:"made,string"`
+	// Name is drawn at random, so an incarnation that has two ancestries was given out twice.
+	Name uint64 `json:"name,string"`
+	// Knew has the epochs of the recovered histories that it knew of, but for those that one of these knew of in turn.
+	Knew []uint32 `json:"knew,omitempty"`
 }
 
-// ancestry has the values of a record's marks, by their low halves.
-type ancestry map[uint32][]uint32
+// ancestries are in the order of their incarnations, and then of their names.
+type ancestries []Ancestry
 
-func (d *Directory) ancestry() ancestry {
-	a := ancestry{}
-	a.add(d.Recoveries[reservations]...)
-	return a
+func (a Ancestry) compare(b Ancestry) int {
+	return cmp.Or(cmp.Compare(a.Made, b.Made), cmp.Compare(a.Name, b.Name))
 }
 
-func (a ancestry) add(marks ...afloat.Incarnation) {
-	for _, mark := range marks {
-		a[uint32(mark)] = append(a[uint32(mark)], mark.Epoch())
+// withAncestries returns d itself if it has all of some ancestries, and otherwise a copy that does.
+func (d *Directory) withAncestries(more ...Ancestry) *Directory {
+	all := slices.SortedStableFunc(slices.Values(slices.Concat(d.Ancestries, more)), Ancestry.compare)
+	if all = slices.CompactFunc(all, func(a, b Ancestry) bool { return a.compare(b) == 0 }); len(all) == len(d.Ancestries) {
+		return d
 	}
+	merged := *d
+	merged.Ancestries = all
+	return &merged
 }
 
-func (a ancestry) values(s markSense, made afloat.Incarnation) []uint32 {
-	return a[uint32(s.of(made, 0))]
+// ancestries may be called on a nil directory.
+func (d *Directory) ancestries() ancestries {
+	if d == nil {
+		return nil
+	}
+	return d.Ancestries
+}
+
+func (as ancestries) of(made afloat.Incarnation) ancestries {
+	first := sort.Search(len(as), func(i int) bool { return as[i].Made >= made })
+	return as[first:sort.Search(len(as), func(i int) bool { return as[i].Made > made })]
 }
 
 // knew reports whether a recovery, or one that it knew of, has known of an earlier one.
-// One without a name counts as having known of all. It is a veto, or was made by version 0.0.6.
-func (a ancestry) knew(made, earlier afloat.Incarnation) bool {
-	if !made.Replaces(earlier) {
-		return false
-	}
-	return len(a.values(nameMark, made)) == 0 || slices.ContainsFunc(a.values(parentMark, made), func(epoch uint32) bool {
-		parent := afloat.Incarnation(uint32(made)).Recovered(epoch)
-		return parent == earlier || made.Replaces(parent) && a.knew(parent, earlier)
+// One without an ancestry counts as having known of all. It is a veto, or was made by version 0.0.6.
+func (as ancestries) knew(made, earlier afloat.Incarnation) bool {
+	own := as.of(made)
+	return made.Replaces(earlier) && (len(own) == 0 || slices.ContainsFunc(own, func(a Ancestry) bool { return as.leadTo(a, earlier) }))
+}
+
+func (as ancestries) leadTo(from Ancestry, earlier afloat.Incarnation) bool {
+	return slices.ContainsFunc(from.Knew, func(epoch uint32) bool {
+		parent := afloat.Incarnation(uint32(from.Made)).Recovered(epoch)
+		return parent == earlier || from.Made.Replaces(parent) && as.knew(parent, earlier)
 	})
 }
 
 // areRivals reports whether replicas of two recorded incarnations, which may be equal, can be of recoveries that knew nothing of each other.
-func (a ancestry) areRivals(i, j afloat.Incarnation) bool {
+func (as ancestries) areRivals(i, j afloat.Incarnation) bool {
 	if i == j {
-		return len(a.values(nameMark, i)) > 1
+		return len(as.of(i)) > 1
 	}
-	return !a.knew(max(i, j), min(i, j))
+	return !as.knew(max(i, j), min(i, j))
 }
 
-// marksOf returns the marks that a recovery lacks. shown are the incarnations of the replicas that it has seen.
-// The name comes last, so that a run which is cut off leaves the rest to the next.
-func (d *Directory) marksOf(group afloat.GroupID, made afloat.Incarnation, shown []afloat.Incarnation) (marks []afloat.Incarnation) {
-	a, name := d.ancestry(), nameMark.of(made, rand.Uint32())
-	if len(a.values(nameMark, made)) > 0 {
-		return nil
+// withAncestryOf adds a recovery's ancestry, unless an earlier run has done so. shown are the incarnations of the replicas that it has seen.
+func (d *Directory) withAncestryOf(group afloat.GroupID, made afloat.Incarnation, shown []afloat.Incarnation) *Directory {
+	as, own := d.ancestries(), Ancestry{Made: made, Name: rand.Uint64()}
+	if len(as.of(made)) > 0 {
+		return d
 	}
-	a.add(name)
 	for _, known := range slices.Backward(slices.Sorted(slices.Values(slices.Concat(d.Recoveries[group], shown)))) {
-		if known.Epoch() != 0 && made.Replaces(known) && !a.knew(made, known) {
-			marks = append(marks, parentMark.of(made, known.Epoch()))
-			a.add(marks[len(marks)-1])
+		if known.Epoch() != 0 && made.Replaces(known) && !as.leadTo(own, known) {
+			own.Knew = append(own.Knew, known.Epoch())
 		}
 	}
-	return append(marks, name)
+	return d.withAncestries(own)
+}
+
+// spreadAncestry comes before a recovery is recorded, so that no host hears of that alone. The directory's log cannot hold it:
+// a replica on version 0.0.6 would drop the field, and so differ. The survivor must have it, and hands it to any host of the directory that lacks it.
+func (d *driver) spreadAncestry(ctx context.Context, plan Recovery, made afloat.Incarnation) error {
+	dir := d.learn(d.known.Load().withAncestryOf(plan.Group, made, plan.shown()))
+	others := slices.DeleteFunc(except(dir.Own.Hosts, plan.Survivor), func(id afloat.HostID) bool { return plan.survey.reports[id] == nil })
+	fanOut(len(others), func(i int) { _ = d.tell(ctx, plan.survey, others[i], dir) })
+	return d.insist(ctx, d.patience, func() error { return d.tell(ctx, plan.survey, plan.Survivor, dir) })
 }
 
 // contenders returns the recorded incarnations of a group that are rivals of the last.
-func (d *Directory) contenders(a ancestry, group afloat.GroupID) []afloat.Incarnation {
+func (d *Directory) contenders(group afloat.GroupID) []afloat.Incarnation {
 	made := slices.DeleteFunc(slices.Clone(d.Recoveries[group]), d.Recoveries.IsStruck)
 	if len(made) == 0 {
 		return nil
 	}
 	last := made[len(made)-1]
-	return slices.DeleteFunc(made, func(i afloat.Incarnation) bool { return i != last && !last.Replaces(i) || !a.areRivals(i, last) })
+	return slices.DeleteFunc(made, func(i afloat.Incarnation) bool {
+		return i != last && !last.Replaces(i) || !d.ancestries().areRivals(i, last)
+	})
 }
 
 // withVetoes adds a veto for each group of which this host has a replica that the record would otherwise give up by the clocks alone.
 // It comes before the host acts on a record, so no leader of the other history can have that replica set aside.
 func (a *Agent) withVetoes(dir *Directory) *Directory {
-	ancestry := dir.ancestry()
 	for group, made := range dir.Recoveries {
 		if group == reservations {
 			continue
 		}
-		contenders := dir.contenders(ancestry, group)
+		contenders := dir.contenders(group)
 		if len(contenders) == 0 {
 			continue
 		}
@@ -132,7 +149,7 @@ func (a *Agent) heedRecord(dir *Directory) *Directory {
 
 // rivalry tells the operator to choose, if some hosts' replicas of a group are of rival recoveries. Otherwise it is "".
 func (d *Directory) rivalry(group afloat.GroupID, histories map[afloat.HostID]afloat.Incarnation) string {
-	a, holders := d.ancestry(), map[afloat.Incarnation][]afloat.HostID{}
+	a, holders := d.ancestries(), map[afloat.Incarnation][]afloat.HostID{}
 	for _, id := range sortedKeys(histories) {
 		if i := histories[id]; slices.Contains(d.Recoveries[group], i) && !d.Recoveries.IsStruck(i) {
 			holders[i] = append(holders[i], id)

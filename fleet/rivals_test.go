@@ -115,22 +115,20 @@ func TestARecoveryIsNoRivalOfThoseThatItsParentsKnew(t *testing.T) {
 	const founding = afloat.Incarnation(7)
 	first, second, rival, last := founding.Recovered(10), founding.Recovered(20), founding.Recovered(15), founding.Recovered(30)
 	record := func(d *Directory, made afloat.Incarnation, shown ...afloat.Incarnation) *Directory {
-		for _, mark := range d.marksOf(1, made, shown) {
-			d.noteRecovery(reservations, mark)
-		}
+		d = d.withAncestryOf(1, made, shown)
 		d.noteRecovery(1, made)
 		return d
 	}
 	// The record of the first was lost, but the second has seen its survivor.
 	dir := record(new(Directory), second, first).withRecordOf(record(new(Directory), first))
-	if contenders := dir.contenders(dir.ancestry(), 1); len(contenders) > 0 {
+	if contenders := dir.contenders(1); len(contenders) > 0 {
 		t.Fatalf("the contenders are %v", contenders)
 	}
 	dir = dir.withRecordOf(record(new(Directory), rival, first))
-	if contenders := dir.contenders(dir.ancestry(), 1); !slices.Equal(contenders, []afloat.Incarnation{rival}) {
+	if contenders := dir.contenders(1); !slices.Equal(contenders, []afloat.Incarnation{rival}) {
 		t.Fatalf("the contenders are %v", contenders)
 	}
-	if contenders := record(dir, last).contenders(dir.ancestry(), 1); len(contenders) > 0 {
+	if contenders := record(dir, last).contenders(1); len(contenders) > 0 {
 		t.Fatalf("after a recovery that knew of all, the contenders are %v", contenders)
 	}
 }

@@ -316,7 +316,7 @@ func TestAGroupWhoseHistoryIsNotOnRecordMovesOffADeadHost(t *testing.T) {
 	})
 }
 
-// Every host that knows of the first recovery is down, so only the clock orders the two.
+// Every host that knows of the first recovery is down, so the two are rivals. Both stop, and the operator keeps the second.
 func TestAHistoryThatARestoredDirectoryHasForgottenStopsAfterALaterRecovery(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
@@ -324,6 +324,15 @@ func TestAHistoryThatARestoredDirectoryHasForgottenStopsAfterALaterRecovery(t *t
 		f.clock = func() time.Time { return time.Now().Add(time.Minute) }
 		f.must(f.start(5, "v1"))
 		f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
+		for _, id := range []afloat.HostID{4, 7, 8} {
+			f.must(f.start(id, "v1"))
+			f.expectStopped(id)
+		}
+		f.expectRivalry("one is on host")
+		f.expectStopped(5)
+		f.stop(4, 7, 8)
+		f.accept(5)
+		f.must(f.Recover(f.ctx, f.planRecovery(1)))
 		for _, id := range []afloat.HostID{4, 7, 8} {
 			f.must(f.start(id, "v1"))
 			f.expectStopped(id)
