@@ -192,7 +192,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 	if err != nil {
 		return did, err
 	}
-	more, err := m.s.tidy(m.instance)
+	more, err := m.tidy()
 	if more || reread {
 		did = laboured
 	} else if moved {
@@ -204,6 +204,19 @@ func (m *mirror) work(pending bool) (effort, error) {
 		m.s.budget.Spend(unpaid)
 	}
 	return did, spoiling(err)
+}
+
+// tidy gives back some of the mirror's space. One that flushes slowly takes few steps, and many snapshots may die between two.
+// It would then be given no new ones (mirrorKeepsUp), so that a switch always found one missing. So it deletes all but a few.
+func (m *mirror) tidy() (more bool, err error) {
+	m.s.mu.Lock()
+	surplus := len(m.garbage) - spareSnapshots/8
+	m.s.mu.Unlock()
+	more, err = m.s.tidy(m.instance)
+	for ; surplus > 1 && more && err == nil && !m.isAwaited(); surplus-- {
+		more, err = m.s.tidy(m.instance)
+	}
+	return more, err
 }
 
 // advance does a step's worth of the pass, and reports whether it got anywhere.

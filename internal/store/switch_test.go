@@ -126,6 +126,23 @@ func TestASwitchGetsItsTurnAlthoughSnapshotsOverlap(t *testing.T) {
 	r.snapshot(1, 10)
 }
 
+// A mirror's steps are few while its flushes are slow. Were it to delete one dead snapshot in each, it would soon be given no new ones.
+func TestASwitchEndsThoughManySnapshotsComeBetweenTwoOfTheMirrorsSteps(t *testing.T) {
+	t.Parallel()
+	r := started(t)
+	r.write(r.create(1, 1, 1))
+	r.must(r.Migrate("twin", ""))
+	for step := 0; r.Status().Authority != "twin"; step++ {
+		for range spareSnapshots / 3 {
+			r.snapshot(1, 10)
+		}
+		if r.Work(); step > 40 {
+			t.Fatalf("%+v", r.Status())
+		}
+	}
+	r.check()
+}
+
 func TestASwitchNeitherRefusesASnapshotNorWaitsForOneThatIsUnfinished(t *testing.T) {
 	t.Parallel()
 	r := started(t)
