@@ -50,10 +50,7 @@ func (r *rig) note(name string, value float64) {
 func (r *rig) book(report *load.Report) {
 	var phases []string
 	for _, p := range report.Phases {
-		writes := &p.Touched
-		if writes.Count() == 0 {
-			writes = &p.Writes
-		}
+		writes := touched(p)
 		// The groups that are not touched count too, since leaderships return to hosts that are done.
 		values := []load.Millis{
 			writes.Percentile(50), writes.Percentile(99), max(p.WorstTouchedP99, p.WorstP99), writes.Percentile(99.9), p.LongestPause,
@@ -69,6 +66,7 @@ func (r *rig) book(report *load.Report) {
 		}
 	}
 	r.line = append(phases, r.line...)
+	r.bookTails(report)
 	r.note("generator_late_p99", milliseconds(time.Duration(report.Total().Late.Percentile(99))))
 	r.note("failed", float64(report.Total().Failed))
 	if report.FirstFailure != "" {
