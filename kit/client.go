@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,7 @@ type Client struct {
 	// moves has what refusals have told of moved slots. Two calls may overwrite each other's news, which costs one more refusal.
 	moves  atomic.Pointer[route.Moves]
 	clocks groupClocks
+	lanes  sync.Map // laneID to *lane
 }
 
 // groups is what a client needs of a [route.Client].
@@ -69,6 +71,8 @@ func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp 
 		group := slots.GroupOf(slot)
 		outcome, err := state.Outcome(send(group))
 		switch {
+		case err == nil:
+			return outcome, nil
 		case errors.Is(err, state.ErrElsewhere):
 			if learned := move.Learn(slots.Moves, group, outcome); !slices.Equal(learned, slots.Moves) {
 				c.moves.Store(&learned)
@@ -79,6 +83,8 @@ func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp 
 				wasLate = true
 				continue
 			}
+		case errors.Is(err, state.ErrPutOff):
+			continue
 		case !errors.Is(err, state.ErrOutboxFull):
 			return outcome, err
 		}

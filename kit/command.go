@@ -120,12 +120,11 @@ func (c *Command[C, R]) Since(level uint16) *Command[C, R] {
 // So after any error but a [Refusal], call Do again with the same id, and never with a new one: the command may have run.
 // An attempt that is held up on its way, as by a frozen host, is refused after half a minute, and so never outlasts its id.
 func (c *Command[C, R]) Do(ctx context.Context, client *Client, key, id string, command C) (result R, err error) {
-	return c.do(ctx, client, key, id, command, client.groups.Write)
+	return c.do(ctx, client, key, id, command, nil)
 }
 
-func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, command C,
-	write func(context.Context, afloat.GroupID, afloat.Request) ([]byte, error),
-) (result R, err error) {
+// do sets at, unless that is nil.
+func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, command C, at *Position) (result R, err error) {
 	slots, err := client.groups.Map(ctx)
 	if err != nil {
 		return result, err
@@ -148,15 +147,18 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 			return nil, fmt.Errorf("the call has lasted for half of Service.KeepIDs: %w", afloat.ErrUnknown)
 		}
 		call.Until = max(call.Until, client.clocks.until(group, now, limit))
-		answer, err := write(ctx, group, c.attempt(slots, &call))
-		if outcome, refusal := state.Outcome(answer, err); errors.Is(refusal, state.ErrLate) {
+		answer, err := client.laneTo(laneID{group, c.level, at != nil}, slots).write(ctx, call.Command(slots))
+		if at != nil {
+			*at = Position{group, answer.Index}
+		}
+		if outcome, refusal := state.Outcome(answer.Data, err); errors.Is(refusal, state.ErrLate) {
 			client.clocks.heard(group, state.TimeIn(outcome))
 		} else if mayHaveRun && errors.Is(err, afloat.ErrNotApplied) {
 			// An answer speaks of one attempt, so an earlier write may have left others on the way. The caller must not find this refusal with errors.Is.
 			return nil, errors.Join(ctx.Err(), fmt.Errorf("%w, since an earlier attempt may run; a later one got: %s", afloat.ErrUnknown, err.Error()))
 		}
 		mayHaveRun = call.Until != alwaysLate
-		return answer, err
+		return answer.Data, err
 	}))
 }
 
@@ -168,7 +170,7 @@ func (c *Command[C, R]) Request(key, id string, command C) afloat.Request {
 
 func (c *Command[C, R]) request(slots route.Map, key, id string, command C) (afloat.Request, error) {
 	call, err := c.call(key, id, command)
-	return c.attempt(slots, &call), err
+	return afloat.Request{Command: call.Command(slots), Level: c.level, Timed: true}, err
 }
 
 func (c *Command[C, R]) call(key, id string, command C) (state.Call, error) {
@@ -178,10 +180,6 @@ func (c *Command[C, R]) call(key, id string, command C) (state.Call, error) {
 	}
 	call.Keep = min(c.service.keepIDs()+attemptLife, state.MaxKeep)
 	return call, err
-}
-
-func (c *Command[C, R]) attempt(slots route.Map, call *state.Call) afloat.Request {
-	return afloat.Request{Command: call.Command(slots), Level: c.level, Timed: true}
 }
 
 // Query is a kind of read, which takes a Q and answers with an R.

@@ -131,13 +131,14 @@ func (r rules) Timer(tx *state.Tx, name, id string) error {
 
 // admit refuses another process's command if this build could not run it, since that would stop the group.
 func (s *Service) admit(entry []byte) error {
-	call, found := state.CommandIn(entry)
-	if !found {
-		return nil
+	for call := range state.CommandsIn(entry) {
+		handler, err := find(s.commands, "command", call.Name)
+		if err == nil {
+			err = handler.check(call.Payload)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	handler, err := find(s.commands, "command", call.Name)
-	if err != nil {
-		return err
-	}
-	return handler.check(call.Payload)
+	return nil
 }

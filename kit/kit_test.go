@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/kit/machinetest"
+	"github.com/afloat-raft/afloat/route"
 )
 
 func check(t *testing.T, err error) {
@@ -120,9 +122,19 @@ func (s scripted) anyCommand(r *rand.Rand) afloat.Request {
 	return s.run.Request(fmt.Sprint(r.IntN(4)), fmt.Sprint(r.IntN(20)), steps)
 }
 
+// anyEntry packs some of the commands.
+func (s scripted) anyEntry(r *rand.Rand) afloat.Request {
+	req := s.anyCommand(r)
+	if r.IntN(3) == 0 {
+		req.Command = state.Pack(route.Map{Founded: 1}, [][]byte{req.Command, nil, s.anyCommand(r).Command, req.Command})
+	}
+	return req
+}
+
 func TestTheReadyMachineKeepsTheRules(t *testing.T) {
 	old, next := newScripted(1, 0), newScripted(2, 2)
 	machinetest.Run(t, machinetest.Suite{Build: next.build, Old: old.build, Command: next.anyCommand})
+	machinetest.Run(t, machinetest.Suite{Build: next.build, Command: next.anyEntry, Histories: 2})
 
 	faulty := machinetest.Suite{Build: newScripted(2, 1).build, Old: old.build, Command: old.anyCommand, Length: 20}
 	if err := faulty.Check(t.TempDir()); err == nil || !strings.Contains(err.Error(), "the old build against the new") {

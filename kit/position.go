@@ -17,11 +17,7 @@ type Position struct {
 
 // DoWithPosition is [Command.Do], and also returns a position that covers the command, for [Query.Peek].
 func (c *Command[C, R]) DoWithPosition(ctx context.Context, client *Client, key, id string, command C) (result R, at Position, err error) {
-	result, err = c.do(ctx, client, key, id, command, func(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
-		res, err := client.groups.Do(ctx, group, req)
-		at = Position{group, res.Index}
-		return res.Data, err
-	})
+	result, err = c.do(ctx, client, key, id, command, &at)
 	return result, at, err
 }
 

@@ -24,6 +24,7 @@ const (
 	opRetain
 	opAdvance
 	opMove
+	opPack
 )
 
 // These are queries.
@@ -78,16 +79,6 @@ func readCall(r *field.Reader) Call {
 	}
 }
 
-// CommandIn returns the application's command in an entry, if it holds one.
-func CommandIn(entry []byte) (_ Call, found bool) {
-	r := field.NewReader(entry)
-	if o, _ := readOp(&r); o != opCommand {
-		return Call{}, false
-	}
-	call := readCall(&r)
-	return call, r.Err() == nil
-}
-
 // Tick returns the entry that brings the group's time and its horizon up, and so runs what is due.
 func Tick(m route.Map, h Horizon) []byte {
 	return field.AppendUint(field.AppendUint(opTick.begin(m), h.intakes), h.time)
@@ -106,6 +97,7 @@ const (
 	late // The group's time follows.
 	unknownSlots
 	closed
+	putOff
 )
 
 func (v verdict) result() []byte { return []byte{byte(v)} }
@@ -116,6 +108,8 @@ var (
 	ErrElsewhere = errors.New("the slot has moved to another group, is moving, or is closed after a forced recovery")
 	// ErrOutboxFull is for an entry that would add to a backlog: see backlog.go.
 	ErrOutboxFull = errors.New("too many messages wait for a group that is down or slow")
+	// ErrPutOff is for a command of a pack whose result was large enough already.
+	ErrPutOff = errors.New("the commands before this one in its entry had large results")
 	// ErrUnknownSlots is for a delivery that has only named a set of slots: see [Deliver].
 	ErrUnknownSlots = errors.New("the group knows no slots by that name")
 )
@@ -138,6 +132,7 @@ var verdictErrors = [...]error{
 	late:         ErrLate,
 	unknownSlots: ErrUnknownSlots,
 	closed:       move.ErrClosed,
+	putOff:       ErrPutOff,
 }
 
 // Outcome returns what an entry or a query has answered, or why the group has not run it. It passes an error on.

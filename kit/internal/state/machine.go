@@ -179,7 +179,11 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 	}
 	switch o {
 	case opCommand:
-		return m.command(&r)
+		if call := readCall(&r); r.Err() == nil {
+			return m.command(&call)
+		}
+	case opPack:
+		return m.pack(&r)
 	case opTick:
 		return m.tick(&r)
 	case opDeliver:

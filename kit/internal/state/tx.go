@@ -94,12 +94,9 @@ func (tx *Tx) Put(table, id string, value []byte) {
 // A row outlasts the Until of every attempt that it has answered, and a caller's earlier attempts have no later Until.
 // So once a caller has its answer, any attempt that it has left on the way either meets the row or is late.
 // That also holds if the slot moves, since the row goes along, and the taker's time is raised to the giver's.
-func (m *Machine) command(r *field.Reader) ([]byte, error) {
-	call := readCall(r)
+func (m *Machine) command(call *Call) ([]byte, error) {
 	until := call.Until * uint64(time.Second)
 	switch m.observeTime(); {
-	case r.Err() != nil:
-		return malformed.result(), nil
 	case !m.head.owns(route.SlotOf(call.Key)):
 		return m.head.elsewhere(), nil
 	case until != 0 && m.head.time >= until:

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/route"
+)
+
+// packResultBytes is the size of a pack's result from which its other commands are put off. It decides what an entry does, so it is part of the format.
+const packResultBytes = 256 << 10
+
+// Pack returns one entry that runs those of several commands in order. An empty one is passed over. [AnswersIn] reads its result.
+func Pack(m route.Map, commands [][]byte) []byte {
+	bytes := 0
+	for _, command := range commands {
+		bytes += 3 + len(command)
+	}
+	b := slices.Grow(opPack.begin(m), bytes)
+	for _, command := range commands {
+		b = field.AppendBytes(b, command)
+	}
+	return b
+}
+
+// AnswersIn returns for each of a pack's commands the result that an entry of its own would have had.
+func AnswersIn(result []byte, commands int) ([][]byte, error) {
+	outcome, err := Outcome(result, nil)
+	if err != nil {
+		return nil, err
+	}
+	r, answers := field.NewReader(outcome), make([][]byte, commands)
+	for i := range answers {
+		answers[i] = r.Bytes()
+	}
+	return answers, r.End()
+}
+
+// CommandsIn yields the application's commands in an entry.
+func CommandsIn(entry []byte) iter.Seq[Call] {
+	return func(yield func(Call) bool) {
+		r := field.NewReader(entry)
+		o, _ := readOp(&r)
+		if o == opCommand {
+			if call := readCall(&r); r.Err() == nil {
+				yield(call)
+			}
+		}
+		for o == opPack && r.Len() > 0 {
+			if call, ok := readPacked(&r); ok && !yield(call) {
+				return
+			}
+		}
+	}
+}
+
+func readPacked(pack *field.Reader) (_ Call, ok bool) {
+	r := field.NewReader(pack.Bytes())
+	o, _ := readOp(&r)
+	call := readCall(&r)
+	return call, o == opCommand && r.Err() == nil
+}
+
+func (m *Machine) pack(r *field.Reader) ([]byte, error) {
+	result := append(make([]byte, 0, r.Len()/2), byte(done))
+	for r.Len() > 0 {
+		var answer []byte
+		var err error
+		if call, ok := readPacked(r); !ok {
+			answer = malformed.result()
+		} else if len(result) >= packResultBytes {
+			answer = putOff.result()
+		} else if answer, err = m.command(&call); err != nil {
+			return nil, err
+		}
+		result = field.AppendBytes(result, answer)
+	}
+	return result, nil
+}

@@ -1,0 +1,154 @@
+package kit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/route"
+)
+
+// An entry costs far more than a command. So once a client has a few writes to a group under way, its further commands gather in a pack,
+// which goes as one entry when one of those writes ends. No command waits for a timer, and one that finds its group idle goes alone.
+
+const (
+	// writesUnderWay is how many writes a lane has before commands gather.
+	writesUnderWay = 2
+	// A pack that has packCommands or packBytes goes at once. A command that is larger than that goes alone.
+	packCommands, packBytes = 256, 64 << 10
+)
+
+// laneID is what the commands of one pack have in common.
+type laneID struct {
+	group afloat.GroupID
+	level uint16
+	// indexed means that the callers need the entry's index.
+	indexed bool
+}
+
+// lane is a client's way to one group.
+type lane struct {
+	laneID
+	groups groups
+	slots  route.Map
+
+	mu       sync.Mutex
+	underWay int
+	// open is the pack that gathers, or nil. A write is under way while there is one.
+	open *pack
+}
+
+// pack is some commands for one entry. Its lane's lock guards it until it is sent.
+type pack struct {
+	// commands has nil for one whose caller has left before the pack was sent.
+	commands [][]byte
+	bytes    int
+	// waiting counts the callers that have not left. The last to leave calls cancel, which is nil until the pack is sent.
+	waiting int
+	cancel  context.CancelFunc
+
+	// The rest is set when answered is closed.
+	answered chan struct{}
+	answers  [][]byte
+	index    uint64
+	err      error
+}
+
+func (c *Client) laneTo(id laneID, slots route.Map) *lane {
+	found, known := c.lanes.Load(id)
+	if !known {
+		found, _ = c.lanes.LoadOrStore(id, &lane{laneID: id, groups: c.groups, slots: slots})
+	}
+	return found.(*lane) //nolint:forcetypeassert // nothing else is put there
+}
+
+// write commits a command's entry, by itself or in a pack, and returns that command's answer.
+func (l *lane) write(ctx context.Context, command []byte) (afloat.Result, error) {
+	p, place := l.join(command)
+	if p == nil {
+		defer l.ended()
+		return l.send(ctx, command)
+	}
+	select {
+	case <-p.answered:
+	case <-ctx.Done():
+		return afloat.Result{}, fmt.Errorf("group %d: %w: %w", l.group, ctx.Err(), l.leave(p, place))
+	}
+	switch {
+	case errors.Is(p.err, afloat.ErrInvalid): // The fault may be another command's.
+		return l.send(ctx, command)
+	case p.err != nil:
+		return afloat.Result{}, p.err
+	}
+	return afloat.Result{Data: p.answers[place], Index: p.index}, nil
+}
+
+func (l *lane) send(ctx context.Context, entry []byte) (res afloat.Result, err error) {
+	req := afloat.Request{Command: entry, Level: l.level, Timed: true}
+	if l.indexed {
+		return l.groups.Do(ctx, l.group, req)
+	}
+	res.Data, err = l.groups.Write(ctx, l.group, req)
+	return res, err
+}
+
+// join adds a command to the open pack. If it returns nil, the caller must send the command itself, and then call ended.
+func (l *lane) join(command []byte) (_ *pack, place int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.underWay < writesUnderWay || len(command) > packBytes {
+		l.underWay++
+		return nil, 0
+	}
+	if l.open == nil {
+		l.open = &pack{commands: make([][]byte, 0, 32), answered: make(chan struct{})}
+	}
+	p := l.open
+	p.commands, p.bytes, p.waiting = append(p.commands, command), p.bytes+len(command), p.waiting+1
+	if len(p.commands) == packCommands || p.bytes >= packBytes {
+		l.sendOpen()
+	}
+	return p, len(p.commands) - 1
+}
+
+// leave is for a caller that gives up. It returns what has become of that caller's command.
+func (l *lane) leave(p *pack, place int) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if p.waiting--; p == l.open {
+		if p.commands[place] = nil; p.waiting == 0 {
+			l.open = nil
+		}
+		return afloat.ErrNotApplied
+	}
+	if p.waiting == 0 {
+		p.cancel()
+	}
+	return afloat.ErrUnknown
+}
+
+func (l *lane) ended() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.underWay--; l.open != nil && l.underWay < writesUnderWay {
+		l.sendOpen()
+	}
+}
+
+func (l *lane) sendOpen() {
+	p := l.open
+	ctx, cancel := context.WithCancel(context.Background())
+	l.open, l.underWay, p.cancel = nil, l.underWay+1, cancel
+	go func() {
+		defer cancel()
+		res, err := l.send(ctx, state.Pack(l.slots, p.commands))
+		l.ended()
+		if p.index, p.err = res.Index, err; err == nil {
+			p.answers, p.err = state.AnswersIn(res.Data, len(p.commands))
+		}
+		close(p.answered)
+	}()
+}
