@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -13,18 +14,39 @@ import (
 )
 
 // The hosts that know a store to be an old copy may be in none of its logs, and may not know where it now is. So its host asks all that it knows.
+// It calls its keepers and the members of its groups itself. The others answer through relays, unless those fail: see askTheRest.
 
 const (
 	// longestAskPause bounds the wait before a silent host is asked again.
 	longestAskPause = time.Minute
 	// asksPerTimeout bounds how many silent hosts are asked again in an election timeout.
 	asksPerTimeout = 32
+	// relayPatience is for how many election timeouts the relays may bring no answer, before the host goes on without them.
+	relayPatience = 3
 )
 
 // inquiry is the state of the questions that a start has asked.
 type inquiry struct {
 	sync.Mutex
 	runs.Inquiry
+	// earlierBuild is closed once a host has answered whose build gives no answers to relays.
+	earlierBuild     chan struct{}
+	meetEarlierBuild func()
+}
+
+func (q *inquiry) hasMetEarlierBuild() bool {
+	select {
+	case <-q.earlierBuild:
+		return true
+	default:
+		return false
+	}
+}
+
+func (q *inquiry) awaits(host HostID) bool {
+	q.Lock()
+	defer q.Unlock()
+	return q.Awaits(host)
 }
 
 func (q *inquiry) silent() raft.Unanswered {
@@ -116,6 +138,14 @@ func (h *Host) askPeersAtStart() {
 	for _, l := range h.loops {
 		l.shard.SetAnswers(replica.AnswersTo(&h.inquiry.Inquiry))
 	}
+	h.inquiry.earlierBuild = make(chan struct{})
+	h.inquiry.meetEarlierBuild = sync.OnceFunc(func() { close(h.inquiry.earlierBuild) })
+	if relays := runs.Relays(h.ID(), peers); relays != nil {
+		keepers := runs.Keepers(h.ID(), peers)
+		isNear := func(peer HostID) bool { return members[peer] || slices.Contains(keepers, peer) }
+		go h.askTheRest(relays, isNear)
+		peers = slices.DeleteFunc(peers, func(peer HostID) bool { return !isNear(peer) })
+	}
 	var patience time.Duration
 	if servesAtOnce {
 		patience = 2 * h.config.ElectionTimeout
@@ -131,34 +161,96 @@ func (h *Host) askPeersAtStart() {
 
 // keepAsking asks a host until it has answered, and calls tried after each attempt. No attempt waits for an earlier one, whose packets may have been lost.
 func (h *Host) keepAsking(peer HostID, tried func()) {
-	answered := make(chan struct{})
-	var once sync.Once
-	end := func(note func(*runs.Inquiry)) {
-		once.Do(func() {
-			h.amendInquiry(note)
-			close(answered)
-		})
-	}
-	for pause := h.config.ElectionTimeout; ; pause = min(2*pause, longestAskPause) {
+	for pause := h.config.ElectionTimeout; h.inquiry.awaits(peer); pause = min(2*pause, longestAskPause) {
 		go func() {
 			defer tried()
-			if h.transport.Address(peer) == "" { // a banned host has no address
-				end(func(q *runs.Inquiry) { q.Drop(peer) })
-			} else if answer, ok := h.transport.AskForNotesPatiently(peer); ok {
-				end(func(q *runs.Inquiry) { q.Take(peer, answer) })
-			}
+			h.askOnce(peer)
 		}()
 		if silent := h.inquiry.silent(); silent.TooMany() { // a group may be waiting, so the pause does not grow
 			pause = min(pause, h.config.ElectionTimeout*time.Duration(1+len(silent)/asksPerTimeout))
 		}
 		select {
-		case <-answered:
-			return
 		case <-h.stopped:
 			return
 		case <-time.After(pause):
 		}
 	}
+	tried()
+}
+
+func (h *Host) askOnce(peer HostID) {
+	if h.transport.Address(peer) == "" { // a banned host has no address
+		h.amendInquiry(func(q *runs.Inquiry) { q.Drop(peer) })
+	} else if answer, ok := h.transport.AskForNotesPatiently(peer); ok {
+		h.takeAnswers([]runs.HostAnswer{{Host: peer, Answer: answer}})
+	}
+}
+
+func (h *Host) takeAnswers(answers []runs.HostAnswer) {
+	if slices.ContainsFunc(answers, func(a runs.HostAnswer) bool { return a.Hosts == 0 }) {
+		h.inquiry.meetEarlierBuild()
+	}
+	h.amendInquiry(func(q *runs.Inquiry) { q.Take(answers...) })
+}
+
+// askTheRest gets the answers of the hosts that are not near. While the relays bring none and a replica is waiting, it also asks a few
+// of those hosts itself in each election timeout. Once no replica waits, it leaves the relays, and asks the last ones rarely.
+func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
+	ctx, leaveRelays := context.WithCancel(context.Background())
+	defer leaveRelays()
+	timeout := h.config.ElectionTimeout
+	var idle atomic.Int32 // counts the pauses since a relay last brought an answer that was awaited
+	take := func(answers []runs.HostAnswer) {
+		if slices.ContainsFunc(answers, func(a runs.HostAnswer) bool { return h.inquiry.awaits(a.Host) }) {
+			idle.Store(0)
+			h.takeAnswers(answers)
+		}
+	}
+	for _, relay := range relays {
+		go func() {
+			for more := true; more; more = receive(ctx, time.After(timeout)) {
+				h.transport.AskThrough(ctx, relay, take)
+			}
+		}()
+	}
+	var asked HostID
+	for pause := timeout; ; {
+		select {
+		case <-h.stopped:
+			return
+		case <-h.inquiry.earlierBuild:
+		case <-time.After(pause):
+		}
+		left := slices.DeleteFunc(slices.Clone(h.inquiry.silent()), isNear)
+		switch {
+		case len(left) == 0 || h.inquiry.hasMetEarlierBuild():
+			for _, peer := range left {
+				go h.keepAsking(peer, func() {})
+			}
+			return
+		case idle.Add(1) < relayPatience:
+			continue
+		case h.awaitsAnswers():
+			pause = timeout
+		case pause == timeout:
+			leaveRelays()
+			pause = longestAskPause / 4
+			continue
+		default:
+			pause = longestAskPause
+		}
+		next, _ := slices.BinarySearch(left, asked+1)
+		for i := range min(len(left), asksPerTimeout) {
+			asked = left[(next+i)%len(left)]
+			go h.askOnce(asked)
+		}
+	}
+}
+
+// awaitsAnswers reports whether some replica withholds its vote until more hosts have answered.
+func (h *Host) awaitsAnswers() (awaits bool) {
+	_ = h.eachShard(context.Background(), func(s *replica.Shard) { awaits = awaits || s.AwaitsAnswers() }) // It fails only if the host has stopped.
+	return awaits
 }
 
 // amendInquiry tells the shards of an answer. If that has shown the store to be old, they have been told so before.

@@ -23,6 +23,11 @@ type Unanswered []backend.HostID
 // and as a rule have heard the newer disks. So one may stay silent, and one dead host stops no group that it is not in.
 func (u Unanswered) TooMany() bool { return len(u) > 1 }
 
+// AwaitsAnswers reports whether this replica withholds its vote until more hosts have answered.
+func (n *Node) AwaitsAnswers() bool {
+	return n.standing == backend.Unproven && n.lacksAnswers() || n.awaitsKeepers()
+}
+
 // lacksAnswers reports whether too many hosts are silent for this replica.
 func (n *Node) lacksAnswers() bool {
 	return n.lacksAnswersOfTwo() && (!n.restsOnFences() || n.hasUnconfirmedLearner())

@@ -189,7 +189,7 @@ const mostNamed = 8
 
 func (n *Node) awaitedAnswers() string {
 	silent := n.host.Unanswered
-	if (n.standing != backend.Unproven || !n.lacksAnswers()) && !n.awaitsKeepers() || n.host.Now < n.hearsay.listensUntil {
+	if !n.AwaitsAnswers() || n.host.Now < n.hearsay.listensUntil {
 		return ""
 	}
 	if n.restsOnFences() {

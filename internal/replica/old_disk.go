@@ -60,6 +60,11 @@ func (s *Shard) HasUnproven() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Standing() == backend.Unproven })
 }
 
+// AwaitsAnswers reports whether some replica that has no leader withholds its vote until more hosts have answered.
+func (s *Shard) AwaitsAnswers() bool {
+	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Leader() == 0 && r.node.AwaitsAnswers() })
+}
+
 // SetAnswers says how far the other hosts have answered the question of this start. Once few enough are left, the network may only just
 // have come up, so the time for which the replicas have listened so far does not count.
 func (s *Shard) SetAnswers(answers raft.Answers) {

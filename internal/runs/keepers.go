@@ -13,9 +13,24 @@ import (
 // spareKeepers is how many of a host's keepers have answered, at least, when its start has all the answers that it waits for.
 const spareKeepers = 12
 
+// mostSilentKeepers is how many more it has in a fleet of any size, so that a host's connections do not grow with the fleet.
+const mostSilentKeepers = 4
+
 // Keepers returns those of the known hosts that a host keeps telling its points.
 func Keepers(self backend.HostID, known []backend.HostID) []backend.HostID {
-	return Ranked(self, known)[:min(len(known), spareKeepers+MayBeSilent(len(known)+1))]
+	return Ranked(self, known)[:min(len(known), spareKeepers+min(MayBeSilent(len(known)+1), mostSilentKeepers))]
+}
+
+// relays is how many hosts ask for all the others. Any one is enough.
+const relays = 3
+
+// Relays returns the hosts that ask on behalf of a start, which may include its own. Hosts that know the same fleet choose the same.
+// There are none in a fleet so small that every host is a keeper.
+func Relays(self backend.HostID, known []backend.HostID) []backend.HostID {
+	if len(known) < LargeFleet {
+		return nil
+	}
+	return Ranked(0, append(slices.Clone(known), self))[:relays]
 }
 
 // Ranked returns some hosts in an order that differs for each host that asks, and has nothing to do with their ids or zones.
@@ -68,6 +83,12 @@ type Answer struct {
 	Hosts int
 }
 
+// HostAnswer is an answer that passes through a relay, with the host that has given it or that it is for.
+type HostAnswer struct {
+	Host backend.HostID
+	Answer
+}
+
 // RanOnAnother reports whether the host of a store was last heard on another store. That may have fenced in its place.
 func (a Answer) RanOnAnother(store uint64) bool {
 	return len(a.Notes) > 0 && a.Notes[len(a.Notes)-1].Store != store
@@ -78,15 +99,16 @@ type Inquiry struct {
 	store   uint64
 	keepers []backend.HostID
 	peers   map[backend.HostID]bool
-	// unanswered is replaced and never changed, so that it can be shared.
+	// unanswered is in order. It is replaced and never changed, so that it can be shared.
 	unanswered []backend.HostID
 	// hosts is the size of the fleet by this start. everHosts has the retired ones too, and mostEverHosts is the highest that any answer has named.
 	hosts, everHosts, mostEverHosts int
 	// rosterHosts is the size of the fleet by the roster on the disk.
 	rosterHosts int
 	// missing has the known hosts, and those of the roster, that have given no answer which counts.
-	missing      map[backend.HostID]bool
-	keepersHeard int
+	missing map[backend.HostID]bool
+	// heard has those that have given any.
+	heard map[backend.HostID]bool
 }
 
 // NewInquiry begins the inquiry of a host's store, which has a roster or none. Its peers are the members of its groups.
@@ -97,28 +119,42 @@ func NewInquiry(self backend.HostID, store uint64, known, roster []backend.HostI
 		missing[host] = true
 	}
 	return Inquiry{
-		store: store, keepers: Keepers(self, known), peers: peers, unanswered: known, missing: missing,
+		store: store, keepers: Keepers(self, known), peers: peers, unanswered: slices.Sorted(slices.Values(known)), missing: missing, heard: map[backend.HostID]bool{},
 		hosts: hosts, everHosts: hosts + retired, mostEverHosts: hosts + retired, rosterHosts: len(roster) + 1,
 	}
 }
 
-// Take counts a known host's answer, once. If that shows the store to be old, the store must have been told so.
-func (q *Inquiry) Take(host backend.HostID, a Answer) {
-	q.stopAsking(host)
-	q.mostEverHosts = max(q.mostEverHosts, a.Hosts)
-	if !a.RanOnAnother(q.store) {
-		delete(q.missing, host)
+// Take counts the first answer of each known host among some. If one shows the store to be old, the store must have been told so.
+func (q *Inquiry) Take(answers ...HostAnswer) {
+	var taken []backend.HostID
+	for _, a := range answers {
+		if !q.Awaits(a.Host) {
+			continue
+		}
+		taken, q.mostEverHosts = append(taken, a.Host), max(q.mostEverHosts, a.Hosts)
+		if !a.RanOnAnother(q.store) {
+			delete(q.missing, a.Host)
+		}
+		q.heard[a.Host] = true
 	}
-	if slices.Contains(q.keepers, host) {
-		q.keepersHeard++
-	}
+	slices.Sort(taken)
+	q.unanswered = without(q.unanswered, taken)
 }
 
 // Drop ends the wait for a host that was retired. It stays missing, since a fence may have counted it.
-func (q *Inquiry) Drop(host backend.HostID) { q.stopAsking(host) }
+func (q *Inquiry) Drop(host backend.HostID) {
+	q.unanswered = without(q.unanswered, []backend.HostID{host})
+}
 
-func (q *Inquiry) stopAsking(host backend.HostID) {
-	q.unanswered = slices.DeleteFunc(slices.Clone(q.unanswered), func(other backend.HostID) bool { return other == host })
+// Awaits reports whether a host is among the unanswered.
+func (q *Inquiry) Awaits(host backend.HostID) bool {
+	_, found := slices.BinarySearch(q.unanswered, host)
+	return found
+}
+
+// Keepers returns how many keepers have answered, and how many there are.
+func (q *Inquiry) Keepers() (heard, all int) {
+	return countFunc(q.keepers, func(host backend.HostID) bool { return q.heard[host] }), len(q.keepers)
 }
 
 // Unanswered returns the hosts that are silent so far.
@@ -136,13 +172,15 @@ func (q *Inquiry) MeetsFences() bool {
 		}
 	}
 	hosts := min(q.hosts, q.rosterHosts)
-	return hosts >= LargeFleet && silentPeers <= 1 && len(q.missing)+q.mostEverHosts-q.everHosts <= MayBeSilent(hosts)
+	heard, _ := q.Keepers()
+	return hosts >= LargeFleet && silentPeers <= 1 && heard >= spareKeepers && len(q.missing)+q.mostEverHosts-q.everHosts <= MayBeSilent(hosts)
 }
 
 // LacksKeepers reports whether too few keepers have answered even for a replica that needs no other host to prove it.
 // A majority of the fleet is always enough, so that trusted disks serve as in plain Raft where every host is a voter.
 func (q *Inquiry) LacksKeepers() bool {
-	return q.keepersHeard < KeepersNeeded(q.hosts) && len(q.unanswered) > 1
+	heard, _ := q.Keepers()
+	return heard < KeepersNeeded(q.hosts) && len(q.unanswered) > 1
 }
 
 // HasFewHosts reports whether the fleet is not a large one.

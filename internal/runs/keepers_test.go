@@ -19,7 +19,7 @@ func othersOf(hosts int) (known []backend.HostID) {
 func mostSilent(hosts int, a Answer) int {
 	q := NewInquiry(1, 7, othersOf(hosts), othersOf(hosts), nil, 0)
 	for _, host := range othersOf(hosts) {
-		if q.Take(host, a); q.MeetsFences() {
+		if q.Take(HostAnswer{host, a}); q.MeetsFences() {
 			return len(q.Unanswered())
 		}
 	}
@@ -38,7 +38,7 @@ func mostSilentSince(hosts, joined, retired int, knowsOfThat bool) int {
 		}
 	}
 	for i, host := range others[retired:] {
-		if q.Take(host, Answer{Hosts: hosts + retiredEarlier + joined}); q.MeetsFences() {
+		if q.Take(HostAnswer{host, Answer{Hosts: hosts + retiredEarlier + joined}}); q.MeetsFences() {
 			return len(others) - retired - i - 1
 		}
 	}
@@ -102,12 +102,12 @@ func TestAHostThatJoinsDisplacesAtMostOneKeeper(t *testing.T) {
 func TestOnlyOneMemberOfAHostsGroupsMayBeSilent(t *testing.T) {
 	q := NewInquiry(1, 7, othersOf(100), othersOf(100), map[backend.HostID]bool{2: true, 3: true}, 0)
 	for _, host := range othersOf(100)[2:] {
-		q.Take(host, Answer{})
+		q.Take(HostAnswer{host, Answer{}})
 	}
 	if q.MeetsFences() {
 		t.Error("two may")
 	}
-	if q.Take(2, Answer{}); !q.MeetsFences() {
+	if q.Take(HostAnswer{2, Answer{}}); !q.MeetsFences() {
 		t.Error("none may")
 	}
 }
@@ -133,7 +133,7 @@ func TestOnlyAsManyMayBeSilentAsTheRosterOnTheDiskAllows(t *testing.T) {
 	for roster, want := range map[int]int{0: -1, 5: -1, 15: 2, 600: 17} {
 		q, got := NewInquiry(1, 7, othersOf(600), othersOf(roster), nil, 0), -1
 		for _, host := range slices.Backward(othersOf(600)) {
-			if q.Take(host, Answer{}); q.MeetsFences() && got < 0 {
+			if q.Take(HostAnswer{host, Answer{}}); q.MeetsFences() && got < 0 {
 				got = len(q.Unanswered())
 			}
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -66,8 +67,8 @@ func (t *Transport) tellDurably(ctx context.Context, host backend.HostID) error 
 		return errNoPoint
 	}
 	c.writeOnLine(wire.AppendKeepalive(wire.AppendPoint(nil, point)))
-	if _, _, err := c.readOnLine(); err != nil {
-		return err
+	if reply, err := wire.ReadLineFrame(c.stream); err != nil || reply.Kind != wire.LineSync {
+		return cmp.Or(err, errNotALine)
 	}
 	if c.hello.Unaccepted {
 		return errUnaccepted

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -16,24 +15,24 @@ import (
 
 // A host tells its points to its keepers (see package runs) over lines. A line is a connection that belongs to no lane and carries
 // no message, so it has no part in judging paths, and makes no host join a cluster. The dialler sends points. If it sends an empty
-// frame, the other end syncs its notes, and answers with an empty frame.
+// frame, the other end syncs its notes, and answers with an empty frame. Relays use lines too: see relay.go.
 
 var (
 	errNoLines   = errors.New("the peer's build takes no points but from its groups' members")
 	errNoAddress = errors.New("the peer is banned, or has no address")
-	errNotALine  = errors.New("the peer has sent something other than a point")
+	errNotALine  = errors.New("the peer has sent a frame that only the other end of a line may send")
 	errOtherLine = errors.New("the peer has opened newer lines")
 )
 
-// linesPerPeer bounds the lines that a host accepts from another.
-const linesPerPeer = 3
+// linesPerPeer bounds the lines that a host accepts from another: as its keeper, for a fence, for a relay in either direction, and one to spare.
+const linesPerPeer = 5
 
 // tellKeepers keeps a line to each of the host's keepers, from when its store first has a point to tell.
 func (t *Transport) tellKeepers() {
 	ticker := time.NewTicker(t.limits.tellInterval)
 	defer ticker.Stop()
 	telling := map[backend.HostID]context.CancelFunc{}
-	for awaitTick(t.ctx, ticker.C) {
+	for await(t.ctx, ticker.C) {
 		if _, ok := t.opts.Notebook.Reached(); !ok {
 			continue
 		}
@@ -54,11 +53,12 @@ func (t *Transport) tellKeepers() {
 	}
 }
 
-func awaitTick(ctx context.Context, ticks <-chan time.Time) bool {
+// await waits for an item, and reports false if ctx ends first.
+func await[T any](ctx context.Context, items <-chan T) bool {
 	select {
 	case <-ctx.Done():
 		return false
-	case <-ticks:
+	case <-items:
 		return true
 	}
 }
@@ -74,7 +74,7 @@ func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
 		} else if errors.Is(err, errNoLines) {
 			pause = t.limits.noLinesPause
 		}
-		if !awaitTick(ctx, time.After(pause)) {
+		if !await(ctx, time.After(pause)) {
 			return
 		}
 	}
@@ -108,22 +108,30 @@ func makeLine(ours *wire.Hello) { ours.Line, ours.Lineage, ours.Echoes = true, 0
 
 // tellOver sends each new point over a line, until that fails or ctx ends.
 func (t *Transport) tellOver(ctx context.Context, c *conn) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := t.whileSilent(ctx, c)
 	defer cancel()
-	context.AfterFunc(ctx, func() { c.close(errShut) })
-	t.running.Go(func() {
-		_, _ = c.stream.Read(make([]byte, 1)) // The keeper sends nothing, so this returns when the line has closed.
-		cancel()
-	})
 	ticker := time.NewTicker(t.limits.tellInterval)
 	defer ticker.Stop()
-	for more := true; more; more = awaitTick(ctx, ticker.C) {
+	for more := true; more; more = await(ctx, ticker.C) {
 		if point, ok := t.opts.Notebook.Reached(); ok && point != c.lastPoint {
 			c.lastPoint = point
-			c.writeOnLine(wire.AppendPoint(nil, point))
+			c.writeLineFrame(wire.LineFrame{Kind: wire.LinePoint, Point: point})
 		}
 	}
 }
+
+// whileSilent returns a context that ends with a line whose other end has nothing more to send, and closes that line when it ends.
+func (t *Transport) whileSilent(ctx context.Context, c *conn) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { c.close(errShut) })
+	t.running.Go(func() {
+		_, _ = c.stream.Read(make([]byte, 1))
+		cancel()
+	})
+	return ctx, cancel
+}
+
+func (c *conn) writeLineFrame(f wire.LineFrame) { c.writeOnLine(wire.AppendLineFrame(nil, f)) }
 
 // writeOnLine closes the line if it fails.
 func (c *conn) writeOnLine(frames []byte) {
@@ -133,27 +141,7 @@ func (c *conn) writeOnLine(frames []byte) {
 	c.finishWrite()
 }
 
-// readOnLine returns the next frame's point, or false for an empty frame.
-func (c *conn) readOnLine() (runs.Point, bool, error) {
-	frame := make([]byte, wire.PointFrameBytes)
-	if _, err := io.ReadFull(c.stream, frame[:wire.FrameHeaderBytes]); err != nil {
-		return runs.Point{}, false, err
-	}
-	size := wire.FrameSize(frame)
-	if size != wire.FrameHeaderBytes && size != wire.PointFrameBytes {
-		return runs.Point{}, false, errNotALine
-	}
-	if _, err := io.ReadFull(c.stream, frame[wire.FrameHeaderBytes:size]); err != nil {
-		return runs.Point{}, false, err
-	}
-	if body, _, err := wire.NextFrame(frame[:size]); err != nil || len(body) > 0 {
-		return runs.Point{}, false, errors.Join(errNotALine, err)
-	}
-	point, ok := wire.LastPoint(frame[:size])
-	return point, ok, nil
-}
-
-// serveLine notes the points on a line that the peer has opened, until that closes.
+// serveLine reads a line that the peer has opened, until that closes.
 func (p *peer) serveLine(c *conn) {
 	p.mu.Lock()
 	if p.lines = append(p.lines, c); p.closed {
@@ -167,24 +155,34 @@ func (p *peer) serveLine(c *conn) {
 	if secured, ok := c.stream.(*tls.Conn); ok {
 		defer certs.Watch(p.t.opts.TLS, secured.ConnectionState(), c.close)()
 	}
-	c.close(p.notePoints(c))
+	c.close(p.readLine(c))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.lines = slices.DeleteFunc(p.lines, func(other *conn) bool { return other == c })
 }
 
-func (p *peer) notePoints(c *conn) error {
+func (p *peer) readLine(c *conn) error {
 	t := p.t
 	for {
-		point, isPoint, err := c.readOnLine()
+		f, err := wire.ReadLineFrame(c.stream)
 		if err != nil {
 			return err
 		}
-		if isPoint {
-			point.Ancestry = c.hello.Ancestry
-			_, err = t.saver.note(t.opts.Notebook, p.host, point, c.shown)
-		} else if err = t.saver.saveNow(t.ctx); err == nil {
-			c.writeOnLine(keepalive)
+		switch f.Kind {
+		case wire.LinePoint:
+			f.Point.Ancestry = c.hello.Ancestry
+			_, err = t.saver.note(t.opts.Notebook, p.host, f.Point, c.shown)
+		case wire.LineSync:
+			if err = t.saver.saveNow(t.ctx); err == nil {
+				c.writeLineFrame(f)
+			}
+		case wire.LineAskers:
+			err = t.answerAskers(c, f.Askers)
+		case wire.LineQuestion:
+			t.serveQuestion(p.host, c)
+			err = errIdle
+		case wire.LineAnswers:
+			err = errNotALine
 		}
 		if err != nil {
 			return err

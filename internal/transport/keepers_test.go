@@ -81,7 +81,7 @@ func TestALineThatCarriesAnythingButPointsIsClosed(t *testing.T) {
 		frame := append(wire.BeginFrame(nil), make([]byte, size)...)
 		wire.SealFrame(frame)
 		c.writeOnLine(frame)
-		if _, _, err := c.readOnLine(); !hungUp(err) {
+		if _, err := wire.ReadLineFrame(c.stream); !hungUp(err) {
 			t.Errorf("after a body of %d bytes the line gives: %v", size, err)
 		}
 		c.close(nil)

@@ -24,6 +24,8 @@ type limits struct {
 
 	tellInterval time.Duration // between two points for a keeper
 	noLinesPause time.Duration // between two dials of a keeper whose build takes no lines
+	relayPause   time.Duration // between two frames of a relay on one line, so that many questions or answers share each
+	relayLinger  time.Duration // a relay keeps a line that it has no question for
 
 	// A peer has at most two connections a lane, so these two bound the connections.
 	handshakes int // accepted connections that have yet to say who they are
@@ -40,7 +42,7 @@ var defaultLimits = limits{
 	dialTimeout: 2 * time.Second, patientDialTimeout: 30 * time.Second, acceptTimeout: 5 * time.Second,
 	minBackoff: 10 * time.Millisecond, maxBackoff: 250 * time.Millisecond,
 	noteInterval: 5 * time.Second, noteTimeout: time.Second,
-	tellInterval: time.Second, noLinesPause: 8 * time.Second,
+	tellInterval: time.Second, noLinesPause: 8 * time.Second, relayPause: 50 * time.Millisecond, relayLinger: 30 * time.Second,
 	handshakes: 512, peers: 4096,
 	queueBytes:  [laneCount]int{controlLane: 8 << 20, dataLane: 32 << 20, bulkLane: 16 << 20},
 	directBytes: 256 << 10,

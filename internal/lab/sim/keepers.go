@@ -70,7 +70,7 @@ func (p *process) keepAsking(id backend.HostID) {
 		answer := runs.Answer{Notes: q.store.NotesOf(p.id), Hosts: len(w.hosts)}
 		p.onDisk(0, func() { // behind becomeStale
 			p.enqueue(func() {
-				p.inquiry.Take(id, answer)
+				p.inquiry.Take(runs.HostAnswer{Host: id, Answer: answer})
 				p.shard.SetAnswers(replica.AnswersTo(&p.inquiry))
 			})
 		})
