@@ -134,7 +134,10 @@ func (h *Host) askPeersAtStart() {
 		l.shard.AddMembers(members)
 	}
 	peers := h.peersToAsk()
-	h.inquiry.Inquiry = runs.NewInquiry(h.ID(), h.store.ID(), peers, h.rosters.current().Last(), members, h.transport.Banned())
+	h.inquiry.Inquiry = runs.NewInquiry(runs.Start{
+		Host: h.ID(), Store: h.store.ID(), Run: h.store.Point().Run, WasUnproven: h.store.WasUnproven(),
+		Known: slices.Clone(peers), Roster: h.rosters.current().Last(), Peers: members, Retired: h.transport.Banned(),
+	})
 	for _, l := range h.loops {
 		l.shard.SetAnswers(replica.AnswersTo(&h.inquiry.Inquiry))
 	}

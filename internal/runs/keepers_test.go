@@ -17,7 +17,7 @@ func othersOf(hosts int) (known []backend.HostID) {
 
 // mostSilent returns how many hosts may be silent for MeetsFences, if the others all give one answer; or -1.
 func mostSilent(hosts int, a Answer) int {
-	q := NewInquiry(1, 7, othersOf(hosts), othersOf(hosts), nil, 0)
+	q := NewInquiry(Start{Host: 1, Store: 7, Known: othersOf(hosts), Roster: othersOf(hosts)})
 	for _, host := range othersOf(hosts) {
 		if q.Take(HostAnswer{host, a}); q.MeetsFences() {
 			return len(q.Unanswered())
@@ -31,7 +31,7 @@ func mostSilent(hosts int, a Answer) int {
 func mostSilentSince(hosts, joined, retired int, knowsOfThat bool) int {
 	const retiredEarlier = 9
 	others := othersOf(hosts)
-	q := NewInquiry(1, 7, others, others, nil, retiredEarlier)
+	q := NewInquiry(Start{Host: 1, Store: 7, Known: others, Roster: others, Retired: retiredEarlier})
 	for _, host := range others[:retired] {
 		if knowsOfThat {
 			q.Drop(host)
@@ -100,7 +100,7 @@ func TestAHostThatJoinsDisplacesAtMostOneKeeper(t *testing.T) {
 }
 
 func TestOnlyOneMemberOfAHostsGroupsMayBeSilent(t *testing.T) {
-	q := NewInquiry(1, 7, othersOf(100), othersOf(100), map[backend.HostID]bool{2: true, 3: true}, 0)
+	q := NewInquiry(Start{Host: 1, Store: 7, Known: othersOf(100), Roster: othersOf(100), Peers: map[backend.HostID]bool{2: true, 3: true}})
 	for _, host := range othersOf(100)[2:] {
 		q.Take(HostAnswer{host, Answer{}})
 	}
@@ -131,7 +131,7 @@ func TestMostOfAHostsKeepersHaveItAsAKeeper(t *testing.T) {
 // A start may be given more addresses than the store knew when it was copied.
 func TestOnlyAsManyMayBeSilentAsTheRosterOnTheDiskAllows(t *testing.T) {
 	for roster, want := range map[int]int{0: -1, 5: -1, 15: 2, 600: 17} {
-		q, got := NewInquiry(1, 7, othersOf(600), othersOf(roster), nil, 0), -1
+		q, got := NewInquiry(Start{Host: 1, Store: 7, Known: othersOf(600), Roster: othersOf(roster)}), -1
 		for _, host := range slices.Backward(othersOf(600)) {
 			if q.Take(HostAnswer{host, Answer{}}); q.MeetsFences() && got < 0 {
 				got = len(q.Unanswered())

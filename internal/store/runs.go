@@ -127,9 +127,15 @@ func (s *Store) noteFirstStandings(v verdict) {
 		s.noteStanding(&s.opened[i].State)
 	}
 	s.takenOnTrust = v == unmarked && s.hasCounted.Load()
-	unproven := slices.ContainsFunc(s.opened, func(r backend.Replica) bool { return r.Standing == backend.Unproven })
-	s.cameForward = s.cameForward && v == reached && s.hasCounted.Load() && !unproven
+	s.cameForward = s.cameForward && v == reached && s.hasCounted.Load() && !s.hasUnproven()
 }
+
+func (s *Store) hasUnproven() bool {
+	return slices.ContainsFunc(s.opened, func(r backend.Replica) bool { return r.Standing == backend.Unproven })
+}
+
+// WasUnproven reports whether the run before this one has left some replica unproven.
+func (s *Store) WasUnproven() bool { return s.wasUnproven }
 
 // IsBehind reports whether a peer's notes show that this store is an old copy.
 //

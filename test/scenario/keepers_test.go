@@ -272,3 +272,29 @@ func TestInASmallFleetTooAnOldDiskThatNeedsNoOtherHostWaitsForItsKeepers(t *test
 		})
 	}
 }
+
+// Hosts 1 to 5 have the group, and hosts 9 and 10 are dead.
+func TestAmongTenHostsAGroupDoesWithoutTwoWhileHalfOfThemHaveGoneOnRunning(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 10, 5, fenced)
+		write(t, c.Leader(1), 5)
+		c.Kill(9)
+		c.Kill(10)
+		reboot := func(hosts ...afloat.HostID) {
+			time.Sleep(3 * time.Second) // nothing shows when the keepers have heard them
+			for _, id := range hosts {
+				c.Kill(id)
+				c.Reboot(id)
+			}
+			for _, id := range hosts {
+				check(t, c.Start(id, fenced))
+			}
+		}
+		reboot(1, 2, 3)
+		c.WaitHealthy(1, 1, 2, 3, 4, 5)
+		wantCount(t, c.Host(1).Group(1), 5)
+		reboot(1, 2, 3, 6)
+		waitWithholds(t, c, 1, "[9 10]")
+	})
+}

@@ -52,7 +52,9 @@ func (p *process) askPeers() {
 	}
 	members := map[backend.HostID]bool{}
 	p.shard.AddMembers(members)
-	p.inquiry = runs.NewInquiry(p.id, p.store.ID(), p.others(), p.others(), members, 0)
+	p.inquiry = runs.NewInquiry(runs.Start{
+		Host: p.id, Store: p.store.ID(), Run: p.store.Point().Run, WasUnproven: p.store.WasUnproven(), Known: p.others(), Roster: p.others(), Peers: members,
+	})
 	for _, id := range p.others() {
 		p.keepAsking(id)
 	}
@@ -67,7 +69,7 @@ func (p *process) keepAsking(id backend.HostID) {
 			p.after(w.electionTimeout, func() { p.keepAsking(id) })
 			return
 		}
-		answer := runs.Answer{Notes: q.store.NotesOf(p.id), Hosts: len(w.hosts)}
+		answer := runs.Answer{Notes: q.store.NotesOf(p.id), Hosts: len(w.hosts), Heard: q.store.HasHeard(p.id)}
 		p.onDisk(0, func() { // behind becomeStale
 			p.enqueue(func() {
 				p.inquiry.Take(runs.HostAnswer{Host: id, Answer: answer})
