@@ -30,9 +30,10 @@ const (
 const (
 	PhaseWave       Phase = "wave" // a wave was claimed
 	PhaseSoaking    Phase = "soaking"
-	PhaseMoving     Phase = "moving"   // replicas are changing hosts
-	PhaseFounding   Phase = "founding" // groups are being added
-	PhaseWaiting    Phase = "waiting"  // an automatic repair has a reason not to act
+	PhaseMoving     Phase = "moving"    // replicas are changing hosts
+	PhaseFounding   Phase = "founding"  // groups are being added
+	PhaseWaiting    Phase = "waiting"   // an automatic repair has a reason not to act
+	PhaseRehearsed  Phase = "rehearsed" // Detail is the report of a commit's rehearsal
 	PhaseCommitted  Phase = "committed"
 	PhaseRetrieving Phase = "retrieving" // a commit is about to restart hosts that slipped back
 	PhaseRaising    Phase = "raising"
@@ -55,6 +56,9 @@ type Event struct {
 }
 
 func (e Event) String() string {
+	if e.Phase == PhaseRehearsed {
+		return strings.TrimSpace(e.Detail)
+	}
 	s := string(e.Phase)
 	switch {
 	case e.Phase == PhaseWave:

@@ -58,7 +58,11 @@ func (s *Service) open(storage Storage, log *slog.Logger, report func(afloat.Gro
 // Kind opens the service's database by itself, and returns its state machine, and the database to close afterwards.
 // It is for package machinetest. Only [Start] delivers messages between groups, and fires timers while no command comes.
 func (s *Service) Kind(storage Storage) (afloat.Kind, io.Closer, error) {
-	return s.open(storage, slog.Default(), func(afloat.GroupID, state.Work) {})
+	kind, db, err := s.open(storage, slog.Default(), nil)
+	if err != nil {
+		return kind, nil, err
+	}
+	return s.explained(kind, db), db, nil
 }
 
 // Host is one process's part of a service. It is safe for concurrent use.

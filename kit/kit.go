@@ -17,8 +17,9 @@
 //	[NewMessage]            what one key can tell another, exactly once and in order
 //	[NewTimer]              what happens at a deadline
 //	[NewFeed]               what other systems can follow
+//	[NewInvariant]          what a rehearsal checks before a new level is committed
 //
-// Each host process calls [Start]. Commands and queries go through a [Client], which a host has, and any other process gets from [Dial].
+// Each host process calls replay.Main with [Service.Scratch], and then [Start]. Commands and queries go through a [Client], which a host has, and any other process gets from [Dial].
 //
 // # Rules for handlers
 //
@@ -57,6 +58,7 @@ type Service struct {
 	queries       map[string]func(*state.View, []byte) ([]byte, error)
 	messages      map[string]func(*state.Tx, []byte) error
 	timers        map[string]func(*Tx, string)
+	invariants    map[string]*Invariant
 	// inUse is set once a database has been opened for the service.
 	inUse atomic.Bool
 }

@@ -58,6 +58,8 @@ func kind(level uint16, mover *Mover) afloat.Kind {
 		ReserveLevel:   LevelReserve,
 		ReuseData:      true,
 		EqualSnapshots: true,
+		Explain:        explain,
+		Rules:          rules,
 		New: func(group afloat.GroupID) afloat.StateMachine {
 			return withPlantedFault(&machine{group: group, mover: mover, table: newTable()})
 		},

@@ -22,6 +22,7 @@ import (
 //	-result    INCRBY stores the right sum, and answers 0.
 //	-rare      DEL says that it has deleted a key, and keeps it.
 //	-snapshot  A snapshot lacks the key "limit".
+//	-level     INCRBY divides by zero, but only from application level 2 on.
 //	otherwise  INCRBY takes a fee of 1.
 type faultyMachine struct {
 	*machine
@@ -36,6 +37,13 @@ func withPlantedFault(m *machine) afloat.StateMachine {
 func (m faultyMachine) Apply(batch []*afloat.Command) error {
 	for _, cmd := range batch {
 		op, args := command.Split(cmd.Data, nil)
+		if m.fault == "level" {
+			if op == command.IncrBy && cmd.Level >= 2 {
+				_ = len(args[1]) / (len(args) - 2)
+			}
+			cmd.Result = m.apply(*cmd)
+			continue
+		}
 		if m.fault == "rare" && op == command.Del {
 			cmd.Result = []byte(":1\r\n")
 			continue

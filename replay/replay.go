@@ -1,8 +1,9 @@
 // Package replay runs the log in a backup through two builds of an application, and finds the first command on which they differ.
 // It needs no cluster, so it can be run before any rollout.
 //
-// Each build is a process of its own, which is started with the one argument [Argument], and then calls [Serve].
-// [Compare] starts the two, and is what `afloat replay` runs.
+// Each build is a process of its own, which is started with the one argument [Argument], and then calls [Main] or [Serve].
+// [Compare] starts the two, and is what `afloat replay` runs. A host whose program imports this package starts that program
+// in the same way for the forks of a rehearsal.
 package replay
 
 import (
@@ -18,10 +19,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/fork"
 )
 
-// Argument is the one argument with which [Compare] starts a program.
-const Argument = "serve-replay"
+// Argument is the one argument with which [Compare], or a host that rehearses, starts a program.
+const Argument = fork.Argument
 
 // request is one line of JSON to a program. The first names the backup. Each later one asks for a group's outcome at an index.
 // Builds of different ages exchange these, so no field may change its meaning.

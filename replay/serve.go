@@ -1,20 +1,17 @@
 package replay
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"math/rand/v2"
 	"os"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/fork"
 	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -22,8 +19,11 @@ import (
 )
 
 // Serve runs some kinds' state machines for [Compare], until its input ends. Give it the process's standard input and output.
-// A kind that keeps files of its own must be given an empty folder.
+// A kind that keeps files of its own must be given an empty folder under [os.TempDir]. If a host has started the process, it runs a rehearsal's forks.
 func Serve(kinds []statemachine.Kind, in io.Reader, out io.Writer) error {
+	if fork.IsThisProcess() {
+		return fork.Serve(kinds)
+	}
 	draft, err := disk.NewDraft(os.TempDir(), "afloat-replay-")
 	if err != nil {
 		return err
@@ -98,9 +98,8 @@ func (s *server) replay(group backend.GroupID, index uint64) (r reply, err error
 	if err != nil || kind == nil || index > stored.Last {
 		return r, errors.Join(fmt.Errorf("cannot replay entry %d of group %d", index, group), err)
 	}
-	// The cluster is a new one, so that the files of a real replica would be refused, and never changed or deleted.
-	m := machine.New(kind, machine.History{Cluster: rand.Uint64(), Group: group, Incarnation: stored.Incarnation}, &s.limits, slog.New(slog.DiscardHandler))
-	if err := m.Open(); err != nil {
+	m, err := fork.Open(kind, group)
+	if err != nil {
 		return r, err
 	}
 	defer func() { err = errors.Join(err, m.Close(true)) }()
@@ -117,7 +116,7 @@ func (s *server) replay(group backend.GroupID, index uint64) (r reply, err error
 		err = m.Apply(entries, nil)
 	}
 	if err == nil {
-		r.State, err = checksum(m)
+		r.State, err = fork.Checksum(m)
 	}
 	if marks := m.Results(); len(marks) > 0 {
 		r.Results = marks[len(marks)-1].Sum
@@ -126,16 +125,6 @@ func (s *server) replay(group backend.GroupID, index uint64) (r reply, err error
 		r.Failure = err.Error()
 	}
 	return r, nil
-}
-
-func checksum(m *machine.Machine) (string, error) {
-	write, err := m.CaptureChecksum()
-	if err != nil {
-		return "", err
-	}
-	hash := sha256.New()
-	err = write(hash)
-	return hex.EncodeToString(hash.Sum(nil)), err
 }
 
 // blobReader reads a stored snapshot, chunk by chunk.

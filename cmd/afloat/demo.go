@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"syscall"
@@ -22,6 +23,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 	"github.com/afloat-raft/afloat/kv"
+	"github.com/afloat-raft/afloat/rehearsal"
 )
 
 // demo tells the story that Afloat exists for, on real processes.
@@ -66,7 +68,7 @@ afloat and afloat-v1 side by side, as make build leaves them.`,
 		},
 	}
 	cmd.Flags().Float64Var(&d.rate, "rate", float64(min(2000, 250*runtime.NumCPU())), "requests a second")
-	cmd.Flags().DurationVar(&d.beat, "beat", 2500*time.Millisecond, "pause between waves, for the eye")
+	cmd.Flags().DurationVar(&d.beat, "beat", 2*time.Second, "pause between waves, for the eye")
 	cmd.Flags().StringVar(&d.faulty, "faulty", "", "first try to roll out this `program`, which has a planted fault; make demo builds one")
 	return cmd
 }
@@ -86,14 +88,6 @@ func (w watchedWriter) Write(p []byte) (int, error) {
 }
 
 func (d *demo) run(ctx context.Context) (err error) {
-	var extra []supervise.Release
-	if d.faulty != "" {
-		extra = append(extra, supervise.Release{Name: faultyProgram, Path: d.faulty})
-	}
-	releases, err := local.FindReleases(thisRelease().Name, extra...)
-	if err != nil {
-		return err
-	}
 	dir, err := os.MkdirTemp("", "afloat-demo-")
 	if err != nil {
 		return err
@@ -105,6 +99,10 @@ func (d *demo) run(ctx context.Context) (err error) {
 			err = errors.Join(err, os.RemoveAll(dir))
 		}
 	}()
+	releases, err := d.releases(dir)
+	if err != nil {
+		return err
+	}
 	d.view.say("Starting ten v1 hosts in five zones, with 64 groups of five replicas.")
 	d.cluster, err = local.Up(ctx, local.Options{Dir: dir, Hosts: 10, Groups: 64, Releases: releases, Release: local.Old, Tied: true})
 	if err != nil {
@@ -125,6 +123,19 @@ func (d *demo) run(ctx context.Context) (err error) {
 	}
 	defer d.client.Close()
 	return d.underLoad(ctx)
+}
+
+// releases installs the faulty program twice. The end of its file's name chooses its fault.
+func (d *demo) releases(dir string) ([]supervise.Release, error) {
+	if d.faulty == "" {
+		return local.FindReleases(thisRelease().Name)
+	}
+	second := filepath.Join(dir, "afloat-"+faultyAtLevel)
+	first, err := filepath.Abs(d.faulty)
+	if err = errors.Join(err, os.Symlink(first, second)); err != nil {
+		return nil, err
+	}
+	return local.FindReleases(thisRelease().Name, supervise.Release{Name: faultyProgram, Path: first}, supervise.Release{Name: faultyAtLevel, Path: second})
 }
 
 func (d *demo) underLoad(ctx context.Context) error {
@@ -163,14 +174,15 @@ func (d *demo) story(ctx context.Context) error {
 	}{
 		{load.Rest, "At rest, on the old release and its flat log files.", func() error { return d.pause(ctx, 2) }},
 		{faultyProgram, "A build that takes a cent from every payment is rolled out by mistake.", func() error { return d.catchFaultyBuild(ctx, rollout) }},
+		{"rehearsal", "Another build has a mistake in a rule that is off until the commit.", func() error { return d.catchFaultyLevel(ctx, rollout) }},
 		{"forward", "Rolling forward: restart on v2, mirror to Pebble, verify, switch.", func() error { return d.forwardWithAKill(ctx, rollout) }},
 		{"on v2", "Every host runs v2, but nothing new is on until the commit.", func() error { return d.tryMSet(ctx, false) }},
 		{"back", "Second thoughts. Rolling back, onto the same flat files.", func() error { return operator.Back(ctx, rollout) }},
 		{"forward again", "Rolling forward again.", func() error { return operator.Forward(ctx, rollout) }},
-		{"commit", "Committing: the groups go to their highest level, and the flat files are deleted.", func() error { return operator.Commit(ctx, rollout) }},
+		{"commit", "Committing: the highest level is rehearsed, the groups go there, and the flat files are deleted.", func() error { return operator.Commit(ctx, rollout) }},
 		{"committed", "The way back is closed, and the new features are on.", func() error { return d.tryMSet(ctx, true) }},
 	} {
-		if act.phase == faultyProgram && d.faulty == "" {
+		if (act.phase == faultyProgram || act.phase == "rehearsal") && d.faulty == "" {
 			continue
 		}
 		d.view.begin(act.phase, act.title)
@@ -181,8 +193,8 @@ func (d *demo) story(ctx context.Context) error {
 	return nil
 }
 
-// faultyProgram is the supervisors' name for the program with the planted fault.
-const faultyProgram = "faulty"
+// These are the supervisors' names for the programs with planted faults.
+const faultyProgram, faultyAtLevel = "faulty", "faulty-level"
 
 // catchFaultyBuild rolls out a build that must not get past its canary, and takes it back.
 func (d *demo) catchFaultyBuild(ctx context.Context, r fleet.Rollout) error {
@@ -197,6 +209,24 @@ func (d *demo) catchFaultyBuild(ctx context.Context, r fleet.Rollout) error {
 	}
 	d.view.say("The canary is back on v1, and its replicas are refilled from the others.")
 	return nil
+}
+
+// catchFaultyLevel rolls out a build whose canary passes, since its fault is behind the next level, and takes it back.
+func (d *demo) catchFaultyLevel(ctx context.Context, r fleet.Rollout) error {
+	operator := d.cluster.Fleet()
+	r.To, r.Soak = fleet.Goal{Release: faultyAtLevel}, 0
+	canary := r
+	canary.Hosts = []afloat.HostID{1}
+	if err := operator.Forward(ctx, canary); err != nil {
+		return err
+	}
+	d.view.say("The canary has passed. Its forks now run the live payments at the next level.")
+	_, err := operator.Rehearse(ctx, rehearsal.Options{})
+	if !errors.Is(err, rehearsal.ErrFailed) {
+		return errors.Join(errors.New("the mistake was not caught"), err)
+	}
+	d.view.say("Caught, and no client has seen it: %v. Going back.", err)
+	return operator.Back(ctx, r)
 }
 
 // forwardWithAKill kills the canary halfway through. The driver then takes no

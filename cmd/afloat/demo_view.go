@@ -90,6 +90,8 @@ func (v *demoView) event(e fleet.Event) {
 	switch {
 	case e.Host != 0:
 		v.mark(e.Host, e.Phase)
+	case e.Phase == fleet.PhaseRehearsed:
+		v.say("%s", strings.ReplaceAll(e.String(), "\n", "\n      "))
 	case e.Phase == fleet.PhaseWave:
 		v.mu.Lock()
 		v.wave = fmt.Sprintf(", wave %d of %d", e.Wave, e.Waves)

@@ -61,7 +61,7 @@ func printReplay(out io.Writer, groups []replay.Group) {
 
 func serveReplayCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: replay.Argument, Short: "Run this build's state machine for afloat replay", Example: "  afloat " + replay.Argument, Hidden: true, Args: cobra.NoArgs,
+		Use: replay.Argument, Short: "Run this build's state machine for afloat replay, or for a rehearsal", Example: "  afloat " + replay.Argument, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return replay.Serve([]afloat.Kind{kv.Kind(serviceLevel)}, cmd.InOrStdin(), cmd.OutOrStdout())
 		},

@@ -46,6 +46,7 @@ forward need no flags. Nor does a first rollout that the cluster file describes.
 			Short:   "Switch each store back, then restart its host on the program that it ran",
 			Example: "  afloat rollout back --cluster cluster.json",
 		}),
+		rehearseCommand(),
 		rolloutStep{plan: (*fleet.Client).PlanCommit, run: (*fleet.Client).Commit,
 			final:   true,
 			outcome: "The fleet is committed to %s, and its new features are on.",
@@ -103,6 +104,10 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	if !s.inPlace && !s.final {
 		// fleet.Rollout.NoCompare says what it gains, why it is off and when to use it. See journal/design/probation.md.
 		f.BoolVar(&r.NoCompare, "no-compare", false, "do not compare the new build with the old one, in what it computes or how well it serves")
+	}
+	if s.final {
+		// fleet.Rollout.NoRehearsal says what it gains, why it is off and when to use it. See journal/design/rehearsal.md.
+		f.BoolVar(&r.NoRehearsal, "no-rehearsal", false, "raise an application's level without trying it on forks first")
 	}
 	if s.begins {
 		// fleet.Rollout.AutoBack says what it gains, why it is off and when to use it. See journal/design/probation.md.

@@ -24,6 +24,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/kit"
+	"github.com/afloat-raft/afloat/replay"
 )
 
 var (
@@ -37,6 +38,7 @@ var (
 )
 
 func main() {
+	replay.Main(bank.Scratch)
 	flag.Parse()
 	slog.SetLogLoggerLevel(slog.LevelWarn)
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -237,7 +237,7 @@ func (m *Machine) flush(b *commandBatch) error {
 		b.pointers = append(b.pointers, c)
 	}
 	last := b.commands[len(b.commands)-1].Index
-	if err := guard("Apply", func() error { return m.sm.Apply(b.pointers) }); err != nil {
+	if err := guard("Apply", func() error { return m.callApply(b.pointers) }); err != nil {
 		return err
 	}
 	m.lastCommand = last

@@ -30,6 +30,8 @@ type Machine struct {
 	// sm is nil while the machine is closed.
 	sm       statemachine.StateMachine
 	sessions *sessions
+	// diverted is nil except in a fork: see fork.go.
+	diverted func(statemachine.StateMachine, []*statemachine.Command) error
 	// requestBase is a copy of the session table's base, for other goroutines.
 	requestBase atomic.Uint64
 	// results covers the commands that the state machine has run since it was opened or restored.

@@ -20,6 +20,7 @@ type applier struct {
 	applyBy time.Duration // unless 0, how long committed entries are being put off
 	job     applyJob
 	loaded  []backend.Entry
+	tails   []*Tail
 
 	// These are the machine's, as of its last job.
 	applied uint64
@@ -259,6 +260,9 @@ func (r *replica) giveUpOnMachine() {
 func (j *applyJob) Finish() {
 	r, logBytes := j.replica, j.replica.logBytes
 	r.countLog(j.entries)
+	if len(r.tails) > 0 {
+		r.feedTails(j.entries)
+	}
 	r.recentBytes += int(r.logBytes - logBytes)
 	if len(j.entries) > 0 {
 		r.shard.movedAt = r.shard.host.Now

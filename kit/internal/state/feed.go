@@ -105,6 +105,7 @@ func countedBytes(row []byte) uint64 { return uint64(len(row) - numberBytes) }
 
 // Publish adds an event to a feed.
 func (tx *Tx) Publish(feed string, payload []byte) {
+	tx.note(Publishes, feed, "", payload)
 	m := tx.machine
 	e, err := extentOf(m, feed)
 	must(err)

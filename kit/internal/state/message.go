@@ -87,6 +87,7 @@ type post struct {
 
 // Send sends a message to a key.
 func (tx *Tx) Send(key, name string, payload []byte) {
+	tx.note(Sends, name, key, payload)
 	m, to := tx.machine, route.SlotOf(key)
 	tx.checkSize(name, len(key)+len(payload))
 	l, h := letter{route.SlotOf(tx.key), m.level, key, name, payload}, &m.head

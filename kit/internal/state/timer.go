@@ -99,6 +99,7 @@ func (tx *Tx) SetTimer(name, id string, at time.Time) {
 func (tx *Tx) StopTimer(name, id string) { tx.putTimer(name, id, nil) }
 
 func (tx *Tx) putTimer(name, id string, row []byte) {
+	tx.note(SetsTimer, name, id, row)
 	m, key := tx.machine, timerSpace.named(tx.key, name, id)
 	tx.checkSize(name, len(key))
 	old, err := m.get(key)

@@ -55,6 +55,8 @@ type Tx struct {
 	machine *Machine
 	id      string
 	err     error
+	// Watch is nil except in a rehearsal's fork.
+	Watch *Watch
 }
 
 // begin comes before each handler.
@@ -83,6 +85,7 @@ func (tx *Tx) checkSize(name string, bytes int) {
 
 // Put stores a value, which the caller must not change afterwards. With nil it deletes one.
 func (tx *Tx) Put(table, id string, value []byte) {
+	tx.note(Stores, table, id, value)
 	key := valueSpace.named(tx.key, table, id)
 	tx.checkSize(table, len(key)+len(value))
 	must(tx.machine.set(key, value))

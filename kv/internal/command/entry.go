@@ -93,6 +93,14 @@ func Level(entry []byte) uint16 {
 
 var names = [...]string{Set: "SET", SetNX: "SET", SetIfEq: "SET", Del: "DEL", IncrBy: "INCRBY", MSet: "MSET", Batch: "BATCH", Get: "GET"}
 
+// Name returns the name of an operation, or "" if it has none.
+func Name(op byte) string {
+	if int(op) < len(names) {
+		return names[op]
+	}
+	return ""
+}
+
 // Words appends the arguments of the command that a client sends for an entry, and returns its name.
 func Words(entry []byte, args [][]byte) (name string, _ [][]byte) {
 	op, args := Split(entry, args)

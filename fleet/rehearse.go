@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/rehearsal"
+)
+
+// This file connects package rehearsal to the fleet's hosts, and to its commit.
+
+const rehearsalPath = "/v1/rehearsal"
+
+// mountRehearsal gives the host a stage, until the agent stops.
+func (a *Agent) mountRehearsal() {
+	kinds := slices.DeleteFunc(slices.Clone(a.config.Kinds), func(k afloat.Kind) bool { return k.Name == directoryKind })
+	stage := rehearsal.NewStage(a.host, kinds)
+	a.loops.Go(func() {
+		<-a.ctx.Done()
+		stage.Close()
+	})
+	a.Mount("POST "+rehearsalPath, OperatorsOnly, answering(func(r *http.Request) (any, error) {
+		var req rehearsal.Request
+		if err := readBody(r, maxOrderBytes, &req); err != nil {
+			return nil, err
+		}
+		return stage.Serve(r.Context(), req)
+	}))
+}
+
+// Rehearse tries the application levels that a commit would raise, on forks of some groups and with their live commands. It changes nothing.
+// It uses the hosts that run the new build and have passed their probation, so it works as soon as the canary has.
+// If the next level fails, the error matches [rehearsal.ErrFailed], and the report says how.
+func (c *Client) Rehearse(ctx context.Context, o rehearsal.Options) (rehearsal.Report, error) {
+	s, err := c.surveyAll(ctx)
+	if err != nil {
+		return rehearsal.Report{}, err
+	}
+	return c.rehearse(ctx, s, o, nil)
+}
+
+func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, paused func() error) (rehearsal.Report, error) {
+	call := func(ctx context.Context, id afloat.HostID, req rehearsal.Request) (reply rehearsal.Reply, err error) {
+		h, err := c.find(ctx, id)
+		if err == nil {
+			err = c.call(ctx, h, writeTimeout, rehearsalPath, req, &reply)
+		}
+		return reply, err
+	}
+	report, err := rehearsal.Run(ctx, rehearsal.Fleet{Hosts: sortedKeys(s.reports), Call: call, Interrupted: paused}, o)
+	if err == nil {
+		err = report.Err()
+	}
+	return report, err
+}
+
+// rehearseCommit returns no report unless the commit raises an application's level. Its error keeps the commit from being made.
+func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, paused func() error) (*rehearsal.Report, error) {
+	levels := s.commonLevels()
+	raises := slices.ContainsFunc(s.dir.Groups, func(p Placement) bool {
+		lead := s.leads[p.Group]
+		return lead != nil && lead.Level.App < levels[lead.Kind].App
+	})
+	if r.NoRehearsal || !raises {
+		return nil, nil //nolint:nilnil // There is nothing to report.
+	}
+	report, err := c.rehearse(ctx, s, rehearsal.Options{}, paused)
+	if report.Err() != nil {
+		err = fmt.Errorf("%w; roll forward to a mended build, or run `afloat rollout back`", err)
+	}
+	return &report, err
+}
+
+// rehearsePlan ends the plan of a commit whose replicas agree.
+func (c *Client) rehearsePlan(ctx context.Context, s *survey, r Rollout, p *Plan) {
+	var err error
+	if p.Rehearsal, err = c.rehearseCommit(ctx, s, r, nil); err != nil {
+		p.Blockers = append(p.Blockers, err.Error())
+	} else {
+		p.agreed = time.Now()
+	}
+}
+
+// rehearseBeforeCommit is for a commit whose plan has not rehearsed.
+func (d *driver) rehearseBeforeCommit(ctx context.Context, s *survey, r Rollout) error {
+	report, err := d.rehearseCommit(ctx, s, r, d.paused)
+	if report != nil && (err == nil || report.Err() != nil) {
+		d.emit(Event{Phase: PhaseRehearsed, Detail: report.String()})
+	}
+	if err != nil && ctx.Err() == nil && d.paused() == nil {
+		return fmt.Errorf("%w: %w; nothing was committed", ErrRefused, err)
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+package fork
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/statemachine"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// maxExamples bounds those of one rule.
+const maxExamples = 3
+
+// Findings are what the trial's steps have shown.
+type Findings struct {
+	Rules  []status.Rule  `json:"rules,omitempty"`
+	Faults []status.Fault `json:"faults,omitempty"`
+}
+
+// Add adds other findings.
+func (f *Findings) Add(other Findings) {
+	for _, theirs := range other.Rules {
+		r := f.rule(theirs.Name)
+		r.Runs, r.OtherResults, r.OtherEffects = r.Runs+theirs.Runs, r.OtherResults+theirs.OtherResults, r.OtherEffects+theirs.OtherEffects
+		for _, e := range theirs.Examples {
+			addExample(r, e)
+		}
+	}
+	for _, fault := range other.Faults {
+		f.AddFault(fault)
+	}
+}
+
+// AddFault counts a fault, and keeps it if it is the first of its sort in its rule.
+func (f *Findings) AddFault(fault status.Fault) {
+	fault.Times = max(fault.Times, 1)
+	if i := slices.IndexFunc(f.Faults, func(g status.Fault) bool { return g.Sort == fault.Sort && g.Rule == fault.Rule }); i >= 0 {
+		f.Faults[i].Times += fault.Times
+	} else {
+		f.Faults = append(f.Faults, fault)
+	}
+}
+
+// rule returns the rule with a name, which it adds in order if that is new.
+func (f *Findings) rule(name string) *status.Rule {
+	i, found := slices.BinarySearchFunc(f.Rules, name, func(r status.Rule, name string) int { return strings.Compare(r.Name, name) })
+	if !found {
+		f.Rules = slices.Insert(f.Rules, i, status.Rule{Name: name})
+	}
+	return &f.Rules[i]
+}
+
+// addExample keeps an example unless the rule has enough, or one of the same shape.
+func addExample(r *status.Rule, e status.Example) {
+	if len(r.Examples) < maxExamples && !slices.ContainsFunc(r.Examples, func(kept status.Example) bool { return shapeOf(kept) == shapeOf(e) }) {
+		r.Examples = append(r.Examples, e)
+	}
+}
+
+// shapeOf returns the first words of an example's lines, which say what sort of thing differs.
+func shapeOf(e status.Example) (shape string) {
+	for _, line := range slices.Concat(e.Live, []string{"|"}, e.Next) {
+		word, _, _ := strings.Cut(line, " ")
+		shape += word + " "
+	}
+	return shape
+}
+
+// command is the steps that one command has led to.
+type command struct {
+	Index uint64
+	Steps []statemachine.Step
+}
+
+// compare counts what a command has done at the next level, against what it has done at the live one. Steps are paired by their rule, in order.
+func (f *Findings) compare(group backend.GroupID, live []statemachine.Step, next command) {
+	live = slices.Clone(live)
+	for _, step := range next.Steps {
+		f.rule(step.Rule).Runs++
+		if len(step.Broken) > 0 {
+			f.AddFault(status.Fault{
+				Sort: status.BrokenInvariant, Rule: step.Rule, Group: group, Index: next.Index, Input: step.Input,
+				Detail: strings.Join(slices.Concat(step.Broken, linesOf(&step)), "\n"),
+			})
+		}
+		i := slices.IndexFunc(live, func(s statemachine.Step) bool { return s.Rule == step.Rule })
+		if i < 0 {
+			f.noteDifference(group, next.Index, &statemachine.Step{Result: step.Result, Effects: []string{"does not run"}}, &step)
+			continue
+		}
+		f.noteDifference(group, next.Index, &live[i], &step)
+		live = slices.Delete(live, i, i+1)
+	}
+	for _, step := range live {
+		f.noteDifference(group, next.Index, &step, &statemachine.Step{Rule: step.Rule, Input: step.Input, Result: step.Result, Effects: []string{"does not run"}})
+	}
+}
+
+func (f *Findings) noteDifference(group backend.GroupID, index uint64, live, next *statemachine.Step) {
+	otherResult, otherEffects := live.Result != next.Result, !slices.Equal(live.Effects, next.Effects)
+	if !otherResult && !otherEffects {
+		return
+	}
+	r := f.rule(next.Rule)
+	if otherResult {
+		r.OtherResults++
+	}
+	if otherEffects {
+		r.OtherEffects++
+	}
+	addExample(r, status.Example{Group: group, Index: index, Input: next.Input, Live: onlyIn(live, next), Next: onlyIn(next, live)})
+}
+
+// maxLines bounds the lines of one step that a report has.
+const maxLines = 8
+
+func linesOf(s *statemachine.Step) []string { return onlyIn(s, &statemachine.Step{}) }
+
+// onlyIn returns the first lines of a step that another lacks.
+func onlyIn(s, other *statemachine.Step) (lines []string) {
+	if s.Result != other.Result {
+		lines = append(lines, "answers "+s.Result)
+	}
+	others := map[string]int{}
+	for _, line := range other.Effects {
+		others[line]++
+	}
+	for _, line := range s.Effects {
+		if others[line]--; others[line] < 0 && len(lines) < maxLines {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}

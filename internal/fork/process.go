@@ -1,0 +1,123 @@
+package fork
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// Process is the host's end of the pipes to a process that runs forks. Its methods must be called one at a time.
+type Process struct {
+	// Kinds has what the program knows, by name.
+	Kinds map[string]Kind
+
+	cmd      *exec.Cmd
+	pipes    [2]*os.File
+	requests *gob.Encoder
+	replies  *gob.Decoder
+	stderr   firstBytes
+	// end ends the process, and says how it has ended.
+	end func() error
+}
+
+// helloTime is how long the program has to come to replay.Serve.
+const helloTime = 20 * time.Second
+
+// Start starts this very program with dir as its folder for temporary files, on one processor and at the lowest priority. It ends when ctx does.
+func Start(ctx context.Context, dir string) (*Process, error) {
+	program, err := os.Executable()
+	if runtime.GOOS == "linux" { // A rollout may have replaced the file.
+		program, err = "/proc/self/exe", nil
+	}
+	theirIn, ourOut, inErr := os.Pipe()
+	ourIn, theirOut, outErr := os.Pipe()
+	p := &Process{cmd: exec.CommandContext(ctx, program, Argument), pipes: [2]*os.File{ourIn, ourOut}, requests: gob.NewEncoder(ourOut), replies: gob.NewDecoder(ourIn)}
+	p.cmd.Args[0], p.cmd.Env = os.Args[0], append(os.Environ(), variable+"=1", "TMPDIR="+dir, "GOMAXPROCS=1")
+	p.cmd.ExtraFiles, p.cmd.Stderr, p.cmd.WaitDelay = []*os.File{theirIn, theirOut}, &p.stderr, time.Second
+	if err = errors.Join(err, inErr, outErr); err == nil {
+		err = startInOwnGroup(p.cmd)
+	}
+	_, _ = theirIn.Close(), theirOut.Close()
+	p.end = sync.OnceValue(func() error {
+		_, _ = ourIn.Close(), ourOut.Close()
+		if p.cmd.Process != nil {
+			_ = p.cmd.Process.Kill() // It may have ended.
+		}
+		return p.cmd.Wait()
+	})
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
+	hello := p.ask(request{}, helloTime)
+	if p.Kinds = hello.Kinds; hello.Stopped != nil {
+		return nil, fmt.Errorf("the program does not call replay.Serve when it is started with %s: %s", Argument, hello.Stopped.Detail)
+	}
+	lowerPriority(p.cmd.Process.Pid) // On a busy machine it could not have started in time so.
+	return p, nil
+}
+
+// Close ends the process.
+func (p *Process) Close() { _ = p.end() }
+
+// Load makes a fork of a group.
+func (p *Process) Load(group backend.GroupID, state State, limit time.Duration) Reply {
+	return p.ask(request{Group: group, Load: &state}, limit)
+}
+
+// Run runs entries through a group's fork.
+func (p *Process) Run(group backend.GroupID, b Batch, limit time.Duration) Reply {
+	return p.ask(request{Group: group, Run: &b}, limit)
+}
+
+// Sum hashes the state of a group's fork.
+func (p *Process) Sum(group backend.GroupID, limit time.Duration) Reply {
+	return p.ask(request{Group: group, Sum: true}, limit)
+}
+
+// ask ends a process that gives no answer within a limit. Any failure is in [Reply.Stopped].
+func (p *Process) ask(req request, limit time.Duration) (r Reply) {
+	deadline := time.Now().Add(limit)
+	err := errors.Join(p.pipes[0].SetDeadline(deadline), p.pipes[1].SetDeadline(deadline))
+	if err == nil {
+		if err = p.requests.Encode(req); err == nil {
+			err = p.replies.Decode(&r)
+		}
+	}
+	if err == nil {
+		return r
+	}
+	fault := &status.Fault{Sort: status.Crashed, Group: req.Group, Detail: fmt.Sprintf("its process has ended (%v)", p.end())}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		fault.Sort, fault.Detail = status.Hung, fmt.Sprintf("its process has not answered in %v", limit)
+	}
+	fault.Detail = strings.TrimSpace(fault.Detail + "\n" + p.stderr.crash())
+	return Reply{Stopped: fault}
+}
+
+// firstBytes keeps the start of what is written to it.
+type firstBytes struct{ kept []byte }
+
+func (f *firstBytes) Write(p []byte) (int, error) {
+	const limit = 64 << 10
+	f.kept = append(f.kept, p[:min(len(p), limit-len(f.kept))]...)
+	return len(p), nil
+}
+
+// crash returns the first lines of what the process has written, and the top of the stack that was running if it has crashed.
+func (f *firstBytes) crash() string {
+	message, _, _ := bytes.Cut(f.kept, []byte("\n\n"))
+	_, stack, _ := bytes.Cut(f.kept, []byte("[running]:\n"))
+	return topOf(string(message), 0) + "\n" + topOf(string(stack), 0)
+}

@@ -1,0 +1,72 @@
+// Package fork runs copies of groups' state machines in a process of their own, which is the host's program started again.
+//
+// It owns both ends of the pipes to that process. It assumes that the program calls replay.Serve when it is started with [Argument].
+// It guarantees that the process is given nothing but a state, entries and a scratch folder, and that it ends if a command hangs or takes too much memory.
+//
+// A rehearsal has two such processes on a host. The control stays at the live level. The trial is raised, and compares its steps with the control's.
+package fork
+
+import (
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// Argument is the one argument with which the program is started.
+const Argument = "serve-replay"
+
+// variable is set in the environment of a fork's process. Its pipes are files 3 and 4, so that the application may print what it likes.
+const variable = "AFLOAT_FORK"
+
+// Linked is set by package replay. A program that lacks that package cannot know the argument, and is never started with it.
+var Linked atomic.Bool
+
+// request has one of its pointers set, or none to ask for the program's kinds. Both ends are one build, so these types may change freely.
+type request struct {
+	Group backend.GroupID
+	Load  *State
+	Run   *Batch
+	Sum   bool
+}
+
+// State describes a file with a full snapshot of a group.
+type State struct {
+	Kind, File string
+	Header     backend.Snapshot
+}
+
+// Batch is the next part of a group's log.
+type Batch struct {
+	Entries []backend.Entry
+	// After is the last entry that only brings the fork to where the rehearsal begins.
+	After uint64
+	// Level is the application level at which the trial runs the later ones. It is 0 for the control.
+	Level uint16
+	// Expected is the control's [Reply.Steps] for the same entries.
+	Expected []byte
+}
+
+// Reply answers any request.
+type Reply struct {
+	// Kinds has what the program knows, by name.
+	Kinds map[string]Kind
+	// Steps are the control's, encoded so that the host need only pass them on.
+	Steps []byte
+	// Findings are the trial's, for this batch alone.
+	Findings
+	// Digests has a hash of all of the group's steps so far, by rule. Checksum is that of its state, if it was asked for.
+	Digests  map[string]uint64
+	Checksum string
+	// Stopped, unless nil, is why the group's fork has ended.
+	Stopped *status.Fault
+}
+
+// Kind is what a rehearsal needs to know of a kind of state machine.
+type Kind struct {
+	Level  uint16
+	OnDisk bool
+	// Comparable means that it promises equal checksums of equal states.
+	Comparable bool
+	Rules      []string
+}

@@ -1,0 +1,36 @@
+# Rehearsal: running the next level before the commit
+
+**The problem.** New rules stand behind a level, so the canary, the soak and the comparison ran only the old ones. In a card service on the kit, a fee that was credited to nobody passed a soaked rollout and lost 1,800 cents in 10 s.
+A division by zero stopped all eight groups, with the way back closed.
+
+**Decision.** Followers fork busy groups into two child processes, one at the live level and one at the next, and feed both the live log.
+**Code.** `rehearsal/`, `internal/fork/`, `fleet/rehearse.go`, `tail.go`, `kit/{explain,invariant}.go`.
+
+## Where a fork runs
+
+| option | why not |
+|---|---|
+| A second state machine in the host's process | A panic can be caught, but a loop takes a core until the host restarts, and an endless recursion or allocation ends the host. An application's `New` may also register its machine somewhere, so a second call is not safe. |
+| In the operator's tool | The tool lacks the application's code, and the state would cross the network. |
+| Start the host's command line again, and take over in `kit.Start` | It needs no line from the user, but all that `main` does before that call would happen twice. |
+| **The host's program, started with `serve-replay`** | Chosen. Programs already answer to that for `afloat replay`, so the card service was caught without a change. |
+
+A program that does not know the argument might do anything with it, and a test's binary would run its tests again. So a host starts only a program that links package `replay`.
+
+## What a fork is compared with
+
+The first idea was to tap the replica's own results. That shows nothing of the leak: no command of the card service answers with a merchant's balance. What changes is a message.
+To record effects on a serving replica would cost the main job, so a control fork makes them instead. It doubles the forks' work, and takes all of the comparing out of the host's process. It also names the command in which a trial hangs or panics.
+
+## Forks on two hosts
+
+Two replicas never capture their states at the same entry. So both run at the live level up to the later capture, and the driver names the end of every round. They can then be compared after each round by one hash for each rule.
+A difference counts only if their controls agree, so a kind whose results vary anyway fails nothing.
+
+## The log
+
+Reading the log back from the store needs no hook, but a kind on disk cuts its log every 8 MiB, which a slow restore would not outlast. A tail copies the applied entries of the forked groups alone, and ends when it is full. Other groups pay one test of a length for each batch.
+
+## Starvation
+
+At the lowest priority a process gets about a seventieth of a busy core. So a hang is counted in looks of the process's own guard, which starve with it; the priority drops only after the program has started; and a round leaves its remaining groups for the next after 10 s.

@@ -1,0 +1,163 @@
+package kit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+// scratchCacheBytes is small, since a host's forks share its memory.
+const scratchCacheBytes = 16 << 20
+
+// Scratch opens the service in an empty folder, for rehearsals and `afloat replay`. Pass the method itself to replay.Main.
+func (s *Service) Scratch(dir string) (afloat.Kind, io.Closer, error) {
+	return s.Kind(Storage{Dir: dir, CacheBytes: scratchCacheBytes})
+}
+
+// explainer runs a service's handlers, and describes each while [afloat.Kind.Explain] runs. A fork's process explains one command at a time.
+type explainer struct {
+	rules
+	// liveLevel is 0 unless a command is being explained. steps are that command's.
+	liveLevel uint16
+	steps     []statemachine.Step
+}
+
+// explained returns a kind that can take part in rehearsals.
+func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
+	e := &explainer{rules: rules{s}}
+	kind.OpenDisk = func(_ context.Context, r statemachine.Replica) (statemachine.OnDisk, afloat.Stamp, error) {
+		return db.Open(r.Group, e, func(afloat.GroupID, state.Work) {})
+	}
+	kind.Explain = func(sm afloat.StateMachine, c *afloat.Command, liveLevel uint16) ([]statemachine.Step, error) {
+		e.liveLevel, e.steps = liveLevel, nil
+		defer func() { e.liveLevel = 0 }()
+		err := sm.Apply([]*afloat.Command{c})
+		return e.steps, err
+	}
+	kind.Rules = slices.Concat(ruleNames(commandSort, s.commands), ruleNames(messageSort, s.messages), ruleNames(timerSort, s.timers))
+	return kind
+}
+
+func ruleNames[T any](sort string, handlers map[string]T) (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(handlers)) {
+		names = append(names, sort+" "+name)
+	}
+	return names
+}
+
+func (e *explainer) Command(tx *state.Tx, name string, payload []byte) (result []byte, refused bool, err error) {
+	err = e.watch(&Trace{tx: tx, sort: commandSort, name: name, payload: payload}, func() ([]byte, error) {
+		result, refused, err = e.rules.Command(tx, name, payload)
+		return result, err
+	})
+	return result, refused, err
+}
+
+func (e *explainer) Message(tx *state.Tx, name string, payload []byte) error {
+	return e.watch(&Trace{tx: tx, sort: messageSort, name: name, payload: payload}, func() ([]byte, error) { return nil, e.rules.Message(tx, name, payload) })
+}
+
+func (e *explainer) Timer(tx *state.Tx, name, id string) error {
+	return e.watch(&Trace{tx: tx, sort: timerSort, name: name, payload: encode(id)}, func() ([]byte, error) { return nil, e.rules.Timer(tx, name, id) })
+}
+
+// watch runs a handler, which returns a result only if it is a command's.
+func (e *explainer) watch(step *Trace, run func() ([]byte, error)) error {
+	if e.liveLevel == 0 {
+		_, err := run()
+		return err
+	}
+	watch := &state.Watch{LiveLevel: e.liveLevel}
+	step.tx.Watch = watch
+	result, err := run()
+	if step.tx.Watch = nil; err != nil {
+		return err
+	}
+	told := statemachine.Step{Rule: step.sort + " " + step.name, Input: fmt.Sprintf("at %q, %s", step.Key(), readable(step.payload))}
+	refused := false
+	if result != nil {
+		told.Result, refused = readableResult(result)
+	}
+	if !refused {
+		step.effects = netEffects(watch.Effects)
+		for _, effect := range step.effects {
+			told.Effects = append(told.Effects, readableEffect(effect))
+		}
+		for _, name := range slices.Sorted(maps.Keys(e.invariants)) {
+			if err := e.invariants[name].check(step); err != nil {
+				told.Broken = append(told.Broken, fmt.Sprintf("%s: %v", name, err))
+			}
+		}
+	}
+	e.steps = append(e.steps, told)
+	return nil
+}
+
+// netEffects keeps only what has come of each row and timer in the end, so that the order and number of a handler's writes do not count.
+func netEffects(all []state.Effect) (net []state.Effect) {
+	slices.SortStableFunc(all, func(a, b state.Effect) int {
+		if a.Verb != b.Verb || a.Verb >= state.Sends {
+			return cmp.Compare(a.Verb, b.Verb)
+		}
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
+	})
+	for _, e := range all {
+		if last := len(net) - 1; last >= 0 && e.Verb < state.Sends && net[last].Verb == e.Verb && net[last].Name == e.Name && net[last].ID == e.ID {
+			net[last].Value = e.Value
+		} else {
+			net = append(net, e)
+		}
+	}
+	return slices.DeleteFunc(net, func(e state.Effect) bool { return e.Verb == state.Stores && bytes.Equal(e.Before, e.Value) })
+}
+
+// readable returns a value in CBOR's diagnostic notation, which looks like JSON.
+func readable(value []byte) string {
+	text, err := cbor.Diagnose(value)
+	if err != nil { // A string may hold bytes that are no UTF-8.
+		return fmt.Sprintf("%q", value)
+	}
+	return text
+}
+
+func readableResult(result []byte) (_ string, refused bool) {
+	r := field.NewReader(result)
+	if !r.Bool() {
+		return readable(r.Rest()), false
+	}
+	r.Bytes()
+	return fmt.Sprintf("the refusal %q", r.Rest()), true
+}
+
+func readableEffect(e state.Effect) string {
+	named := e.Name
+	if e.ID != "" {
+		named = fmt.Sprintf("%s %q", e.Name, e.ID)
+	}
+	switch {
+	case e.Verb == state.Sends:
+		return fmt.Sprintf("sends %s to %q: %s", e.Name, e.ID, readable(e.Value))
+	case e.Verb == state.Publishes:
+		return fmt.Sprintf("publishes in %s: %s", e.Name, readable(e.Value))
+	case e.Verb == state.Stores && e.Value == nil:
+		return "deletes " + named
+	case e.Verb == state.Stores:
+		return fmt.Sprintf("stores %s: %s", named, readable(e.Value))
+	case e.Value == nil:
+		return "stops " + named
+	}
+	return fmt.Sprintf("sets %s to %s", named, time.Unix(0, int64(binary.BigEndian.Uint64(e.Value))).UTC().Format(time.RFC3339Nano))
+}

@@ -1,0 +1,189 @@
+package rehearsal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/fork"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// A pass makes the forks of one cast, and runs them in rounds until the rehearsal is over or all have ended.
+// In each round the driver names the entry up to which a group's forks run. So forks on different hosts always stand at the same one.
+
+const (
+	// maxRoundEntries bounds a group's entries in one round. With the pause between rounds, that paces the forks.
+	maxRoundEntries = 1000
+	// endTime bounds the call that ends a host's forks. Without it, they end with their lease.
+	endTime = 5 * time.Second
+)
+
+// standing is where one of a group's forks stands, on its host.
+type standing struct {
+	host afloat.HostID
+	progress
+}
+
+type pass struct {
+	*driver
+	session uint64
+	// forks has those that still run, by group. after has the entry after which each group's run at the next level.
+	forks map[afloat.GroupID][]standing
+	after map[afloat.GroupID]uint64
+}
+
+func (d *driver) pass(ctx context.Context, cast map[afloat.HostID][]candidate) error {
+	p := &pass{driver: d, session: 1 + rand.Uint64N(math.MaxUint64), after: map[afloat.GroupID]uint64{}}
+	defer p.end(ctx, cast)
+	if err := p.load(ctx, cast); err != nil {
+		return err
+	}
+	for last := false; len(p.forks) > 0 && !last && len(p.findings.Faults) == 0; {
+		began := time.Now()
+		if err := p.wait(ctx); err != nil {
+			return err
+		}
+		last = p.isOver()
+		p.take(p.callAll(ctx, p.nextRound(last)))
+		p.ran += time.Since(began)
+	}
+	return ctx.Err()
+}
+
+func (p *pass) end(ctx context.Context, cast map[afloat.HostID][]candidate) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTime)
+	defer cancel()
+	requests, trouble := map[afloat.HostID]Request{}, p.trouble
+	for id := range cast {
+		requests[id] = Request{Session: p.session, End: true}
+	}
+	p.callAll(ctx, requests)
+	p.trouble = trouble
+}
+
+// load returns once every host that answers has made its forks.
+func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) error {
+	requests := map[afloat.HostID]Request{}
+	for id, groups := range cast {
+		requests[id] = Request{Session: p.session, Start: &start{Groups: groups, MaxBytes: cmp.Or(p.MaxBytes, defaultMaxBytes)}}
+	}
+	replies := p.callAll(ctx, requests)
+	for slices.ContainsFunc(slices.Collect(maps.Values(replies)), func(r Reply) bool { return r.Loading }) {
+		if err := p.wait(ctx); err != nil {
+			return err
+		}
+		clear(requests)
+		for id := range replies {
+			requests[id] = Request{Session: p.session, Round: &round{}}
+		}
+		replies = p.callAll(ctx, requests)
+	}
+	for id, reply := range replies {
+		for _, c := range cast[id] {
+			if reply.Cannot != "" {
+				p.leaveOut(c.Group, reply.Cannot)
+			}
+		}
+	}
+	p.take(replies)
+	for group, forks := range p.forks {
+		for _, f := range forks {
+			p.after[group] = max(p.after[group], f.Applied)
+		}
+	}
+	return nil
+}
+
+func (p *pass) leaveOut(group afloat.GroupID, why string) {
+	if p.unfit[group] = true; !slices.Contains(p.left[why], group) {
+		p.left[why] = append(p.left[why], group)
+	}
+}
+
+func (p *pass) nextRound(last bool) map[afloat.HostID]Request {
+	requests := map[afloat.HostID]Request{}
+	for group, forks := range p.forks {
+		next := span{After: p.after[group], UpTo: math.MaxUint64}
+		for _, f := range forks {
+			next.UpTo = min(next.UpTo, f.Available, f.Applied+maxRoundEntries)
+		}
+		for _, f := range forks {
+			if requests[f.host].Round == nil {
+				requests[f.host] = Request{Session: p.session, Round: &round{Spans: map[afloat.GroupID]span{}, Last: last}}
+			}
+			requests[f.host].Round.Spans[group] = next
+		}
+		p.forked[group] = true
+	}
+	return requests
+}
+
+// take counts what a round has found, and keeps the forks that can go on.
+func (p *pass) take(replies map[afloat.HostID]Reply) {
+	all := map[afloat.GroupID][]standing{}
+	for _, id := range slices.Sorted(maps.Keys(replies)) {
+		for group, f := range replies[id].Forks {
+			if p.forks == nil || slices.ContainsFunc(p.forks[group], func(s standing) bool { return s.host == id }) {
+				all[group] = append(all[group], standing{id, f})
+			}
+		}
+		for _, rules := range replies[id].Rules {
+			for _, name := range rules {
+				p.rules[name] = true
+			}
+		}
+	}
+	p.forks = map[afloat.GroupID][]standing{}
+	for _, group := range slices.Sorted(maps.Keys(all)) {
+		p.count(group, all[group])
+		for _, f := range all[group] {
+			switch {
+			case f.Lasting:
+				p.leaveOut(group, f.Ended)
+			case f.Ended != "":
+				p.trouble = errors.New(f.Ended)
+			case !f.Final || f.Applied < f.Available:
+				p.forks[group] = append(p.forks[group], f)
+			}
+		}
+	}
+}
+
+// count takes the steps of one of a group's forks, since both have run the same. Either may have a fault that the other lacks.
+func (p *pass) count(group afloat.GroupID, forks []standing) {
+	found := fork.Findings{}
+	for _, f := range forks {
+		if len(found.Rules) == 0 {
+			found.Rules = f.Findings.Rules
+		}
+		if len(found.Faults) == 0 {
+			found.Faults = f.Findings.Faults
+		}
+	}
+	p.findings.Add(found)
+	if len(forks) < 2 || forks[0].Applied != forks[1].Applied || forks[0].Ended+forks[1].Ended != "" {
+		return
+	}
+	// What differs at the live level too is not the next level's doing.
+	a, b := forks[0], forks[1]
+	disagree := func(rule, what string) {
+		p.findings.AddFault(status.Fault{Sort: status.Disagreed, Rule: rule, Group: group, Detail: fmt.Sprintf(
+			"by entry %d, the forks on hosts %d and %d have %s, and they agree at the live level; the new rules are not deterministic", a.Applied, a.host, b.host, what)})
+	}
+	for _, rule := range slices.Sorted(maps.Keys(a.Trial.Digests)) {
+		if a.Trial.Digests[rule] != b.Trial.Digests[rule] && a.Control.Digests[rule] == b.Control.Digests[rule] {
+			disagree(rule, "other results or effects")
+		}
+	}
+	if a.Trial.Checksum != b.Trial.Checksum && a.Control.Checksum == b.Control.Checksum && a.Trial.Checksum != "" && b.Trial.Checksum != "" && a.Comparable {
+		disagree("", "other states")
+	}
+}

@@ -1,0 +1,228 @@
+// Package rehearsal tries an application's next level on live traffic, while a rollout can still go back. docs/rehearsal.md is the manual.
+//
+// Followers fork the states of some busy groups into processes of their own, and run the live log through each fork twice: at the live level,
+// and at the next. Only a [Report] leaves those processes. A fleet does all this by fleet.Client.Rehearse, and before a commit.
+//
+// [Run] is the driver, and a [Stage] is a host's part. The package assumes only that the driver's requests reach each stage.
+package rehearsal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/fork"
+)
+
+// Options say how much to rehearse. The zero value is what a commit does.
+type Options struct {
+	// Share is the part of the groups to fork, from 0 to 1. The busiest are taken. The default is a twentieth, but at least eight groups.
+	Share float64
+	// For is how long the forks run. By default they run for at least a second, and until they have seen 1,000 steps or five seconds have passed.
+	For time.Duration
+	// MaxBytes bounds the state and the log that one host's forks are given. A kind on disk may have four times as much. The default is 256 MiB.
+	MaxBytes int64
+}
+
+const (
+	defaultShare, leastGroups = 0.05, 8
+	defaultMaxBytes           = 256 << 20
+	// By default a rehearsal lasts for shortest, and then until it has enoughSteps or has lasted for longest.
+	shortest, longest, enoughSteps = time.Second, 5 * time.Second, 1000
+	// idleTime is how long a fleet must apply nothing to be called idle.
+	idleTime = time.Second
+	// maxForksOnHost bounds the groups that one host forks at a time.
+	maxForksOnHost = 16
+	// pause lies between two looks at the hosts, and between two rounds.
+	pause = 200 * time.Millisecond
+)
+
+// Fleet is how a driver reaches the stages.
+type Fleet struct {
+	Hosts []afloat.HostID
+	// Call has a host's [Stage.Serve] answer a request. It must wait for up to two minutes, and be safe for concurrent use.
+	Call func(context.Context, afloat.HostID, Request) (Reply, error)
+	// Interrupted, unless nil, is asked before each round. Its error ends the rehearsal.
+	Interrupted func() error
+}
+
+// Run rehearses. A failure of the next level is in the report: see [Report.Err]. An error means that the rehearsal could not be made, and may be tried again.
+func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
+	if !(o.Share >= 0 && o.Share <= 1) || o.For < 0 || o.MaxBytes < 0 {
+		return Report{}, fmt.Errorf("a rehearsal needs a share of 0 to 100%%, and a time and a bound that are not negative: %w", afloat.ErrInvalid)
+	}
+	d := &driver{Fleet: fleet, Options: o, left: map[string][]afloat.GroupID{}, unfit: map[afloat.GroupID]bool{}, forked: map[afloat.GroupID]bool{}, rules: map[string]bool{}}
+	for tries := 0; !d.isOver() && tries < maxFruitlessPasses; {
+		cast, err := d.chooseCast(ctx)
+		if err != nil || len(cast) == 0 {
+			return d.report(), err
+		}
+		before := d.steps()
+		if err := d.pass(ctx, cast); err != nil {
+			return d.report(), err
+		}
+		if tries++; d.steps() > before {
+			tries = 0
+		}
+	}
+	if d.ran == 0 && d.trouble != nil && len(d.findings.Faults) == 0 {
+		return d.report(), fmt.Errorf("no fork could be made; try again: %w", d.trouble)
+	}
+	return d.report(), nil
+}
+
+// maxFruitlessPasses is how many casts in a row may end without having seen a step.
+const maxFruitlessPasses = 3
+
+type driver struct {
+	Fleet
+	Options
+	raises   []Raise
+	findings fork.Findings
+	// ran is how long forks have run.
+	ran time.Duration
+	// forked has the groups whose forks have run, and unfit those that cannot be forked. left has the groups that were left out, by the reason.
+	forked, unfit map[afloat.GroupID]bool
+	left          map[string][]afloat.GroupID
+	// rules has the names of those that the forked kinds declare.
+	rules map[string]bool
+	// skipped is why the last look found nothing to fork, and trouble the last failure that need not last.
+	skipped string
+	trouble error
+}
+
+func (d *driver) steps() (n int) {
+	for _, r := range d.findings.Rules {
+		n += r.Runs
+	}
+	return n
+}
+
+func (d *driver) isOver() bool {
+	return len(d.findings.Faults) > 0 || d.ran >= cmp.Or(d.For, longest) || d.For == 0 && d.ran >= shortest && d.steps() >= enoughSteps
+}
+
+func (d *driver) wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(pause):
+	}
+	if d.Interrupted != nil {
+		return d.Interrupted()
+	}
+	return nil
+}
+
+// callAll gives some hosts their requests at once, and returns the replies of those that have answered.
+func (d *driver) callAll(ctx context.Context, requests map[afloat.HostID]Request) map[afloat.HostID]Reply {
+	replies := map[afloat.HostID]Reply{}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(256)
+	for id, req := range requests {
+		calls.Go(func() error {
+			reply, err := d.Call(ctx, id, req)
+			if mu.Lock(); err == nil {
+				replies[id] = reply
+			} else {
+				d.trouble = err
+			}
+			mu.Unlock()
+			return nil
+		})
+	}
+	_ = calls.Wait() // None fails.
+	return replies
+}
+
+// placed is a candidate on its host.
+type placed struct {
+	host afloat.HostID
+	candidate
+}
+
+// look returns the replicas that could be forked, by group.
+func (d *driver) look(ctx context.Context) map[afloat.GroupID][]placed {
+	requests := map[afloat.HostID]Request{}
+	for _, id := range d.Hosts {
+		requests[id] = Request{}
+	}
+	replies, groups := d.callAll(ctx, requests), map[afloat.GroupID][]placed{}
+	d.Hosts, d.skipped = slices.Sorted(maps.Keys(replies)), "no host that is past its probation supports a higher application level than its groups have"
+	if len(replies) == 0 {
+		d.skipped = fmt.Sprintf("no host takes part in rehearsals, as none of version 0.0.6 does (%v)", d.trouble)
+	}
+	for _, id := range d.Hosts {
+		for _, c := range replies[id].Replicas {
+			if !slices.Contains(d.raises, c.Raise) {
+				d.raises = append(d.raises, c.Raise)
+			}
+			if why := replies[id].Cannot; why != "" {
+				d.skipped = why
+			} else if d.unfit[c.Group] {
+				d.skipped = "no group could be forked"
+			} else {
+				groups[c.Group] = append(groups[c.Group], placed{id, c})
+			}
+		}
+	}
+	return groups
+}
+
+func appliedIn(replicas []placed) (applied uint64) {
+	for _, r := range replicas {
+		applied = max(applied, r.Applied)
+	}
+	return applied
+}
+
+// chooseCast waits for traffic, and returns the groups that each host is to fork. It returns none if there is nothing to rehearse.
+func (d *driver) chooseCast(ctx context.Context) (map[afloat.HostID][]candidate, error) {
+	before, began := d.look(ctx), time.Now()
+	for len(before) > 0 && time.Since(began) < max(idleTime, d.For-d.ran) {
+		if err := d.wait(ctx); err != nil {
+			return nil, err
+		}
+		now := d.look(ctx)
+		traffic := func(group afloat.GroupID) int64 { return int64(appliedIn(now[group]) - appliedIn(before[group])) }
+		groups := slices.Collect(maps.Keys(now))
+		rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+		slices.SortStableFunc(groups, func(a, b afloat.GroupID) int { return cmp.Compare(traffic(b), traffic(a)) })
+		if len(groups) > 0 && traffic(groups[0]) > 0 {
+			return d.cast(groups, now), nil
+		}
+		d.skipped = "the fleet is idle"
+	}
+	return nil, ctx.Err()
+}
+
+// cast gives each of the first groups to two followers, on the hosts that have the fewest forks. A leader forks only a group that has no follower.
+func (d *driver) cast(groups []afloat.GroupID, replicas map[afloat.GroupID][]placed) map[afloat.HostID][]candidate {
+	wanted := int(math.Ceil(cmp.Or(d.Share, defaultShare) * float64(len(groups))))
+	if d.Share == 0 {
+		wanted = max(wanted, leastGroups)
+	}
+	cast := map[afloat.HostID][]candidate{}
+	for _, group := range groups[:min(wanted, len(groups))] {
+		all := replicas[group]
+		level := slices.MaxFunc(all, func(a, b placed) int { return cmp.Compare(a.To, b.To) }).To
+		takers := slices.DeleteFunc(slices.Clone(all), func(r placed) bool {
+			return r.To < level || r.Leads && len(all) > 1 || len(cast[r.host]) >= maxForksOnHost
+		})
+		slices.SortStableFunc(takers, func(a, b placed) int { return cmp.Compare(len(cast[a.host]), len(cast[b.host])) })
+		for _, r := range takers[:min(2, len(takers))] {
+			cast[r.host] = append(cast[r.host], r.candidate)
+		}
+	}
+	return cast
+}

@@ -1,0 +1,225 @@
+package rehearsal_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
+	"github.com/afloat-raft/afloat/rehearsal"
+	"github.com/afloat-raft/afloat/replay"
+	"github.com/afloat-raft/afloat/statemachine"
+	"github.com/afloat-raft/afloat/status"
+)
+
+func TestMain(m *testing.M) {
+	replay.Main(replay.InMemory(kind))
+	os.Exit(m.Run())
+}
+
+// counter counts its commands. At level 2, each command names a mistake to make.
+type counter struct{ n uint64 }
+
+var kind = afloat.Kind{
+	Name: "counter", Level: 2, EqualSnapshots: true, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) },
+	Rules: []string{"count", "double", "rare"},
+	Explain: func(sm afloat.StateMachine, c *afloat.Command, _ uint16) ([]statemachine.Step, error) {
+		step := statemachine.Step{Rule: string(c.Data), Input: "\x1b[2J"}
+		err := sm.Apply([]*afloat.Command{c})
+		if step.Result = fmt.Sprintf("%q", c.Result); step.Rule == "leak" && c.Level == 2 {
+			step.Broken = []string{"a cent is gone"}
+		}
+		return []statemachine.Step{step}, err
+	},
+}
+
+func recurse(n uint64) uint64 { return recurse(n+1) + 1 } //nolint:staticcheck // That is the mistake.
+
+func (m *counter) Apply(batch []*afloat.Command) error {
+	for _, c := range batch {
+		m.n++
+		if c.Result = fmt.Append(nil, m.n); c.Level < 2 {
+			continue
+		}
+		fmt.Println("what a fork prints must do no harm")
+		switch string(c.Data) {
+		case "double":
+			m.n++
+		case "panic":
+			m.n /= m.n - m.n //nolint:staticcheck // That is the mistake.
+		case "error":
+			return errors.New("no such currency")
+		case "spin":
+			for m.n > 0 {
+				m.n |= 1
+			}
+		case "recurse":
+			m.n = recurse(0)
+		case "hoard":
+			for hoard := [][]byte{}; ; time.Sleep(10 * time.Millisecond) {
+				hoard = append(hoard, make([]byte, 256<<20)) // The pages are never touched.
+			}
+		case "answer at random":
+			c.Result = fmt.Append(nil, os.Getpid())
+		case "store at random":
+			m.n, c.Result = uint64(os.Getpid()), nil
+		}
+	}
+	return nil
+}
+
+func (m *counter) Query(context.Context, []byte) ([]byte, error) { return fmt.Append(nil, m.n), nil }
+func (m *counter) Restore(_ afloat.Point, r io.Reader) error {
+	return binary.Read(r, binary.BigEndian, &m.n)
+}
+
+func (m *counter) Snapshot(afloat.Point) func(io.Writer) error {
+	n := m.n
+	return func(w io.Writer) error { return binary.Write(w, binary.BigEndian, n) }
+}
+
+// theatre is three hosts with one group of counters.
+type theatre struct {
+	*afloattest.Cluster
+	t     *testing.T
+	fleet rehearsal.Fleet
+}
+
+func newTheatre(t *testing.T) *theatre {
+	testenv.NeedsRealClock(t)
+	c := afloattest.Start(t, 3, afloattest.Build{Release: afloat.V2(), Kinds: []afloat.Kind{kind}})
+	c.Create(1, kind.Name)
+	stages := map[afloat.HostID]*rehearsal.Stage{}
+	for _, id := range c.IDs() {
+		stages[id] = rehearsal.NewStage(c.Host(id), []afloat.Kind{kind})
+		t.Cleanup(stages[id].Close)
+	}
+	c.WaitHealthy(1, c.IDs()...)
+	return &theatre{c, t, rehearsal.Fleet{Hosts: c.IDs(), Call: func(ctx context.Context, id afloat.HostID, req rehearsal.Request) (rehearsal.Reply, error) {
+		return stages[id].Serve(ctx, req)
+	}}}
+}
+
+// rehearse runs a rehearsal while a client sends one command again and again. That client, and every replica, must see the live level alone.
+func (h *theatre) rehearse(command string, o rehearsal.Options) (rehearsal.Report, error) {
+	h.t.Helper()
+	ctx, stop := context.WithCancel(h.t.Context())
+	var client sync.WaitGroup
+	sent, session := 0, h.Host(1).Group(1).NewSession()
+	client.Go(func() {
+		for ctx.Err() == nil {
+			sent++
+			if got, err := session.Propose(h.t.Context(), []byte(command)); err != nil || string(got) != fmt.Sprint(sent) {
+				h.t.Errorf("command %d gives %q, %v", sent, got, err)
+				return
+			}
+		}
+	})
+	report, err := rehearsal.Run(h.t.Context(), h.fleet, o)
+	stop()
+	client.Wait()
+	for _, id := range h.IDs() {
+		if got, err := h.Host(id).Group(1).Read(h.t.Context(), nil); err != nil || string(got) != fmt.Sprint(sent) {
+			h.t.Errorf("after %d commands, host %d reads %q, %v", sent, id, got, err)
+		}
+	}
+	return report, err
+}
+
+func TestAMistakeAtTheNextLevelFailsTheRehearsalAndHarmsNoHost(t *testing.T) {
+	for command, want := range map[string]status.Fault{
+		"panic":            {Sort: status.Panicked, Rule: "panic", Detail: "divide by zero"},
+		"error":            {Sort: status.Failed, Rule: "error", Detail: "no such currency"},
+		"spin":             {Sort: status.Hung, Rule: "spin", Detail: "(*counter).Apply"},
+		"recurse":          {Sort: status.Crashed, Detail: "stack exceeds"},
+		"hoard":            {Sort: status.Crashed, Rule: "hoard", Detail: "of memory"},
+		"leak":             {Sort: status.BrokenInvariant, Rule: "leak", Detail: "a cent is gone"},
+		"answer at random": {Sort: status.Disagreed, Rule: "answer at random", Detail: "other results"},
+		"store at random":  {Sort: status.Disagreed, Detail: "other states"},
+	} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			report, err := newTheatre(t).rehearse(command, rehearsal.Options{})
+			if err != nil || !errors.Is(report.Err(), rehearsal.ErrFailed) {
+				t.Fatalf("%v\n%s", err, report)
+			}
+			if got := report.Faults[0]; got.Sort != want.Sort || got.Rule != want.Rule || !strings.Contains(got.Detail, want.Detail) {
+				t.Fatal(report)
+			}
+		})
+	}
+}
+
+func TestARehearsalShowsWhatChangesAndWhatItHasNotSeen(t *testing.T) {
+	t.Parallel()
+	for command, changes := range map[string]bool{"count": false, "double": true} {
+		report, err := newTheatre(t).rehearse(command, rehearsal.Options{For: time.Second})
+		if err != nil || report.Err() != nil || len(report.Rules) != 1 || len(report.Unseen) != 2 || !slices.Contains(report.Unseen, "rare") {
+			t.Fatalf("%v\n%s", err, report)
+		}
+		rule := report.Rules[0]
+		if changes && (rule.OtherResults != rule.Runs-1 || len(rule.Examples) != 1) || !changes && rule.OtherResults != 0 || strings.Contains(report.String(), "\x1b") {
+			t.Fatalf("%q", report)
+		}
+	}
+}
+
+func TestARehearsalSaysWhyItHasTriedNothing(t *testing.T) {
+	t.Parallel()
+	h := newTheatre(t)
+	want := func(words string, report rehearsal.Report, err error) {
+		t.Helper()
+		if err != nil || report.Err() != nil || report.Skipped == "" || !strings.Contains(report.String(), words) {
+			t.Fatalf("%v\n%s", err, report)
+		}
+	}
+	report, err := rehearsal.Run(t.Context(), h.fleet, rehearsal.Options{})
+	want("idle", report, err)
+	report, err = h.rehearse("panic", rehearsal.Options{MaxBytes: 4})
+	want("larger than --max-bytes", report, err)
+	if err := h.Leader(1).Upgrade(t.Context(), afloat.Level{App: 2}); err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range h.IDs() {
+		h.Eventually("the level has risen", func() bool { return h.Host(id).Group(1).Level().App == 2 })
+	}
+	report, err = rehearsal.Run(t.Context(), h.fleet, rehearsal.Options{})
+	want("higher application level", report, err)
+}
+
+// The calls of one follower fail, and so it is as good as dead.
+func TestARehearsalOutlastsOneFollowerButDoesNotPassWithoutAnyFork(t *testing.T) {
+	t.Parallel()
+	for lost := range 2 {
+		h := newTheatre(t)
+		call, victim := h.fleet.Call, h.Leader(1).Leader()%3+1
+		h.fleet.Call = func(ctx context.Context, id afloat.HostID, req rehearsal.Request) (rehearsal.Reply, error) {
+			if req.Session != 0 && (id == victim || lost == 1) {
+				return rehearsal.Reply{}, errors.New("connection refused")
+			}
+			return call(ctx, id, req)
+		}
+		if report, err := h.rehearse("panic", rehearsal.Options{}); lost == 0 && report.Err() == nil || lost == 1 && err == nil {
+			t.Fatalf("%v\n%s", err, report)
+		}
+	}
+}
+
+func TestARehearsalLeavesNoFiles(t *testing.T) {
+	h, scratch := newTheatre(t), t.TempDir()
+	t.Setenv("TMPDIR", scratch)
+	report, err := h.rehearse("panic", rehearsal.Options{})
+	if left, _ := os.ReadDir(scratch); err != nil || report.Err() == nil || len(left) > 0 {
+		t.Fatalf("%v, and it has left %v\n%s", err, left, report)
+	}
+}

@@ -1,0 +1,144 @@
+package rehearsal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// ErrFailed means that a fork has panicked, failed, hung, broken an invariant or disagreed with another at the next level.
+var ErrFailed = errors.New("the next level has failed its rehearsal")
+
+// Raise is a step of a kind from one application level to another.
+type Raise struct {
+	Kind string `json:"kind"`
+	From uint16 `json:"from"`
+	To   uint16 `json:"to"`
+}
+
+// Report is what a rehearsal has found. Its examples have the application's data.
+type Report struct {
+	Raises []Raise `json:"raises"`
+	// Skipped says why nothing was rehearsed, or is "".
+	Skipped string `json:"skipped,omitempty"`
+	// Groups were forked, and their forks ran for Ran. LeftOut has those that could not be, by the reason.
+	Groups  []afloat.GroupID            `json:"groups"`
+	Ran     time.Duration               `json:"ran_ns"`
+	LeftOut map[string][]afloat.GroupID `json:"left_out,omitempty"`
+	// Rules are those that have run, and Unseen the declared ones that have not.
+	Rules  []status.Rule `json:"rules"`
+	Unseen []string      `json:"unseen"`
+	// Faults fail the rehearsal. A result or an effect that differs does not, since a new level is meant to change something.
+	Faults []status.Fault `json:"faults"`
+}
+
+func (d *driver) report() Report {
+	r := Report{
+		Raises: d.raises, Groups: slices.Sorted(maps.Keys(d.forked)), Ran: d.ran.Round(time.Millisecond),
+		LeftOut: d.left, Rules: d.findings.Rules, Faults: d.findings.Faults,
+	}
+	switch {
+	case d.steps() > 0 || len(r.Faults) > 0:
+	case len(r.Groups) > 0:
+		r.Skipped = "the fleet is idle, or at least the groups that were forked"
+	default:
+		r.Skipped = cmp.Or(d.skipped, "no group could be forked")
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.rules)) {
+		ran := slices.ContainsFunc(r.Rules, func(rule status.Rule) bool { return rule.Name == name && rule.Runs > 0 })
+		if !ran && len(r.Faults) == 0 { // A fault cuts the rehearsal short.
+			r.Unseen = append(r.Unseen, name)
+		}
+	}
+	return r
+}
+
+// Err returns nil unless the rehearsal has failed. Its error then matches [ErrFailed], and names the first fault.
+func (r Report) Err() error {
+	if len(r.Faults) == 0 {
+		return nil
+	}
+	f := r.Faults[0]
+	first, _, _ := strings.Cut(f.Detail, "\n")
+	return fmt.Errorf("%w: %s: %s", ErrFailed, printable(headline(f)), printable(first))
+}
+
+func headline(f status.Fault) string {
+	if f.Rule == "" {
+		return string(f.Sort)
+	}
+	return fmt.Sprintf("%s in %s", f.Sort, f.Rule)
+}
+
+// String returns the report as lines for an operator.
+func (r Report) String() string {
+	var b strings.Builder
+	line := func(depth int, format string, args ...any) {
+		b.WriteString(strings.Repeat("  ", depth) + printable(fmt.Sprintf(format, args...)) + "\n")
+	}
+	var raises []string
+	for _, raise := range r.Raises {
+		raises = append(raises, fmt.Sprintf("%s from level %d to %d", raise.Kind, raise.From, raise.To))
+	}
+	if r.Skipped != "" {
+		line(0, "Nothing was rehearsed: %s.", r.Skipped)
+	} else {
+		line(0, "Rehearsed %s, on forks of %d groups, for %.1f s:", strings.Join(raises, " and "), len(r.Groups), r.Ran.Seconds())
+	}
+	for _, rule := range r.Rules {
+		if rule.OtherResults+rule.OtherEffects == 0 {
+			line(1, "%s: %d runs, all as now", rule.Name, rule.Runs)
+		} else {
+			line(1, "%s: %d runs, %d with another result, %d with other effects", rule.Name, rule.Runs, rule.OtherResults, rule.OtherEffects)
+		}
+		for _, e := range rule.Examples {
+			line(2, "group %d, entry %d: %s", e.Group, e.Index, e.Input)
+			for _, text := range e.Live {
+				line(3, "now   %s", text)
+			}
+			for _, text := range e.Next {
+				line(3, "next  %s", text)
+			}
+		}
+	}
+	if len(r.Unseen) > 0 && r.Skipped == "" {
+		line(1, "not seen, and so not tried: %s", strings.Join(r.Unseen, ", "))
+	}
+	for _, why := range slices.Sorted(maps.Keys(r.LeftOut)) {
+		line(1, "left out, groups %v: %s", slices.Sorted(slices.Values(r.LeftOut[why])), why)
+	}
+	for _, f := range r.Faults {
+		line(1, "FAILED: %s (%d in all)", headline(f), f.Times)
+		if f.Index != 0 {
+			line(2, "group %d, entry %d: %s", f.Group, f.Index, f.Input)
+		} else {
+			line(2, "group %d", f.Group)
+		}
+		for text := range strings.Lines(f.Detail) {
+			line(3, "%s", strings.TrimRight(strings.ReplaceAll(text, "\t", "    "), "\n"))
+		}
+	}
+	return b.String()
+}
+
+// printable escapes what a terminal would act on, since a report quotes clients' data.
+func printable(text string) string {
+	var b strings.Builder
+	for _, c := range text {
+		if unicode.IsPrint(c) {
+			b.WriteRune(c)
+		} else {
+			b.WriteString(strings.Trim(strconv.QuoteRune(c), "'"))
+		}
+	}
+	return b.String()
+}

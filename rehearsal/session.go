@@ -1,0 +1,278 @@
+package rehearsal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/fork"
+)
+
+const (
+	// tailBytes bounds the entries that wait for a host's forks. A fork that falls further behind ends when it has run those.
+	tailBytes = 64 << 20
+	// diskFactor is how many times its bound in memory the state of a kind on disk may take.
+	diskFactor = 4
+	// The scratch folder has a state three times, and a database needs room to compact. So a state may take this fraction of the free room.
+	freeRoomDivisor = 10
+	// loadTime bounds the making of a host's forks, and roundTime one round of them.
+	loadTime, roundTime = 10 * time.Minute, 90 * time.Second
+	// After roundBudget, a round leaves its other groups for the next, so that forks which are starved do not seem to hang.
+	roundBudget = 10 * time.Second
+)
+
+// progress is where one group's fork on one host stands.
+type progress struct {
+	// Applied is the last entry that it has run, and Available the last that it could. Final means that no more will be.
+	Applied   uint64 `json:"applied"`
+	Available uint64 `json:"available"`
+	Final     bool   `json:"final,omitempty"`
+	// Findings are those of the last round.
+	Findings fork.Findings `json:"findings"`
+	Control  outcome       `json:"control"`
+	Trial    outcome       `json:"trial"`
+	// Comparable means that equal states of its kind have equal checksums.
+	Comparable bool `json:"comparable,omitempty"`
+	// Ended says why the fork has ended, or is "". Lasting means that another try would fare no better.
+	Ended   string `json:"ended,omitempty"`
+	Lasting bool   `json:"lasting,omitempty"`
+}
+
+// outcome is what forks on different hosts are compared by.
+type outcome struct {
+	Digests  map[string]uint64 `json:"digests,omitempty"`
+	Checksum string            `json:"checksum,omitempty"`
+}
+
+// forked is a group's pair of forks.
+type forked struct {
+	Group afloat.GroupID
+	Raise
+	progress
+	tail *afloat.Tail
+	// weight is what each of its bytes counts against the session's room.
+	weight int64
+}
+
+// session is one rehearsal's forks on one host.
+type session struct {
+	id     uint64
+	host   *afloat.Host
+	cancel context.CancelFunc
+	expiry *time.Timer
+	// loaded is closed once the forks are made, and done once all is cleaned up.
+	loaded, done chan struct{}
+
+	// mu is held for a round. Until loaded is closed, the fields belong to the goroutine that loads.
+	mu             sync.Mutex
+	over           bool
+	cannot         error
+	control, trial *fork.Process
+	forks          []*forked
+	// room and freeRoom are what the forks may still take: by the driver's bound, in weighted bytes, and by the disk's.
+	room, freeRoom int64
+}
+
+func startSession(host *afloat.Host, id uint64, plan *start) *session {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &session{id: id, host: host, cancel: cancel, expiry: time.AfterFunc(lease, cancel), loaded: make(chan struct{}), done: make(chan struct{})}
+	s.room = diskFactor * min(plan.MaxBytes, 1<<50)
+	go func() {
+		defer close(s.done)
+		draft, err := disk.NewDraft(os.TempDir(), "afloat-rehearsal-")
+		if s.cannot = err; err == nil {
+			defer draft.Close()
+			s.cannot = s.load(ctx, draft.Path, plan.Groups)
+		}
+		close(s.loaded)
+		<-ctx.Done()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.over = true
+		for _, f := range s.forks {
+			f.end("")
+		}
+		for _, p := range []*fork.Process{s.control, s.trial} {
+			if p != nil {
+				p.Close()
+			}
+		}
+	}()
+	return s
+}
+
+// close may be called on nil.
+func (s *session) close() {
+	if s != nil {
+		s.expiry.Stop()
+		s.cancel()
+		<-s.done
+	}
+}
+
+func (s *session) load(ctx context.Context, dir string, groups []candidate) error {
+	free, err := disk.OS().Free(dir)
+	s.freeRoom = free / freeRoomDivisor
+	for _, p := range []**fork.Process{&s.control, &s.trial} {
+		var own string
+		if err == nil {
+			own, err = os.MkdirTemp(dir, "")
+		}
+		if err == nil {
+			*p, err = fork.Start(ctx, own)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, loadTime)
+	defer cancel()
+	for _, c := range groups {
+		f := &forked{Group: c.Group, Raise: c.Raise}
+		if s.forks = append(s.forks, f); s.trial.Kinds[c.Kind].Level < c.To {
+			f.giveUp(fmt.Sprintf("the program does not give replay the kind %q at level %d", c.Kind, c.To))
+		} else if err := s.makeFork(ctx, f, dir, tailBytes/len(groups)); errors.Is(err, errNoRoom) {
+			f.giveUp(err.Error())
+		} else if err != nil {
+			f.end(err.Error())
+		}
+	}
+	return nil
+}
+
+// makeFork writes a group's state to a file first, so that the replica does not wait for a process of low priority.
+func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes int) (err error) {
+	group := s.host.Group(f.Group)
+	if f.weight = diskFactor; s.trial.Kinds[f.Kind].OnDisk {
+		f.weight = 1
+	}
+	if f.tail, err = group.Tail(ctx, tailBytes); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, "state-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	saved, err := group.Backup(ctx, &boundedWriter{file, min(s.room/f.weight, s.freeRoom)}, 0)
+	if err = errors.Join(err, file.Close()); errors.Is(err, errNoRoom) {
+		return errNoRoom
+	} else if err != nil {
+		return err
+	}
+	s.spend(f, saved.Bytes)
+	f.Applied, f.Comparable = saved.Index, s.trial.Kinds[f.Kind].Comparable
+	state := fork.State{Kind: saved.Kind, File: file.Name(), Header: backend.Snapshot{
+		Position: backend.Position{Index: saved.Index, Term: saved.Term}, Levels: backend.Levels{Active: saved.Level, Pending: saved.Level}, Blob: 1, Size: saved.Bytes,
+	}}
+	deadline, _ := ctx.Deadline()
+	for _, p := range []*fork.Process{s.control, s.trial} {
+		if fault := p.Load(f.Group, state, time.Until(deadline)).Stopped; fault != nil {
+			f.giveUp("its state could not be restored: " + fault.Detail)
+			break
+		}
+	}
+	return nil
+}
+
+// spend reports whether there is room left.
+func (s *session) spend(f *forked, bytes int64) bool {
+	s.room, s.freeRoom = s.room-f.weight*bytes, s.freeRoom-bytes
+	return s.room > 0 && s.freeRoom > 0
+}
+
+var errNoRoom = errors.New("its state is larger than --max-bytes, or than a tenth of the free room under TMPDIR")
+
+type boundedWriter struct {
+	io.Writer
+	left int64
+}
+
+func (w *boundedWriter) Write(p []byte) (int, error) {
+	if w.left -= int64(len(p)); w.left < 0 {
+		return 0, errNoRoom
+	}
+	return w.Writer.Write(p)
+}
+
+func (f *forked) end(why string) {
+	if f.Ended = cmp.Or(f.Ended, why); f.tail != nil {
+		f.tail.Close()
+	}
+}
+
+func (f *forked) giveUp(why string) {
+	f.Lasting = true
+	f.end(why)
+}
+
+func (s *session) run(r *round) (Reply, error) {
+	s.expiry.Reset(lease)
+	select {
+	case <-s.loaded:
+	case <-time.After(time.Second):
+		return Reply{Loading: true}, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.over:
+		return Reply{}, errors.New("the host has ended its forks")
+	case s.cannot != nil:
+		return Reply{Cannot: s.cannot.Error()}, nil //nolint:nilerr // It is an answer, and no failure of the call.
+	}
+	reply := Reply{Forks: map[afloat.GroupID]progress{}, Rules: map[string][]string{}}
+	began, failed := time.Now(), false
+	for _, f := range s.forks {
+		f.Findings = fork.Findings{}
+		if span, asked := r.Spans[f.Group]; asked && f.Ended == "" && !failed && time.Since(began) < roundBudget { // After a fault the trial's process may be gone.
+			s.advance(f, span, r.Last, began.Add(roundTime))
+			failed = len(f.Findings.Faults) > 0 && f.Ended != ""
+		}
+		if f.Ended == "" {
+			f.Available, f.Final = f.tail.Last()
+			f.Available = max(f.Available, f.Applied)
+		}
+		reply.Forks[f.Group], reply.Rules[f.Kind] = f.progress, s.trial.Kinds[f.Kind].Rules
+	}
+	return reply, nil
+}
+
+// advance runs a span through the control, and then through the trial.
+func (s *session) advance(f *forked, span span, last bool, deadline time.Time) {
+	batch := fork.Batch{After: span.After, Entries: f.tail.Take(span.UpTo)}
+	batch.Entries = slices.DeleteFunc(batch.Entries, func(e backend.Entry) bool { return e.Index <= f.Applied })
+	run := func(p *fork.Process, into *outcome) (r fork.Reply) {
+		if r = p.Run(f.Group, batch, time.Until(deadline)); r.Stopped == nil && last {
+			sum := p.Sum(f.Group, time.Until(deadline))
+			r.Checksum, r.Stopped = sum.Checksum, sum.Stopped
+		}
+		*into = outcome{r.Digests, r.Checksum}
+		return r
+	}
+	control := run(s.control, &f.Control)
+	if control.Stopped != nil {
+		f.end("a fork has failed at the live level: " + control.Stopped.Detail)
+		return
+	}
+	batch.Level, batch.Expected = f.To, control.Steps
+	trial := run(s.trial, &f.Trial)
+	if f.Findings = trial.Findings; trial.Stopped != nil {
+		f.Findings.AddFault(*trial.Stopped)
+		f.end(string(trial.Stopped.Sort))
+	}
+	for _, e := range batch.Entries {
+		if f.Applied = e.Index; !s.spend(f, int64(len(e.Data))) {
+			f.tail.Close()
+		}
+	}
+}

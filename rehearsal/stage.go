@@ -1,0 +1,128 @@
+package rehearsal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/fork"
+)
+
+// lease is how long a host keeps its forks without a call from their driver.
+const lease = 3 * time.Minute
+
+// Stage is a host's part in rehearsals. It holds the forks of one at a time, and is safe for concurrent use.
+type Stage struct {
+	host  *afloat.Host
+	kinds []afloat.Kind
+
+	mu      sync.Mutex
+	session *session
+	closed  bool
+}
+
+// NewStage returns the stage of a host that was started with some kinds. Package fleet gives every host one.
+func NewStage(host *afloat.Host, kinds []afloat.Kind) *Stage { return &Stage{host: host, kinds: kinds} }
+
+// Request is a driver's call of a host. Pass it to [Stage.Serve] there. Its fields are not for other programs.
+type Request struct {
+	// Session is 0 to ask for the host's replicas. Otherwise the request has one of Start, Round and End.
+	Session uint64 `json:"session,string,omitzero"`
+	Start   *start `json:"start,omitempty"`
+	Round   *round `json:"round,omitempty"`
+	End     bool   `json:"end,omitempty"`
+}
+
+// Reply is the answer to a [Request]. Its fields are not for other programs.
+type Reply struct {
+	// Cannot says why the host can make no fork, or is "".
+	Cannot   string      `json:"cannot,omitempty"`
+	Replicas []candidate `json:"replicas,omitempty"`
+	// Loading means that the forks are still being made.
+	Loading bool                        `json:"loading,omitempty"`
+	Forks   map[afloat.GroupID]progress `json:"forks,omitempty"`
+	// Rules has the names of the rules of each kind that the program can fork.
+	Rules map[string][]string `json:"rules,omitempty"`
+}
+
+// candidate is a replica whose host's build supports a higher application level than its group has.
+type candidate struct {
+	Group afloat.GroupID `json:"group"`
+	Raise
+	Applied uint64 `json:"applied"`
+	Leads   bool   `json:"leads,omitempty"`
+}
+
+// start names the groups to fork, each with the level to try.
+type start struct {
+	Groups   []candidate `json:"groups"`
+	MaxBytes int64       `json:"max_bytes"`
+}
+
+// round has forks run on. With Last, they also hash their states.
+type round struct {
+	Spans map[afloat.GroupID]span `json:"spans,omitempty"`
+	Last  bool                    `json:"last,omitempty"`
+}
+
+// span takes a fork up to the entry UpTo. The entries after After run at the next level. All forks of a group get the same, so they can be compared.
+type span struct {
+	After uint64 `json:"after"`
+	UpTo  uint64 `json:"up_to"`
+}
+
+// Serve answers a driver. A new rehearsal ends any earlier one on this host.
+func (s *Stage) Serve(ctx context.Context, req Request) (Reply, error) {
+	if req.Session == 0 {
+		return s.survey(ctx)
+	}
+	s.mu.Lock()
+	if req.Start != nil && !s.closed && cannotFork() == "" {
+		s.session.close()
+		s.session = startSession(s.host, req.Session, req.Start)
+	}
+	current := s.session
+	s.mu.Unlock()
+	switch {
+	case current == nil || current.id != req.Session:
+		return Reply{}, errors.New("the host has restarted, or another rehearsal has begun on it")
+	case req.End:
+		current.close()
+		return Reply{}, nil
+	}
+	return current.run(cmp.Or(req.Round, &round{}))
+}
+
+// Close ends the forks, and deletes their files.
+func (s *Stage) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	s.session.close()
+}
+
+func cannotFork() string {
+	if !fork.Linked.Load() || fork.IsThisProcess() {
+		return fmt.Sprintf("the program does not call replay.Main, which runs forks when it is started with %s", fork.Argument)
+	}
+	return ""
+}
+
+func (s *Stage) survey(ctx context.Context) (Reply, error) {
+	groups, err := s.host.Groups(ctx)
+	reply := Reply{Cannot: cannotFork()}
+	for i := range groups {
+		g := &groups[i]
+		k := slices.IndexFunc(s.kinds, func(k afloat.Kind) bool { return k.Name == g.Kind })
+		if k >= 0 && g.Level.App != 0 && s.kinds[k].Level > g.Level.App && g.Stopped == "" && !g.OnProbation {
+			raise := Raise{Kind: g.Kind, From: g.Level.App, To: s.kinds[k].Level}
+			reply.Replicas = append(reply.Replicas, candidate{Group: g.Group, Raise: raise, Applied: g.Applied, Leads: g.Leader == s.host.ID()})
+		}
+	}
+	return reply, err
+}
