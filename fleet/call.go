@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
 	"time"
 )
 
@@ -10,3 +12,17 @@ import (
 func (c *Client) Call(ctx context.Context, to Host, timeout time.Duration, path string, request, reply any) error {
 	return c.call(ctx, to, timeout, path, request, reply)
 }
+
+// ReadOrder decodes the JSON of a request to an endpoint that was added with [Agent.Mount], and has it written to the audit log.
+// So it must hold no secret. A field that the value lacks is refused, since half an order must never be carried out.
+func (a *Agent) ReadOrder(r *http.Request, into any) error {
+	err := readBody(r, maxOrderBytes, into)
+	if data, _ := json.Marshal(into); err == nil { //nolint:errchkjson // It was read as JSON.
+		noteOrder(r, mountedOrder(data))
+	}
+	return err
+}
+
+type mountedOrder string
+
+func (o mountedOrder) auditText() string { return string(o) }

@@ -102,6 +102,7 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	groups := route.Serve(agent, s.admit)
 	h := &Host{agent: agent, db: db, client: &Client{groups: groups, admin: agent.Client()}, done: make(chan struct{})}
 	ownCuts.client.Store(h.client)
+	h.mountSwitches(s)
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		defer stop()

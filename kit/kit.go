@@ -17,6 +17,7 @@
 //	[NewMessage]            what one key can tell another, exactly once and in order
 //	[NewTimer]              what happens at a deadline
 //	[NewFeed]               what other systems can follow
+//	[NewSwitch]             what an operator turns on gradually
 //	[NewInvariant]          what a rehearsal checks before a new level is committed
 //
 // Each host process calls replay.Main with [Service.Scratch], and then [Start]. Commands and queries go through a [Client], which a host has, and any other process gets from [Dial].
@@ -59,6 +60,7 @@ type Service struct {
 	messages      map[string]func(*state.Tx, []byte) error
 	timers        map[string]func(*Tx, string)
 	invariants    map[string]*Invariant
+	switches      map[string]*Switch
 	// inUse is set once a database has been opened for the service.
 	inUse atomic.Bool
 }

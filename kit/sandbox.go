@@ -22,6 +22,8 @@ type Sandbox struct {
 	fleet   *memoryFleet
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	// settings counts those of switches. It needs the fleet's lock.
+	settings uint64
 }
 
 // NewSandbox starts a sandbox, whose clock shows the given time. It panics if the service has no name.

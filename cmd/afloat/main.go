@@ -58,7 +58,7 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	}
 	section("Try it", demoCommand(), localCommand())
 	section("Run a host", hostCommand(), startsDoors(superviseCommand()), doorCommand(), certsCommand(), storeCommand())
-	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(), growCommand(),
+	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), switchCommand(), repairCommand(), rebalanceCommand(), growCommand(),
 		fleetBackupCommand(), restoreCommand(), storageCommand(), groupCommand(), replayCommand(), serveReplayCommand())
 	section("Measure", benchCommand())
 	root.AddCommand(versionCommand())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/afloat-raft/afloat/kit"
@@ -27,6 +28,9 @@ type hold struct {
 // All money comes from the mint, the one account that may be overdrawn. So the accounts add up to 0, and none can overflow.
 const mint, maxMinted = "mint", 1 << 62
 
+// While its switch is on, the receiver of a payment gets a cent less, which goes to this account.
+const fees, feeCents = "fees", 1
+
 const (
 	errInvalid = kit.Refusal("a payment needs a receiver and a positive amount")
 	errFunds   = kit.Refusal("insufficient funds")
@@ -35,10 +39,12 @@ const (
 )
 
 var (
-	bank     = &kit.Service{Name: "payments"}
+	bank     = &kit.Service{Name: "payments", Level: 2}
 	account  = kit.NewValue[Account](bank, "account")
 	holds    = kit.NewTable[hold](bank, "holds")
 	payments = kit.NewFeed[Payment](bank, "payments")
+	// Level 2 brings a fee, which is off until an operator turns it on.
+	fee = kit.NewSwitch(bank, "fee", 2)
 
 	transfer = kit.NewCommand(bank, "transfer", func(tx *kit.Tx, p Payment) (Account, error) {
 		pay(tx, p) // A refusal takes this back too.
@@ -75,10 +81,29 @@ var (
 		a, _ := account.Get(v)
 		return a, nil
 	})
+
+	// A commit rehearses the next level on live payments, and refuses if this does not hold there.
+	_ = kit.NewInvariant(bank, "no money is made or lost", func(t *kit.Trace) error {
+		before, after := account.Change(t)
+		arrived, _ := credit.Received(t)
+		made := after.Cents - before.Cents - arrived
+		for _, sent := range credit.Sent(t) {
+			made += sent
+		}
+		if made != 0 {
+			return fmt.Errorf("%d cents are made", made)
+		}
+		return nil
+	})
 )
 
 func pay(tx *kit.Tx, p Payment) {
-	credit.Send(tx, p.To, p.Cents)
+	charged := int64(0)
+	if fee.On(tx) && tx.Key() != mint {
+		charged = feeCents
+		credit.Send(tx, fees, charged)
+	}
+	credit.Send(tx, p.To, p.Cents-charged)
 	payments.Publish(tx, p)
 }
 

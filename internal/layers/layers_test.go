@@ -21,7 +21,7 @@ var tiers = [][]string{
 	{"cmd", "examples", "test", "internal/layers"},
 	{"internal/cli", "internal/lab"},
 	{"kv", "kit", "clients"},
-	{"move"},
+	{"move", "switches"},
 	{"route"},
 	{"fleet", "afloattest"},
 	{"rehearsal"},

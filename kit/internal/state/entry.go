@@ -25,6 +25,7 @@ const (
 	opAdvance
 	opMove
 	opPack
+	opSetSwitch
 )
 
 // These are queries.
@@ -33,6 +34,7 @@ const (
 	opQueued
 	opUnread
 	opMoves
+	opSwitch
 )
 
 func (o op) begin(m route.Map) []byte {

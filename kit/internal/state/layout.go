@@ -29,6 +29,7 @@ const (
 	idSpace     space = 'i'
 	markSpace   space = 'm'
 	outbox      space = 'o'
+	switchSpace space = 's'
 	timerSpace  space = 't'
 	valueSpace  space = 'v'
 	waitSpace   space = 'w'

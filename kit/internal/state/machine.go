@@ -196,6 +196,8 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 		return m.changeFeed(o, &r)
 	case opMove:
 		return m.move(r.Rest())
+	case opSetSwitch:
+		return m.setSwitch(&r)
 	case opRelease:
 		m.capture.release(r.Uint())
 		return done.result(), nil
@@ -222,6 +224,8 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 		return field.AppendUint(done.result(), h.queued), nil
 	case o == opMoves:
 		return append(done.result(), h.moves...), nil
+	case o == opSwitch:
+		return answerWithSetting(from, string(r.Rest()), h.moves)
 	case o == opUnread:
 		return unread(from, h.moves, &r)
 	}

@@ -165,7 +165,10 @@ func (s store) Pass(cut uint64) uint64 {
 
 func (s store) Pack(slots route.Range) ([]byte, error) {
 	b := s.packMarks(s.head.pack(field.AppendUint(field.AppendUint(nil, s.head.time), s.head.seq)), slots)
-	var packErr error
+	b, packErr := s.packSwitches(b)
+	if packErr != nil {
+		return nil, packErr
+	}
 	err := s.scan(extentSpace.key(), after(extentSpace.key()), func(key, _ []byte) bool {
 		name := field.NewReader(key[1:])
 		b, packErr = s.packFeed(b, string(name.Bytes()))
@@ -179,6 +182,7 @@ func (s store) Unpack(giver afloat.GroupID, baggage []byte) (err error) {
 	s.head.time, s.head.seq = max(s.head.time, r.Uint()), max(s.head.seq, r.Uint())
 	s.unpackAgeing(&r)
 	s.unpackMarks(&r)
+	err = s.unpackSwitches(&r)
 	for r.Len() > 0 && err == nil {
 		err = s.unpackFeed(giver, &r)
 	}
