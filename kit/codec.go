@@ -31,10 +31,30 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func encode[T any](value T) []byte { return must(encoder.Marshal(&value)) }
+func marshal[T any](b []byte, value T) ([]byte, error) {
+	return shapeFor[T]().appendTo(b, reflect.ValueOf(&value).Elem())
+}
+
+func unmarshal[T any](library cbor.DecMode, data []byte) (T, error) {
+	var value T
+	into := reflect.ValueOf(&value).Elem()
+	if s := shapeFor[T](); s.kind != reflect.Invalid {
+		if rest := s.read(data, into); rest != nil && len(rest) == 0 {
+			return value, nil
+		}
+		into.SetZero()
+	}
+	err := library.Unmarshal(data, &value)
+	return value, err
+}
+
+// smallValueBytes is the room that an encoding begins with.
+const smallValueBytes = 48
+
+func encode[T any](value T) []byte { return must(marshal(make([]byte, 0, smallValueBytes), value)) }
 
 func decode[T any](data []byte) (value T, err error) {
-	if err = decoder.Unmarshal(data, &value); err != nil {
+	if value, err = unmarshal[T](decoder, data); err != nil {
 		err = fmt.Errorf("this build's %T cannot hold what another has written: %w", value, err)
 	}
 	return value, err

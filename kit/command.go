@@ -35,7 +35,7 @@ func (w *wrappedRefusal) Unwrap() error { return w.refusal }
 
 func encodeResult[R any](result R, err error) []byte {
 	if err == nil {
-		return append(field.AppendBool(nil, false), encode(result)...)
+		return must(marshal(field.AppendBool(make([]byte, 0, smallValueBytes), false), result))
 	}
 	refusal, _ := errors.AsType[Refusal](err)
 	return append(field.AppendBytes(field.AppendBool(nil, true), refusal), err.Error()...)
@@ -47,8 +47,7 @@ func decodeResult[R any](data []byte, err error) (result R, _ error) {
 	}
 	r := field.NewReader(data)
 	if refused := r.Bool(); !refused {
-		err = clientDecoder.Unmarshal(r.Rest(), &result)
-		return result, err
+		return unmarshal[R](clientDecoder, r.Rest())
 	}
 	refusal, text := Refusal(r.Bytes()), string(r.Rest())
 	if refusal == "" || string(refusal) == text {
@@ -59,7 +58,7 @@ func decodeResult[R any](data []byte, err error) (result R, _ error) {
 
 // newCall encodes a command or a query. It makes sure that the replicas can decode it, since one that they cannot would stop them all.
 func newCall[T any](name, key, id string, value T) (state.Call, error) {
-	payload, err := encoder.Marshal(&value)
+	payload, err := marshal(make([]byte, 0, smallValueBytes), value)
 	if size := len(key) + len(id) + len(payload); size > MaxCallBytes {
 		err = fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxCallBytes)
 	}
