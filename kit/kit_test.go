@@ -113,6 +113,11 @@ func (s scripted) build(d machinetest.Disk) (afloat.Kind, io.Closer, error) {
 	return s.Kind(Storage{Dir: d.Dir + "/state", FS: d.FS, CacheBytes: 1 << 20})
 }
 
+// buildWithoutCache writes back and evicts all rows after each batch.
+func (s scripted) buildWithoutCache(d machinetest.Disk) (afloat.Kind, io.Closer, error) {
+	return s.Kind(Storage{Dir: d.Dir + "/state", FS: d.FS, CacheBytes: 1})
+}
+
 func (s scripted) anyCommand(r *rand.Rand) afloat.Request {
 	verbs := strings.Fields("count count count delete scan scan send send set set stop publish refuse")
 	steps := make([]Step, 1+r.IntN(5))
@@ -134,7 +139,7 @@ func (s scripted) anyEntry(r *rand.Rand) afloat.Request {
 func TestTheReadyMachineKeepsTheRules(t *testing.T) {
 	old, next := newScripted(1, 0), newScripted(2, 2)
 	machinetest.Run(t, machinetest.Suite{Build: next.build, Old: old.build, Command: next.anyCommand})
-	machinetest.Run(t, machinetest.Suite{Build: next.build, Command: next.anyEntry, Histories: 2})
+	machinetest.Run(t, machinetest.Suite{Build: next.buildWithoutCache, Old: next.build, Command: next.anyEntry})
 
 	faulty := machinetest.Suite{Build: newScripted(2, 1).build, Old: old.build, Command: old.anyCommand, Length: 20}
 	if err := faulty.Check(t.TempDir()); err == nil || !strings.Contains(err.Error(), "the old build against the new") {

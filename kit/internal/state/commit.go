@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,6 +17,8 @@ import (
 // A chain goes on when its group's state is deleted, so that the loss of a deletion shows too.
 type series struct {
 	chain pebbledb.Chain
+	// machine is the last that was opened for the group, or nil.
+	machine atomic.Pointer[Machine]
 	// mu is held across a commit, but not across a sync. Whoever reads beside the group's machine takes a snapshot under it: see package pebbledb.
 	mu      sync.RWMutex
 	commits uint64
@@ -60,11 +63,11 @@ func (db *DB) loadSeries() (err error) {
 }
 
 // commit writes a group's batch, and closes it. Pebble's log keeps batches in order, so a crash loses only the last ones.
-func (db *DB) commit(group afloat.GroupID, b *pebble.Batch, o *pebble.WriteOptions) error {
+func (db *DB) commit(group afloat.GroupID, b *pebble.Batch) error {
 	files, s := db.guard.Files, db.seriesOf(group)
 	files.Scheduler.Start()
 	files.Scheduler.AwaitRoom(files.Fuse.Done())
-	err := db.guard.Use(func() error {
+	return db.guard.Use(func() error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.damage != nil {
@@ -77,10 +80,6 @@ func (db *DB) commit(group afloat.GroupID, b *pebble.Batch, o *pebble.WriteOptio
 		s.commits++
 		return b.Close()
 	})
-	if err == nil && o.Sync {
-		err = db.sync()
-	}
-	return err
 }
 
 // sync makes every commit durable. Pebble's log is one sequence, so it is enough to sync a record at its end.
@@ -114,7 +113,10 @@ func (db *DB) clear(group afloat.GroupID) error {
 	b := db.engine.NewBatch()
 	_ = b.DeleteRange(from.fullKey(nil), from.fullKey(endSpace.key()), nil)
 	defer s.countClear() // A scrub may have begun in between.
-	return db.commit(group, b, pebble.Sync)
+	if err := db.commit(group, b); err != nil {
+		return err
+	}
+	return db.sync()
 }
 
 func (s *series) countClear() {

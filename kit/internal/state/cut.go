@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -37,11 +36,11 @@ var errNoCapture = errors.New("this replica no longer has the state at that cut:
 type capture struct {
 	mu     sync.Mutex
 	cut    uint64
-	rows   *rows // nil if there is none
+	rows   *view // nil if there is none
 	expiry *time.Timer
 }
 
-func (c *capture) replace(cut uint64, captured *rows) {
+func (c *capture) replace(cut uint64, captured *view) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.drop()
@@ -61,7 +60,7 @@ func (c *capture) release(cut uint64) {
 func (c *capture) drop() {
 	if c.rows != nil {
 		c.expiry.Stop()
-		_ = c.rows.stored.from.Close() // A snapshot's Close cannot fail.
+		c.rows.close()
 		c.rows = nil
 	}
 }
@@ -70,7 +69,7 @@ func (c *capture) drop() {
 func (m *Machine) pass(cut uint64) {
 	if cut > m.head.cut {
 		m.head.cut = cut
-		m.capture.replace(cut, &rows{stored: stored{m.db.engine.NewSnapshot(), m.stored.group}, head: m.head, cells: maps.Clone(m.cells)})
+		m.capture.replace(cut, m.viewLocked(true))
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package state is the kit's state machine, without the application's types. It owns all that the kit stores or puts
 // in the log, as docs/formats/kit.md describes it.
 //
-// A group's state is a head and a set of rows, in a Pebble database that all groups of a host share. The package assumes
+// A group's state is a head and a set of rows, in a Pebble database that all groups of a host share, and in memory above it. The package assumes
 // that the application's [Rules] are deterministic. It guarantees that the rows depend only on the log, and that
 // after a crash they are as they were after some whole command, whose stamp is in the head.
 package state
@@ -49,6 +49,7 @@ type DB struct {
 	budget     atomic.Pointer[disk.Budget]
 
 	*opening
+	memory
 	series    sync.Map // afloat.GroupID to *series
 	watching  sync.WaitGroup
 	closeOnce sync.Once
@@ -64,6 +65,7 @@ type opening struct {
 func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
 	opened := time.Now()
 	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
+	db.cached.limit, db.pending.limit = cacheBytes*3/4, cacheBytes/2
 	err := files.MkdirAll(dir)
 	if err == nil {
 		db.lock, err = files.Lock(dir)
@@ -140,7 +142,7 @@ func (db *DB) openEngine(folder string, readOnly bool) (err error) {
 	o.EventListener.BackgroundError = func(err error) { noteFailure(files, err) }
 	// Pebble takes the room for its memtables out of the cache.
 	memtableBytes := min(max(db.cacheBytes/4, 256<<10), 64<<20)
-	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = db.cacheBytes+2*memtableBytes, uint64(memtableBytes), 4
+	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = db.cacheBytes/4+2*memtableBytes, uint64(memtableBytes), 4
 	o.LBaseMaxBytes, o.CompactionConcurrencyRange = 4*memtableBytes, func() (lower, upper int) { return 1, 4 }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Nearly every idempotency key is new. The other levels inherit this.
 	if db.engine, err = db.guard.Open(o); err == nil {

@@ -63,11 +63,14 @@ func tallyOn(t *testing.T, db *DB) *Machine {
 	return m
 }
 
-// countOnce applies command number n, whose key is n too.
+// countOnce applies command number n, whose key is n too, and writes it back.
 func countOnce(m *Machine, n uint64, padding []byte) error {
 	c := &afloat.Command{Data: (&Call{Key: fmt.Sprint(n), ID: "id", Payload: padding}).Command(oneGroup)}
 	binary.BigEndian.PutUint64(c.Stamp[:], n)
-	return m.Apply([]*afloat.Command{c})
+	if err := m.Apply([]*afloat.Command{c}); err != nil {
+		return err
+	}
+	return m.writeBackAs(c.Stamp)
 }
 
 // countOf takes a handler's panic for an error, as a host does.

@@ -111,7 +111,9 @@ func (tx *Tx) Publish(feed string, payload []byte) {
 	must(err)
 	row := binary.BigEndian.AppendUint64(make([]byte, 0, 32+len(tx.key)+len(tx.id)+len(payload)), m.cause.origin())
 	row = append(field.AppendBytes(field.AppendBytes(field.AppendUint(row, m.head.time), tx.key), tx.id), payload...)
-	tx.checkSize(feed, len(row))
+	if !tx.checkSize(feed, len(row)) {
+		return
+	}
 	for range maxDropped {
 		if e.dropped == e.last || e.bytes+countedBytes(row) <= e.retention {
 			break

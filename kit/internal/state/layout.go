@@ -39,8 +39,10 @@ const (
 func (s space) key() []byte { return append(make([]byte, 0, 64), byte(s)) }
 
 // of begins the keys of the rows that an application's key has in a space.
-func (s space) of(key string) []byte {
-	return field.AppendBytes(s.ofSlot(route.SlotOf(key)), key)
+func (s space) of(key string) []byte { return s.appendOf(make([]byte, 0, 64), key) }
+
+func (s space) appendOf(b []byte, key string) []byte {
+	return field.AppendBytes(binary.BigEndian.AppendUint16(append(b, byte(s)), uint16(route.SlotOf(key))), key)
 }
 
 // named is the key of a value or a timer.
@@ -231,19 +233,28 @@ func (s stored) getIfAny(key []byte) ([]byte, error) {
 	return value, errors.Join(err, it.Close())
 }
 
+func (s stored) iterate(lower, upper []byte) (*pebble.Iterator, error) {
+	return s.from.NewIter(&pebble.IterOptions{LowerBound: s.fullKey(lower), UpperBound: s.fullKey(upper)})
+}
+
+// valueAt never returns nil, which would stand for no row.
+func valueAt(it *pebble.Iterator) ([]byte, error) {
+	value, err := it.ValueAndErr()
+	if value == nil {
+		value = []byte{}
+	}
+	return value, err
+}
+
 // scan visits the rows from lower to just below upper in order, until visit returns false. The bytes are valid only during the call.
 func (s stored) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	it, err := s.from.NewIter(&pebble.IterOptions{LowerBound: s.fullKey(lower), UpperBound: s.fullKey(upper)})
+	it, err := s.iterate(lower, upper)
 	if err != nil {
 		return err
 	}
 	defer it.Close()
 	for it.First(); it.Valid(); it.Next() {
-		value, err := it.ValueAndErr()
-		if value == nil {
-			value = []byte{}
-		}
-		if err != nil || !visit(it.Key()[numberBytes:], value) {
+		if value, err := valueAt(it); err != nil || !visit(it.Key()[numberBytes:], value) {
 			return err
 		}
 	}

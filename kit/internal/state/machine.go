@@ -1,12 +1,11 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
@@ -50,8 +49,21 @@ type Machine struct {
 	rules  Rules
 	report func(afloat.GroupID, Work)
 
+	series *series
+
+	// mu is held by whoever changes the rows, the head or the stamp, and by any goroutine but the host's that reads them.
+	mu sync.Mutex
 	rows
 	stamp afloat.Stamp
+	// failure is why the rows cannot be used, if so. unwritten means that the database lacks some entry. version counts the changes of state.
+	failure   error
+	unwritten bool
+	version   uint64
+	// cachedNoted and pendingNoted are the bytes that the pools have on the machine's account.
+	cachedNoted, pendingNoted int
+
+	// tx is that of the running handler.
+	tx Tx
 	// level is the application level of the entry that is being applied.
 	level       uint16
 	cause       cause
@@ -69,12 +81,15 @@ type Machine struct {
 	slotsStored bool
 }
 
-// cellMaps are shared, since a host has thousands of machines and few of them apply at once.
-var cellMaps = sync.Pool{New: func() any { return map[string]cell{} }}
+var (
+	errUnfinished = errors.New("the replica has failed in the middle of a batch")
+	errRestoring  = fmt.Errorf("the replica is being restored: %w", ErrStaleTenure)
+	errShut       = fmt.Errorf("the replica is closed: %w", ErrStaleTenure)
+)
 
 // Open opens a group's machine. It calls report, which must not block, whenever the group's state has changed.
 func (db *DB) Open(group afloat.GroupID, rules Rules, report func(afloat.GroupID, Work)) (*Machine, afloat.Stamp, error) {
-	m := &Machine{db: db, rules: rules, report: report, rows: rows{stored: stored{db.engine, group}}}
+	m := &Machine{db: db, rules: rules, report: report, series: db.seriesOf(group), rows: rows{stored: stored{db.engine, group}}}
 	m.timers.space, m.ids.space = timerQueue, idQueue
 	err := db.Err()
 	if err == nil {
@@ -89,6 +104,8 @@ func (db *DB) Open(group afloat.GroupID, rules Rules, report func(afloat.GroupID
 	if err != nil {
 		return nil, m.stamp, err
 	}
+	db.enrol(m)
+	m.series.machine.Store(m)
 	m.reportWork(m.head)
 	return m, m.stamp, nil
 }
@@ -129,39 +146,50 @@ func (m *Machine) reportWork(before head) {
 	m.report(m.stored.group, w)
 }
 
+// check returns why the state cannot be used, or nil. The caller holds the lock.
+func (m *Machine) check() error {
+	m.series.mu.RLock()
+	defer m.series.mu.RUnlock()
+	return cmp.Or(m.db.Err(), m.series.damage, m.failure)
+}
+
 // Apply implements [afloat.StateMachine].
 func (m *Machine) Apply(batch []*afloat.Command) error {
-	m.cells = cellMaps.Get().(map[string]cell)
 	before := m.head
-	m.traced, m.stopwatch.now = before.sum, int64(m.db.Elapsed())
-	for i, c := range batch {
-		var err error
+	if err := m.applyBatch(batch); err != nil {
+		return err
+	}
+	m.reportWork(before)
+	m.db.trim()
+	return nil
+}
+
+func (m *Machine) applyBatch(batch []*afloat.Command) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.check(); err != nil {
+		return err
+	}
+	defer m.account()
+	m.failure, m.version = errUnfinished, m.version+1 // A handler may panic.
+	m.traced, m.stopwatch.now = m.head.sum, int64(m.db.Elapsed())
+	m.tracksMoves = m.moves.Watched() // A mover that begins to watch later finds this whole batch by its scan.
+	for _, c := range batch {
 		if c.Result, err = m.apply(c); err != nil {
 			return fmt.Errorf("entry %d: %w", c.Index, err)
 		}
 		m.traceRows()
-		if i == len(batch)-1 || len(m.cells) >= maxCells {
-			if err := m.write(c.Stamp, pebble.NoSync); err != nil {
-				return err
-			}
+		m.stamp, m.unwritten = c.Stamp, true
+		if err = m.tellMover(); err == nil && m.mustWriteBack() {
+			err = m.writeBack()
+		}
+		if err != nil {
+			return err
 		}
 	}
-	cellMaps.Put(m.cells)
-	m.cells, m.cause = nil, cause{}
-	m.reportWork(before)
+	m.compact()
+	m.failure, m.cause = nil, cause{}
 	return nil
-}
-
-// write stores the changes, the head and a stamp in one atomic step.
-func (m *Machine) write(stamp afloat.Stamp, o *pebble.WriteOptions) error {
-	b := m.db.engine.NewBatch()
-	changed := m.copyInto(b)
-	m.stamp = stamp
-	m.storeHead(b, stamp)
-	err := m.db.commit(m.stored.group, b, o)
-	m.tellMover(changed)
-	m.forgetCells()
-	return err
 }
 
 func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
@@ -205,20 +233,17 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 	return malformed.result(), nil
 }
 
-// Query implements [afloat.StateMachine]. It reads a snapshot of the database, so it can run beside Apply.
+// Query implements [afloat.StateMachine]. It reads a view, so it can run beside Apply.
 func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	r := field.NewReader(query)
 	o, founded := readOp(&r)
-	snapshot, err := m.db.snapshotOf(m.stored.group)
+	from, err := m.view(o != opQuery && o != opQueued && o != opMoves)
 	if err != nil {
 		return nil, err
 	}
-	defer snapshot.Close()
-	from := stored{snapshot, m.stored.group}
-	h, _, err := from.head()
-	if err != nil {
-		return nil, err
-	}
+	defer m.db.trim()
+	defer from.close()
+	h := &from.head
 	switch {
 	case o == opQueued:
 		return field.AppendUint(done.result(), h.queued), nil
@@ -232,23 +257,44 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	switch call := readCall(&r); {
 	case r.Err() != nil || o != opQuery:
 		return malformed.result(), nil
-	case !h.meet(from.group, founded):
+	case !h.meet(from.stored.group, founded):
 		return wrongGroup.result(), nil
 	case !h.owns(route.SlotOf(call.Key)):
 		return h.elsewhere(), nil
 	default:
-		result, err := m.rules.Query(&View{from, call.Key}, call.Name, call.Payload)
+		result, err := m.rules.Query(&View{from: from, key: call.Key}, call.Name, call.Payload)
 		return append(done.result(), result...), err
 	}
 }
 
 // Sync implements statemachine.OnDisk. Groups that sync together share one sync of the database's log.
 func (m *Machine) Sync(at afloat.Point) (afloat.Stamp, error) {
-	return at.Stamp, m.write(at.Stamp, pebble.Sync)
+	if err := m.writeBackAs(at.Stamp); err != nil {
+		return at.Stamp, err
+	}
+	return at.Stamp, m.db.sync()
+}
+
+func (m *Machine) writeBackAs(stamp afloat.Stamp) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer m.account()
+	if m.failure == nil {
+		m.stamp = stamp
+		m.failure = m.writeBack()
+	}
+	return m.failure
 }
 
 // Close implements statemachine.OnDisk.
 func (m *Machine) Close(removed bool) {
+	m.mu.Lock()
+	if m.failure == nil && m.unwritten && !removed {
+		m.failure = m.writeBack() // If that fails, the log is applied again.
+	}
+	m.mu.Unlock()
+	m.dropRows(errShut)
+	m.db.discharge(m)
 	m.capture.replace(0, nil)
 	m.moves.Close()
 	m.report(m.stored.group, Work{Due: Never, Moves: m.moves})

@@ -89,7 +89,9 @@ type post struct {
 func (tx *Tx) Send(key, name string, payload []byte) {
 	tx.note(Sends, name, key, payload)
 	m, to := tx.machine, route.SlotOf(key)
-	tx.checkSize(name, len(key)+len(payload))
+	if !tx.checkSize(name, len(key)+len(payload)) {
+		return
+	}
 	l, h := letter{route.SlotOf(tx.key), m.level, key, name, payload}, &m.head
 	if h.owns(to) && !m.backlog.has(l.from, to) && len(m.local) < maxLocal { // It must not overtake a message in the outbox.
 		m.local = append(m.local, l)
@@ -286,15 +288,18 @@ var ErrStaleTenure = errors.New("the group's state has changed since its last re
 // Outbox visits in order the undelivered messages of the slots that a group serves, from after one number up to another, until visit returns false.
 // It fails unless the machine is in the given tenure, and has come as far as that number.
 func (db *DB) Outbox(group afloat.GroupID, tenure, after, upTo uint64, visit func(Message) bool) error {
-	snapshot, err := db.snapshotOf(group)
+	m := db.seriesOf(group).machine.Load()
+	if m == nil {
+		return ErrStaleTenure
+	}
+	from, err := m.view(true)
 	if err != nil {
 		return err
 	}
-	defer snapshot.Close()
-	from := stored{snapshot, group}
-	h, _, err := from.head()
-	if err != nil || h.seq < upTo || h.tenure != tenure {
-		return cmp.Or(err, ErrStaleTenure)
+	defer from.close()
+	h := &from.head
+	if h.seq < upTo || h.tenure != tenure {
+		return ErrStaleTenure
 	}
 	return from.scan(outbox.at(after+1), outbox.at(upTo+1), func(key, row []byte) bool {
 		sender, _ := slotOf(key)

@@ -40,17 +40,19 @@ func (m *Machine) move(step []byte) ([]byte, error) {
 	return append(done.result(), result...), err
 }
 
-// tellMover passes on the changes that have just been written.
-func (m *Machine) tellMover(changed []string) {
-	if !m.moves.Watched() {
-		return
-	}
-	for _, name := range changed {
-		key := []byte(name)
+// tellMover passes on the changes of an entry.
+func (m *Machine) tellMover() error {
+	for _, key := range m.moved {
 		if slot, moves := slotOf(key); moves {
-			m.moves.Changed(slot, key, m.cells[name].value)
+			value, err := m.peek(key)
+			if err != nil {
+				return err
+			}
+			m.moves.Changed(slot, key, value)
 		}
 	}
+	m.moved = nil
+	return nil
 }
 
 // walk visits the rows of some slots from a cursor on, and also the messages of other slots, which lie between theirs.
@@ -87,13 +89,13 @@ func cloneRow(r move.Row) move.Row {
 type store struct{ *Machine }
 
 func (s store) Scan(slots route.Range, cursor []byte) (rows []move.Row, next []byte, err error) {
-	snapshot, err := s.db.snapshotOf(s.stored.group) // The mover reads beside Apply.
+	from, err := s.view(true) // The mover reads beside Apply.
 	if err != nil {
 		return nil, nil, err
 	}
-	defer snapshot.Close()
+	defer from.close()
 	size := 0
-	next, err = walk(stored{snapshot, s.stored.group}, slots, cursor, func(row move.Row, theirs bool) bool {
+	next, err = walk(from, slots, cursor, func(row move.Row, theirs bool) bool {
 		if size >= move.PageBytes {
 			return false
 		} else if theirs {

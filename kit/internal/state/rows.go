@@ -1,131 +1,170 @@
 package state
 
 import (
+	"bytes"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/btree"
 )
 
-// maxCells bounds the rows that are kept in memory between commands, and so the cost of a scan.
-const maxCells = 1024
-
-// rows is a group's state while a batch is applied: the stored rows, and the changes that are not written yet.
+// rows is a group's present state: the stored rows, and above them the changes that are not written back yet.
 type rows struct {
 	stored stored
 	head   head
-	cells  map[string]cell
-	// undo has what each change since the last savepoint replaced.
-	undo []change
+	// cached has the changes to rows that are likely to be used again, and as many clean ones as there is room for.
+	// pending has the changes to all other rows, and is emptied when they are written back.
+	cached, pending table
+	// ordered has the changes in the order of their keys. Only scans and views need that, so it is brought up to date for them.
+	ordered *btree.BTreeG[change]
+
+	// undo has what each change has replaced since the savepoint, while there is one. Its bytes are in undoBytes.
+	undoable  bool
+	undo      []change
+	undoBytes []byte
+	// moved has the keys that have changed, while tracksMoves is set.
+	tracksMoves bool
+	moved       [][]byte
 }
 
-// cell is a row that was read or changed. Its value is nil if there is no such row.
-type cell struct {
-	value []byte
-	dirty bool
+// change is a row's value, which is nil if there is no such row.
+type change struct{ key, value []byte }
+
+// isCached reports whether the rows of a key's space are worth keeping in memory once they are stored.
+// Every space that a query's handler can read must be: see [Machine.viewLocked].
+func isCached(key []byte) bool {
+	s := space(key[0])
+	return s == valueSpace || s == timerSpace || s == extentSpace || s == cursorSpace || s == switchSpace
 }
 
-type change struct {
-	key string
-	was cell
+func (r *rows) tableOf(key []byte) *table {
+	if isCached(key) {
+		return &r.cached
+	}
+	return &r.pending
 }
 
-func (r *rows) get(key []byte) ([]byte, error) {
-	if c, known := r.cells[string(key)]; known {
-		return c.value, nil
+// peek is get, but that the value is valid only until the next change.
+func (r *rows) peek(key []byte) ([]byte, error) {
+	if known := r.tableOf(key).get(key); known != nil {
+		return known.value(), nil
 	}
 	value, err := r.stored.get(key)
-	if err == nil {
-		r.cells[string(key)] = cell{value: value}
+	if err == nil && isCached(key) && len(key) <= MaxRowBytes {
+		r.cached.put(key, value, 0)
 	}
 	return value, err
 }
 
+func (r *rows) get(key []byte) ([]byte, error) {
+	value, err := r.peek(key)
+	return bytes.Clone(value), err
+}
+
 // replace changes a row whose present value the caller knows. A nil value stands for no row.
 func (r *rows) replace(key, old, value []byte) {
-	name := string(key)
-	r.undo = append(r.undo, change{name, cell{old, r.cells[name].dirty}})
-	r.cells[name] = cell{value, true}
+	if r.undoable {
+		r.undo = append(r.undo, change{r.keepForUndo(key), r.keepForUndo(old)})
+	}
+	if r.tracksMoves {
+		r.moved = append(r.moved, bytes.Clone(key))
+	}
 	r.head.sum += hashOf(key, value) - hashOf(key, old)
+	flags := dirty | unordered
+	if old == nil {
+		flags |= onlyHere
+	}
+	r.tableOf(key).put(key, value, flags)
+}
+
+func (r *rows) keepForUndo(b []byte) []byte {
+	if len(b) == 0 {
+		return b
+	}
+	r.undoBytes = append(r.undoBytes, b...)
+	return r.undoBytes[len(r.undoBytes)-len(b):]
 }
 
 // set changes a row, or with nil deletes it.
 func (r *rows) set(key, value []byte) error {
-	old, err := r.get(key)
+	old, err := r.peek(key)
 	if err == nil && (old != nil || value != nil) {
 		r.replace(key, old, value)
 	}
 	return err
 }
 
-// savepoint begins changes that rollBack can undo.
+// savepoint begins changes that rollBack can undo, until release is called.
 func (r *rows) savepoint() head {
-	r.undo = r.undo[:0]
+	r.undoable = true
 	return r.head
 }
 
 func (r *rows) rollBack(to head) {
 	for _, c := range slices.Backward(r.undo) {
-		r.cells[c.key] = c.was
+		r.tableOf(c.key).put(c.key, c.value, dirty|unordered)
 	}
 	r.head = to
 }
 
+func (r *rows) release() {
+	if r.undoable, r.undo, r.undoBytes = false, r.undo[:0], r.undoBytes[:0]; cap(r.undoBytes) > chunkBytes {
+		r.undo, r.undoBytes = nil, nil
+	}
+}
+
+// order returns the changes in order, and keeps later ones from showing there. Without all, only those to cached spaces are up to date.
+func (r *rows) order(all bool) *btree.BTreeG[change] {
+	if r.ordered == nil {
+		r.ordered = btree.NewG(8, func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 })
+	}
+	if r.orderTable(&r.cached); all {
+		r.orderTable(&r.pending)
+	}
+	return r.ordered.Clone()
+}
+
+func (r *rows) orderTable(t *table) {
+	for _, changed := range t.flagged(nil, t.unordered, unordered) {
+		if changed[0] &^= unordered; changed.is(absent) && changed.is(onlyHere) {
+			r.ordered.Delete(change{key: changed.key()})
+		} else {
+			copied := slices.Clone(changed[:changed.bytes()])
+			r.ordered.ReplaceOrInsert(change{copied.key(), copied.value()})
+		}
+	}
+	t.unordered = t.unordered[:0]
+}
+
 // scan is [stored.scan] for the rows as they are when it is called, so visit may change them.
 func (r *rows) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	var changed []change
-	for key, c := range r.cells {
-		if c.dirty && key >= string(lower) && key < string(upper) {
-			changed = append(changed, change{key, c})
-		}
-	}
-	slices.SortFunc(changed, func(a, b change) int { return strings.Compare(a.key, b.key) })
-	more := true
-	visitChanged := func() {
-		if c := changed[0]; c.was.value != nil {
-			more = visit([]byte(c.key), c.was.value)
-		}
-		changed = changed[1:]
-	}
-	err := r.stored.scan(lower, upper, func(key, value []byte) bool {
-		replaced := false
-		for more && len(changed) > 0 && changed[0].key <= string(key) {
-			replaced = changed[0].key == string(key)
-			visitChanged()
-		}
-		more = more && (replaced || visit(key, value))
-		return more
-	})
-	for err == nil && more && len(changed) > 0 {
-		visitChanged()
-	}
-	return err
+	return layers{r.stored, r.order(!isCached(lower) || lower[0] != upper[0])}.scan(lower, upper, visit)
 }
 
-// copyInto adds the changes to a batch, and returns their keys. It sorts them, since Pebble inserts neighbours faster.
-func (r *rows) copyInto(b *pebble.Batch) []string {
-	keys := make([]string, 0, len(r.cells))
-	for key, c := range r.cells {
-		if c.dirty {
-			keys = append(keys, key)
-		}
-	}
-	slices.Sort(keys)
+// newBatch returns a batch with the changes. It sorts them, since Pebble inserts neighbours faster.
+func (r *rows) newBatch(engine *pebble.DB) *pebble.Batch {
+	changes := make([]record, 0, len(r.pending.dirty)+len(r.cached.dirty))
+	changes = r.cached.flagged(r.pending.flagged(changes, r.pending.dirty, dirty), r.cached.dirty, dirty)
+	changes = slices.DeleteFunc(changes, func(c record) bool { return c.is(absent) && c.is(onlyHere) })
+	slices.SortFunc(changes, func(a, b record) int { return bytes.Compare(a.key(), b.key()) })
+	b := engine.NewBatchWithSize(1024 + r.pending.dirtyBytes + r.cached.dirtyBytes + 4*len(changes))
 	full := r.stored.fullKey(nil)
-	for _, key := range keys {
-		full = append(full[:numberBytes], key...)
-		if value := r.cells[key].value; value == nil {
+	for _, c := range changes {
+		if full = append(full[:numberBytes], c.key()...); c.is(absent) {
 			_ = b.Delete(full, nil) // Only an indexed batch can fail.
 		} else {
-			_ = b.Set(full, value, nil)
+			_ = b.Set(full, c.value(), nil)
 		}
 	}
-	return keys
+	return b
 }
 
-// forgetCells follows the write of the changes.
-func (r *rows) forgetCells() {
-	clear(r.cells)
-	clear(r.undo)
-	r.undo = r.undo[:0]
+// clean follows the write of the changes.
+func (r *rows) clean() {
+	t := &r.cached
+	for _, c := range t.flagged(nil, t.dirty, dirty) {
+		c[0] &^= dirty | onlyHere | unordered
+	}
+	t.dirty, t.unordered, t.dirtyBytes = nil, nil, 0
+	r.pending, r.ordered = table{}, nil
 }

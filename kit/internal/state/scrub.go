@@ -58,7 +58,7 @@ func (db *DB) scrubGroup(ctx context.Context, group afloat.GroupID) error {
 	if err != nil || stamp == (afloat.Stamp{}) { // Rows without a head are being restored.
 		return err
 	}
-	sum, err := from.writeTo(pacedDiscard{ctx, db.budget.Load()}, h)
+	sum, err := writeSnapshot(pacedDiscard{ctx, db.budget.Load()}, from, h)
 	if err != nil || sum == h.sum {
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/move"
@@ -27,11 +25,11 @@ func isRowKey(key []byte) bool {
 	return len(key) > 0 && space(key[0]) != headSpace && space(key[0]) != endSpace
 }
 
-// writeTo writes a snapshot, and returns the sum of the rows that it has read.
-func (s stored) writeTo(w io.Writer, h head) (sum uint64, err error) {
+// writeSnapshot writes a snapshot, and returns the sum of the rows that it has read.
+func writeSnapshot(w io.Writer, from reader, h head) (sum uint64, err error) {
 	b := field.AppendBytes(nil, h.appendTo(nil))
 	var writeErr error
-	err = s.scan(after(headSpace.key()), endSpace.key(), func(key, value []byte) bool {
+	err = from.scan(after(headSpace.key()), endSpace.key(), func(key, value []byte) bool {
 		if b, sum = appendRow(b, key, value), sum+hashOf(key, value); len(b) >= pageBytes {
 			_, writeErr = w.Write(b)
 			b = b[:0]
@@ -46,7 +44,11 @@ func (s stored) writeTo(w io.Writer, h head) (sum uint64, err error) {
 
 // Snapshot implements [afloat.StateMachine]. It checks the rows against the running sum, so that no damage spreads to a peer.
 func (m *Machine) Snapshot(at afloat.Point) func(io.Writer) error {
-	snapshot, h := m.db.engine.NewSnapshot(), m.head
+	from, err := m.view(true)
+	if err != nil {
+		return func(io.Writer) error { return err }
+	}
+	h := from.head
 	if at.Recovering {
 		h.owned, h.tenure, h.moves = nil, h.tenure+1, move.Doubt(h.moves, int(h.founded))
 		if m.rules.HasMessages() {
@@ -54,8 +56,8 @@ func (m *Machine) Snapshot(at afloat.Point) func(io.Writer) error {
 		}
 	}
 	return func(w io.Writer) error {
-		defer snapshot.Close()
-		sum, err := stored{snapshot, m.stored.group}.writeTo(w, h)
+		defer from.close()
+		sum, err := writeSnapshot(w, from, h)
 		if err == nil && sum != h.sum {
 			return fmt.Errorf("%w: %w", errWrongSum, afloat.ErrStateDamaged)
 		}
@@ -75,6 +77,7 @@ func (m *Machine) Checksum() func(io.Writer) error {
 // Restore implements [afloat.StateMachine]. The head goes first and comes back last, so a crash leaves the old state, none, or the new one.
 func (m *Machine) Restore(at afloat.Point, from io.Reader) error {
 	m.moves.Close()
+	m.dropRows(errRestoring) // No other goroutine touches the machine until that is cleared.
 	m.slotsStored = false
 	r := bufio.NewReader(from)
 	encoded, err := ReadField(r, nil)
@@ -90,11 +93,21 @@ func (m *Machine) Restore(at afloat.Point, from io.Reader) error {
 	if err := m.restoreRows(r); err != nil {
 		return err
 	}
-	if err := errors.Join(m.write(at.Stamp, pebble.NoSync), m.rebuild()); err != nil {
+	if err := m.resume(at.Stamp); err != nil {
 		return err
 	}
 	m.reportWork(m.head)
 	return nil
+}
+
+// resume stores the head of the restored rows, and has the machine serve them.
+func (m *Machine) resume(stamp afloat.Stamp) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer m.account()
+	m.stamp = stamp
+	m.failure = errors.Join(m.writeBack(), m.rebuild())
+	return m.failure
 }
 
 func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
@@ -110,7 +123,7 @@ func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
 		}
 		sum += hashOf(key, value)
 		if _ = b.Set(m.stored.fullKey(key), value, nil); b.Len() >= pageBytes {
-			if err := m.db.commit(m.stored.group, b, pebble.NoSync); err != nil {
+			if err := m.db.commit(m.stored.group, b); err != nil {
 				return err
 			}
 			b = m.db.engine.NewBatch()
@@ -119,7 +132,7 @@ func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
 	if err == nil && sum != m.head.sum {
 		err = errWrongSum
 	}
-	return errors.Join(err, m.db.commit(m.stored.group, b, pebble.NoSync))
+	return errors.Join(err, m.db.commit(m.stored.group, b))
 }
 
 // ReadField reads a length and that many bytes, into buf if that has room. Without an error, the bytes are not nil.
@@ -147,7 +160,7 @@ func (db *DB) SetAside(group afloat.GroupID) error {
 	}
 	label := fmt.Sprint("group-", group)
 	err = writeFile(db.files, db.path(label+".tmp"), func(w io.Writer) error {
-		_, err := s.writeTo(w, h)
+		_, err := writeSnapshot(w, s, h)
 		return err
 	})
 	if err == nil {

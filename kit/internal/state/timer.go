@@ -101,7 +101,9 @@ func (tx *Tx) StopTimer(name, id string) { tx.putTimer(name, id, nil) }
 func (tx *Tx) putTimer(name, id string, row []byte) {
 	tx.note(SetsTimer, name, id, row)
 	m, key := tx.machine, timerSpace.named(tx.key, name, id)
-	tx.checkSize(name, len(key))
+	if !tx.checkSize(name, len(key)) {
+		return
+	}
 	old, err := m.get(key)
 	if must(err); old != nil || row != nil {
 		m.timers.replace(&m.rows, key, old, row)

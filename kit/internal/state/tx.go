@@ -29,6 +29,14 @@ func must(err error) {
 type View struct {
 	from reader
 	key  string
+	// scratch has the key of the last row that was read or changed.
+	scratch []byte
+}
+
+// rowOf returns the key of a value, which is valid until the next call.
+func (v *View) rowOf(table, id string) []byte {
+	v.scratch = append(field.AppendBytes(valueSpace.appendOf(v.scratch[:0], v.key), table), id...)
+	return v.scratch
 }
 
 // Key returns the application's key.
@@ -36,7 +44,7 @@ func (v *View) Key() string { return v.key }
 
 // Get returns a value, or nil.
 func (v *View) Get(table, id string) []byte {
-	value, err := v.from.get(valueSpace.named(v.key, table, id))
+	value, err := v.from.get(v.rowOf(table, id))
 	must(err)
 	return value
 }
@@ -62,7 +70,8 @@ type Tx struct {
 // begin comes before each handler.
 func (m *Machine) begin(key string) *Tx {
 	m.traceRows()
-	return &Tx{View: View{&m.rows, key}, machine: m}
+	m.tx = Tx{View: View{&m.rows, key, m.tx.scratch}, machine: m}
+	return &m.tx
 }
 
 // Now returns the group's time.
@@ -77,18 +86,21 @@ func (tx *Tx) ID() string { return tx.id }
 // Err is not nil once something was too large to be stored or sent. The changes must not be kept then.
 func (tx *Tx) Err() error { return tx.err }
 
-func (tx *Tx) checkSize(name string, bytes int) {
+// checkSize reports whether something may be stored or sent.
+func (tx *Tx) checkSize(name string, bytes int) bool {
 	if bytes > MaxRowBytes {
 		tx.err = fmt.Errorf("%q has %d bytes, and the limit is %d", name, bytes, MaxRowBytes)
 	}
+	return bytes <= MaxRowBytes
 }
 
-// Put stores a value, which the caller must not change afterwards. With nil it deletes one.
+// Put stores a value. With nil it deletes one.
 func (tx *Tx) Put(table, id string, value []byte) {
 	tx.note(Stores, table, id, value)
-	key := valueSpace.named(tx.key, table, id)
-	tx.checkSize(table, len(key)+len(value))
-	must(tx.machine.set(key, value))
+	key := tx.rowOf(table, id)
+	if tx.checkSize(table, len(key)+len(value)) {
+		must(tx.machine.set(key, value))
+	}
 }
 
 // command runs one of the application's commands, unless its idempotency key is remembered.
@@ -122,11 +134,13 @@ func (m *Machine) command(call *Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if refused || full && m.addedToBacklog {
+	mustWait := !refused && full && m.addedToBacklog
+	if refused || mustWait {
 		m.rollBack(before)
-		if m.unsend(sent); !refused {
-			return outboxFull.result(), nil
-		}
+		m.unsend(sent)
+	}
+	if m.release(); mustWait {
+		return outboxFull.result(), nil
 	}
 	// The deadline is rounded up to a second, so that one tick forgets many keys.
 	deadline := max(until, ((m.head.time+uint64(call.Keep))/uint64(time.Second)+1)*uint64(time.Second))

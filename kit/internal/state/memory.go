@@ -1,0 +1,142 @@
+package state
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Changes stay in memory until the host asks for a Sync, or memory runs short. Until then the log has them, so a crash loses nothing.
+// They are written back between two entries, all in one batch with the head. So the database always has the state after some whole entry.
+//
+// All groups of a host share two pools of memory. Whoever finds one over its limit takes memory from the machines in turn, so an idle group gives way to a busy one.
+
+// A machine writes its changes back once they have maxDirtyBytes, or lists maxDirtyRows. That bounds how long a write-back holds its group up.
+const maxDirtyBytes, maxDirtyRows = 4 << 20, 1 << 16
+
+// pool is the memory for one of every machine's tables.
+type pool struct {
+	limit int64
+	used  atomic.Int64
+	// turn counts the machines that were asked to shed memory.
+	turn atomic.Uint64
+}
+
+// note sets how much of the pool one user has.
+func (p *pool) note(noted *int, bytes int) {
+	if bytes != *noted {
+		p.used.Add(int64(bytes - *noted))
+		*noted = bytes
+	}
+}
+
+// memory is a database's part in that.
+type memory struct {
+	cached, pending pool
+
+	machinesMu sync.RWMutex
+	machines   []*Machine
+}
+
+func (mem *memory) enrol(m *Machine) {
+	mem.machinesMu.Lock()
+	defer mem.machinesMu.Unlock()
+	mem.machines = append(mem.machines, m)
+}
+
+func (mem *memory) discharge(m *Machine) {
+	mem.machinesMu.Lock()
+	defer mem.machinesMu.Unlock()
+	mem.machines = slices.DeleteFunc(mem.machines, func(other *Machine) bool { return other == m })
+}
+
+// next returns the machine whose turn it is, and how many there are.
+func (mem *memory) next(p *pool) (_ *Machine, count int) {
+	mem.machinesMu.RLock()
+	defer mem.machinesMu.RUnlock()
+	if count = len(mem.machines); count == 0 {
+		return nil, 0
+	}
+	return mem.machines[p.turn.Add(1)%uint64(count)], count
+}
+
+// shedShare is the part of its cache that a machine looks through in one turn, up to shedChunks.
+const shedShare, shedChunks = 16, 64
+
+// trim brings the pools within their limits. It passes over a machine that is busy, since that calls trim when it is done.
+func (mem *memory) trim() {
+	mem.trimPool(&mem.pending, (*Machine).shedPending)
+	mem.trimPool(&mem.cached, (*Machine).shedCached)
+}
+
+func (mem *memory) trimPool(p *pool, shed func(*Machine)) {
+	for turns := 0; p.used.Load() > p.limit; turns++ {
+		m, count := mem.next(p)
+		if turns >= 2*shedShare*count {
+			return
+		}
+		if m.mu.TryLock() {
+			if m.failure == nil {
+				shed(m)
+			}
+			m.account()
+			m.mu.Unlock()
+		}
+	}
+}
+
+func (m *Machine) shedPending() {
+	if m.pending.count > 0 {
+		m.failure = m.writeBack()
+	}
+}
+
+func (m *Machine) shedCached() {
+	t := &m.cached
+	if 2*t.dirtyBytes > t.chunkedBytes || len(t.chunks) == 1 && t.dirtyBytes > 0 || m.mustWriteBack() {
+		m.failure = m.writeBack()
+	}
+	for n := min(1+len(t.chunks)/shedShare, shedChunks); n > 0 && len(t.chunks) > 0; n-- {
+		t.recycle(true)
+	}
+}
+
+// account tells the pools what the machine holds.
+func (m *Machine) account() {
+	m.db.cached.note(&m.cachedNoted, m.cached.bytes())
+	m.db.pending.note(&m.pendingNoted, m.pending.bytes())
+}
+
+func (m *Machine) mustWriteBack() bool {
+	return m.pending.chunkedBytes+m.cached.dirtyBytes > maxDirtyBytes || len(m.cached.dirty) > maxDirtyRows
+}
+
+// compact reclaims some of the room of records that have grown or shrunk.
+func (m *Machine) compact() {
+	t := &m.cached
+	for n := 0; n < shedChunks && len(t.chunks) > 1 && 2*t.deadBytes > t.chunkedBytes; n++ {
+		t.recycle(false)
+	}
+}
+
+// writeBack stores the changes, the head and the stamp in one atomic step, which is not durable yet.
+func (m *Machine) writeBack() error {
+	m.db.pending.note(&m.pendingNoted, 0) // Nobody need write other groups back meanwhile.
+	b := m.newBatch(m.db.engine)
+	m.storeHead(b, m.stamp)
+	err := m.db.commit(m.stored.group, b)
+	if err == nil {
+		m.clean()
+		m.unwritten = false
+	}
+	return err
+}
+
+// dropRows forgets all that is in memory. The machine then serves nothing, and gives this reason.
+func (m *Machine) dropRows(why error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.failure, m.version = why, m.version+1
+	m.cached, m.pending, m.ordered = table{}, table{}, nil
+	m.account()
+}

@@ -1,0 +1,115 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/google/btree"
+)
+
+// layers are stored rows, and some changes above them.
+type layers struct {
+	stored  stored
+	changes *btree.BTreeG[change]
+}
+
+func (l layers) get(key []byte) ([]byte, error) {
+	if c, found := l.changes.Get(change{key: key}); found {
+		return c.value, nil
+	}
+	return l.stored.get(key)
+}
+
+// scan is [stored.scan] with the changes.
+func (l layers) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	it, err := l.stored.iterate(lower, upper)
+	if err != nil {
+		return err
+	}
+	defer it.Close()
+	it.First()
+	more := true
+	storedBelow := func(limit []byte) {
+		for more && it.Valid() && bytes.Compare(it.Key()[numberBytes:], limit) < 0 {
+			var value []byte
+			if value, err = valueAt(it); err != nil || !visit(it.Key()[numberBytes:], value) {
+				more = false
+			} else {
+				it.Next()
+			}
+		}
+		more = more && it.Error() == nil
+	}
+	l.changes.AscendRange(change{key: lower}, change{key: upper}, func(c change) bool {
+		if storedBelow(c.key); more && it.Valid() && bytes.Equal(it.Key()[numberBytes:], c.key) {
+			it.Next()
+		}
+		more = more && (c.value == nil || visit(c.key, c.value))
+		return more
+	})
+	if storedBelow(upper); err != nil {
+		return err
+	}
+	return it.Error()
+}
+
+// view is a group's state as it was between two changes. Any goroutine may read it while the machine goes on, and must close it.
+type view struct {
+	layers
+	head head
+	// While the machine's version is still this one, its cache has the same rows.
+	machine *Machine
+	version uint64
+}
+
+// viewLocked returns a view. Without all, that has only the rows of cached spaces right.
+// Nothing commits to the group while the lock is held, as package pebbledb demands for a snapshot.
+func (m *Machine) viewLocked(all bool) *view {
+	return &view{layers{stored{m.db.engine.NewSnapshot(), m.stored.group}, m.order(all)}, m.head, m, m.version}
+}
+
+// view waits for a batch that is being applied, so it has every command for which Apply has returned.
+func (m *Machine) view(all bool) (*view, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.check(); err != nil {
+		return nil, err
+	}
+	return m.viewLocked(all), nil
+}
+
+func (v *view) close() { _ = v.stored.from.Close() } // A snapshot's Close cannot fail.
+
+// withCache calls f if the machine is idle, and still in the view's state.
+func (v *view) withCache(f func(*table)) {
+	if m := v.machine; m.mu.TryLock() {
+		defer m.mu.Unlock()
+		if m.version == v.version {
+			f(&m.cached)
+			m.account()
+		}
+	}
+}
+
+func (v *view) get(key []byte) (value []byte, err error) {
+	if !isCached(key) || len(key) > MaxRowBytes {
+		return v.layers.get(key)
+	}
+	known := false
+	v.withCache(func(t *table) {
+		if r := t.get(key); r != nil {
+			known, value = true, slices.Clone(r.value())
+		}
+	})
+	if known {
+		return value, nil
+	}
+	if value, err = v.layers.get(key); err == nil {
+		v.withCache(func(t *table) {
+			if t.get(key) == nil {
+				t.put(key, value, 0)
+			}
+		})
+	}
+	return value, err
+}
