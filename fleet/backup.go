@@ -25,6 +25,14 @@ const backupsAtOnce, backupsPerHost = 64, 2
 // If it succeeds, the backup has every write that was acknowledged before the call. That takes a quorum of each group, and no other host.
 // If it fails, it leaves the folder as it was. progress may be nil.
 func (c *Client) BackupFleet(ctx context.Context, folder string, progress func(CopyProgress)) (*archive.Backup, error) {
+	return c.BackupFleetWithTraffic(ctx, folder, 0, progress)
+}
+
+// BackupFleetWithTraffic is [Client.BackupFleet], and then also records the commands of the busiest groups for some time, for package replay.
+func (c *Client) BackupFleetWithTraffic(ctx context.Context, folder string, traffic time.Duration, progress func(CopyProgress)) (*archive.Backup, error) {
+	if traffic < 0 || traffic > MaxTraffic {
+		return nil, fmt.Errorf("%w: a backup records traffic for up to %v", ErrRefused, MaxTraffic)
+	}
 	began := time.Now()
 	dir, err := c.Directory(ctx)
 	if err != nil {
@@ -41,7 +49,10 @@ func (c *Client) BackupFleet(ctx context.Context, folder string, progress func(C
 	b := &backupRun{Client: c, draft: draft, meter: copyMeter{report: progress}, cuts: map[string]uint64{}, saved: map[afloat.GroupID]archive.Group{}}
 	b.versioned, b.versions = map[string]bool{}, map[afloat.GroupID]uint64{}
 	manifest, err := b.saveAll(ctx)
-	if b.releaseCuts(ctx); err != nil {
+	if b.releaseCuts(ctx); err == nil && traffic > 0 {
+		manifest.Traffic, err = b.sampleTraffic(ctx, traffic)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("no backup was made, and earlier ones are untouched: %w", err)
 	}
 	manifest.Began = began.UTC()

@@ -52,6 +52,7 @@ const backupNote = "backup"
 
 func (a *Agent) mountBackups() {
 	a.Mount("POST /v1/backup/group", OperatorsOnly, http.HandlerFunc(a.serveGroupBackup))
+	a.Mount("POST /v1/backup/traffic", OperatorsOnly, answering(a.serveTraffic))
 	for path, act := range map[string]func(context.Context, *backupRequest) error{"cut": a.beginCut, "release": a.releaseCut, "version": a.readVersion, "done": a.noteBackup} {
 		a.Mount("POST /v1/backup/"+path, OperatorsOnly, answering(func(r *http.Request) (any, error) {
 			req := new(backupRequest)

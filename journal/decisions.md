@@ -147,7 +147,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [leaders-by-load](design/leaders-by-load.md): measuring traffic, and spreading leaders by it.
 - [what-a-checksum-covers](design/what-a-checksum-covers.md): a trail of all that the kit's commands have done.
 - [what-leaves-a-replica-on-probation](design/what-leaves-a-replica-on-probation.md): the courier, the mover, and a leader without a successor.
-- [rehearsal](design/rehearsal.md): running the next level on forks before the commit.
+- [rehearsal](design/rehearsal.md): running the next level on forks before the commit, and [the checks that changed with the replay](testing/changed-checks-replay.md).
 - [switches](design/switches.md): turning a rule on for some slots, and off within 2 s.
 - [lineage](design/lineage.md): trusting a replica by where its state has come from.
 - [files-that-outlive-their-store](design/files-that-outlive-their-store.md): a canary that loses its store. Also [why a group on probation waits](limits/impossible-to-serve-without-a-trusted-state.md), [its changed checks](testing/changed-checks-probation.md), and [why a rare command can still be wrong](limits/impossible-a-command-that-has-not-run.md).

@@ -30,9 +30,8 @@ func (s *Service) Scratch(dir string) (afloat.Kind, io.Closer, error) {
 // explainer runs a service's handlers, and describes each while [afloat.Kind.Explain] runs. A fork's process explains one command at a time.
 type explainer struct {
 	rules
-	// liveLevel is 0 unless a command is being explained. steps are that command's.
-	liveLevel uint16
-	steps     []statemachine.Step
+	// narrator is nil unless a command is being explained.
+	narrator statemachine.Narrator
 }
 
 // explained returns a kind that can take part in rehearsals.
@@ -41,11 +40,10 @@ func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
 	kind.OpenDisk = func(_ context.Context, r statemachine.Replica) (statemachine.OnDisk, afloat.Stamp, error) {
 		return db.Open(r.Group, e, func(afloat.GroupID, state.Work) {})
 	}
-	kind.Explain = func(sm afloat.StateMachine, c *afloat.Command, liveLevel uint16) ([]statemachine.Step, error) {
-		e.liveLevel, e.steps = liveLevel, nil
-		defer func() { e.liveLevel = 0 }()
-		err := sm.Apply([]*afloat.Command{c})
-		return e.steps, err
+	kind.Explain = func(sm afloat.StateMachine, c *afloat.Command, n statemachine.Narrator) error {
+		e.narrator = n
+		defer func() { e.narrator = nil }()
+		return sm.Apply([]*afloat.Command{c})
 	}
 	kind.Rules = slices.Concat(ruleNames(commandSort, s.commands), ruleNames(messageSort, s.messages), ruleNames(timerSort, s.timers))
 	return kind
@@ -76,17 +74,18 @@ func (e *explainer) Timer(tx *state.Tx, name, id string) error {
 
 // watch runs a handler, which returns a result only if it is a command's.
 func (e *explainer) watch(step *Trace, run func() ([]byte, error)) error {
-	if e.liveLevel == 0 {
+	if e.narrator == nil {
 		_, err := run()
 		return err
 	}
-	watch := &state.Watch{LiveLevel: e.liveLevel}
+	e.narrator.Begin(step.sort+" "+step.name, step.Key(), readable(step.payload))
+	watch := &state.Watch{LiveLevel: e.narrator.LiveLevel()}
 	step.tx.Watch = watch
 	result, err := run()
 	if step.tx.Watch = nil; err != nil {
 		return err
 	}
-	told := statemachine.Step{Rule: step.sort + " " + step.name, Input: fmt.Sprintf("at %q, %s", step.Key(), readable(step.payload))}
+	var told statemachine.Outcome
 	refused := false
 	if result != nil {
 		told.Result, refused = readableResult(result)
@@ -102,7 +101,7 @@ func (e *explainer) watch(step *Trace, run func() ([]byte, error)) error {
 			}
 		}
 	}
-	e.steps = append(e.steps, told)
+	e.narrator.End(told)
 	return nil
 }
 

@@ -12,16 +12,16 @@ import (
 // rules are the names of the writes that a client can send.
 var rules = []string{"SET", "DEL", "INCRBY", "MSET"}
 
-// explain names a command for a rehearsal.
-func explain(sm afloat.StateMachine, c *afloat.Command, _ uint16) ([]statemachine.Step, error) {
+// explain names a command for a rehearsal or a replay. A step of a move is left out, since replicas need not agree on its result.
+func explain(sm afloat.StateMachine, c *afloat.Command, n statemachine.Narrator) error {
 	op, args := command.Split(c.Data, nil)
-	step := statemachine.Step{Rule: "MOVE"}
-	if c.Requests == nil {
-		step.Rule, step.Input = cmp.Or(command.Name(op), "malformed"), fmt.Sprintf("%.100q", args)
+	if len(args) == 0 || c.Requests != nil {
+		return sm.Apply([]*afloat.Command{c})
 	}
+	n.Begin(cmp.Or(command.Name(op), "malformed"), string(args[0]), fmt.Sprintf("%.100q", args[1:]))
 	err := sm.Apply([]*afloat.Command{c})
-	if c.Requests == nil { // Replicas need not agree on the result of a step of a move.
-		step.Result = fmt.Sprintf("%q", c.Result)
+	if err == nil {
+		n.End(statemachine.Outcome{Result: fmt.Sprintf("%q", c.Result)})
 	}
-	return []statemachine.Step{step}, err
+	return err
 }

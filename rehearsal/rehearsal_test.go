@@ -33,13 +33,17 @@ type counter struct{ n uint64 }
 var kind = afloat.Kind{
 	Name: "counter", Level: 2, EqualSnapshots: true, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) },
 	Rules: []string{"count", "double", "rare"},
-	Explain: func(sm afloat.StateMachine, c *afloat.Command, _ uint16) ([]statemachine.Step, error) {
-		step := statemachine.Step{Rule: string(c.Data), Input: "\x1b[2J"}
-		err := sm.Apply([]*afloat.Command{c})
-		if step.Result = fmt.Sprintf("%q", c.Result); step.Rule == "leak" && c.Level == 2 {
-			step.Broken = []string{"a cent is gone"}
+	Explain: func(sm afloat.StateMachine, c *afloat.Command, n statemachine.Narrator) error {
+		n.Begin(string(c.Data), "", "\x1b[2J")
+		if err := sm.Apply([]*afloat.Command{c}); err != nil {
+			return err
 		}
-		return []statemachine.Step{step}, err
+		outcome := statemachine.Outcome{Result: fmt.Sprintf("%q", c.Result)}
+		if string(c.Data) == "leak" && c.Level == 2 {
+			outcome.Broken = []string{"a cent is gone"}
+		}
+		n.End(outcome)
+		return nil
 	},
 }
 

@@ -40,6 +40,9 @@ type reply struct {
 	outcome
 	// Command is the one at the index, if that entry has one.
 	Command []byte `json:"command,omitempty"`
+	// Runs and Steps are as in [Group].
+	Runs  map[string]int `json:"runs,omitempty"`
+	Steps []string       `json:"steps,omitempty"`
 }
 
 // outcome is what a build has made of a group's snapshot, and of its log up to some entry.
@@ -58,6 +61,8 @@ type Group struct {
 	// The backup has a snapshot of the entries up to Snapshot, and the log from there to Last.
 	Snapshot uint64 `json:"snapshot"`
 	Last     uint64 `json:"last"`
+	// Runs counts the runs of each of the kind's rules in that log. It has 0 for a declared rule that has not run.
+	Runs map[string]int `json:"runs,omitempty"`
 	// Uncompared says what could not be compared, and why. It is "" as a rule.
 	Uncompared string `json:"uncompared,omitempty"`
 	// Difference is "" if the builds agree. Otherwise it says how they differ at the entry at Index, whose command is Command.
@@ -65,10 +70,12 @@ type Group struct {
 	Difference string `json:"difference,omitempty"`
 	Index      uint64 `json:"index,omitempty"`
 	Command    []byte `json:"command,omitempty"`
+	// Steps describes what that command has run, if the kind explains its commands.
+	Steps []string `json:"steps,omitempty"`
 }
 
 // Compare replays each group in a backup through two programs, which write their messages to stderr.
-// Each program keeps a copy of the backup in the folder for temporary files meanwhile.
+// The backup is a host's file, a fleet's folder, or one group's file in that. Each program keeps a copy of a host's backup in the folder for temporary files meanwhile.
 func Compare(ctx context.Context, backup, oldProgram, newProgram string, stderr io.Writer) ([]Group, error) {
 	var builds pair
 	for i, program := range []string{oldProgram, newProgram} {
@@ -122,7 +129,7 @@ func (p pair) compare(g *Group) error {
 	if end[0].Failure != "" {
 		return errors.New("the old build fails: " + end[0].Failure)
 	}
-	if end[0].outcome == end[1].outcome {
+	if g.Runs = end[0].Runs; end[0].outcome == end[1].outcome {
 		return nil
 	}
 	// What the old build does not repeat itself cannot be held against the new one.
@@ -163,7 +170,7 @@ func (p pair) compare(g *Group) error {
 			g.Index, end = middle, at
 		}
 	}
-	g.Difference, g.Command = difference(end), end[0].Command
+	g.Difference, g.Command, g.Steps = difference(end), end[0].Command, end[0].Steps
 	return nil
 }
 

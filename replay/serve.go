@@ -5,16 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/fork"
 	"github.com/afloat-raft/afloat/internal/machine"
-	"github.com/afloat-raft/afloat/internal/raft"
-	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
@@ -29,16 +27,8 @@ func Serve(kinds []statemachine.Kind, in io.Reader, out io.Writer) error {
 		return err
 	}
 	defer draft.Close()
-	dir, err := os.MkdirTemp(draft.Path, "") // the backend locks its own folder
-	if err != nil {
-		return err
-	}
-	b, err := flat.Driver().Open(backend.Options{Dir: dir, Create: true, FS: disk.OS(), Bulk: disk.OS()})
-	if err != nil {
-		return err
-	}
-	defer b.Close()
-	s := server{kinds: kinds, backend: b, limits: raft.DefaultLimits()}
+	s := server{kinds: kinds, scratch: draft.Path}
+	defer s.close()
 	for requests := json.NewDecoder(in); requests.More(); {
 		var req request
 		if err := requests.Decode(&req); err != nil {
@@ -62,8 +52,16 @@ func Serve(kinds []statemachine.Kind, in io.Reader, out io.Writer) error {
 
 type server struct {
 	kinds   []statemachine.Kind
-	backend backend.Backend
-	limits  raft.Limits
+	scratch string
+	sources map[backend.GroupID]source
+	// store is nil unless the backup is a host's.
+	store io.Closer
+}
+
+func (s *server) close() {
+	if s.store != nil {
+		_ = s.store.Close() // It is only a copy.
+	}
 }
 
 func (s *server) kind(name string) *statemachine.Kind {
@@ -74,18 +72,15 @@ func (s *server) kind(name string) *statemachine.Kind {
 }
 
 func (s *server) open(path string) (groups []Group, err error) {
-	backup, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	var dir string
+	if folder, only := fleetBackupAt(path); folder != "" {
+		s.sources, err = openFleetBackup(folder, only)
+	} else if dir, err = os.MkdirTemp(s.scratch, ""); err == nil { // The backend locks its own folder.
+		s.sources, s.store, err = openHostBackup(path, dir)
 	}
-	defer backup.Close()
-	if err := store.Unpack(backup, s.backend); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	replicas, err := s.backend.Replicas()
-	for i := range replicas {
-		if r := &replicas[i]; r.Removed == 0 && r.Snapshot.Index > 0 && s.kind(r.Kind) != nil {
-			groups = append(groups, Group{Group: r.Group, Snapshot: r.Snapshot.Index, Last: r.Last})
+	for _, group := range slices.Sorted(maps.Keys(s.sources)) {
+		if from := s.sources[group]; s.kind(from.kind) != nil {
+			groups = append(groups, Group{Group: group, Snapshot: from.header.Index, Last: from.last})
 		}
 	}
 	return groups, err
@@ -93,21 +88,30 @@ func (s *server) open(path string) (groups []Group, err error) {
 
 // replay brings a new state machine from a group's snapshot to an index. It runs the whole log, since a backup does not say how much of that is committed.
 func (s *server) replay(group backend.GroupID, index uint64) (r reply, err error) {
-	stored, err := s.backend.Replica(group)
-	kind := s.kind(stored.Kind)
-	if err != nil || kind == nil || index > stored.Last {
-		return r, errors.Join(fmt.Errorf("cannot replay entry %d of group %d", index, group), err)
+	from := s.sources[group]
+	kind := s.kind(from.kind)
+	if kind == nil || index > from.last {
+		return r, fmt.Errorf("cannot replay entry %d of group %d", index, group)
 	}
+	state, err := from.open()
+	if err != nil {
+		return r, err
+	}
+	defer state.Close()
 	m, err := fork.Open(kind, group)
 	if err != nil {
 		return r, err
 	}
 	defer func() { err = errors.Join(err, m.Close(true)) }()
-	r.ByKind = kind.Checksum != nil
-	err = m.Restore(&stored.Snapshot, &blobReader{backend: s.backend, blob: backend.BlobID{Group: group, Number: stored.Snapshot.Blob}, left: stored.Snapshot.Size})
+	r.ByKind, r.Runs = kind.Checksum != nil, map[string]int{}
+	for _, rule := range kind.Rules {
+		r.Runs[rule] = 0
+	}
+	m.Divert((&counter{kind: kind, reply: &r, last: index}).apply)
+	err = m.Restore(&from.header, state)
 	for err == nil && m.Applied() < index && !m.IsDissolved() {
 		var entries []backend.Entry
-		if entries, err = s.backend.Entries(group, m.Applied()+1, index, s.limits.ApplyBytes); err != nil {
+		if entries, err = from.entries(m.Applied()+1, index); err != nil {
 			return r, err
 		}
 		if last := &entries[len(entries)-1]; last.Index == index && machine.IsCommand(last) {
@@ -127,24 +131,35 @@ func (s *server) replay(group backend.GroupID, index uint64) (r reply, err error
 	return r, nil
 }
 
-// blobReader reads a stored snapshot, chunk by chunk.
-type blobReader struct {
-	backend backend.Backend
-	blob    backend.BlobID
-	left    int64
-	next    int
-	chunk   []byte
+// counter counts the runs of a kind's rules for a reply, and describes those of the last entry. It implements [statemachine.Narrator].
+type counter struct {
+	kind    *statemachine.Kind
+	reply   *reply
+	last    uint64
+	running *statemachine.Command
 }
 
-func (b *blobReader) Read(p []byte) (n int, err error) {
-	if b.left == 0 {
-		return 0, io.EOF
+// mostSteps bounds those of one entry that a reply describes.
+const mostSteps = 8
+
+func (c *counter) apply(sm statemachine.StateMachine, batch []*statemachine.Command) error {
+	if c.kind.Explain == nil {
+		c.reply.Runs["command"] += len(batch)
+		return sm.Apply(batch)
 	}
-	if len(b.chunk) == 0 {
-		b.chunk, err = b.backend.Chunk(b.blob, b.next)
-		b.next++
+	for _, c.running = range batch {
+		if err := c.kind.Explain(sm, c.running, c); err != nil {
+			return err
+		}
 	}
-	n = copy(p, b.chunk)
-	b.chunk, b.left = b.chunk[n:], b.left-int64(n)
-	return n, err
+	return nil
+}
+
+func (c *counter) LiveLevel() uint16        { return c.running.Level }
+func (c *counter) End(statemachine.Outcome) {}
+
+func (c *counter) Begin(rule, key, input string) {
+	if c.reply.Runs[rule]++; c.running.Index == c.last && len(c.reply.Steps) < mostSteps {
+		c.reply.Steps = append(c.reply.Steps, fmt.Sprintf("%s %.200s", rule, fork.Describe(key, input)))
+	}
 }

@@ -28,13 +28,15 @@ changes or deletes an earlier backup. ` + "`afloat restore`" + ` brings the flee
 		Example: "  afloat backup --cluster cluster.json --to /backups/pay\n  afloat backup check --from /backups/pay",
 	}
 	to := cmd.Flags().String("to", "", "the `folder` of this cluster's backups")
+	// This gives afloat replay something to run. It is off because no restore needs it, and the backup then takes that much longer. See journal/design/rehearsal.md.
+	traffic := cmd.Flags().Duration("traffic", 0, "also record the busiest groups' commands for this long, up to a minute, for afloat replay")
 	require(cmd, "to")
 	cmd.AddCommand(checkBackupCommand())
 	return operate(cmd, func(ctx context.Context, op operator) error {
 		if *to == "" {
 			return errors.New("--to is empty; name the folder of this cluster's backups")
 		}
-		saved, err := op.BackupFleet(ctx, *to, op.printCopying("saved"))
+		saved, err := op.BackupFleetWithTraffic(ctx, *to, *traffic, op.printCopying("saved"))
 		if err != nil {
 			return err
 		}

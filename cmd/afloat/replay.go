@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,13 +20,17 @@ func replayCommand() *cobra.Command {
 		Use:   "replay --in BACKUP --old PROGRAM --new PROGRAM",
 		Short: "Run a backup's log through two builds, and name the first command on which they differ",
 		Long: `Needs no cluster. Each program restores every group's snapshot, and applies the log after
-it. The command fails if their states or results differ. It works for any application
-whose program calls replay.Serve.`,
-		Example: "  afloat replay --in host-3.backup --old /opt/afloat/afloat --new /opt/afloat/afloat-next",
+it. The command fails if their states or results differ, or if the backup has too few
+commands to tell. It works for any application whose program calls replay.Main.
+
+A host's backup has the log since each group's last snapshot, which is next to none if
+the state is on disk. ` + "`afloat backup --traffic 10s`" + ` has commands for any application.`,
+		Example: "  afloat replay --in /backups/pay --old /opt/afloat/afloat --new /opt/afloat/afloat-next",
 		Args:    cobra.NoArgs,
 	}
 	f, asJSON := cmd.Flags(), jsonFlag(cmd)
-	backup := f.StringP("in", "i", "", "the backup `file`")
+	backup := f.StringP("in", "i", "", "the `path` of a fleet's backup, or of a host's")
+	least := f.Uint("min-commands", 100, "fail unless at least this `many` commands were replayed")
 	oldProgram, newProgram := f.String("old", "", "the `program` that is trusted"), f.String("new", "", "the `program` to try")
 	require(cmd, "in", "old", "new")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -37,26 +43,47 @@ whose program calls replay.Serve.`,
 		if err == nil && slices.ContainsFunc(groups, func(g replay.Group) bool { return g.Difference != "" }) {
 			return errors.New("the builds differ")
 		}
+		if ran, _ := countRuns(groups); err == nil && uint(ran) < *least {
+			return fmt.Errorf("the backup has too little to replay: %d commands, where --min-commands is %d; make one under load with `afloat backup --traffic 10s`", ran, *least)
+		}
 		return err
 	}
 	return cmd
 }
 
+// countRuns returns how often any rule has run, and the declared rules that have not.
+func countRuns(groups []replay.Group) (ran int, unseen []string) {
+	runs := map[string]int{}
+	for _, g := range groups {
+		for rule, n := range g.Runs {
+			runs[rule], ran = runs[rule]+n, ran+n
+		}
+	}
+	return ran, slices.DeleteFunc(slices.Sorted(maps.Keys(runs)), func(rule string) bool { return runs[rule] > 0 })
+}
+
 func printReplay(out io.Writer, groups []replay.Group) {
-	agreeing, entries := 0, uint64(0)
+	agreeing := 0
 	for _, g := range groups {
 		switch {
 		case g.Difference != "" && g.Index == g.Snapshot:
 			fmt.Fprintf(out, "Group %d, in its snapshot at entry %d: %s.\n", g.Group, g.Index, g.Difference)
 		case g.Difference != "":
 			fmt.Fprintf(out, "Group %d, at entry %d, the command %.200q: %s.\n", g.Group, g.Index, g.Command, g.Difference)
+			for _, step := range g.Steps {
+				fmt.Fprintf(out, "  It ran %s\n", step)
+			}
 		case g.Uncompared != "":
 			fmt.Fprintf(out, "Group %d was compared only in part: %s.\n", g.Group, g.Uncompared)
 		default:
-			agreeing, entries = agreeing+1, entries+g.Last-g.Snapshot
+			agreeing++
 		}
 	}
-	fmt.Fprintf(out, "The builds agree on %d of %d groups, with %d entries.\n", agreeing, len(groups), entries)
+	ran, unseen := countRuns(groups)
+	fmt.Fprintf(out, "The builds agree on %d of %d groups. The backup has %d commands.\n", agreeing, len(groups), ran)
+	if len(unseen) > 0 && ran > 0 {
+		fmt.Fprintf(out, "Not seen, and so not tried: %s.\n", strings.Join(unseen, ", "))
+	}
 }
 
 func serveReplayCommand() *cobra.Command {

@@ -50,7 +50,7 @@ func TestABuildThatKeepsWrongBooksIsCaughtAndTheBooksAreRefilled(t *testing.T) {
 		clerks.work()
 		if fault.name == "snapshot" {
 			c.afloat("storage", "backup", "--host", "2", "--out", c.dir+"/backup")
-			c.run(c.dir+"/afloat", "replay", "--in", c.dir+"/backup", "--old", c.dir+"/v1", "--new", c.dir+"/v1")
+			c.run(c.dir+"/afloat", "replay", "--in", c.dir+"/backup", "--old", c.dir+"/v1", "--new", c.dir+"/v1", "--min-commands", "0")
 			c.fails("in its snapshot", "replay", "--in", c.dir+"/backup", "--old", c.dir+"/v1", "--new", c.dir+"/v2")
 		}
 		if fault.name == "rare" { // It strikes after the canary has passed, and is found on the way back.

@@ -3,8 +3,6 @@ package main
 import (
 	"fmt"
 	"net/http"
-	"os/exec"
-	"strings"
 	"testing"
 
 	"github.com/afloat-raft/afloat/internal/testenv"
@@ -14,17 +12,7 @@ import (
 func TestTheFeeIsRehearsedCommittedAndTurnedOnAndOff(t *testing.T) {
 	testenv.NeedsRealClock(t)
 	c := newCluster(t, 3, 4, 3)
-	run := func(words, program string, args ...string) {
-		t.Helper()
-		if out, err := exec.CommandContext(c.ctx, program, args...).CombinedOutput(); err != nil || !strings.Contains(string(out), words) {
-			t.Fatalf("%v ended with %v, and should say %q:\n%s", args, err, words, out)
-		}
-	}
-	afloat := func(words string, args ...string) {
-		t.Helper()
-		run(words, c.dir+"/afloat", append(args, "--cluster", c.dir+"/cluster.json")...)
-	}
-	run("", "env", "CGO_ENABLED=0", "go", "build", "-o", c.dir+"/afloat", "../../cmd/afloat")
+	afloat := c.buildTool().succeeds
 	for _, h := range c.Hosts {
 		c.start(h.ID, 0)
 	}

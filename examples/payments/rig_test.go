@@ -37,6 +37,9 @@ func TestMain(m *testing.M) {
 		}
 		os.Exit(1)
 	}(os.Getppid())
+	if strings.HasSuffix(os.Args[0], "-wrong") { // This build sends a credit that gives a cent less.
+		credit = kit.NewMessage(bank, "short credit", func(tx *kit.Tx, cents int64) { add(tx, Account{Cents: cents - 1}) })
+	}
 	main()
 }
 

@@ -45,6 +45,8 @@ type Manifest struct {
 	Directory json.RawMessage `json:"directory"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups"`
+	// Traffic describes the samples of some groups' later entries, which only a replay reads. Index is the entry before a sample's first.
+	Traffic []afloat.GroupBackup `json:"traffic,omitempty"`
 }
 
 // Group describes the file of one group.
@@ -135,6 +137,12 @@ func (b *Backup) OpenGroup(group afloat.GroupID) (io.ReadCloser, error) {
 func (b *Backup) Check(ctx context.Context) error {
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(max(8, runtime.GOMAXPROCS(0)))
+	for _, sample := range b.Traffic {
+		all.Go(func() error {
+			_, err := b.ReadTraffic(sample)
+			return err
+		})
+	}
 	for i := range b.Groups {
 		all.Go(func() error {
 			f, err := b.OpenGroup(b.Groups[i].Group)

@@ -67,37 +67,50 @@ func shapeOf(e status.Example) (shape string) {
 	return shape
 }
 
+// step is one run of a rule.
+type step struct {
+	Rule, Key string
+	// Input describes the key and all else that the step was given.
+	Input string
+	statemachine.Outcome
+}
+
 // command is the steps that one command has led to.
 type command struct {
 	Index uint64
-	Steps []statemachine.Step
+	Steps []step
 }
 
-// compare counts what a command has done at the next level, against what it has done at the live one. Steps are paired by their rule, in order.
-func (f *Findings) compare(group backend.GroupID, live []statemachine.Step, next command) {
+// compare counts what a command has done at the next level, against what it has done at the live one. Steps with one rule and key are paired in order.
+func (f *Findings) compare(group backend.GroupID, live []step, next command) {
 	live = slices.Clone(live)
-	for _, step := range next.Steps {
-		f.rule(step.Rule).Runs++
-		if len(step.Broken) > 0 {
+	for _, s := range next.Steps {
+		f.rule(s.Rule).Runs++
+		if len(s.Broken) > 0 {
 			f.AddFault(status.Fault{
-				Sort: status.BrokenInvariant, Rule: step.Rule, Group: group, Index: next.Index, Input: step.Input,
-				Detail: strings.Join(slices.Concat(step.Broken, linesOf(&step)), "\n"),
+				Sort: status.BrokenInvariant, Rule: s.Rule, Group: group, Index: next.Index, Input: s.Input,
+				Detail: strings.Join(slices.Concat(s.Broken, onlyIn(&s, &step{})), "\n"),
 			})
 		}
-		i := slices.IndexFunc(live, func(s statemachine.Step) bool { return s.Rule == step.Rule })
-		if i < 0 {
-			f.noteDifference(group, next.Index, &statemachine.Step{Result: step.Result, Effects: []string{"does not run"}}, &step)
-			continue
+		if i := slices.IndexFunc(live, func(other step) bool { return other.Rule == s.Rule && other.Key == s.Key }); i < 0 {
+			f.noteDifference(group, next.Index, s.notRun(), &s)
+		} else {
+			f.noteDifference(group, next.Index, &live[i], &s)
+			live = slices.Delete(live, i, i+1)
 		}
-		f.noteDifference(group, next.Index, &live[i], &step)
-		live = slices.Delete(live, i, i+1)
 	}
-	for _, step := range live {
-		f.noteDifference(group, next.Index, &step, &statemachine.Step{Rule: step.Rule, Input: step.Input, Result: step.Result, Effects: []string{"does not run"}})
+	for _, s := range live {
+		f.noteDifference(group, next.Index, &s, s.notRun())
 	}
 }
 
-func (f *Findings) noteDifference(group backend.GroupID, index uint64, live, next *statemachine.Step) {
+// notRun returns what stands for a step at a level that lacks it.
+func (s step) notRun() *step {
+	s.Effects = []string{"does not run"}
+	return &s
+}
+
+func (f *Findings) noteDifference(group backend.GroupID, index uint64, live, next *step) {
 	otherResult, otherEffects := live.Result != next.Result, !slices.Equal(live.Effects, next.Effects)
 	if !otherResult && !otherEffects {
 		return
@@ -115,10 +128,8 @@ func (f *Findings) noteDifference(group backend.GroupID, index uint64, live, nex
 // maxLines bounds the lines of one step that a report has.
 const maxLines = 8
 
-func linesOf(s *statemachine.Step) []string { return onlyIn(s, &statemachine.Step{}) }
-
 // onlyIn returns the first lines of a step that another lacks.
-func onlyIn(s, other *statemachine.Step) (lines []string) {
+func onlyIn(s, other *step) (lines []string) {
 	if s.Result != other.Result {
 		lines = append(lines, "answers "+s.Result)
 	}

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,19 +26,18 @@ const (
 
 // place is what the process is working on. index is 0 unless that is a command.
 type place struct {
-	group backend.GroupID
-	index uint64
-	rule  string
+	group       backend.GroupID
+	index       uint64
+	rule, input string
 }
 
 // guard ends the process if a command hangs, or the memory runs over, and first tells the host where.
 type guard struct {
-	mu       sync.Mutex
-	replies  *gob.Encoder
-	at       place
-	looks    int
-	expected []command
-	memory   int64
+	mu      sync.Mutex
+	replies *gob.Encoder
+	at      place
+	looks   int
+	memory  int64
 }
 
 func startGuard(replies *gob.Encoder) *guard {
@@ -72,13 +70,6 @@ func (g *guard) begin(at place) {
 	g.at, g.looks = at, 0
 }
 
-// expect is given the control's steps, which name a command that the trial cannot finish.
-func (g *guard) expect(commands []command) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.expected = commands
-}
-
 func (g *guard) reply(r Reply) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -106,18 +97,7 @@ func (g *guard) look() *status.Fault {
 func (g *guard) fault(sort status.FaultSort, detail string) *status.Fault {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	fault := &status.Fault{Sort: sort, Rule: g.at.rule, Group: g.at.group, Index: g.at.index, Detail: strings.TrimSpace(detail)}
-	var rules []string
-	for _, step := range stepsAt(g.expected, g.at.index) {
-		if len(rules) == 0 {
-			fault.Input = step.Input
-		}
-		if !slices.Contains(rules, step.Rule) {
-			rules = append(rules, step.Rule)
-			fault.Rule = strings.Join(rules, " or ")
-		}
-	}
-	return fault
+	return &status.Fault{Sort: sort, Rule: g.at.rule, Group: g.at.group, Index: g.at.index, Input: g.at.input, Detail: strings.TrimSpace(detail)}
 }
 
 // stackOfCommand returns the top of the stack of the goroutine that runs a command, or "".

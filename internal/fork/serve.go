@@ -59,8 +59,9 @@ type fork struct {
 	// live is the group's real application level.
 	live    uint16
 	digests map[string]uint64
-	// ran has the commands of the present batch.
-	ran []command
+	// ran has the commands of the present batch, and begun is the step that is running.
+	ran   []command
+	begun step
 }
 
 func (s *server) answer(req *request) (r Reply) {
@@ -136,7 +137,6 @@ func (f *fork) run(b *Batch, r *Reply) error {
 			return err
 		}
 	}
-	f.guard.expect(expected)
 	first, _ := slices.BinarySearchFunc(b.Entries, b.After+1, func(e backend.Entry, index uint64) int { return cmp.Compare(e.Index, index) })
 	err := f.machine.Apply(b.Entries[:first], nil)
 	if f.ran = nil; err == nil && first < len(b.Entries) && f.machine.Level().App < b.Level {
@@ -148,8 +148,8 @@ func (f *fork) run(b *Batch, r *Reply) error {
 	}
 	for _, c := range f.ran {
 		for i := range c.Steps {
-			step := &c.Steps[i]
-			f.digests[step.Rule] = xxhash.Sum64(fmt.Appendf(nil, "%d %q %q", f.digests[step.Rule], step.Result, step.Effects))
+			s := &c.Steps[i]
+			f.digests[s.Rule] = xxhash.Sum64(fmt.Appendf(nil, "%d %q %q", f.digests[s.Rule], s.Result, s.Effects))
 		}
 		if b.Level != 0 {
 			r.compare(f.group, stepsAt(expected, c.Index), c)
@@ -164,7 +164,7 @@ func (f *fork) run(b *Batch, r *Reply) error {
 	return err
 }
 
-func stepsAt(commands []command, index uint64) []statemachine.Step {
+func stepsAt(commands []command, index uint64) []step {
 	if i, found := slices.BinarySearchFunc(commands, index, func(c command, index uint64) int { return cmp.Compare(c.Index, index) }); found {
 		return commands[i].Steps
 	}
@@ -179,44 +179,61 @@ func (f *fork) apply(sm statemachine.StateMachine, batch []*statemachine.Command
 	}
 	for _, c := range batch {
 		f.guard.begin(place{group: f.group, index: c.Index})
-		steps, err := explain(sm, c, f.live)
-		if err != nil {
+		f.ran = append(f.ran, command{Index: c.Index})
+		if err := explain(sm, c, f); err != nil {
 			return err
 		}
-		for i := range steps {
-			clipStep(&steps[i])
-		}
-		f.ran = append(f.ran, command{c.Index, steps})
 	}
 	f.guard.begin(place{group: f.group})
 	return nil
 }
 
 // explainBytes is for a kind that does not name its commands.
-func explainBytes(sm statemachine.StateMachine, c *statemachine.Command, _ uint16) ([]statemachine.Step, error) {
-	step := statemachine.Step{Rule: "command", Input: fmt.Sprintf("%.400q", c.Data)}
+func explainBytes(sm statemachine.StateMachine, c *statemachine.Command, n statemachine.Narrator) error {
+	n.Begin("command", "", fmt.Sprintf("%.400q", c.Data))
 	err := sm.Apply([]*statemachine.Command{c})
-	if c.Requests == nil { // Replicas need not agree on the result of a command that runs alone.
-		step.Result = fmt.Sprintf("%q", c.Result)
+	if err == nil && c.Requests == nil { // Replicas need not agree on the result of a command that runs alone.
+		n.End(statemachine.Outcome{Result: fmt.Sprintf("%q", c.Result)})
 	}
-	return []statemachine.Step{step}, err
+	return err
+}
+
+// LiveLevel implements [statemachine.Narrator], as Begin and End do.
+func (f *fork) LiveLevel() uint16 { return f.live }
+
+func (f *fork) Begin(rule, key, input string) {
+	f.begun = step{Rule: rule, Key: clip(key), Input: clip(Describe(key, input))}
+	f.guard.begin(place{group: f.group, index: f.ran[len(f.ran)-1].Index, rule: rule, input: f.begun.Input})
+}
+
+func (f *fork) End(o statemachine.Outcome) {
+	s, c := f.begun, &f.ran[len(f.ran)-1]
+	s.Result = clip(o.Result)
+	for _, line := range o.Effects {
+		s.Effects = append(s.Effects, clip(line))
+	}
+	for _, line := range o.Broken {
+		s.Broken = append(s.Broken, clip(line))
+	}
+	c.Steps = append(c.Steps, s)
+	f.guard.begin(place{group: f.group, index: c.Index})
+}
+
+// Describe returns the words for what a step was given.
+func Describe(key, input string) string {
+	if key == "" {
+		return input
+	}
+	return strings.TrimSuffix(fmt.Sprintf("at %q, %s", key, input), ", ")
 }
 
 // maxTextBytes bounds each text of a step.
 const maxTextBytes = 400
 
-// clipStep shortens long texts. Each keeps a hash of the whole, so that texts which differ still do.
-func clipStep(s *statemachine.Step) {
-	clip := func(text *string) {
-		if len(*text) > maxTextBytes {
-			*text = fmt.Sprintf("%s... (%d bytes, hash %x)", strings.ToValidUTF8((*text)[:maxTextBytes], ""), len(*text), xxhash.Sum64String(*text))
-		}
+// clip shortens a long text. That keeps a hash of the whole, so that texts which differ still do.
+func clip(text string) string {
+	if len(text) <= maxTextBytes {
+		return text
 	}
-	clip(&s.Input)
-	clip(&s.Result)
-	for _, lines := range [][]string{s.Effects, s.Broken} {
-		for i := range lines {
-			clip(&lines[i])
-		}
-	}
+	return fmt.Sprintf("%s... (%d bytes, hash %x)", strings.ToValidUTF8(text[:maxTextBytes], ""), len(text), xxhash.Sum64String(text))
 }

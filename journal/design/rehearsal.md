@@ -20,7 +20,8 @@ A program that does not know the argument might do anything with it, and a test'
 ## What a fork is compared with
 
 The first idea was to tap the replica's own results. That shows nothing of the leak: no command of the card service answers with a merchant's balance. What changes is a message.
-To record effects on a serving replica would cost the main job, so a control fork makes them instead. It doubles the forks' work, and takes all of the comparing out of the host's process. It also names the command in which a trial hangs or panics.
+To record effects on a serving replica would cost the main job, so a control fork makes them instead. It doubles the forks' work, and takes all of the comparing out of the host's process.
+The control's steps at first also named the command in which a trial had panicked. That became a guess once the kit packed many commands into one entry, so a kind now tells of each step before it runs.
 
 ## Forks on two hosts
 
@@ -34,3 +35,13 @@ Reading the log back from the store needs no hook, but a kind on disk cuts its l
 ## Starvation
 
 At the lowest priority a process gets about a seventieth of a busy core. So a hang is counted in looks of the process's own guard, which starve with it; the priority drops only after the program has started; and a round leaves its remaining groups for the next after 10 s.
+
+## Something to replay
+
+`afloat replay` passed a faulty build of a kit service "with 1 entries", since a backup of state on disk begins with a fresh snapshot. It now counts the handlers that have run, and fails below 100.
+
+| where the commands come from | why not |
+|---|---|
+| The log before the snapshot | The state has their idempotency keys, so no handler would run. |
+| A tail from each group's capture on | A kit group's state is that of the cut, which is earlier than the capture, so there is a gap anyway. Each host would hold tails for the whole backup. |
+| **A sample after the backup** | Chosen. The gap does no harm to a comparison, since both builds get the same state and the same commands. |

@@ -104,7 +104,7 @@ func TestABuildThatComputesSomethingElseIsCaughtAndUndone(t *testing.T) {
 		r.operate("storage backup", "--host", 1, "--out", backup)
 		r.operate("group refill", "--group", 1, "--host", 2)
 		replay := func(program string) []any {
-			return []any{"replay", "--in", backup, "--old", releases[0].Path, "--new", program}
+			return []any{"replay", "--in", backup, "--old", releases[0].Path, "--new", program, "--min-commands", 4}
 		}
 		r.succeeds(newProgram, replay(newProgram)...)
 		r.refuses("4e5f285d", newProgram, replay(earlier[1].Path)...)
