@@ -59,6 +59,7 @@ func (w *repairWatch) look(ctx context.Context, c *Client) error {
 		w.down, w.short = nil, nil // it is this process that may be cut off
 		return err
 	}
+	c.fetchLatecomers(ctx, s)
 	plan, err := w.due(s, time.Now())
 	if len(plan.Placements) > 0 {
 		if err = c.Repair(ctx, plan, w.OnEvent); errors.Is(err, ErrPaused) {

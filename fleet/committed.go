@@ -116,8 +116,8 @@ func (s *survey) commonLevels() map[string]afloat.Level {
 // or all support a higher level than it raised. That is so after an upgrade by hand, or once the program behind a release's name has been replaced.
 func (s *survey) outgrewCommit() bool {
 	last := s.dir.Commit
-	for _, h := range s.dir.Hosts {
-		if r := s.reports[h.ID]; r == nil || s.dir.leftBehind(r) {
+	for _, id := range s.present() {
+		if r := s.reports[id]; r == nil || s.dir.leftBehind(r) {
 			return false
 		}
 	}

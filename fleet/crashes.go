@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -86,28 +87,40 @@ func (d *driver) blame(id afloat.HostID) {
 	d.blamed[id] = PhaseHalted
 }
 
-func (r *roller) onProbation() []afloat.HostID {
-	r.probation.mu.Lock()
-	defer r.probation.mu.Unlock()
-	return sortedKeys(r.probation.reports)
+func (d *driver) hasBlamed() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.blamed) > 0
 }
 
-// awaitSurvivors returns once every host on probation has answered from the start that it was left in.
+// watched returns the report of each host on probation.
+func (r *roller) watched() map[afloat.HostID]*Report {
+	r.probation.mu.Lock()
+	defer r.probation.mu.Unlock()
+	return maps.Clone(r.probation.reports)
+}
+
+// awaitSurvivors returns once every host on probation has answered from the start that it was left in, or is dead, and the run survives that.
 func (r *roller) awaitSurvivors(ctx context.Context) error {
-	silent := r.onProbation()
-	return r.insist(ctx, r.patience, func() error {
+	dead := r.deaths.hosts()
+	silent := append(except(sortedKeys(r.watched()), dead...), dead...)
+	err := r.insist(ctx, r.patience, func() error {
 		s := r.surveyOf(ctx, silent)
-		if silent = sortedKeys(s.down); len(silent) > 0 {
-			return cmp.Or(r.crashed(s), r.paused(), fmt.Errorf("down since the rollout's change: %s; read the log there, and start or replace", listed("host", silent)))
-		}
-		if err := r.crashed(s); err != nil {
+		if err := cmp.Or(r.crashed(s), r.noteReturns(s)); err != nil {
 			return err
 		}
-		r.probation.mu.Lock()
-		defer r.probation.mu.Unlock()
-		r.probation.looked = time.Now()
+		if silent = except(sortedKeys(s.down), r.deaths.hosts()...); len(silent) > 0 {
+			return cmp.Or(r.paused(), fmt.Errorf("down since the rollout's change: %s; read the log there, and start or replace", listed("host", silent)))
+		}
 		return nil
 	})
+	if err != nil && (isFinal(err) || !r.survives(ctx, silent, nil, err)) {
+		return err
+	}
+	r.probation.mu.Lock()
+	defer r.probation.mu.Unlock()
+	r.probation.looked = time.Now()
+	return nil
 }
 
 // glanceAtSurvivors looks for a crash before a host's turn, since a wave may take hours.

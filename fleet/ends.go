@@ -206,7 +206,7 @@ func (s *survey) forwardEnds(goal Goal, open *Ends) *Ends {
 		}
 		return s.newEnds(goal, cmp.Or(s.dir.Commit, &Commit{}).Goal)
 	}
-	arrived := open.Stage == WentForward || (open.Stage == GoingForward && len(s.dir.Hosts) == s.countAt(open.To))
+	arrived := open.Stage == WentForward || (open.Stage == GoingForward && len(s.present()) == s.countAt(open.To))
 	switch {
 	case goal.anyBuild() == open.To.anyBuild() && s.allRun(goal): // at most it names the build that they run
 	case arrived && goal != open.To:

@@ -22,7 +22,7 @@ const (
 	PhaseVerifying    Phase = "verifying"
 	PhaseSwitching    Phase = "switching"
 	PhaseComparing    Phase = "comparing"   // its replicas are compared with the others
-	PhasePassedOver   Phase = "passed-over" // the others go back without it
+	PhasePassedOver   Phase = "passed-over" // the others go on without it
 	PhaseDone         Phase = "done"
 )
 

@@ -71,6 +71,9 @@ func (h *healer) look(dir *Directory) {
 		h.say(Healing{})
 		return
 	}
+	if !h.secure {
+		h.client.fetchLatecomers(h.ctx, asked)
+	}
 	claim := h.watchClaim()
 	work := healingWork{dead: h.rollCall.missedFor(h.after, down), unfinished: claim.automatic() && (claim.Held || claim.Halted != "")}
 	switch {

@@ -39,7 +39,7 @@ func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, e
 		return takers(id) && !deaf(id) && !s.reports[id].Replicas.Draining && !s.reports[id].OnProbation
 	}
 	plan.sharing = slices.DeleteFunc(append(except(work.wishing, work.owed...), work.owed...), func(id afloat.HostID) bool {
-		return !takes(id) || !s.reports[id].WantsShare && !slices.Contains(work.owed, id)
+		return !takes(id) || s.dir.isLate(s.reports[id]) || !s.reports[id].WantsShare && !slices.Contains(work.owed, id)
 	})
 	groups, doubts := s.dir.all(), s.doubts()
 	plan.blocked = s.replaceDead(groups, doubts, work.dead, takes, deaf)

@@ -80,7 +80,7 @@ func (a *Agent) mountOrders() {
 			return "ok", err
 		}))
 	}
-	for path, act := range a.storageActions() {
+	for path, act := range a.storageOrders {
 		mount("storage/"+path, a.alone(a.fenced(act)))
 	}
 	for path, act := range map[string]action{

@@ -75,6 +75,8 @@ func (a *Agent) serving(ctx context.Context) (Report, error) {
 	switch {
 	case err != nil:
 		return r, err
+	case dir.isLate(&r) && dir.leftBehind(&r):
+		return r, errors.New("the host is on a release or a backend that the commit has left behind")
 	case r.StaysDrained:
 		return r, errors.New("the host is drained, until `afloat host undrain`")
 	case r.Replicas.Draining:

@@ -114,7 +114,7 @@ func (s *survey) lost() []afloat.HostID {
 // fit reports whether a host can take more replicas.
 func (s *survey) fit(id afloat.HostID) bool {
 	r := s.reports[id]
-	return r != nil && !r.Storage.DiskFull && s.dir.Commit.admits(r.Supports)
+	return r != nil && !r.Storage.DiskFull && s.dir.refuseNewReplica(r) == nil
 }
 
 func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {

@@ -47,6 +47,9 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if before := j.spared.reports[j.id]; err == nil && j.changedBuild && before != nil {
 		err = j.awaitRefilled(ctx, sortedKeys(before.Findings.Differences))
 	}
+	if errors.Is(err, errNotUp) && j.diedInRestart(ctx, err) {
+		return fmt.Errorf("%w for now, since it has not answered after its restart", errHeldUp)
+	}
 	otherOldBuild := j.course.action == actionBack && errors.Is(err, errOtherBuild) // which is nearer to the start than the program that it has left
 	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) || otherOldBuild || former.name() == j.goal.name() {
 		return err

@@ -34,7 +34,7 @@ func (s *survey) courseOfRestart(r Rollout) (course, error) {
 		return c, nil
 	}
 	c.restart = &RollingRestart{Only: r.Hosts, Boots: map[afloat.HostID]uint64{}}
-	for _, id := range s.dir.hostIDs() {
+	for _, id := range slices.Concat(s.present(), r.Hosts) {
 		switch report := s.reports[id]; {
 		case len(r.Hosts) > 0 && !slices.Contains(r.Hosts, id):
 		case report == nil:
@@ -48,7 +48,7 @@ func (s *survey) courseOfRestart(r Rollout) (course, error) {
 
 // isOver reports whether no host is left. To go on with such a restart would restart nothing.
 func (r *RollingRestart) isOver(s *survey) bool {
-	return !slices.ContainsFunc(s.dir.hostIDs(), func(id afloat.HostID) bool {
+	return !slices.ContainsFunc(s.present(), func(id afloat.HostID) bool {
 		_, listed := r.Boots[id]
 		return listed && (s.reports[id] == nil || r.awaits(s.reports[id]))
 	})

@@ -118,15 +118,15 @@ func (s *survey) wayBack() WayBack {
 	}
 	hosts := map[hindrance][]afloat.HostID{}
 	var silent []afloat.HostID
-	for _, h := range s.dir.Hosts {
+	for _, id := range s.present() {
 		old := firstBackend
 		if ends := s.dir.Rollout; ends != nil {
-			old = ends.start(h.ID).Backend
+			old = ends.start(id).Backend
 		}
-		if r := s.reports[h.ID]; r == nil {
-			silent = append(silent, h.ID)
+		if r := s.reports[id]; r == nil {
+			silent = append(silent, id)
 		} else if what := s.dir.hindranceOn(r, old); what != (hindrance{}) {
-			hosts[what] = append(hosts[what], h.ID)
+			hosts[what] = append(hosts[what], id)
 		}
 	}
 	if len(hosts) > 0 || s.dir.Rollout != nil { // otherwise nothing suggests that any host has moved

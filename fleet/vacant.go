@@ -1,0 +1,50 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A large fleet always has a few dead hosts. One that holds no replica is vacant: no group counts on it, so no rollout or commit
+// waits for it. When it returns it follows the fleet by itself (latecomer.go). See journal/design/dead-hosts-in-rollouts.md.
+
+// holders returns the hosts that the directory knows to have a replica of any sort.
+func (d *Directory) holders() map[afloat.HostID]bool {
+	holders := map[afloat.HostID]bool{}
+	for _, p := range slices.Concat(d.all(), d.Pending) {
+		mark(holders, p.Hosts)
+	}
+	for id, groups := range d.ReadOnly {
+		holders[id] = holders[id] || len(groups) > 0
+	}
+	for id, said := range d.Announced {
+		holders[id] = holders[id] || said.HoldsUnlisted
+	}
+	return holders
+}
+
+// vacant returns the hosts that do not answer, and that neither the directory nor any leader has as a member of a group. The survey must have asked every host.
+func (s *survey) vacant() []afloat.HostID {
+	if len(s.down) == 0 || !s.dir.founded() {
+		return nil
+	}
+	holders := s.dir.holders()
+	for _, lead := range s.leads {
+		mark(holders, lead.members())
+	}
+	return slices.DeleteFunc(s.dir.hostIDs(), func(id afloat.HostID) bool { return s.down[id] == nil || holders[id] })
+}
+
+// present returns the fleet's hosts but for the vacant ones. Those are the hosts that a rollout has to take to its goal.
+func (s *survey) present() []afloat.HostID { return except(s.dir.hostIDs(), s.vacant()...) }
+
+// problemsForRollouts returns the problems that the fleet would have without its vacant hosts.
+func (s *survey) problemsForRollouts() []string {
+	vacant, rest := s.vacant(), *s
+	rest.dir, rest.down = new(*s.dir), maps.Clone(s.down)
+	rest.dir.Hosts = slices.DeleteFunc(slices.Clone(s.dir.Hosts), func(h Host) bool { return slices.Contains(vacant, h.ID) })
+	maps.DeleteFunc(rest.down, func(id afloat.HostID, _ error) bool { return slices.Contains(vacant, id) })
+	return rest.problems(rest.summary())
+}
