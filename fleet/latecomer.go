@@ -42,7 +42,7 @@ func (d *Directory) settledGoal(id afloat.HostID) Goal {
 // isLate reports whether a host is a latecomer. One that runs a program which the fleet has never met is not: an operator may be trying that there.
 func (d *Directory) isLate(r *Report) bool {
 	goal := d.settledGoal(r.ID)
-	if goal == (Goal{}) || r.name() == goal.name() && settledOn(r.Storage, goal.Backend) && !d.leftBehind(r) {
+	if goal == (Goal{}) || r.name() == goal.name() && settledOn(r.Storage, goal.Backend) && !d.leftBehind(r) && !d.keepsLeftMirror(r) {
 		return false
 	}
 	var ends []Goal
@@ -53,7 +53,12 @@ func (d *Directory) isLate(r *Report) bool {
 	met = met || slices.ContainsFunc(ends, func(g Goal) bool { return g.name() == r.name() })
 	strays := r.name() != goal.name() || slices.ContainsFunc(ends, func(g Goal) bool { return g.Backend == r.Storage.Authority })
 	// A replica that hears a leader may be a learner, which the directory does not place. The others are left from before the host's absence.
-	return (met && strays || d.leftBehind(r)) && r.Replicas.Total <= r.Replicas.Leaderless+r.Replicas.Stopped && !d.holders()[r.ID]
+	return (met && (strays || d.keepsLeftMirror(r)) || d.leftBehind(r)) && r.Replicas.Total <= r.Replicas.Leaderless+r.Replicas.Stopped && !d.holders()[r.ID]
+}
+
+// keepsLeftMirror reports whether a host still has a mirror that the commit would have deleted.
+func (d *Directory) keepsLeftMirror(r *Report) bool {
+	return d.Rollout == nil && r.Storage.Stage != afloat.StorageDropping && d.leftBackend(cmp.Or(r.Storage.Mirror, r.Storage.Evicted))
 }
 
 // nextStep returns the order that takes a latecomer nearer to the fleet, or "" if none can.
@@ -72,8 +77,10 @@ func (d *Directory) nextStep(r *Report) (what string, o order) {
 		return "", order{}
 	case migrates:
 		return orderMigrate, order{Backend: goal.Backend}
+	case restarts:
+		return orderRestart, order{Release: name, Boot: r.Boot}
 	}
-	return orderRestart, order{Release: name, Boot: r.Boot}
+	return orderShed, order{}
 }
 
 // isOnItsWay reports whether a host is a latecomer that will soon have caught up with the fleet.
@@ -115,7 +122,7 @@ func (a *Agent) followFleet() {
 	}
 }
 
-// ownStep is [Directory.nextStep] for this host. Once that is at the committed goal, it also deletes the backend that it has left.
+// ownStep is [Directory.nextStep] for this host.
 func (a *Agent) ownStep() (string, order) {
 	e := a.edition.Load()
 	if !e.founded || len(e.held) > 0 || e.dir.settledGoal(a.self.ID) == (Goal{}) || a.restarting.Load() != nil {
@@ -124,9 +131,6 @@ func (a *Agent) ownStep() (string, order) {
 	r, err := a.report(a.ctx, false)
 	if err != nil {
 		return "", order{}
-	}
-	if st := &r.Storage; e.dir.Rollout == nil && st.Target == "" && st.Stage != afloat.StorageDropping && e.dir.leftBackend(cmp.Or(st.Mirror, st.Evicted)) && !e.dir.leftBehind(&r) {
-		return orderShed, order{}
 	}
 	return e.dir.nextStep(&r)
 }

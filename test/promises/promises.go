@@ -175,4 +175,7 @@ const (
 	pUnmarked          promise = 184
 	pKeepers           promise = 190
 	pFewSilent         promise = 191
+	pPastDead          promise = 330
+	pDeathInWave       promise = 331
+	pLatecomer         promise = 332
 )
