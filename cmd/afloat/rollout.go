@@ -145,14 +145,24 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 		}
-		r.OnEvent, r.Planned = op.printEvent, &plan
+		r.Planned = &plan
 		if s.final && !*yes {
 			r.Approve = func([]fleet.Move) error {
 				name, _ := plan.Goal.Program()
 				return op.confirm(ctx, "Those hosts cannot read the committed levels. Restart them on "+name+"?")
 			}
 		}
-		return op.conclude(s.run(op.Client, ctx, r), "%s", s.conclusion(plan, r.Hosts))
+		leftOut := len(plan.Vacant) > 0
+		r.OnEvent = func(e fleet.Event) {
+			leftOut = leftOut || e.Phase == fleet.PhaseMoving || e.Phase == fleet.PhasePassedOver
+			op.printEvent(e)
+		}
+		err = s.run(op.Client, ctx, r)
+		conclusion := s.conclusion(plan, r.Hosts)
+		if leftOut {
+			conclusion += " That leaves out any host that is down and holds no replica. It follows when it returns."
+		}
+		return op.conclude(err, "%s", conclusion)
 	})
 }
 
