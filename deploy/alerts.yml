@@ -112,6 +112,13 @@ groups:
         annotations:
           summary: "The replicas of a dead host cannot all be made again."
           action: "`afloat status` says why. As a rule the fleet needs another host."
+      - alert: AfloatGroupsNarrow
+        expr: sum by (job) (afloat_groups_narrow) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} groups are spread worse than the zones allow, so the loss of one zone may stop them."
+          action: "`afloat status` names them. Start hosts in the zone that lacks them, or run `afloat rebalance`."
       - alert: AfloatCertificateEndsSoon
         expr: afloat_certificate_remaining_seconds < 30 * 86400
         labels: {severity: ticket}

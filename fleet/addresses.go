@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,19 +14,20 @@ import (
 // A host is at the addresses that it was started with, and announces them if they are new. No write's safety rests on an address:
 // every connection names the cluster and the host that it is for, and a store's seats say whether it counts.
 
-// movedTo returns a host's entry with the addresses that the host was given. Its zone stays, since its groups were placed by that.
+// movedTo returns a host's entry with the addresses that the host was given.
 func (h Host) movedTo(given Host) Host {
 	h.Raft, h.Client, h.Admin = newAddress(h.Raft, given.Raft), newAddress(h.Client, given.Client), newAddress(h.Admin, given.Admin)
 	return h
 }
 
-// relocated is movedTo for this host. Loopback is a real address if the cluster file has the whole fleet there, as in a rehearsal on one machine.
+// relocated is movedTo for this host, with the zone that it was given. Loopback is a real address if the cluster file has the whole fleet there, as in a rehearsal on one machine.
 func (a *Agent) relocated(listed Host) Host {
 	file := a.options.Cluster
 	filed, _ := file.Host(a.self.ID)
 	if !isLoopback(listed.Raft) && filed.Raft == a.self.Raft && len(a.options.Join) == 0 && !slices.ContainsFunc(file.Hosts, func(h Host) bool { return !isLoopback(h.Raft) }) {
 		listed.Raft, listed.Client, listed.Admin = filed.Raft, filed.Client, filed.Admin
 	}
+	listed.Zone = cmp.Or(a.self.Zone, listed.Zone)
 	return listed.movedTo(a.self)
 }
 

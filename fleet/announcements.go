@@ -13,7 +13,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host announces two things that only it knows: that it runs at other addresses than the directory lists, and that it holds groups
+// A host announces two things that only it knows: that it runs at other addresses or in another zone than the directory lists, and that it holds groups
 // which the directory does not list. The directory's log cannot take either. Earlier builds have no such op, and hosts that have all moved
 // must find each other before there is a quorum. So announcements pass from copy to copy, and a copy keeps each host's latest.
 // Each host keeps checking its own, and so repeats one that was lost. See journal/bugs/fleet/fleet-41-other-addresses.md.
@@ -24,6 +24,8 @@ type Announcement struct {
 	Stamp int64 `json:"stamp"`
 	// From is the host's entry before its first announcement.
 	From Host `json:"from"`
+	// Zone is "" unless the host has ever changed its zone. A host of 4e5f285d drops it, and keeps the zone that the log has.
+	Zone string `json:"zone,omitempty"`
 	// HoldsUnlisted means that it holds a group which the directory does not list.
 	HoldsUnlisted bool `json:"holds_unlisted,omitempty"`
 	// Unlisted has those groups, any in which the host is about to vote, and any that it has lost with a store. A host of 4e5f285d names only the lowest 64.
@@ -42,7 +44,8 @@ func (d *Directory) withAnnouncementsOf(other *Directory) *Directory {
 	for id, said := range other.Announced {
 		i, isMember := slices.BinarySearchFunc(d.Hosts, Host{ID: id}, byID)
 		at, isPlaced := other.Host(id)
-		if !isMember || !isPlaced || said.Stamp <= d.Announced[id].Stamp {
+		known := d.Announced[id]
+		if isNews := said.Stamp > known.Stamp || said.Stamp == known.Stamp && said.Zone != "" && known.Zone == ""; !isMember || !isPlaced || !isNews {
 			continue
 		}
 		if merged == d {
@@ -51,7 +54,7 @@ func (d *Directory) withAnnouncementsOf(other *Directory) *Directory {
 			maps.Copy(merged.Announced, d.Announced)
 		}
 		h := &merged.Hosts[i]
-		h.Raft, h.Client, h.Admin = at.Raft, at.Client, at.Admin
+		h.Raft, h.Client, h.Admin, h.Zone = at.Raft, at.Client, at.Admin, cmp.Or(said.Zone, h.Zone)
 		merged.Announced[id] = said
 	}
 	return merged
@@ -71,6 +74,7 @@ func (d *Directory) announced() (sum int64) {
 func (d *Directory) hasMoved(id afloat.HostID) bool {
 	said, ok := d.Announced[id]
 	now, _ := d.Host(id)
+	now.Zone = said.From.Zone
 	return ok && said.From != now
 }
 
@@ -132,11 +136,14 @@ func (a *Agent) renewAnnouncement() ([]Host, error) {
 	}
 	last, self := dir.Announced[listed.ID], a.relocated(listed)
 	said := Announcement{Stamp: last.Stamp, From: cmp.Or(last.From, listed), HoldsUnlisted: a.holdsUnlisted(dir, &st)}
+	if last.Zone != "" || self.Zone != said.From.Zone || self.Zone != listed.Zone {
+		said.Zone = self.Zone
+	}
 	if said.Unlisted, err = a.unlistedToAnnounce(dir, said.HoldsUnlisted); err != nil {
 		return nil, nil //nolint:nilerr // likewise
 	}
 	said.HoldsUnlisted = said.HoldsUnlisted || slices.ContainsFunc(said.Unlisted, a.expected.has)
-	if said.HoldsUnlisted == last.HoldsUnlisted && slices.Equal(said.Unlisted, last.Unlisted) && self == listed {
+	if said.HoldsUnlisted == last.HoldsUnlisted && slices.Equal(said.Unlisted, last.Unlisted) && self == listed && said.Zone == last.Zone {
 		return nil, nil
 	}
 	if self != listed {

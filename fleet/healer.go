@@ -11,7 +11,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// The fleet heals by itself. The host that leads the directory makes a dead host's replicas again, and gives an empty host its share.
+// The fleet heals by itself. The host that leads the directory makes a dead host's replicas again, gives an empty host its share, and spreads groups over the zones again.
 // It does that as a driver, under the claim and with the moves of any other, so a mistake in who is dead costs a copy and never a write.
 // It retires no host, accepts no store and recovers no group. See journal/design/self-healing.md.
 
@@ -37,6 +37,8 @@ type healer struct {
 	after time.Duration
 	// repairAt and shareAt are the earliest times for the next attempts, each of which asks every host.
 	repairAt, shareAt time.Time
+	// widenAt is the same for widening. It is zero while no group is narrow, or a host with replicas is down.
+	widenAt time.Time
 	// owed are the hosts whose share was cut short. They no longer ask for one, since they hold something.
 	owed []afloat.HostID
 	// former is the last claim that was not a healer's, and stirred is when that was first seen as it is.
@@ -76,6 +78,9 @@ func (h *healer) look(dir *Directory) {
 	}
 	claim := h.watchClaim()
 	work := healingWork{dead: h.rollCall.missedFor(h.after, down), unfinished: claim.automatic() && (claim.Held || claim.Halted != "")}
+	if len(down) > 0 {
+		h.widenAt = time.Time{}
+	}
 	switch {
 	case tooMany != nil:
 		h.say(Healing{HeldBack: true, Detail: tooMany.Error()})
@@ -87,6 +92,9 @@ func (h *healer) look(dir *Directory) {
 		h.say(Healing{Detail: fmt.Sprintf("begins once %s has been out of reach for %v", listed("host", down), h.after)})
 	default:
 		h.say(Healing{})
+		if h.widen(dir, claim) {
+			return
+		}
 		h.share(dir, claim, except(h.rollCall.wishingFor(h.after, dir.hostIDs()), sortedKeys(asked.down)...))
 	}
 }
@@ -129,6 +137,25 @@ func (h *healer) repair(work healingWork) {
 	default:
 		h.say(Healing{Blocked: true, Detail: "is blocked: " + err.Error()})
 	}
+}
+
+// widen spreads the narrow groups over more zones, and reports whether it has tried. Like a share, that is never urgent.
+// A placement from the cluster file is the operator's own.
+func (h *healer) widen(dir *Directory, claim Claim) bool {
+	z, placed := newZoning(dir.Hosts), h.options.Cluster.Placement
+	switch {
+	case len(placed.Groups)+len(placed.Directory) > 0, !slices.ContainsFunc(dir.all(), func(p Placement) bool { return z.isNarrow(p.Hosts) }):
+		h.widenAt = time.Time{}
+	case h.widenAt.IsZero():
+		h.widenAt = time.Now().Add(h.after)
+	case !time.Now().Before(h.widenAt) && !(claim.Paused && claim.Halted != ""):
+		if err := h.carryOut(healingWork{narrow: true}); err != nil && h.ctx.Err() == nil {
+			h.log.Warn("groups have not been spread over more zones yet", "err", err)
+		}
+		h.widenAt = time.Now().Add(h.after)
+		return true
+	}
+	return false
 }
 
 // share gives some hosts their share. That is never urgent, so it also waits while the operator has paused something.

@@ -16,13 +16,15 @@ type healingWork struct {
 	unfinished bool
 	// wishing have long asked for a share, and owed have been given only part of one.
 	wishing, owed []afloat.HostID
+	// narrow means that some group has long been spread worse than the zones allow.
+	narrow bool
 }
 
 // healingPlan is what can be done of that now.
 type healingPlan struct {
 	moves   []Placement
 	sharing []afloat.HostID // the hosts that are given a share
-	blocked error           // why some replica of a dead host is left, or nil
+	blocked error           // why some replica of a dead host is left, or no group is widened, or nil
 }
 
 // planHealing returns an error if nothing at all may be done. secure means that the fleet has certificates.
@@ -44,6 +46,11 @@ func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, e
 	groups, doubts := s.dir.all(), s.doubts()
 	plan.blocked = s.replaceDead(groups, doubts, work.dead, takes, deaf)
 	s.giveShares(groups, doubts, plan.sharing, deaf)
+	if work.narrow {
+		plan.blocked = s.widen(groups, doubts, func(id afloat.HostID) bool { // An empty host that asks for no share may be a spare.
+			return takes(id) && s.reports[id].Accepted && !s.dir.isLate(s.reports[id]) && (holders[id] != 0 || s.reports[id].WantsShare)
+		}, deaf)
+	}
 	s.dir.evenLeadersOfChanged(groups)
 	for i, placed := range s.dir.all() {
 		if doubts[placed.Group] == "" && (!groups[i].equal(placed) || work.unfinished && s.misplaced(placed)) {

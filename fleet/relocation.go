@@ -16,6 +16,8 @@ type Relocation struct {
 	Copies     int         `json:"copies"`
 	// Removals are the replicas that are deleted though the directory does not place them, such as those that an unfinished move has left, by host.
 	Removals map[afloat.HostID][]afloat.GroupID `json:"removals,omitempty"`
+	// Narrowed are the groups that will be spread over the zones worse than they are now.
+	Narrowed []afloat.GroupID `json:"narrowed,omitempty"`
 	// Loads has each host whose number of replicas changes.
 	Loads []LoadChange `json:"loads"`
 	// Leaders is nil unless this is a rebalance, and leaders are to be spread.
@@ -44,11 +46,14 @@ type LoadChange struct {
 // relocation compares a directory with new placements for all its groups, in the order of [Directory.all].
 func (d *Directory) relocation(wanted []Placement) Relocation {
 	var r Relocation
-	present := d.all()
+	present, z := d.all(), newZoning(d.Hosts)
 	for i, p := range wanted {
 		if !p.equal(present[i]) {
 			r.Placements = append(r.Placements, p)
 			r.Copies += len(except(p.Hosts, present[i].Hosts...))
+			if z.isNarrow(p.Hosts) && !z.isNarrow(present[i].Hosts) {
+				r.Narrowed = append(r.Narrowed, p.Group)
+			}
 		}
 	}
 	before, after := newLayout(d.Hosts, present).load, newLayout(d.Hosts, wanted).load
@@ -139,6 +144,9 @@ func (r Relocation) String() string {
 	}
 	for _, host := range sortedKeys(r.Removals) {
 		fmt.Fprintf(&b, "  host %d: loses its replicas of %s, which the directory does not place there\n", host, listed("group", r.Removals[host]))
+	}
+	if len(r.Narrowed) > 0 {
+		fmt.Fprintf(&b, "  spread over the zones worse than now: %s\n", listed("group", r.Narrowed))
 	}
 	if len(r.Dead) > 0 {
 		fmt.Fprintf(&b, "  retired for good: %s\n", listed("host", r.Dead))

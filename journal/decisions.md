@@ -189,3 +189,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [Rosters, and a level that is known to be committed](design/rosters.md), and [founders that know only each other](limits/impossible-founders-that-know-only-each-other.md).
 - [Second reading of the last known losses and wrong answers](testing/second-reading-of-the-last-losses.md).
 - [Dead hosts in rollouts](design/dead-hosts-in-rollouts.md): who is left out, who heals, and how a host follows when it returns.
+- [How well groups are spread over zones](design/spread-over-zones.md): judging, widening, and the names of zones.

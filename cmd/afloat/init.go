@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,6 +50,7 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 		if !plan.Exists && (*dryRun || !cmd.Flags().Changed("token") && isTerminal(cmd.InOrStdin())) {
 			fmt.Fprintln(op.out, "A new, empty cluster would be founded in these folders. If this cluster has run before, mount its volumes instead.")
 			op.printStores(plan.Hosts)
+			op.printZones(plan.Hosts)
 			if *dryRun {
 				return op.conclude(nil, "token: %s", plan.Token)
 			}
@@ -71,6 +74,19 @@ func foundsNoSlots(plan fleet.InitPlan) bool {
 		_, ok := r.Supports[kv.KindName]
 		return ok
 	})
+}
+
+// printZones counts the hosts of each zone, so that a mistyped name stands out.
+func (op operator) printZones(reports []fleet.Report) {
+	hosts := map[string]int{}
+	for i := range reports {
+		hosts[reports[i].Self.Zone]++
+	}
+	var counts []string
+	for _, zone := range slices.Sorted(maps.Keys(hosts)) {
+		counts = append(counts, fmt.Sprintf("%d in %q", hosts[zone], zone))
+	}
+	fmt.Fprintln(op.out, "Hosts by zone:", strings.Join(counts, ", "))
 }
 
 // printStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.

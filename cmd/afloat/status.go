@@ -92,9 +92,20 @@ func printSummary(out io.Writer, st fleet.Status) error {
 		tallies = append(tallies, fmt.Sprintf("%d of %d hosts run %s", t.Hosts, len(st.Hosts), t.Goal))
 	}
 	fmt.Fprintf(w, "Progress\t%s; groups are at %s\n", strings.Join(tallies, ", "), levelText(st.Groups))
+	fmt.Fprintf(w, "Zones\t%s\n", spreadText(st.Spread))
 	fmt.Fprintf(w, "Way back\t%s\n", strings.Join(append([]string{string(st.WayBack.State)}, st.WayBack.Needs...), "\n\t    "))
 	fmt.Fprintf(w, "Next\t%s\n\n", st.Next)
 	return w.Flush()
+}
+
+func spreadText(s fleet.Spread) string {
+	switch {
+	case s.SurvivesZoneLoss:
+		return fmt.Sprintf("%d; every group survives the loss of any one", s.Zones)
+	case s.Zones == 1:
+		return "1, so no group survives its loss"
+	}
+	return fmt.Sprintf("%d; %d groups, counting the directory, would stop at the loss of some one zone", s.Zones, len(s.Exposed))
 }
 
 func levelText(g fleet.GroupSummary) string {

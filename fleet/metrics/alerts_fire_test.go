@@ -67,3 +67,7 @@ func TestSomebodyIsPagedWhileRequestsKeepFailing(t *testing.T) {
 		`afloat_request_errors_total{job="afloat",instance="host1",cause="busy"}`: "0+120x60",
 	})
 }
+
+func TestGroupsThatStayNarrowRaiseAnAlert(t *testing.T) {
+	expectAlert(t, `alertname="AfloatGroupsNarrow"`, map[string]string{`afloat_groups_narrow{job="afloat",instance="host1"}`: "3x60"})
+}

@@ -78,6 +78,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.replicas(r.Replicas)
 	s.gauge("groups_differing", "Groups in which this host's replica has diverged, or in which it has found replicas to differ.", float64(len(r.Findings.Differences)))
 	s.groups(r.Led)
+	s.spread(c.agent.Directory(), r.Led)
 	s.gauge("groups_diverged", "Groups of this host whose replicas differed when they were last compared.", float64(len(r.Diverged)))
 	s.peers(r.Peers)
 	s.identity(&r.HostStatus)
@@ -151,6 +152,16 @@ func (s scrape) groups(led []fleet.Replica) {
 	s.gauge("groups_degraded", "Groups that this host leads, with a voter that is down or behind.", degraded)
 	s.gauge("groups_under_replicated", "Groups that this host leads, with fewer healthy voters than they should have.", short)
 	s.gauge("groups_raising", "Groups that this host leads, with a raise of their level under way.", raising)
+}
+
+// spread counts, like groups, those that this host leads. dir may be nil.
+func (s scrape) spread(dir *fleet.Directory, led []fleet.Replica) {
+	var spread fleet.Spread
+	if dir != nil {
+		spread = dir.SpreadOf(led)
+	}
+	s.gauge("groups_narrow", "Groups that this host leads, and that are spread worse than the fleet's zones allow.", float64(len(spread.Narrow)))
+	s.gauge("groups_exposed", "Groups that this host leads, and that the loss of some one zone would stop.", float64(len(spread.Exposed)))
 }
 
 func (s scrape) peers(peers []afloat.PeerStatus) {

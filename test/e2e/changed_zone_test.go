@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package e2e
 
 import (
