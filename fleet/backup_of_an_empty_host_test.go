@@ -62,7 +62,7 @@ func TestABackupIsPartialWhileTheDirectoryCannotConfirmTheHostsGroups(t *testing
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startFleet(t, 3, 1, 3, "v1")
-		f.join(4, "", "v1")
+		f.join(4, "d", "v1")
 		f.must(retry(f.ctx, forever, func() error { return f.agent(4).Ready(f.ctx) }))
 		f.must(f.Backup(f.ctx, 4, io.Discard)) // a spare should hold nothing
 		f.stop(1, 2, 3)

@@ -174,7 +174,15 @@ func (r *Report) crashAdvice() string {
 	if r.revived() {
 		return fmt.Sprintf("host %d has crashed on %s, and was started on it again; read its log. If %[2]s is not at fault, run `afloat rollout restart --hosts %[1]d`, or stop and start it by hand", r.ID, r.Failed)
 	}
-	return fmt.Sprintf("host %d has failed on %s, and runs %s instead; read its log. To try %[2]s there again, run the rollout with `--hosts %[1]d`", r.ID, r.Failed, r.name())
+	return fmt.Sprintf("host %d has failed on %s, and runs %s instead%s; read its log. To try %[2]s there again, run the rollout with `--hosts %[1]d`", r.ID, r.Failed, r.name(), r.failureText())
+}
+
+// failureText returns [Report.Failure] as an aside in a message.
+func (r *Report) failureText() string {
+	if r.Failure == "" {
+		return ""
+	}
+	return " (" + r.Failure + ")"
 }
 
 // earlierCrash returns an error if a host has crashed on the open rollout's program before this run began.

@@ -177,7 +177,7 @@ func (r *Report) strayed(goal Goal) error {
 	case r.runs(goal):
 		return nil
 	case r.Failed == name:
-		return final(errors.New("it came back on " + r.name()))
+		return final(errors.New("it came back on " + r.name() + r.failureText()))
 	case r.name() == name:
 		return final(fmt.Errorf("%w, so it runs %s. Install the right one there and run this again, or keep this one with `afloat rollout forward --to-release %s --to-build %s --to-backend %s`",
 			errOtherBuild, r.exactPlace().describeProgram(), name, r.Build, goal.Backend))

@@ -23,6 +23,7 @@ import (
 // After SupervisorAgain and status 0, it chooses a release as it did when it began.
 // After SupervisorUnfit and a failure, it revives the host on the next release of its list.
 // After SupervisorRetired and a failure, it closes the host's client port.
+// SupervisorError, followed by a text, says why the host could not start. The next start finds that, or else how the failed release ended, in SupervisorFailureEnv.
 // SupervisorRunningEnv has the name under which the host was started. SupervisorGuessedEnv is "true" if nobody
 // chose that release, and no other has come up. SupervisorInstallationEnv has an [Installation], as JSON.
 // A supervisor of 4e5f285d sets neither of the last two.
@@ -32,6 +33,8 @@ const (
 
 	SupervisorRunningEnv = "AFLOAT_RUNNING_RELEASE"
 	SupervisorFailedEnv  = "AFLOAT_FAILED_RELEASE"
+	SupervisorFailureEnv = "AFLOAT_FAILURE"
+	SupervisorError      = "error "
 	SupervisorEnv        = "AFLOAT_RELEASES"
 	SupervisorUp         = "up"
 	SupervisorNext       = "next "
@@ -104,6 +107,14 @@ func (s *Supervisor) Failed() string {
 	return os.Getenv(SupervisorFailedEnv)
 }
 
+// failure returns why a release has failed, if the supervisor has said that.
+func (s *Supervisor) failure(release string) string {
+	if release == "" || release != s.Failed() {
+		return ""
+	}
+	return os.Getenv(SupervisorFailureEnv)
+}
+
 // running returns the name under which this process was started, or "" if the supervisor has not said.
 func (s *Supervisor) running() string {
 	if s == nil {
@@ -130,10 +141,17 @@ func (s *Supervisor) Again() error {
 	return s.say(SupervisorAgain)
 }
 
+// maxFailureBytes bounds the text of [SupervisorError].
+const maxFailureBytes = 1 << 10
+
 // NotStarted takes the error of [Start], and returns it. If it means that only another release can open the store, the supervisor
 // is told so. That happens when a volume or a disk returns from before the host's last change of release.
-// It is also told if the host is retired.
+// It is also told if the host is retired. Any error is passed on to the release that starts next, and so reaches status and a rollout's driver.
 func (s *Supervisor) NotStarted(err error) error {
+	if s != nil && err != nil {
+		text := strings.Join(strings.Fields(strings.ReplaceAll(err.Error(), "\x00", " ")), " ")
+		_ = s.say(SupervisorError + strings.ToValidUTF8(text[:min(len(text), maxFailureBytes)], "")) // The host's log has it too.
+	}
 	if s != nil && errors.Is(err, ErrRetired) {
 		return errors.Join(err, s.say(SupervisorRetired))
 	}

@@ -3,6 +3,8 @@ package fleet
 import (
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -47,4 +49,16 @@ func (s *survey) problemsForRollouts() []string {
 	rest.dir.Hosts = slices.DeleteFunc(slices.Clone(s.dir.Hosts), func(h Host) bool { return slices.Contains(vacant, h.ID) })
 	maps.DeleteFunc(rest.down, func(id afloat.HostID, _ error) bool { return slices.Contains(vacant, id) })
 	return rest.problems(rest.summary())
+}
+
+// hastyWithVacant returns how long a survey waits for each host. A machine without power says nothing, and a command surveys
+// the fleet many times. So a host that has been silent before, and holds nothing, gets no longer than status gives it. dir may be nil.
+func (c *Client) hastyWithVacant(dir *Directory, timeout time.Duration) func(afloat.HostID) time.Duration {
+	holders := sync.OnceValue(dir.holders)
+	return func(id afloat.HostID) time.Duration {
+		if silent, _ := c.wasSilent.Load(id); silent == true && timeout > c.timeout && dir != nil && dir.founded() && !holders()[id] {
+			return c.timeout
+		}
+		return timeout
+	}
 }

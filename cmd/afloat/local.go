@@ -156,7 +156,7 @@ func localDownCommand() *cobra.Command {
 		Short:   "Stop every host and door; the folder keeps the data",
 		Example: "  afloat local down --dir /tmp/fleet",
 	}, func(ctx context.Context, c *local.Cluster) (string, error) {
-		return "The cluster is down. Its data stays in " + c.Dir + " until you delete that.", c.Down(ctx)
+		return "The cluster is down. Its data stays in " + c.Dir + " until you delete that.", c.DownForNow(ctx)
 	})
 }
 

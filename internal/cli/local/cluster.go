@@ -79,7 +79,7 @@ type Cluster struct {
 
 // Up starts a cluster, and returns when every group has a leader. If Dir holds
 // one already, that is started again, with each host on its last release. If Up
-// fails, it leaves running only what was running before.
+// fails, it leaves running only what was running before, unless the hosts wait to be vouched for.
 func Up(ctx context.Context, o Options) (*Cluster, error) {
 	c, err := Open(o.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -97,7 +97,10 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 			stopped = append(stopped, h)
 		}
 	}
-	if err := c.bringUp(ctx, stopped); err != nil {
+	if err := c.bringUp(ctx, stopped); errors.Is(err, errUnproven) {
+		c.Close()
+		return nil, err
+	} else if err != nil {
 		defer c.Close()
 		return nil, errors.Join(err, c.takeDown(context.WithoutCancel(ctx), stopped))
 	}
@@ -155,8 +158,16 @@ func (c *Cluster) initOnce(ctx context.Context) error {
 	if err == nil && !slices.ContainsFunc(status.Hosts, func(h fleet.HostStatus) bool { return h.Replicas.Total > 0 }) {
 		return fmt.Errorf("the stores of the cluster in %s are gone; put them back, or delete the folder to begin again", c.Dir)
 	}
+	if err == nil && !c.outvotesOldDisks() && len(status.Groups.VouchFor) > 0 {
+		return fmt.Errorf("%w. The hosts are running; if their folders are the newest, run the command that `afloat status --cluster %s` gives", errUnproven, c.File())
+	}
 	return err
 }
+
+var errUnproven = errors.New("the machine has rebooted, or the folder is a copy, and groups of fewer than three replicas cannot tell whether their disks are old")
+
+// outvotesOldDisks reports whether the groups have enough replicas to serve after a reboot without a vouching.
+func (c *Cluster) outvotesOldDisks() bool { return cmp.Or(c.Spec().Replicas, c.setup.Founders) >= 3 }
 
 // Open finds the cluster in a folder, whether or not its hosts are running.
 func Open(dir string) (*Cluster, error) {
@@ -327,6 +338,14 @@ func (c *Cluster) Down(ctx context.Context) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// DownForNow is Down for a cluster that may be started again. It keeps the marks if the groups would need a vouching without them.
+func (c *Cluster) DownForNow(ctx context.Context) error {
+	if c.outvotesOldDisks() {
+		return c.Down(ctx)
+	}
+	return c.takeDown(ctx, c.Hosts())
 }
 
 func (c *Cluster) takeDown(ctx context.Context, hosts []fleet.Host) error {

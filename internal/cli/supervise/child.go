@@ -28,6 +28,7 @@ type ending struct {
 	unfit   bool    // it said that only another release can open the store
 	retired bool    // it said that it is retired
 	killed  bool    // by somebody else's SIGKILL
+	said    string  // why it could not start, if it has said that
 	err     error   // nil if it exited with status 0
 }
 
@@ -82,7 +83,7 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	}
 	defer theirs.Close()
 	cmd := exec.CommandContext(ctx, r.Path, o.Args...)
-	cmd.Env = slices.Concat(os.Environ(), more.Env, []string{fleet.SupervisorEnv + "=" + o.names(), fleet.SupervisorFailedEnv + "=" + failed})
+	cmd.Env = slices.Concat(os.Environ(), more.Env, []string{fleet.SupervisorEnv + "=" + o.names(), fleet.SupervisorFailedEnv + "=" + failed, fleet.SupervisorFailureEnv + "=" + o.failure})
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout
@@ -109,6 +110,8 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
 				o.Logger.Error("the host asked for a release that is not installed", "release", name)
 				end.next = r
 			}
+		} else if text, ok := strings.CutPrefix(lines.Text(), fleet.SupervisorError); ok {
+			end.said = text
 		} else if lines.Text() == fleet.SupervisorAgain {
 			end.again = true
 		} else if lines.Text() == fleet.SupervisorUnfit {

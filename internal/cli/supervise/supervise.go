@@ -53,6 +53,7 @@ type Options struct {
 	StopTimeout time.Duration
 	Logger      *slog.Logger
 
+	failure string                       // kept by Run: why the last release that has failed did so
 	retired bool                         // kept by Run, for Prepare
 	files   map[string]fleet.ProgramFile // each release's, as it was when that was last started; see programs.go
 	guessed bool                         // kept by Run: the release runs only because it is the first, and none has come up yet
@@ -85,15 +86,19 @@ func Run(ctx context.Context, o Options) error {
 	o.guessed = o.Start == "" && remembered == ""
 	var fallback Release // set while release is on trial
 	var failed string    // the release that has failed its trial or crashed, since the host last asked for a restart
+	var crashed Release  // set from a crash on trial until some release has come up
 	pause := minRevivePause
 	for {
 		began := time.Now()
 		end := o.run(ctx, release, fallback != Release{}, failed)
+		if end.cameUp {
+			crashed = Release{}
+		}
 		o.retired = end.retired || o.retired && !end.cameUp
 		if end.err == nil || !end.killed && end.next != (Release{}) {
 			failed = ""
 		} else if end.cameUp && !end.killed {
-			failed = release.Name
+			failed, o.failure = release.Name, end.err.Error()
 		}
 		o.guessed = o.guessed && !end.cameUp && end.next == Release{}
 		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
@@ -106,7 +111,10 @@ func Run(ctx context.Context, o Options) error {
 			o.Logger.Error("the release did not come up and stay up, so the last one returns",
 				"release", release.Name, "last", fallback.Name, "err", end.err)
 			if !end.killed { // which says nothing about the release
-				failed = release.Name
+				failed, o.failure = release.Name, cmp.Or(end.said, fmt.Sprint(cmp.Or(end.err, errors.New("it exited before it was up"))))
+			}
+			if end.cameUp {
+				crashed = release
 			}
 			release, fallback = fallback, Release{}
 		case end.err == nil && end.again:
@@ -116,6 +124,8 @@ func Run(ctx context.Context, o Options) error {
 			}
 		case !end.killed && end.next != Release{}: // even after a crash, or nobody could leave a release that crashes as it stops
 			release, fallback = end.next, release
+		case end.unfit && !o.Revive && crashed != Release{}: // Only that one can tell a rollout of its crash, which would otherwise pass for a death.
+			release, crashed = crashed, Release{}
 		case end.err == nil || !o.Revive:
 			return end.err
 		default:

@@ -60,6 +60,10 @@ func TestWhichReleaseRunsNext(t *testing.T) {
 			adjust: func(s *stage) { s.Revive = true },
 		},
 		{
+			rule: "without revival it is still started once, to tell of its crash",
+			v1:   "[ $starts = 1 ] || { echo unfit >&3; exit 1; };" + asksOnce, v2: up + "exit 2", starts: "v1 v2 v1 v2", remembered: "v2", fails: true,
+		},
+		{
 			rule: "a release that cannot open the store yields to the next of the list",
 			v1:   "[ $starts != 1 ] || { echo unfit >&3; exit 1; }", v2: up, starts: "v1 v2", remembered: "v2",
 			adjust: func(s *stage) { s.Revive = true },
@@ -118,6 +122,15 @@ func TestAHostIsToldOfAReleaseThatFailedButNotOfOneThatWasKilled(t *testing.T) {
 		s.Revive = true
 		if err := Run(t.Context(), s.Options); err != nil || s.read("told") != want {
 			t.Errorf("after `%s` the host was told %s (%v); want %s", v2, s.read("told"), err, want)
+		}
+	}
+}
+
+func TestAHostIsToldWhyAReleaseFailed(t *testing.T) {
+	for v2, want := range map[string]string{"echo error the port is taken >&3; exit 1": "the port is taken", "exit 3": "release v2 ended with exit status 3"} {
+		s := newStage(t, `echo "$AFLOAT_FAILURE" >told; echo up >&3; [ $starts != 1 ] || echo next v2 >&3`, v2)
+		if err := Run(t.Context(), s.Options); err != nil || s.read("told") != want {
+			t.Errorf("after `%s` the host was told %q (%v); want %q", v2, s.read("told"), err, want)
 		}
 	}
 }
