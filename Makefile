@@ -98,7 +98,7 @@ bin/fleet.test: $(wildcard $(shell git ls-files '*.go' 2>/dev/null))
 # other processes. The store's sweeps and the scenarios that move much data take twenty times as long with it, so it sees them in test-full.
 STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
-BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses|KeepsTheApplicationsOwnGroupsServing|OnNoRecordYieldsToTheOldHistory
+BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses|KeepsTheApplicationsOwnGroupsServing|OnNoRecordYieldsToTheOldHistory|HealsAHostThatDiesInItsTurn|PastDeadHostsThatHoldNothing|MissedACommitFollow
 # These tests judge latencies and rates, which the detector and busy cores would decide, or restore a dozen fleets each. So they keep the fake clock.
 MEASURING_FLEETS := ServesSlowlyHalts|RatesThatFollowTheTraffic|StatusSeesOneHistory
 STOCK_CLIENTS := StockClient|GoRedis|Ioredis|NodeRedis

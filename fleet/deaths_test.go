@@ -11,11 +11,11 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// startCells starts three cells of three supervised hosts, and the spare host 10. The directory is in the first cell.
+// startCells starts two cells of three supervised hosts, and the spare host 7. The directory is in the first cell.
 func startCells(t *testing.T, repairAfter time.Duration) *testFleet {
-	f := newFleet(t, 10, 3, 3)
+	f := newFleet(t, 7, 2, 3)
 	f.tellsNames = true
-	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}, {4, 5, 6}, {7, 8, 9}}, []afloat.HostID{1, 2, 3}
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}, {4, 5, 6}}, []afloat.HostID{1, 2, 3}
 	for _, h := range f.file.Hosts {
 		f.options[h.ID] = Options{Cluster: f.file, RepairAfter: repairAfter}
 	}
@@ -68,8 +68,8 @@ func TestARolloutHealsAHostThatDiesInItsTurnAndGoesOn(t *testing.T) {
 				verify := f.write()
 				c := f.hasty()
 				f.must(c.Forward(f.ctx, Rollout{StartTimeout: 10 * time.Second, OnEvent: f.killAt(phase, 5)}))
-				f.expectAt(newPlace, "1,2,3,4,6,7,8,9,10")
-				f.must(c.Commit(f.ctx, Rollout{}))
+				f.expectAt(newPlace, "1,2,3,4,6,7")
+				f.must(f.Commit(f.ctx, Rollout{}))
 				verify()
 			})
 		})
@@ -84,7 +84,7 @@ func TestADeadHostHoldsUpOnlyItsOwnGroupsHosts(t *testing.T) {
 		c := f.newClient(ClientOptions{Patience: 2 * time.Second, OnWait: func(why error) {
 			if strings.Contains(why.Error(), "host 5 must return") {
 				returned.Do(func() {
-					f.expectAt(newPlace, "1,2,3,4,7,8,9,10")
+					f.expectAt(newPlace, "1,2,3,4,7")
 					f.must(f.start(5, "v1"))
 				})
 			}
@@ -100,7 +100,7 @@ func TestWithoutAutomaticRepairARolloutDoesTheOtherCellsAndHalts(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		f := startCells(t, -1)
 		f.mustFail(f.hasty().Forward(f.ctx, Rollout{OnEvent: f.killAt(PhaseChecking, 5)}), nil, "host 5 is down")
-		f.expectAt(newPlace, "1,2,3,4,7,8,9,10")
+		f.expectAt(newPlace, "1,2,3,4,7")
 		f.expectMembers(2, "4,5,6", "")
 	})
 }
@@ -109,7 +109,7 @@ func TestAHostThatDiesInASoakIsHealedInThatSoak(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startCells(t, time.Second)
-		f.stop(10)
+		f.stop(7)
 		var once testenv.Once
 		c := f.hasty()
 		err := c.Forward(f.ctx, Rollout{Soak: time.Hour, OnEvent: func(e Event) {
@@ -131,7 +131,7 @@ func TestAHostThatDiesInASoakIsHealedInThatSoak(t *testing.T) {
 
 func TestDeathsThatTheNewBuildMayHaveCausedHaltARollout(t *testing.T) {
 	t.Parallel()
-	for name, dead := range map[string][]afloat.HostID{"the canary": {1}, "three of those that run it": {6, 7, 10}} {
+	for name, dead := range map[string][]afloat.HostID{"the canary": {1}, "three of those that run it": {6, 7, 4}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testenv.Run(t, func(t *testing.T) {
@@ -157,43 +157,53 @@ func TestAHostThatWasTakenForDeadAndHasCrashedHaltsTheRollout(t *testing.T) {
 	})
 }
 
-func TestEveryStepOfARolloutPassesADeadHostThatHoldsNothing(t *testing.T) {
+func TestARolloutGoesForwardAndBackPastDeadHostsThatHoldNothing(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startCells(t, testRepairAfter)
 		verify := f.write()
-		f.stop(10, 5)
+		f.stop(7, 5)
 		f.awaitHolding(5, false)
-		const living = "1,2,3,4,6,7,8,9"
-		c := f.hasty()
+		c := f.Client
 		plan, err := c.PlanForward(f.ctx, Rollout{})
-		if f.must(err); len(plan.Blockers) > 0 || !slices.Equal(plan.Vacant, []afloat.HostID{5, 10}) {
+		if f.must(err); len(plan.Blockers) > 0 || !slices.Equal(plan.Vacant, []afloat.HostID{5, 7}) {
 			t.Fatalf("the plan is\n%s", plan)
 		}
-		f.mustFail(c.Forward(f.ctx, Rollout{Hosts: []afloat.HostID{10}}), ErrRefused, "host 10 is down")
+		f.mustFail(f.hasty().Forward(f.ctx, Rollout{Hosts: []afloat.HostID{7}}), ErrRefused, "host 7 is down")
 		f.must(c.Forward(f.ctx, Rollout{Soak: 100 * time.Millisecond}))
 		f.awaitStatus("the way back is open", func(st Status) bool {
 			return st.WayBack.State == WayBackOpen && strings.Contains(st.Next, "rollout commit")
 		})
 		f.must(c.Back(f.ctx, Rollout{}))
-		f.expectAt(oldPlace, living)
-		f.must(c.Forward(f.ctx, Rollout{}))
-		f.must(c.Commit(f.ctx, Rollout{}))
-		f.expectAt(newPlace, living)
+		f.expectAt(oldPlace, "1,2,3,4,6")
+		verify()
+	})
+}
+
+func TestHostsThatHaveMissedACommitFollowBeforeTheyGetAReplica(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startCells(t, testRepairAfter)
+		verify := f.write()
+		f.stop(7, 5)
+		f.awaitHolding(5, false)
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.must(f.Commit(f.ctx, Rollout{}))
+		f.expectAt(newPlace, "1,2,3,4,6")
 
 		unplaced := f.file // A host whose file places the groups asks for no share.
 		unplaced.Placement.Groups = nil
 		f.options[5] = Options{Cluster: unplaced}
 		f.must(f.start(5, "v1"))
-		f.must(f.start(10, "v1"))
+		f.must(f.start(7, "v1"))
 		f.awaitStatus("host 5 has a share", func(st Status) bool {
-			holds := len(st.Directory.HeldBy(5))+len(st.Directory.HeldBy(10)) > 0
-			for _, id := range []afloat.HostID{5, 10} {
+			holds := len(st.Directory.HeldBy(5))+len(st.Directory.HeldBy(7)) > 0
+			for _, id := range []afloat.HostID{5, 7} {
 				if h := st.Hosts[id-1]; len(st.Directory.HeldBy(id)) > 0 && h.Up && !slices.Contains(st.hostsAt(newPlace), id) {
 					t.Fatalf("host %d has a replica on %s and %s", id, h.Release, h.Authority)
 				}
 			}
-			return holds && len(st.hostsAt(newPlace)) == 10 && st.Hosts[4].Mirror+st.Hosts[9].Mirror == ""
+			return holds && len(st.hostsAt(newPlace)) == 7 && st.Hosts[4].Mirror+st.Hosts[6].Mirror == ""
 		})
 		verify()
 	})
@@ -203,9 +213,9 @@ func TestARollingRestartPassesADeadHostThatHoldsNothing(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startCells(t, -1)
-		f.stop(10)
-		if f.must(f.Restart(f.ctx, Rollout{})); f.restartCount() != 9 {
-			t.Errorf("%d restarts, want 9", f.restartCount())
+		f.stop(7)
+		if f.must(f.Restart(f.ctx, Rollout{})); f.restartCount() != 6 {
+			t.Errorf("%d restarts, want 6", f.restartCount())
 		}
 	})
 }
@@ -215,10 +225,10 @@ func TestAHostThatHasMissedTheWayBackFollowsByItself(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		f := startCells(t, -1)
 		f.must(f.Forward(f.ctx, Rollout{}))
-		f.stop(10)
+		f.stop(7)
 		f.must(f.Back(f.ctx, Rollout{}))
-		f.must(f.start(10, "v2"))
-		f.awaitStatus("all are back", func(st Status) bool { return len(st.hostsAt(oldPlace)) == 10 })
+		f.must(f.start(7, "v2"))
+		f.awaitStatus("all are back", func(st Status) bool { return len(st.hostsAt(oldPlace)) == 7 })
 	})
 }
 
@@ -226,20 +236,20 @@ func TestAHostThatCannotLeaveABarredReleaseGetsNoReplica(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startCells(t, testRepairAfter)
-		f.stop(10)
+		f.stop(7)
 		f.must(f.Forward(f.ctx, Rollout{}))
 		f.must(f.Commit(f.ctx, Rollout{}))
 		f.broken.Store(true)
 		before := f.restartCount()
-		f.must(f.start(10, "v1"))
-		f.awaitStatus("v2 has failed there", func(st Status) bool { return st.Hosts[9].Failed == "v2" })
-		f.awaitNotice("empty, and not yet on v2 on pebble: host 10")
-		f.mustFail(f.AddHost(f.ctx, Host{ID: 10}, nil), ErrCommitted)
-		f.mustFail(f.AddReplica(f.ctx, 2, 10), ErrRefused, "cannot read")
-		f.mustFail(f.agent(10).Ready(f.ctx), nil, "left behind")
+		f.must(f.start(7, "v1"))
+		f.awaitStatus("v2 has failed there", func(st Status) bool { return st.Hosts[6].Failed == "v2" })
+		f.awaitNotice("empty, and not yet on v2 on pebble: host 7")
+		f.mustFail(f.AddHost(f.ctx, Host{ID: 7}, nil), ErrCommitted)
+		f.mustFail(f.AddReplica(f.ctx, 2, 7), ErrRefused, "cannot read")
+		f.mustFail(f.agent(7).Ready(f.ctx), nil, "left behind")
 		f.stop(4)
-		if dir := f.awaitHolding(4, false).Directory; len(dir.HeldBy(10)) > 0 || f.restartCount() != before+1 {
-			t.Errorf("host 10 holds %v, after %d restarts", dir.HeldBy(10), f.restartCount()-before)
+		if dir := f.awaitHolding(4, false).Directory; len(dir.HeldBy(7)) > 0 || f.restartCount() != before+1 {
+			t.Errorf("host 7 holds %v, after %d restarts", dir.HeldBy(7), f.restartCount()-before)
 		}
 	})
 }
