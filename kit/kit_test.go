@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/kit/machinetest"
 	"github.com/afloat-raft/afloat/route"
@@ -127,11 +128,13 @@ func (s scripted) anyCommand(r *rand.Rand) afloat.Request {
 	return s.run.Request(fmt.Sprint(r.IntN(4)), fmt.Sprint(r.IntN(20)), steps)
 }
 
-// anyEntry packs some of the commands.
+// anyEntry packs some of the commands, and has ids expire.
 func (s scripted) anyEntry(r *rand.Rand) afloat.Request {
 	req := s.anyCommand(r)
 	if r.IntN(3) == 0 {
 		req.Command = state.Pack(route.Map{Founded: 1}, [][]byte{req.Command, nil, s.anyCommand(r).Command, req.Command})
+	} else if r.IntN(5) == 0 { // a tick that vouches for any horizon
+		req.Command = field.AppendUint([]byte{2, 1, 0}, uint64(state.Never))
 	}
 	return req
 }

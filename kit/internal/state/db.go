@@ -65,7 +65,7 @@ type opening struct {
 func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
 	opened := time.Now()
 	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
-	db.cached.limit, db.pending.limit = cacheBytes*3/4, cacheBytes/2
+	db.cached.limit, db.pending.limit, db.filters.limit, db.building = cacheBytes*3/4, cacheBytes/2, cacheBytes/2, make(chan struct{}, 1)
 	err := files.MkdirAll(dir)
 	if err == nil {
 		db.lock, err = files.Lock(dir)

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -60,6 +61,8 @@ type Call struct {
 	Until uint64
 }
 
+func (c *Call) until() uint64 { return c.Until * uint64(time.Second) }
+
 // MaxKeep is the longest that an idempotency key can be remembered.
 const MaxKeep = 100 * 365 * 24 * time.Hour
 
@@ -77,7 +80,7 @@ func (c *Call) appendTo(b []byte) []byte {
 func readCall(r *field.Reader) Call {
 	return Call{
 		Key: string(r.Bytes()), ID: string(r.Bytes()), Keep: time.Duration(r.UpTo(uint64(MaxKeep/time.Second))) * time.Second,
-		Until: r.UpTo(Never / uint64(time.Second)), Name: string(r.Bytes()), Payload: r.Rest(),
+		Until: r.UpTo(math.MaxInt64 / uint64(time.Second)), Name: string(r.Bytes()), Payload: r.Rest(),
 	}
 }
 

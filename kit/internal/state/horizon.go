@@ -95,8 +95,12 @@ func (m *Machine) raiseHorizon(to uint64) {
 // vouch returns the horizon for a tick, and the group's time from which one is due. An idle group takes two: the first shows it the time.
 func (m *Machine) vouch() (_ Horizon, due uint64) {
 	h, w := &m.head, &m.stopwatch
-	if due = m.ids.next; due > h.horizon && due != Never {
-		due = min(due, h.horizon+max(h.keep/ticksPerKeep, uint64(time.Second))) + w.spread()
+	due = m.nextToForget()
+	if h.holdsKeys() {
+		due = min(due, h.horizon+max(h.keep/ticksPerKeep, uint64(time.Second)))
+	}
+	if due > h.horizon && due != Never {
+		due += w.spread()
 	}
 	return Horizon{h.intakes, h.time - min(h.time, w.spread())}, due
 }

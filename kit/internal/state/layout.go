@@ -17,12 +17,11 @@ import (
 // space is the first byte of a row's key. In the database, the group's id comes before that.
 type space byte
 
-// The spaces. Those of values, timers and ids begin with a slot, and every message and mark names its slots.
-// The two queues only index other rows. So all that belongs to a range of slots can be picked out, and moved.
+// The spaces. Those of values and timers begin with a slot, and every id, message and mark names its slots.
+// The queue only indexes other rows. So all that belongs to a range of slots can be picked out, and moved.
 const (
 	headSpace   space = 0
 	extentSpace space = 'F'
-	idQueue     space = 'I'
 	timerQueue  space = 'T'
 	cursorSpace space = 'c'
 	eventSpace  space = 'f'
@@ -39,10 +38,10 @@ const (
 func (s space) key() []byte { return append(make([]byte, 0, 64), byte(s)) }
 
 // of begins the keys of the rows that an application's key has in a space.
-func (s space) of(key string) []byte { return s.appendOf(make([]byte, 0, 64), key) }
+func (s space) of(key string) []byte { return appendOwner(s.key(), key) }
 
-func (s space) appendOf(b []byte, key string) []byte {
-	return field.AppendBytes(binary.BigEndian.AppendUint16(append(b, byte(s)), uint16(route.SlotOf(key))), key)
+func appendOwner(b []byte, key string) []byte {
+	return field.AppendBytes(binary.BigEndian.AppendUint16(b, uint16(route.SlotOf(key))), key)
 }
 
 // named is the key of a value or a timer.
@@ -50,22 +49,17 @@ func (s space) named(key, name, id string) []byte {
 	return append(field.AppendBytes(s.of(key), name), id...)
 }
 
-// at begins the keys of the messages with one number, or the keys in a queue that are due at one time.
+// at begins the keys of the messages with one number, of the timers that are due at one time, or of a generation of ids.
 func (s space) at(n uint64) []byte { return binary.BigEndian.AppendUint64(s.key(), n) }
 
 const numberBytes = 8
 
-// ofSlot begins the keys of the rows that a slot has in a space.
-func (s space) ofSlot(slot route.Slot) []byte {
-	return binary.BigEndian.AppendUint16(s.key(), uint16(slot))
-}
-
 // slotOf returns the slot that a row moves with, unless the row stays with its group, or follows from another.
 func slotOf(key []byte) (_ route.Slot, moves bool) {
 	switch s := space(key[0]); {
-	case (s == idSpace || s == timerSpace || s == valueSpace) && len(key) > 3:
+	case (s == timerSpace || s == valueSpace) && len(key) > 3:
 		return route.Slot(binary.BigEndian.Uint16(key[1:])), true
-	case s == outbox && len(key) == 3+numberBytes:
+	case s == outbox && len(key) == 3+numberBytes || s == idSpace && len(key) > 3+numberBytes:
 		return route.Slot(binary.BigEndian.Uint16(key[1+numberBytes:])), true
 	}
 	return 0, false
@@ -116,6 +110,8 @@ type head struct {
 	// trail is a hash of all that the group has ever done: see trail.go.
 	trail uint64
 	ageing
+	// generations are in the order of their ends. They change in place, but never while a handler runs.
+	generations []generation
 }
 
 func (h *head) numbers() [12]*uint64 {
@@ -127,7 +123,7 @@ func (h *head) appendTo(b []byte) []byte {
 	for _, n := range h.numbers() {
 		b = field.AppendUint(b, *n)
 	}
-	return field.AppendBytes(appendRanges(b, h.owned), h.moves)
+	return field.AppendBytes(appendRanges(appendGenerations(b, h.generations), h.owned), h.moves)
 }
 
 // slotsKey is that of a second stored part of the head, which a group has once it has taken part in a move. That part has the slots
@@ -154,7 +150,7 @@ func decodeHead(b []byte) (h head, err error) {
 	for _, n := range h.numbers() {
 		*n = r.Uint()
 	}
-	h.owned, h.moves = readRanges(&r), r.Bytes()
+	h.generations, h.owned, h.moves = readGenerations(&r), readRanges(&r), r.Bytes()
 	return h, r.End()
 }
 

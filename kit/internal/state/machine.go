@@ -59,16 +59,20 @@ type Machine struct {
 	failure   error
 	unwritten bool
 	version   uint64
-	// cachedNoted and pendingNoted are the bytes that the pools have on the machine's account.
-	cachedNoted, pendingNoted int
+	// These are what the pools have on the machine's account.
+	cachedNoted, pendingNoted, keysNoted int
 
 	// tx is that of the running handler.
 	tx Tx
 	// level is the application level of the entry that is being applied.
-	level       uint16
-	cause       cause
-	timers, ids queue
-	stopwatch   stopwatch
+	level  uint16
+	cause  cause
+	timers queue
+	// filters has one for each generation, by its end. forgotten has the ends of those whose rows are yet to be deleted.
+	filters   map[uint64]*filter
+	forgotten []uint64
+	idScratch []byte
+	stopwatch stopwatch
 	// traced is the sum of the rows that the head's trail has last taken in.
 	traced uint64
 	post
@@ -90,7 +94,6 @@ var (
 // Open opens a group's machine. It calls report, which must not block, whenever the group's state has changed.
 func (db *DB) Open(group afloat.GroupID, rules Rules, report func(afloat.GroupID, Work)) (*Machine, afloat.Stamp, error) {
 	m := &Machine{db: db, rules: rules, report: report, series: db.seriesOf(group), rows: rows{stored: stored{db.engine, group}}}
-	m.timers.space, m.ids.space = timerQueue, idQueue
 	err := db.Err()
 	if err == nil {
 		m.head, m.stamp, err = m.stored.head()
@@ -116,13 +119,13 @@ func (m *Machine) rebuild() (err error) {
 		return err
 	}
 	m.stopwatch.restart(&m.head, m.db.Elapsed())
-	for _, q := range []*queue{&m.timers, &m.ids} {
-		q.next, q.skipped = 0, Never
-		if _, err := q.due(&m.rows, 0, 0); err != nil {
-			return err
-		}
+	m.filters = map[uint64]*filter{}
+	for _, g := range m.head.generations {
+		m.filters[g.end] = new(filter)
 	}
-	return errors.Join(m.loadMarks(), m.loadBacklog())
+	m.timers = queue{skipped: Never}
+	_, err = m.timers.due(&m.rows, 0)
+	return errors.Join(err, m.loadMarks(), m.loadBacklog())
 }
 
 // reportWork reports what there is to do, and the messages that were sent since the head was as given.
@@ -188,6 +191,7 @@ func (m *Machine) applyBatch(batch []*afloat.Command) (err error) {
 		}
 	}
 	m.compact()
+	m.tendFilters()
 	m.failure, m.cause = nil, cause{}
 	return nil
 }

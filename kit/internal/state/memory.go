@@ -33,6 +33,9 @@ func (p *pool) note(noted *int, bytes int) {
 // memory is a database's part in that.
 type memory struct {
 	cached, pending pool
+	// filters is their part of cached, and keys counts the idempotency keys that they are for. building is full while one is built.
+	filters, keys pool
+	building      chan struct{}
 
 	machinesMu sync.RWMutex
 	machines   []*Machine
@@ -108,7 +111,7 @@ func (m *Machine) account() {
 }
 
 func (m *Machine) mustWriteBack() bool {
-	return m.pending.chunkedBytes+m.cached.dirtyBytes > maxDirtyBytes || len(m.cached.dirty) > maxDirtyRows
+	return m.pending.chunkedBytes+m.cached.dirtyBytes > maxDirtyBytes || len(m.cached.dirty) > maxDirtyRows || len(m.forgotten) > 0
 }
 
 // compact reclaims some of the room of records that have grown or shrunk.
@@ -123,11 +126,14 @@ func (m *Machine) compact() {
 func (m *Machine) writeBack() error {
 	m.db.pending.note(&m.pendingNoted, 0) // Nobody need write other groups back meanwhile.
 	b := m.newBatch(m.db.engine)
+	for _, end := range m.forgotten {
+		_ = b.DeleteRange(m.stored.fullKey(idSpace.at(end)), m.stored.fullKey(idSpace.at(end+1)), nil)
+	}
 	m.storeHead(b, m.stamp)
 	err := m.db.commit(m.stored.group, b)
 	if err == nil {
 		m.clean()
-		m.unwritten = false
+		m.unwritten, m.forgotten = false, nil
 	}
 	return err
 }
@@ -137,6 +143,10 @@ func (m *Machine) dropRows(why error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.failure, m.version = why, m.version+1
-	m.cached, m.pending, m.ordered = table{}, table{}, nil
+	m.cached, m.pending, m.ordered, m.forgotten = table{}, table{}, nil, nil
+	for end := range m.filters {
+		m.dropFilter(end)
+	}
+	m.db.keys.note(&m.keysNoted, 0)
 	m.account()
 }

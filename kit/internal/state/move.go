@@ -35,7 +35,6 @@ func (m *Machine) move(step []byte) ([]byte, error) {
 		m.head.owned = s.Serving()
 		m.head.tenure++
 		m.timers.reconsider()
-		m.ids.reconsider()
 	}
 	return append(done.result(), result...), err
 }
@@ -57,12 +56,16 @@ func (m *Machine) tellMover() error {
 
 // walk visits the rows of some slots from a cursor on, and also the messages of other slots, which lie between theirs.
 // It returns the key at which visit has returned false, or nil.
-func walk(from reader, slots route.Range, cursor []byte, visit func(row move.Row, theirs bool) bool) (next []byte, err error) {
-	for _, s := range [...]space{idSpace, outbox, timerSpace, valueSpace} {
-		lower, upper := s.ofSlot(slots.First), s.ofSlot(slots.Last+1)
-		if s == outbox {
-			lower, upper = s.key(), after(s.key())
-		}
+func walk(from reader, h *head, slots route.Range, cursor []byte, visit func(row move.Row, theirs bool) bool) (next []byte, err error) {
+	ofSlots := func(prefix []byte) [2][]byte {
+		return [2][]byte{binary.BigEndian.AppendUint16(slices.Clone(prefix), uint16(slots.First)), binary.BigEndian.AppendUint16(prefix, uint16(slots.Last+1))}
+	}
+	var spans [][2][]byte
+	for _, g := range h.generations {
+		spans = append(spans, ofSlots(idSpace.at(g.end)))
+	}
+	for _, span := range append(spans, [2][]byte{outbox.key(), after(outbox.key())}, ofSlots(timerSpace.key()), ofSlots(valueSpace.key())) {
+		lower, upper := span[0], span[1]
 		if bytes.Compare(cursor, upper) >= 0 {
 			continue
 		} else if bytes.Compare(cursor, lower) > 0 {
@@ -95,7 +98,7 @@ func (s store) Scan(slots route.Range, cursor []byte) (rows []move.Row, next []b
 	}
 	defer from.close()
 	size := 0
-	next, err = walk(from, slots, cursor, func(row move.Row, theirs bool) bool {
+	next, err = walk(from, &from.head, slots, cursor, func(row move.Row, theirs bool) bool {
 		if size >= move.PageBytes {
 			return false
 		} else if theirs {
@@ -126,7 +129,7 @@ func fits(row move.Row, slots route.Range) bool {
 		return false
 	}
 	slot, moves := slotOf(row.Key)
-	leastBytes := [...]int{idSpace: 2 * numberBytes, timerSpace: numberBytes, valueSpace: 0}
+	leastBytes := [...]int{idSpace: numberBytes, timerSpace: numberBytes, valueSpace: 0}
 	return moves && slots.Has(slot) && (row.Value == nil || len(row.Value) >= leastBytes[row.Key[0]])
 }
 
@@ -134,8 +137,10 @@ func fits(row move.Row, slots route.Range) bool {
 func (s store) change(key, old, value []byte) {
 	switch in := space(key[0]); {
 	case old == nil && value == nil:
+	case in == idSpace && value == nil:
+		s.replaceID(key, old, nil, 0)
 	case in == idSpace:
-		s.ids.replace(&s.rows, key, old, value)
+		s.replaceID(key, old, value, numberIn(key))
 	case in == timerSpace:
 		s.timers.replace(&s.rows, key, old, value)
 	case in != outbox:
@@ -149,7 +154,7 @@ func (s store) change(key, old, value []byte) {
 
 func (s store) Sweep(slots route.Range, cursor []byte) ([]byte, error) {
 	seen, size := 0, 0
-	return walk(&s.rows, slots, cursor, func(row move.Row, theirs bool) bool {
+	return walk(&s.rows, &s.head, slots, cursor, func(row move.Row, theirs bool) bool {
 		if seen == sweepRows || size >= 4*move.PageBytes {
 			return false
 		}

@@ -12,12 +12,11 @@ import (
 // Never is later than every deadline.
 const Never = math.MaxUint64
 
-// maxDue is how many rows of a queue one entry takes. It decides what an entry does, so it is part of the format.
+// maxDue is how many timers one command or tick fires. It decides what an entry does, so it is part of the format.
 const maxDue = 256
 
-// queue indexes the rows of another space by their deadlines. Each of those rows begins with its deadline.
+// queue indexes the timers by their deadlines.
 type queue struct {
-	space space
 	// next is no later than the first deadline. It only saves looking, so replicas need not agree on it.
 	next uint64
 	// Rows of slots that the group does not serve are never due. skipped is no later than the deadline of any that next has left out.
@@ -25,7 +24,7 @@ type queue struct {
 }
 
 func (q *queue) keyOf(key, value []byte) []byte {
-	return append(append(q.space.key(), value[:numberBytes]...), key...)
+	return append(append(timerQueue.key(), value[:numberBytes]...), key...)
 }
 
 // replace is [rows.replace] for a row with a deadline.
@@ -52,16 +51,16 @@ func (q *queue) note(r *rows, key []byte, deadline uint64) {
 // reconsider follows a change of the slots that the group serves.
 func (q *queue) reconsider() { q.next, q.skipped = min(q.next, q.skipped), Never }
 
-// due returns the keys of up to so many rows whose deadlines have come by some time, earliest first. The caller must delete or postpone them all.
-func (q *queue) due(r *rows, now uint64, limit int) (keys [][]byte, err error) {
+// due returns the keys of up to so many rows whose deadlines have come, earliest first. The caller must delete or postpone them all.
+func (q *queue) due(r *rows, limit int) (keys [][]byte, err error) {
 	from := q.next
-	if from > now {
+	if from > r.head.time {
 		return nil, nil
 	}
 	q.next = Never
-	err = r.scan(q.space.at(from), after(q.space.key()), func(key, _ []byte) bool {
+	err = r.scan(timerQueue.at(from), after(timerQueue.key()), func(key, _ []byte) bool {
 		deadline, row := numberIn(key), key[1+numberBytes:]
-		if deadline > now || len(keys) == limit {
+		if deadline > r.head.time || len(keys) == limit {
 			q.next = deadline
 			return false
 		}
@@ -76,12 +75,12 @@ func (q *queue) due(r *rows, now uint64, limit int) (keys [][]byte, err error) {
 }
 
 // expire deletes the rows that are due, and calls expired after each.
-func (q *queue) expire(r *rows, now uint64, expired func(key []byte) error) error {
-	keys, err := q.due(r, now, maxDue)
+func (q *queue) expire(r *rows, expired func(key []byte) error) error {
+	keys, err := q.due(r, maxDue)
 	for i := 0; i < len(keys) && err == nil; i++ {
 		var row []byte
 		// An earlier timer may have stopped or postponed this one.
-		if row, err = r.get(keys[i]); row != nil && binary.BigEndian.Uint64(row) <= now {
+		if row, err = r.get(keys[i]); row != nil && binary.BigEndian.Uint64(row) <= r.head.time {
 			q.replace(r, keys[i], row, nil)
 			err = expired(keys[i])
 		}
@@ -111,7 +110,7 @@ func (tx *Tx) putTimer(name, id string, row []byte) {
 }
 
 func (m *Machine) fireTimers() error {
-	return m.timers.expire(&m.rows, m.head.time, func(row []byte) error {
+	return m.timers.expire(&m.rows, func(row []byte) error {
 		r := field.NewReader(row[3:]) // The space and the slot come first.
 		key, name, id := string(r.Bytes()), string(r.Bytes()), string(r.Rest())
 		if err := m.rules.Timer(m.begin(key), name, id); err != nil {
@@ -132,5 +131,6 @@ func (m *Machine) tick(r *field.Reader) ([]byte, error) {
 	if err := m.fireTimers(); err != nil {
 		return nil, err
 	}
-	return done.result(), m.ids.expire(&m.rows, m.head.horizon, func([]byte) error { return nil })
+	m.forgetIDs()
+	return done.result(), nil
 }

@@ -35,7 +35,7 @@ type View struct {
 
 // rowOf returns the key of a value, which is valid until the next call.
 func (v *View) rowOf(table, id string) []byte {
-	v.scratch = append(field.AppendBytes(valueSpace.appendOf(v.scratch[:0], v.key), table), id...)
+	v.scratch = append(field.AppendBytes(appendOwner(append(v.scratch[:0], byte(valueSpace)), v.key), table), id...)
 	return v.scratch
 }
 
@@ -104,28 +104,28 @@ func (tx *Tx) Put(table, id string, value []byte) {
 }
 
 // command runs one of the application's commands, unless its idempotency key is remembered.
-// The row of such a key has its deadline, a hash of the command, and the result.
 //
 // A row outlasts the Until of every attempt that it has answered, and a caller's earlier attempts have no later Until.
 // So once a caller has its answer, any attempt that it has left on the way either meets the row or is late.
 // That also holds if the slot moves, since the row goes along, and the taker's time is raised to the giver's.
 func (m *Machine) command(call *Call) ([]byte, error) {
-	until := call.Until * uint64(time.Second)
 	switch m.observeTime(); {
 	case !m.head.owns(route.SlotOf(call.Key)):
 		return m.head.elsewhere(), nil
-	case until != 0 && m.head.time >= until:
+	case call.Until != 0 && m.head.time >= call.until():
 		return field.AppendUint(late.result(), m.head.time), nil
 	}
 	if err := m.fireTimers(); err != nil {
 		return nil, err
 	}
-	key, hash := append(idSpace.of(call.Key), call.ID...), hashOf([]byte(call.Name), call.Payload)
-	earlier, err := m.get(key)
-	if err != nil {
+	key, hash := m.idKey(call), hashOf([]byte(call.Name), call.Payload)
+	if earlier, err := m.findID(key); err != nil {
 		return nil, err
 	} else if earlier != nil {
-		return m.answerAgain(key, earlier, hash, until), nil
+		if m.prolong(key, call, earlier); binary.BigEndian.Uint64(earlier) != hash {
+			return idReused.result(), nil
+		}
+		return earlier[numberBytes:], nil
 	}
 
 	tx, before, sent, full := m.begin(call.Key), m.savepoint(), len(m.sent), m.backlog.bytes > outboxBytes
@@ -142,23 +142,7 @@ func (m *Machine) command(call *Call) ([]byte, error) {
 	if m.release(); mustWait {
 		return outboxFull.result(), nil
 	}
-	// The deadline is rounded up to a second, so that one tick forgets many keys.
-	deadline := max(until, ((m.head.time+uint64(call.Keep))/uint64(time.Second)+1)*uint64(time.Second))
-	row := binary.BigEndian.AppendUint64(make([]byte, 0, 2*numberBytes+1+len(result)), deadline)
-	row = append(append(binary.BigEndian.AppendUint64(row, hash), byte(done)), result...)
-	m.ids.replace(&m.rows, key, nil, row)
-	m.head.keptUntil, m.head.keep = max(m.head.keptUntil, deadline), max(m.head.keep, uint64(call.Keep))
-	return row[2*numberBytes:], m.deliverLocal()
-}
-
-// answerAgain answers an attempt from the row of its idempotency key, and keeps that row for as long as the attempt is valid.
-func (m *Machine) answerAgain(key, row []byte, hash, until uint64) []byte {
-	if binary.BigEndian.Uint64(row) < until {
-		m.ids.replace(&m.rows, key, row, append(binary.BigEndian.AppendUint64(nil, until), row[numberBytes:]...))
-		m.head.keptUntil = max(m.head.keptUntil, until)
-	}
-	if binary.BigEndian.Uint64(row[numberBytes:]) != hash {
-		return idReused.result()
-	}
-	return row[2*numberBytes:]
+	row := append(append(binary.BigEndian.AppendUint64(make([]byte, 0, numberBytes+1+len(result)), hash), byte(done)), result...)
+	m.remember(key, call, row)
+	return row[numberBytes:], m.deliverLocal()
 }

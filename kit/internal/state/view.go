@@ -65,7 +65,9 @@ type view struct {
 // viewLocked returns a view. Without all, that has only the rows of cached spaces right.
 // Nothing commits to the group while the lock is held, as package pebbledb demands for a snapshot.
 func (m *Machine) viewLocked(all bool) *view {
-	return &view{layers{stored{m.db.engine.NewSnapshot(), m.stored.group}, m.order(all)}, m.head, m, m.version}
+	v := &view{layers{stored{m.db.engine.NewSnapshot(), m.stored.group}, m.order(all)}, m.head, m, m.version}
+	v.head.generations = slices.Clone(v.head.generations)
+	return v
 }
 
 // view waits for a batch that is being applied, so it has every command for which Apply has returned.
