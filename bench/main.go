@@ -33,6 +33,7 @@ type settings struct {
 	dir, profile string
 	window       int
 	burstGB      float64
+	counts       bool
 }
 
 // entry is one cluster of a plan.
@@ -60,6 +61,7 @@ func main() {
 	flag.StringVar(&s.profile, "profile", "", "write CPU profiles with this prefix")
 	flag.IntVar(&s.window, "window", 0, "writes in flight for each leading process, in place of each system's own")
 	flag.Float64Var(&s.burstGB, "burst-gb", 20, "how much the disk takes faster than its sustained speed; a peak is measured after that")
+	flag.BoolVar(&s.counts, "counts", false, "add one request's context switches, packets, device writes and allocations to the last table")
 	flag.Parse()
 
 	var all results
@@ -101,7 +103,7 @@ func runPlan(plan string, rounds int, s settings) (all results, failures error) 
 			fmt.Println(samples.line())
 		}
 	}
-	fmt.Print(compactTable(entries, all))
+	fmt.Print(compactTable(entries, all, s.counts))
 	return all, failures
 }
 

@@ -79,6 +79,8 @@ func (t *trial) record(metric string, value float64) {
 type totals struct {
 	done, failed, starved float64
 	skipped, deviceBytes  float64
+	switches, allocations float64
+	packets, deviceWrites float64
 	cpu                   time.Duration
 	rssBytes, diskBytes   float64
 	mirror                mirrorReport
@@ -101,7 +103,7 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 			whole += weight(group, l.Zipf)
 		}
 	}
-	deviceBefore := deviceBytes(t.cluster.dir)
+	deviceBefore, writesBefore, packetsBefore := deviceBytes(t.cluster.dir), deviceWrites(t.cluster.dir), packets()
 	before, beforeErr := t.askAll(order{})
 	loaded, loadErr := t.ask(func(id int) order {
 		part := l
@@ -119,6 +121,7 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 		return totals{}, err
 	}
 	sum := totals{latency: newLatency(), failedBy: map[string]float64{}, deviceBytes: deviceBytes(t.cluster.dir) - deviceBefore}
+	sum.deviceWrites, sum.packets = deviceWrites(t.cluster.dir)-writesBefore, packets()-packetsBefore
 	for i, r := range loaded {
 		if r.Outcome.StaleReads > 0 {
 			return totals{}, fmt.Errorf("WRONG ANSWER: %d reads lacked an acknowledged write", r.Outcome.StaleReads)
@@ -130,6 +133,8 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 		sum.failed += float64(r.Outcome.Failed)
 		sum.starved += float64(r.Outcome.Starved)
 		sum.skipped += float64(after[i].Skipped - before[i].Skipped)
+		sum.switches += float64(after[i].Switches - before[i].Switches)
+		sum.allocations += float64(after[i].Allocations - before[i].Allocations)
 		sum.cpu += after[i].CPU - before[i].CPU
 		sum.rssBytes += float64(after[i].PeakRSSBytes)
 		sum.diskBytes += float64(after[i].WrittenBytes - before[i].WrittenBytes)
@@ -194,6 +199,10 @@ func (t *trial) latency(name string, l load) error {
 	t.record(latencyMetric(name, 50), float64(sum.latency.ValueAtQuantile(50))/1000)
 	t.record(latencyMetric(name, 99), float64(sum.latency.ValueAtQuantile(99))/1000)
 	t.recordCosts(name, sum)
+	t.record(name+"_switches", sum.switches/max(1, sum.done))
+	t.record(name+"_packets", sum.packets/max(1, sum.done))
+	t.record(name+"_device_writes", sum.deviceWrites/max(1, sum.done))
+	t.record(name+"_allocations", sum.allocations/max(1, sum.done))
 	return nil
 }
 

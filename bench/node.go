@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"strings"
 	"sync"
@@ -40,6 +41,7 @@ type report struct {
 	CPU                                   time.Duration
 	PeakRSSBytes, WrittenBytes, LiveBytes int64
 	Skipped                               int64
+	Switches, Allocations                 int64
 	Mirror                                mirrorReport
 	Error                                 string
 }
@@ -97,6 +99,9 @@ func runNode(options string) error {
 		}
 		r.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 		r.PeakRSSBytes, r.WrittenBytes = usage.Maxrss<<10, usage.Oublock*512
+		allocations := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}}
+		metrics.Read(allocations)
+		r.Switches, r.Allocations = usage.Nvcsw+usage.Nivcsw, int64(allocations[0].Value.Uint64())
 		r.Skipped, r.Mirror = skipped.Load(), mirror.report()
 		if err := answers.Encode(r); err != nil {
 			return err

@@ -58,8 +58,8 @@ func table(rows []row, all results) []byte {
 }
 
 // compactTable has a line for each cluster of a plan, with the medians of the main figures.
-// Its lines are comments to readResults.
-func compactTable(plan []entry, all results) string {
+// Its lines are comments to readResults. With counts, each latency is followed by one request's context switches, packets, device writes and allocations.
+func compactTable(plan []entry, all results, counts bool) string {
 	var b strings.Builder
 	b.WriteString("# p50/p99/CPU in µs, or thousands a second/CPU; F failed; D detaches, and the time attached\n")
 	for _, e := range plan {
@@ -74,6 +74,9 @@ func compactTable(plan []entry, all results) string {
 				fmt.Fprintf(&b, "  %s %sk/%s", p.name, figure(of("")/1000), figure(of("_cpu_us")))
 			case !math.IsNaN(micros(50)):
 				fmt.Fprintf(&b, "  %s %.0f/%.0f/%s", p.name, micros(50), micros(99), figure(of("_cpu_us")))
+				if counts {
+					fmt.Fprintf(&b, " (%.1f %.1f %.1f %.0f)", of("_switches"), of("_packets"), of("_device_writes"), of("_allocations"))
+				}
 			default:
 				continue
 			}
