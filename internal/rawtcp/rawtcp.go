@@ -5,6 +5,8 @@
 // On a lightly loaded host that costs more than the call. A socket's reads and writes
 // never block, since the runtime waits for the socket elsewhere, so on Linux this
 // package makes them with [syscall.RawSyscall]. Other systems get the ordinary calls.
+//
+// A [Poller] also spares the threads that Go would wake for the readers of many quiet connections.
 package rawtcp
 
 import (
@@ -12,6 +14,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -20,6 +23,7 @@ type Conn struct {
 	net.Conn
 	raw     syscall.RawConn // nil if the connection is not a plain socket, or the system has no such calls
 	in, out call
+	guest   atomic.Pointer[guest] // nil unless a Poller serves it
 }
 
 // call passes one system call's arguments and results through a RawConn, so that no closure is made for each.
@@ -27,7 +31,8 @@ type call struct {
 	bytes []byte
 	n     int
 	err   error
-	run   func(fd uintptr) (done bool)
+	// run has the RawConn wait until the socket is ready, and try does not.
+	run, try func(fd uintptr) (done bool)
 }
 
 // Wrap takes over a connection's reads and writes. Any but a *net.TCPConn or a *net.UnixConn gets its own
@@ -43,7 +48,11 @@ func Wrap(conn net.Conn) *Conn {
 		c.in.n, c.in.err = read(fd, c.in.bytes)
 		return c.in.err != syscall.EAGAIN //nolint:errorlint // it is a bare Errno
 	}
-	c.out.run = func(fd uintptr) bool {
+	c.in.try = func(fd uintptr) bool {
+		c.in.run(fd)
+		return true
+	}
+	c.out.try = func(fd uintptr) bool {
 		c.out.n, c.out.err = write(fd, c.out.bytes)
 		return true
 	}
@@ -55,12 +64,21 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if c.raw == nil || len(p) == 0 {
 		return c.Conn.Read(p)
 	}
+	if g := c.guest.Load(); g != nil {
+		return c.readAsGuest(g, p)
+	}
+	return c.readBy(c.in.run, p)
+}
+
+func (c *Conn) readBy(attempt func(fd uintptr) (done bool), p []byte) (int, error) {
 	c.in.bytes = p
-	err := c.raw.Read(c.in.run)
+	err := c.raw.Read(attempt)
 	c.in.bytes = nil
 	switch {
 	case err != nil:
 		return 0, err
+	case c.in.err == syscall.EAGAIN: //nolint:errorlint // it is a bare Errno
+		return 0, syscall.EAGAIN
 	case c.in.err != nil:
 		return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError("read", c.in.err)}
 	case c.in.n == 0:
@@ -78,7 +96,7 @@ func (c *Conn) TryWrite(p []byte) (n int) {
 		return 0
 	}
 	c.out.bytes = p
-	err := c.raw.Write(c.out.run)
+	err := c.raw.Write(c.out.try)
 	c.out.bytes = nil
 	if err != nil || c.out.err != nil {
 		return 0
@@ -94,6 +112,15 @@ func (c *Conn) Write(p []byte) (int, error) {
 	}
 	rest, err := c.Conn.Write(p[n:])
 	return n + rest, err
+}
+
+// Close implements [net.Conn].
+func (c *Conn) Close() error {
+	err := c.Conn.Close()
+	if g := c.guest.Load(); g != nil {
+		g.sendHome() // The kernel tells no Poller of a close.
+	}
+	return err
 }
 
 // CloseWrite shuts down the writing side, if the connection can.

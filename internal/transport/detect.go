@@ -18,6 +18,7 @@ func (t *Transport) detect() {
 		case <-timer.C:
 		}
 		late, wanted := time.Since(last)-pace.Beat(), 0
+		t.poller.Relieve()
 		t.saveTallies()
 		for _, p := range t.contacts() {
 			pair := p.pace()

@@ -71,6 +71,19 @@ func old(o *Options, _ *limits) {
 
 func brisk(_ *Options, l *limits) { l.tick, l.silenceTicks = 5*time.Millisecond, 40 }
 
+// polled has quiet connections share a goroutine. Now and then only the first message of an offer is taken.
+func polled(o *Options, _ *limits) {
+	offers := 0
+	o.Offered = func() {}
+	o.Offer = func(msgs []raft.Message) (rest []raft.Message) {
+		if offers++; offers%50 == 0 {
+			msgs, rest = msgs[:1], msgs[1:]
+		}
+		o.Deliver(msgs)
+		return rest
+	}
+}
+
 func both(a, b setting) setting { return func(o *Options, l *limits) { a(o, l); b(o, l) } }
 
 // blocking makes each delivery on a lane wait until the returned function is called.

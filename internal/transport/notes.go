@@ -106,12 +106,19 @@ func (r *reader) takePoint(frames []byte) error {
 	}
 	point.Ancestry = r.hello.Ancestry
 	saved, err := t.saver.note(t.opts.Notebook, r.from.host, point, r.shown)
-	if saved != nil {
-		select {
-		case <-saved:
-		case <-t.ctx.Done():
-		case <-time.After(t.limits.noteTimeout): // a host whose disk hangs promises nothing, and may still pass requests on
-		}
+	if saved == nil {
+		return err
+	}
+	select {
+	case <-saved:
+		return err
+	default:
+		r.socket.LeavePoller()
+	}
+	select {
+	case <-saved:
+	case <-t.ctx.Done():
+	case <-time.After(t.limits.noteTimeout): // a host whose disk hangs promises nothing, and may still pass requests on
 	}
 	return err
 }

@@ -178,7 +178,11 @@ func (p *peer) attachLocked(c *conn) {
 	p.readers++
 	p.lanes[c.lane].adopt(c)
 	p.t.running.Go(func() {
-		c.close(c.read(p))
+		if read := func() { c.close(c.read(p)) }; p.t.opts.Offer == nil || c.lane == bulkLane {
+			read()
+		} else {
+			p.t.poller.Serve(c.socket.Conn, read)
+		}
 		p.detach(c)
 	})
 }

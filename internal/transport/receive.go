@@ -87,15 +87,24 @@ func (r *reader) deliver(src []byte) (rest []byte, err error) {
 		r.from.lanes[r.lane].heardMessage.Store(true)
 		r.activeAt.Store(t.ticks.Load())
 		r.from.received.Add(uint64(len(msgs)))
-		if msgs = r.takeReports(msgs); len(msgs) > 0 {
-			t.opts.Deliver(msgs)
-		}
+		r.handOver(r.takeReports(msgs))
 		clear(msgs) // or they would keep their payloads alive
 	}
 	if r.isClosed() {
 		return nil, r.cause
 	}
 	return src, nil
+}
+
+func (r *reader) handOver(msgs []raft.Message) {
+	opts := &r.from.t.opts
+	if len(msgs) > 0 && r.socket.Polled() {
+		msgs = opts.Offer(msgs)
+	}
+	if len(msgs) > 0 {
+		r.socket.LeavePoller()
+		opts.Deliver(msgs)
+	}
 }
 
 // takeReports removes the messages that are for the detector, or end a trial.

@@ -22,7 +22,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 var laneTypes = []raft.Type{raft.MsgRead, raft.MsgAppend, raft.MsgChunk}
 
 func TestEachLaneKeepsEachSendersOrderFromTheFirstMessage(t *testing.T) {
-	for name, set := range map[string]setting{"v1": old, "v2": plain, "tls": secured(t, newAuthority(t)), "wrapped": new(network).use} {
+	tls := secured(t, newAuthority(t))
+	for name, set := range map[string]setting{"v1": old, "v2": plain, "tls": tls, "wrapped": new(network).use, "polled": polled, "polled tls": both(tls, polled)} {
 		t.Run(name, func(t *testing.T) {
 			const senders, rounds = 4, 300
 			a, b := pair(t, set, set)
