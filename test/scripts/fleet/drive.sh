@@ -4,6 +4,7 @@
 #   init                       founds the cluster, once every host is started
 #   accept:ID                  accepts the store of a host that has joined
 #   healthy                    waits until status finds no problem
+#   serving                    waits until every group has a leader
 #   wait:NAME:SECONDS          does nothing, and gives that time a name
 #   forward, back, commit      the whole rollout
 #   forward-wave, back-wave    its first wave alone
@@ -21,8 +22,14 @@ found() {
 		curl -fsS "http://$(jq -r '.hosts[0].admin' "$CLUSTER")/v1/directory" >"$RESULTS/directory.json"
 }
 
-healthy() {
-	until "$afloat" status --json 2>/dev/null | jq -es '.[0].healthy' >/dev/null; do sleep 2; done
+# await polls the status until a condition holds. Each minute it logs what is wrong.
+await() {
+	local next=$((SECONDS + 60))
+	until "$afloat" status --json 2>/dev/null | jq -es ".[0] | $1" >/dev/null; do
+		((SECONDS < next)) || { "$afloat" status || true; } | head -n 20
+		((SECONDS < next)) || next=$((SECONDS + 60))
+		sleep 1
+	done
 }
 
 # one_wave ends the driver during the soak that follows the first wave, unless that was also the last.
@@ -41,7 +48,8 @@ take() {
 	case $1 in
 	init) found ;;
 	accept:*) "$afloat" host accept --yes --host "${1#*:}" ;;
-	healthy) healthy ;;
+	healthy) await .healthy ;;
+	serving) await '.groups.leaderless == 0' ;;
 	wait:*:*) sleep "${1##*:}" ;;
 	forward | back) "$afloat" rollout "$1" "${flags[@]}" ;;
 	forward-wave | back-wave) one_wave "${1%-wave}" ;;

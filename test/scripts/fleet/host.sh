@@ -35,6 +35,7 @@ start() {
 		-- host "${place[@]}" --id "$id" --data "$home/store" --runtime-dir "$runtime/marks" \
 		${HOST_FLAGS:-} </dev/null >>"$RESULTS/host-$id.log" 2>&1 &
 	echo $! >"$runtime/supervisor"
+	date +%s >>"$RESULTS/host-$id.starts"
 }
 
 for action in "${@:2}"; do

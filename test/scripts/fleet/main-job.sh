@@ -4,6 +4,8 @@
 #   VALUES_MB            the values that each host holds (2750). With its log it stores 1.5 to 1.8 times that.
 #   WRITES_PER_HOST      client writes a second (250)
 #   REST_SECONDS         the length of each measurement at rest (60)
+#   STAGE_SECONDS        how long a stage may take, after which it is ended and fails (1500)
+# Each stage adds its name and exit status to RESULTS/stages when it ends, so it may be run in the background.
 # Run the stages in this order, each on the machines that it names, as one-machine.sh does. One that fails can be run again.
 #   floor ID       each host's: serves as the floor
 #   traffic floor  each generator's
@@ -15,19 +17,29 @@
 #   accept ID      the operator's, with the spare's id
 #   fill NAME      each generator's, under a name of its own
 #   traffic fleet  each generator's
-#   forward        the operator's, as are the next five
+#   forward        the operator's, as are the next six. For the latency of a rollout alone, go on with commit and read-back.
 #   power-cuts     announces them. Cut the power now, and start those hosts again.
 #   back           waits until all is well. Then the canary and the rest of its zone go back, and forward again.
 #   lost-machine   announces that. Destroy a machine in the spare's zone now.
 #   repair ID
 #   commit
-#   read-back      each generator's: fails if any answer of the whole run was wrong, or a request failed
+#   blackout       announces that. Cut every host's power now.
+#   power-off ID   each host's, where a kill must stand in for that
+#   power-back     the operator's, in the background: times how long until every group serves. Start every host now.
+#   read-back      each generator's: fails if any answer of the whole run was wrong, or a key cannot be read
 #   finish         every machine's: ends what still runs
 # Then gather each machine's RESULTS into a folder of its own, and run report.py on the folder that holds those.
+# That fails if a request has, outside the blackout.
 set -eu
 [ $# -ge 1 ] || { echo "usage: $0 STAGE" >&2; exit 2; }
-cd "$(dirname "$0")"
 mkdir -p "$RESULTS" "$STORES"
+if [ -z "${STAGE_IS_TIMED:-}" ]; then
+	STAGE_IS_TIMED=1 timeout "${STAGE_SECONDS:-1500}" "$0" "$@" && ended=0 || ended=$?
+	((ended != 124)) || echo "$0: $* has hung" >&2
+	echo "$* $ended" >>"$RESULTS/stages"
+	exit $ended
+fi
+cd "$(dirname "$0")"
 share=${HOSTS_PER_GENERATOR:-30} rest=${REST_SECONDS:-60}
 
 # dismiss ends a helper, unless its id has since passed to another program.
@@ -79,14 +91,15 @@ fill) # Each value is written twice, so that each host has a long log, as it wou
 	done
 	;;
 forward) ./drive.sh "wait:warm-up:$((rest / 6))" "wait:rest-v1:$rest" forward "wait:rest-mirrored:$((rest / 2))" ;;
-power-cuts | lost-machine) ./drive.sh "wait:$1:0" ;;
+power-cuts | lost-machine | blackout) ./drive.sh "wait:$1:0" ;;
 back) ./drive.sh healthy back-wave back-wave forward ;;
 repair) ./drive.sh "repair:$2" healthy ;;
 commit) ./drive.sh commit "wait:rest-v2:$rest" wait:read-back:0 ;;
+power-off) ./host.sh "$2" reboot ;;
+power-back) ./drive.sh serving healthy "wait:blackout:$((rest / 2))" wait:read-back:0 ;; # The generators' backlog is part of the blackout.
 read-back)
-	failed=0
-	for load in fleet ballast; do ./load.sh stop $load || failed=1; done
-	exit $failed
+	for load in fleet ballast; do ./load.sh stop $load || true; done
+	jq -es 'all(.checks | .answers > 0 and .wrong + .unread == 0)' "$RESULTS"/{fleet,ballast}.json
 	;;
 finish)
 	for name in cellfloor stalls samples.jsonl; do dismiss $name; done

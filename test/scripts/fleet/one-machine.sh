@@ -1,8 +1,9 @@
 #!/bin/bash
 # Runs every stage of main-job.sh on this machine, at a small size, and then report.py. Each "machine" is a folder in FOLDER.
 # A kill that also empties the runtime folder stands in for a power cut. BIN must hold afloat, afloat-v1 and cellfloor.
+# With FAULTS=none it runs only the floor, the rest, the rollout and the commit.
 set -eu
-[ $# -ge 1 ] || { echo "usage: BIN=FOLDER [BASE_PORT=10000] $0 NEW_FOLDER [HOSTS]" >&2; exit 2; }
+[ $# -ge 1 ] || { echo "usage: BIN=FOLDER [BASE_PORT=10000] [FAULTS=none] $0 NEW_FOLDER [HOSTS]" >&2; exit 2; }
 mkdir "$1"
 top=$(realpath "$1") hosts=${2:-10}
 BIN=$(realpath "$BIN")
@@ -13,6 +14,7 @@ cd "$(dirname "$0")"
 on() { STORES=$top/stores/$1 RESULTS=$top/results/$1 ./main-job.sh "${@:2}"; }
 on_hosts() { side_by_side host "$1" $(seq "$hosts"); }
 on_generators() { on generator-1 "$@" && on generator-2 "$@"; }
+start_spare() { SPARE="d 127.0.0.1 $((${BASE_PORT:-10000} + 3 * hosts))" on "host-$spare" start $spare; }
 
 # side_by_side runs a stage on some machines of one kind at once, and gives each its number.
 side_by_side() {
@@ -40,22 +42,36 @@ on_generators end floor
 
 on_hosts start
 on operator found
-SPARE="d 127.0.0.1 $((${BASE_PORT:-10000} + 3 * hosts))" on "host-$spare" start $spare
-on operator accept $spare
+if [ "${FAULTS:-}" != none ]; then
+	start_spare
+	on operator accept $spare
+fi
 side_by_side generator fill 1 2
 on_generators traffic fleet
 on operator forward
 
-on operator power-cuts
-side_by_side host start 1
-sleep 5
 # shellcheck disable=SC2046 # each id is a word
-side_by_side host start $(seq 3 5 "$hosts")
-on operator back
+if [ "${FAULTS:-}" = none ]; then
+	on operator commit
+else
+	on operator power-cuts
+	side_by_side host start 1
+	sleep 5
+	side_by_side host start $(seq 3 5 "$hosts")
+	on operator back
 
-on operator lost-machine
-on "host-$lost" finish
-on operator repair $lost
-on operator commit
+	on operator lost-machine
+	on "host-$lost" finish
+	on operator repair $lost
+	on operator commit
+
+	on operator blackout
+	side_by_side host power-off $(seq $((lost - 1))) "$hosts" $spare
+	on operator power-back &
+	timing=$!
+	side_by_side host start $(seq $((lost - 1))) "$hosts"
+	start_spare
+	wait $timing
+fi
 on_generators read-back
 ./report.py "$top/results" "$top"

@@ -18,7 +18,7 @@ import tempfile
 
 FAULTY = {"power-cuts", "lost-machine", "repair"}
 ROLLING = {"forward", "back", "forward-again", "commit"}
-UNMEASURED = {"set-up", "warm-up", "read-back"}
+UNMEASURED = {"set-up", "warm-up", "read-back", "blackout"}
 LONG_PAUSE_MS, WINDOW = 250, 10
 
 # A high median, which is that of all the generator's writes in that second, means that the generator was slow and not the cell.
@@ -43,7 +43,7 @@ class Phases:
             name = step.removeprefix("wait:").split(":")[0].removesuffix("-wave")
             if name == "forward" and "back" in self.names:
                 name = "forward-again"
-            if name not in ("init", "accept", "healthy"):
+            if name not in ("init", "accept", "healthy", "serving"):
                 self.starts.append(int(began))
                 self.names.append(name)
 
@@ -142,6 +142,20 @@ def stored_bytes(samples_file, until):
     return sum({s["host"]: s["store"] for s in samples if s["at"] <= until}.values())
 
 
+def blackout_seconds(results, steps_file):
+    """Returns the time from the last host's start until every group had a leader, or None if there was no blackout."""
+    for step, _, ended, _ in map(str.split, steps_file.read_text().splitlines()):
+        if step == "serving":
+            starts = (int(at) for file in results.glob("*/host-*.starts") for at in file.read_text().split())
+            return int(ended) - max(at for at in starts if at <= int(ended))
+    return None
+
+
+def failed_requests(report, phases):
+    excused = sum(s["failed"] for s in report["seconds"] if phases.at(s["at"]) == "blackout")
+    return report["checks"]["unread"] + sum(p["failed"] for p in report["phases"]) - excused
+
+
 def plot(fleet, phases, file):
     seconds = [s | {"phase": phases.at(s["at"])} for s in fleet["seconds"] if phases.at(s["at"]) not in UNMEASURED]
     with tempfile.NamedTemporaryFile("w") as named:
@@ -178,16 +192,19 @@ def main(results, out):
         "writes_per_s": round(sum(s["writes"] for s in whole) / len(whole)),
         "stored_gb": round(stored_bytes(operator / "samples.jsonl", phases.start_of("forward")) / 1e9, 1),
         "wrong": sum(r["checks"]["wrong"] for r in (fleet, ballast)),
-        "failed": sum(r["checks"]["unread"] + sum(p["failed"] for p in r["phases"]) for r in (fleet, ballast)),
+        "failed": sum(failed_requests(r, phases) for r in (fleet, ballast)),
         "floor_p99_ms": percentile(during["floor"], 99),
         "rest_p99_ms": percentile(during["rest-v1"], 99),
         "rollout_worst_10s_p99_ms": max(worst_window(measured[name]) for name in ROLLING & measured.keys()),
         "longest_pause_without_faults_ms": max(longest_pause(measured[name]) for name in measured.keys() - FAULTY),
         "longest_pause_ms": longest_pause(whole),
         "slowest_migration_s": max(max(took) for _, took in times),
+        "blackout_s": blackout_seconds(results, operator / "steps.tsv"),
     }
     (out / "fleet.json").write_text(json.dumps(record, indent=2) + "\n")
     plot(fleet, phases, out / "fleet.svg")
+    if record["wrong"] or record["failed"]:
+        sys.exit(f"{record['wrong']} answers were wrong, and {record['failed']} requests failed")
 
 
 if __name__ == "__main__":
