@@ -56,7 +56,7 @@ func (f *fleet) found() (err error) {
 	}
 	var addresses []string
 	var listeners []net.Listener
-	for range f.hosts {
+	for range 2 * f.hosts { // for Raft, and then for the admin ports
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			return err
@@ -68,7 +68,9 @@ func (f *fleet) found() (err error) {
 	}
 	f.peers, f.processes = strings.Join(addresses, ","), make([]*process, f.hosts+1)
 	f.each(f.start)
-	f.tell(1, order{Do: "init"})
+	if !f.settings.fleet {
+		f.tell(1, order{Do: "init"})
+	}
 	return f.err()
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -61,12 +63,21 @@ func serve(s settings) (err error) {
 		Release: afloat.V2(flat.Driver(), pebble.Driver()),
 		Kinds:   []afloat.Kind{{Name: "counter", New: func(afloat.GroupID) afloat.StateMachine { return &counter{} }}},
 		Logger:  slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
-		Events:  afloat.Events{Leader: func(g afloat.GroupID, leader afloat.HostID, _ uint64) { h.leaders[g].Store(uint32(leader)) }},
+		Events: afloat.Events{Leader: func(g afloat.GroupID, leader afloat.HostID, _ uint64) {
+			if int(g) <= s.groups { // not the directory
+				h.leaders[g].Store(uint32(leader))
+			}
+		}},
 	}
-	for i, address := range strings.Split(s.peers, ",") {
+	for i, address := range strings.Split(s.peers, ",")[:s.hosts] {
 		config.Peers[afloat.HostID(i+1)] = address
 	}
-	if h.Host, err = afloat.Start(config); err != nil {
+	if s.fleet {
+		h.Host, err = startInFleet(s, config)
+	} else {
+		h.Host, err = afloat.Start(config)
+	}
+	if err != nil {
 		return err
 	}
 	orders, replies := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
@@ -171,21 +182,34 @@ func (h *host) spread(ctx context.Context) error {
 	})
 }
 
-// read adds up the counters of this host's share of the groups, by linearizable reads.
+// read adds up the counters of this host's share of the groups, by linearizable reads. It asks at all of them at once, and retries as clients do.
 func (h *host) read(ctx context.Context, result figures) error {
+	const retryPause = 100 * time.Millisecond
 	var sum atomic.Uint64
-	err := h.forGroups(ctx, h.isHome, func(ctx context.Context, g *afloat.Group) error {
-		answer, err := g.Read(ctx, nil)
-		for errors.Is(err, afloat.ErrUnavailable) && ctx.Err() == nil {
-			answer, err = g.Read(ctx, nil)
-		}
-		if err == nil {
-			sum.Add(binary.BigEndian.Uint64(answer))
-		}
-		return err
-	})
+	var failure atomic.Pointer[error]
+	var reads sync.WaitGroup
+	var ask func(*afloat.Group)
+	ask = func(g *afloat.Group) {
+		g.SubmitRead(nil, func(answer afloat.Result, err error) {
+			switch {
+			case err == nil:
+				sum.Add(binary.BigEndian.Uint64(answer.Data))
+			case ctx.Err() == nil && (errors.Is(err, afloat.ErrUnavailable) || errors.Is(err, afloat.ErrBusy)):
+				time.AfterFunc(retryPause, func() { ask(g) })
+				return
+			default:
+				failure.Store(&err)
+			}
+			reads.Done()
+		})
+	}
+	for id := h.host; id <= h.groups; id += h.hosts {
+		reads.Add(1)
+		ask(h.Group(afloat.GroupID(id)))
+	}
+	reads.Wait()
 	result["applied"] = float64(sum.Load())
-	return err
+	return *cmp.Or(failure.Load(), new(error))
 }
 
 // await returns once no group has some trouble.

@@ -2,6 +2,8 @@
 // own, on loopback, and holds a replica of every group. The program prints one line for each step, and checks at the end that the
 // groups hold exactly the writes that they may.
 //
+// With -fleet the hosts run package fleet too, as a real service does, and the step "commit" can follow "pebble".
+//
 // It uses only Afloat's public API, so it can be built against another commit too. -last-host then runs a fleet of two builds.
 package main
 
@@ -22,6 +24,7 @@ type settings struct {
 	dir, steps, lastHost        string
 	profiles                    string
 	limit                       time.Duration
+	fleet                       bool
 
 	// These are given only to the hosts' processes.
 	host         int
@@ -35,10 +38,11 @@ func main() {
 	flag.IntVar(&s.cores, "cores", 2, "GOMAXPROCS of each host")
 	flag.IntVar(&s.level, "level", 3, "the protocol level at which the groups are created")
 	flag.StringVar(&s.dir, "dir", os.TempDir(), "where the hosts keep their data")
-	flag.StringVar(&s.steps, "steps", "rest,idle,busy,scatter,drain,freeze,kill,restart,switch", "what to measure once the groups are created; there are also wipe and raise")
+	flag.StringVar(&s.steps, "steps", "rest,idle,busy,scatter,drain,freeze,kill,restart,switch", "what to measure once the groups are created; there are also wipe, raise, pebble, blackout and commit")
 	flag.StringVar(&s.lastHost, "last-host", "", "another build of this program, for the last host")
 	flag.StringVar(&s.profiles, "profiles", "", "a folder for host 1's CPU profile of each step")
 	flag.DurationVar(&s.limit, "limit", 2*time.Minute, "how long a host may take over one order")
+	flag.BoolVar(&s.fleet, "fleet", false, "run the hosts as a fleet, with a directory")
 	flag.IntVar(&s.host, "host", 0, "internal: run this host")
 	flag.StringVar(&s.peers, "peers", "", "internal: the hosts' addresses")
 	flag.StringVar(&s.marks, "marks", "", "internal: the hosts' runtime folder")
@@ -55,7 +59,11 @@ func main() {
 }
 
 func measure(s settings) (err error) {
-	names := strings.FieldsFunc("alone,create,"+s.steps+",check", func(r rune) bool { return r == ',' })
+	first := "alone,create,"
+	if s.fleet {
+		first = "init,"
+	}
+	names := strings.FieldsFunc(first+s.steps+",check", func(r rune) bool { return r == ',' })
 	for _, name := range names {
 		if steps[name] == nil {
 			return fmt.Errorf("there is no step %q", name)

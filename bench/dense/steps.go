@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -29,6 +30,8 @@ var steps = map[string]func(*fleet) figures{
 		return f.watching(func() { f.tell(f.hosts, order{Do: "drain"}) })
 	},
 	"freeze": freeze, "kill": kill, "restart": restart, "wipe": wipe, "check": check,
+	"blackout": blackout, "init": initFleet, "commit": commit,
+	"pebble": func(f *fleet) figures { return figures{"s": seconds(func() { f.tellAll("switch") })} },
 }
 
 func seconds(do func()) float64 {
@@ -119,6 +122,17 @@ func wipe(f *fleet) figures {
 // restart kills all hosts at once, and times how long it takes from their start until every group has answered a read.
 func restart(f *fleet) figures {
 	f.each(f.kill)
+	return startAgain(f)
+}
+
+// blackout is restart with the watermarks gone, as after a reboot.
+func blackout(f *fleet) figures {
+	f.each(f.kill)
+	f.fail(errors.Join(os.RemoveAll(f.marks), os.Mkdir(f.marks, 0o700)))
+	return startAgain(f)
+}
+
+func startAgain(f *fleet) figures {
 	start := seconds(func() { f.each(f.start) })
 	f.profile("restart")
 	return figures{"start_s": start, "s": start + seconds(func() { check(f) })}

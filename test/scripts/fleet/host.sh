@@ -27,7 +27,7 @@ start() {
 	local place=(--cluster "$CLUSTER") zone address port
 	if [ -n "${SPARE:-}" ]; then
 		read -r zone address port <<<"$SPARE"
-		place=(--join "$(jq -r '[.hosts[:5][].admin] | join(",")' "$CLUSTER")" --cluster-name "$(jq -r .name "$CLUSTER")" --insecure --spare
+		place=(--join "$(jq -r '[.hosts[:5][].admin] | join(",")' "$CLUSTER")" --cluster-name "$(jq -r .name "$CLUSTER")" --insecure
 			--zone "$zone" --raft "$address:$port" --client "$address:$((port + 1))" --admin "$address:$((port + 2))")
 	fi
 	# shellcheck disable=SC2086 # HOST_FLAGS are words

@@ -13,14 +13,14 @@
 #   end floor      each generator's
 #   start ID       each host's; and again whenever that machine has lost power
 #   found          the operator's: founds the cluster, and samples every host from now on
-#   start ID       the spare's, with SPARE set
-#   accept ID      the operator's, with the spare's id
 #   fill NAME      each generator's, under a name of its own
 #   traffic fleet  each generator's
-#   forward        the operator's, as are the next six. For the latency of a rollout alone, go on with commit and read-back.
+#   forward        the operator's, as are all that name no other. For the latency of a rollout alone, go on with commit and read-back.
 #   power-cuts     announces them. Cut the power now, and start those hosts again.
 #   back           waits until all is well. Then the canary and the rest of its zone go back, and forward again.
-#   lost-machine   announces that. Destroy a machine in the spare's zone now.
+#   lost-machine   announces that. Destroy a machine now.
+#   start ID       that of a spare in its zone, with SPARE set
+#   accept ID      the operator's, with the spare's id
 #   repair ID
 #   commit
 #   blackout       announces that. Cut every host's power now.
@@ -93,7 +93,7 @@ fill) # Each value is written twice, so that each host has a long log, as it wou
 forward) ./drive.sh "wait:warm-up:$((rest / 6))" "wait:rest-v1:$rest" forward "wait:rest-mirrored:$((rest / 2))" ;;
 power-cuts | lost-machine | blackout) ./drive.sh "wait:$1:0" ;;
 back) ./drive.sh healthy back-wave back-wave forward ;;
-repair) ./drive.sh "repair:$2" healthy ;;
+repair) ./drive.sh "repair:$2" healthy forward ;; # The spare has come up on the old release.
 commit) ./drive.sh commit "wait:rest-v2:$rest" wait:read-back:0 ;;
 power-off) ./host.sh "$2" reboot ;;
 power-back) ./drive.sh serving healthy "wait:blackout:$((rest / 2))" wait:read-back:0 ;; # The generators' backlog is part of the blackout.

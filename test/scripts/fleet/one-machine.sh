@@ -42,10 +42,6 @@ on_generators end floor
 
 on_hosts start
 on operator found
-if [ "${FAULTS:-}" != none ]; then
-	start_spare
-	on operator accept $spare
-fi
 side_by_side generator fill 1 2
 on_generators traffic fleet
 on operator forward
@@ -62,6 +58,8 @@ else
 
 	on operator lost-machine
 	on "host-$lost" finish
+	start_spare
+	on operator accept $spare
 	on operator repair $lost
 	on operator commit
 
