@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -17,19 +15,8 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kv/internal/resp"
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
-
-// Two fetches of the topology are at least refreshGap apart, or refreshGapPerGroup for each group if that is longer.
-// A fetch costs both ends time for each group, and throughout a rollout every client has a reason for one.
-const refreshGap, refreshGapPerGroup = 500 * time.Millisecond, time.Millisecond
-
-// retryPause follows a try to reach the hosts in which none has told the topology.
-const retryPause = 50 * time.Millisecond
-
-// checkHostsEvery is how often a host is asked which hosts there are. By the first failure, all that the client knows may have been replaced.
-const checkHostsEvery = 5 * time.Second
 
 var (
 	// ErrAuth means that a server refused the password, or wanted one.
@@ -74,6 +61,7 @@ type Client struct {
 	cluster   atomic.Uint64 // the afloat.ClusterID that it was given or first heard, or 0
 	routing   atomic.Pointer[routing]
 	adopting  sync.Mutex    // held while routing is replaced
+	laying    sync.Mutex    // held while a route is made, or the routes are copied; a group's lock may be held before it
 	epoch     time.Time     // lets a monotonic time be kept in an atomic integer
 	indexLife time.Duration // what each route begins with
 	local     *link         // to the host in this process, if the client is that host's door's
@@ -175,7 +163,7 @@ func (c *Client) Close() error {
 	c.mu.Lock()
 	c.end()
 	c.mu.Unlock()
-	for _, r := range c.routing.Load().routes {
+	for _, r := range c.routing.Load().laid {
 		r.Close()
 	}
 	c.running.Wait()
@@ -209,111 +197,4 @@ func (c *Client) newLink(addr string, local *Server) *link {
 	l := &link{client: c, addr: addr, local: local}
 	l.Host = dispatch.NewHost(l)
 	return l
-}
-
-func (c *Client) followTopology() {
-	for {
-		select {
-		case <-c.stale:
-		case <-time.After(checkHostsEvery):
-			c.checkHosts()
-			continue
-		case <-c.life.Done():
-			return
-		}
-		c.refresh(c.life)
-		select {
-		case <-time.After(max(refreshGap, time.Duration(len(c.Topology().Groups))*refreshGapPerGroup)):
-		case <-c.life.Done():
-		}
-	}
-}
-
-// checkHosts has the topology fetched again if its hosts have changed. That is far cheaper than a fetch, which lists every group.
-func (c *Client) checkHosts() {
-	host := c.routeOf(0).Target()
-	compare := waiterFunc(func(a answer) {
-		var hosts map[afloat.HostID]string
-		if json.Unmarshal(a.Reply.Value, &hosts) != nil || !maps.Equal(hosts, c.Topology().Hosts) { // An older host cannot say.
-			protocol{c}.Doubt()
-		}
-	})
-	if host == nil || host.Wire().Send(&Op{words: []string{"CLUSTER", "HOSTS"}}, afloat.RequestID{}, compare) != nil {
-		protocol{c}.Doubt()
-	}
-}
-
-// refresh fetches the topology again. If it cannot, the last one stays.
-func (c *Client) refresh(ctx context.Context) {
-	addrs := slices.AppendSeq(slices.Clone(c.options.Addrs), maps.Values(c.Topology().Hosts))
-	if t, err := c.fetchTopology(ctx, addrs); err == nil {
-		c.adopt(t)
-	}
-}
-
-// adopt takes a topology, unless it has fewer groups than the last. Groups are only ever added, at the end.
-func (c *Client) adopt(t *Topology) {
-	c.adopting.Lock()
-	defer c.adopting.Unlock()
-	routes := slices.Clip(c.routing.Load().routes)
-	if len(t.Groups) < len(routes) {
-		return
-	}
-	for i, g := range t.Groups {
-		if i == len(routes) {
-			routes = append(routes, &groupRoute{Group: c.calls.NewGroup(dispatch.GroupOptions[Op, Reply]{IndexLife: c.indexLife})})
-		}
-		var members []dispatch.Member[Op, Reply]
-		for _, id := range t.leaderFirst(g) {
-			members = append(members, dispatch.Member[Op, Reply]{ID: id, Host: c.linkTo(t.Hosts[id]).Host})
-		}
-		routes[i].SetMembers(members)
-	}
-	c.routing.Store(&routing{t, routes})
-}
-
-// fetchTopology asks one host after another, without giving up on the slow ones.
-func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, error) {
-	ask := Op{words: []string{"CLUSTER", "TOPOLOGY"}}
-	answers := make(chan answer, 16)
-	deliver := func(a answer) {
-		select {
-		case answers <- a:
-		default:
-		}
-	}
-	last := errSilent
-	for i := 0; ; i++ {
-		// A call goes on where the last one gave up, or a silent host could use up the time of each.
-		next := c.topologyAsks.Add(1) % uint64(len(addrs))
-		if err := c.linkTo(addrs[next]).Send(&ask, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
-			deliver(answer{Lost: err})
-		}
-		select {
-		case a := <-answers:
-			t, err := a.topology()
-			if err == nil || errors.Is(err, ErrAuth) {
-				return t, err
-			}
-			if last = err; i >= len(addrs) {
-				time.Sleep(retryPause)
-			}
-		case <-time.After(c.options.Patience):
-		case <-ctx.Done():
-		}
-		if ctx.Err() != nil {
-			return nil, fmt.Errorf("%w; the last try: %w", ctx.Err(), last)
-		}
-	}
-}
-
-func (a *answer) topology() (*Topology, error) {
-	if err := a.err(); err != nil {
-		return nil, err
-	}
-	t := new(Topology)
-	if err := json.Unmarshal(a.Reply.Value, t); err != nil || !t.usable() {
-		return nil, fmt.Errorf("%w: the topology cannot be read", resp.ErrProtocol)
-	}
-	return t, nil
 }

@@ -43,12 +43,11 @@ func (d doorBackend) Start(f *front.Flight) {
 		go d.startWhenReady(f)
 		return
 	}
-	d.warmUp.Do(func() { d.client.spawn(d.readIndexes) })
-	if f.Entry[0] == command.MSet {
-		if group := d.client.routeOf(f.Slot); !group.msets.Load() && !group.batches.Load() {
-			d.probeMSet(f, group)
-			return
-		}
+	group := d.client.routeOf(f.Slot)
+	d.client.askAround(group)
+	if f.Entry[0] == command.MSet && !group.msets.Load() && !group.batches.Load() {
+		d.probeMSet(f, group)
+		return
 	}
 	r := &relay{client: d.client, flight: f}
 	op := opOf(f.Slot, f.Entry)
@@ -60,26 +59,6 @@ func (d doorBackend) Start(f *front.Flight) {
 		req.LastTurn = now.Add(taggedTurn)
 	}
 	d.client.calls.Submit(r, &req, r.ended)
-}
-
-// readIndexes reads from every group once, so that not even the first write to a group must ask for its index.
-// Beyond the first few groups it is paced, so that it takes no larger a share of the machine in a larger fleet.
-func (d *Door) readIndexes() {
-	t, life := d.client.Topology(), d.client.life
-	for group, ranges := range t.ranges() {
-		if len(ranges) == 0 {
-			continue
-		}
-		if group >= quorumReads {
-			select {
-			case <-time.After(quorumLifePerGroup):
-			case <-life.Done():
-				return
-			}
-		}
-		ctx, cancel := context.WithTimeout(life, quorumPatience)
-		d.client.Submit(ctx, readIn(int(ranges[0].First), indexPrefix), func(Reply, error) { cancel() })
-	}
 }
 
 func (d doorBackend) startWhenReady(f *front.Flight) {

@@ -239,6 +239,9 @@ func TestAWriteToAQuietGroupCostsOneRoundTrip(t *testing.T) {
 		var reads atomic.Int64
 		s.topology.Groups = slices.Repeat(s.topology.Groups[:1], groups)
 		s.servers[1].replica = func(afloat.GroupID) replica { return countingReads{stageReplica{s, 1}, &reads} }
+		s.servers[1].groups = func(context.Context) ([]afloat.GroupStatus, error) {
+			return []afloat.GroupStatus{{Group: 1, Leader: 1, Commit: 7}}, nil
+		}
 		_, addr := s.door()
 		c := s.network.terminal(t, addr).send("GET a").expect("$-1")
 		write := func(key string) (took int64) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,10 +25,10 @@ type (
 // These begin the keys that are read only to learn who leads, or for the sake of the index that comes with the answer.
 const scoutPrefix, indexPrefix = "afloat-scout-", "afloat-index-"
 
-// routing is a topology, with a route for each of its groups. It never changes, and a group keeps its route in every later one.
+// routing is a topology, with a route for each of its groups that the client has needed. A group keeps its route in every later one.
 type routing struct {
 	topology *Topology
-	routes   []*groupRoute
+	routes   []atomic.Pointer[groupRoute]
 }
 
 // groupRoute is a client's dealings with one group.
@@ -38,11 +39,71 @@ type groupRoute struct {
 	probedAt atomic.Int64
 	// msets is set once the group is known to take MSET.
 	msets atomic.Bool
+	// askedAbout is set once a host has been asked for the group's leader and index, with those of its other groups.
+	askedAbout atomic.Bool
 }
 
 func (c *Client) routeOf(slot int) *groupRoute {
 	r := c.routing.Load()
-	return r.routes[r.topology.IndexOf(slot)]
+	position := r.topology.IndexOf(slot)
+	if route := r.routes[position].Load(); route != nil {
+		return route
+	}
+	return c.routeAt(position, 0)
+}
+
+// routeAt returns the route to the group at a position of the topology. If it has to make one, that leads first to the given leader, unless that is 0.
+func (c *Client) routeAt(position int, leader afloat.HostID) *groupRoute {
+	c.laying.Lock()
+	defer c.laying.Unlock()
+	r := c.routing.Load()
+	route := r.routes[position].Load()
+	if route == nil {
+		g := r.topology.Groups[position]
+		if slices.Contains(g.Members, leader) {
+			g.Leader = leader
+		}
+		route = &groupRoute{Group: c.calls.NewGroup(dispatch.GroupOptions[Op, Reply]{IndexLife: c.indexLife})}
+		route.SetMembers(c.membersOf(r.topology, g))
+		r.routes[position].Store(route)
+	}
+	return route
+}
+
+func (c *Client) membersOf(t *Topology, g Group) (members []dispatch.Member[Op, Reply]) {
+	for _, id := range t.leaderFirst(g) {
+		members = append(members, dispatch.Member[Op, Reply]{ID: id, Host: c.linkTo(t.Hosts[id]).Host})
+	}
+	return members
+}
+
+// laid yields the routes that have been made, by their groups' positions.
+func (r *routing) laid(yield func(int, *groupRoute) bool) {
+	for position := range r.routes {
+		if route := r.routes[position].Load(); route != nil && !yield(position, route) {
+			return
+		}
+	}
+}
+
+// adopt takes a topology, unless it has fewer groups than the last. Groups are only ever added, at the end.
+func (c *Client) adopt(t *Topology) {
+	c.adopting.Lock()
+	defer c.adopting.Unlock()
+	last := c.routing.Load()
+	if len(t.Groups) < len(last.routes) {
+		return
+	}
+	next := &routing{t, make([]atomic.Pointer[groupRoute], len(t.Groups))}
+	c.laying.Lock()
+	for position, route := range last.laid {
+		next.routes[position].Store(route)
+	}
+	c.routing.Store(next)
+	c.laying.Unlock()
+	for position, route := range next.laid {
+		route.SetMembers(c.membersOf(t, t.Groups[position]))
+	}
 }
 
 // movedTo returns the group to which the client knows a slot to have moved, or 0.

@@ -25,8 +25,8 @@ func (s *stage) incrementImpatiently() (<-chan outcome, asked) {
 		return dialTCP(ctx, addr)
 	}
 	client := s.dial(o)
-	for _, r := range client.routing.Load().routes {
-		r.SetIndex(0, time.Now().Add(time.Hour))
+	for position := range client.Topology().Groups {
+		client.routeAt(position, 0).SetIndex(0, time.Now().Add(time.Hour))
 	}
 	call := background(s.t.Context(), client, IncrBy(keyOne, 1))
 	return call, s.next()

@@ -23,6 +23,10 @@ func (s serverBackend) Cluster(subcommand string, from front.Asker) []byte {
 		return s.replyTopology()
 	case subcommand == "HOSTS":
 		return s.replyHosts()
+	case subcommand == "DIGEST":
+		return s.replyDigest()
+	case subcommand == "LEADERS":
+		return s.replyLeaders()
 	}
 	switch t := s.Topology(); {
 	case t == nil && subcommand == "INFO":
@@ -56,6 +60,8 @@ func (s *Server) Topology() *Topology {
 	for i := range t.Groups {
 		if g := &t.Groups[i]; s.holds(g) {
 			g.Leader = cmp.Or(s.replica(g.ID).Leader(), s.self) // This host will hold commands until there is a leader.
+		} else if g.Leader != s.self && t.Hosts[g.Leader] != "" {
+			continue
 		} else if others := s.otherMembers(t, g); len(others) > 0 {
 			g.Leader = others[0] // Any member will serve.
 		}

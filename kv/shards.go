@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net"
@@ -34,7 +33,7 @@ func (t *Topology) describe(subcommand string, self afloat.HostID, resp3 bool) [
 
 // reply answers CLUSTER TOPOLOGY.
 func (t *Topology) reply() []byte {
-	text, _ := json.Marshal(t) // Numbers and strings cannot fail.
+	text, _ := t.MarshalJSON() // Numbers and strings cannot fail.
 	return resp.Bulk(text)
 }
 

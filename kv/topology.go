@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/route"
@@ -40,7 +42,7 @@ func (t Topology) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON reads what MarshalJSON has written.
 func (t *Topology) UnmarshalJSON(text []byte) error {
 	var j topologyJSON
-	err := json.Unmarshal(text, &j)
+	err := jsonv2.Unmarshal(text, &j) // It takes less than half the time of package json, and the list grows with the fleet.
 	*t = Topology{Groups: append(j.Groups, j.Added...), Added: len(j.Added), Moves: j.Moves, Hosts: j.Hosts}
 	return err
 }
