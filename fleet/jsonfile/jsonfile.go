@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/tailscale/hujson"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,16 +21,22 @@ import (
 // File is a decoded file, in which later checks can find their lines.
 type File struct {
 	text []byte
-	root hujson.Value
+	root hujson.Value // it has no Value until it is needed
 }
 
-// Decode refuses a key that into has no field for, or that an object has twice.
+// Decode refuses a key that into has no field for, or that an object has twice. into must point to a zero value.
 func Decode[T any](data []byte, into *T) (*File, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{text: append(text, '\n')} // The last line may be a comment.
+	// Building the tree takes ten times as long as this, and a host's processes read the list of all hosts five times for each start.
+	// This takes only plain JSON with every key spelled as the struct has it, once.
+	if plain := new(T); reflect.TypeFor[T]().Kind() == reflect.Struct && jsonv2.Unmarshal(text, plain, jsonv2.RejectUnknownMembers(true)) == nil {
+		*into = *plain
+		return f, nil
+	}
 	if f.root, err = hujson.Parse(bytes.Clone(f.text)); err != nil {
 		return nil, errors.New(strings.TrimPrefix(err.Error(), "hujson: "))
 	}
@@ -48,6 +56,9 @@ func Decode[T any](data []byte, into *T) (*File, error) {
 
 // At adds to an error the line of the value that a JSON pointer names, such as /hosts/2/raft, or else that of the nearest value around it.
 func (f *File) At(pointer string, err error) error {
+	if f.root.Value == nil {
+		f.root, _ = hujson.Parse(bytes.Clone(f.text)) // It has been read as plain JSON.
+	}
 	for ; pointer != ""; pointer = pointer[:max(strings.LastIndex(pointer, "/"), 0)] {
 		if v := f.root.Find(pointer); v != nil {
 			return fmt.Errorf("line %d: %w", f.line(v.StartOffset), err)

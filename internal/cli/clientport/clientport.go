@@ -63,8 +63,10 @@ func Name(cluster string, id afloat.HostID, addr string) string {
 }
 
 // call opens a line to a door, and says who calls. It does not wait for the door to answer.
-func call(name string, as handoff.Kind) (*handoff.Line, error) {
-	line, err := handoff.Dial(name)
+func call(name string, as handoff.Kind) (*handoff.Line, error) { return callBy(handoff.Dial, name, as) }
+
+func callBy(dial func(string) (*handoff.Line, error), name string, as handoff.Kind) (*handoff.Line, error) {
+	line, err := dial(name)
 	if err != nil {
 		return nil, err
 	}

@@ -122,8 +122,13 @@ func (k *Keeper) start(ctx context.Context, program string) (*handoff.Line, erro
 		close(ended)
 		end()
 	}()
-	for pause(starting, callPause/5) {
-		if line, err := call(k.Name, callSupervisor); err == nil {
+	const searchEvery = 250
+	for try := 1; pause(starting, callPause/5); try++ {
+		dial := handoff.DialUsual
+		if try%searchEvery == 0 {
+			dial = handoff.Dial
+		}
+		if line, err := callBy(dial, k.Name, callSupervisor); err == nil {
 			return line, nil
 		}
 	}

@@ -49,6 +49,9 @@ func Dial(name string) (*Line, error) {
 	return line, err
 }
 
+// DialUsual is Dial for a socket whose name no stranger held. It is for polling, since Dial reads the list of all the machine's sockets when it fails.
+func DialUsual(name string) (*Line, error) { return dialAt(address(name)) }
+
 func dialAt(addr string) (*Line, error) {
 	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: addr})
 	if err != nil {
