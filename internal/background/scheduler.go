@@ -22,6 +22,7 @@ const (
 	Refill               // as that follower, waiting for the disk's budget
 	Pull                 // pulling a snapshot from a peer
 	Snapshot             // taking a snapshot
+	Hash                 // hashing a state machine, to compare it
 	kinds
 )
 
@@ -92,7 +93,11 @@ func (s *Scheduler) Resize(replicas, cores int) {
 		Snapshot: 2 + replicas/128,
 	}
 	// A place changes hands once in a round at most. Tens of thousands of replicas, which are small, would wait for rounds and not for the disk.
-	least := [kinds]int{Restore: replicas / 2048, Pull: replicas / 2048, Replay: replicas / 512, Load: replicas / 1024}
+	// Each that waits keeps its group awake, whose heartbeats make the rounds longer still. See journal/design/dense-restarts.md.
+	many := min(max(0, replicas-4096), 1<<16)
+	least := [kinds]int{
+		Hash: min(replicas/16, 512), Restore: replicas/2048 + many/256, Pull: replicas / 2048, Replay: replicas/512 + many/64, Load: replicas/1024 + many/256,
+	}
 	for kind := range kinds {
 		s.queues[kind][Normal].places = max(normal[kind], least[kind])
 		s.queues[kind][Urgent].places = max(4*cores, least[kind])
@@ -133,7 +138,7 @@ func (s *Scheduler) CallNext() {
 // Sweep frees the places of the state machines that have not stirred since the last
 // call, so that one that is stuck holds up no other. Their work goes on uncounted.
 func (s *Scheduler) Sweep() {
-	for _, kind := range [...]Kind{Restore, Snapshot} {
+	for _, kind := range [...]Kind{Restore, Snapshot, Hash} {
 		for priority := range priorities {
 			q := &s.queues[kind][priority]
 			q.inside = slices.DeleteFunc(q.inside, func(p *Place) bool { return !p.stirred.Swap(false) })

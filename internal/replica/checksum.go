@@ -65,7 +65,7 @@ func (r *replica) beginChecksum(index uint64) bool {
 	if r.heldUntil = 0; r.taking != nil || index < r.kept.Index || r.level.App < r.machine.Kind().MinLevel {
 		return false
 	}
-	place := r.enter(background.Snapshot, true)
+	place := r.enter(background.Hash, true)
 	if place == nil {
 		return false
 	}

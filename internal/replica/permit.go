@@ -66,16 +66,25 @@ func (r *replica) campaignLine() line {
 
 // managePermit ends each advance. It puts the replica in line, or gives its permit back.
 //
-// An idle group keeps the permit until its members have caught up, or sleep, so that the permits pace that work too.
+// An idle group keeps the permit until its members have caught up, or sleep, so that the permits pace that work too. So does a busy one while
+// other busy ones wait: if clients ask at every group, all would otherwise be awake at once, and their heartbeats would crowd out the work.
 func (r *replica) managePermit() {
 	n := r.node
 	if r.searchedInVain = r.searchedInVain && n.Searching(); r.permit == noLine {
 		if n.WantsPermit() {
 			r.joinLine(r.campaignLine())
 		}
-	} else if !n.Searching() && !n.Electing() && (n.Asleep() || r.inUse() || !r.maySleep() && n.CaughtUp()) {
+	} else if !n.Searching() && !n.Electing() && r.isThrough() {
 		r.returnPermit()
 	}
+}
+
+// isThrough reports whether a replica that has a leader has done the work that its permit was for.
+func (r *replica) isThrough() bool {
+	if r.inUse() {
+		return len(r.shard.permits.waiting[lineBusy]) == 0 || r.node.CaughtUp()
+	}
+	return r.node.Asleep() || !r.maySleep() && r.node.CaughtUp()
 }
 
 // expirePermit runs on each beat. It keeps the groups that can get no further, as for want of a quorum, from holding up the rest.

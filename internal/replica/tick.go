@@ -11,7 +11,8 @@ import (
 //
 //   - One that sleeps, or waits for a permit to campaign, is dormant, and is not ticked at all.
 //   - Any other is ticked on each beat. But a dense shard, which has more than Limits.SweepReplicas, ticks its idle replicas only when
-//     heartbeats are due.
+//     heartbeats are due, and so it does those with requests beyond that many.
+//   - One of a dense shard whose requests wait, as it does, for a permit to campaign is ticked once in a timeout, so that they expire.
 //   - One whose timer may fire before the next beat is ticked between the beats too.
 //
 // A long list is worked through in slices, spread over its period. So the answers to one slice's heartbeats are read before the next
@@ -60,7 +61,7 @@ func (w *sweep) take(h *raft.Host) []*replica {
 
 // timers are a shard's.
 type timers struct {
-	beating, resting sweep
+	beating, resting, queueing sweep
 	// ticking has the replicas to tick before the next beat.
 	ticking            []*replica
 	nextTick, nextBeat time.Duration
@@ -69,8 +70,8 @@ type timers struct {
 // tickState is a replica's part in that.
 type tickState struct {
 	// These say whether the replica is in the shard's lists of the same names.
-	beating, resting, ticking bool
-	dormant                   bool
+	beating, resting, queueing, ticking bool
+	dormant                             bool
 	// onlyBeats means that the replica is an idle one of a dense shard, and that its last advance left it nothing to do but heartbeats.
 	onlyBeats bool
 	// usedUntil is a while after the replica last had a request, or heard of one. They have followed each other closely since usedSince.
@@ -105,8 +106,11 @@ func (r *replica) hasRequests() bool { return r.pendingBytes > 0 || len(r.tasks)
 func (r *replica) idle() bool { return r.node.Idle() && len(r.tasks) == 0 && !r.seeksSuccessor() }
 
 // hasTimers reports whether anything but the protocol needs the replica to be ticked.
-func (r *replica) hasTimers() bool {
-	return r.hasRequests() || r.running > 0 || r.pull != nil || r.outflow != nil || len(r.served) > 0 ||
+func (r *replica) hasTimers() bool { return r.hasRequests() || r.hasOwnTimers() }
+
+// hasOwnTimers is hasTimers, apart from the timeouts of requests.
+func (r *replica) hasOwnTimers() bool {
+	return r.running > 0 || r.pull != nil || r.outflow != nil || len(r.served) > 0 ||
 		r.broken != nil || r.damage != nil || r.diverged != nil || r.freed || r.reweigh ||
 		r.shard.host.Now < max(r.retryAt, r.createAt, r.fullUntil) || len(r.strangerHosts()) > 0
 }
@@ -121,8 +125,14 @@ func (r *replica) schedule() {
 		return
 	}
 	dense := s.dense()
+	if dense && waits && !n.Asleep() && r.failure == nil && !r.hasOwnTimers() {
+		if !r.queueing {
+			r.queueing, s.queueing.next = true, append(s.queueing.next, r)
+		}
+		return
+	}
 	r.onlyBeats = dense && !r.maySleep() && !r.inUse() && !r.hasTimers() && n.Rest()
-	if !r.beating && (!dense || r.permit != noLine || r.inUse()) {
+	if !r.beating && (!dense || r.permit != noLine || r.inUse() && len(s.beating.next) < s.host.Limits.SweepReplicas) {
 		r.beating, s.beating.next = true, append(s.beating.next, r)
 	}
 	if !r.resting && dense {
@@ -161,6 +171,11 @@ func (s *Shard) tick() {
 		r.resting = false
 		r.beat(true)
 	}
+	for _, r := range s.queueing.take(h) {
+		if r.queueing = false; !r.resting && !r.beating {
+			r.beat(false)
+		}
+	}
 	if !beat && h.Now < s.nextTick {
 		return
 	}
@@ -182,7 +197,7 @@ func (s *Shard) longestStep() time.Duration {
 
 // nextTimer returns when tick next has something to do.
 func (s *Shard) nextTimer() time.Duration {
-	next := min(s.nextBeat, s.beating.nextAt(s.nextBeat), s.resting.nextAt(s.nextBeat))
+	next := min(s.nextBeat, s.beating.nextAt(s.nextBeat), s.resting.nextAt(s.nextBeat), s.queueing.nextAt(s.nextBeat))
 	if len(s.ticking) > 0 {
 		next = min(next, s.nextTick)
 	}
@@ -206,6 +221,7 @@ func (s *Shard) beat() {
 	if s.tickFoundings(eachTimeout); eachTimeout {
 		s.scheduler.Sweep()
 		s.announcePeers()
+		s.queueing.begin(h, raft.Timeout)
 	}
 	if eachTimeout || s.space.Pressure > 0 {
 		s.watchRoom()
