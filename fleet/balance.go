@@ -15,6 +15,8 @@ import (
 const (
 	// returnsPerRound bounds the handovers that a host starts in a quarter of an election timeout.
 	returnsPerRound = 16
+	// looksPerRound bounds the groups whose preferred leaders it looks at in that time.
+	looksPerRound = 256
 	// steadyRounds is for how many rounds a host must have been fit. It keeps
 	// leadership from a host in the moment between its restart and its copy.
 	// That doubles each time that it fails within longestSteadyRounds of getting a group back, since each of its crashes would cost an election.
@@ -30,26 +32,91 @@ type homecoming struct {
 	failovers uint64
 }
 
+// strays is the line of groups that this host may be leading in their preferred leaders' stead. So a host with very many groups looks at none while it is idle.
+// It is safe for concurrent use.
+type strays struct {
+	mu     sync.Mutex
+	line   []afloat.GroupID
+	listed map[afloat.GroupID]bool
+}
+
+// watch adds each group that a host comes to lead.
+func (s *strays) watch(events *afloat.Events, self afloat.HostID) {
+	s.listed = map[afloat.GroupID]bool{}
+	theirs := events.Leader
+	events.Leader = func(group afloat.GroupID, leader afloat.HostID, term uint64) {
+		if leader == self {
+			s.add(group)
+		}
+		if theirs != nil {
+			theirs(group, leader, term)
+		}
+	}
+}
+
+func (s *strays) add(group afloat.GroupID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.listed[group] {
+		s.listed[group], s.line = true, append(s.line, group)
+	}
+}
+
+// next takes the first group out of the line. There must be one.
+func (s *strays) next() afloat.GroupID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	group := s.line[0]
+	s.line = s.line[1:]
+	delete(s.listed, group)
+	return group
+}
+
+func (s *strays) count() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.line)
+}
+
 // returnLeaders hands each group that this host leads to its preferred leader, when that is fit.
 func (a *Agent) returnLeaders() {
 	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
-	var groups map[afloat.GroupID]homecoming
+	groups := map[afloat.GroupID]homecoming{}
+	var seen *edition
+	var watched []afloat.GroupID // their preferred leaders were fit in the last round
 	for round := 1; sleep(a.ctx, timeout/4) == nil; round++ {
-		last, returned, failovers := groups, 0, sync.OnceValue(a.failovers)
-		groups = map[afloat.GroupID]homecoming{}
-		for _, p := range a.edition.Load().held {
-			g, h := a.host.Group(p.Group), last[p.Group]
-			if p.Hosts[0] == a.self.ID || g.Leader() != a.self.ID {
-				if h.round != 0 && round-h.round < longestSteadyRounds {
-					groups[p.Group] = h
-				}
-				continue
+		e, returned, failovers := a.edition.Load(), 0, sync.OnceValue(a.failovers)
+		isStray := func(group afloat.GroupID) bool {
+			p, _ := e.dir.placement(group)
+			if p.Has(a.self.ID) && p.Hosts[0] != a.self.ID && a.host.Group(group).Leader() == a.self.ID {
+				return true
 			}
-			if h.round != 0 && failovers() > h.failovers {
+			if groups[group].round == 0 {
+				delete(groups, group)
+			}
+			return false
+		}
+		for i := 0; e != seen && i < len(e.held); i++ {
+			if isStray(e.held[i].Group) {
+				a.strays.add(e.held[i].Group)
+			}
+		}
+		seen, watched = e, slices.DeleteFunc(watched, func(group afloat.GroupID) bool { return !isStray(group) })
+		for left := a.strays.count(); left > 0 && len(watched) < looksPerRound; left-- {
+			if group := a.strays.next(); isStray(group) && !slices.Contains(watched, group) {
+				watched = append(watched, group)
+			}
+		}
+		watched = slices.DeleteFunc(watched, func(group afloat.GroupID) bool {
+			p, _ := e.dir.placement(group)
+			h := groups[group]
+			if h.round != 0 && round-h.round > longestSteadyRounds {
+				h = homecoming{}
+			} else if h.round != 0 && failovers() > h.failovers {
 				h.wait = min(2*h.wait, longestSteadyRounds)
 			}
 			h.round, h.wait = 0, cmp.Or(h.wait, steadyRounds)
-			if h.steady++; !a.fitToLead(g, p.Hosts[0]) {
+			if h.steady++; !a.fitToLead(a.host.Group(group), p.Hosts[0]) {
 				h.steady = 0
 			} else if h.steady >= h.wait && returned < returnsPerRound {
 				h = homecoming{wait: h.wait, round: round, failovers: failovers()}
@@ -57,8 +124,11 @@ func (a *Agent) returnLeaders() {
 					returned++
 				}
 			}
-			groups[p.Group] = h
-		}
+			if groups[group] = h; h.steady == 0 {
+				a.strays.add(group)
+			}
+			return h.steady == 0
+		})
 	}
 }
 

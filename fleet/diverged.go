@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
@@ -201,8 +202,20 @@ func divergedAdvice(groups []afloat.GroupID) string {
 		"If equal states need not give equal snapshots, set Kind.Checksum or Kind.SnapshotsVary", listed("group", groups))
 }
 
+// sharesOf returns how many small groups are compared in the place of one large one, on hosts that have so many groups each.
+// Most of a small group's time goes to waiting for its followers. The hosts have room for that many hashes: see package background.
+func sharesOf(groups int) int64 { return int64(min(max(groups/32, 1), 64)) }
+
+// bytesToHash returns what a group counts for among those that are hashed at once: from least to hashedBytes. r may be nil.
+func (r *Replica) bytesToHash(least int64) int64 {
+	if r == nil || r.ThinSnapshot {
+		return hashedBytes
+	}
+	return min(max(r.SnapshotBytes+r.LogBytes, least), hashedBytes)
+}
+
 // compareAll compares the replicas of every group that has a leader, and returns what stands in the way of a commit. The directory is
-// compared only if it is known to differ. Hashing is not paced, so each host has few groups in hand at a time.
+// compared only if it is known to differ. Hashing is not paced, so each host has few groups in hand at a time, unless they are small.
 // It ends once paused returns an error.
 func (c *Client) compareAll(ctx context.Context, s *survey, paused func() error) (reasons []string, err error) {
 	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
@@ -222,13 +235,15 @@ func (c *Client) compareAll(ctx context.Context, s *survey, paused func() error)
 		}
 	})
 	work, going := errgroup.WithContext(unpaused)
-	work.SetLimit(min(max(4, len(s.reports)/2), 64))
+	room, shares := semaphore.NewWeighted(int64(min(max(4, len(s.reports)/2), 64))*hashedBytes), sharesOf(len(groups)/len(s.reports))
 	for i, p := range groups {
-		if going.Err() != nil || paused() != nil {
+		bytes := s.leads[p.Group].bytesToHash(hashedBytes / shares)
+		if paused() != nil || room.Acquire(going, bytes) != nil {
 			break
 		}
 		c.waiting(s.began, fmt.Errorf("the replicas of %d groups of %d are still to be compared", len(groups)-i, len(groups)))
 		work.Go(func() (err error) {
+			defer room.Release(bytes)
 			if results[i], err = c.compare(going, s, p, true); err != nil {
 				return fmt.Errorf("the replicas of %s could not be compared: %w", groupName(p.Group), err)
 			}

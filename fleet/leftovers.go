@@ -14,7 +14,7 @@ import (
 const leftoverGap = 2 * time.Second
 
 func (a *Agent) shedLeftovers() {
-	for sleep(a.ctx, leftoverGap) == nil {
+	for sleep(a.ctx, leftoverGap*time.Duration(1+len(a.edition.Load().held)/10_000)) == nil {
 		if st, err := a.host.Status(a.ctx); err != nil || st.Replicas.Leaderless == 0 {
 			continue
 		}

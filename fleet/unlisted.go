@@ -35,7 +35,7 @@ func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
 	if dir.Announced[a.self.ID].HoldsUnlisted && !st.Accepted {
 		return true
 	}
-	if st.Replicas.Total == len(dir.HeldBy(a.self.ID)) && !dir.Announced[a.self.ID].HoldsUnlisted { // as is usual, so it spares the shards a list
+	if st.Replicas.Total == len(a.heldIn(dir)) && !dir.Announced[a.self.ID].HoldsUnlisted { // as is usual, so it spares the shards a list
 		return false
 	}
 	groups, err := a.host.Groups(a.ctx)
@@ -43,6 +43,14 @@ func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
 		return dir.Announced[a.self.ID].HoldsUnlisted
 	}
 	return slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return dir.lacks(g.Group) })
+}
+
+// heldIn returns the groups that a directory places on this host. As a rule those have been found already.
+func (a *Agent) heldIn(dir *Directory) []Placement {
+	if e := a.edition.Load(); e.dir == dir {
+		return e.held
+	}
+	return dir.HeldBy(a.self.ID)
 }
 
 // unlistedToAnnounce returns the unlisted groups that this host holds or expects, and those that it has announced before and is not known to have left.
