@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"maps"
+	"path/filepath"
+	"runtime/pprof"
 	"strings"
 	"time"
 
@@ -40,6 +42,10 @@ func (f *fleet) operate(do func(context.Context, *admin.Client) error) figures {
 	}
 	defer client.Close()
 	before := cpuSeconds()
+	if f.profiles != "" {
+		f.fail(profile(filepath.Join(f.profiles, "operator.pprof")))
+		defer pprof.StopCPUProfile()
+	}
 	return figures{"s": seconds(func() { f.fail(do(ctx, client)) }), "driver_cpu_s": cpuSeconds() - before}
 }
 

@@ -9,7 +9,7 @@
 //	admin kB   the packets to and from all admin ports, divided likewise
 //	client kB  those of all client ports, over which doors learn where the groups are
 //	driver ms  the CPU time of the operator's commands, divided likewise
-//	dials      the TCP connections that anyone has dialled, divided likewise
+//	dials      the TCP connections that anyone has dialled, beyond the rate of the last idle step, and divided likewise
 //	open       those that are open at the end, for each host
 //	own ms     the mean CPU time of the host processes 6 to 10, in this step or since they started if that is later
 //	dir ms     the same for hosts 1 to 5, which hold the directory
@@ -65,19 +65,21 @@ func run(s settings, dir string) error {
 	}
 	defer r.keepLogs(s.logs)
 	fmt.Printf("%4d hosts %6s %7s %7s %8s %9s %9s %6s %5s %6s %6s\n", s.hosts, "wall s", "cpu ms", "work ms", "admin kB", "client kB", "driver ms", "dials", "open", "own ms", "dir ms")
-	idleCores := 0.0
+	var idleCores, idleDials float64
 	for _, name := range names {
 		cost, shares, err := r.measure(steps[name], s.timeout)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		wall, cpu := cost.wall.Seconds(), cost.fleetCPU.Seconds()
+		wall, cpu, dials := cost.wall.Seconds(), cost.fleetCPU.Seconds(), float64(cost.dials)
 		if name == "idle" {
-			idleCores = cpu / wall
+			idleCores, idleDials = cpu/wall, dials/wall
+		} else {
+			dials -= idleDials * wall
 		}
 		fmt.Printf("%-10s %6.1f %7.1f %7.1f %8.1f %9.1f %9.2f %6.1f %5.1f %6.0f %6.0f\n", name, wall, 1e3*cpu/shares, 1e3*(cpu-idleCores*wall)/shares,
 			float64(cost.adminBytes)/1e3/shares, float64(cost.clientBytes)/1e3/shares, 1e3*cost.driverCPU.Seconds()/shares,
-			float64(cost.dials)/shares, float64(cost.connections)/float64(len(r.live)), cost.ordinary.meanMillis(), cost.directory.meanMillis())
+			dials/shares, float64(cost.connections)/float64(len(r.live)), cost.ordinary.meanMillis(), cost.directory.meanMillis())
 	}
 	return nil
 }
