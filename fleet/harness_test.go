@@ -135,6 +135,11 @@ func (f *testFleet) up(release string) *testFleet {
 		f.must(f.start(h.ID, release))
 	}
 	f.Client = f.newClient(ClientOptions{})
+	if f.programs[release].build == "4e5f285" { // The real one reports no format, and so gets an id that upgrades no store.
+		s, err := f.surveyPatiently(f.ctx)
+		f.must(err)
+		f.must(f.orderJoin(f.ctx, s, afloat.NewClusterID(false)))
+	}
 	_, err := f.found(f.ctx, f.Client)
 	f.must(err)
 	return f

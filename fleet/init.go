@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -26,7 +25,7 @@ import (
 // behind. Hosts whose volumes are all missing are just like new ones, so it also refuses unless it is given the token that
 // [Client.PlanInit] has made for these very stores. On a cluster that exists it needs none.
 func (c *Client) Init(ctx context.Context, token ...string) (founded bool, err error) {
-	drawn := afloat.ClusterID(max(rand.Uint64(), 1))
+	var drawn afloat.ClusterID
 	err = c.insist(ctx, c.patience, func() error {
 		s, err := c.surveyPatiently(ctx)
 		if err != nil {
@@ -43,7 +42,7 @@ func (c *Client) Init(ctx context.Context, token ...string) (founded bool, err e
 		if err := s.checkInitToken(token); err != nil {
 			return err
 		}
-		founded = true
+		founded, drawn = true, cmp.Or(drawn, afloat.NewClusterID(s.knowsFormats()))
 		return c.orderInit(ctx, s, cmp.Or(begun, drawn))
 	})
 	if err != nil || !founded {

@@ -63,7 +63,7 @@ var (
 	routeUntried   = hindrance{WayBackUnknown, "the directory has not lately been shown to answer on %s: without that, no order to go back is obeyed there"}
 
 	hindrances = []hindrance{
-		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, startTooOld,
+		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy, startTooOld, storeRefused,
 		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, mirrorStale, hostSilent, hostCrashes, hostCutOff, hostOutOfTouch, hostNeeded, hostStandsIn, notEquipped, otherFile,
 		passwordRefused, viewerRefused,
 		badCertificate, cannotStart, oldHasFailed,
@@ -135,6 +135,7 @@ func (s *survey) wayBack() WayBack {
 	if s.dir.Rollout != nil {
 		s.foretellBack(hosts)
 		s.foretellRefusedCredentials(hosts)
+		s.foretellRefusedStores(hosts)
 		hosts[linksUntried] = except(s.neededIfUntriedAreCut(), hosts[hostNeeded]...)
 	}
 	way := WayBack{State: WayBackOpen}

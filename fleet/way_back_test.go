@@ -3,8 +3,6 @@ package fleet
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -213,9 +211,9 @@ func TestTheWayBackIsKeptAndJudgedThroughARolloutOfAFix(t *testing.T) {
 		f.must(f.Forward(f.ctx, toRelease("v2.1")))
 		f.write()()
 		f.awaitStatus("the way back is open", func(st Status) bool { return st.WayBack.State == WayBackOpen })
-		for _, h := range f.file.Hosts {
-			f.must(retry(f.ctx, forever, func() error { _, err := os.Stat(filepath.Join(h.Data, "WITNESS")); return err }))
-		}
+		f.awaitStatus("each way back has a witness", func(st Status) bool {
+			return !slices.ContainsFunc(st.Hosts, func(h HostStatus) bool { return !h.Storage.MirrorAttached || h.Storage.MirrorUnsynced })
+		})
 		f.must(f.PauseStorage(f.ctx, 2))
 		f.awaitStatus("the paused mirror narrows the way back", func(st Status) bool {
 			return strings.Contains(strings.Join(st.WayBack.Needs, ";"), "paused on host 2")

@@ -44,5 +44,5 @@ func (in *instance) checkAttested(end position) error {
 	if instance, synced, ok := syncguard.DecodeStamp(b); ok && instance == in.options.Instance && end.ordinal() < synced {
 		return damaged("the log has lost its end: it breaks off at byte %d of %s, and was synced beyond that", end.offset, segmentName(end.segment, logKind))
 	}
-	return nil
+	return in.options.CheckSequence(in.index.sequence)
 }

@@ -54,8 +54,7 @@ func Driver(options ...Option) backend.Driver {
 	for _, option := range options {
 		option(&t)
 	}
-	// It previews when asked, but does not say so: a mirror that previews is neither read back nor given sums.
-	return backend.Driver{Name: "flat", SharesBlobs: true, ReadsFromFiles: true, Open: t.open, Salvage: t.salvage}
+	return backend.Driver{Name: "flat", SharesBlobs: true, ReadsFromFiles: true, Previews: true, Open: t.open, Salvage: t.salvage}
 }
 
 // instance is an open folder. Its locks are taken in the order reclaimer, writer, mu.

@@ -92,6 +92,7 @@ func printSummary(out io.Writer, st fleet.Status) error {
 		tallies = append(tallies, fmt.Sprintf("%d of %d hosts run %s", t.Hosts, len(st.Hosts), t.Goal))
 	}
 	fmt.Fprintf(w, "Progress\t%s; groups are at %s\n", strings.Join(tallies, ", "), levelText(st.Groups))
+	printFormats(w, st.Hosts)
 	fmt.Fprintf(w, "Zones\t%s\n", spreadText(st.Spread))
 	fmt.Fprintf(w, "Way back\t%s\n", strings.Join(append([]string{string(st.WayBack.State)}, st.WayBack.Needs...), "\n\t    "))
 	fmt.Fprintf(w, "Next\t%s\n\n", st.Next)

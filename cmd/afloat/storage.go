@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +27,7 @@ func storageCommand() *cobra.Command {
 		onStorage("resume", "Go on with a paused migration", atOnce((*fleet.Client).ResumeStorage)),
 		onStorage("abort", "Give up a migration that has not switched", atOnce((*fleet.Client).AbortStorage)),
 		dropCommand(),
+		upgradeStorageCommand(),
 		onStorage("verify", "Read both backends back, and compare them", (*fleet.Client).VerifyStorage),
 		backupCommand())
 }
@@ -63,6 +66,9 @@ func onStorage(name, short string, work storageWork) *cobra.Command {
 		}
 		if name == "migrate" && s.Checksum != "" {
 			fmt.Fprintf(op.out, "At the switch, both backends had the checksum %s.\n", s.Checksum)
+		}
+		if name == "upgrade" {
+			return op.conclude(nil, "Host %d's store has format %d.", id, s.Format)
 		}
 		if s.Mirror == "" {
 			return op.conclude(nil, "Host %d serves from %s, and has no mirror.", id, s.Authority)
@@ -125,6 +131,54 @@ func dropCommand() *cobra.Command {
 		})
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	return cmd
+}
+
+func upgradeStorageCommand() *cobra.Command {
+	var cmd *cobra.Command
+	var yes bool
+	cmd = onStorage("upgrade", "Let a write wait for one sync, and give up the way back to version 0.0.6",
+		func(c *fleet.Client, ctx context.Context, id afloat.HostID, _ func(afloat.StorageStatus)) error {
+			report, err := c.Report(ctx, id)
+			switch {
+			case err != nil || report.Storage.Format > 1:
+				return err
+			case report.Storage.Format == 0:
+				return fmt.Errorf("host %d runs version 0.0.6, which has only format 1; roll it to this version first", id)
+			case !yes:
+				question := fmt.Sprintf("Version 0.0.6 will refuse host %d's store for good. Upgrade it?", id)
+				if err := (operator{cmd: cmd, out: cmd.ErrOrStderr()}).confirm(ctx, question); err != nil {
+					return err
+				}
+			}
+			return c.UpgradeStorage(ctx, id)
+		})
+	cmd.Long = `A store that version 0.0.6 may take over has format 1, in which a write waits for
+two syncs in a row. This gives it format 2, which both releases of later
+versions read. "afloat rollout commit" does the same for every host.`
+	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
+	return cmd
+}
+
+// printFormats adds a line to the summary of status.
+func printFormats(w io.Writer, hosts []fleet.HostStatus) {
+	var first, second int
+	for i := range hosts {
+		if h := &hosts[i]; h.Storage.Format > 1 {
+			second++
+		} else if h.Up {
+			first++
+		}
+	}
+	var parts []string
+	if second > 0 {
+		parts = append(parts, fmt.Sprintf("%d in format 2: one sync a write", second))
+	}
+	if first > 0 {
+		parts = append(parts, fmt.Sprintf("%d in format 1, for version 0.0.6: two syncs a write, until a commit or `afloat storage upgrade`", first))
+	}
+	if len(parts) > 0 {
+		fmt.Fprintf(w, "Stores\t%s\n", strings.Join(parts, "; "))
+	}
 }
 
 // confirmDeletion asks on standard error, so that --json prints only JSON.

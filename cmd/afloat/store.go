@@ -109,6 +109,7 @@ func printStore(out io.Writer, r afloat.StoreReport) error {
 	if r.Mismatch != "" {
 		fmt.Fprintf(w, "mismatch\t%s\n", r.Mismatch)
 	}
+	fmt.Fprintf(w, "format\t%d\n", r.Format)
 	fmt.Fprintf(w, "protocol floor\t%d\n\n", r.ProtocolFloor)
 	fmt.Fprintln(w, "GROUP\tKIND\tSTANDING\tTERM\tVOTE\tSNAPSHOT\tLAST ENTRY")
 	for _, p := range r.Replicas {

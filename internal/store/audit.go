@@ -53,8 +53,12 @@ func (s *Store) checkLaggingMirror() error {
 		return mismatch("not all that it holds can be read: " + readable.describeLosses())
 	}
 	found, r, sequence := s.peekAtMark(), s.current(), s.follower.Sequence()
-	if judge(found, r, s.authority.Sequence()) == reached && found.mirrored == r.pair() && s.witnessStands() && sequence != 0 && sequence < found.sequence {
+	switch {
+	case sequence == 0 || !r.inStep && !s.witnessStands():
+	case judge(found, r, s.authority.Sequence()) == reached && found.mirrored == r.pair() && sequence < found.sequence:
 		return mismatch(fmt.Sprintf("it was given the batches up to %d, and has lost those after %d", found.sequence, sequence))
+	case s.lacksCopied(s.follower):
+		return mismatch(fmt.Sprintf("it was synced for each batch, and has lost those after %d", sequence))
 	}
 	return nil
 }

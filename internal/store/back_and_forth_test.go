@@ -21,11 +21,14 @@ func TestAStoreGoesBackAndForthThroughCrashesAndFullDisks(t *testing.T) {
 	if long {
 		seeds = 400
 	}
-	for seed := range seeds {
+	for seed := range seeds + seeds/2 { // the last third have upgraded stores
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, seed, "flat", "pebble").shareBlobs(seed%2 == 0)
 			r.options.ReserveBytes, r.options.TrustDisk = 2<<20, true
+			if seed >= seeds {
+				r.withFlag()
+			}
 			r.open()
 			for round := range 25 {
 				r.orderSomething()

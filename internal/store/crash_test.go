@@ -60,7 +60,7 @@ func (w *wrecker) stop() []wreck {
 type revival struct {
 	t                  *testing.T
 	backends           []string
-	shares             bool
+	shares, upgrades   bool
 	restarts, replicas int
 }
 
@@ -73,7 +73,7 @@ func (v *revival) revive(w wreck, power bool, oneIn int) []wreck {
 		Dir: "/data", RuntimeDir: "/run", FS: r.disk, RuntimeFS: r.runtime, Cluster: "test", Host: 1,
 		Drivers: drivers(v.backends...), Rand: rand.New(rand.NewPCG(uint64(v.restarts), 4)).Uint64,
 	}
-	r.shareBlobs(v.shares)
+	r.shareBlobs(v.shares).options.Drivers[0].Previews = v.upgrades && v.backends[0] == "flat"
 	if r.disk.Reseed(uint64(v.restarts)); power {
 		r.disk.PowerLoss()
 	}
@@ -120,9 +120,9 @@ const never = 1 << 30
 
 // lifeOfAStore founds a store, moves it and moves it back under load, stops it,
 // and drops the mirror. It returns the wrecks of one in so many of its steps.
-func lifeOfAStore(t *testing.T, seed uint64, oneIn int, from, to string, shares bool) []wreck {
+func lifeOfAStore(t *testing.T, seed uint64, oneIn int, from, to string, shares, upgrades bool) []wreck {
 	r := newRig(t, seed, from, to).shareBlobs(shares)
-	r.track, r.groups = true, 12
+	r.track, r.groups, r.options.Drivers[0].Previews = true, 12, upgrades && from == "flat"
 	r.note(export(t, r.model), export(t, r.model))
 	w := wreckAt(r, oneIn, seed)
 	r.open()
@@ -130,7 +130,9 @@ func lifeOfAStore(t *testing.T, seed uint64, oneIn int, from, to string, shares 
 	for g := range r.groups {
 		founders = append(founders, r.create(backend.GroupID(g+1), 3, 40))
 	}
-	r.write(founders...)
+	if r.write(founders...); upgrades {
+		r.must(r.Upgrade())
+	}
 	r.snapshot(1, 100)
 	r.migrateUnderLoad(to)
 	r.churn(4)
@@ -148,10 +150,14 @@ func lifeOfAStore(t *testing.T, seed uint64, oneIn int, from, to string, shares 
 // so is every step of each recovery; otherwise a sample of those is.
 func TestACrashAtAnyStepLeavesOneCompleteBackend(t *testing.T) {
 	t.Parallel()
-	bothWays(t, aCrashAtAnyStepLeavesOneCompleteBackend)
+	bothWays(t, func(t *testing.T, shares bool) { aCrashAtAnyStepLeavesOneCompleteBackend(t, shares, false) })
+	t.Run("upgraded", func(t *testing.T) {
+		t.Parallel()
+		aCrashAtAnyStepLeavesOneCompleteBackend(t, true, true)
+	})
 }
 
-func aCrashAtAnyStepLeavesOneCompleteBackend(t *testing.T, shares bool) {
+func aCrashAtAnyStepLeavesOneCompleteBackend(t *testing.T, shares, upgrades bool) {
 	type plan struct {
 		from, to             string
 		oneIn, recoveryOneIn int
@@ -165,10 +171,10 @@ func aCrashAtAnyStepLeavesOneCompleteBackend(t *testing.T, shares bool) {
 	for _, p := range plans {
 		t.Run(p.from+" to "+p.to, func(t *testing.T) {
 			t.Parallel()
-			v := &revival{t: t, backends: []string{p.from, p.to}, shares: shares}
+			v := &revival{t: t, backends: []string{p.from, p.to}, shares: shares, upgrades: upgrades}
 			steps := 0
 			for seed := range p.seeds {
-				for _, w := range testenv.SampleOf(lifeOfAStore(t, seed, p.oneIn, p.from, p.to, shares)) {
+				for _, w := range testenv.SampleOf(lifeOfAStore(t, seed, p.oneIn, p.from, p.to, shares, upgrades)) {
 					steps++
 					for _, power := range []bool{false, true} {
 						for i, second := range v.revive(w, power, p.recoveryOneIn) {
@@ -197,10 +203,14 @@ func aStoreOutlivesCrashAfterCrash(t *testing.T, shares bool) {
 	if long {
 		seeds = 1000
 	}
-	for seed := range seeds {
+	for seed := range 2 * seeds { // the second half upgrades the store at some point
 		r := newRig(t, seed, "flat", "twin", "third").shareBlobs(shares)
+		r.options.Drivers[0].Previews = true
 		r.open()
-		for range 25 {
+		for round := range uint64(25) {
+			if seed >= seeds && round == seed%12 {
+				r.must(r.Upgrade())
+			}
 			switch dice := r.rng.IntN(12); {
 			case dice < 6:
 				r.must(r.Migrate(r.options.Drivers[dice%3].Name, ""))

@@ -55,19 +55,36 @@ type delivery struct {
 	batch   backend.Batch
 	records map[backend.GroupID]extent // as recordsAfter gives them
 	done    chan error
+	// inCopy says that the batch's copy names the mirror, which so needs no stamp of its own.
+	inCopy bool
 }
 
-// deliver starts to give a batch to the mirror. It returns nil unless one is attached, and can take it.
-func (s *Store) deliver(batch backend.Batch) *delivery {
+// wayBack returns what the batch's copy says of the mirror. d may be nil.
+func (d *delivery) wayBack() uint64 {
+	if d == nil || !d.inCopy {
+		return 0
+	}
+	return d.to.mirror.id
+}
+
+// planDelivery returns nil unless a mirror is attached, and can take a batch. deliver must follow.
+// It is told whether a copy or a stamp of the batch is yet to be written.
+func (s *Store) planDelivery(batch backend.Batch, beforeCopy bool) *delivery {
 	s.mu.Lock()
-	d, running := s.prepareDelivery(batch), s.running
+	defer s.mu.Unlock()
+	d := s.prepareDelivery(batch)
 	if d != nil {
 		d.records = recordsAfter(batch.Updates, s.ledger.extentOf)
+		d.inCopy = beforeCopy && s.witness.syncing.Load() == d.to.mirror && batch.Sequence > 1 // see instance.recover
 	}
-	s.mu.Unlock()
+	return d
+}
+
+// deliver starts to give the batch to the mirror, or without overlap does so. d may be nil.
+func (s *Store) deliver(d *delivery, overlap bool) {
 	switch {
 	case d == nil:
-	case running:
+	case overlap:
 		select {
 		case s.deliveries <- d:
 		default:
@@ -76,7 +93,6 @@ func (s *Store) deliver(batch backend.Batch) *delivery {
 	default:
 		s.putDelivery(d)
 	}
-	return d
 }
 
 // carry makes a delivery, and stays for the next. A new goroutine for each batch would have to grow its stack each time.
@@ -117,7 +133,7 @@ func (s *Store) putDelivery(d *delivery) {
 	mirror.writing.Lock()
 	defer mirror.writing.Unlock()
 	err := mirror.put(d.batch, d.records)
-	if err == nil && s.witness.syncing.Load() == mirror {
+	if err == nil && !d.inCopy && s.witness.syncing.Load() == mirror {
 		err = spoiling(mirror.Attest())
 	}
 	if err != nil {

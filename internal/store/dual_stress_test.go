@@ -73,12 +73,15 @@ func (r *rig) roughWrites(begun *[]*SnapshotWriter) {
 func TestSlowDisksRoughWritesAndAnOperatorLoseNothingAndLeakNothing(t *testing.T) {
 	testenv.NeedsRealClock(t) // each seed is 20 s of races with slow disks
 	from, _ := strconv.Atoi(os.Getenv("AFLOAT_SEED"))
-	for seed := uint64(from); seed < uint64(from)+12; seed++ {
+	for seed := uint64(from); seed < uint64(from)+15; seed++ { // the last three have upgraded stores
 		other, shares, into := []string{"pebble", "twin", "bolt"}[seed%3], seed/3%2 == 0, []string{"", "/second"}[seed/6%2]
 		t.Run(fmt.Sprint(seed, other, shares, into != ""), func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, seed, "flat", other).shareBlobs(shares)
 			r.options.Now, r.options.Rand, r.options.ScrubInterval = nil, nil, time.Second
+			if seed%15 >= 12 {
+				r.withFlag()
+			}
 			r.must(r.disk.MkdirAll("/second"))
 			onFiles := other == "bolt"
 			if onFiles {

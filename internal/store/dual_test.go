@@ -99,6 +99,9 @@ func withEachWitness(t *testing.T, seed uint64, test func(t *testing.T, r *rig))
 		if !testing.Short() {
 			t.Run("in STORE", func(t *testing.T) { test(t, newRig(t, seed).shareBlobs(shares).withFlag().beginDualWriting()) })
 		}
+		if long {
+			t.Run("with notes and copies", func(t *testing.T) { test(t, newRig(t, seed).shareBlobs(shares).upgraded().beginDualWriting()) })
+		}
 	})
 }
 

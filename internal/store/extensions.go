@@ -7,11 +7,11 @@ import (
 )
 
 // extendedMagic begins a record that ends with the anchor's folder, which may be empty, and with extensions.
-// 4e5f285d refuses it, so a build may add an extension only once the store's floor is protocol level 3.
+// 4e5f285d refuses it, so only a store of the second format (format.go) may have extensions.
 const extendedMagic = "AFLOATSX"
 
 // extension is a field that a later build has added to the record. A build keeps those that it does not know, unless one is required.
-// This one knows none.
+// This one knows only copiesTag.
 type extension struct {
 	tag      string
 	required bool
@@ -35,7 +35,7 @@ func readExtensions(in *field.Reader) (extensions []extension) {
 
 func (r *record) checkExtensions() error {
 	for _, e := range r.extensions {
-		if e.required {
+		if e.required && e.tag != copiesTag {
 			return fmt.Errorf("%w: it needs a build that knows the extension %q", ErrFloor, e.tag)
 		}
 	}

@@ -59,7 +59,7 @@ func newGiven(mirror backend.Backend) (*given, error) {
 
 // beginGiven makes a mirror's sums, unless it has them or needs none. It needs the lock for writing.
 func (i *instance) beginGiven() error {
-	if i.given != nil || i.previews {
+	if i.given != nil || i.previews() {
 		return nil
 	}
 	g, err := newGiven(i.Backend)
@@ -207,7 +207,7 @@ func (s *Store) recallGiven(mirror *instance) (*given, error) {
 		file := field.NewReader(note)
 		file.Bytes()
 		body, err := unseal(file.Bytes(), givenMagic)
-		if in := field.NewReader(body); err == nil && in.Uint() == mirror.id && in.Uint() == sequence && sequence != 0 && !mirror.previews {
+		if in := field.NewReader(body); err == nil && in.Uint() == mirror.id && in.Uint() == sequence && sequence != 0 && !mirror.previews() {
 			return readGiven(mirror.Backend, &in)
 		}
 	}

@@ -49,10 +49,10 @@ func Import(o Options, to string, r io.Reader) error {
 			for kind, level := range dst.levels {
 				if !backend.FirstLevel.Covers(level) {
 					r.appFloors[kind] = max(level.App, 1)
-					r.protocolFloor = max(r.protocolFloor, level.Protocol)
+					r.raiseProtocolFloor(level.Protocol)
 				}
 			}
-			r.clusterID = clusterID
+			r.join(clusterID)
 			r.authority.created, r.importing = true, false
 			return nil
 		})

@@ -13,16 +13,15 @@ import (
 // without a note, and every build clears the flag before it acknowledges a batch that the mirror has not synced.
 //
 // So where it can, a running store keeps its witness (witness.go) in that flag. A batch then costs
-// two syncs side by side, where a note would put a third before the mirror's. The notes have two jobs, and each is done otherwise:
+// syncs only side by side, where a note would put one before the mirror's. The notes have two jobs, and each is done otherwise:
 //
 //   - They show a last batch that was stored wrongly. A backend that previews writes no batch that has not been compared.
-//   - They show a mirror whose volume alone was put back. Here both backends are in the store's own folder. Should the mirror's files
-//     be put back even so, the mark shows that, and after a reboot the sync number in STORE does, which lags by about reachedInterval.
+//   - They show a mirror whose volume alone was put back. The copy of the last batch shows that too (mend.go), so only a store that keeps copies uses the flag.
 
 // witnessFitsRecord reports whether a record's mirror is a way back for the old release, whose witness can be the flag.
 func (s *Store) witnessFitsRecord(r *record) bool {
 	first := s.options.Drivers[0]
-	return r.wayBack && r.mirror.backend == first.Name && first.Previews && r.mirror.parent == "" && r.authority.parent == ""
+	return r.keepsCopies() && r.wayBack && r.mirror.backend == first.Name && first.Previews && r.mirror.parent == "" && r.authority.parent == ""
 }
 
 // recordVouchesFor reports whether the flag shows a mirror to hold all that was acknowledged, and nothing that was not compared.
@@ -69,21 +68,4 @@ func ForgetWitness(fsys disk.FS, dir string) error {
 	}
 	r.inStep = false
 	return disk.ReplaceFile(fsys, filepath.Join(dir, recordName), r.encode())
-}
-
-// renewInStep brings the sync number in STORE up to date while the flag is set. A failure costs only evidence.
-func (s *Store) renewInStep() {
-	r, now := s.current(), s.options.Now()
-	s.mu.Lock()
-	due := r.inStep && r.sequence < s.sequence && now >= s.renewInStepAt
-	if due {
-		s.renewInStepAt = now + reachedInterval
-	}
-	s.mu.Unlock()
-	if !due {
-		return
-	}
-	if err := s.amend(func(*record) error { return nil }); err != nil {
-		s.log.Debug("could not note how far the authority has come", "err", err)
-	}
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,11 +11,11 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// withFlag makes the way back a backend that previews, so that its witness is the flag in STORE. No shipped driver does, so that is
-// not the rig's default. It comes before the store is opened.
+// withFlag upgrades the store, and makes the way back a backend that previews, so that its witness is the flag in STORE.
+// It comes before the store is opened.
 func (r *rig) withFlag() *rig {
 	r.options.Drivers[0].Previews = true
-	return r
+	return r.upgraded()
 }
 
 // switchedWithFlag is switched, for such a way back.
@@ -35,6 +33,7 @@ func switchedWithFlag(t *testing.T) *rig {
 func withEachForm(t *testing.T, test func(*testing.T, *rig)) {
 	t.Run("with the flag", func(t *testing.T) { test(t, newRig(t, 1).withFlag()) })
 	t.Run("with notes", func(t *testing.T) { test(t, newRig(t, 1)) })
+	t.Run("with notes and copies", func(t *testing.T) { test(t, newRig(t, 1).upgraded()) })
 }
 
 // storedRecord reads the STORE of a stopped store.
@@ -50,13 +49,13 @@ func (r *rig) storedRecord() *record {
 // loseWitness leaves a stopped store as if it had never had room for one.
 func (r *rig) loseWitness() { r.t.Helper(); r.must(ForgetWitness(r.disk, r.options.Dir)) }
 
-func TestFromTheSwitchOnABatchTakesASyncAndAnAttestationOfEachBackendAndNoReadOrNote(t *testing.T) {
+func TestFromTheSwitchOnABatchSyncsEachLogAndItsCopyAndTakesNoReadOrNote(t *testing.T) {
 	r := switchedWithFlag(t)
 	var synced []string
 	watch := func(op disk.Op) error {
 		if op.Kind == disk.OpSync {
-			synced = append(synced, filepath.Base(filepath.Dir(op.Path))[:4]+" "+cmp.Or(filepath.Ext(op.Path), filepath.Base(op.Path)))
-		} else if op.Kind != disk.OpWrite || !strings.HasSuffix(op.Path, ".log") && !strings.HasSuffix(op.Path, markSuffix) && filepath.Base(op.Path) != "SYNCED" {
+			synced = append(synced, strings.TrimPrefix(op.Path, "/data/")[:4])
+		} else if op.Kind != disk.OpWrite || !strings.HasSuffix(op.Path, ".log") && !strings.HasSuffix(op.Path, markSuffix) && !strings.HasPrefix(op.Path, "/data/COPY") {
 			t.Errorf("the batch takes a %v of %s", op.Kind, op.Path)
 		}
 		return nil
@@ -65,7 +64,7 @@ func TestFromTheSwitchOnABatchTakesASyncAndAnAttestationOfEachBackendAndNoReadOr
 	r.runtime.SetFault(watch)
 	r.write(r.extend(1, 1, 10))
 	r.runtime.SetFault(nil)
-	if slices.Sort(synced); !slices.Equal(synced, []string{"flat .log", "flat SYNCED", "twin .log", "twin SYNCED"}) {
+	if slices.Sort(synced); !slices.Equal(synced, []string{"COPY", "flat", "twin"}) {
 		t.Errorf("the batch has synced %v", synced)
 	}
 	r.reboot()
@@ -194,33 +193,32 @@ func TestAWayBackThatIsABatchAheadOfTheFlagIsNoMismatchAndOutlastsASecondPowerLo
 	}
 }
 
-// The mark shows the loss at once. After a reboot STORE shows it, once that has been renewed.
-func TestAWayBackThatHasLostItsLastBatchIsNotTakenUp(t *testing.T) {
+// The copies put two batches back, and show the loss of more.
+func TestAWayBackThatHasLostItsLastBatchesIsMendedOrNotTakenUp(t *testing.T) {
 	for name, lose := range map[string]func(r *rig, old *disk.Sim, data []byte){
-		"its folder is put back": func(r *rig, old *disk.Sim, _ []byte) { r.putVolumeBack(old, r.current().mirror.dir("/data")) },
-		"the frame and the marker after it read as a torn tail": func(r *rig, _ *disk.Sim, data []byte) {
-			for path, content := range files(t, r.disk, r.current().mirror.dir("/data")) {
-				if b, at := []byte(content), bytes.Index([]byte(content), data); at >= 0 {
-					clear(b[at:])
-					r.must(disk.ReplaceFile(r.disk, path, b))
-				}
-			}
-		},
+		"its folder is put back":           func(r *rig, old *disk.Sim, _ []byte) { r.putVolumeBack(old, r.current().mirror.dir("/data")) },
+		"the end of its log reads as torn": func(r *rig, _ *disk.Sim, data []byte) { r.zeroFrom(r.current().mirror, data) },
 	} {
-		for _, reboots := range []bool{false, true} {
-			r := switchedWithFlag(t)
-			r.options.AllowStale, r.options.TrustDisk = false, true
-			old, u := r.copyOf(), r.extend(1, 1, 64)
-			if r.write(u); reboots {
-				r.pass(reachedInterval)
-				r.Work()
-				r.reboot()
-			} else {
-				r.crash(false)
-			}
-			if lose(r, old, u.Entries[0].Data); Rollback(r.oldRelease(), "flat") == nil {
-				t.Errorf("%s, with a reboot %v: it was taken up", name, reboots)
-			}
-		}
+		t.Run(name, func(t *testing.T) {
+			eachLoss(t, func(t *testing.T, l loss) {
+				for _, r := range []*rig{newRig(t, 1).withFlag(), newRig(t, 1).upgraded()} {
+					r.options.AllowStale, r.options.TrustDisk = false, true
+					r.beginDualWriting().write(r.create(1, 5, 10))
+					r.idle()
+					old := r.copyOf()
+					first := r.writeLast(l)
+					lose(r, old, first)
+					if _, err := VerifyOffline(r.options); (err == nil) != l.isMended() {
+						t.Errorf("the verification has ended with %v", err)
+					}
+					if err := Rollback(r.oldRelease(), "flat"); (err == nil) != l.isMended() {
+						t.Fatalf("the rollback has ended with %v", err)
+					} else if err == nil {
+						r.openAs(r.oldRelease())
+						r.check()
+					}
+				}
+			})
+		})
 	}
 }

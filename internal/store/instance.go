@@ -24,8 +24,8 @@ type instance struct {
 	reserve *reserve // that of its disk
 	// readsBackFromFiles says that it has no memory to answer a read-back from. Where no sum covers its entries (given.go), that read-back is their proof.
 	readsBackFromFiles bool
-	// previews says that it writes no batch that has not been compared, so its entries need neither a read-back nor sums.
-	previews bool
+	canPreview         bool
+	copier             copier
 	// pacing applies to the I/O that would be the log's if this were the authority.
 	pacing atomic.Int32
 	synced syncedFiles
@@ -60,6 +60,9 @@ type instance struct {
 
 func (i *instance) pace(p disk.Pacing) { i.pacing.Store(int32(p)) }
 
+// previews reports whether it writes no batch that has not been compared, so that its entries need neither a read-back nor sums. That never ends.
+func (i *instance) previews() bool { return i.canPreview && i.store.current().keepsCopies() }
+
 func (i *instance) inUse() bool { return i != nil && i.users > 0 }
 
 func (o *Options) driver(name string) (backend.Driver, bool) {
@@ -70,6 +73,9 @@ func (o *Options) driver(name string) (backend.Driver, bool) {
 	}
 	return backend.Driver{}, false
 }
+
+// scarcePressure is the pressure on the disk from which room is worth more than speed.
+const scarcePressure = 0.75
 
 // access is the way in which an instance is opened.
 type access int
@@ -130,25 +136,14 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly || how == retrying,
 		FS:     view(logAllowance, func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }),
 		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }),
-		Scarce: func() bool { return s.Space().Pressure > 0.75 },
+		Scarce: func() bool { return s.Space().Pressure > scarcePressure },
 		Logger: s.log.With("backend", p.backend),
 
 		ProtocolFloor: func() uint16 { return s.current().protocolFloor },
 	}
-	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
-	if i.Backend, err = driver.Open(o); errors.Is(err, backend.ErrDamaged) && p.created && p.instance == s.current().authority.instance {
-		o.Mend = true
-		s.mended.Store(true)
-		i.Backend, err = driver.Open(o)
-	}
-	if err != nil {
+	i.copier = copier{fs: o.FS, paths: p.copyPaths(s.options.Dir), authority: p.instance}
+	if err := i.recover(driver, p, o); err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
-	}
-	i.names.locked(func() { i.names.learning = false })
-	_, holdsEntries := i.Backend.(backend.Flusher)
-	i.readsBackFromFiles, i.previews = driver.Previews || driver.ReadsFromFiles && !holdsEntries, driver.Previews
-	if driver.SharesBlobs {
-		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
 	}
 	blobs, err := i.Blobs()
 	if err != nil {
@@ -164,9 +159,48 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 	return i, blobs, nil
 }
 
+// recover opens the backend, with any last batch that only its copy has.
+func (i *instance) recover(driver backend.Driver, p place, o backend.Options) (err error) {
+	s, r := i.store, i.store.current()
+	var copies lastCopies
+	isMirror := p.instance == r.mirror.instance
+	if !isMirror {
+		copies = s.readCopies(p)
+	} else if !o.ReadOnly && r.keepsCopies() {
+		if err := i.copier.discard(); err != nil {
+			return err
+		}
+	}
+	o.MinSequence = copies.leastSequence()
+	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
+	if i.Backend, err = openReaching(driver, o); errors.Is(err, backend.ErrDamaged) && p.created && p.instance == r.authority.instance {
+		o.Mend = true
+		s.mended.Store(true)
+		i.Backend, err = openReaching(driver, o)
+	}
+	if err != nil {
+		return err
+	}
+	i.names.locked(func() { i.names.learning = false })
+	_, holdsEntries := i.Backend.(backend.Flusher)
+	i.canPreview = driver.Previews
+	i.readsBackFromFiles = i.previews() || driver.ReadsFromFiles && !holdsEntries
+	if driver.SharesBlobs {
+		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
+	}
+	if isMirror && i.Sequence() != 0 { // which is the number of one that is catching up
+		copies = s.copiesFor(i)
+	}
+	if err = i.putBack(copies, o.ReadOnly); err != nil {
+		_ = i.Backend.Close()
+	}
+	return err
+}
+
 // Close closes the backend, and lets go of its folder.
 func (i *instance) Close() error {
 	defer i.outside.release()
+	i.copier.close()
 	return i.Backend.Close()
 }
 

@@ -71,7 +71,7 @@ func Inspect(o Options) (report Report, err error) {
 		report = Report{
 			Cluster: r.cluster, ClusterID: r.clusterID, Host: r.host, Release: r.release,
 			Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch,
-			Sequence: s.authority.Sequence(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
+			Format: r.format(), Sequence: s.authority.Sequence(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 			DiskBytes: s.space.usedBytes, Replicas: s.opened,
 		}
 		for _, k := range r.kept {

@@ -58,7 +58,7 @@ func (r *readAhead) unpaid(bytes int) int {
 // passes before a switch, and a routine pass that has fallen behind, since that may never come to most of what it would fetch.
 // A mirror that does not preview is read by the writer too, which must not wait for the budget.
 func (m *mirror) beginReadingAhead() {
-	if !m.previews || m.approach.close {
+	if !m.previews() || m.approach.close {
 		return
 	}
 	if left := m.survey().leftBytes; left > stretchBytes && (m.approach.pending || left <= closeBytes) {

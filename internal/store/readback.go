@@ -112,10 +112,13 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) error {
 	s := i.store
 	r, witnessed := s.current(), s.witness.syncing.Load() == i
-	inRecord := witnessed && s.witnessFitsRecord(r)
-	needsNote := batch.Sequence != 0 && batch.Sequence != i.Sequence() && !(inRecord && r.inStep)
+	needsNote := batch.Sequence != 0 && batch.Sequence != i.Sequence() && !(witnessed && r.inStep && s.witnessFitsRecord(r))
+	previews := i.previews() // once, since the store may be upgraded meanwhile
+	if previews {
+		i.given = nil
+	}
 	var portions []portion
-	if needsNote || !i.previews || len(records) > 0 {
+	if needsNote || !previews || len(records) > 0 {
 		portions = portionsOf(batch.Updates, records)
 	}
 	if err := i.beginGiven(); err != nil {
@@ -124,7 +127,7 @@ func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) 
 	if i.given.add(portions, batch.Sequence == 0); needsNote {
 		i.note = i.given.append(encodeNote(i.note[:0], batch.Sequence, portions, &i.ours), i.id, batch.Sequence)
 		s.noteLastBatch(batch.Sequence, i.note)
-		if witnessed && !inRecord && s.syncNote(batch.Sequence, i.note) != nil {
+		if witnessed && s.syncNote(batch.Sequence, i.note) != nil {
 			s.witness.syncing.Store(nil) // so the writer removes the witness
 		}
 	}
@@ -132,10 +135,10 @@ func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) 
 	for n := range batch.Updates {
 		i.unsyncedBytes += entryBytes(batch.Updates[n].Entries) + 32
 	}
-	if err := i.applyCompared(batch); err != nil {
+	if err := i.applyCompared(batch, previews); err != nil {
 		return err
 	}
-	if err := i.compareReadBack(portions); err != nil {
+	if err := i.compareReadBack(portions, previews); err != nil {
 		return err
 	}
 	if s.witness.syncing.Load() == i {
@@ -145,8 +148,8 @@ func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) 
 }
 
 // applyCompared applies a batch. A mirror that previews writes it only if its bytes say the same.
-func (i *instance) applyCompared(batch backend.Batch) error {
-	if i.previews {
+func (i *instance) applyCompared(batch backend.Batch, previews bool) error {
+	if previews {
 		ours := batch
 		batch.Preview = func(theirs backend.Batch) error { return compareBatches(ours, theirs) }
 	}
@@ -186,10 +189,10 @@ func sameEntry(a, b backend.Entry) bool {
 }
 
 // compareReadBack compares the mirror with the portions that its last batch should have left, but for entries that were previewed.
-func (i *instance) compareReadBack(portions []portion) error {
+func (i *instance) compareReadBack(portions []portion, previews bool) error {
 	for n := range portions {
 		ours, at := &portions[n], portions[n].span()
-		if i.previews && at.first != 0 {
+		if previews && at.first != 0 {
 			continue
 		}
 		theirs, err := readPortion(i.Backend, at, entryBytes(ours.entries))
@@ -268,9 +271,11 @@ func (s *Store) removeLastBatchNotes() {
 }
 
 // comparedUpTo reports whether a mirror has all up to the mark's sync number, and has stored its last batch rightly.
-func (s *Store) comparedUpTo(mirror backend.Backend, marked uint64) bool {
+func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	sequence := mirror.Sequence()
 	switch {
+	case marked == witnessed && s.lacksCopied(mirror):
+		return false
 	case marked != everything && s.recordVouchesFor(mirror) && (marked == witnessed || sequence >= marked):
 		return true
 	case marked == witnessed:
@@ -283,14 +288,22 @@ func (s *Store) comparedUpTo(mirror backend.Backend, marked uint64) bool {
 	return same || !noted && sequence == marked // then that was compared before it was acknowledged
 }
 
-// matchesNote reports whether a note is of the mirror's last batch, and if so whether the mirror has what that should leave.
-func matchesNote(mirror backend.Backend, note []byte) (noted, same bool) {
+// openNote reports whether a note is whole and has a sync number, and returns what follows that.
+func openNote(note []byte, sequence uint64) (field.Reader, bool) {
 	file := field.NewReader(note)
 	body, err := unseal(file.Bytes(), lastBatchMagic)
-	in, sum := field.NewReader(body), uint32(0)
-	if err != nil || in.Uint() != mirror.Sequence() {
+	in := field.NewReader(body)
+	matches := err == nil && in.Uint() == sequence
+	return in, matches
+}
+
+// matchesNote reports whether a note is of the mirror's last batch, and if so whether the mirror has what that should leave.
+func matchesNote(mirror backend.Backend, note []byte) (noted, same bool) {
+	in, noted := openNote(note, mirror.Sequence())
+	if !noted {
 		return false, false
 	}
+	var sum uint32
 	for range in.Count(3) {
 		p, err := readPortion(mirror, span{backend.GroupID(in.Uint()), in.Uint(), in.Uint()}, math.MaxInt32)
 		if err != nil {

@@ -144,7 +144,8 @@ func (r *record) floors() map[string]backend.Level {
 func (r *record) pin(p Pin) {
 	if !r.floor(p.Kind).Covers(p.Level) {
 		level := r.floor(p.Kind).Join(p.Level)
-		r.protocolFloor, r.appFloors[p.Kind] = level.Protocol, level.App
+		r.appFloors[p.Kind] = level.App
+		r.raiseProtocolFloor(level.Protocol)
 	}
 }
 

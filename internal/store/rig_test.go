@@ -36,7 +36,7 @@ func drivers(names ...string) (list []backend.Driver) {
 		case "bolt":
 			d = bolt.Driver()
 		}
-		d.Name, d.SharesBlobs = name, false // see shareBlobs
+		d.Name, d.SharesBlobs, d.Previews = name, false, false // see shareBlobs and withFlag
 		list = append(list, d)
 	}
 	return list
@@ -66,7 +66,7 @@ func newRig(t testing.TB, seed uint64, backends ...string) *rig {
 	r := &rig{t: t, disk: disk.NewSim(seed), runtime: disk.NewSim(seed), history: newHistory(seed)}
 	r.options = Options{
 		Dir: "/data", RuntimeDir: "/run", FS: r.disk, RuntimeFS: r.runtime,
-		ReserveBytes: 64 << 10, AllowStale: true,
+		ReserveBytes: 64 << 10, AllowStale: true, CopiedBytes: 1 << 10,
 		Cluster: "test", Host: 1, Release: "new", Drivers: drivers(backends...),
 		Supports: func(string) backend.Level { return backend.Level{Protocol: 2, App: 2} },
 		Rand:     rand.New(rand.NewPCG(seed, 1)).Uint64,
@@ -99,6 +99,12 @@ func (r *rig) shareBlobs(shares bool) *rig {
 	for i := range r.options.Drivers {
 		r.options.Drivers[i].SharesBlobs = shares
 	}
+	return r
+}
+
+// upgraded has the store made in the second format. It comes before that is opened.
+func (r *rig) upgraded() *rig {
+	r.options.Upgraded = true
 	return r
 }
 

@@ -170,6 +170,11 @@ func (s *Store) setDamagedAside(p place) string {
 	if s.fs.MkdirAll(filepath.Dir(aside)) != nil || s.fs.Rename(dir, aside) != nil {
 		return dir
 	}
+	if s.current().keepsCopies() {
+		for _, path := range p.copyPaths(s.options.Dir) {
+			_ = s.fs.Rename(path, filepath.Join(aside, filepath.Base(path))) // They may be all that is left of the last batches.
+		}
+	}
 	_, _ = s.fs.SyncDir(filepath.Dir(aside)), s.fs.SyncDir(filepath.Dir(dir))
 	return aside
 }

@@ -53,7 +53,7 @@ func (m *mirror) readStandIn(g backend.GroupID, first, last uint64, maxBytes int
 // which needs none if it was previewed.
 func (s *Store) wasReadBack(mirror *instance) bool {
 	noted, same := s.compareWithNoteBeside(s.current().authority, mirror)
-	return s.current().wayBack && mirror.Sequence() != 0 && (same || !noted && mirror.previews)
+	return s.current().wayBack && mirror.Sequence() != 0 && (same || !noted && mirror.previews())
 }
 
 // termAt returns the term that a state gives to an entry of its log.

@@ -155,7 +155,7 @@ func (s *Store) Status() Status {
 		BytesPerSecond: p.rate, CopiedBytes: p.copiedBytes, VerifiedBytes: p.verifiedBytes, LinkedBytes: p.linkedBytes,
 		BudgetBytesPerSecond: rate,
 		MirrorAttached:       s.attached != nil && s.attached.pair == s.newestPair, MirrorDetaches: s.detaches, VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
-		ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
+		Format: r.format(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 		DiskBytes: s.space.usedBytes, FreeBytes: s.space.freeBytes,
 		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted, Kept: s.keptStatus(r),
 		DamageFound: s.damage.found, ScrubbedBytes: s.scrubbed.bytes, ScrubPasses: s.scrubbed.passes, CheckedBytes: s.checks.bytes,

@@ -157,11 +157,15 @@ func (m *mirror) nearSwitch() (bool, error) {
 
 // trySwitch holds the writer, proves the mirror equal, and makes it the authority.
 func (m *mirror) trySwitch() error {
-	return m.whileHeld(m.approach.patience(), func(h *hold) error {
+	candidate := m.instance
+	err := m.whileHeld(m.approach.patience(), func(h *hold) error {
 		if m.survey().blobBytes > 0 { // a snapshot came just before the hold, and copying it is paced
 			return nil
 		}
 		if err := m.proveEqual(h); err != nil {
+			return err
+		}
+		if err := m.stampForSwitch(); err != nil {
 			return err
 		}
 		if switched, err := m.decide(h); !switched {
@@ -170,6 +174,23 @@ func (m *mirror) trySwitch() error {
 		m.swap(m.s.options.Now() - h.began)
 		return nil
 	})
+	if m.instance != candidate && m.s.current().keepsCopies() {
+		return cmp.Or(m.copier.discard(), err)
+	}
+	return err
+}
+
+// stampForSwitch has the next authority stamp its last batch, since the copies stay with the former one.
+func (m *mirror) stampForSwitch() error {
+	if !m.s.current().keepsCopies() {
+		return nil
+	}
+	m.writing.Lock()
+	defer m.writing.Unlock()
+	if err := m.syncLazily(); err != nil {
+		return err
+	}
+	return spoiling(m.Attest())
 }
 
 // whileHeld holds the writer for a while, and calls do once the shadows know all that it has saved.

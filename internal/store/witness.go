@@ -82,9 +82,11 @@ func (s *Store) isOlder(mirror, authority place) bool {
 	return rank(mirror) >= 0 && rank(mirror) < max(rank(authority), 1)
 }
 
-// needsWitness reports whether such a mirror is attached, and is not yet synced for each batch.
+// needsWitness reports whether such a mirror is attached, and is not yet synced for each batch, or still has notes though the store has been upgraded.
 func (m *mirror) needsWitness() bool {
-	return m.attachment != nil && m.mayHaveWitness() && m.s.witness.syncing.Load() != m.instance && m.s.options.Now() >= m.witnessAt
+	s, r := m.s, m.s.current()
+	lacks := s.witness.syncing.Load() != m.instance || !r.inStep && s.witnessFitsRecord(r)
+	return m.attachment != nil && m.mayHaveWitness() && lacks && s.options.Now() >= m.witnessAt
 }
 
 // lacksWitness reports whether such a mirror is attached, and a power loss would close the old release's way to it. It needs mu.
@@ -122,6 +124,9 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	s.mu.Unlock()
 	if failure == nil {
 		failure = cmp.Or(m.syncLazily(), m.beginGiven())
+	}
+	if failure == nil && r.keepsCopies() { // No copy of its last batch names it.
+		failure = spoiling(m.Attest())
 	}
 	err, inRecord := failure, s.witnessFitsRecord(r)
 	if err == nil && !inRecord {
@@ -228,7 +233,7 @@ func (s *Store) witnessStands() bool {
 // takenUpOnAWitness reports whether the last run's witness vouches for what is now the authority. No start has followed its take-up then.
 func (s *Store) takenUpOnAWitness() bool {
 	r := s.current()
-	if before := (record{authority: r.mirror, mirror: r.authority, wayBack: r.wayBack}); s.witnessFitsRecord(&before) {
+	if before := (record{authority: r.mirror, mirror: r.authority, wayBack: r.wayBack, extensions: r.extensions}); s.witnessFitsRecord(&before) {
 		return r.sequence == s.authority.Sequence() // the take-up has cleared the flag, and left only this
 	}
 	_, same := s.compareWithNoteBeside(r.mirror, s.authority)
@@ -246,6 +251,12 @@ func (s *Store) witnessNames(authority, mirror place) bool {
 func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
 	_, same := s.compareWithNoteBeside(s.current().authority, mirror)
 	return same
+}
+
+func (s *Store) hasSyncedNote(sequence uint64) bool {
+	b, _ := disk.ReadFile(s.fs, s.notePathOf(sequence))
+	_, whole := openNote(b, sequence)
+	return whole
 }
 
 func (s *Store) compareWithNoteBeside(authority place, mirror backend.Backend) (noted, same bool) {

@@ -57,6 +57,9 @@ func (t *Transport) checkIdentity(peer *wire.Hello) error {
 	if t.opts.Identity == nil {
 		return nil
 	}
+	if peer.Hosts == 0 {
+		t.metEarlier.Store(true)
+	}
 	err := CheckIdentity(t.opts.Identity, peer)
 	if errors.Is(err, ErrNotJoined) {
 		t.metCluster.Store(peer.ClusterID)
@@ -108,6 +111,9 @@ func (t *Transport) Strangers() []status.Stranger {
 
 // MetCluster returns the id of the last cluster that this host met while it belonged to none, and did not join; or 0.
 func (t *Transport) MetCluster() uint64 { return t.metCluster.Load() }
+
+// MetEarlierVersion reports whether some peer has shaken hands as 4e5f285d does, which does not say how many hosts it knows.
+func (t *Transport) MetEarlierVersion() bool { return t.metEarlier.Load() }
 
 // Known returns, in order, the hosts that have an address and are not banned.
 func (t *Transport) Known() (hosts []backend.HostID) {

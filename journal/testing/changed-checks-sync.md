@@ -3,3 +3,10 @@
 | check | change | why |
 |---|---|---|
 | `TestEPOCHSVouchesOnlyForTheLastHistory`, renamed | It demanded that `EPOCHS` vouch for neither history after a recovery. It now demands that the file vouch for the new one and not the old, and for neither once a history has come back. | The first demand was the loss: [the fix](../limits/impossible-salvage-without-evidence.md). |
+| `TestFromTheSwitchOnABatchSyncsEachLogAndItsCopyAndTakesNoReadOrNote`, renamed | It demanded four syncs, each log and each stamp. It demands three, each log and the copy, and still no read or note. | The flag in `STORE` is now used only in format 2, so `withFlag` upgrades the store. |
+| `TestAWayBackThatHasLostItsLastBatchesIsMendedOrNotTakenUp`, renamed | It demanded a refusal after the loss of one batch, and let a second pass first. It now allows no time, demands that one or two batches be put back and that the data be whole, and demands a refusal for three or for a large one, of the rollback and of the verification. | The copies replace the renewal of `STORE` each second. The planted bug `dual-flag-not-renewed` became `dual-flag-without-the-copies`. |
+| the crash sweeps, `withEachWitness`, `withEachForm`, the back-and-forth and the stress test | They keep their cases and seeds, and have further ones in format 2. | Both orders of syncs must be swept. |
+| the simulator | It no longer leaves out `Attest`. Two seeds in five make stores of format 2, and five in seven preview, in place of one in two. So a seed is another run than before. | The same. |
+| `test/powercut` | Each test runs in both formats, and those with the real 4e5f285d in format 1 as before. | The same. |
+| `TestTheWayBackIsKeptAndJudgedThroughARolloutOfAFix` | It waited for the file `WITNESS` on each host. It waits until each reports its mirror as attached and synced for each batch. | A new fleet has format 2, whose witness is a flag in `STORE`. |
+| the fleet's tests whose old program only calls itself 4e5f285d | Their rig gives the hosts a cluster id that upgrades no store. | That is what the real build gets. With format 2, status rightly calls their way back blocked. |

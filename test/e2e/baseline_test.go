@@ -103,6 +103,12 @@ func (s shell) rollBetweenBuilds(earlier supervise.Release, later, backend strin
 			continue
 		}
 		r.expectProgram(step.program)
+		switch step.command {
+		case "rollout forward":
+			r.expectFormat(1)
+		case "rollout commit --yes":
+			r.expectFormat(2)
+		}
 		for _, h := range r.status().Hosts {
 			if r.eventually("the supervisor remembers "+step.name, func() bool { return r.Release(h.ID) == step.name }); h.Authority != backend {
 				r.Fatalf("after %s, a host is %+v", step.command, h)
@@ -123,6 +129,15 @@ func TestGoingBackLeavesNoHostOnACopyOfItsProgram(t *testing.T) {
 		r.operate(step[0])
 		for _, h := range r.Hosts() {
 			r.eventually("the supervisor remembers "+step[1], func() bool { return r.Release(h.ID) == step[1] })
+		}
+	}
+}
+
+func (r rig) expectFormat(want int) {
+	r.Helper()
+	for _, h := range r.status().Hosts {
+		if h.Storage.Format != want {
+			r.Fatalf("the store of host %d has format %d, want %d", h.ID, h.Storage.Format, want)
 		}
 	}
 }

@@ -234,6 +234,7 @@ type status struct {
 		Mirror    string        `json:"mirror"`
 		Storage   struct {
 			MirrorAttached bool `json:"mirror_attached"`
+			Format         int  `json:"format"`
 		} `json:"storage"`
 	} `json:"hosts"`
 	Groups struct {

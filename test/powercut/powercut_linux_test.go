@@ -69,24 +69,38 @@ func TestNoOtherProgramSeesTheMounts(t *testing.T) {
 func TestAPowerCutLosesNothingThatWasAcknowledged(t *testing.T) {
 	for name, mkfs := range fileSystems {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t, mkfs)
-			if err := m.cutRepeatedly(len(drivers)); err != nil {
-				t.Fatal(err)
-			}
-			t.Logf("cuts on each backend: %v; %d switches, %d cache flushes", m.cuts, m.progress.switches.Load(), m.device.flushes)
+			inEachFormat(t, mkfs, func(t *testing.T, m *machine) {
+				if err := m.cutRepeatedly(len(drivers)); err != nil {
+					t.Fatal(err)
+				}
+				t.Logf("cuts on each backend: %v; %d switches, %d cache flushes", m.cuts, m.progress.switches.Load(), m.device.flushes)
+			})
 		})
 	}
 }
 
 // This is the control. It shows that the device does lose what was not flushed, and that the check notices.
 func TestAPowerCutCatchesAStoreThatSkipsTheSyncAfterADirectWrite(t *testing.T) {
-	m := newMachine(t, []string{"mkfs.ext4", "-q", "-F"})
-	m.env = append(m.env, bugVariable+"=1")
-	err := m.cutRepeatedly(1)
-	if err == nil || !strings.Contains(err.Error(), lostWrite) && !strings.Contains(err.Error(), "damaged") {
-		t.Fatalf("no loss was noticed: %v", err)
+	inEachFormat(t, fileSystems["ext4"], func(t *testing.T, m *machine) {
+		m.env = append(m.env, bugVariable+"=1")
+		err := m.cutRepeatedly(1)
+		if err == nil || !strings.Contains(err.Error(), lostWrite) && !strings.Contains(err.Error(), "damaged") {
+			t.Fatalf("no loss was noticed: %v", err)
+		}
+		t.Log(err)
+	})
+}
+
+// inEachFormat runs a test with stores that stamp each batch, and with stores that copy it.
+func inEachFormat(t *testing.T, mkfs []string, test func(*testing.T, *machine)) {
+	for _, format := range []int{1, 2} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { test(t, newMachine(t, mkfs).inFormat(format)) })
 	}
-	t.Log(err)
+}
+
+func (m *machine) inFormat(format int) *machine {
+	m.format, m.env = format, append(m.env, fmt.Sprint(formatVariable, "=", format))
+	return m
 }
 
 // machine is a device with a file system, and the process that uses them.
@@ -95,6 +109,7 @@ type machine struct {
 	device      *device
 	file, mount string
 	env         []string
+	format      int
 	progress    *progress
 	cuts        map[string]int // by the authority at the time
 }

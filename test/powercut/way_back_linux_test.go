@@ -15,10 +15,49 @@ const baseline = "4e5f285d"
 func TestAfterAPowerCutTheBaselinesOldProgramAloneGoesBackWithAllThatWasAcknowledged(t *testing.T) {
 	for name, mkfs := range fileSystems {
 		t.Run(name, func(t *testing.T) {
-			if err := newMachine(t, mkfs).cutAndGoBack(true); err != nil {
+			m := newMachine(t, mkfs)
+			if err := m.cutAndGoBack(m.buildBaseline(), true); err != nil {
 				t.Fatal(err)
 			}
 		})
+	}
+}
+
+func TestAfterAPowerCutTodaysOldProgramAloneTakesAnUpgradedStoreBack(t *testing.T) {
+	for name, mkfs := range fileSystems {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, mkfs).inFormat(2)
+			if err := m.cutAndGoBack(m.build("../.."), true); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// They would not see the copy of a last batch.
+func TestTheBaselinesProgramsRefuseAnUpgradedStore(t *testing.T) {
+	m := newMachine(t, fileSystems["ext4"]).inFormat(2)
+	bin, image, dir := m.buildBaseline(), make([]byte, deviceBytes), filepath.Join(m.mount, "store")
+	m.env = append(m.env, staysVariable+"=1")
+	for n := range 3 {
+		var acknowledged [groups]uint64
+		check(m.whileMounted(func() error {
+			return m.runUntil("pebble", func() {
+				time.Sleep(rand.N(500 * time.Millisecond))
+				acknowledged = m.cut(image, n)
+			})
+		}))
+		m.powerOn(image, acknowledged)
+		check(m.whileMounted(func() error {
+			for _, program := range []string{"afloat-v1", "afloat"} {
+				for _, command := range []string{"rollback", "verify", "inspect"} {
+					if err := run(filepath.Join(bin, program), "store", command, "--data", dir); !strings.Contains(fmt.Sprint(err), "needs a newer release") {
+						t.Errorf("%s store %s has ended with %v", program, command, err)
+					}
+				}
+			}
+			return nil
+		}))
 	}
 }
 
@@ -26,7 +65,7 @@ func TestAfterAPowerCutTheBaselinesOldProgramAloneGoesBackWithAllThatWasAcknowle
 func TestAPowerCutCatchesARollbackPathThatSkipsTheSyncAfterADirectWrite(t *testing.T) {
 	m := newMachine(t, fileSystems["ext4"])
 	m.env = append(m.env, bugVariable+"=1")
-	err := m.cutAndGoBack(false)
+	err := m.cutAndGoBack(m.buildBaseline(), false)
 	if err == nil || !strings.Contains(err.Error(), lostWrite) {
 		t.Fatalf("no loss was noticed: %v", err)
 	}
@@ -35,17 +74,24 @@ func TestAPowerCutCatchesARollbackPathThatSkipsTheSyncAfterADirectWrite(t *testi
 
 // buildBaseline returns the folder of its two programs.
 func (m *machine) buildBaseline() string {
+	source := m.t.TempDir()
+	check(run("sh", "-ec", `git -C ../.. archive "$1" | tar -xC "$2"`, "sh", baseline, source))
+	return m.build(source)
+}
+
+// build does the same for any source.
+func (m *machine) build(source string) string {
 	dir := m.t.TempDir()
-	check(run("sh", "-ec", `git -C ../.. archive "$1" | tar -xC "$2"; cd "$2"
-		go build -buildvcs=false -trimpath -tags afloat_v1 -o afloat-v1 ./cmd/afloat
-		go build -buildvcs=false -trimpath -o afloat ./cmd/afloat`, "sh", baseline, dir))
+	check(run("sh", "-ec", `cd "$1"
+		go build -buildvcs=false -trimpath -tags afloat_v1 -o "$2/afloat-v1" ./cmd/afloat
+		go build -buildvcs=false -trimpath -o "$2/afloat" ./cmd/afloat`, "sh", source, dir))
 	return dir
 }
 
-// cutAndGoBack cuts the power of a store that has switched to Pebble. After most cuts one of the baseline's programs
+// cutAndGoBack cuts the power of a store that has switched to Pebble. After most cuts one of the programs in bin
 // rolls it back, and the next start checks the flat files. After the others today's program starts on it as it is.
-func (m *machine) cutAndGoBack(mustGoBack bool) error {
-	bin, image, dir := m.buildBaseline(), make([]byte, deviceBytes), filepath.Join(m.mount, "store")
+func (m *machine) cutAndGoBack(bin string, mustGoBack bool) error {
+	image, dir := make([]byte, deviceBytes), filepath.Join(m.mount, "store")
 	m.env = append(m.env, staysVariable+"=1")
 	program, wasOpen, wentBack := "", false, 0
 	for n := range maxCuts {

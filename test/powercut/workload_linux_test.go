@@ -30,7 +30,9 @@ const (
 	dirVariable     = "POWERCUT_DIR"
 	bugVariable     = "POWERCUT_SKIP_SYNC"
 	backendVariable = "POWERCUT_BACKEND"
-	staysVariable   = "POWERCUT_STAYS" // on its first backend, with the rollback path open
+	staysVariable   = "POWERCUT_STAYS"  // on its first backend, with the rollback path open
+	restsVariable   = "POWERCUT_RESTS"  // after some writes, for good
+	formatVariable  = "POWERCUT_FORMAT" // of a new store
 	mountName       = "mnt"
 	lostWrite       = "an acknowledged write is lost"
 )
@@ -44,6 +46,8 @@ type progress struct {
 	switches, writes atomic.Uint64
 	detaches         atomic.Uint64 // of the mirror, since this process began to write
 	authority        atomic.Int64  // its place in drivers
+	// lastGroup is the place of the group that had the last write, once the process rests.
+	lastGroup atomic.Int64
 	// writing is set once a start has checked the store.
 	writing atomic.Bool
 }
@@ -81,7 +85,7 @@ type workload struct {
 func work(dir, first string, skipSync, stays bool) {
 	o := store.Options{
 		Dir: filepath.Join(dir, mountName, "store"), Cluster: "c", Host: 1, Release: "r", Budget: disk.BudgetOptions{Off: true},
-		Drivers: drivers,
+		Drivers: drivers, Upgraded: os.Getenv(formatVariable) == "2",
 	}
 	if skipSync {
 		o.FS = lazyFS{disk.OS()}
@@ -107,6 +111,9 @@ func work(dir, first string, skipSync, stays bool) {
 		time.Sleep(time.Millisecond)
 	}
 	detaches := w.store.Status().MirrorDetaches
+	if os.Getenv(restsVariable) != "" {
+		w.writeAndRest()
+	}
 	go func() {
 		for ; !stays; time.Sleep(20 * time.Millisecond) {
 			w.migrate(o.Drivers[rand.N(len(o.Drivers))].Name)
@@ -118,6 +125,19 @@ func work(dir, first string, skipSync, stays bool) {
 		w.write(rand.N(groups))
 		w.progress.detaches.Store(w.store.Status().MirrorDetaches - detaches)
 		w.progress.writes.Add(1)
+	}
+}
+
+// writeAndRest ends with an entry that is long enough to be found in the logs. It never returns.
+func (w *workload) writeAndRest() {
+	for n := 0; ; n++ {
+		i := rand.N(groups)
+		w.write(i)
+		if r := &w.replicas[i]; n > 10 && len(payload(r.Group, r.Last, r.Term)) >= 2*traceBytes {
+			w.progress.lastGroup.Store(int64(i))
+			w.progress.writing.Store(true)
+			time.Sleep(time.Hour)
+		}
 	}
 }
 

@@ -18,6 +18,10 @@
  * So it is after a power loss, once the file WITNESS has been written (witness.go).
  * With IN_RECORD, STORE's own flag takes that file's place, and backend 0 writes a batch only once it has been compared (in_step.go).
  * The old release's part is the same either way.
+ *
+ * COPIES, which goes with IN_RECORD, is the second store format (copies.go). A copy of a batch is synced beside both logs, or else a stamp after them.
+ * Once, after a power loss, a log loses its last acknowledged batches without a trace, or a copy is destroyed. A start or a take-up
+ * must then put the batches back, or refuse. It may refuse only after such damage.
  */
 
 /* A log is a number with four bits for each entry. */
@@ -40,6 +44,17 @@ bool inStep, syncedInStep;      /* STORE: the mirror has synced all that was ack
 bool witness;                   /* the file WITNESS: backend 0 has synced all that was acknowledged */
 short note;                     /* the note on the disk: what the last batch for backend 0 should leave, or 0 */
 byte noteNumber;
+#ifdef COPIES
+short copyLog[2];               /* what each copied batch leaves */
+byte copyNumber[2];             /* its sync number, or 0 if the copy is torn */
+bool copyGiven[2];              /* the way back was given it too */
+byte stamp = 1;                 /* a sync number that was recorded after its sync: in a stamp, or in STORE */
+byte wayBackStamp;              /* that of the way back, from when it began to be synced for each batch */
+byte copyDue;                   /* the process: the number of the batch whose copy is not yet synced */
+bool copyDueGiven, copied;
+byte ackedNumber = 1;           /* the outside */
+bool damaged;
+#endif
 
 /* The mark. It outlives the process, and may outlive a power loss too. */
 bool marked, vouched;
@@ -85,7 +100,40 @@ bool mustBeComplete;            /* the process was killed while the mirror was a
 #define moved(last) (ledgerIntact < (last) || (writer != idle && cut < ledgerLast))
 #endif
 
+#ifdef COPIES
+#ifdef ONE_COPY
+#define slot(n) 0
+#else
+#define slot(n) ((n) % 2)
+#endif
+#define newestCopy (copyNumber[0] > copyNumber[1] -> copyNumber[0] : copyNumber[1])
+#define nextSlot(b) slot(number[b] + 1)
+#ifdef WAY_BACK_NOT_MENDED
+#define mendsMirror(b) false
+#else
+#define mendsMirror(b) (b == 0 && inStep && number[0] > 0 && copyGiven[nextSlot(0)])
+#endif
+#ifdef EARLIER_BUILD_OPENS
+#define lacksCopy(b) false
+#define reachesCopies(b) (number[b] >= stamp)
+#else
+#define lacksCopy(b) (copyNumber[nextSlot(b)] == number[b] + 1 && (b == record || mendsMirror(b)))
+/* A copy shows that the batch before it was synced. One that was given to this backend has been put back by now. */
+#define reachesCopies(b) (number[b] >= stamp && (b == record || number[b] >= wayBackStamp) && \
+	number[b] + (b != record && !copyGiven[slot(newestCopy)]) >= newestCopy)
+#endif
+inline tear(n) { copyLog[n] = 0; copyNumber[n] = 0; copyGiven[n] = false }
+inline stampAt(n) { stamp = n; wayBackStamp = 0; ackedNumber = n; tear(0); tear(1) }
+#else
+#define lacksCopy(b) false
+#define reachesCopies(b) true
+#define stampAt(n) skip
+#endif
+
 inline forget() {
+#ifdef COPIES
+	copyDue = 0; copyDueGiven = false; copied = false;
+#endif
 	process = down; writer = idle; mirror = closed; oldRelease = false; authority = 0; target = 0;
 	hold = false; replacing = false; cut = 0; ledgerLast = 0; ledgerIntact = 0; want = 0; intact = 0; checked = 0;
 	inherited = 0; attached = false; syncing = false; owed = false; given = false; owedLog = 0; owedNumber = 0; withheld = false
@@ -183,7 +231,7 @@ inline follow() {
 #elif defined(VOUCHING_WITHOUT_NUMBER)
 #define complete(b) (inStep || marked && vouched)
 #else
-#define complete(b) (inStep && number[b] > 0 || marked && vouched && number[b] >= markNumber || witnessed(b))
+#define complete(b) (inStep && number[b] > 0 && reachesCopies(b) || marked && vouched && number[b] >= markNumber || witnessed(b))
 #endif
 
 /* lastAgreed trusts the last index at which the terms agree. */
@@ -217,17 +265,38 @@ active proctype store() {
 		if :: marked = false; vouched = false; markNumber = 0 :: true fi;
 		if :: lose(0) :: sync(0) fi;
 		if :: lose(1) :: sync(1) fi;
-		if :: record = syncedRecord; inStep = syncedInStep :: syncFolder() fi }
+		if :: record = syncedRecord; inStep = syncedInStep :: syncFolder() fi;
+#ifdef COPIES
+		if
+		:: true
+		:: !damaged -> damaged = true; if :: tear(0) :: tear(1) fi
+		:: !damaged && ackedNumber > 1 && (record == 0 || inStep) -> damaged = true; mustBeComplete = false;
+			shown[0] = 0; if :: number[0] = ackedNumber - 1 :: ackedNumber > 2 -> number[0] = ackedNumber - 2 fi; sync(0)
+		:: !damaged && ackedNumber > 1 && record == 1 -> damaged = true;
+			shown[1] = 0; if :: number[1] = ackedNumber - 1 :: ackedNumber > 2 -> number[1] = ackedNumber - 2 fi; sync(1)
+		fi
+#endif
+		}
 
-	:: d_step { up && writer == idle && attached -> sync(other); forget(); inStep = true; syncFolder(); mustBeComplete = true }
+	:: d_step { up && writer == idle && attached -> sync(other); stampAt(number[authority]); forget(); inStep = true; syncFolder(); mustBeComplete = true }
+
+#ifdef COPIES
+	/* openInstance puts back what a log lacks. */
+	:: d_step { process == syncedFolder && lacksCopy(0) -> shown[0] = copyLog[nextSlot(0)]; number[0]++; sync(0) }
+	:: d_step { process == syncedFolder && lacksCopy(1) -> shown[1] = copyLog[nextSlot(1)]; number[1]++; sync(1) }
+	:: d_step { process == syncedFolder && !lacksCopy(record) && !reachesCopies(record) -> assert(damaged) }
+	:: d_step { copyDue != 0 -> tear(slot(copyDue)) }
+	:: d_step { copyDue != 0 -> copyLog[slot(copyDue)] = inFlight; copyNumber[slot(copyDue)] = copyDue; copyGiven[slot(copyDue)] = copyDueGiven;
+		copyDue = 0; copyDueGiven = false }
+#endif
 
 	/* Rollback, by a release that cannot read backend 1. */
-	:: d_step { process == syncedFolder && record == 1 && complete(0) -> process = takingUp;
+	:: d_step { process == syncedFolder && record == 1 && !lacksCopy(0) && complete(0) -> process = takingUp;
 #ifndef TAKE_UP_NOT_SYNCED
 		sync(0)
 #endif
 		}
-	:: d_step { process == syncedFolder && record == 1 && !complete(0) -> assert(!mustBeComplete);
+	:: d_step { process == syncedFolder && record == 1 && !lacksCopy(0) && !complete(0) -> assert(!mustBeComplete);
 #ifndef TAKE_UP_UNVERIFIED
 		shown[0] = upTo(shown[0], recalled(0));
 #endif
@@ -236,7 +305,7 @@ active proctype store() {
 #endif
 		number[0] = (number[0] > 0 -> number[0] : 1); sync(0); vouched = false; process = takingUp }
 	:: d_step { process == takingUp -> record = 0; syncedRecord = 0; saved = 0; savedEntry = 0; inStep = false; syncedInStep = false; vouched = false; mustBeComplete = false; process = down;
-		withdraw();
+		withdraw(); stampAt(number[0]);
 #ifdef WITNESS_TAKE_UP
 		assert(stale || length(shown[0]) < LENGTH)
 #endif
@@ -250,9 +319,13 @@ active proctype store() {
 		}
 #ifdef IN_RECORD
 	/* While the flag is still set, it gives the way back the last batch, or takes that back. */
-	:: d_step { process == syncedFolder && record == 1 && inStep -> sync(1); shown[0] = shown[1]; number[0] = number[1] }
+	:: d_step { process == syncedFolder && record == 1 && inStep && !lacksCopy(1) && reachesCopies(1) -> sync(1); shown[0] = shown[1]; number[0] = number[1];
+#ifdef COPIES
+		wayBackStamp = min(wayBackStamp, number[0]) /* a backend's own stamp counts its writes, and this is one more */
 #endif
-	:: atomic { process == syncedFolder ->
+		}
+#endif
+	:: atomic { process == syncedFolder && !lacksCopy(record) && reachesCopies(record) ->
 		if
 		:: authority = record
 #ifdef OLD_RELEASE_OPENS
@@ -283,6 +356,7 @@ active proctype store() {
 #else
 		inStep = false; syncedInStep = false;
 #endif
+		stampAt(number[authority]);
 		marked = true; vouched = attached; markNumber = number[authority]; mustBeComplete = false }
 
 	/* Store.Flush. The writer ends a hold that it has tired of, unless the switch is decided. */
@@ -304,7 +378,11 @@ active proctype store() {
 		:: attached -> given = true; owed = true; owedLog = inFlight; owedNumber = number[authority] + 1;
 			if :: syncing -> setNote(owedLog, owedNumber) :: else fi
 		:: else
-		fi }
+		fi;
+#ifdef COPIES
+		if :: copied = true; copyDue = number[authority] + 1; copyDueGiven = attached && syncing :: true fi
+#endif
+		}
 	:: d_step { writer == taken -> shown[target] = upTo(shown[target], cut) | writes << 4 * cut; number[target]++; writer = applied }
 	:: d_step { writer == applied -> sync(target); writer = flushed }
 	/* The mirror takes the batch at any time, and it is read back. */
@@ -321,6 +399,9 @@ active proctype store() {
 		owed = false; owedLog = 0; owedNumber = 0 }
 	/* The way back is synced, and then for each batch. The witness says so, until a batch is about to be acknowledged without that. */
 	:: d_step { mirror == following && authority == 1 && attached && !syncing && !owed -> syncing = true; setNote(shown[0], number[0]);
+#if defined(COPIES) && !defined(WITNESS_WITHOUT_A_STAMP)
+		wayBackStamp = number[0];
+#endif
 #ifndef WITNESS_BEFORE_THE_FIRST_SYNC
 		sync(0)
 #endif
@@ -335,10 +416,19 @@ active proctype store() {
 	:: d_step { writer == flushed && !(given && attached && syncing) -> withdraw(); inStep = false }
 	/* The writer waits for it, or detaches it. */
 	:: d_step { writer == flushed && owed -> attached = false }
-#ifdef VOUCH_BEFORE_THE_MIRROR_HAS_IT
-	:: d_step { writer == flushed && mayAcknowledge ->
+#if defined(COPIES) && !defined(ACKNOWLEDGE_BEFORE_THE_COPY)
+#define copySynced (copyDue == 0)
 #else
-	:: d_step { writer == flushed && !(owed && attached) && mayAcknowledge ->
+#define copySynced true
+#endif
+#ifdef VOUCH_BEFORE_THE_MIRROR_HAS_IT
+	:: d_step { writer == flushed && mayAcknowledge && copySynced ->
+#else
+	:: d_step { writer == flushed && !(owed && attached) && mayAcknowledge && copySynced ->
+#endif
+#ifdef COPIES
+		if :: copied -> ackedNumber = number[authority] :: else -> stampAt(number[authority]) fi;
+		copied = false; copyDue = 0; copyDueGiven = false;
 #endif
 		acked = inFlight; markNumber = number[authority]; vouched = given && attached; withheld = !given; given = false;
 		ledgerIntact = (cut < ledgerLast -> min(ledgerIntact, cut) : ledgerIntact); ledgerLast = cut + 1;
@@ -346,7 +436,7 @@ active proctype store() {
 
 	/* A new snapshot, whose state is synced at once. An attached mirror has been given the snapshot, or is detached. */
 	:: atomic { up && writer == idle && !hold && !owed && names[authority] == 0 ->
-		blobs[authority] = 2; names[authority] = 1; number[authority]++; sync(authority); markNumber = number[authority];
+		blobs[authority] = 2; names[authority] = 1; number[authority]++; sync(authority); markNumber = number[authority]; stampAt(markNumber);
 		if
 		:: attached -> blobs[other] = blobs[other] | 2; names[other] = 1; number[other] = markNumber
 #ifdef ATTACHED_WITHOUT_SNAPSHOT
@@ -415,7 +505,7 @@ active proctype store() {
 #else
 	:: d_step { mirror == proved && hold -> replacing = true; mirror = decided }
 #endif
-	:: d_step { mirror == decided -> record = 1 - authority; mirror = renamed;
+	:: d_step { mirror == decided -> record = 1 - authority; mirror = renamed; stampAt(number[authority]);
 #ifdef IN_RECORD
 		inStep = record == 1
 #endif

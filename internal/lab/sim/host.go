@@ -164,6 +164,9 @@ func (h *host) onDiskOp(op disk.Op) error {
 	return syscall.EIO
 }
 
+// copiedBytes is so low that some batches are stamped in an upgraded store too. Two seeds in five make such stores, and the others get them by protocol level 3.
+const copiedBytes = 1 << 10
+
 func (h *host) storeOptions(r *release) store.Options {
 	w := h.world
 	return store.Options{
@@ -171,6 +174,7 @@ func (h *host) storeOptions(r *release) store.Options {
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
 		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
 		ReserveBytes: max(reserveBytes, 16*w.segmentBytes), ScrubInterval: pick(w, 0, 3*time.Second, 20*time.Second),
+		Upgraded: w.seed%5 < 2, CopiedBytes: copiedBytes,
 		Compacts: true, AnchorDir: h.anchorDir(), AnchorFS: h.anchor,
 	}
 }

@@ -192,7 +192,7 @@ const (
 // assembleReleases makes the old release, the new one held to the old dialect, and the new one.
 func (w *world) assembleReleases() {
 	driver := flat.Driver(flat.SegmentBytes(w.segmentBytes))
-	driver.Previews = w.seed%2 == 0 // The way back's witness is then the flag in STORE, and otherwise the file with its notes.
+	driver.Previews = w.seed%7 > 1 // In an upgraded store the way back's witness is then the flag in STORE, and otherwise the file with its notes.
 	old, newest := newRelease(afloat.V1(driver)), newRelease(w.Release)
 	newest.Name, newest.Backends = "new", []backend.Driver{driver, {Name: newBackend, Open: driver.Open, Salvage: driver.Salvage, SharesBlobs: w.sharesBlobs}}
 	held := *newest

@@ -152,9 +152,6 @@ func (b watched) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
 	return b.Backend.AppendChunk(blob, n, chunk)
 }
 
-// Attest does nothing, so the simulator does not cover the second sync. The tests of the store do.
-func (watched) Attest() error { return nil }
-
 func (b watched) Sync() error {
 	clear(b.remembered)
 	err := b.Backend.Sync()

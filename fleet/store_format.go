@@ -1,0 +1,52 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A store of format 2 takes one sync for a write, and 4e5f285d refuses it. See [afloat.Storage.Upgrade].
+
+var storeRefused = hindrance{WayBackBlocked, "the store has format 2 on %s: the old build refuses it, so empty the folder there, and let the host catch up on that build"}
+
+// UpgradeStorage gives a host's store format 2, for good. The host can then no longer go back to version 0.0.6.
+func (c *Client) UpgradeStorage(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "storage/upgrade", order{})
+}
+
+// knowsFormats reports whether no host that has answered runs 4e5f285d.
+func (s *survey) knowsFormats() bool {
+	return !slices.ContainsFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Storage.Format == 0 })
+}
+
+// upgradeStores is part of a commit. A release without protocol level 3 raises no floor that would do it.
+// While some host runs 4e5f285d, the others may have left that build by hand, and keep their way back.
+func (d *driver) upgradeStores(ctx context.Context) error {
+	s, err := d.surveyPatiently(ctx)
+	if err != nil || !s.knowsFormats() || len(s.down) > 0 {
+		return err
+	}
+	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Storage.Format != 1 })
+	errs := make([]error, len(hosts))
+	fanOut(len(hosts), func(i int) {
+		errs[i] = retry(ctx, d.patience, func() error { return d.briefOrder(ctx, hosts[i], "storage/upgrade") })
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return fmt.Errorf("the commit stands, but a store is not upgraded; commit again once this is mended: %w", err)
+	}
+	return nil
+}
+
+// foretellRefusedStores adds the hosts that would go back to 4e5f285d in the open rollout, and cannot.
+func (s *survey) foretellRefusedStores(hosts map[hindrance][]afloat.HostID) {
+	for _, id := range sortedKeys(s.reports) {
+		if s.reports[id].Storage.Format > 1 && s.hasLeftStart(id) && strings.Contains(s.dir.Rollout.start(id).build(), "4e5f285") {
+			hosts[storeRefused] = append(hosts[storeRefused], id)
+		}
+	}
+}

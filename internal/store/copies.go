@@ -1,0 +1,241 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// After a power loss, a last batch that is damaged looks like one that was never synced. A stamp can tell the two apart, but it must wait for
+// the batch's sync. A copy of the batch need not wait: if it is whole a start puts the batch back (mend.go), and to revive one that
+// was never acknowledged is harmless. If it is torn, the batch was not acknowledged. Like a stamp, it fails only if both files are damaged.
+//
+// So the writer syncs a copy beside the log, and a write waits for one sync. A large batch is cheaper to stamp, in the same place.
+// Two files take turns, so that a torn copy leaves the one before. Each also shows that all earlier batches were synced, which is how
+// wider damage is noticed. They serve the way back too, and lie beside the authority's folder so that they outlast its loss.
+// test/spec/switch.pml is a model, and docs/formats/store.md has the bytes.
+
+const (
+	copyMagic = "AFLOATQ1"
+	// mostCopiedBytes takes a disk about as long to write as a sync does.
+	mostCopiedBytes = 128 << 10
+	// stateBytes is about the size of a group's state.
+	stateBytes = 256
+)
+
+// batchCopy is the content of one file.
+type batchCopy struct {
+	backend.Batch
+	// wayBack is the mirror that was given the batch to sync, and has no stamp of its own for it, or 0.
+	wayBack uint64
+	// stamp means that the batch was synced before this was written, and that its updates are left out.
+	stamp bool
+}
+
+// encode uses the memory of b. Entries may hold CRCs of their own, which could hide a tear from another CRC.
+func (c *batchCopy) encode(b []byte, authority uint64) []byte {
+	b = append(append(b[:0], 0, 0, 0, 0), copyMagic...)
+	b = field.AppendUint(field.AppendUint(field.AppendUint(b, authority), c.wayBack), c.Sequence)
+	b = field.AppendUint(field.AppendBool(b, c.stamp), len(c.Updates))
+	for i := range c.Updates {
+		u := &c.Updates[i]
+		var state []byte
+		if u.State != nil {
+			state = backend.AppendState(nil, u.State)
+		}
+		b = field.AppendUint(field.AppendBool(field.AppendUint(b, u.Group), u.Erase), u.Cut)
+		b = field.AppendUint(field.AppendBytes(b, state), len(u.Entries))
+		for j := range u.Entries {
+			b = backend.AppendEntry(b, &u.Entries[j])
+		}
+	}
+	binary.BigEndian.PutUint32(b, uint32(len(b)))
+	return binary.BigEndian.AppendUint64(b, xxhash.Sum64(b))
+}
+
+// decodeCopy ignores what a longer copy has left after the checksum.
+func decodeCopy(b []byte, authority uint64) (c batchCopy, whole bool) {
+	const bodyAt, sumBytes = 4 + len(copyMagic), 8
+	if len(b) < bodyAt+sumBytes {
+		return c, false
+	}
+	end := int64(binary.BigEndian.Uint32(b))
+	if end < int64(bodyAt) || end > int64(len(b)-sumBytes) || xxhash.Sum64(b[:end]) != binary.BigEndian.Uint64(b[end:]) || string(b[4:bodyAt]) != copyMagic {
+		return c, false
+	}
+	in := field.NewReader(b[bodyAt:end])
+	if in.Uint() != authority {
+		return c, false
+	}
+	c.wayBack, c.Sequence, c.stamp = in.Uint(), in.Uint(), in.Bool()
+	for range in.Count(5) {
+		c.Updates = append(c.Updates, readUpdate(&in))
+	}
+	return c, in.End() == nil
+}
+
+func readUpdate(in *field.Reader) backend.Update {
+	u := backend.Update{Group: backend.GroupID(in.Uint()), Erase: in.Bool(), Cut: in.Uint()}
+	var err error
+	if encoded := in.Bytes(); len(encoded) > 0 {
+		u.State = new(backend.State)
+		*u.State, err = backend.DecodeState(encoded)
+	}
+	u.Entries = make([]backend.Entry, in.Count(1))
+	rest := in.Rest()
+	for i := 0; i < len(u.Entries) && err == nil; i++ {
+		u.Entries[i], rest, err = backend.DecodeEntry(rest)
+	}
+	if *in = field.NewReader(rest); err != nil {
+		in.Fail()
+	}
+	return u
+}
+
+// copyPaths names the files of an instance. The first is for even sync numbers.
+type copyPaths [2]string
+
+func (p place) copyPaths(storeDir string) copyPaths {
+	stem := filepath.Join(cmp.Or(p.parent, storeDir), fmt.Sprintf("COPY-%016x", p.instance))
+	return copyPaths{stem + ".0", stem + ".1"}
+}
+
+// remove is durable.
+func (paths copyPaths) remove(fsys disk.FS) error {
+	first, second := fsys.Remove(paths[0]), fsys.Remove(paths[1])
+	if err := cmp.Or(ignoreAbsent(first), ignoreAbsent(second)); err != nil {
+		return err
+	}
+	return ignoreAbsent(fsys.SyncDir(filepath.Dir(paths[0])))
+}
+
+// removeCopies follows the deletion of an instance.
+func (s *Store) removeCopies(p place) error {
+	if !s.current().keepsCopies() {
+		return nil
+	}
+	return p.copyPaths(s.options.Dir).remove(s.fs)
+}
+
+// readCopies returns those that an authority has left, oldest first. A file that cannot be read proves nothing.
+func (s *Store) readCopies(authority place) (copies lastCopies) {
+	if !s.current().keepsCopies() {
+		return nil
+	}
+	for _, path := range authority.copyPaths(s.options.Dir) {
+		b, _ := disk.ReadFile(s.fs, path)
+		if c, whole := decodeCopy(b, authority.instance); whole {
+			copies = append(copies, c)
+		}
+	}
+	slices.SortFunc(copies, func(a, b batchCopy) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return copies
+}
+
+// copier writes an instance's copies while that is the authority. Only the writer uses it then.
+type copier struct {
+	fs        disk.FS
+	paths     copyPaths
+	authority uint64
+
+	// files are nil until open is called, and sizes are theirs.
+	files  [2]disk.File
+	sizes  [2]int
+	buffer []byte
+	// jobs and done lead to and from the goroutine that saves copies beside the writer, once there is one.
+	jobs chan batchCopy
+	done chan error
+}
+
+// open makes the files, or empties them. All that they held must be synced in the authority, and counted in STORE.
+// A copy that a start could not read must not turn up again once its sync number has gone to another batch.
+func (c *copier) open() (err error) {
+	if c.files[1] != nil {
+		return nil
+	}
+	for i := 0; i < len(c.files) && err == nil; i++ {
+		if c.files[i], err = c.fs.Edit(c.paths[i]); errors.Is(err, fs.ErrNotExist) {
+			c.files[i], err = c.fs.Create(c.paths[i])
+		} else if err == nil {
+			err = cmp.Or(c.files[i].Truncate(0), c.files[i].Sync())
+		}
+	}
+	if err == nil {
+		err = c.fs.SyncDir(filepath.Dir(c.paths[0]))
+	}
+	if err != nil {
+		c.close()
+		return fmt.Errorf("make the files for the last batches: %w", err)
+	}
+	return nil
+}
+
+// takes reports whether a batch is small enough to be copied. While room is short, the files do not grow for one.
+func (c *copier) takes(batch backend.Batch, limit int, roomIsShort bool) bool {
+	bytes := 0
+	for i := 0; i < len(batch.Updates) && bytes <= limit; i++ {
+		u := &batch.Updates[i]
+		if bytes += 16 + entryBytes(u.Entries); u.State != nil {
+			bytes += stateBytes + entryBytes(u.State.Changes)
+		}
+	}
+	return bytes <= limit && (!roomIsShort || bytes <= c.sizes[batch.Sequence%2])
+}
+
+func (c *copier) save(content batchCopy) error {
+	turn := content.Sequence % 2
+	c.buffer = content.encode(c.buffer, c.authority)
+	if _, err := c.files[turn].WriteAt(c.buffer, 0); err != nil {
+		return err
+	}
+	c.sizes[turn] = max(c.sizes[turn], len(c.buffer))
+	return c.files[turn].Sync()
+}
+
+// saveBeside saves a copy while it calls log, and fails if either does. Unless they may overlap, the two take turns to go first, so that a crash can leave either ahead.
+func (c *copier) saveBeside(content batchCopy, overlap bool, log func() error) error {
+	if !overlap {
+		if content.Sequence/2%2 == 0 { // the backends take turns by the lowest bit
+			return cmp.Or(c.save(content), log())
+		}
+		return cmp.Or(log(), c.save(content))
+	}
+	if c.jobs == nil {
+		c.jobs, c.done = make(chan batchCopy, 1), make(chan error, 1)
+		go func(jobs <-chan batchCopy) {
+			for job := range jobs {
+				c.done <- c.save(job)
+			}
+		}(c.jobs)
+	}
+	c.jobs <- content
+	return cmp.Or(log(), <-c.done)
+}
+
+func (c *copier) close() {
+	if c.jobs != nil {
+		close(c.jobs)
+	}
+	for _, f := range c.files {
+		if f != nil {
+			_ = f.Close() // each write was synced
+		}
+	}
+	*c = copier{fs: c.fs, paths: c.paths, authority: c.authority}
+}
+
+// discard comes before a former authority is written as the mirror, whose sync number can fall below theirs.
+func (c *copier) discard() error {
+	c.close()
+	return c.paths.remove(c.fs)
+}
