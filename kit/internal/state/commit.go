@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -22,9 +23,16 @@ type series struct {
 	// mu is held across a commit, but not across a sync. Whoever reads beside the group's machine takes a snapshot under it: see package pebbledb.
 	mu      sync.RWMutex
 	commits uint64
-	// clears counts the deletions of the state. damage is what a scrub has found wrong since the last.
-	clears uint64
-	damage error
+	// clears counts the deletions of the state. isWrong means that a scrub has found the rows wrong since the last. It can be read without the lock.
+	clears  uint64
+	isWrong atomic.Bool
+}
+
+func (s *series) damaged() error {
+	if s.isWrong.Load() {
+		return fmt.Errorf("%w: %w", errWrongSum, afloat.ErrStateDamaged)
+	}
+	return nil
 }
 
 // chainOf puts the chains under the id 0, which no group has.
@@ -70,8 +78,8 @@ func (db *DB) commit(group afloat.GroupID, b *pebble.Batch) error {
 	return db.guard.Use(func() error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.damage != nil {
-			return s.damage
+		if err := s.damaged(); err != nil {
+			return err
 		}
 		s.chain.Extend(b, s.commits, nil)
 		if err := b.Commit(pebble.NoSync); err != nil {
@@ -92,7 +100,7 @@ func (db *DB) snapshotOf(group afloat.GroupID) (*pebble.Snapshot, error) {
 	s := db.seriesOf(group)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if err := errors.Join(db.Err(), s.damage); err != nil {
+	if err := errors.Join(db.Err(), s.damaged()); err != nil {
 		return nil, err
 	}
 	return db.engine.NewSnapshot(), nil
@@ -122,5 +130,6 @@ func (db *DB) clear(group afloat.GroupID) error {
 func (s *series) countClear() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.clears, s.damage = s.clears+1, nil
+	s.clears++
+	s.isWrong.Store(false)
 }

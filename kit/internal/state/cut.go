@@ -69,7 +69,8 @@ func (c *capture) drop() {
 func (m *Machine) pass(cut uint64) {
 	if cut > m.head.cut {
 		m.head.cut = cut
-		m.capture.replace(cut, m.viewLocked(true))
+		captured, _ := m.viewLocked(true) // A write-back fails only if the database has, and another replica is then asked.
+		m.capture.replace(cut, captured)
 	}
 }
 

@@ -70,7 +70,9 @@ func countOnce(m *Machine, n uint64, padding []byte) error {
 	if err := m.Apply([]*afloat.Command{c}); err != nil {
 		return err
 	}
-	return m.writeBackAs(c.Stamp)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.writeBackNow()
 }
 
 // countOf takes a handler's panic for an error, as a host does.

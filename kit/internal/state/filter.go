@@ -150,7 +150,7 @@ func (m *Machine) buildFilter(f *filter, end uint64) {
 func (m *Machine) beginBuild(f *filter, end uint64) (stored, bitset) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if f.dropped.Load() || m.failure != nil {
+	if f.dropped.Load() || m.failure != nil || m.awaitWriteBack() != nil {
 		return stored{}, nil
 	}
 	var keys uint64

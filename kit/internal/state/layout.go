@@ -130,16 +130,16 @@ func (h *head) appendTo(b []byte) []byte {
 // and the moves. They grow with each move, so they are written only when they change.
 func slotsKey() []byte { return append(headSpace.key(), 0) }
 
-// storeHead adds the head and a stamp to a batch.
-func (m *Machine) storeHead(b *pebble.Batch, stamp afloat.Stamp) {
+// headRows returns the rows that store the head and the stamp.
+func (m *Machine) headRows() (rows []change) {
 	h := m.head
 	if len(h.moves) > 0 {
 		if !m.slotsStored {
-			_ = b.Set(m.stored.fullKey(slotsKey()), field.AppendBytes(appendRanges(nil, h.owned), h.moves), nil)
+			rows = append(rows, change{slotsKey(), field.AppendBytes(appendRanges(nil, h.owned), h.moves)})
 		}
 		h.owned, h.moves, m.slotsStored = nil, nil, true
 	}
-	_ = b.Set(m.stored.fullKey(headSpace.key()), h.appendTo(append(make([]byte, 0, 128), stamp[:]...)), nil)
+	return append(rows, change{headSpace.key(), h.appendTo(append(make([]byte, 0, 256), m.stamp[:]...))})
 }
 
 func decodeHead(b []byte) (h head, err error) {

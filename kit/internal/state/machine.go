@@ -55,10 +55,10 @@ type Machine struct {
 	mu sync.Mutex
 	rows
 	stamp afloat.Stamp
-	// failure is why the rows cannot be used, if so. unwritten means that the database lacks some entry. version counts the changes of state.
-	failure   error
-	unwritten bool
-	version   uint64
+	// failure is why the rows cannot be used, if so. version counts the changes of state.
+	failure error
+	version uint64
+	durability
 	// These are what the pools have on the machine's account.
 	cachedNoted, pendingNoted, keysNoted int
 
@@ -151,9 +151,7 @@ func (m *Machine) reportWork(before head) {
 
 // check returns why the state cannot be used, or nil. The caller holds the lock.
 func (m *Machine) check() error {
-	m.series.mu.RLock()
-	defer m.series.mu.RUnlock()
-	return cmp.Or(m.db.Err(), m.series.damage, m.failure)
+	return cmp.Or(m.db.Err(), m.series.damaged(), m.failure)
 }
 
 // Apply implements [afloat.StateMachine].
@@ -183,8 +181,10 @@ func (m *Machine) applyBatch(batch []*afloat.Command) (err error) {
 		}
 		m.traceRows()
 		m.stamp, m.unwritten = c.Stamp, true
-		if err = m.tellMover(); err == nil && m.mustWriteBack() {
-			err = m.writeBack()
+		if err = m.tellMover(); err == nil && len(m.forgotten) > 0 { // No later command may find those rows.
+			err = m.writeBackNow()
+		} else if err == nil && m.mustWriteBack() {
+			err = m.beginWriteBack(false)
 		}
 		if err != nil {
 			return err
@@ -271,30 +271,11 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	}
 }
 
-// Sync implements statemachine.OnDisk. Groups that sync together share one sync of the database's log.
-func (m *Machine) Sync(at afloat.Point) (afloat.Stamp, error) {
-	if err := m.writeBackAs(at.Stamp); err != nil {
-		return at.Stamp, err
-	}
-	return at.Stamp, m.db.sync()
-}
-
-func (m *Machine) writeBackAs(stamp afloat.Stamp) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	defer m.account()
-	if m.failure == nil {
-		m.stamp = stamp
-		m.failure = m.writeBack()
-	}
-	return m.failure
-}
-
 // Close implements statemachine.OnDisk.
 func (m *Machine) Close(removed bool) {
 	m.mu.Lock()
 	if m.failure == nil && m.unwritten && !removed {
-		m.failure = m.writeBack() // If that fails, the log is applied again.
+		m.failure = m.writeBackNow() // If that fails, the log is applied again.
 	}
 	m.mu.Unlock()
 	m.dropRows(errShut)

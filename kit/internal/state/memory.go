@@ -4,15 +4,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/afloat-raft/afloat"
 )
 
-// Changes stay in memory until the host asks for a Sync, or memory runs short. Until then the log has them, so a crash loses nothing.
-// They are written back between two entries, all in one batch with the head. So the database always has the state after some whole entry.
-//
 // All groups of a host share two pools of memory. Whoever finds one over its limit takes memory from the machines in turn, so an idle group gives way to a busy one.
-
-// A machine writes its changes back once they have maxDirtyBytes, or lists maxDirtyRows. That bounds how long a write-back holds its group up.
-const maxDirtyBytes, maxDirtyRows = 4 << 20, 1 << 16
 
 // pool is the memory for one of every machine's tables.
 type pool struct {
@@ -90,14 +86,14 @@ func (mem *memory) trimPool(p *pool, shed func(*Machine)) {
 
 func (m *Machine) shedPending() {
 	if m.pending.count > 0 {
-		m.failure = m.writeBack()
+		m.failure = m.beginWriteBack(false)
 	}
 }
 
 func (m *Machine) shedCached() {
 	t := &m.cached
 	if 2*t.dirtyBytes > t.chunkedBytes || len(t.chunks) == 1 && t.dirtyBytes > 0 || m.mustWriteBack() {
-		m.failure = m.writeBack()
+		m.failure = m.beginWriteBack(false)
 	}
 	for n := min(1+len(t.chunks)/shedShare, shedChunks); n > 0 && len(t.chunks) > 0; n-- {
 		t.recycle(true)
@@ -110,10 +106,6 @@ func (m *Machine) account() {
 	m.db.pending.note(&m.pendingNoted, m.pending.bytes())
 }
 
-func (m *Machine) mustWriteBack() bool {
-	return m.pending.chunkedBytes+m.cached.dirtyBytes > maxDirtyBytes || len(m.cached.dirty) > maxDirtyRows || len(m.forgotten) > 0
-}
-
 // compact reclaims some of the room of records that have grown or shrunk.
 func (m *Machine) compact() {
 	t := &m.cached
@@ -122,26 +114,12 @@ func (m *Machine) compact() {
 	}
 }
 
-// writeBack stores the changes, the head and the stamp in one atomic step, which is not durable yet.
-func (m *Machine) writeBack() error {
-	m.db.pending.note(&m.pendingNoted, 0) // Nobody need write other groups back meanwhile.
-	b := m.newBatch(m.db.engine)
-	for _, end := range m.forgotten {
-		_ = b.DeleteRange(m.stored.fullKey(idSpace.at(end)), m.stored.fullKey(idSpace.at(end+1)), nil)
-	}
-	m.storeHead(b, m.stamp)
-	err := m.db.commit(m.stored.group, b)
-	if err == nil {
-		m.clean()
-		m.unwritten, m.forgotten = false, nil
-	}
-	return err
-}
-
 // dropRows forgets all that is in memory. The machine then serves nothing, and gives this reason.
 func (m *Machine) dropRows(why error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	_ = m.awaitWriteBack() // Its rows are dropped too.
+	m.writing, m.durable, m.durableNumber = nil, afloat.Stamp{}, m.writeBacks
 	m.failure, m.version = why, m.version+1
 	m.cached, m.pending, m.ordered, m.forgotten = table{}, table{}, nil, nil
 	for end := range m.filters {

@@ -3,14 +3,17 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/statemachine"
 )
 
 func TestATableKeepsEveryDirtyRowAndNeverGivesAnOldValue(t *testing.T) {
@@ -21,7 +24,7 @@ func TestATableKeepsEveryDirtyRowAndNeverGivesAnOldValue(t *testing.T) {
 		key := fmt.Append(nil, random.IntN(1+random.IntN(3000)))
 		switch n := random.IntN(1000); {
 		case n == 0:
-			r.clean()
+			r.takeChanges()
 			clear(unwritten)
 		case n < 10 && len(tbl.chunks) > 0:
 			tbl.recycle(n > 2)
@@ -115,8 +118,8 @@ func TestAPowerLossAmongEvictionsAndWriteBacksLeavesAStateThatTheLogCompletes(t 
 			t.Fatalf("the pools hold %d and %d bytes", db.cached.used.Load(), db.pending.used.Load())
 		}
 	}
-	if !bytes.Equal(snapshotOf(t, m), want) || m.cached.count >= reference.cached.count || m.series.commits < 10 || reference.series.commits > 0 {
-		t.Fatalf("the states differ, or the small cache has %d rows of %d, after %d write-backs", m.cached.count, reference.cached.count, m.series.commits)
+	if !bytes.Equal(snapshotOf(t, m), want) || m.cached.count >= reference.cached.count || m.writeBacks < 10 || reference.writeBacks > 0 {
+		t.Fatalf("the states differ, or the small cache has %d rows of %d, after %d write-backs", m.cached.count, reference.cached.count, m.writeBacks)
 	}
 	ok(t, db.Close())
 	for image, synced := range images {
@@ -212,5 +215,37 @@ func TestAnIdleGroupGivesUpItsMemoryAndLosesNothing(t *testing.T) {
 	}
 	if idle.cachedNoted > 0 || idle.pendingNoted > 0 || !bytes.Equal(snapshotOf(t, idle), want) {
 		t.Fatalf("the idle group holds %d and %d bytes, or has another state", idle.cachedNoted, idle.pendingNoted)
+	}
+}
+
+func TestASyncThatLagsPromisesOnlyWhatSurvivesAPowerLoss(t *testing.T) {
+	synctest.Test(t, syncsThatLag)
+}
+
+func syncsThatLag(t *testing.T) {
+	sim := disk.NewSim(1)
+	db, m, _ := openSmall(t, sim, 64<<20)
+	defer db.Close()
+	var promised uint64
+	lags := 0
+	for n := uint64(0); n < 20_000; n += 5000 {
+		ok(t, applyUpTo(m, n, n+5000))
+		stamp, err := m.Sync(afloat.Point{Stamp: m.stamp})
+		if errors.Is(err, statemachine.ErrLags) {
+			lags++
+		} else {
+			ok(t, err)
+		}
+		image := sim.Clone()
+		image.PowerLossKeeping(0)
+		survivor, _, at := openSmall(t, image, 64<<20)
+		ok(t, errors.Join(survivor.scrubGroup(t.Context(), 1), survivor.Close()))
+		if promised = binary.BigEndian.Uint64(stamp[:]); at < promised {
+			t.Fatalf("Sync has promised command %d, and a power loss leaves %d", promised, at)
+		}
+		synctest.Wait()
+	}
+	if lags != 4 || promised != 15_000 {
+		t.Fatalf("%d syncs have lagged, and the last has promised command %d", lags, promised)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/btree"
 )
 
@@ -15,6 +14,8 @@ type rows struct {
 	// cached has the changes to rows that are likely to be used again, and as many clean ones as there is room for.
 	// pending has the changes to all other rows, and is emptied when they are written back.
 	cached, pending table
+	// writing, unless nil, has the changes that lie between those and the stored rows.
+	writing *writeBack
 	// ordered has the changes in the order of their keys. Only scans and views need that, so it is brought up to date for them.
 	ordered *btree.BTreeG[change]
 
@@ -48,6 +49,11 @@ func (r *rows) tableOf(key []byte) *table {
 func (r *rows) peek(key []byte) ([]byte, error) {
 	if known := r.tableOf(key).get(key); known != nil {
 		return known.value(), nil
+	}
+	if r.writing != nil {
+		if known, _ := r.writing.rows.find(key, tagOf(key)); known != nil {
+			return known.value(), nil
+		}
 	}
 	value, err := r.stored.get(key)
 	if err == nil && isCached(key) && len(key) <= MaxRowBytes {
@@ -138,33 +144,8 @@ func (r *rows) orderTable(t *table) {
 
 // scan is [stored.scan] for the rows as they are when it is called, so visit may change them.
 func (r *rows) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	if err := r.awaitWriteBack(); err != nil {
+		return err
+	}
 	return layers{r.stored, r.order(!isCached(lower) || lower[0] != upper[0])}.scan(lower, upper, visit)
-}
-
-// newBatch returns a batch with the changes. It sorts them, since Pebble inserts neighbours faster.
-func (r *rows) newBatch(engine *pebble.DB) *pebble.Batch {
-	changes := make([]record, 0, len(r.pending.dirty)+len(r.cached.dirty))
-	changes = r.cached.flagged(r.pending.flagged(changes, r.pending.dirty, dirty), r.cached.dirty, dirty)
-	changes = slices.DeleteFunc(changes, func(c record) bool { return c.is(absent) && c.is(onlyHere) })
-	slices.SortFunc(changes, func(a, b record) int { return bytes.Compare(a.key(), b.key()) })
-	b := engine.NewBatchWithSize(1024 + r.pending.dirtyBytes + r.cached.dirtyBytes + 4*len(changes))
-	full := r.stored.fullKey(nil)
-	for _, c := range changes {
-		if full = append(full[:numberBytes], c.key()...); c.is(absent) {
-			_ = b.Delete(full, nil) // Only an indexed batch can fail.
-		} else {
-			_ = b.Set(full, c.value(), nil)
-		}
-	}
-	return b
-}
-
-// clean follows the write of the changes.
-func (r *rows) clean() {
-	t := &r.cached
-	for _, c := range t.flagged(nil, t.dirty, dirty) {
-		c[0] &^= dirty | onlyHere | unordered
-	}
-	t.dirty, t.unordered, t.dirtyBytes = nil, nil, 0
-	r.pending, r.ordered = table{}, nil
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -65,10 +64,10 @@ func (db *DB) scrubGroup(ctx context.Context, group afloat.GroupID) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.clears == clears { // Otherwise those rows are gone.
-		s.damage = fmt.Errorf("%w: %w", errWrongSum, afloat.ErrStateDamaged)
+		s.isWrong.Store(true)
 		db.log.Error("the scrub has found a group's rows wrong, so they are set aside, and will be refilled", "group", group)
 	}
-	return s.damage
+	return s.damaged()
 }
 
 // pacedDiscard pays for the bytes that the scrub has read. Its budget may be nil.

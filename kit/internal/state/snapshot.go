@@ -106,7 +106,7 @@ func (m *Machine) resume(stamp afloat.Stamp) error {
 	defer m.mu.Unlock()
 	defer m.account()
 	m.stamp = stamp
-	m.failure = errors.Join(m.writeBack(), m.rebuild())
+	m.failure = errors.Join(m.writeBackNow(), m.rebuild())
 	return m.failure
 }
 

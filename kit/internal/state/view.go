@@ -63,21 +63,28 @@ type view struct {
 }
 
 // viewLocked returns a view. Without all, that has only the rows of cached spaces right.
-// Nothing commits to the group while the lock is held, as package pebbledb demands for a snapshot.
-func (m *Machine) viewLocked(all bool) *view {
+func (m *Machine) viewLocked(all bool) (*view, error) {
+	if err := m.awaitWriteBack(); err != nil {
+		return nil, err
+	}
 	v := &view{layers{stored{m.db.engine.NewSnapshot(), m.stored.group}, m.order(all)}, m.head, m, m.version}
 	v.head.generations = slices.Clone(v.head.generations)
-	return v
+	return v, nil
 }
 
 // view waits for a batch that is being applied, so it has every command for which Apply has returned.
 func (m *Machine) view(all bool) (*view, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if w := m.writing; w != nil { // Apply need not wait for this one.
+		m.mu.Unlock()
+		<-w.committed
+		m.mu.Lock()
+	}
 	if err := m.check(); err != nil {
 		return nil, err
 	}
-	return m.viewLocked(all), nil
+	return m.viewLocked(all)
 }
 
 func (v *view) close() { _ = v.stored.from.Close() } // A snapshot's Close cannot fail.

@@ -1,0 +1,158 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+// Changes stay in memory until the host asks for a Sync, or memory runs short. Until then the log has them, so a crash loses nothing.
+// They are written back as of the end of some entry, all in one batch with the head. So the database always has the state after a whole entry.
+//
+// A write-back takes tens of milliseconds, so it runs while the machine goes on, one at a time. Until it has ended, its rows are read from
+// memory, and whoever needs an iterator or a snapshot waits. So nothing reads a key from Pebble while that is committed, as package pebbledb demands.
+
+const (
+	// A machine writes its changes back once they have maxDirtyBytes, or it lists maxDirtyRows.
+	maxDirtyBytes, maxDirtyRows = 4 << 20, 1 << 16
+	// A Sync with lagBytes of changes does not wait for them.
+	lagBytes = 256 << 10
+)
+
+// writeBack is some changes on their way to the database. Nothing changes its rows.
+type writeBack struct {
+	rows table
+	// err is set when committed is closed.
+	committed chan struct{}
+	err       error
+}
+
+// durability is what a machine knows of its write-backs.
+type durability struct {
+	// unwritten means that some entry is in none. writeBacks counts them.
+	unwritten  bool
+	writeBacks uint64
+	// durable is zero, or the stamp of a state that no crash can take back. No write-back up to durableNumber has a later one.
+	durable       afloat.Stamp
+	durableNumber uint64
+}
+
+// awaitWriteBack returns once the database has all but the dirty rows. After an error it never will.
+func (r *rows) awaitWriteBack() error {
+	if r.writing == nil {
+		return nil
+	}
+	if <-r.writing.committed; r.writing.err != nil {
+		return r.writing.err
+	}
+	r.writing = nil
+	return nil
+}
+
+func (m *Machine) mustWriteBack() bool {
+	return m.pending.chunkedBytes+m.cached.dirtyBytes > maxDirtyBytes || len(m.cached.dirty) > maxDirtyRows
+}
+
+// beginWriteBack begins to store the changes, the head and the stamp in one atomic step, and with sync to make that durable.
+func (m *Machine) beginWriteBack(sync bool) error {
+	if err := m.awaitWriteBack(); err != nil {
+		return err
+	}
+	w := &writeBack{rows: m.takeChanges(), committed: make(chan struct{})}
+	m.writeBacks++
+	head, stamp, forgotten, number := m.headRows(), m.stamp, m.forgotten, m.writeBacks
+	m.writing, m.unwritten, m.forgotten = w, false, nil
+	m.db.watching.Go(func() {
+		b := m.stored.batchOf(m.db.engine, &w.rows)
+		for _, end := range forgotten {
+			_ = b.DeleteRange(m.stored.fullKey(idSpace.at(end)), m.stored.fullKey(idSpace.at(end+1)), nil)
+		}
+		for _, row := range head {
+			_ = b.Set(m.stored.fullKey(row.key), row.value, nil)
+		}
+		w.err = m.db.commit(m.stored.group, b)
+		close(w.committed)
+		isDurable := w.err == nil && sync && m.db.sync() == nil
+
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.writing == w && w.err == nil {
+			m.writing = nil
+		}
+		if isDurable && number > m.durableNumber {
+			m.durable, m.durableNumber = stamp, number
+		}
+	})
+	return nil
+}
+
+// writeBackNow returns once the database has the machine's state, which is not durable yet.
+func (m *Machine) writeBackNow() error {
+	if err := m.beginWriteBack(false); err != nil {
+		return err
+	}
+	return m.awaitWriteBack()
+}
+
+// takeChanges returns a table of all dirty rows, which are clean from now on.
+func (r *rows) takeChanges() table {
+	changes, t := r.pending, &r.cached
+	for _, c := range t.flagged(nil, t.dirty, dirty) {
+		changes.put(c.key(), c.value(), c[0]&(dirty|onlyHere))
+		c[0] &^= dirty | onlyHere | unordered
+	}
+	t.dirty, t.unordered, t.dirtyBytes = nil, nil, 0
+	r.pending, r.ordered = table{}, nil
+	return changes
+}
+
+// batchOf returns a batch with a table's dirty rows. It sorts them, since Pebble inserts neighbours faster.
+func (s stored) batchOf(engine *pebble.DB, t *table) *pebble.Batch {
+	changes := slices.DeleteFunc(t.flagged(make([]record, 0, len(t.dirty)), t.dirty, dirty), func(c record) bool { return c.is(absent) && c.is(onlyHere) })
+	slices.SortFunc(changes, func(a, b record) int { return bytes.Compare(a.key(), b.key()) })
+	b := engine.NewBatchWithSize(1024 + t.dirtyBytes + 4*len(changes))
+	full := s.fullKey(nil)
+	for _, c := range changes {
+		if full = append(full[:numberBytes], c.key()...); c.is(absent) {
+			_ = b.Delete(full, nil) // Only an indexed batch can fail.
+		} else {
+			_ = b.Set(full, c.value(), nil)
+		}
+	}
+	return b
+}
+
+// Sync implements statemachine.OnDisk. Groups that sync together share one sync of the database's log.
+func (m *Machine) Sync(at afloat.Point) (afloat.Stamp, error) {
+	if durable, err := m.writeBackAs(at.Stamp); err != nil {
+		return durable, err
+	}
+	if err := m.db.sync(); err != nil {
+		return afloat.Stamp{}, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.durable, m.durableNumber = at.Stamp, m.writeBacks
+	return at.Stamp, nil
+}
+
+// writeBackAs writes the state back under a stamp. If that would take long, it leaves it and the sync to the background, and returns the last stamp that is durable.
+func (m *Machine) writeBackAs(stamp afloat.Stamp) (durable afloat.Stamp, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer m.account()
+	if m.failure != nil {
+		return durable, m.failure
+	}
+	if m.stamp = stamp; m.pending.dirtyBytes+m.cached.dirtyBytes < lagBytes {
+		return durable, m.writeBackNow()
+	}
+	if err := m.beginWriteBack(true); err != nil {
+		return durable, err
+	}
+	return m.durable, statemachine.ErrLags
+}
