@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -31,40 +32,60 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func marshal[T any](b []byte, value T) ([]byte, error) {
-	return shapeFor[T]().appendTo(b, reflect.ValueOf(&value).Elem())
+// codec encodes the values of one type.
+type codec[T any] struct {
+	shape shape
+	// spares has values to work on, since one that reflection sees would otherwise be allocated each time.
+	spares sync.Pool
 }
 
-func unmarshal[T any](library cbor.DecMode, data []byte) (T, error) {
-	var value T
-	into := reflect.ValueOf(&value).Elem()
-	if s := shapeFor[T](); s.kind != reflect.Invalid {
-		if rest := s.read(data, into); rest != nil && len(rest) == 0 {
-			return value, nil
-		}
-		into.SetZero()
-	}
-	err := library.Unmarshal(data, &value)
-	return value, err
-}
-
-// smallValueBytes is the room that an encoding begins with.
-const smallValueBytes = 48
-
-func encode[T any](value T) []byte { return must(marshal(make([]byte, 0, smallValueBytes), value)) }
-
-func decode[T any](data []byte) (value T, err error) {
-	if value, err = unmarshal[T](decoder, data); err != nil {
-		err = fmt.Errorf("this build's %T cannot hold what another has written: %w", value, err)
-	}
-	return value, err
-}
-
-// checkType panics unless every value of a type comes back whole from its encoding.
-func checkType[T any]() {
+// newCodec panics unless every value of a type comes back whole from its encoding.
+func newCodec[T any]() *codec[T] {
 	if err := storable(reflect.TypeFor[T](), map[reflect.Type]bool{}); err != nil {
 		panic(fmt.Sprintf("kit: %v cannot be stored: %v", reflect.TypeFor[T](), err))
 	}
+	return &codec[T]{shape: shapeOf(reflect.TypeFor[T]()), spares: sync.Pool{New: func() any { return new(T) }}}
+}
+
+func (c *codec[T]) borrow() *T { return c.spares.Get().(*T) } //nolint:forcetypeassert // nothing else is put there
+
+// giveBack returns what a spare held.
+func (c *codec[T]) giveBack(spare *T) (value T) {
+	value, *spare = *spare, value
+	c.spares.Put(spare)
+	return value
+}
+
+func (c *codec[T]) marshal(b []byte, value T) ([]byte, error) {
+	spare := c.borrow()
+	*spare = value
+	b, err := c.shape.appendTo(b, reflect.ValueOf(spare).Elem())
+	c.giveBack(spare)
+	return b, err
+}
+
+// unmarshal returns a value that shares nothing with the data.
+func (c *codec[T]) unmarshal(library cbor.DecMode, data []byte) (T, error) {
+	spare := c.borrow()
+	if c.shape.kind != reflect.Invalid {
+		into := reflect.ValueOf(spare).Elem()
+		if rest := c.shape.read(data, into); rest != nil && len(rest) == 0 {
+			return c.giveBack(spare), nil
+		}
+		into.SetZero()
+	}
+	err := library.Unmarshal(data, spare)
+	return c.giveBack(spare), err
+}
+
+// encode appends a value.
+func (c *codec[T]) encode(b []byte, value T) []byte { return must(c.marshal(b, value)) }
+
+func (c *codec[T]) decode(data []byte) (value T, err error) {
+	if value, err = c.unmarshal(decoder, data); err != nil {
+		err = fmt.Errorf("this build's %T cannot hold what another has written: %w", value, err)
+	}
+	return value, err
 }
 
 type selfEncoding interface {

@@ -33,21 +33,21 @@ type wrappedRefusal struct {
 func (w *wrappedRefusal) Error() string { return w.text }
 func (w *wrappedRefusal) Unwrap() error { return w.refusal }
 
-func encodeResult[R any](result R, err error) []byte {
+func (c *codec[R]) appendResult(b []byte, result R, err error) []byte {
 	if err == nil {
-		return must(marshal(field.AppendBool(make([]byte, 0, smallValueBytes), false), result))
+		return c.encode(field.AppendBool(b, false), result)
 	}
 	refusal, _ := errors.AsType[Refusal](err)
-	return append(field.AppendBytes(field.AppendBool(nil, true), refusal), err.Error()...)
+	return append(field.AppendBytes(field.AppendBool(b, true), refusal), err.Error()...)
 }
 
-func decodeResult[R any](data []byte, err error) (result R, _ error) {
+func (c *codec[R]) decodeResult(data []byte, err error) (result R, _ error) {
 	if err != nil {
 		return result, err
 	}
 	r := field.NewReader(data)
 	if refused := r.Bool(); !refused {
-		return unmarshal[R](clientDecoder, r.Rest())
+		return c.unmarshal(clientDecoder, r.Rest())
 	}
 	refusal, text := Refusal(r.Bytes()), string(r.Rest())
 	if refusal == "" || string(refusal) == text {
@@ -57,13 +57,13 @@ func decodeResult[R any](data []byte, err error) (result R, _ error) {
 }
 
 // newCall encodes a command or a query. It makes sure that the replicas can decode it, since one that they cannot would stop them all.
-func newCall[T any](name, key, id string, value T) (state.Call, error) {
-	payload, err := marshal(make([]byte, 0, smallValueBytes), value)
+func (c *codec[T]) newCall(name, key, id string, value T) (state.Call, error) {
+	payload, err := c.marshal(make([]byte, 0, 48), value)
 	if size := len(key) + len(id) + len(payload); size > MaxCallBytes {
 		err = fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxCallBytes)
 	}
 	if err == nil {
-		_, err = decode[T](payload)
+		_, err = c.decode(payload)
 	}
 	if err != nil {
 		return state.Call{}, fmt.Errorf("%s: %w: %w", name, err, afloat.ErrInvalid)
@@ -73,22 +73,23 @@ func newCall[T any](name, key, id string, value T) (state.Call, error) {
 
 // Command is a kind of write, which takes a C and answers with an R.
 type Command[C, R any] struct {
-	service *Service
-	name    string
-	level   uint16
+	service  *Service
+	name     string
+	level    uint16
+	commands *codec[C]
+	results  *codec[R]
 }
 
 // NewCommand declares a kind of write. If the handler returns an error, all that it did is undone, and the client gets a [Refusal].
 func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error)) *Command[C, R] {
-	checkType[C]()
-	checkType[R]()
+	commands, results := newCodec[C](), newCodec[R]()
 	declare(s, &s.commands, "command", name, commandHandler{
 		check: func(payload []byte) error {
-			_, err := decode[C](payload)
+			_, err := commands.decode(payload)
 			return err
 		},
 		run: func(tx *state.Tx, payload []byte) ([]byte, bool, error) {
-			command, err := decode[C](payload)
+			command, err := commands.decode(payload)
 			if err != nil {
 				return nil, false, err
 			}
@@ -96,13 +97,13 @@ func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error
 			if refusal == nil {
 				refusal = tx.Err()
 			}
-			if encoded := encodeResult(result, refusal); len(encoded) <= MaxCallBytes {
+			if encoded := results.appendResult(tx.Buffer(), result, refusal); len(encoded) <= MaxCallBytes {
 				return encoded, refusal != nil, nil
 			}
-			return encodeResult(result, errResultTooLarge), true, nil
+			return results.appendResult(tx.Buffer(), result, errResultTooLarge), true, nil
 		},
 	})
-	return &Command[C, R]{service: s, name: name}
+	return &Command[C, R]{service: s, name: name, commands: commands, results: results}
 }
 
 // Since says that the command came with an application level, and returns c. Call it where the command is declared.
@@ -140,7 +141,7 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 		defer cancel()
 	}
 	mayHaveRun := false
-	return decodeResult[R](client.atKey(ctx, slots, key, afloat.ErrUnknown, func(group afloat.GroupID) ([]byte, error) {
+	return c.results.decodeResult(client.atKey(ctx, slots, key, afloat.ErrUnknown, func(group afloat.GroupID) ([]byte, error) {
 		now := time.Now()
 		if mayHaveRun && now.Round(0).Sub(began) > limit { // The context does not count the time for which this machine was suspended.
 			return nil, fmt.Errorf("the call has lasted for half of Service.KeepIDs: %w", afloat.ErrUnknown)
@@ -173,7 +174,7 @@ func (c *Command[C, R]) request(slots route.Map, key, id string, command C) (afl
 }
 
 func (c *Command[C, R]) call(key, id string, command C) (state.Call, error) {
-	call, err := newCall(c.name, key, id, command)
+	call, err := c.commands.newCall(c.name, key, id, command)
 	if id == "" {
 		err = fmt.Errorf("%s needs an id, so that it can be retried safely: %w", c.name, afloat.ErrInvalid)
 	}
@@ -182,20 +183,24 @@ func (c *Command[C, R]) call(key, id string, command C) (state.Call, error) {
 }
 
 // Query is a kind of read, which takes a Q and answers with an R.
-type Query[Q, R any] struct{ name string }
+type Query[Q, R any] struct {
+	name    string
+	queries *codec[Q]
+	results *codec[R]
+}
 
 // NewQuery declares a kind of read. Its handlers run beside each other and beside writes. An error reaches the client as a [Refusal].
 func NewQuery[Q, R any](s *Service, name string, handle func(View, Q) (R, error)) *Query[Q, R] {
-	checkType[Q]()
-	checkType[R]()
+	queries, results := newCodec[Q](), newCodec[R]()
 	declare(s, &s.queries, "query", name, func(v *state.View, payload []byte) ([]byte, error) {
-		query, err := decode[Q](payload)
+		query, err := queries.decode(payload)
 		if err != nil {
 			return nil, err
 		}
-		return encodeResult(handle(queryView{v}, query)), nil
+		result, refusal := handle(queryView{v}, query)
+		return results.appendResult(make([]byte, 0, 48), result, refusal), nil
 	})
-	return &Query[Q, R]{name}
+	return &Query[Q, R]{name, queries, results}
 }
 
 // Ask runs the query at a key. It is linearizable: it sees every command at that key that was answered before the call.
@@ -211,11 +216,11 @@ func (q *Query[Q, R]) ask(ctx context.Context, client *Client, key string, query
 	if err != nil {
 		return result, err
 	}
-	call, err := newCall(q.name, key, "", query)
+	call, err := q.queries.newCall(q.name, key, "", query)
 	if err != nil {
 		return result, err
 	}
-	return decodeResult[R](client.atKey(ctx, slots, key, afloat.ErrNotApplied, func(group afloat.GroupID) ([]byte, error) {
+	return q.results.decodeResult(client.atKey(ctx, slots, key, afloat.ErrNotApplied, func(group afloat.GroupID) ([]byte, error) {
 		return read(ctx, group, call.Query(slots))
 	}))
 }

@@ -69,7 +69,7 @@ func (e *explainer) Message(tx *state.Tx, name string, payload []byte) error {
 }
 
 func (e *explainer) Timer(tx *state.Tx, name, id string) error {
-	return e.watch(&Trace{tx: tx, sort: timerSort, name: name, payload: encode(id)}, func() ([]byte, error) { return nil, e.rules.Timer(tx, name, id) })
+	return e.watch(&Trace{tx: tx, sort: timerSort, name: name, payload: must(encoder.Marshal(id))}, func() ([]byte, error) { return nil, e.rules.Timer(tx, name, id) })
 }
 
 // watch runs a handler, which returns a result only if it is a command's.

@@ -23,7 +23,10 @@ const minPoll, maxPoll = 10 * time.Millisecond, time.Second
 
 // Feed is a record of events, which handlers publish and consumers outside the service follow.
 // Each group keeps the newest 64 MiB of a feed, whether or not anybody has read them. [Feed.Retain] changes that.
-type Feed[E any] struct{ name string }
+type Feed[E any] struct {
+	name   string
+	events *codec[E]
+}
 
 // Event is what a handler has published.
 type Event[E any] struct {
@@ -43,13 +46,15 @@ type Event[E any] struct {
 
 // NewFeed declares a feed.
 func NewFeed[E any](s *Service, name string) *Feed[E] {
-	checkType[E]()
+	events := newCodec[E]()
 	declare(s, &s.feeds, "feed", name, struct{}{})
-	return &Feed[E]{name}
+	return &Feed[E]{name, events}
 }
 
 // Publish adds an event of up to 4 MiB to the feed. A command that is refused publishes nothing, and nor does a retry.
-func (f *Feed[E]) Publish(tx *Tx, event E) { tx.tx.Publish(f.name, encode(event)) }
+func (f *Feed[E]) Publish(tx *Tx, event E) {
+	tx.tx.Publish(f.name, f.events.encode(tx.tx.Buffer(), event))
+}
 
 // Follow calls handle with the events that a consumer has not handled yet, until ctx ends, handle fails, or the consumer has fallen behind
 // ([ErrFellBehind]). The calls come one at a time. Each has events of one group, in order. Each key's events are in order too, even if its slot has moved.

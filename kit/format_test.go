@@ -41,10 +41,11 @@ func TestTheFormatsKeepTheirGoldenBytes(t *testing.T) {
 	}
 	command("2", refuse)
 	command("3", Step{"send", to, 0})
-	fmt.Fprintf(&transcript, "value %x\n", encode(map[string]struct {
+	type rates map[string]struct {
 		At   time.Time
 		Rate float64
-	}{"b": {newYear.Add(1), 0.5}, "a": {}}))
+	}
+	fmt.Fprintf(&transcript, "value %x\n", newCodec[rates]().encode(nil, rates{"b": {newYear.Add(1), 0.5}, "a": {}}))
 	if *rewrite {
 		check(t, os.WriteFile("testdata/format-1.txt", transcript.Bytes(), 0o644))
 		check(t, os.WriteFile("testdata/format-1.backup", must(json.Marshal(f.backUp(t, f))), 0o644))

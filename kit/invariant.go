@@ -53,7 +53,7 @@ func (trace *Trace) each(verb state.Verb, name string) iter.Seq[state.Effect] {
 
 func valueOrZero[T any](data []byte) (value T) {
 	if data != nil {
-		value = must(decode[T](data))
+		value = must(newCodec[T]().decode(data))
 	}
 	return value
 }

@@ -76,7 +76,7 @@ func (f *memoryFleet) servers(slot route.Slot) (groups []afloat.GroupID) {
 func (s *storm) answerers(key string) (n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	call := must(newCall("none", key, "", struct{}{}))
+	call := must(newCodec[struct{}]().newCall("none", key, "", struct{}{}))
 	for group := range s.machines {
 		if _, err := state.Outcome(s.Read(s.t.Context(), group, call.Query(sandboxSlots))); !errors.Is(err, state.ErrElsewhere) {
 			n++

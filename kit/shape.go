@@ -7,11 +7,10 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
 )
 
 // Most of what a service stores is numbers, strings and structs of them. The CBOR library spends several times as long on finding
-// its way through such a value as on its bytes. So each type gets a shape, which writes the very bytes that the
+// its way through such a value as on its bytes. So each type gets a shape when it is declared, which writes the very bytes that the
 // library would. A shape reads only those bytes. Whatever else there is, in a type or in some input, is left to the library.
 
 // These are the major types of CBOR, and its two booleans.
@@ -37,16 +36,6 @@ type shapedField struct {
 
 // ownWays are the methods by which a type takes a hand in its encoding.
 var ownWays = []string{"MarshalCBOR", "UnmarshalCBOR", "MarshalBinary", "UnmarshalBinary", "IsZero"}
-
-var shapes sync.Map // reflect.Type to *shape
-
-func shapeFor[T any]() *shape {
-	found, known := shapes.Load(reflect.TypeFor[T]())
-	if !known {
-		found, _ = shapes.LoadOrStore(reflect.TypeFor[T](), new(shapeOf(reflect.TypeFor[T]())))
-	}
-	return found.(*shape) //nolint:forcetypeassert // nothing else is put there
-}
 
 func shapeOf(t reflect.Type) shape {
 	hasMethod := func(name string) bool {

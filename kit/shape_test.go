@@ -41,19 +41,20 @@ func (s shouted) MarshalBinary() ([]byte, error) { return bytes.ToUpper([]byte(s
 
 // agreesWithTheLibrary compares the bytes of values, and what is made of those bytes, whole or spoilt.
 func agreesWithTheLibrary[T any](t *testing.T, values *rapid.Generator[T]) {
+	c := newCodec[T]()
 	rapid.Check(t, func(t *rapid.T) {
 		value := values.Draw(t, "value")
 		data := must(encoder.Marshal(&value))
-		if got := encode(value); !bytes.Equal(got, data) {
+		if got := c.encode(nil, value); !bytes.Equal(got, data) {
 			t.Fatalf("the bytes are %x, and the library's %x", got, data)
 		}
-		if rest := shapeFor[T]().read(data, reflect.ValueOf(new(T)).Elem()); rest == nil || len(rest) > 0 {
+		if rest := c.shape.read(data, reflect.ValueOf(new(T)).Elem()); rest == nil || len(rest) > 0 {
 			t.Fatalf("a shape cannot read its own %x", data)
 		}
 		for range 50 {
 			var want T
 			wantErr := decoder.Unmarshal(data, &want)
-			got, err := decode[T](data)
+			got, err := c.decode(data)
 			if (err == nil) != (wantErr == nil) || err == nil && !bytes.Equal(must(encoder.Marshal(&got)), must(encoder.Marshal(&want))) {
 				t.Fatalf("%x gives %+v, %v, and in the library %+v, %v", data, got, err, want, wantErr)
 			}

@@ -40,26 +40,31 @@ type queryView struct{ *state.View }
 func (v queryView) view() *state.View { return v.View }
 
 // Table is a map from ids to values, in the order of the ids' bytes. Each key has its own.
-type Table[V any] struct{ name string }
+type Table[V any] struct {
+	name   string
+	values *codec[V]
+}
 
 // NewTable declares a table. A value may take up to 4 MiB. Beyond that a command is refused, and any other handler stops its group.
 func NewTable[V any](s *Service, name string) *Table[V] {
-	checkType[V]()
+	values := newCodec[V]()
 	declare(s, &s.tables, "table or value", name, struct{}{})
-	return &Table[V]{name}
+	return &Table[V]{name, values}
 }
 
 // Get returns a copy of the value with an id, or the zero V if there is none.
 func (t *Table[V]) Get(v View, id string) (value V, found bool) {
-	data := v.view().Get(t.name, id)
+	data := v.view().Peek(t.name, id)
 	if data == nil {
 		return value, false
 	}
-	return must(decode[V](data)), true
+	return must(t.values.decode(data)), true
 }
 
 // Put stores a copy of a value under an id.
-func (t *Table[V]) Put(tx *Tx, id string, value V) { tx.tx.Put(t.name, id, encode(value)) }
+func (t *Table[V]) Put(tx *Tx, id string, value V) {
+	tx.tx.Put(t.name, id, t.values.encode(tx.tx.Buffer(), value))
+}
 
 // Delete deletes the value with an id, if there is one.
 func (t *Table[V]) Delete(tx *Tx, id string) { tx.tx.Put(t.name, id, nil) }
@@ -68,7 +73,7 @@ func (t *Table[V]) Delete(tx *Tx, id string) { tx.tx.Put(t.name, id, nil) }
 // The loop may change the table, and sees it as it was when the loop began.
 func (t *Table[V]) From(v View, id string) iter.Seq2[string, V] {
 	return func(yield func(string, V) bool) {
-		v.view().Scan(t.name, id, func(id string, data []byte) bool { return yield(id, must(decode[V](data))) })
+		v.view().Scan(t.name, id, func(id string, data []byte) bool { return yield(id, must(t.values.decode(data))) })
 	}
 }
 
@@ -88,26 +93,31 @@ func (x *Value[V]) Put(tx *Tx, value V) { x.table.Put(tx, "", value) }
 func (x *Value[V]) Delete(tx *Tx) { x.table.Delete(tx, "") }
 
 // Message is a kind of message that one key can send to another.
-type Message[M any] struct{ name string }
+type Message[M any] struct {
+	name     string
+	messages *codec[M]
+}
 
 // NewMessage declares a kind of message, whose handler runs at the key that it was sent to. The handler cannot refuse,
 // since the sender has already acted. To decline a payment, send it back in another message.
 func NewMessage[M any](s *Service, name string, handle func(*Tx, M)) *Message[M] {
-	checkType[M]()
+	messages := newCodec[M]()
 	declare(s, &s.messages, "message", name, func(tx *state.Tx, payload []byte) error {
-		message, err := decode[M](payload)
+		message, err := messages.decode(payload)
 		if err == nil {
 			handle(&Tx{tx}, message)
 		}
 		return err
 	})
-	return &Message[M]{name}
+	return &Message[M]{name, messages}
 }
 
 // Send sends a message of up to 4 MiB to a key. It arrives exactly once, after the sending handler has returned, and after all
 // earlier messages of any kind from the same key to the same key. Within a group that is as a rule before the command is answered.
 // Between groups it takes one more commit, or as long as the other group is down.
-func (m *Message[M]) Send(tx *Tx, to string, message M) { tx.tx.Send(to, m.name, encode(message)) }
+func (m *Message[M]) Send(tx *Tx, to string, message M) {
+	tx.tx.Send(to, m.name, m.messages.encode(tx.tx.Buffer(), message))
+}
 
 // Timer is a kind of timer. Each key can have any number of them running, under different ids.
 type Timer struct{ name string }

@@ -1,5 +1,7 @@
 package state
 
+import "bytes"
+
 // Verb is a sort of thing that a handler can do.
 type Verb uint8
 
@@ -29,7 +31,7 @@ type Watch struct {
 
 func (tx *Tx) note(verb Verb, name, id string, value []byte) {
 	if tx.Watch != nil {
-		tx.Watch.add(tx, Effect{Verb: verb, Name: name, ID: id, Value: value})
+		tx.Watch.add(tx, Effect{Verb: verb, Name: name, ID: id, Value: bytes.Clone(value)})
 	}
 }
 

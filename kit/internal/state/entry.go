@@ -78,9 +78,11 @@ func (c *Call) appendTo(b []byte) []byte {
 }
 
 func readCall(r *field.Reader) Call {
+	key, id, keep, until, name := r.Bytes(), r.Bytes(), r.UpTo(uint64(MaxKeep/time.Second)), r.UpTo(math.MaxInt64/uint64(time.Second)), r.Bytes()
+	all := string(key) + string(id) + string(name) // It is one allocation.
 	return Call{
-		Key: string(r.Bytes()), ID: string(r.Bytes()), Keep: time.Duration(r.UpTo(uint64(MaxKeep/time.Second))) * time.Second,
-		Until: r.UpTo(math.MaxInt64 / uint64(time.Second)), Name: string(r.Bytes()), Payload: r.Rest(),
+		Key: all[:len(key)], ID: all[len(key) : len(key)+len(id)], Name: all[len(key)+len(id):],
+		Keep: time.Duration(keep) * time.Second, Until: until, Payload: r.Rest(),
 	}
 }
 

@@ -38,8 +38,7 @@ func setEnd(key []byte, end uint64) { binary.BigEndian.PutUint64(key[1:], end) }
 
 // idKey returns the key of a call's row, but for its generation. It is valid until the next call.
 func (m *Machine) idKey(call *Call) []byte {
-	m.idScratch = append(appendOwner(binary.BigEndian.AppendUint64(append(m.idScratch[:0], byte(idSpace)), 0), call.Key), call.ID...)
-	return m.idScratch
+	return append(appendOwner(binary.BigEndian.AppendUint64(append(m.scratch.idKey[:0], byte(idSpace)), 0), call.Key), call.ID...)
 }
 
 // findID looks for a row in every generation, and leaves the one that has it in the key.

@@ -78,12 +78,14 @@ func after(prefix []byte) []byte {
 }
 
 // hashOf is a row's part of [head.sum]. An absent row has none.
-func hashOf(key, value []byte) uint64 {
+func hashOf(key, value []byte) uint64 { return hashWith(xxhash.Sum64(key), value) }
+
+func hashWith(keyHash uint64, value []byte) uint64 {
 	if value == nil {
 		return 0
 	}
 	var both [16]byte
-	binary.LittleEndian.PutUint64(both[:], xxhash.Sum64(key))
+	binary.LittleEndian.PutUint64(both[:], keyHash)
 	binary.LittleEndian.PutUint64(both[8:], xxhash.Sum64(value))
 	return xxhash.Sum64(both[:])
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/afloat-raft/afloat"
@@ -63,7 +64,8 @@ type Machine struct {
 	cachedNoted, pendingNoted, keysNoted int
 
 	// tx is that of the running handler.
-	tx Tx
+	tx      Tx
+	scratch scratch
 	// level is the application level of the entry that is being applied.
 	level  uint16
 	cause  cause
@@ -71,7 +73,6 @@ type Machine struct {
 	// filters has one for each generation, by its end. forgotten has the ends of those whose rows are yet to be deleted.
 	filters   map[uint64]*filter
 	forgotten []uint64
-	idScratch []byte
 	stopwatch stopwatch
 	// traced is the sum of the rows that the head's trail has last taken in.
 	traced uint64
@@ -212,7 +213,8 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 	switch o {
 	case opCommand:
 		if call := readCall(&r); r.Err() == nil {
-			return m.command(&call)
+			answer, err := m.command(&call)
+			return slices.Clone(answer), err
 		}
 	case opPack:
 		return m.pack(&r)

@@ -75,8 +75,9 @@ func decodeLetter(row []byte) (letter, error) {
 
 // post is a machine's part in messages.
 type post struct {
-	// local has the messages for the group's own slots that the present entry is to run.
-	local []letter
+	// local has the messages for the group's own slots that the present entry is to run, and payloads their bytes.
+	local    []letter
+	payloads []byte
 	// sent has the messages that the present batch has put in the outbox.
 	sent    []Message
 	marks   map[markName]*mark
@@ -94,6 +95,11 @@ func (tx *Tx) Send(key, name string, payload []byte) {
 	}
 	l, h := letter{route.SlotOf(tx.key), m.level, key, name, payload}, &m.head
 	if h.owns(to) && !m.backlog.has(l.from, to) && len(m.local) < maxLocal { // It must not overtake a message in the outbox.
+		if len(m.local) == 0 {
+			m.payloads = m.scratch.messages[:0]
+		}
+		m.payloads = append(m.payloads, payload...)
+		l.payload = m.payloads[len(m.payloads)-len(payload):]
 		m.local = append(m.local, l)
 		h.traceLetter(&l)
 		return
@@ -133,7 +139,7 @@ func (m *Machine) deliverLocal() error {
 		}
 	}
 	clear(m.local)
-	m.local = m.local[:0]
+	m.local, m.payloads = m.local[:0], nil
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
 )
 
@@ -75,7 +76,8 @@ func (r *rows) replace(key, old, value []byte) {
 	if r.tracksMoves {
 		r.moved = append(r.moved, bytes.Clone(key))
 	}
-	r.head.sum += hashOf(key, value) - hashOf(key, old)
+	keyHash := xxhash.Sum64(key)
+	r.head.sum += hashWith(keyHash, value) - hashWith(keyHash, old)
 	flags := dirty | unordered
 	if old == nil {
 		flags |= onlyHere

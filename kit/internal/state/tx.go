@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -18,6 +19,12 @@ type reader interface {
 	scan(lower, upper []byte, visit func(key, value []byte) bool) error
 }
 
+// peeker can also return a row without copying it. That is valid only until the next change.
+type peeker interface {
+	reader
+	peek(key []byte) ([]byte, error)
+}
+
 // must panics if the database has failed. A handler could do nothing with that error, and the host stops the replica for a panic.
 func must(err error) {
 	if err != nil {
@@ -27,7 +34,7 @@ func must(err error) {
 
 // View reads the values of one key.
 type View struct {
-	from reader
+	from peeker
 	key  string
 	// scratch has the key of the last row that was read or changed.
 	scratch []byte
@@ -43,8 +50,11 @@ func (v *View) rowOf(table, id string) []byte {
 func (v *View) Key() string { return v.key }
 
 // Get returns a value, or nil.
-func (v *View) Get(table, id string) []byte {
-	value, err := v.from.get(v.rowOf(table, id))
+func (v *View) Get(table, id string) []byte { return bytes.Clone(v.Peek(table, id)) }
+
+// Peek is Get, but that the value is valid only until the next change.
+func (v *View) Peek(table, id string) []byte {
+	value, err := v.from.peek(v.rowOf(table, id))
 	must(err)
 	return value
 }
@@ -72,6 +82,14 @@ func (m *Machine) begin(key string) *Tx {
 	m.traceRows()
 	m.tx = Tx{View: View{&m.rows, key, m.tx.scratch}, machine: m}
 	return &m.tx
+}
+
+// Buffer returns room in which to encode one value, message, event or result. Whatever takes that makes its own copy.
+func (tx *Tx) Buffer() []byte { return tx.machine.scratch.encoded[:0] }
+
+// scratch is room for the bytes that a command as a rule needs for a moment. Whatever does not fit is allocated.
+type scratch struct {
+	encoded, idKey, idRow, messages [128]byte
 }
 
 // Now returns the group's time.
@@ -103,7 +121,7 @@ func (tx *Tx) Put(table, id string, value []byte) {
 	}
 }
 
-// command runs one of the application's commands, unless its idempotency key is remembered.
+// command runs one of the application's commands, unless its idempotency key is remembered. Its answer is valid until the next command.
 //
 // A row outlasts the Until of every attempt that it has answered, and a caller's earlier attempts have no later Until.
 // So once a caller has its answer, any attempt that it has left on the way either meets the row or is late.
@@ -142,7 +160,7 @@ func (m *Machine) command(call *Call) ([]byte, error) {
 	if m.release(); mustWait {
 		return outboxFull.result(), nil
 	}
-	row := append(append(binary.BigEndian.AppendUint64(make([]byte, 0, numberBytes+1+len(result)), hash), byte(done)), result...)
+	row := append(append(binary.BigEndian.AppendUint64(m.scratch.idRow[:0], hash), byte(done)), result...)
 	m.remember(key, call, row)
 	return row[numberBytes:], m.deliverLocal()
 }

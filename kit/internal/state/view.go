@@ -100,6 +100,8 @@ func (v *view) withCache(f func(*table)) {
 	}
 }
 
+func (v *view) peek(key []byte) ([]byte, error) { return v.get(key) }
+
 func (v *view) get(key []byte) (value []byte, err error) {
 	if !isCached(key) || len(key) > MaxRowBytes {
 		return v.layers.get(key)
