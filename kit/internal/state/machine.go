@@ -52,6 +52,8 @@ type Machine struct {
 
 	series *series
 
+	// restoring has a query wait for a Restore. The courier and the mover are refused meanwhile, and try again.
+	restoring sync.RWMutex
 	// mu is held by whoever changes the rows, the head or the stamp, and by any goroutine but the host's that reads them.
 	mu sync.Mutex
 	rows
@@ -243,7 +245,9 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	r := field.NewReader(query)
 	o, founded := readOp(&r)
+	m.restoring.RLock()
 	from, err := m.view(o != opQuery && o != opQueued && o != opMoves)
+	m.restoring.RUnlock()
 	if err != nil {
 		return nil, err
 	}

@@ -249,3 +249,26 @@ func syncsThatLag(t *testing.T) {
 		t.Fatalf("%d syncs have lagged, and the last has promised command %d", lags, promised)
 	}
 }
+
+// A host never does this, but the tests that stand in for one do.
+func TestAQueryBesideARestoreWaitsForIt(t *testing.T) {
+	db := openOn(t, disk.NewSim(1))
+	m := tallyOn(t, db)
+	ok(t, countOnce(m, 1, nil))
+	saved := snapshotOf(t, m)
+	var restoring sync.WaitGroup
+	var restores atomic.Int64
+	defer restoring.Wait()
+	restoring.Go(func() {
+		for ; restores.Load() < 20; restores.Add(1) {
+			if err := m.Restore(afloat.Point{Stamp: afloat.Stamp{1}}, bytes.NewReader(saved)); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for restores.Load() < 20 {
+		if got, err := countOf(m, 1); got != 1 || err != nil {
+			t.Fatalf("the query gives %d, %v", got, err)
+		}
+	}
+}

@@ -76,6 +76,8 @@ func (m *Machine) Checksum() func(io.Writer) error {
 
 // Restore implements [afloat.StateMachine]. The head goes first and comes back last, so a crash leaves the old state, none, or the new one.
 func (m *Machine) Restore(at afloat.Point, from io.Reader) error {
+	m.restoring.Lock()
+	defer m.restoring.Unlock()
 	m.moves.Close()
 	m.dropRows(errRestoring) // No other goroutine touches the machine until that is cleared.
 	m.slotsStored = false
