@@ -25,6 +25,23 @@ const (
 	relayPatience = 3
 )
 
+// Answers counts the hosts that have said, since a host started, whether its store is an old copy.
+type Answers struct {
+	// Answered is how many of the Asked have done so.
+	Answered int `json:"answered"`
+	Asked    int `json:"asked"`
+	// Keepers are those of the Asked that the host tells how far it has come, every second.
+	KeepersAnswered int `json:"keepers_answered"`
+	Keepers         int `json:"keepers"`
+}
+
+// EnoughWouldAnswer reports whether a host would get enough answers after a blackout of its whole fleet, if some of the others that it
+// knows stayed silent. Its peers are the members of its groups. With two or more silent, that holds only for its groups at protocol
+// level 3, and only if none of their learners is silent.
+func EnoughWouldAnswer(host HostID, others, peers, silent []HostID) bool {
+	return !raft.Unanswered(silent).TooMany() || runs.WouldMeetFences(host, others, peers, silent)
+}
+
 // inquiry is the state of the questions that a start has asked.
 type inquiry struct {
 	sync.Mutex
@@ -55,6 +72,14 @@ func (q *inquiry) silent() raft.Unanswered {
 	return q.Unanswered()
 }
 
+func (q *inquiry) counts() (a Answers) {
+	q.Lock()
+	defer q.Unlock()
+	a.Answered, a.Asked = q.Heard()
+	a.KeepersAnswered, a.Keepers = q.Keepers()
+	return a
+}
+
 func (q *inquiry) isSettled() bool {
 	q.Lock()
 	defer q.Unlock()
@@ -72,24 +97,6 @@ func (h *Host) askPeers(ctx context.Context) ([]HostID, error) {
 		}
 	})
 	return slices.DeleteFunc(slices.Clone(peers), func(peer HostID) bool { _, ok := up.Load(peer); return ok }), err
-}
-
-// checkNotOutdone refuses a vouching while a host that has shown a newer log is silent, since the others would then go on without that log.
-func (h *Host) checkNotOutdone(ctx context.Context, silent []HostID) error {
-	for _, l := range h.loops {
-		_, err := ask(ctx, l, func(s *replica.Shard) (struct{}, error) {
-			group, host := s.OutdoneBy(silent)
-			if host == 0 {
-				return struct{}{}, nil
-			}
-			return struct{}{}, fmt.Errorf("afloat: host %d is not vouched for: in group %d, host %d has shown a newer log, which may have acknowledged writes, "+
-				"and is now silent. Start host %[3]d; or, to go on without that log, restart host %[1]d and vouch again: %[4]w", h.ID(), group, host, ErrInvalid)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (h *Host) peersToAsk() []HostID {

@@ -37,6 +37,8 @@ type order struct {
 	To      afloat.HostID  `json:"to,omitzero"`
 	// Last ends a range of groups that begins with Group.
 	Last afloat.GroupID `json:"last,omitzero"`
+	// Groups, unless empty, are the only ones that a vouching is for.
+	Groups []afloat.GroupID `json:"groups,omitzero"`
 	// Incarnation is the one that a recovery is to make.
 	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
 
@@ -86,7 +88,7 @@ func (a *Agent) mountOrders() {
 	for path, act := range map[string]action{
 		"drain":   a.obeyDrain,
 		"undrain": a.obeyUndrain,
-		"vouch":   func(ctx context.Context, _ order) error { return a.host.Vouch(ctx) },
+		"vouch":   a.vouch,
 		"restart": a.restart,
 		"init":    a.initialize,
 	} {

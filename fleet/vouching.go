@@ -2,11 +2,19 @@ package fleet
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/afloat-raft/afloat"
 )
+
+func (a *Agent) vouch(ctx context.Context, o order) error {
+	if len(o.Groups) > 0 {
+		return a.host.VouchFor(ctx, o.Groups...)
+	}
+	return a.host.Vouch(ctx)
+}
 
 // A false vouching can lose writes, so status advises one only where it knows of nothing against it, and of no safer way.
 
@@ -93,8 +101,50 @@ func (s *survey) vouchingAdvice(sum GroupSummary) string {
 		return "let the new stores answer, which needs no vouching: " + acceptAdvice(fresh)
 	}
 	hosts := sum.VouchFor
-	return fmt.Sprintf("if the disks of %s were not restored from a backup since they last ran, and no copy of them has run, run `afloat host vouch --host %s`",
-		listed("host", hosts), commaList(hosts))
+	return fmt.Sprintf("if the disks of %s were not restored from a backup since they last ran, and no copy of them has run, run `afloat host vouch --host %s%s`",
+		listed("host", hosts), commaList(hosts), s.vouchingScope(sum))
+}
+
+// vouchingScope returns the flag that keeps a vouching to the groups that it would revive, or "" if the hosts are unproven in no other.
+func (s *survey) vouchingScope(sum GroupSummary) string {
+	groups := slices.Clone(sum.NeedVouching)
+	if len(s.wantsVouching(s.dir.Own)) > 0 {
+		groups = append(groups, DirectoryGroup)
+	}
+	slices.Sort(groups)
+	isOutside := func(r Replica) bool {
+		_, covered := slices.BinarySearch(groups, r.Group)
+		_, isListed := s.dir.placement(r.Group)
+		return r.Standing == standingUnproven && isListed && !covered
+	}
+	narrows := false
+	for _, id := range sum.VouchFor {
+		if s.reports[id].Answers.Asked == 0 { // Its build may not know the flag.
+			return ""
+		}
+		narrows = narrows || slices.ContainsFunc(s.reports[id].Adrift, isOutside)
+	}
+	if !narrows {
+		return ""
+	}
+	return " --group " + commaList(groups)
+}
+
+// keepersNotices says what speaks for the disks that status advises to vouch for.
+func (s *survey) keepersNotices(sum GroupSummary) []string {
+	if len(sum.VouchFor) == 0 {
+		return nil
+	}
+	fewest := slices.MinFunc(sum.VouchFor, func(a, b afloat.HostID) int {
+		return cmp.Compare(s.reports[a].Answers.KeepersAnswered, s.reports[b].Answers.KeepersAnswered)
+	})
+	a := s.reports[fewest].Answers
+	if a.KeepersAnswered == 0 {
+		return []string{fmt.Sprintf("no keeper is known to have confirmed the disk of host %d, so a vouching would rest on your word alone", fewest)}
+	}
+	return []string{fmt.Sprintf("no keeper that has answered knows of a later disk of %s; host %d has heard the fewest, %d of its %d. "+
+		"So those disks are no copies from more than a few seconds before their hosts stopped, unless those keepers were restored too, or were cut off",
+		listed("host", sum.VouchFor), fewest, a.KeepersAnswered, a.Keepers)}
 }
 
 // vouchingCaveat explains why a host is to be vouched for though its store is old: each group replaces a store by itself, and some have not.

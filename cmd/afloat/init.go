@@ -27,6 +27,11 @@ A script must pass the token that --dry-run prints. The token is valid for those
 very stores, so a saved command founds no second cluster when volumes are missing.
 Never fetch the token in a start script: that removes the guard.
 
+A cluster that is founded on the current release is then committed to it, as by
+"afloat rollout commit", so that it returns from a blackout though some hosts stay
+dead. No host can then go back to an earlier release. That is left out if the
+cluster file has a first_rollout, or with --no-commit.
+
 It refuses if a host holds another cluster's store. If it is cut off, run it again,
 with the same token. On a cluster that exists, it changes and accepts nothing.`,
 		Example: `  afloat init --cluster cluster.json
@@ -36,6 +41,7 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 	cmd.Flags().Duration("patience", 30*time.Second, "how long to wait for every host to answer")
 	token := cmd.Flags().String("token", "", "the `token` that --dry-run printed for these stores")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the folders and their token, and change nothing")
+	noCommit := cmd.Flags().Bool("no-commit", false, "leave the new cluster at the lowest levels, so that earlier releases can serve in it")
 	cmd.MarkFlagsMutuallyExclusive("token", "dry-run")
 	return operate(cmd, func(ctx context.Context, op operator) error {
 		const exists = "The cluster exists already, and nothing was changed."
@@ -63,8 +69,22 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 		if !founded {
 			return op.conclude(err, exists)
 		}
-		return op.conclude(err, "The cluster is founded, and every group has a leader.")
+		if err = op.conclude(err, "The cluster is founded, and every group has a leader."); err != nil || *noCommit {
+			return err
+		}
+		return op.commitFounding(ctx)
 	})
+}
+
+// commitFounding does not fail for want of the commit, since the cluster serves without it, and a second init would change nothing.
+func (op operator) commitFounding(ctx context.Context) error {
+	switch committed, err := op.CommitFounding(ctx); {
+	case err != nil:
+		return op.conclude(nil, "It is not yet committed to its release: %v. Run `afloat rollout commit`.", err)
+	case committed:
+		return op.conclude(nil, "It is committed to its release, with every feature on.")
+	}
+	return nil
 }
 
 // foundsNoSlots reports whether a plan would found the reference service without groups, so that it could never store a key.

@@ -83,7 +83,7 @@ Either way, accept the new store with ` + "`afloat host accept`.",
 
 func vouchCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "vouch --host N,M",
+		Use:   "vouch --host N,M [--group G,H]",
 		Short: "Declare that rebooted hosts' disks are the ones they last ran on",
 		Long: `After a reboot nothing shows that a disk was not restored from a backup, so its
 replicas count for less until their groups confirm them. Vouching revives groups
@@ -95,18 +95,24 @@ If you vouch sooner, or a host stops or starts afterwards, status may ask again.
 		Example: "  afloat host vouch --cluster cluster.json --host 1,2,4",
 	}
 	var hosts hostList
+	var groups groupList
 	cmd.Flags().Var(&hosts, "host", "the hosts' `ids`, such as 3,8")
+	cmd.Flags().Var(&groups, "group", "vouch only for their replicas of the groups with these `ids`")
 	require(cmd, "host")
 	return operate(cmd, func(ctx context.Context, op operator) error {
+		where := ""
+		if len(groups) > 0 {
+			where = " in those groups"
+		}
 		// A host that fails or hangs must not keep the others from serving.
 		errs := make([]error, len(hosts))
 		var all sync.WaitGroup
 		for i, id := range hosts {
-			all.Go(func() { errs[i] = op.Vouch(ctx, id) })
+			all.Go(func() { errs[i] = op.VouchFor(ctx, id, groups...) })
 		}
 		all.Wait()
 		for i, id := range hosts {
-			errs[i] = op.conclude(adviseStart(errs[i]), "Host %d counts fully again.", id)
+			errs[i] = op.conclude(adviseStart(errs[i]), "Host %d counts fully again%s.", id, where)
 		}
 		return errors.Join(errs...)
 	})

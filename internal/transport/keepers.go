@@ -32,7 +32,7 @@ func (t *Transport) tellKeepers() {
 	ticker := time.NewTicker(t.limits.tellInterval)
 	defer ticker.Stop()
 	telling := map[backend.HostID]context.CancelFunc{}
-	for await(t.ctx, ticker.C) {
+	for t.awaitFirstPointOr(ticker.C) {
 		if _, ok := t.opts.Notebook.Reached(); !ok {
 			continue
 		}
@@ -51,6 +51,17 @@ func (t *Transport) tellKeepers() {
 			}
 		}
 	}
+}
+
+// awaitFirstPointOr waits for a tick, or for this run to tell a peer its first point, which the keepers should have as soon.
+func (t *Transport) awaitFirstPointOr(ticks <-chan time.Time) bool {
+	select {
+	case <-t.ctx.Done():
+		return false
+	case <-t.toldFirst:
+	case <-ticks:
+	}
+	return true
 }
 
 // await waits for an item, and reports false if ctx ends first.

@@ -93,6 +93,9 @@ func (c *conn) appendPoint(t *Transport, frames []byte) []byte {
 	if !ok || point == c.lastPoint {
 		return frames
 	}
+	if !t.hasTold.Load() && !t.hasTold.Swap(true) {
+		signal(t.toldFirst)
+	}
 	c.lastPoint, c.nextPointAt = point, now+1
 	return wire.AppendPoint(frames, point)
 }

@@ -1,0 +1,129 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// After a blackout no disk without an anchor is proven. A group then needs all of its voters, and the answers of nearly all hosts.
+// This file says beforehand which groups would lack those, and so would wait for a vouching.
+
+// protocolOfFences is the level from which a group may do without the answers of several hosts.
+const protocolOfFences = 3
+
+// CommitFounding commits a fleet that [Client.Init] has just founded to the release that it runs, if that has protocol level 3.
+// Its groups then return from a blackout though some other hosts stay dead, and no host can go back to a release without that level.
+// It reports false, and changes nothing, on an earlier release, or if the cluster file plans a first rollout.
+func (c *Client) CommitFounding(ctx context.Context) (committed bool, err error) {
+	s, err := c.surveyPatiently(ctx)
+	if err != nil || c.cluster.FirstRollout != nil || s.dir.Rollout != nil || s.commonLevels()[directoryKind].Protocol < protocolOfFences {
+		return false, err
+	}
+	err = c.Commit(ctx, Rollout{})
+	return err == nil, err
+}
+
+// blackoutRisk is a reason for which a group would wait.
+type blackoutRisk int
+
+const (
+	noRisk blackoutRisk = iota
+	fewVoters
+	silentVoter
+	silentLearner
+	tooManySilent
+	belowFences
+)
+
+// blackoutForecast is what a blackout would find, if the hosts that give no answer now gave none then.
+type blackoutForecast struct {
+	*survey
+	// silent are the hosts that are down, or on stores that are not accepted.
+	silent []afloat.HostID
+	// unanswered has the hosts that would get too few answers, even with fences.
+	unanswered map[afloat.HostID]bool
+}
+
+func (s *survey) forecastBlackout() blackoutForecast {
+	hosts, claim := s.dir.hostIDs(), s.claim()
+	f := blackoutForecast{survey: s, unanswered: map[afloat.HostID]bool{}}
+	for _, id := range hosts {
+		restarting := claim != nil && claim.Held && claim.phase(id) == PhaseRestarting
+		if r := s.reports[id]; r == nil && !restarting || r != nil && !r.Accepted {
+			f.silent = append(f.silent, id)
+		}
+	}
+	if len(f.silent) < 2 {
+		return f
+	}
+	silentPeers := map[afloat.HostID][]afloat.HostID{}
+	for _, lead := range s.leads {
+		members := slices.Concat(lead.Voters, lead.Learners)
+		for _, silent := range f.silentAmong(members) {
+			for _, id := range members {
+				if !slices.Contains(silentPeers[id], silent) {
+					silentPeers[id] = append(silentPeers[id], silent)
+				}
+			}
+		}
+	}
+	for _, id := range hosts {
+		f.unanswered[id] = !afloat.EnoughWouldAnswer(id, except(hosts, id), except(silentPeers[id], id), except(f.silent, id))
+	}
+	return f
+}
+
+func (f blackoutForecast) silentAmong(hosts []afloat.HostID) []afloat.HostID {
+	return slices.DeleteFunc(slices.Clone(hosts), func(id afloat.HostID) bool { return !slices.Contains(f.silent, id) })
+}
+
+func (f blackoutForecast) risk(lead *Replica) blackoutRisk {
+	proven := slices.DeleteFunc(slices.Clone(lead.Voters), func(id afloat.HostID) bool {
+		r := f.reports[id]
+		return r == nil || !r.Anchored && !r.TrustDisk
+	})
+	isDown := func(id afloat.HostID) bool { return f.reports[id] == nil }
+	mayBeSkipped := len(f.silent) == 1 && len(lead.Learners) == 1 && len(lead.Voters)%2 == 1
+	switch {
+	case lead.isMajority(proven):
+		return noRisk
+	case len(lead.Voters) < 3:
+		return fewVoters
+	case slices.ContainsFunc(f.silentAmong(lead.Voters), isDown):
+		return silentVoter
+	case slices.ContainsFunc(f.silentAmong(lead.Learners), isDown) && !mayBeSkipped:
+		return silentLearner
+	case slices.ContainsFunc(lead.Voters, func(id afloat.HostID) bool { return f.unanswered[id] }):
+		return tooManySilent
+	case len(f.silent) > 1 && lead.Level.Protocol < protocolOfFences:
+		return belowFences
+	}
+	return noRisk
+}
+
+// blackoutNotices has a line for each reason why groups that serve now would not return from a blackout by themselves.
+func (s *survey) blackoutNotices() (notices []string) {
+	f, groups := s.forecastBlackout(), map[blackoutRisk][]afloat.GroupID{}
+	for _, p := range s.dir.all() {
+		if lead := s.leads[p.Group]; lead != nil {
+			risk := f.risk(lead)
+			groups[risk] = append(groups[risk], p.Group)
+		}
+	}
+	silent := listed("host", f.silent)
+	reasons := map[blackoutRisk]string{
+		fewVoters:     "which takes three voters to avoid; add replicas, or give the hosts anchors",
+		silentVoter:   "since a voter is down; start it, run `afloat repair`, or give the hosts anchors",
+		silentLearner: "since a learner or a read-only replica is down; start it, or remove it",
+		tooManySilent: "since " + silent + " would not answer; start those, accept their stores, or retire them",
+		belowFences:   "since " + silent + " would not answer; start or retire those, or reach protocol level 3 by `afloat rollout commit`",
+	}
+	delete(groups, noRisk)
+	for _, risk := range sortedKeys(groups) {
+		notices = append(notices, fmt.Sprintf("after a blackout, %s would wait for a vouching, %s", listed("group", groups[risk]), reasons[risk]))
+	}
+	return notices
+}
