@@ -7,3 +7,5 @@ No limit, load or assertion of a test was eased, unless it says so here.
 | The simulator's operator | It vouches for a sole voter whose keepers are dead for good in a fleet of any size. It did so only from 15 hosts. | Such a replica [now waits](../design/rosters.md#sole-voters-and-trusted-disks-in-small-fleets) in small fleets too, and its status asks for that. |
 | `internal/runs/keepers_test.go`, `internal/transport/keepers_test.go` | They follow new signatures, and give each inquiry a roster equal to its known hosts. | No expected value changed. |
 | The planted bugs `runs-told-before-the-sync` and `runs-fences-assumed-below-their-level` | They follow the lines that moved. | |
+| The simulator's seeds that end in 24 | They have ten hosts at the highest level, where they had a drawn number. | No seed had a fleet of 10 to 14, whose fences are new. |
+| The rig's `found` | It passes `--no-commit` to `init`, but in the new stages. | `init` now commits, and the stages were written for a fleet that it has not. |
