@@ -179,4 +179,5 @@ const (
 	pDeathInWave       promise = 331
 	pLatecomer         promise = 332
 	pBlackouts         promise = 220
+	pBlackouts         promise = 379
 )
