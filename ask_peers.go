@@ -35,9 +35,12 @@ type Answers struct {
 	Keepers         int `json:"keepers"`
 }
 
+// LargeFleet is the fewest hosts among which a group may do without several answers after a blackout of all.
+const LargeFleet = runs.LargeFleet
+
 // EnoughWouldAnswer reports whether a host would get enough answers after a blackout of its whole fleet, if some of the others that it
 // knows stayed silent. Its peers are the members of its groups. With two or more silent, that holds only for its groups at protocol
-// level 3, and only if none of their learners is silent.
+// level 3, and only if none of their learners is silent that is not on standby.
 func EnoughWouldAnswer(host HostID, others, peers, silent []HostID) bool {
 	return !raft.Unanswered(silent).TooMany() || runs.WouldMeetFences(host, others, peers, silent)
 }

@@ -23,14 +23,17 @@ func AppendEntry(b []byte, e *Entry) []byte {
 	return field.AppendBytes(b, e.Data)
 }
 
-// hasAddress is added to the role of a member whose address follows.
-const hasAddress = 4
+// These are added to the role of a member whose address follows, and of a learner on standby.
+const hasAddress, isStandby = 4, 8
 
 // AppendMembership appends the canonical bytes of ms.
 func AppendMembership(b []byte, ms Membership) []byte {
 	b = field.AppendUint(b, len(ms))
 	for _, m := range ms {
 		b = field.AppendUint(b, m.Host)
+		if m.Standby {
+			m.Role |= isStandby
+		}
 		if m.Address == "" {
 			b = field.AppendUint(field.AppendUint(b, m.Role), m.Since)
 		} else {
@@ -133,7 +136,12 @@ func readEntry(r *field.Reader) Entry {
 
 func readMembership(r *field.Reader) (ms Membership) {
 	for range r.Count(3) {
-		m := Member{Host: HostID(r.Uint()), Role: Role(r.UpTo(uint64(Outgoing | hasAddress))), Since: r.Uint()}
+		m := Member{Host: HostID(r.Uint()), Role: Role(r.UpTo(uint64(Outgoing | hasAddress | isStandby))), Since: r.Uint()}
+		if m.Standby = m.Role&isStandby != 0; m.Standby {
+			if m.Role &^= isStandby; m.Role&^hasAddress != Learner {
+				r.Fail()
+			}
+		}
 		if m.Role&hasAddress != 0 {
 			m.Role &^= hasAddress
 			if m.Address = string(r.Bytes()); m.Address == "" {

@@ -45,11 +45,14 @@ type blackoutForecast struct {
 	silent []afloat.HostID
 	// unanswered has the hosts that would get too few answers, even with fences.
 	unanswered map[afloat.HostID]bool
+	// hasFences means that the fleet is large enough to rest on them after a blackout.
+	hasFences bool
 }
 
 func (s *survey) forecastBlackout() blackoutForecast {
 	hosts, claim := s.dir.hostIDs(), s.claim()
 	f := blackoutForecast{survey: s, unanswered: map[afloat.HostID]bool{}}
+	f.hasFences = len(hosts) >= afloat.LargeFleet
 	for _, id := range hosts {
 		restarting := claim != nil && claim.Held && claim.phase(id) == PhaseRestarting
 		if r := s.reports[id]; r == nil && !restarting || r != nil && !r.Accepted {
@@ -87,6 +90,10 @@ func (f blackoutForecast) risk(lead *Replica) blackoutRisk {
 	})
 	isDown := func(id afloat.HostID) bool { return f.reports[id] == nil }
 	mayBeSkipped := len(f.silent) == 1 && len(lead.Learners) == 1 && len(lead.Voters)%2 == 1
+	awaited := lead.Learners
+	if f.hasFences {
+		awaited = except(awaited, lead.Standbys...)
+	}
 	switch {
 	case lead.isMajority(proven):
 		return noRisk
@@ -94,7 +101,7 @@ func (f blackoutForecast) risk(lead *Replica) blackoutRisk {
 		return fewVoters
 	case slices.ContainsFunc(f.silentAmong(lead.Voters), isDown):
 		return silentVoter
-	case slices.ContainsFunc(f.silentAmong(lead.Learners), isDown) && !mayBeSkipped:
+	case slices.ContainsFunc(f.silentAmong(awaited), isDown) && !mayBeSkipped:
 		return silentLearner
 	case slices.ContainsFunc(lead.Voters, func(id afloat.HostID) bool { return f.unanswered[id] }):
 		return tooManySilent

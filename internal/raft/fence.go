@@ -2,6 +2,7 @@ package raft
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -9,7 +10,8 @@ import (
 
 // From LevelFences a leader promotes a learner only after a fence: most of the fleet has synced a note of how far the leader's store has
 // come (see package runs). Writes go on meanwhile. A copy of that store from before the fence is then found out, though several hosts
-// are silent. A later copy has the learner in its log, with its seat, and waits for that learner's own answer. So a replica at that level
+// are silent. A later copy has the learner in its log, with its seat and not on standby, and waits for that learner's own answer.
+// So a replica at that level
 // need not wait for all but one of the hosts: see lacksAnswers. test/spec/keepers is a model of these rules.
 
 // LevelFences is the first protocol level that no build without fences can serve.
@@ -67,12 +69,37 @@ func (l *log) showsFences() bool {
 	return l.levelsAt(max(l.lastChange(), 1) - 1).Active.Covers(LevelFences)
 }
 
+// withStandbys marks the learners that a change adds or has demoted as on standby, and takes that mark from those that it promotes.
+//
+// A promotion thus follows an entry in which its learner has no mark, and then a fence. So a copy that passes the fence has no mark for
+// that learner, and one that has the mark need not ask it. A demotion may never be committed, so only the next entry gives the mark.
+func (n *Node) withStandbys(members backend.Membership, c Change) backend.Membership {
+	if !n.Levels().Active.Covers(LevelFences) {
+		return members
+	}
+	for i := range members {
+		switch m := &members[i]; {
+		case slices.Contains(c.Promote, m.Host):
+			m.Standby = false
+		case m.Role == backend.Learner && (m.Since > n.log.last || slices.Contains(c.Demote, m.Host)):
+			m.Standby = true
+		}
+	}
+	return members
+}
+
+// mayDoWithout reports whether an election needs no answer from a learner, whatever else is silent.
+func (n *Node) mayDoWithout(learner backend.HostID) bool {
+	m, _ := n.members.Find(learner)
+	return m.Standby && n.restsOnFences()
+}
+
 // unconfirmedLearners yields the learners that may have been promoted after a fence that this log has passed, and have not shown otherwise.
 func (n *Node) unconfirmedLearners(yield func(backend.HostID) bool) {
 	for host := range n.learners {
 		c := n.roll.hosts[host]
 		confirmed := c.answered != 0 && !n.hasForgotten(host) && !c.outdoes(n.log.lastPosition())
-		if n.seat(host) != nil && !confirmed && !yield(host) {
+		if n.seat(host) != nil && !confirmed && !n.mayDoWithout(host) && !yield(host) {
 			return
 		}
 	}

@@ -153,3 +153,51 @@ func TestAnActivationThatMayNotBeCommittedDoesNotLetAGroupDoWithoutTwoHosts(t *t
 	w.twoSilent(true, 1, 2, 3)
 	w.expect(w.serves(1, 2, 3), "its leader has since shown the commit in the log")
 }
+
+func (m *member) isOnStandby(host id) bool {
+	member, _ := m.members.Find(host)
+	return member.Standby
+}
+
+// withStandby returns a group of three voters at the level of fences, to which host 4 was added since.
+func withStandby(t *testing.T) *world {
+	w := fencedThree(t)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.wipe(4)
+	_, _ = w.change(1, Change{Add: []id{4}})
+	w.pass(2 * time.Second)
+	w.expect(w.at(2).isOnStandby(4) && w.at(2).seat(4) != nil, "host 4 is seated, and on standby")
+	return w
+}
+
+func TestAGroupDoesWithoutALearnerOnStandbyOnlyIfItRestsOnFences(t *testing.T) {
+	w := withStandby(t)
+	_, _ = w.change(1, Change{Add: []id{5}})
+	w.blackout(1, 2, 3, 4)
+	w.expect(!w.serves(1, 2, 3), "without fences it waits for two learners")
+	w.twoSilent(true, 1, 2, 3)
+	w.expect(w.serves(1, 2, 3), "with them it serves")
+}
+
+// The voters' disks may be from between the fence and the promotion.
+func TestAFenceBeginsOnlyOnceItsLearnerIsOffStandby(t *testing.T) {
+	w := withStandby(t)
+	fences := w.holdFences(1)
+	progress, _ := w.at(1).ChangeMembers(Change{Promote: []id{4}})
+	w.expect(progress == Appended && len(*fences) == 0 && !w.at(1).isOnStandby(4), "an entry first takes the mark away")
+	progress, _ = w.change(1, Change{Promote: []id{4}})
+	w.expect(progress == Waiting && len(*fences) == 1, "the fence follows")
+	w.blackout(1, 2, 3, 4)
+	w.twoSilent(true, 1, 2, 3)
+	w.expect(!w.serves(1, 2, 3), "these disks wait for the learner")
+}
+
+func TestADemotedVoterGoesOnStandbyOnlyOnceItsDemotionIsCommitted(t *testing.T) {
+	w := withStandby(t)
+	_, _ = w.change(1, Change{Promote: []id{4}})
+	w.pass(time.Second)
+	progress, _ := w.at(1).ChangeMembers(Change{Demote: []id{4}})
+	w.expect(progress == Appended && countVoters(w.at(1).members) == 3 && !w.at(1).isOnStandby(4), "the demotion has no mark")
+	progress, _ = w.change(1, Change{Demote: []id{4}})
+	w.expect(progress == Done && w.at(1).isOnStandby(4), "the next entry has")
+}

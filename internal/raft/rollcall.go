@@ -97,7 +97,7 @@ func (n *Node) objections(last backend.Position, since uint64) (newer backend.Ho
 		switch c := n.roll.hosts[host]; {
 		case c.outdoes(last) && !c.unsure && !n.host.Elapsed(Timeout, c.at):
 			return host, nil
-		case c.outdoes(last) || c.answered < since || n.hasForgotten(host):
+		case c.outdoes(last) || (c.answered < since || n.hasForgotten(host)) && !n.mayDoWithout(host):
 			silent = append(silent, host)
 		}
 	}
@@ -247,6 +247,9 @@ func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
 				newest = max(newest, seat.Began.Index)
 			}
 		}
+	}
+	if n.Levels().Active.Covers(LevelFences) { // That entry has taken the new voters off standby.
+		newest = max(newest, n.log.lastMembersChange(), n.log.snapshot.Index)
 	}
 	if before < 3 || (after-1)/2 <= (before-1)/2 {
 		return true, nil

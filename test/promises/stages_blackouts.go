@@ -65,8 +65,12 @@ func (r *run) blackOut(what string, hosts, dead []*host) {
 	r.mark("a blackout of "+what, 0, pBlackouts, pSynced)
 	r.count(blackout.name)
 	r.powerOff(hosts...)
+	each(hosts, r.plugIn) // That takes the rig a while, and the hosts are to start together.
 	began := now()
-	each(hosts, r.boot)
+	each(hosts, func(h *host) {
+		stopWaitingFor(h.ip() + ":7001")
+		r.start(h)
+	})
 	from := now()
 	waits := func(g *group) bool { return !r.load.servedSince(g, from) }
 	for now() < from+healLimit && slices.ContainsFunc(whole, waits) {

@@ -29,7 +29,8 @@ func (s set) subsets(yield func(set) bool) {
 	}
 }
 
-// members has outgoing equal to voters, unless it is joint.
+// members has outgoing equal to voters, unless it is joint. A learner on standby is none of them: it is asked nothing, and is
+// made one of the learners before it is promoted. It differs from any other host only in that it may take entries.
 type members struct{ voters, outgoing, learners set }
 
 func plain(voters, learners set) members { return members{voters, voters, learners} }
@@ -55,7 +56,7 @@ type state struct {
 
 type model struct {
 	voters, hosts, entries int
-	joint                  bool
+	joint, standby         bool
 	variant                string
 }
 
@@ -70,13 +71,16 @@ func (md *model) next(m members, used set) []members {
 		switch b := set(1) << h; {
 		case m.learners.has(h):
 			all = append(all, plain(m.voters|b, m.learners&^b), plain(m.voters, m.learners&^b))
-		case m.voters.has(h) && m.voters.size() > 1 && md.variant == removesAtOnce:
+		case m.voters.has(h) && m.voters.size() > 1 && md.variant == removesAtOnce: // or demotes it straight to standby
 			all = append(all, plain(m.voters&^b, m.learners))
 		case m.voters.has(h) && m.voters.size() > 1:
 			all = append(all, plain(m.voters&^b, m.learners|b))
 		case !m.voters.has(h) && (used.has(h) || !fresh):
 			fresh = fresh || !used.has(h)
 			all = append(all, plain(m.voters, m.learners|b))
+			if md.variant == promotesFromStandby {
+				all = append(all, plain(m.voters|b, m.learners))
+			}
 		}
 	}
 	for in := range m.learners.subsets {
@@ -95,9 +99,13 @@ func (md *model) steps(s *state, yield func(state)) {
 	for _, e := range s.log {
 		used |= e.all() | e.learners
 	}
+	standbys := set(0)
+	if md.standby {
+		used, standbys = 1<<md.hosts-1, 1<<md.hosts-1
+	}
 	for _, to := range md.next(m, used) {
 		for _, noted := range md.fences(s, to) {
-			for takers := range (to.all() | to.learners).subsets {
+			for takers := range (to.all() | to.learners | standbys).subsets {
 				if !to.quorum(takers) {
 					continue
 				}
@@ -118,7 +126,7 @@ func (md *model) steps(s *state, yield func(state)) {
 // fences returns what may have been noted before a change: if it promotes a learner, the log of any voter that may be the leader.
 func (md *model) fences(s *state, to members) (all [][maxHosts]uint8) {
 	m, upTo := s.log[s.head], s.head
-	needed := to.voters&m.learners != 0 && md.variant != noFence
+	needed := to.voters&^m.all() != 0 && md.variant != noFence
 	if md.variant == fencesEarly {
 		needed = to.learners&^m.learners != 0
 	}

@@ -2,7 +2,7 @@
 // It searches every history, within bounds, of one group whose members change, and then every way in which old disks could elect
 // a leader. Each leader must have every committed entry. See ../README.md.
 //
-//	go run ./test/spec/keepers voters=3 hosts=5 entries=5 joint [VARIANT]
+//	go run ./test/spec/keepers voters=3 hosts=5 entries=5 [joint] [standby] [VARIANT]
 package main
 
 import (
@@ -24,10 +24,12 @@ const (
 	learnerDoesNotAsk   = "LEARNER_DOES_NOT_ASK"
 	learnerShowsNothing = "LEARNER_SHOWS_NOTHING"
 	oldMajority         = "OLD_MAJORITY"
+	promotesFromStandby = "PROMOTES_FROM_STANDBY"
 )
 
 var variants = []string{
 	removesAtOnce, noFence, fencesEarly, fenceOutlivesTerm, skipsALearner, erasedLearnerCounts, learnerDoesNotAsk, learnerShowsNothing, oldMajority,
+	promotesFromStandby,
 }
 
 func parse(words []string) (*model, error) {
@@ -41,6 +43,8 @@ func parse(words []string) (*model, error) {
 			*numbers[name] = number
 		case word == "joint":
 			md.joint = true
+		case word == "standby":
+			md.standby = true
 		case slices.Contains(variants, word):
 			md.variant = word
 		default:
