@@ -30,6 +30,9 @@ func (s *survey) sizeOf(group afloat.GroupID) size {
 	return size{lead.SnapshotBytes, lead.LogBytes}
 }
 
+// unpackedBytes is the size of all that a replica's state was made from.
+func (r *Replica) unpackedBytes() int64 { return r.SnapshotBytes + r.LogBytes + r.PackedBytes }
+
 // room has what a plan has promised each host so far.
 type room struct {
 	*survey
@@ -49,7 +52,7 @@ func (s *survey) room() room {
 	for _, lead := range s.leads {
 		if inMemory[lead.Kind] {
 			for _, id := range lead.members() {
-				r.stored[id] += lead.SnapshotBytes + lead.LogBytes
+				r.stored[id] += lead.unpackedBytes()
 			}
 		}
 	}
@@ -90,7 +93,7 @@ func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 	if slices.Contains(lead.members(), host) && r.adrift(host, group) == nil { // an earlier run has put it there
 		return 0
 	}
-	most := lead.SnapshotBytes + lead.LogBytes
+	most := lead.unpackedBytes()
 	if leader := r.reports[lead.Leader]; leader != nil && leader.Memory.MostBytes > 0 {
 		if perByte := float64(leader.Memory.LiveBytes) / float64(max(1, r.stored[lead.Leader])); perByte > 1 {
 			return int64(min(perByte, maxHeapPerStoredByte) * float64(most))

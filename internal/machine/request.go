@@ -133,6 +133,16 @@ func EncodeRequest(req *Request) (backend.Entry, error) {
 	return e, nil
 }
 
+// PackedBytes returns by how much compression has shortened an entry.
+func PackedBytes(e *backend.Entry) int {
+	if e.Kind != backend.EntryCompressed {
+		return 0
+	}
+	_, packed, _ := DecodeRequest(&backend.Entry{Data: e.Data})
+	size, _ := s2.DecodedLen(packed) // It is 0 if the entry is malformed.
+	return max(0, size-len(packed))
+}
+
 // DecodeRequest returns the request id and the command in an entry.
 func DecodeRequest(e *backend.Entry) (id RequestID, command []byte, err error) {
 	r := field.NewReader(e.Data)

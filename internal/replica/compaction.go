@@ -38,6 +38,8 @@ type compaction struct {
 	// Sizes are counted in bytes of entries applied since the replica started.
 	logBytes, bytesAtSnapshot int64
 	appliedAt                 time.Duration
+	// packedBytes is what compression has taken off the entries since the snapshot.
+	packedBytes int64
 	// marks relate that count to indexes. The first is the newest that leaves enough log after it.
 	marks []mark
 	// expendable is an index up to which the log may go, once a snapshot covers it.
@@ -107,6 +109,7 @@ func (r *replica) countLog(entries []backend.Entry) {
 	for i := range entries {
 		e := &entries[i]
 		r.logBytes += int64(e.Size())
+		r.packedBytes += int64(machine.PackedBytes(e))
 		if !r.freed && machine.IsCommand(e) && machine.Frees(e.Data) {
 			r.freed = true
 			r.weighAt = max(r.weighAt, r.shard.host.Now+r.quietTime()) // more may follow
