@@ -191,3 +191,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [Dead hosts in rollouts](design/dead-hosts-in-rollouts.md): who is left out, who heals, and how a host follows when it returns.
 - [How well groups are spread over zones](design/spread-over-zones.md): judging, widening, and the names of zones.
 - [The checks that changed with the rules for zones](testing/changed-checks-zones.md).
+- [Returning from a blackout](design/blackouts.md): relays, firsthand answers, learners on standby, and [the checks that changed](testing/changed-checks-blackouts.md).

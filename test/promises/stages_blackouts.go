@@ -81,7 +81,9 @@ func (r *run) blackOut(what string, hosts, dead []*host) {
 	r.expectInTime(pBlackouts, interval{from, now()}, took <= blackoutLimit, "after a blackout of %s, the groups that had all of their voters took %v to serve", what, round(took))
 
 	if len(short) > 0 {
-		s := r.await("down to the groups that lack a voter", func(s fleetStatus) bool { return len(s.Groups.NeedVouching) == len(short) }, pBlackouts)
+		s := r.await("answered by every host that is up, and down to the groups that lack a voter", func(s fleetStatus) bool {
+			return len(s.Groups.NeedVouching) == len(short) && s.all(without(r.hosts, dead...), func(hostStatus) bool { return true })
+		}, pBlackouts)
 		commands := vouchingCommand.FindAllStringSubmatch(strings.Join(s.Problems, "\n"), -1)
 		exact := !slices.ContainsFunc(short, func(g *group) bool { return !slices.Contains(s.Groups.NeedVouching, g.id) })
 		confirmed := slices.ContainsFunc(s.Notices, func(text string) bool { return strings.HasPrefix(text, "no keeper that has answered") })
