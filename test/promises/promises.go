@@ -178,6 +178,5 @@ const (
 	pPastDead          promise = 330
 	pDeathInWave       promise = 331
 	pLatecomer         promise = 332
-	pBlackouts         promise = 220
 	pBlackouts         promise = 379
 )
