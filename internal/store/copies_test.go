@@ -245,15 +245,16 @@ func (r *rig) syncsInSeries(u backend.Update, rounds ...int) (synced [][]string)
 
 func TestTheSyncsThatAWriteWaitsFor(t *testing.T) {
 	for _, c := range []struct {
-		name                                string
-		upgraded, switched, anchored, large bool
-		want                                [][]string
+		name                                          string
+		upgraded, switched, anchored, large, compacts bool
+		want                                          [][]string
 	}{
 		{name: "format 1", want: [][]string{{"flat"}, {"flat stamp"}}},
 		{name: "format 2", upgraded: true, want: [][]string{{"COPY", "flat"}}},
 		{name: "with an anchor", upgraded: true, anchored: true, want: [][]string{{"COPY", "flat"}, {"/anchor/host"}}},
 		{name: "a large batch", upgraded: true, large: true, want: [][]string{{"flat"}, {"COPY"}}},
 		{name: "after the switch", upgraded: true, switched: true, want: [][]string{{"COPY", "flat", "twin"}}},
+		{name: "a compaction after the switch", upgraded: true, switched: true, compacts: true, want: [][]string{{"COPY", "flat", "twin"}}},
 		{name: "a large batch after the switch", upgraded: true, switched: true, large: true, want: [][]string{{"flat", "twin"}, {"COPY"}}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -275,6 +276,9 @@ func TestTheSyncsThatAWriteWaitsFor(t *testing.T) {
 			if c.large {
 				u = r.extend(1, 1, 2000)
 			}
+			if c.compacts {
+				u.State = r.compacted(1)
+			}
 			var rounds []int
 			for _, round := range c.want {
 				rounds = append(rounds, len(round))
@@ -283,6 +287,56 @@ func TestTheSyncsThatAWriteWaitsFor(t *testing.T) {
 				t.Errorf("the write has waited for %v, want %v", got, c.want)
 			}
 		})
+	}
+}
+
+// compacted returns a group's state with a new vote and a new snapshot, and without the log that this covers.
+func (r *rig) compacted(g backend.GroupID) *backend.State {
+	replica := r.replica(g)
+	state := replica.State
+	state.Snapshot.Position = backend.Position{Index: replica.Last - 1, Term: state.Term}
+	state.Base, state.Vote = state.Snapshot.Position, state.Vote+1
+	r.t.Cleanup(r.storeSnapshot(g, &state.Snapshot, 100).Release)
+	return &state
+}
+
+func TestAStartTakesBackACompactionThatOnlyTheWayBackHas(t *testing.T) {
+	r := newRig(t, 3).shareBlobs(true).withFlag().beginDualWriting()
+	r.options.TrustDisk = true
+	r.write(r.create(1, 5, 10))
+	r.snapshot(1, 100)
+	for r.write(r.extend(1, 5, 10)); r.sequence%2 == 0; { // the mirror goes first for even numbers
+		r.write(r.extend(1, 1, 10))
+	}
+	r.idle()
+	u := r.extend(1, 1, 10)
+	u.State = r.compacted(1)
+	w := wreckAt(r, 1, 0)
+	r.write(u)
+	ahead := 0
+	for i, first := range w.stop() {
+		r.must(r.withoutPower(first, i).takeUpAlone(first.step, i))
+		restarted := r.withoutPower(first, i)
+		if restarted.mirrorsLead() != 1 {
+			continue
+		}
+		ahead++
+		_, err := VerifyOffline(restarted.options)
+		r.must(err)
+		starting := wreckAt(restarted, 1, 0)
+		restarted.open()
+		restarted.wantAttached(true)
+		wrecks := append(starting.stop(), wreck{restarted.disk, restarted.runtime, "a write", first.saved, first.saved})
+		for n, w := range wrecks {
+			r.must(r.withoutPower(w, n).takeUpAlone(w.step, n))
+		}
+		if restarted.drain(); !bytes.Equal(export(t, restarted.follower), first.saved) {
+			t.Errorf("before %s: the way back differs: %+v", first.step, restarted.Status())
+		}
+		restarted.crash(false)
+	}
+	if ahead == 0 {
+		t.Fatal("the mirror was never ahead")
 	}
 }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -45,8 +44,16 @@ func (s *Store) orderSyncs(authority *instance, batch backend.Batch, bytes int) 
 	default:
 		order.proof = byStampInCopy
 	}
-	// The mirror may get ahead only by appends, which is all that a start can take back without copying a whole log again.
-	order.mirrorAtOnce = !slices.ContainsFunc(batch.Updates, func(u backend.Update) bool { return changesRecord(&u) })
+	// A start must take back a batch that only the mirror has. Appends it just cuts, but for a compaction it copies the group's log again.
+	// That is worth a sync for each vote and snapshot only beside a copy, which leaves the mirror ahead after few power losses.
+	mustFollow := changesRecord
+	if order.proof == byCopy && s.attached != nil && s.witness.syncing.Load() == s.attached.mirror {
+		mustFollow = rewritesLog
+	}
+	order.mirrorAtOnce = true
+	for i := range batch.Updates {
+		order.mirrorAtOnce = order.mirrorAtOnce && !mustFollow(&batch.Updates[i])
+	}
 	return order
 }
 
