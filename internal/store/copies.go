@@ -202,6 +202,11 @@ func (c *copier) save(content batchCopy) error {
 	return c.files[turn].Sync()
 }
 
+// stamp records that a batch has been synced, by the authority and by any way back that it names.
+func (c *copier) stamp(sequence, wayBack uint64) error {
+	return c.save(batchCopy{Batch: backend.Batch{Sequence: sequence}, wayBack: wayBack, stamp: true})
+}
+
 // saveBeside saves a copy while it calls log, and fails if either does. Unless they may overlap, the two take turns to go first, so that a crash can leave either ahead.
 func (c *copier) saveBeside(content batchCopy, overlap bool, log func() error) error {
 	if !overlap {

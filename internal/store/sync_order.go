@@ -88,8 +88,12 @@ func (s *Store) syncBatch(authority *instance, batch backend.Batch, order syncOr
 	if !mirrorFirst {
 		s.deliver(toMirror, order.overlap)
 	}
-	if order.proof == byBackendsStamp && err == nil {
+	switch {
+	case err != nil:
+	case order.proof == byBackendsStamp:
 		err = authority.Attest()
+	case order.proof == byStampInCopy && toMirror.wayBack() == 0: // Otherwise the stamp must wait for the way back too.
+		err = authority.copier.stamp(batch.Sequence, 0)
 	}
 	return toMirror, took, err
 }
