@@ -10,3 +10,4 @@
 | `test/powercut` | Each test runs in both formats, and those with the real 4e5f285d in format 1 as before. | The same. |
 | `TestTheWayBackIsKeptAndJudgedThroughARolloutOfAFix` | It waited for the file `WITNESS` on each host. It waits until each reports its mirror as attached and synced for each batch. | A new fleet has format 2, whose witness is a flag in `STORE`. |
 | the fleet's tests whose old program only calls itself 4e5f285d | Their rig gives the hosts a cluster id that upgrades no store. | That is what the real build gets. With format 2, status rightly calls their way back blocked. |
+| the workload of `test/powercut` | Its replicas are unproven, where they were stale by omission. | `TestAfterAPowerCutTheBaselinesOldProgramAloneGoesBackWithAllThatWasAcknowledged` failed at its first cut, also before the copies. It had been written for the flag. Every build, by design, lets `WITNESS` vouch for no mirror whose replicas are all stale. The test's demands are unchanged. |

@@ -205,7 +205,7 @@ func (w *workload) write(i int) {
 	u, next := backend.Update{Group: g}, r.State
 	switch length := r.Last - r.Base.Index; {
 	case r.Group == 0:
-		next = backend.State{Group: g, Kind: "k", Term: 1}
+		next = backend.State{Group: g, Kind: "k", Term: 1, Standing: backend.Unproven} // WITNESS does not vouch for replicas that are all stale
 		u.State = &next
 	case length > 60:
 		blob, err := w.store.CreateSnapshot(g)
