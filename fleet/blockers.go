@@ -46,7 +46,7 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 		}
 		for _, id := range hosts {
 			if s.reports[id] == nil {
-				note(replicaID{host: id}, fmt.Errorf("host %d is down; start it, or replace it", id))
+				note(replicaID{host: id}, fmt.Errorf("host %d is down; start it, replace it, or let automatic repair move its replicas first", id))
 			}
 		}
 		for _, group := range s.inTheWay() {
