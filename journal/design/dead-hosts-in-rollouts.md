@@ -37,6 +37,21 @@ So the run halts once the dead on the new build outnumber the living, or exceed 
 - At first a latecomer deleted its old backend as a separate step after it had arrived. In the first test it got its share within that second, and so kept the mirror for ever. The deletion is now part of arriving.
 - The first test never saw a share, and the latecomer was suspected. A cluster file that places the groups turns shares off.
 
+## On real processes
+
+The stage `earlier-dead-hosts` ran on four cores of a busy machine, with `--repair-after 20s` and otherwise default settings. A spare and a healed member were without power throughout, and a third host lost power in its turn.
+Each command succeeded at its first run. The spare returned as the real 4e5f285d.
+
+| hosts | answers checked | wrong or lost | forward with the death | back | forward | commit | from the return until all three had followed, and one had a share | memory |
+|---|---|---|---|---|---|---|---|---|
+| 25 and a spare | 277,440 | none | 123 s | 36 s | 54 s | 47 s | 25 s | 4.7 GiB |
+| 60 and a spare | 569,490 | none | 278 s | 76 s | 111 s | 49 s | 34 s | 11.5 GiB |
+
+The first passed, with a longest pause of 1.5 s. The second is undecided: six pauses took 2.1 to 4.0 s, and the machine itself stood still for 1.4 to 3.2 s of each, with half of its processor time stolen.
+150 hosts were not run, since they would need about 28 GiB, and 15 were at hand.
+
+In the first run every survey waited 5 s for the machines without power. Since then a host that was silent before, and holds nothing, gets 1 s. What that gains alone was not measured.
+
 ## What is left
 
 - A wave waits for its own hosts to be taken for dead: up to 60 s, or 150 s in a restart. Giving up sooner would take a slow start for a death.

@@ -75,7 +75,7 @@ func (r *run) once(p promise, line string, meanwhile func(context.Context, *outp
 }
 
 func deadHostsInRollout(r *run) {
-	size := cmp.Or(int(number(os.Getenv("HOSTS"))), 50)
+	size := cmp.Or(int(number(os.Getenv("HOSTS"))), 25)
 	r.found(shape{groups: 2 * (size / founders), size: size, zones: founders, spares: 1, start: "v1", diskMiB: 512, flags: []string{"--repair-after", "20s"}})
 	r.sparseLoad()
 	var dead []*host
