@@ -25,10 +25,10 @@ func (s *survey) knowsFormats() bool {
 }
 
 // upgradeStores is part of a commit. A release without protocol level 3 raises no floor that would do it.
-// While some host runs 4e5f285d, the others may have left that build by hand, and keep their way back.
+// While some host answers on 4e5f285d, the others may have left that build by hand, and keep their way back. A host that is down waits for the next commit.
 func (d *driver) upgradeStores(ctx context.Context) error {
 	s, err := d.surveyPatiently(ctx)
-	if err != nil || !s.knowsFormats() || len(s.down) > 0 {
+	if err != nil || !s.knowsFormats() {
 		return err
 	}
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Storage.Format != 1 })
