@@ -19,8 +19,8 @@ import (
 // A fetch costs both ends time for each group, and throughout a rollout every client has a reason for one.
 const refreshGap, refreshGapPerGroup = 500 * time.Millisecond, time.Millisecond
 
-// retryPause follows a try to reach the hosts in which none has told the topology.
-const retryPause = 50 * time.Millisecond
+// retryPause follows each try to reach a host, once all or quickTries of them have failed to tell the topology.
+const retryPause, quickTries = 50 * time.Millisecond, 8
 
 // checkHostsEvery is how often a host is asked which hosts there are. By the first failure, all that the client knows may have been replaced.
 const checkHostsEvery = 5 * time.Second
@@ -163,7 +163,7 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 			if err == nil || errors.Is(err, ErrAuth) {
 				return t, err
 			}
-			if last = err; i >= len(addrs) {
+			if last = err; i >= min(len(addrs), quickTries) {
 				time.Sleep(retryPause)
 			}
 		case <-time.After(c.options.Patience):

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -184,7 +185,8 @@ func (b *instance) loadStates(it *pebble.Iterator) error {
 // loadLastIndexes finds each group's last key. To store that index would take a second key for each append.
 func (b *instance) loadLastIndexes(it *pebble.Iterator) error {
 	defer b.groups.Pack()
-	for group, r := range b.groups.Table {
+	for _, group := range slices.Sorted(maps.Keys(b.groups.Table)) { // No block is cached, so only in this order do groups share the reading of one.
+		r := b.groups.Table[group]
 		if it.SetBounds(entryKey(group, r.Base.Index), endOfEntries(group)); it.Last() {
 			if len(it.Key()) != len(entryKey(group, 0)) {
 				return pebbledb.Malformed(it.Key())
