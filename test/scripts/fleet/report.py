@@ -2,6 +2,7 @@
 """Makes the record of a run of main-job.sh from its raw reports.
 
 report.py RESULTS OUT   RESULTS has a folder for each machine. BIN, in the environment, is the folder with the run's afloat.
+If some machines had two hosts, give each host a folder, and say in MACHINES how many machines there were.
 
 It writes fleet.json and fleet.svg into OUT, and pauses.tsv, which has each long pause with the stalls around it. It prints tables of the rest.
 """
@@ -186,7 +187,7 @@ def main(results, out):
     whole = [s for seconds in measured.values() for s in seconds]
     record = {
         "commit": re.search(r"\b[0-9a-f]{7,}\S*?(?=[\s,)])", afloat("--version")).group(),
-        "machines": sum(machine.is_dir() for machine in results.iterdir()),
+        "machines": int(os.environ.get("MACHINES") or sum(machine.is_dir() for machine in results.iterdir())),
         "hosts": len(directory["hosts"]),
         "groups": len(directory["groups"]),
         "writes_per_s": round(sum(s["writes"] for s in whole) / len(whole)),

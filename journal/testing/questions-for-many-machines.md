@@ -1,0 +1,37 @@
+# Two questions for real machines
+
+Neither has been run on this code. The scripts are in `test/scripts/fleet`, and [the earlier run](full-size.md) says what went wrong then.
+
+## First: what is a rollout's p99 beside the floor's, when each host has a disk and a core of its own?
+
+One machine cannot say, since its hosts share one disk's syncs and a copy on one slows all. The last answer, on 30 machines, was 12 ms for the floor, 26 at rest and 50 to 56 in the worst 10 s.
+The aims are 1.5 times the floor at rest, and twice in the worst 10 s. Cells share no group, so more machines would add only the worst of more cells. Thirty is the least that loads one generator as the full run does.
+
+The stages are those of `FAULTS=none one-machine.sh`: floor, found, fill, traffic, forward, commit and read-back. Every answer is checked.
+
+| run | machines | cores | minutes | core-hours |
+|---|---|---|---|---|
+| the question | 30 hosts of one core, a generator of four, an operator of two | 36 | 30 | 18 |
+| a check of each mend | 10 hosts, a generator, an operator | 16 | 25 | 7 |
+
+## Second: does the code keep its promises with 600 hosts, 4,000 groups, 3 TB and 150,000 writes a second, through a rollout and a blackout with dead machines?
+
+No single machine holds that. One carries [600 idle hosts](../results/wide.md), or five with this much data. Run it once, and only after the first question has passed.
+
+| | machines | cores |
+|---|---|---|
+| hosts | 475, of which the first 125 have two cores and a second host | 600 |
+| generators, an operator, a spare | 20, 1, 1 | 80, 6, 1 |
+| all | 497 | 687 |
+
+It takes 55 to 70 minutes, or 630 to 800 core-hours. The last one cost 614, of which 150 were lost to waiting and to repeats.
+
+`cluster-file.sh` deals hosts to zones in turn. So give it the 475 addresses, and then the first 125 again: the two hosts of a machine then share a zone, and no cell.
+Each host needs its own `RESULTS` and `STORES`. The second store does not fit the volume that loses unsynced writes, so the power cuts of hosts 476 to 600 are only kills and reboots.
+
+## What the scripts can do
+
+- Every stage has a time limit, and notes its exit status in `RESULTS/stages`. So each can be run in the background, and a hang is seen.
+- They begin on the real v1 of 4e5f285d, if that is `BIN/afloat-v1`. The first rehearsal with it failed, since that build knows no `--spare`. The spare is now started only when a machine is lost.
+- The blackout is a stage, and `blackout_s` is the time from the last host's start until every group has a leader. Requests may fail in that phase, and in no other.
+- **Not rehearsed:** a rollout with hosts that stay dead. The stages `back`, `repair` and `power-back` wait for a healthy fleet, so the dead must be repaired before those.
