@@ -3,11 +3,12 @@
 # many runs it took. It takes BIN, CLUSTER and RESULTS as host.sh does, and ROLLOUT_FLAGS if set.
 #   init                       founds the cluster, once every host is started
 #   accept:ID                  accepts the store of a host that has joined
-#   healthy                    waits until status finds no problem
+#   healthy                    waits until status finds no problem, but that the hosts in DEAD (such as 7,13) are down
 #   serving                    waits until every group has a leader
 #   wait:NAME:SECONDS          does nothing, and gives that time a name
 #   forward, back, commit      the whole rollout
 #   forward-wave, back-wave    its first wave alone
+#   evacuate                   replaces the replicas of the hosts that are down, and retires none
 #   repair:ID                  gives up a host that is lost for good
 # The driver halts when a fault outlasts its patience, and the runbook then says to run it again.
 set -eu
@@ -48,7 +49,8 @@ take() {
 	case $1 in
 	init) found ;;
 	accept:*) "$afloat" host accept --yes --host "${1#*:}" ;;
-	healthy) await .healthy ;;
+	healthy) await "[.hosts[] | select(.up | not).id] - [${DEAD:-}] == [] and all(.problems[]?; startswith(\"down: \"))" ;;
+	evacuate) "$afloat" repair --yes ;;
 	serving) await '.groups.leaderless == 0' ;;
 	wait:*:*) sleep "${1##*:}" ;;
 	forward | back) "$afloat" rollout "$1" "${flags[@]}" ;;

@@ -4,6 +4,7 @@
 #   VALUES_MB            the values that each host holds (2750). With its log it stores 1.5 to 1.8 times that.
 #   WRITES_PER_HOST      client writes a second (250)
 #   REST_SECONDS         the length of each measurement at rest (60)
+#   DEAD                 the hosts that stay dead, such as 7,13, for the operator's stages (none)
 #   STAGE_SECONDS        how long a stage may take, after which it is ended and fails (1500)
 # Each stage adds its name and exit status to RESULTS/stages when it ends, so it may be run in the background.
 # Run the stages in this order, each on the machines that it names, as one-machine.sh does. One that fails can be run again.
@@ -13,6 +14,8 @@
 #   end floor      each generator's
 #   start ID       each host's; and again whenever that machine has lost power
 #   found          the operator's: founds the cluster, and samples every host from now on
+#   finish         on each machine in DEAD, if there are any
+#   evacuate       the operator's, likewise: replaces their replicas, and leaves them in the fleet
 #   fill NAME      each generator's, under a name of its own
 #   traffic fleet  each generator's
 #   forward        the operator's, as are all that name no other. For the latency of a rollout alone, go on with commit and read-back.
@@ -82,6 +85,7 @@ found)
 	helper samples.jsonl ./usage.py sample "$CLUSTER" $((rest / 6))
 	./drive.sh init healthy
 	;;
+evacuate) ./drive.sh evacuate healthy ;;
 accept) ./drive.sh "accept:$2" ;;
 fill) # Each value is written twice, so that each host has a long log, as it would in service.
 	for load in first-pass ballast; do

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs every stage of main-job.sh on this machine, at a small size, and then report.py. Each "machine" is a folder in FOLDER.
 # A kill that also empties the runtime folder stands in for a power cut. BIN must hold afloat, afloat-v1 and cellfloor.
-# With FAULTS=none it runs only the floor, the rest, the rollout and the commit.
+# With FAULTS=none it runs only the floor, the rest, the rollout and the commit. The hosts in DEAD, such as 7, stay dead throughout.
 set -eu
 [ $# -ge 1 ] || { echo "usage: BIN=FOLDER [BASE_PORT=10000] [FAULTS=none] $0 NEW_FOLDER [HOSTS]" >&2; exit 2; }
 mkdir "$1"
@@ -14,6 +14,7 @@ cd "$(dirname "$0")"
 on() { STORES=$top/stores/$1 RESULTS=$top/results/$1 ./main-job.sh "${@:2}"; }
 on_hosts() { side_by_side host "$1" $(seq "$hosts"); }
 on_generators() { on generator-1 "$@" && on generator-2 "$@"; }
+alive() { seq "$@" | grep -vxE "${dead//,/|}|$lost"; }
 start_spare() { SPARE="d 127.0.0.1 $((${BASE_PORT:-10000} + 3 * hosts))" on "host-$spare" start $spare; }
 
 # side_by_side runs a stage on some machines of one kind at once, and gives each its number.
@@ -42,6 +43,9 @@ on_generators end floor
 
 on_hosts start
 on operator found
+dead=${DEAD:-}
+for id in ${dead//,/ }; do on "host-$id" finish; done
+[ -z "$dead" ] || on operator evacuate
 side_by_side generator fill 1 2
 on_generators traffic fleet
 on operator forward
@@ -53,7 +57,7 @@ else
 	on operator power-cuts
 	side_by_side host start 1
 	sleep 5
-	side_by_side host start $(seq 3 5 "$hosts")
+	side_by_side host start $(alive 3 5 "$hosts")
 	on operator back
 
 	on operator lost-machine
@@ -64,10 +68,10 @@ else
 	on operator commit
 
 	on operator blackout
-	side_by_side host power-off $(seq $((lost - 1))) "$hosts" $spare
+	side_by_side host power-off $(alive $spare)
 	on operator power-back &
 	timing=$!
-	side_by_side host start $(seq $((lost - 1))) "$hosts"
+	side_by_side host start $(alive "$hosts")
 	start_spare
 	wait $timing
 fi
