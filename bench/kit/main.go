@@ -28,7 +28,7 @@ var (
 	system   = flag.String("system", "kit", "kit, kit-processes for each host in a process of its own, or bbolt")
 	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), and paced, which is within at half the rate of the phase before")
 	accounts = flag.Int("accounts", 1_000_000, "how many accounts the book has")
-	callers  = flag.Int("callers", 8192, "how many transfers are under way at once")
+	callers  = flag.Int("callers", 4096, "how many transfers are under way at once")
 	duration = flag.Duration("for", 8*time.Second, "how long each phase lasts")
 	cacheMiB = flag.Int64("cache", 0, "the kit's cache on each host, in MiB (default: the kit's)")
 	parent   = flag.String("dir", "", "`folder` for the data (default: the temporary one)")

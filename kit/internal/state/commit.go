@@ -55,7 +55,7 @@ func (db *DB) loadSeries() (err error) {
 	if err != nil {
 		return pebbledb.Classify(err)
 	}
-	end := stored{group: 1}.fullKey(nil)
+	end := stored{group: 1}.keyIn(headSpace, nil)
 	for next := afloat.GroupID(1); err == nil && it.Error() == nil; next++ { // To move the iterator again would clear its error.
 		if it.SetBounds(chainOf(next), end); !it.First() {
 			break
@@ -109,7 +109,7 @@ func (db *DB) snapshotOf(group afloat.GroupID) (*pebble.Snapshot, error) {
 // clear durably deletes a group's head and rows, in one step.
 func (db *DB) clear(group afloat.GroupID) error {
 	from, empty := stored{db.engine, group}, true
-	err := from.scan(nil, endSpace.key(), func(_, _ []byte) bool {
+	err := from.scan(headSpace.key(), endSpace.key(), func(_, _ []byte) bool {
 		empty = false
 		return false
 	})
@@ -119,7 +119,9 @@ func (db *DB) clear(group afloat.GroupID) error {
 	s := db.seriesOf(group)
 	s.countClear()
 	b := db.engine.NewBatch()
-	_ = b.DeleteRange(from.fullKey(nil), from.fullKey(endSpace.key()), nil)
+	for _, part := range [...]space{headSpace, idSpace} {
+		_ = b.DeleteRange(from.keyIn(part, nil), from.keyIn(part, endSpace.key()), nil)
+	}
 	defer s.countClear() // A scrub may have begun in between.
 	if err := db.commit(group, b); err != nil {
 		return err

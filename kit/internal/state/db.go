@@ -65,7 +65,7 @@ type opening struct {
 func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
 	opened := time.Now()
 	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
-	db.cached.limit, db.pending.limit, db.filters.limit, db.building = cacheBytes*3/4, cacheBytes/2, cacheBytes/2, make(chan struct{}, 1)
+	db.cached.limit, db.pending.limit, db.filters.limit, db.building = cacheBytes/2, cacheBytes/2, cacheBytes/2, make(chan struct{}, 1)
 	err := files.MkdirAll(dir)
 	if err == nil {
 		db.lock, err = files.Lock(dir)
@@ -142,7 +142,7 @@ func (db *DB) openEngine(folder string, readOnly bool) (err error) {
 	o.EventListener.BackgroundError = func(err error) { noteFailure(files, err) }
 	// Pebble takes the room for its memtables out of the cache.
 	memtableBytes := min(max(db.cacheBytes/4, 256<<10), 64<<20)
-	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = db.cacheBytes/4+2*memtableBytes, uint64(memtableBytes), 4
+	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = db.cacheBytes/2+2*memtableBytes, uint64(memtableBytes), 4
 	o.LBaseMaxBytes, o.CompactionConcurrencyRange = 4*memtableBytes, func() (lower, upper int) { return 1, 4 }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Nearly every idempotency key is new. The other levels inherit this.
 	if db.engine, err = db.guard.Open(o); err == nil {

@@ -73,11 +73,8 @@ func (f *filter) add(hash uint64) {
 	}
 }
 
-// setBitset charges the filter to the cache, whose rows so give way to it.
 func (m *Machine) setBitset(f *filter, b bitset) {
-	noted := f.noted
-	m.db.cached.note(&noted, len(b)*blockBits/8)
-	m.db.filters.note(&f.noted, noted)
+	m.db.filters.note(&f.noted, len(b)*blockBits/8)
 	f.bitset, f.rebuildAt = b, uint64(len(b)*blockBits/leastBits)
 }
 

@@ -199,9 +199,22 @@ type stored struct {
 	group afloat.GroupID
 }
 
-func (s stored) fullKey(key []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(make([]byte, 0, numberBytes+len(key)), uint64(s.group)), key...)
+// idsApart is added to a group's number in the keys of its idempotency keys. So those fill tables of their own, which no lookup of a value opens.
+const idsApart = 1 << 63
+
+// appendPrefix appends what comes before the keys of a space in the database.
+func (s stored) appendPrefix(b []byte, in space) []byte {
+	if in == idSpace {
+		return binary.BigEndian.AppendUint64(b, uint64(s.group)+idsApart)
+	}
+	return binary.BigEndian.AppendUint64(b, uint64(s.group))
 }
+
+func (s stored) keyIn(in space, key []byte) []byte {
+	return append(s.appendPrefix(make([]byte, 0, numberBytes+len(key)), in), key...)
+}
+
+func (s stored) fullKey(key []byte) []byte { return s.keyIn(space(key[0]), key) }
 
 // get returns nil if there is no such row.
 func (s stored) get(key []byte) ([]byte, error) {
@@ -231,32 +244,9 @@ func (s stored) getIfAny(key []byte) ([]byte, error) {
 	return value, errors.Join(err, it.Close())
 }
 
-func (s stored) iterate(lower, upper []byte) (*pebble.Iterator, error) {
-	return s.from.NewIter(&pebble.IterOptions{LowerBound: s.fullKey(lower), UpperBound: s.fullKey(upper)})
-}
-
-// valueAt never returns nil, which would stand for no row.
-func valueAt(it *pebble.Iterator) ([]byte, error) {
-	value, err := it.ValueAndErr()
-	if value == nil {
-		value = []byte{}
-	}
-	return value, err
-}
-
 // scan visits the rows from lower to just below upper in order, until visit returns false. The bytes are valid only during the call.
 func (s stored) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	it, err := s.iterate(lower, upper)
-	if err != nil {
-		return err
-	}
-	defer it.Close()
-	for it.First(); it.Valid(); it.Next() {
-		if value, err := valueAt(it); err != nil || !visit(it.Key()[numberBytes:], value) {
-			return err
-		}
-	}
-	return it.Error()
+	return layers{stored: s}.scan(lower, upper, visit)
 }
 
 // head returns the zero head and stamp if the group has no state.

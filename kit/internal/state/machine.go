@@ -96,6 +96,9 @@ var (
 
 // Open opens a group's machine. It calls report, which must not block, whenever the group's state has changed.
 func (db *DB) Open(group afloat.GroupID, rules Rules, report func(afloat.GroupID, Work)) (*Machine, afloat.Stamp, error) {
+	if group == 0 || group >= idsApart {
+		return nil, afloat.Stamp{}, fmt.Errorf("a group of the kit has a number from 1 to 2⁶³-1, and not %d", group)
+	}
 	m := &Machine{db: db, rules: rules, report: report, series: db.seriesOf(group), rows: rows{stored: stored{db.engine, group}}}
 	err := db.Err()
 	if err == nil {

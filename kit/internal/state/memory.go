@@ -29,7 +29,7 @@ func (p *pool) note(noted *int, bytes int) {
 // memory is a database's part in that.
 type memory struct {
 	cached, pending pool
-	// filters is their part of cached, and keys counts the idempotency keys that they are for. building is full while one is built.
+	// filters is the memory of those, and keys counts the idempotency keys that they are for. building is full while one is built.
 	filters, keys pool
 	building      chan struct{}
 

@@ -47,8 +47,12 @@ func (r *rows) tableOf(key []byte) *table {
 }
 
 // peek is get, but that the value is valid only until the next change.
-func (r *rows) peek(key []byte) ([]byte, error) {
-	if known := r.tableOf(key).get(key); known != nil {
+func (r *rows) peek(key []byte) ([]byte, error) { return r.lookUp(key, touched) }
+
+// lookUp adds some flags to a row that it finds in memory.
+func (r *rows) lookUp(key []byte, flags byte) ([]byte, error) {
+	if known, _ := r.tableOf(key).find(key, tagOf(key)); known != nil {
+		known[0] |= flags
 		return known.value(), nil
 	}
 	if r.writing != nil {
@@ -95,7 +99,7 @@ func (r *rows) keepForUndo(b []byte) []byte {
 
 // set changes a row, or with nil deletes it.
 func (r *rows) set(key, value []byte) error {
-	old, err := r.peek(key)
+	old, err := r.lookUp(key, 0) // A row that one command reads and changes has not been used twice.
 	if err == nil && (old != nil || value != nil) {
 		r.replace(key, old, value)
 	}

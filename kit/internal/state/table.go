@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 )
 
 // A host keeps millions of rows in memory. As a map they would take three times the room, and the garbage collector would follow
@@ -71,6 +72,8 @@ type table struct {
 	// index has a tag and a place for each live record, at the tag's home or behind it without a gap. No tag is 0.
 	index []uint64
 	count int
+	// expected is how many rows the first index is made for.
+	expected int
 	// first is the place at which the chunks begin.
 	chunks [][]byte
 	first  place
@@ -126,7 +129,7 @@ func (t *table) get(key []byte) record {
 // put stores a value, or nil for no row, and adds some flags. onlyHere is not added to a record that is dirty already.
 func (t *table) put(key, value []byte, flags byte) {
 	if 4*t.count >= 3*len(t.index) {
-		t.resize(max(16, 2*len(t.index)))
+		t.resize(max(16, 2*len(t.index), 1<<bits.Len(uint(t.expected*4/3))))
 	}
 	tag := tagOf(key)
 	r, i := t.find(key, tag)

@@ -2,8 +2,10 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/btree"
 )
 
@@ -20,37 +22,53 @@ func (l layers) get(key []byte) ([]byte, error) {
 	return l.stored.get(key)
 }
 
-// scan is [stored.scan] with the changes.
-func (l layers) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	it, err := l.stored.iterate(lower, upper)
+// scan is [stored.scan] with the changes, which may be nil.
+func (l layers) scan(lower, upper []byte, visit func(key, value []byte) bool) (err error) {
+	more := true
+	for _, end := range [...][]byte{{byte(idSpace)}, {byte(idSpace + 1)}, upper} {
+		if bytes.Compare(upper, end) < 0 {
+			end = upper
+		}
+		if more && err == nil && bytes.Compare(lower, end) < 0 {
+			more, err = l.scanAdjacent(lower, end, visit)
+			lower = end
+		}
+	}
+	return err
+}
+
+// scanAdjacent is scan for rows that lie together in the database. It reports whether visit wants more.
+func (l layers) scanAdjacent(lower, upper []byte, visit func(key, value []byte) bool) (more bool, err error) {
+	it, err := l.stored.from.NewIter(&pebble.IterOptions{LowerBound: l.stored.fullKey(lower), UpperBound: l.stored.keyIn(space(lower[0]), upper)})
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer it.Close()
 	it.First()
-	more := true
+	more = true
 	storedBelow := func(limit []byte) {
 		for more && it.Valid() && bytes.Compare(it.Key()[numberBytes:], limit) < 0 {
 			var value []byte
-			if value, err = valueAt(it); err != nil || !visit(it.Key()[numberBytes:], value) {
-				more = false
-			} else {
+			if value, err = it.ValueAndErr(); value == nil { // That would stand for no row.
+				value = []byte{}
+			}
+			if more = err == nil && visit(it.Key()[numberBytes:], value); more {
 				it.Next()
 			}
 		}
 		more = more && it.Error() == nil
 	}
-	l.changes.AscendRange(change{key: lower}, change{key: upper}, func(c change) bool {
-		if storedBelow(c.key); more && it.Valid() && bytes.Equal(it.Key()[numberBytes:], c.key) {
-			it.Next()
-		}
-		more = more && (c.value == nil || visit(c.key, c.value))
-		return more
-	})
-	if storedBelow(upper); err != nil {
-		return err
+	if l.changes != nil {
+		l.changes.AscendRange(change{key: lower}, change{key: upper}, func(c change) bool {
+			if storedBelow(c.key); more && it.Valid() && bytes.Equal(it.Key()[numberBytes:], c.key) {
+				it.Next()
+			}
+			more = more && (c.value == nil || visit(c.key, c.value))
+			return more
+		})
 	}
-	return it.Error()
+	storedBelow(upper)
+	return more, cmp.Or(err, it.Error())
 }
 
 // view is a group's state as it was between two changes. Any goroutine may read it while the machine goes on, and must close it.

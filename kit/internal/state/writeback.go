@@ -106,7 +106,7 @@ func (r *rows) takeChanges() table {
 		c[0] &^= dirty | onlyHere | unordered
 	}
 	t.dirty, t.unordered, t.dirtyBytes = nil, nil, 0
-	r.pending, r.ordered = table{}, nil
+	r.pending, r.ordered = table{expected: changes.count}, nil
 	return changes
 }
 
@@ -115,9 +115,9 @@ func (s stored) batchOf(engine *pebble.DB, t *table) *pebble.Batch {
 	changes := slices.DeleteFunc(t.flagged(make([]record, 0, len(t.dirty)), t.dirty, dirty), func(c record) bool { return c.is(absent) && c.is(onlyHere) })
 	slices.SortFunc(changes, func(a, b record) int { return bytes.Compare(a.key(), b.key()) })
 	b := engine.NewBatchWithSize(1024 + t.dirtyBytes + 4*len(changes))
-	full := s.fullKey(nil)
+	var full []byte
 	for _, c := range changes {
-		if full = append(full[:numberBytes], c.key()...); c.is(absent) {
+		if full = append(s.appendPrefix(full[:0], space(c.key()[0])), c.key()...); c.is(absent) {
 			_ = b.Delete(full, nil) // Only an indexed batch can fail.
 		} else {
 			_ = b.Set(full, c.value(), nil)
