@@ -50,7 +50,7 @@ type Service struct {
 	Name string
 	// Level and MinLevel are the highest and lowest application levels that this build supports, as in [statemachine.Kind]. 0 means 1.
 	Level, MinLevel uint16
-	// KeepIDs is how long a command's idempotency key and result are remembered, at least. The default is 24 hours, and the least is a minute.
+	// KeepIDs is how long a command's idempotency key and result are remembered, at least. They may stay for twice as long. The default is 24 hours, and the least is a minute.
 	// It travels with each command, so any build may change it.
 	KeepIDs time.Duration
 

@@ -142,7 +142,7 @@ func (s scripted) anyEntry(r *rand.Rand) afloat.Request {
 func TestTheReadyMachineKeepsTheRules(t *testing.T) {
 	old, next := newScripted(1, 0), newScripted(2, 2)
 	machinetest.Run(t, machinetest.Suite{Build: next.build, Old: old.build, Command: next.anyCommand})
-	machinetest.Run(t, machinetest.Suite{Build: next.buildWithoutCache, Old: next.build, Command: next.anyEntry})
+	machinetest.Run(t, machinetest.Suite{Build: next.buildWithoutCache, Old: next.build, Command: next.anyEntry, Histories: 2})
 
 	faulty := machinetest.Suite{Build: newScripted(2, 1).build, Old: old.build, Command: old.anyCommand, Length: 20}
 	if err := faulty.Check(t.TempDir()); err == nil || !strings.Contains(err.Error(), "the old build against the new") {

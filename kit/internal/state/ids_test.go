@@ -29,6 +29,7 @@ func countWithIDs(t *testing.T, m *Machine, at time.Duration, from, to int) uint
 }
 
 func TestNoIDIsMissedWhileFiltersAreBuiltOrLackMemory(t *testing.T) {
+	t.Parallel()
 	const ids = 6000
 	for cacheBytes, mostErrors := range map[int64]int{8 << 20: 10, 8 << 10: 500, 1 << 10: 1000} {
 		synctest.Test(t, func(t *testing.T) {

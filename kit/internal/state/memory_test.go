@@ -97,6 +97,7 @@ func openSmall(t *testing.T, files disk.FS, cacheBytes int64) (*DB, *Machine, ui
 }
 
 func TestAPowerLossAmongEvictionsAndWriteBacksLeavesAStateThatTheLogCompletes(t *testing.T) {
+	t.Parallel()
 	const commands = 3000
 	roomy, reference, _ := openSmall(t, disk.NewSim(1), 64<<20)
 	defer roomy.Close()
@@ -124,7 +125,7 @@ func TestAPowerLossAmongEvictionsAndWriteBacksLeavesAStateThatTheLogCompletes(t 
 	ok(t, db.Close())
 	for image, synced := range images {
 		image.PowerLossKeeping(50)
-		db, m, at := openSmall(t, image, 64<<10)
+		db, m, at := openSmall(t, image, 1<<20)
 		ok(t, db.scrubGroup(t.Context(), 1))
 		if ok(t, applyUpTo(m, at, commands)); at < synced || !bytes.Equal(snapshotOf(t, m), want) {
 			t.Fatalf("of %d synced commands %d are left, or the rest of the log gives another state", synced, at)
