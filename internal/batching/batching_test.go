@@ -1,6 +1,7 @@
 package batching
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -78,22 +79,64 @@ func TestABatchLeavesOnceAPeriodOrWithAPeersOrWhenFull(t *testing.T) {
 	}
 }
 
-func TestBatchingEndsSoonAfterABriefScarcityAndLastsThroughALongOne(t *testing.T) {
-	b := new(Host).NewBatcher()
-	for b.Period() == 0 {
-		run(b, 110*ms, ms, 100*ms, 40*ms)
+func TestBatchingEndsSoonAfterStallsThatDoNotReturn(t *testing.T) {
+	for _, length := range []time.Duration{0, time.Second, 3 * time.Second, time.Minute} {
+		b := batching(t)
+		run(b, length, ms, 100*ms, 40*ms)
+		if run(b, 2500*ms, ms, 0, 0); b.Period() != 0 {
+			t.Errorf("after %v more of stalls, the period is still %v", length, b.Period())
+		}
 	}
-	if run(b, firstSpell, ms, 0, 0); b.Period() != 0 {
-		t.Errorf("the period is still %v", b.Period())
-	}
+}
 
-	b = batching(t)
-	run(b, 3*time.Second, ms, 100*ms, 40*ms)
-	if run(b, time.Minute, ms, 0, 0); b.Period() != maxPeriod {
-		t.Errorf("the period is already %v", b.Period())
+// runOnAQuota is run with stalls whenever the period is short. It returns for how long that was so.
+func runOnAQuota(b *Batcher, length time.Duration) (stalling time.Duration) {
+	for end := b.now + length; b.now < end; {
+		if began := b.now; b.Period() < 2*ms {
+			run(b, 110*ms, ms, 60*ms, 40*ms)
+			stalling += b.now - began
+		} else {
+			run(b, 100*ms, ms, 0, 0)
+		}
 	}
-	if run(b, maxSpell, ms, 0, 0); b.Period() != 0 {
+	return stalling
+}
+
+func TestBatchingLastsThroughALongScarcityAndEndsAfterIt(t *testing.T) {
+	b := new(Host).NewBatcher()
+	runOnAQuota(b, 10*time.Second)
+	if stalling := runOnAQuota(b, 5*time.Minute); stalling > 3*time.Second {
+		t.Errorf("the host stalled for %v of five minutes", stalling)
+	}
+	if run(b, maxHold*3/2, ms, 0, 0); b.Period() != 0 {
 		t.Errorf("the period is still %v", b.Period())
+	}
+}
+
+func TestRareStallsDoNotKeepUpASpellThatABurstHasBegun(t *testing.T) {
+	b := batching(t)
+	if run(b, 5*time.Second, ms, 700*ms, 40*ms); b.Period() != 0 {
+		t.Errorf("the period is still %v", b.Period())
+	}
+}
+
+// A neighbour's bursts come at random, whatever this host does.
+func TestAHostSeldomBatchesBetweenANeighboursBursts(t *testing.T) {
+	for _, c := range []struct{ burst, meanGap time.Duration }{{500 * ms, 3 * time.Second}, {2 * time.Second, 10 * time.Second}, {5 * time.Second, 30 * time.Second}} {
+		b, r := new(Host).NewBatcher(), rand.New(rand.NewPCG(1, 2))
+		var calm, batched int
+		for b.now < time.Hour {
+			run(b, c.burst, ms, 100*ms, time.Duration(20+r.IntN(60))*ms)
+			for end := b.now + time.Duration(r.ExpFloat64()*float64(c.meanGap)); b.now < end; calm++ {
+				if run(b, 100*ms, ms, 0, 0); b.Period() >= ms {
+					batched++
+				}
+			}
+		}
+		t.Logf("%+v: the host batches in %d%% of the calm time", c, 100*batched/calm)
+		if batched > calm/4 {
+			t.Error("that is more than a quarter")
+		}
 	}
 }
 

@@ -12,15 +12,21 @@ const (
 	payoff = 100
 	// They add at most maxDebtAtOnce in each debtWindow, so that one long pause, such as an election, changes nothing.
 	debtWindow, maxDebtAtOnce = 250 * time.Millisecond, 25 * time.Millisecond
-	// These are the debts that begin a spell of batching, and renew one.
-	beginningDebt, renewingDebt = 4 * maxDebtAtOnce, maxDebtAtOnce + minStall
+	// beginningDebt begins a spell of batching, and doublingDebt doubles its period.
+	beginningDebt, doublingDebt = 4 * maxDebtAtOnce, maxDebtAtOnce + minStall
+	// Each spell whose stalls do not return doubles the debt that begins the next, up to mostBeginningDebt.
+	mostBeginningDebt = 4 * beginningDebt
 
-	// The period is at its longest for half of a spell, and then shrinks to nothing, to find out whether
-	// the scarcity is over. Each renewal is longer, since finding out that it is not costs some stalls.
-	firstSpell, maxSpell, spellGrowth = 10 * time.Second, 160 * time.Second, 4
+	// The period is held, and then shrinks to nothing in half as long again: the slower that is, the shorter the first stall on a quota.
+	// The probe is that time, and watchTime more.
+	watchTime = 2 * time.Second
+	// Stalls that fill relapseFactor times more of the probe than of the hold are a relapse, and only that makes the next hold longer.
+	firstHold, maxHold, holdGrowth, relapseFactor = 1500 * time.Millisecond, 12 * time.Second, 4, 4
 
-	// Batching goes on beyond its first trialTime only if it has left less than curedShare of the stalls.
-	trialTime, curedShare = firstSpell / 2, 0.75
+	// Stalls that go on during a hold are judged from trialTime on. Batching ends unless it has left less than curedShare of them.
+	trialTime, curedShare = 3 * time.Second, 0.75
+	// memory is how long the outcome of a spell bears on the next, and quietTime how long clients that wait for their answers do.
+	memory, quietTime = 160 * time.Second, 10 * time.Second
 
 	// Waiting is in vain if fewer than one request in minLateShare arrives in the second half of a period.
 	// Then the clients are waiting for their answers and would only be slowed.
@@ -28,67 +34,78 @@ const (
 )
 
 // scarcity finds, from a host's stalls, the period with which it should batch.
+//
+// Stalls have two kinds of cause. Those of a quota stay away while the host batches, and return as soon as it stops. Those of
+// a neighbour come and go whatever the host does. So a spell ends within 2.5 s of its last stall, unless a probe has shown the first kind.
 type scarcity struct {
 	stalledUntil time.Duration // when the last stall ended
 	debt         time.Duration // as of then
 	windowEnd    time.Duration
 	windowDebt   time.Duration // how much has been added in this window
 
-	// The spell lasts until spellEnd. fullPeriod is the period in its first half.
-	spell, spellEnd, fullPeriod time.Duration
-	// Stalls that return before relapseUntil renew the spell although it has ended, since sparse ones take longer to add up than a period takes to shrink.
-	relapseUntil time.Duration
+	// The period is fullPeriod until holdEnd, and nothing from spellEnd. The probe lasts from holdEnd to probeEnd.
+	fullPeriod, hold, holdEnd, spellEnd, probeEnd time.Duration
 
-	// The host has stalled for stalledTime since sampledFrom, which is when the debt began to grow, or the trial began.
-	sampledFrom, stalledTime time.Duration
-	// onTrial means that batching has yet to show that it helps. Before the trial, stalls filled unbatchedShare of the time.
-	onTrial        bool
-	unbatchedShare float64
+	// unbatched is the sample of the stalls that began the spell. It starts when the debt begins to grow.
+	unbatched, held, probed sample
+	unbatchedShare          float64
 	// Stalls filled incurableShare of the last trial that failed. That is believed until incurableUntil.
 	incurableShare float64
 	incurableUntil time.Duration
+	// A spell needs doubtedDebt to begin until doubtedUntil, since the last has had no relapse.
+	doubtedDebt, doubtedUntil time.Duration
 
 	// quietUntil is when a spell may begin again, after the clients were found to wait for their answers.
 	quietUntil             time.Duration
 	arrivals, lateArrivals int
 }
 
+// sample is how long the host has stalled since some time.
+type sample struct{ from, stalled time.Duration }
+
+func (s sample) share(until time.Duration) float64 {
+	return float64(s.stalled) / float64(max(until-s.from, debtWindow))
+}
+
 // period is 0 outside a spell.
 func (s *scarcity) period(now time.Duration) time.Duration {
-	left := s.spellEnd - now
-	if left <= 0 {
+	if now >= s.spellEnd {
 		return 0
 	}
-	return min(s.fullPeriod, time.Duration(float64(2*s.fullPeriod)*float64(left)/float64(s.spell)))
+	return time.Duration(float64(s.fullPeriod) * min(1, float64(s.spellEnd-now)/float64(s.spellEnd-s.holdEnd)))
 }
 
 // noteStall takes in a stall that has just ended. Unless there are requests to feel it, it is taken for work that passes,
-// such as creating or restarting very many groups, and makes no spell longer.
+// such as creating or restarting very many groups, and makes no hold longer.
 func (s *scarcity) noteStall(now, took time.Duration, felt bool) {
 	if now < s.quietUntil || now < s.stalledUntil {
 		return
 	}
-	batching := now < s.spellEnd
-	s.addDebt(now, took, batching)
-	if batching && s.onTrial && now-s.sampledFrom >= trialTime {
-		if s.onTrial = false; s.stalledShare(now) > curedShare*s.unbatchedShare {
-			s.incurableShare, s.incurableUntil = s.stalledShare(now), now+maxSpell
-			s.endSpell(now)
-		}
+	took = min(took, now-s.stalledUntil) // Many commits report one stall.
+	s.addDebt(now, took)
+	if now < s.holdEnd {
+		s.held.stalled += took
+	} else {
+		s.probed.stalled += took
 	}
+	heldShare := s.held.share(min(now, s.holdEnd))
 	switch {
-	case now < s.relapseUntil && s.debt >= renewingDebt:
-		s.renewSpell(now, felt)
-	case !batching && s.debt >= beginningDebt:
-		s.beginTrial(now)
+	case now < s.probeEnd && now-s.held.from >= trialTime && heldShare > curedShare*s.unbatchedShare:
+		s.incurableShare, s.incurableUntil, s.doubtedUntil = heldShare, now+memory, 0
+		s.endSpell(now)
+	case now < s.holdEnd:
+		s.prolong(now)
+	case now < s.probeEnd && s.probed.share(now) > relapseFactor*heldShare:
+		s.relapse(now, felt)
+	case s.debt >= s.neededDebt(now):
+		s.beginSpell(now)
 	}
 }
 
-func (s *scarcity) addDebt(now, took time.Duration, batching bool) {
-	took = min(took, now-s.stalledUntil) // Many commits report one stall.
-	s.stalledTime += took
-	if s.debt = max(0, s.debt-(now-s.stalledUntil)/payoff); s.debt == 0 && !batching {
-		s.sampledFrom, s.stalledTime = now, 0
+func (s *scarcity) addDebt(now, took time.Duration) {
+	s.unbatched.stalled += took
+	if s.debt = max(0, s.debt-(now-s.stalledUntil)/payoff); s.debt == 0 {
+		s.unbatched = sample{from: now}
 	}
 	if now >= s.windowEnd {
 		s.windowEnd, s.windowDebt = now+debtWindow, 0
@@ -99,37 +116,48 @@ func (s *scarcity) addDebt(now, took time.Duration, batching bool) {
 	s.debt += added
 }
 
-func (s *scarcity) stalledShare(now time.Duration) float64 {
-	return float64(s.stalledTime) / float64(now-s.sampledFrom)
+func (s *scarcity) neededDebt(now time.Duration) time.Duration {
+	if now < s.doubtedUntil {
+		return s.doubtedDebt
+	}
+	return beginningDebt
 }
 
-// beginTrial begins a first spell, unless the stalls are hardly more than batching has lately failed to cure.
-func (s *scarcity) beginTrial(now time.Duration) {
-	s.debt, s.unbatchedShare = 0, s.stalledShare(now)
+// beginSpell does nothing if the stalls are hardly more than batching has lately failed to cure.
+func (s *scarcity) beginSpell(now time.Duration) {
+	s.debt, s.unbatchedShare = 0, s.unbatched.share(now)
 	if now < s.incurableUntil && s.incurableShare > curedShare*s.unbatchedShare {
 		return
 	}
-	s.onTrial, s.sampledFrom, s.stalledTime = true, now, 0
-	s.spell, s.fullPeriod = firstSpell, firstPeriod
-	s.beginSpell(now)
+	s.doubtedDebt, s.doubtedUntil = min(2*s.neededDebt(now), mostBeginningDebt), now+memory
+	s.hold, s.fullPeriod, s.held = firstHold, firstPeriod, sample{from: now}
+	s.holdUntil(now + firstHold)
 }
 
-func (s *scarcity) renewSpell(now time.Duration, longer bool) {
-	if s.period(now) == s.fullPeriod {
+// prolong follows a stall that batching has not prevented. Such stalls keep a hold up only for its trial, since they may be a neighbour's.
+func (s *scarcity) prolong(now time.Duration) {
+	if s.debt >= doublingDebt {
 		s.fullPeriod = min(2*s.fullPeriod, maxPeriod)
 	}
-	if longer {
-		s.spell = min(spellGrowth*s.spell, maxSpell)
-	}
-	s.beginSpell(now)
+	s.holdUntil(max(s.holdEnd, min(now+firstHold, s.held.from+trialTime)))
 }
 
-func (s *scarcity) beginSpell(now time.Duration) {
-	s.spellEnd, s.relapseUntil, s.debt = now+s.spell, now+s.spell+firstSpell, 0
+func (s *scarcity) relapse(now time.Duration, felt bool) {
+	if felt {
+		s.hold = min(holdGrowth*s.hold, maxHold)
+	}
+	s.held, s.debt, s.doubtedUntil = sample{from: now}, 0, 0
+	s.holdUntil(now + s.hold)
+}
+
+func (s *scarcity) holdUntil(end time.Duration) {
+	s.holdEnd, s.spellEnd, s.probeEnd, s.probed = end, end+s.hold/2, end+s.hold/2+watchTime, sample{from: end}
 }
 
 // endSpell follows a finding that batching is in vain.
-func (s *scarcity) endSpell(now time.Duration) { s.spellEnd, s.relapseUntil, s.debt = now, now, 0 }
+func (s *scarcity) endSpell(now time.Duration) {
+	s.holdEnd, s.spellEnd, s.probeEnd, s.debt = now, now, now, 0
+}
 
 // noteArrivals takes in requests that have come so long after their period began.
 func (s *scarcity) noteArrivals(now, intoPeriod time.Duration, requests int) {
@@ -145,7 +173,7 @@ func (s *scarcity) noteArrivals(now, intoPeriod time.Duration, requests int) {
 	}
 	if s.lateArrivals*minLateShare < s.arrivals {
 		s.endSpell(now)
-		s.quietUntil = now + firstSpell
+		s.quietUntil = now + quietTime
 	}
 	s.arrivals, s.lateArrivals = 0, 0
 }
