@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 func TestRecordsKeepTheirBytes(t *testing.T) {
@@ -45,7 +46,7 @@ func FuzzEntry(f *testing.F) {
 		check(t, batch.Set(key, value, nil))
 		it := must(batch.NewIter(nil))
 		defer it.Close()
-		entries, err := readEntries(it, 7, 1, 1, 1<<30)
+		entries, err := (&spillReader{fs: disk.NewSim(1), spills: new(spills)}).readEntries(it, 7, 1, 1, 1<<30)
 		if !errors.Is(err, backend.ErrDamaged) && (len(entries) != 1 || entries[0].Index != 1) {
 			t.Fatalf("got %v, %v", entries, err)
 		}

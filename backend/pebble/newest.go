@@ -1,7 +1,6 @@
 package pebble
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -26,7 +25,7 @@ func (r runPlace) compare(s runPlace) int {
 
 // lookUpNewest returns the entries from first to last if the newest commit has them in a few runs, and nil otherwise.
 // It returns nil after any failure too, and leaves it to an iterator to explain that.
-func (b *instance) lookUpNewest(group backend.GroupID, first, last uint64) (entries []backend.Entry) {
+func (b *instance) lookUpNewest(reader *spillReader, group backend.GroupID, first, last uint64) (entries []backend.Entry) {
 	runs, commits := b.newestRuns(group, first, last)
 	for _, run := range runs {
 		k := entryKey(group, run.last)
@@ -34,7 +33,7 @@ func (b *instance) lookUpNewest(group backend.GroupID, first, last uint64) (entr
 		if err != nil {
 			return nil
 		}
-		entries, err = appendRun(entries, k, bytes.Clone(value), group)
+		entries, err = reader.appendRun(entries, k, value, group)
 		if held.Close() != nil || err != nil {
 			return nil
 		}

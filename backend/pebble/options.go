@@ -23,9 +23,13 @@ const maxCompactions = 2
 // blockBytes is the size of a block, in tables and in value files.
 const blockBytes = 16 << 10
 
-type settings struct{ memtableBytes int64 }
+type settings struct {
+	memtableBytes int64
+	// spillBytes is the size from which a batch spills. To write that much a second time takes longer than one more sync.
+	spillBytes int
+}
 
-var defaultSettings = settings{memtableBytes: 16 << 20}
+var defaultSettings = settings{memtableBytes: 16 << 20, spillBytes: 256 << 10}
 
 // engineOptions leaves the comparer and the merger alone, so that any program can open the database.
 func (b *instance) engineOptions(s settings) *pebble.Options {

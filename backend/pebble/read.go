@@ -1,7 +1,7 @@
 package pebble
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,9 +40,21 @@ func (b *instance) Replica(group backend.GroupID) (backend.Replica, error) {
 	return b.groups.Replica(group)
 }
 
-func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
+func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	for {
+		removals := b.spills.removals.Load()
+		entries, err := b.entries(group, first, last, maxBytes)
+		if !errors.Is(err, backend.ErrDamaged) || b.spills.removals.Load() == removals { // Otherwise its view may have pointed into a file that has gone.
+			return entries, err
+		}
+	}
+}
+
+func (b *instance) entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
+	reader := b.newSpillReader()
+	defer reader.close()
 	err = b.use(func() error {
-		if entries = b.lookUpNewest(group, first, last); entries != nil {
+		if entries = b.lookUpNewest(reader, group, first, last); entries != nil {
 			entries, _ = upTo(entries, maxBytes)
 			return nil
 		}
@@ -50,7 +62,7 @@ func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes i
 		if err != nil {
 			return err
 		}
-		entries, err = readEntries(it, group, first, last, maxBytes)
+		entries, err = reader.readEntries(it, group, first, last, maxBytes)
 		if closeErr := it.Close(); closeErr != nil {
 			err = pebbledb.Classify(closeErr)
 		}
@@ -75,11 +87,11 @@ func (b *instance) iterate(group backend.GroupID, first, last uint64) (*pebble.I
 	return b.db.NewIter(runsOf(group, first, last))
 }
 
-func readEntries(it *pebble.Iterator, group backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+func (r *spillReader) readEntries(it *pebble.Iterator, group backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries := make([]backend.Entry, 0, min(last-first+1, 256))
 	next := first
 	for valid := it.First(); valid; valid = it.Next() {
-		read, err := appendRunAt(entries, it, group)
+		read, err := r.appendRunAt(entries, it, group)
 		if err != nil {
 			return nil, err
 		}
@@ -107,10 +119,10 @@ func upTo(entries []backend.Entry, maxBytes int) (_ []backend.Entry, left int) {
 }
 
 // appendRunAt appends a copy of the run that an iterator is at.
-func appendRunAt(entries []backend.Entry, it *pebble.Iterator, group backend.GroupID) ([]backend.Entry, error) {
+func (r *spillReader) appendRunAt(entries []backend.Entry, it *pebble.Iterator, group backend.GroupID) ([]backend.Entry, error) {
 	value, err := valueOf(it)
 	if err != nil {
 		return nil, pebbledb.Classify(err)
 	}
-	return appendRun(entries, it.Key(), bytes.Clone(value), group)
+	return r.appendRun(entries, it.Key(), value, group)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -69,30 +70,47 @@ func (t tail) before(index uint64) tail {
 	return t
 }
 
-// stageRuns adds the entries of a tail that follow the base to a Pebble batch, in runs of at most so many entries.
-func (b *instance) stageRuns(changes *pebble.Batch, group backend.GroupID, t tail, base uint64, mostEntries int) {
-	var last uint64
-	run, count := b.scratch[:0], 0
-	finish := func() {
-		_ = changes.Set(entryKey(group, last), run, nil)
-		b.newest = append(b.newest, runPlace{group, last + 1 - uint64(count), last})
-		run, count = run[:0], 0
-	}
-	for _, piece := range t {
-		for i := range piece {
-			e := &piece[i]
-			if count == mostEntries || count > 0 && len(run)+e.Size() > runBytes {
-				finish()
-			}
-			if e.Index > base {
-				run, count, last = backend.AppendEntry(run, e), count+1, e.Index
+// runs yields the entries that follow a base, in runs of at most so many entries and about so many bytes.
+// Each is gathered in scratch, and is valid only until the next.
+func (t tail) runs(base uint64, mostEntries, mostBytes int, scratch *[]backend.Entry) iter.Seq[[]backend.Entry] {
+	return func(yield func([]backend.Entry) bool) {
+		run, bytes := (*scratch)[:0], 0
+		defer func() { clear(run); *scratch = run }()
+		for _, piece := range t {
+			for i := range piece {
+				e := &piece[i]
+				if len(run) == mostEntries || len(run) > 0 && bytes+e.Size() > mostBytes {
+					if !yield(run) {
+						return
+					}
+					clear(run)
+					run, bytes = run[:0], 0
+				}
+				if e.Index > base {
+					run, bytes = append(run, *e), bytes+e.Size()
+				}
 			}
 		}
+		if len(run) > 0 {
+			yield(run)
+		}
 	}
-	if count > 0 {
-		finish()
+}
+
+// stageRuns adds the entries of a tail that follow the base to a Pebble batch, in runs of at most so many entries.
+func (b *instance) stageRuns(changes *pebble.Batch, group backend.GroupID, t tail, base uint64, mostEntries int) {
+	for run := range t.runs(base, mostEntries, runBytes, &b.run) {
+		b.scratch = b.scratch[:0]
+		for i := range run {
+			b.scratch = backend.AppendEntry(b.scratch, &run[i])
+		}
+		b.stageRun(changes, runPlace{group, run[0].Index, run[len(run)-1].Index}, b.scratch)
 	}
-	b.scratch = run
+}
+
+func (b *instance) stageRun(changes *pebble.Batch, at runPlace, value []byte) {
+	_ = changes.Set(entryKey(at.group, at.last), value, nil)
+	b.newest = append(b.newest, at)
 }
 
 // survivors returns the entries before a cut that share a stored run with the entry at the cut, and so must be written again.
@@ -109,7 +127,9 @@ func (b *instance) survivors(changes *pebble.Batch, group backend.GroupID, cut u
 	} else if bytes.Equal(it.Key(), entryKey(group, cut-1)) {
 		return nil, nil
 	}
-	run, err := appendRunAt(nil, it, group)
+	reader := b.newSpillReader()
+	defer reader.close()
+	run, err := reader.appendRunAt(nil, it, group)
 	if errors.Is(err, backend.ErrDamaged) || err == nil && run[0].Index >= cut {
 		return nil, changes.Set(entryKey(group, cut-1), nil, nil)
 	} else if err != nil {

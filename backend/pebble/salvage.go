@@ -27,11 +27,14 @@ import (
 // lost. The log is read here, since Pebble stops at the first damage. If commits are missing, the states are also taken straight from
 // every sound table, since the manifest may have lost those.
 
-// salvager collects the entries themselves, if they are from the log. The place of an entry in a table is nil.
+// loggedRun is the key and the value of a run in Pebble's log.
+type loggedRun struct{ key, value []byte }
+
+// salvager collects the run of each entry, if that is from the log. The place of an entry in a table is nil.
 type salvager struct {
 	*instance
 	view  *tablesOnly
-	found salvage.Index[*backend.Entry]
+	found salvage.Index[*loggedRun]
 	// damaged has the paths of the tables that fail a checksum, and have no duplicate.
 	damaged map[string]bool
 	// loose has the newest record under each state's key in any sound table, and looseCommits the highest count of commits in those.
@@ -283,9 +286,19 @@ func (v *salvager) collectLooseStates() {
 }
 
 // read is a [salvage.Reader].
-func (v *salvager) read(group backend.GroupID, first uint64, values []*backend.Entry, maxBytes int) (entries []backend.Entry, err error) {
-	if values[0] != nil {
-		return []backend.Entry{*values[0]}, nil
+func (v *salvager) read(group backend.GroupID, first uint64, values []*loggedRun, maxBytes int) (entries []backend.Entry, err error) {
+	reader := v.newSpillReader()
+	defer reader.close()
+	if run := values[0]; run != nil {
+		if entries, err = reader.appendRun(nil, run.key, run.value, group); err != nil {
+			return nil, err
+		}
+		n := 1
+		for n < len(values) && values[n] == run {
+			n++
+		}
+		entries, _ = upTo(entries[first-entries[0].Index:][:n], maxBytes)
+		return entries, nil
 	}
 	last := first
 	for n := 1; n < min(len(values), maxBytes) && values[n] == nil; n++ {
@@ -296,7 +309,7 @@ func (v *salvager) read(group backend.GroupID, first uint64, values []*backend.E
 		if err != nil {
 			return err
 		}
-		entries, err = readEntries(it, group, first, last, maxBytes)
+		entries, err = reader.readEntries(it, group, first, last, maxBytes)
 		return cmp.Or(pebbledb.Classify(it.Close()), err)
 	})
 	return entries, err

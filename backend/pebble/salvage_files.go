@@ -200,7 +200,7 @@ func upToLastEntry(front []byte) (whole []byte) {
 	}
 }
 
-func (c commit) replay(found *salvage.Index[*backend.Entry]) {
+func (c commit) replay(found *salvage.Index[*loggedRun]) {
 	replayRecord(c.batch, found)
 	for _, part := range c.parts {
 		found.Gap()
@@ -211,7 +211,7 @@ func (c commit) replay(found *salvage.Index[*backend.Entry]) {
 }
 
 // replayRecord reads back what stage has written.
-func replayRecord(record []byte, found *salvage.Index[*backend.Entry]) {
+func replayRecord(record []byte, found *salvage.Index[*loggedRun]) {
 	for r := batchrepr.Read(record); ; {
 		kind, k, value, ok, _ := r.Next() // the first reading has met any error
 		if !ok {
@@ -228,9 +228,13 @@ func replayRecord(record []byte, found *salvage.Index[*backend.Entry]) {
 				found.SetState(state)
 			}
 		case isEntry && set:
-			run, _ := appendRun(nil, k, value, group) // one that is malformed leaves a hole
-			for i := range run {
-				found.Add(group, run[i].Index, &run[i])
+			p, isSpilled := decodePointer(value)
+			if !isSpilled {
+				entries, _ := appendRun(nil, k, value, group) // one that is malformed leaves a hole
+				p.entries = uint64(len(entries))
+			}
+			for run, left := (&loggedRun{k, value}), p.entries; left > 0; left-- {
+				found.Add(group, indexOf(k)+1-left, run)
 			}
 		case isEntry && bytes.Equal(value, entryKey(group, math.MaxUint64)): // any other range is what a new base has dropped
 			found.Cut(group, indexOf(k))

@@ -98,6 +98,10 @@ func (b *instance) runSweeps(ctx context.Context) {
 				}
 				return pebbledb.Classify(err)
 			})
+			if err := b.sweepSpills(scarce); err != nil && b.fuse.Cause() == nil {
+				b.options.Logger.Warn("could not give back the space of spill files; the next sweep tries again", "err", err)
+				s.dropped.Store(true)
+			}
 			last = time.Now()
 		}
 		if scarce {
