@@ -29,7 +29,8 @@ func (m *mirror) verifyAbreast() {
 	var entries, bytes atomic.Int64
 	m.s.inParallel(len(groups), func(i int) {
 		for left := each; left > 0; {
-			n, size := m.verifyNext(m.shadows[groups[i]], left)
+			n, size := m.verifyNext(m.shadows[groups[i]], min(left, pieceBytes))
+			m.yield()
 			entries.Add(int64(n))
 			bytes.Add(int64(size))
 			if left -= size; n == 0 {

@@ -8,11 +8,14 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/background"
 )
 
 const (
 	// stepBytes is about how much one step copies or verifies.
 	stepBytes = 1 << 20
+	// pieceBytes is about how much of that is read between two chances to yield the processor.
+	pieceBytes = 128 << 10
 	// turnCostBytes is what a step counts for each look at a group, so that it
 	// is bounded however small the groups are.
 	turnCostBytes = 2 << 10
@@ -287,6 +290,7 @@ func (m *mirror) takeTurns(some func(c *shadow, goal extent) (done bool, err err
 			if done, err = some(c, *m.goal); err != nil {
 				return err
 			}
+			m.yield()
 		}
 		if done {
 			m.todo, m.goal = m.todo[1:], nil
@@ -294,6 +298,16 @@ func (m *mirror) takeTurns(some func(c *shadow, goal extent) (done bool, err err
 		}
 	}
 	return nil
+}
+
+// yield lets requests have the processor, unless the writer waits for this very work. A whole step would keep them waiting for milliseconds.
+func (m *mirror) yield() {
+	m.s.mu.Lock()
+	may := m.s.running && m.s.hold == nil && !m.s.wayBackIsAway()
+	m.s.mu.Unlock()
+	if may {
+		background.Yield()
+	}
 }
 
 // endCopying attaches the mirror once a pass has had little to copy, and goes on to verify it if that is due.

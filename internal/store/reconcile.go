@@ -303,7 +303,7 @@ func lastAgreed(base, last uint64, agree func(index uint64) (bool, error)) (uint
 }
 
 func (m *mirror) copyEntries(c *shadow) error {
-	entries, err := m.readAuthority(c.group, c.have.last+1, min(endOfRange(c.have.last+1), c.want.last), m.stride-m.spent)
+	entries, err := m.readAuthority(c.group, c.have.last+1, min(endOfRange(c.have.last+1), c.want.last), min(m.stride-m.spent, pieceBytes))
 	if err != nil {
 		return err
 	}

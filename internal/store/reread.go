@@ -52,7 +52,7 @@ func (c *shadow) rereadNext(mirror backend.Source, maxBytes int) (count, bytes i
 
 func (m *mirror) rereadEntries(c *shadow) error {
 	first, _ := c.toReread()
-	count, bytes, err := c.rereadNext(m, m.stride-m.spent)
+	count, bytes, err := c.rereadNext(m, min(m.stride-m.spent, pieceBytes))
 	if err != nil {
 		if m.moved(c.group, min(first, c.want.state.Snapshot.Index+1), c.checked) { // a sum may reach beyond what is in doubt
 			return errMoved

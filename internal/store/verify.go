@@ -53,13 +53,14 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 		if len(c.digests) > 0 && c.digests[0].first > first {
 			last = min(last, c.digests[0].first-1)
 		}
-		entries, err := m.readAuthority(c.group, first, last, (m.stride-m.spent)/2)
+		most := min((m.stride-m.spent)/2, pieceBytes)
+		entries, err := m.readAuthority(c.group, first, last, most)
 		upTo := m.standsInUpTo(c, first)
 		if upTo == everything && errors.Is(err, syscall.EIO) { // the damage that has lasted may be another group's
-			entries, err = m.readAuthority(c.group, first, last, (m.stride-m.spent)/2)
+			entries, err = m.readAuthority(c.group, first, last, most)
 		}
 		if first <= upTo && m.passesOver(err) {
-			entries, err = m.readStandIn(c.group, first, min(last, upTo), (m.stride-m.spent)/2)
+			entries, err = m.readStandIn(c.group, first, min(last, upTo), most)
 		}
 		if err != nil {
 			return err
@@ -121,7 +122,10 @@ func (m *mirror) verifyChunk(c *shadow) error {
 	if b.checked == 0 {
 		b.sum = sha256.New()
 	}
-	b.sum.Write(chunk)
+	for piece := range slices.Chunk(chunk, pieceBytes) {
+		m.yield()
+		b.sum.Write(piece)
+	}
 	m.tally.verifiedBytes += int64(len(chunk))
 	switch b.checked++; {
 	case b.checked < c.wantChunks() || bytes.Equal(b.sum.Sum(nil), c.want.state.Snapshot.Sum[:]):
