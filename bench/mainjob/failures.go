@@ -61,13 +61,32 @@ func crash(r *rig) error {
 	)
 }
 
-// kill finds the fleet's peak through its clients, in a closed loop, and then kills hosts at 70% of that.
-// The probe stops at the first write that fails, so no peak hides a failure.
+// kill kills hosts at 70% of the peak.
 func kill(r *rig) error {
+	return r.nearPeak(oldRelease, func() error { return r.killEach(victims...) })
+}
+
+// power has hosts on Pebble fall silent at 70% of the peak, as in a loss of power, and starts them again after three seconds.
+// Its first second is the phase "lost", and the next two are "without".
+func power(r *rig) error {
+	down := func(id afloat.HostID) error {
+		return inTurn(
+			func() error { return r.cluster.signal(id, syscall.SIGSTOP) },
+			func() error { return r.hold("lost", time.Second, id) },
+			func() error { return r.hold("without", 2*time.Second, id) },
+		)
+	}
+	back := func(id afloat.HostID) error { return errors.Join(r.cluster.kill(r.ctx, id), r.start(id, "")) }
+	return r.nearPeak(newRelease, func() error { return r.afflict("lost", victims[:min(r.rounds, len(victims))], 0, down, back) })
+}
+
+// nearPeak finds the fleet's peak through its clients, in a closed loop, and then runs a step at 70% of that.
+// The probe stops at the first write that fails, so no peak hides a failure.
+func (r *rig) nearPeak(release string, step func() error) error {
 	const clients = 8
 	probeWrites := int(r.scale * 2e6)
 	s := r.wide()
-	s.valueBytes, s.aged = 0, false
+	s.valueBytes, s.aged, s.release = 0, false, release
 	if err := r.up(s); err != nil {
 		return err
 	}
@@ -83,6 +102,6 @@ func kill(r *rig) error {
 			return r.offerFrom(clients, load.Options{Rate: 0.7 * peak / clients, Mix: load.Mix{Set: 1}})
 		},
 		func() error { return r.hold("rest", min(r.duration, 5*time.Second)) },
-		func() error { return r.killEach(victims...) },
+		step,
 	)
 }

@@ -31,7 +31,7 @@ var scenarios = map[string]func(*rig) error{
 	"migrate": migrate, "copy": copyAcross, "tight": tight, "crowded": crowded,
 	"switches": switches, "bytes": bytesWritten, "storm": storm, "long-log": longLog,
 	"rollout": rollout, "tail": tail, "many": many, "cost": cost, "mirror": mirror,
-	"restart": restart, "freeze": freeze, "crash": crash, "kill": kill,
+	"restart": restart, "freeze": freeze, "crash": crash, "kill": kill, "power": power,
 	"large": large, "unpaced": unpaced, "saturated": saturated, "regions": regions,
 }
 
@@ -72,7 +72,7 @@ func (s *settings) declareFlags() {
 	flag.IntVar(&s.largeMB, "large-mb", 1000, "the values that each host of the scenario large holds; the target is for 5000")
 	flag.IntVar(&s.largeHosts, "large-hosts", 5, "how many hosts that has; each holds every group")
 	flag.IntVar(&s.threads, "threads", 0, "each host's GOMAXPROCS, in place of its share of the machine")
-	flag.IntVar(&s.rounds, "rounds", 3, "how often the scenario tail goes forward and back")
+	flag.IntVar(&s.rounds, "rounds", 3, "how often the scenario tail goes forward and back, and how many hosts lose power in power")
 	flag.StringVar(&s.hostArgs, "host-args", "", "flags for every host")
 	flag.BoolVar(&s.verbose, "v", false, "print each step and figure as it comes")
 	flag.BoolVar(&s.everySecond, "seconds", false, "print each second's latencies")
@@ -83,7 +83,7 @@ func (s *settings) declareFlags() {
 func main() {
 	var s settings
 	s.declareFlags()
-	names := flag.String("run", usualScenarios, "scenarios to run in turn; there are also tail, switches, bytes, storm, long-log and unpaced")
+	names := flag.String("run", usualScenarios, "scenarios to run in turn; there are also tail, power, switches, bytes, storm, long-log and unpaced")
 	against := flag.String("against", "", "a folder with the programs of another commit, to run each scenario with as well")
 	summaryFile := flag.String("summary", "", "summary.json, in which to add or replace the rows of these targets")
 	flag.Parse()
