@@ -21,8 +21,8 @@ import (
 // passed, which reads skip. So a new base needs no read. A cut inside a run writes the rest of that run again.
 
 const (
-	// runsFloor is the protocol floor from which a run may have more than one entry. A release below it cannot read such a run.
-	runsFloor = 3
+	// runsFormat is the store's format from which a run may have more than one entry, or be spilled. Version 0.0.6 can read neither.
+	runsFormat = 2
 	// runBytes bounds a run of several entries. It is the size of a block, which is read, and lost to damage, as a whole anyway.
 	runBytes = blockBytes
 	// maxRunEntries is part of the format: it bounds how far beyond an entry the key of its run can be.

@@ -16,17 +16,17 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-func withFloor(d backend.Driver, floor func() uint16) backend.Driver {
+func withFormat(d backend.Driver, format func() int) backend.Driver {
 	open := d.Open
 	d.Open = func(o backend.Options) (backend.Backend, error) {
-		o.ProtocolFloor = floor
+		o.StoreFormat = format
 		return open(o)
 	}
 	return d
 }
 
 func withRuns(d backend.Driver) backend.Driver {
-	return withFloor(d, func() uint16 { return runsFloor })
+	return withFormat(d, func() int { return runsFormat })
 }
 
 func TestContractWithRuns(t *testing.T) {
@@ -51,11 +51,11 @@ func (l *logs) cut(index uint64) {
 	l.last[1], l.batch.Updates = index-1, append(l.batch.Updates, backend.Update{Group: 1, Cut: index})
 }
 
-func TestEachEntryHasItsOwnKeyUntilTheFloorShutsEarlierReleasesOut(t *testing.T) {
-	var floor atomic.Uint32
-	l, _ := simLogs(t, withFloor(small, func() uint16 { return uint16(floor.Load()) }))
-	for level := range uint32(3) {
-		floor.Store(level + 1)
+func TestEachEntryHasItsOwnKeyUntilTheFormatShutsEarlierReleasesOut(t *testing.T) {
+	var format atomic.Int32
+	l, _ := simLogs(t, withFormat(small, func() int { return int(format.Load()) }))
+	for _, now := range []int32{1, 1, runsFormat} {
+		format.Store(now)
 		l.add(1, 2, 10)
 		l.add(2, 1, 10)
 		l.add(1, 1, 10)

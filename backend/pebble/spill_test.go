@@ -48,9 +48,9 @@ func (l *logs) dropAll(group backend.GroupID) {
 	check(l.tb, l.commit())
 }
 
-func TestALargeBatchIsWrittenOnceFromTheFloorOn(t *testing.T) {
-	for floor, spills := range map[uint16]bool{runsFloor - 1: false, runsFloor: true} {
-		l, _ := simLogs(t, withFloor(small, func() uint16 { return floor }))
+func TestALargeBatchIsWrittenOnceInTheSecondFormat(t *testing.T) {
+	for format, spills := range map[int]bool{1: false, runsFormat: true} {
+		l, _ := simLogs(t, withFormat(small, func() int { return format }))
 		for range 20 {
 			for group := range backend.GroupID(4) {
 				l.add(group, 100, 1024)
@@ -58,7 +58,7 @@ func TestALargeBatchIsWrittenOnceFromTheFloorOn(t *testing.T) {
 			check(t, l.commit())
 		}
 		if got := l.amplification(); spills && got > 1.25 || len(l.spillSizes()) > 0 != spills {
-			t.Fatalf("at floor %d, %.2f bytes were written for each of payload, and the spill files are %v", floor, got, l.spillSizes())
+			t.Fatalf("in format %d, %.2f bytes were written for each of payload, and the spill files are %v", format, got, l.spillSizes())
 		}
 		l.readAll()
 	}

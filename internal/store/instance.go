@@ -139,7 +139,7 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 		Scarce: func() bool { return s.Space().Pressure > scarcePressure },
 		Logger: s.log.With("backend", p.backend),
 
-		ProtocolFloor: func() uint16 { return s.current().protocolFloor },
+		StoreFormat: func() int { return s.current().format() },
 	}
 	i.copier = copier{fs: o.FS, paths: p.copyPaths(s.options.Dir), authority: p.instance}
 	if err := i.recover(driver, p, o); err != nil {

@@ -35,11 +35,11 @@ func newChronicle(t *testing.T, seed uint64, driver backend.Driver) *chronicle {
 	return c
 }
 
-// pebbleWithRuns stores entries as Pebble does once the store is committed to protocol level 3.
+// pebbleWithRuns stores entries as Pebble does in a store of format 2.
 func pebbleWithRuns() backend.Driver {
 	d := pebble.Driver()
 	d.Open = func(o backend.Options) (backend.Backend, error) {
-		o.ProtocolFloor = func() uint16 { return 3 }
+		o.StoreFormat = func() int { return 2 }
 		return pebble.Driver().Open(o)
 	}
 	return d

@@ -1,7 +1,7 @@
 # Runs of entries, and what then limits Pebble
 
 **Decision.** From protocol floor 3, the entries that a batch gives a group share a key. At every level, writes are gathered, the log grows ahead, and the newest batch is read back by lookups.
-**It holds.** The peak is then near the disk's limit, since Pebble writes each byte twice. The aims of 7 µs a write and of 1.4 times the floor's p99 are missed.
+**It holds,** but from [the store's format 2](spill-files.md), and large batches are now written once. The peak was then near the disk's limit, since Pebble writes each byte twice. The aims of 7 µs a write and of 1.4 times the floor's p99 are missed.
 **Code.** `backend/pebble`: `runs.go`, `gather.go`, `newest.go`, `options.go` and `sweep.go`.
 
 ## The problem
