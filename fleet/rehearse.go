@@ -28,6 +28,7 @@ func (a *Agent) mountRehearsal() {
 		if err := readBody(r, maxOrderBytes, &req); err != nil {
 			return nil, err
 		}
+		noteOrder(r, mountedOrder(fmt.Sprint("rehearsal ", req.Session))) // So its rounds are repeats of one line.
 		return stage.Serve(r.Context(), req)
 	}))
 }

@@ -48,7 +48,7 @@ func (d *driver) pass(ctx context.Context, cast map[afloat.HostID][]candidate) e
 	}
 	for last := false; len(p.forks) > 0 && !last && len(p.findings.Faults) == 0; {
 		began := time.Now()
-		if err := p.wait(ctx); err != nil {
+		if err := p.wait(ctx, pause); err != nil {
 			return err
 		}
 		last = p.isOver()
@@ -77,7 +77,7 @@ func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) err
 	}
 	replies := p.callAll(ctx, requests)
 	for slices.ContainsFunc(slices.Collect(maps.Values(replies)), func(r Reply) bool { return r.Loading }) {
-		if err := p.wait(ctx); err != nil {
+		if err := p.wait(ctx, pause); err != nil {
 			return err
 		}
 		clear(requests)

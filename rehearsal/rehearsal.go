@@ -42,8 +42,8 @@ const (
 	idleTime = time.Second
 	// maxForksOnHost bounds the groups that one host forks at a time.
 	maxForksOnHost = 16
-	// pause lies between two looks at the hosts, and between two rounds.
-	pause = 200 * time.Millisecond
+	// pause lies between two rounds, and between two looks at the hosts. While the fleet stays idle, that grows to longestPause.
+	pause, longestPause = 200 * time.Millisecond, 5 * time.Second
 )
 
 // Fleet is how a driver reaches the stages.
@@ -111,7 +111,7 @@ func (d *driver) isOver() bool {
 	return len(d.findings.Faults) > 0 || d.ran >= cmp.Or(d.For, longest) || d.For == 0 && d.ran >= shortest && d.steps() >= enoughSteps
 }
 
-func (d *driver) wait(ctx context.Context) error {
+func (d *driver) wait(ctx context.Context, pause time.Duration) error {
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -190,7 +190,7 @@ func appliedIn(replicas []placed) (applied uint64) {
 func (d *driver) chooseCast(ctx context.Context) (map[afloat.HostID][]candidate, error) {
 	before, began := d.look(ctx), time.Now()
 	for len(before) > 0 && time.Since(began) < max(idleTime, d.For-d.ran) {
-		if err := d.wait(ctx); err != nil {
+		if err := d.wait(ctx, min(max(pause, time.Since(began)/4), longestPause)); err != nil {
 			return nil, err
 		}
 		now := d.look(ctx)

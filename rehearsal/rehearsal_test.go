@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -220,10 +221,19 @@ func TestARehearsalOutlastsOneFollowerButDoesNotPassWithoutAnyFork(t *testing.T)
 }
 
 func TestARehearsalLeavesNoFiles(t *testing.T) {
-	h, scratch := newTheatre(t), t.TempDir()
+	scratch := t.TempDir()
 	t.Setenv("TMPDIR", scratch)
+	killed := scratch + "/afloat-rehearsal-1"
+	if err := os.Mkdir(killed, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	h := newTheatre(t)
+	h.Eventually("the files of a host that was killed are gone", func() bool {
+		left, _ := filepath.Glob(scratch + "/afloat-rehearsal-*")
+		return len(left) == 0
+	})
 	report, err := h.rehearse("panic", rehearsal.Options{})
-	if left, _ := os.ReadDir(scratch); err != nil || report.Err() == nil || len(left) > 0 {
+	if left, _ := filepath.Glob(scratch + "/afloat-rehearsal-*"); err != nil || report.Err() == nil || len(left) > 0 {
 		t.Fatalf("%v, and it has left %v\n%s", err, left, report)
 	}
 }

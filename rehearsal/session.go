@@ -24,6 +24,8 @@ const (
 	diskFactor = 4
 	// The scratch folder has a state three times, and a database needs room to compact. So a state may take this fraction of the free room.
 	freeRoomDivisor = 10
+	// copyRate is how many bytes of state a host writes out in a second. That is the only part of the work that has the host's own priority.
+	copyRate = 32 << 20
 	// loadTime bounds the making of a host's forks, and roundTime one round of them.
 	loadTime, roundTime = 10 * time.Minute, 90 * time.Second
 	// After roundBudget, a round leaves its other groups for the next, so that forks which are starved do not seem to hang.
@@ -88,7 +90,7 @@ func startSession(host *afloat.Host, id uint64, plan *start) *session {
 	s.room = diskFactor * min(plan.MaxBytes, 1<<50)
 	go func() {
 		defer close(s.done)
-		draft, err := disk.NewDraft(os.TempDir(), "afloat-rehearsal-")
+		draft, err := newScratch()
 		if s.cannot = err; err == nil {
 			defer draft.Close()
 			s.cannot = s.load(ctx, draft.Path, plan.Groups)
@@ -109,6 +111,9 @@ func startSession(host *afloat.Host, id uint64, plan *start) *session {
 	}()
 	return s
 }
+
+// newScratch also deletes the folders of hosts that were killed.
+func newScratch() (*disk.Draft, error) { return disk.NewDraft(os.TempDir(), "afloat-rehearsal-") }
 
 // close may be called on nil.
 func (s *session) close() {
@@ -163,7 +168,7 @@ func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes
 		return err
 	}
 	defer os.Remove(file.Name())
-	saved, err := group.Backup(ctx, &boundedWriter{file, min(s.room/f.weight, s.freeRoom)}, 0)
+	saved, err := group.Backup(ctx, &stateWriter{Writer: file, left: min(s.room/f.weight, s.freeRoom)}, 0)
 	if err = errors.Join(err, file.Close()); errors.Is(err, errNoRoom) {
 		return errNoRoom
 	} else if err != nil {
@@ -192,15 +197,19 @@ func (s *session) spend(f *forked, bytes int64) bool {
 
 var errNoRoom = errors.New("its state is larger than --max-bytes, or than a tenth of the free room under TMPDIR")
 
-type boundedWriter struct {
+// stateWriter keeps to a bound, and to copyRate.
+type stateWriter struct {
 	io.Writer
 	left int64
+	due  time.Time
 }
 
-func (w *boundedWriter) Write(p []byte) (int, error) {
+func (w *stateWriter) Write(p []byte) (int, error) {
 	if w.left -= int64(len(p)); w.left < 0 {
 		return 0, errNoRoom
 	}
+	time.Sleep(time.Until(w.due))
+	w.due = time.Now().Add(time.Duration(len(p)) * time.Second / copyRate)
 	return w.Writer.Write(p)
 }
 

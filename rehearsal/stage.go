@@ -21,13 +21,26 @@ type Stage struct {
 	host  *afloat.Host
 	kinds []afloat.Kind
 
+	sweeping sync.WaitGroup
+
 	mu      sync.Mutex
 	session *session
 	closed  bool
 }
 
 // NewStage returns the stage of a host that was started with some kinds. Package fleet gives every host one.
-func NewStage(host *afloat.Host, kinds []afloat.Kind) *Stage { return &Stage{host: host, kinds: kinds} }
+// It deletes the copies of states that an earlier start has left, if that was killed in a rehearsal.
+func NewStage(host *afloat.Host, kinds []afloat.Kind) *Stage {
+	s := &Stage{host: host, kinds: kinds}
+	if cannotFork() == "" {
+		s.sweeping.Go(func() {
+			if scratch, err := newScratch(); err == nil {
+				scratch.Close()
+			}
+		})
+	}
+	return s
+}
 
 // Request is a driver's call of a host. Pass it to [Stage.Serve] there. Its fields are not for other programs.
 type Request struct {
@@ -103,6 +116,7 @@ func (s *Stage) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
+	s.sweeping.Wait()
 	s.session.close()
 }
 

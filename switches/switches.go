@@ -63,7 +63,7 @@ type Operator struct {
 
 const (
 	// Another host is asked whenever one has failed or hedgeTime has passed, until mostAtOnce are at work.
-	hedgeTime, mostAtOnce = 400 * time.Millisecond, 3
+	hedgeTime, mostAtOnce = 400 * time.Millisecond, 5
 	callTime              = time.Minute
 	retryPause            = 100 * time.Millisecond
 )

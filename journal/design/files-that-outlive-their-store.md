@@ -14,6 +14,9 @@ The note of the probation was in the store. A stamp says which history the files
 A replica without a log sets the files aside as the first chunk of a peer's snapshot arrives, so before anything is installed. It was going to be sent that state anyway, and can now take it as a stream.
 A replica on an old store sets them aside once it hears a leader. Until then they may be the last copy, which a forced recovery would use.
 
+**What is left.** On an old store nothing durable records the finding. If that replica has stored the log beyond its files, and its host crashes before they are set aside, the next start keeps them.
+To close that, the replica would have to refuse entries until its files are open, and a state machine that cannot open would then cost its group a vote. A lost store has no such gap.
+
 It is `Config.DistrustFiles`, which package `fleet` always sets. A host outside a fleet has no probation unless its program asks for one, and keeps its files as the guide has always said.
 
 **The test.** `TestTheOldBuildAnswersNothingFromTheFilesOfACanaryThatHasLostItsStore` answers 1,001 for 1 without the fix.

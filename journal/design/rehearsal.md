@@ -36,6 +36,19 @@ Reading the log back from the store needs no hook, but a kind on disk cuts its l
 
 At the lowest priority a process gets about a seventieth of a busy core. So a hang is counted in looks of the process's own guard, which starve with it; the priority drops only after the program has started; and a round leaves its remaining groups for the next after 10 s.
 
+## What it costs the writes
+
+Five hosts and the load shared four cores of a machine that was busy with other work, and had their stores in memory. So these runs show no more than the size of the effect. Each pair is `afloat bench` for 6 or 8 s at rest, and then beside a rehearsal.
+
+| | p99 at rest, ms | beside a rehearsal, ms |
+|---|---|---|
+| 32 small groups of kv, 3,000 requests a second, 8 forked throughout | 6.4, 8.5, 6.3, 6.1 | 6.3, 6.9, 8.3, 7.7 |
+| the card service on the kit, 570 requests a second, all 8 groups forked | 22, 4, 7 | 12, 4, 13 |
+| 3 groups of about 80 MB, with the state written out at the store's budget | 13, 28, 37 | 35, 50, 45 |
+| the same at 32 MiB a second, on a busier machine | 49, 49, 66, 45 | 60, 49, 48, 43 |
+
+The budget did not hold the copy back, since a store in memory always has room in it. The copy is the only work at the host's own priority, so it now has a rate of its own. The aim of 1.25 times the p99 at rest has not been measured on a quiet machine.
+
 ## Something to replay
 
 `afloat replay` passed a faulty build of a kit service "with 1 entries", since a backup of state on disk begins with a fresh snapshot. It now counts the handlers that have run, and fails below 100.

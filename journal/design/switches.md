@@ -23,3 +23,7 @@ A permutation of the slots would spread a share over all groups. The first slots
 ## Moves
 
 A host's list of groups may lack one that a split has just added. Each answer therefore has the group's part in moves, and the host goes on to every taker that it names. A move that begins later packs the new setting.
+
+## How long off takes
+
+On five processes with eight groups under load, the whole command took 0.05 s. With one host frozen it took 0.28 to 0.31 s in three runs, most of which is its wait for the directory's list of hosts. Thousands of groups were not tried.
