@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	// A command hangs once the guard has looked hangLooks times without seeing it end. To count looks, and not time, spares a process that was frozen or starved.
-	lookGap, hangLooks = 20 * time.Millisecond, 250
+	// A command hangs once it has lasted for hangTime, and the guard has looked hangLooks times. The looks show that the process was neither frozen nor wholly starved.
+	hangTime, lookGap, hangLooks = 5 * time.Second, 20 * time.Millisecond, 10
 	// The process may take baseMemory, and memoryFactor times the bytes of the states that it holds in memory.
 	baseMemory, memoryFactor = 1 << 30, 4
 	// maxStackBytes ends an endless recursion long before it has taken that much.
-	maxStackBytes = 128 << 20
+	maxStackBytes = 32 << 20
 )
 
 // place is what the process is working on. index is 0 unless that is a command.
@@ -36,6 +36,7 @@ type guard struct {
 	mu      sync.Mutex
 	replies *gob.Encoder
 	at      place
+	since   time.Time
 	looks   int
 	memory  int64
 }
@@ -67,7 +68,7 @@ func (g *guard) allow(stateBytes int64) {
 func (g *guard) begin(at place) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.at, g.looks = at, 0
+	g.at, g.since, g.looks = at, time.Now(), 0
 }
 
 func (g *guard) reply(r Reply) error {
@@ -82,13 +83,13 @@ func (g *guard) look() *status.Fault {
 	metrics.Read(used)
 	g.mu.Lock()
 	g.looks++
-	hangs, memory := g.at.index != 0 && g.looks >= hangLooks, g.memory
+	hangs, memory := g.at.index != 0 && g.looks >= hangLooks && time.Since(g.since) >= hangTime, g.memory
 	g.mu.Unlock()
 	switch {
 	case used[0].Value.Uint64()-used[1].Value.Uint64() > uint64(memory):
 		return g.fault(status.Crashed, fmt.Sprintf("it has taken more than %d MiB of memory\n%s", memory>>20, stackOfCommand()))
 	case hangs:
-		return g.fault(status.Hung, fmt.Sprintf("it has not returned in %v\n%s", hangLooks*lookGap, stackOfCommand()))
+		return g.fault(status.Hung, fmt.Sprintf("it has not returned in %v\n%s", hangTime, stackOfCommand()))
 	}
 	return nil
 }

@@ -34,7 +34,8 @@ Reading the log back from the store needs no hook, but a kind on disk cuts its l
 
 ## Starvation
 
-At the lowest priority a process gets about a seventieth of a busy core. So a hang is counted in looks of the process's own guard, which starve with it; the priority drops only after the program has started; and a round leaves its remaining groups for the next after 10 s.
+At the lowest priority a process gets about a seventieth of a busy core. So the priority drops only after the program has started, and a round leaves its remaining groups for the next after 10 s.
+A hang was at first 250 looks of the process's own guard, which starve with it. On busy cores a loop then outlasted the round's 90 s in every run, and was reported without its command. It is now 5 s and ten looks.
 
 ## What it costs the writes
 
