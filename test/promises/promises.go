@@ -179,4 +179,7 @@ const (
 	pDeathInWave       promise = 331
 	pLatecomer         promise = 332
 	pBlackouts         promise = 379
+	pCopiedBatch       promise = 400
+	pFormats           promise = 402
+	pSwitchSeen        promise = 430
 )

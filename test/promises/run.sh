@@ -64,11 +64,15 @@ if chosen clocks; then
 			"$runtime/rig_clock.go" "$here/testdata/clock.go" cmd/afloat/clocked.go "$here/testdata/clocked.go" >"$out/bin/clocks.json" &&
 		build afloat-clocked -trimpath -overlay "$out/bin/clocks.json" ./cmd/afloat || exit 2
 fi
-if chosen 'earlier-.*' || chosen behind-doors-level-2; then
+if chosen 'earlier-.*' || chosen 'behind-doors-level-.' || chosen '.*-format-1'; then
 	earlier=$out/bin/earlier
 	mkdir -p "$earlier/source" && git -C "$here/../.." archive "${EARLIER:-4e5f285d}" | tar -xC "$earlier/source" &&
 		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -o "$earlier/afloat" ./cmd/afloat &&
 		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -tags afloat_v1 -o "$earlier/afloat-v1" ./cmd/afloat || exit 2
+	if chosen behind-doors-level-2; then
+		sed -i 's/min(level, LevelReserve)/min(level, LevelMSet)/' "$earlier/source/kv/machine.go" &&
+			CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -o "$earlier/afloat-level-2" ./cmd/afloat || exit 2
+	fi
 	rm -rf "$earlier/source"
 fi
 if chosen node-clients || chosen 'behind-doors.*'; then

@@ -163,21 +163,35 @@ func behindDoors(r *run) {
 	r.withoutQuorum()
 }
 
-// behindDoorsAtLevel2 has a fleet that the earlier build has committed to protocol level 2, and which then comes to today's build and to level 3.
-func behindDoorsAtLevel2(r *run) {
-	r.found(shape{groups: 4, start: "committed", founder: earlier + newProgram, programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", earlier+newProgram, "")}})
-	r.ordinaryLoad(1)
-	leaveHosts := r.openDoors()
-	r.inject("the earlier build", hostKilled, r.anyLeader())
-	r.install("v2", newProgram, "")
-	r.roll("restart")
-	r.strikeBehindDoors("level 2")
-	leaveHosts()
-	r.strikeMachines("level 2")
-	r.expect(pBatches, r.batches() > 0, "a door sent no batch, though the earlier build had committed the application's level for them")
-	r.roll("commit --yes")
-	r.await("at protocol level 3", func(s fleetStatus) bool { return s.Groups.MinLevel >= 3 }, pFeaturesWork)
-	r.inject("level 3", killed, r.anyLeader())
+// behindDoorsAtLevel has a fleet that the earlier build has committed to protocol level 2, and which then comes to today's build and to level 3.
+// That build commits kv's level 4. For level 2, at which older builds have left their fleets, run.sh makes one that knows no higher.
+func behindDoorsAtLevel(level int) func(*run) {
+	return func(r *run) {
+		program := earlier + newProgram
+		if level == 2 {
+			program += "-level-2"
+		}
+		r.found(shape{groups: 4, start: "committed", founder: program, programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", program, "")}})
+		r.ordinaryLoad(1)
+		leaveHosts := r.openDoors()
+		r.inject("the earlier build", hostKilled, r.anyLeader())
+		r.install("v2", newProgram, "")
+		r.roll("restart")
+		r.strikeBehindDoors("level 2")
+		leaveHosts()
+		r.strikeMachines("level 2")
+		if got := r.status().Groups.MinAppLevel; got != level {
+			r.doubt("the faults have met kv's level %d, and not %d", got, level)
+		}
+		if level == 2 {
+			r.commitToBatches()
+		} else {
+			r.expect(pBatches, r.batches() > 0, "a door sent no batch, though the earlier build had committed the application's level for them")
+			r.roll("commit --yes")
+		}
+		r.await("at protocol level 3", func(s fleetStatus) bool { return s.Groups.MinLevel >= 3 }, pFeaturesWork)
+		r.inject("level 3", killed, r.anyLeader())
+	}
 }
 
 func behindDoorsWithTLS(r *run) {

@@ -188,6 +188,7 @@ func earlierFleet(program string) func(*run) {
 
 		roll("back", earlier+program)
 		roll("forward --to-release v3", program)
+		r.allInFormat(1)
 		r.mark("commit", pOneElection, pEarlierFleet)
 		if program == oldProgram {
 			r.insist(pEarlierFleet, "rollout commit --yes")
@@ -196,7 +197,8 @@ func earlierFleet(program string) func(*run) {
 		r.featuresFrom = min(r.featuresFrom, now())
 		r.insist(pEarlierFleet, "rollout commit --yes")
 		r.await("at level 2", func(s fleetStatus) bool { return s.Groups.MinLevel >= 2 }, pFeaturesWork)
-		r.inject("committed", blackout, r.hosts[0], pEarlierFleet)
+		r.allInFormat(2)
+		r.inject("committed", blackout, r.hosts[0], pEarlierFleet, pCopiedBatch)
 	}
 }
 

@@ -38,7 +38,7 @@ func (r *run) drill(s shape, do func(d *run)) {
 	r.count("drill")
 	s.shift, s.tls = drillShift*r.Faults["drill"], r.tls
 	d := &run{bin: r.bin, out: fmt.Sprint(r.out, "/drill-", r.Faults["drill"]), tag: r.tag, random: r.random, events: r.events, featuresFrom: r.featuresFrom}
-	d.result = result{Stage: r.Stage, Seed: r.Seed, Exercised: map[promise]bool{}, Faults: map[string]int{}, Counts: map[string]int{}}
+	d.result = result{Stage: r.Stage, Seed: r.Seed, Exercised: map[promise]bool{}, Faults: map[string]int{}, Counts: map[string]int{}, Formats: map[int]bool{}}
 	must(os.Mkdir(d.out, 0o755))
 	d.startEmpty(s)
 	if d.attempt(func() { do(d) }); d.load != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -24,13 +25,13 @@ func table(listDir, dir string, names []string) int {
 	var took float64
 
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "\nstage\tverdict\tseconds\tanswers\tunknown\tlongest bounded pause\tlongest stall of the machine\tmemory")
+	fmt.Fprintln(w, "\nstage\tverdict\tseconds\tanswers\tunknown\tlongest bounded pause\tlongest stall of the machine\tmemory\tstore formats")
 	for _, name := range names {
 		var r result
 		data, err := os.ReadFile(filepath.Join(dir, name, "result.json"))
 		if err != nil || json.Unmarshal(data, &r) != nil {
 			doubts = append(doubts, name+": the stage left no result")
-			fmt.Fprintf(w, "%s\tNO RESULT\t\t\t\t\t\t\n", name)
+			fmt.Fprintf(w, "%s\tNO RESULT\t\t\t\t\t\t\t\n", name)
 			continue
 		}
 		header, took = fmt.Sprintf("%s, seed %d", r.Build, r.Seed), took+r.Seconds
@@ -79,7 +80,8 @@ func table(listDir, dir string, names []string) int {
 		for _, s := range r.Stalls {
 			stall = max(stall, s.To-s.From)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%.0f\t%d\t%d\t%d ms\t%d ms\t%.1f GiB\n", name, verdict, r.Seconds, r.Counts["answers"], r.Counts["unknown"], pause.Milliseconds(), stall.Milliseconds(), float64(r.PeakMiB)/1024)
+		fmt.Fprintf(w, "%s\t%s\t%.0f\t%d\t%d\t%d ms\t%d ms\t%.1f GiB\t%v\n", name, verdict, r.Seconds, r.Counts["answers"], r.Counts["unknown"], pause.Milliseconds(), stall.Milliseconds(), float64(r.PeakMiB)/1024,
+			slices.Sorted(maps.Keys(r.Formats)))
 	}
 	w.Flush()
 	fmt.Printf("\n%s, %.0f s\nChecked, without the unsafe set-ups: %s.\nInjected: %s.\n", header, took, show(counts), show(faults))
