@@ -34,4 +34,13 @@ Each host needs its own `RESULTS` and `STORES`. The second store does not fit th
 - Every stage has a time limit, and notes its exit status in `RESULTS/stages`. So each can be run in the background, and a hang is seen.
 - They begin on the real v1 of 4e5f285d, if that is `BIN/afloat-v1`. The first rehearsal with it failed, since that build knows no `--spare`. The spare is now started only when a machine is lost.
 - The blackout is a stage, and `blackout_s` is the time from the last host's start until every group has a leader. Requests may fail in that phase, and in no other.
-- **Not rehearsed:** a rollout with hosts that stay dead. The stages `back`, `repair` and `power-back` wait for a healthy fleet, so the dead must be repaired before those.
+- The hosts in `DEAD` stay dead. `rollout forward` refuses while a dead host has replicas, so the stage `evacuate` replaces those first, and the hosts stay in the fleet through the rollout, the commit and the blackout.
+
+They were rehearsed unattended on four cores, with the stores in memory, 10 MB of values a host, and an eighth to a fifth of the load. So the latencies mean nothing.
+
+| | hosts | answers | wrong | failed |
+|---|---|---|---|---|
+| the first question's stages | 30 | 135,740 | 0 | 0 |
+| every stage, with one host dead throughout; all served 6 s after the blackout | 20 | 216,781 | 0 | 0 |
+
+**Not rehearsed:** two hosts on one machine's address with separate disks, and the fill at full size with more than one cell.
