@@ -11,7 +11,8 @@ import (
 
 // markGap is how long one of the directory's hosts gathers marks of founded groups before it proposes them as one command.
 // Nearly every host of a new fleet sends marks, and each command costs the directory's replicas a pass over all groups.
-const markGap = 50 * time.Millisecond
+// So it waits as long again for every thousand groups, up to longestMarkGap.
+const markGap, longestMarkGap = 50 * time.Millisecond, time.Second
 
 // markBatches is safe for concurrent use.
 type markBatches struct {
@@ -46,7 +47,7 @@ func (a *Agent) proposeMarks(ctx context.Context, groups []afloat.GroupID) (head
 	if first {
 		ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // the others need the answer even if this caller has gone
 		defer cancel()
-		_ = sleep(ctx, markGap)
+		_ = sleep(ctx, min(markGap*time.Duration(1+len(dir.Groups)/1000), longestMarkGap))
 		m.mu.Lock()
 		m.open = nil
 		m.mu.Unlock()

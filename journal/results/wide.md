@@ -49,7 +49,7 @@ This extends the straight line through 50 and 600 hosts, at 6.67 groups a host. 
 | `init` places the groups, CPU s | 1 |
 
 So no host pays more than a few seconds for any step. What still grows is that each host keeps the whole directory, and each door the whole topology: the fleet's total for a start has a term of N², at about 25 µs.
-The directory's hosts paid 0.25, 1.05 and 2.8 s for `init`, which is more than linear. Each batch of marks costs them a pass over all groups, and a full machine makes more batches. If that went on, they would pay 300 s, so it is the first thing to measure beyond 1,000.
+The directory's hosts paid 0.25, 1.05 and 2.8 s for `init`, which is more than linear. Each batch of marks costs them a pass over all groups, and a full machine makes more batches. If that went on, they would pay 300 s. The batches have since been made longer with the number of groups, which was not measured.
 
 A host pauses 2 ms for each host of the fleet between two requests for news. So following changes takes the same share of its time at any size, and news takes up to 30 s to reach 10,000 hosts.
 
