@@ -64,7 +64,9 @@ func (r *run) rollWrongBuild(flags string, victims int) {
 	if err == nil || !strings.Contains(out, "replicas differ") {
 		r.giveUp([]promise{pWrongBuild}, "the rollout did not halt for a difference: %s", tail(out))
 	}
-	s := r.status()
+	s := r.await("heard from the other hosts", func(s fleetStatus) bool { // One that does not answer shows no program.
+		return s.all(without(r.hosts, canary), func(hostStatus) bool { return true })
+	}, pWrongBuild)
 	untouched := s.all(without(r.hosts, canary), func(h hostStatus) bool { return h.Program == before.of(r.all[h.ID-1]).Program })
 	r.expect(pWrongBuild, untouched && !s.Healthy, "after the halt, only the canary is touched: %v; status is healthy: %v", untouched, s.Healthy)
 	if r.afloat("rollout commit --yes --timeout 20s %s", patience) == nil {
