@@ -87,7 +87,7 @@ func (m *machine) zero(dir string, entry []byte, alsoEmptied []string) {
 				return os.Truncate(path, 0)
 			}
 		}
-		if err != nil || filepath.Ext(path) != ".log" {
+		if ext := filepath.Ext(path); err != nil || ext != ".log" && ext != ".runs" { // a large batch of Pebble is in a spill file
 			return err
 		}
 		b := must(os.ReadFile(path))
