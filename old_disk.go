@@ -27,7 +27,7 @@ func (h *Host) onBehind(peer HostID, notes []runs.Point) {
 	h.oldID.handled, h.oldID.notes = id, map[HostID][]runs.Point{peer: notes}
 	h.config.Logger.Warn("this store is an old copy, since a peer has seen a later state of it. Its replicas are stale until they have caught up, "+
 		"and it is no longer accepted; check that the right volume is mounted", "peer", peer)
-	if h.store.RecordOld() != nil {
+	if h.noteOldLogs(); h.store.RecordOld() != nil {
 		return
 	}
 	var saved atomic.Int64

@@ -28,6 +28,9 @@ type unknownFiles struct {
 func (r *replica) noteWhatStoreKnows() {
 	if r.storeKnows = math.MaxUint64; r.shard.config.DistrustFiles && !(r.found && r.shard.store.KeepsFormerAuthority()) {
 		r.storeKnows, r.storeForgot = r.node.Last(), !r.found
+		if end, isOld := r.shard.config.OldLogEnd(r.group); isOld {
+			r.storeKnows, r.storeForgot = min(end, r.storeKnows), true
+		}
 	}
 }
 
@@ -40,6 +43,7 @@ func (r *replica) checkFilesKnown() {
 	switch {
 	case r.recovery != nil, r.filesCleared.Load(), r.applied > 0 && r.kept.Index <= r.storeKnows:
 		r.storeKnows = math.MaxUint64 // A later machine opens files that this process has written.
+		r.shard.config.OnFilesKnown(r.group)
 	case r.storeForgot && r.kept.Index > r.storeKnows && r.leader != 0 && r.leader != r.shard.host.ID:
 		r.machineFailed(machine.Foreign("they end with entry %d, and the store, which is new or was restored, does not know which build has applied that", r.kept.Index), 0)
 	}

@@ -14,8 +14,10 @@ The note of the probation was in the store. A stamp says which history the files
 A replica without a log sets the files aside as the first chunk of a peer's snapshot arrives, so before anything is installed. It was going to be sent that state anyway, and can now take it as a stream.
 A replica on an old store sets them aside once it hears a leader. Until then they may be the last copy, which a forced recovery would use.
 
-**What is left.** On an old store nothing durable records the finding. If that replica has stored the log beyond its files, and its host crashes before they are set aside, the next start keeps them.
-To close that, the replica would have to refuse entries until its files are open, and a state machine that cannot open would then cost its group a vote. A lost store has no such gap.
+**A restart in between.** At first nothing durable recorded the finding on an old store. If that replica stored the log beyond its files, and its host stopped before they were set aside, the next start kept them.
+To refuse entries until the files are open would close that, but a state machine that cannot open would then cost its group a vote. To distrust all files of a replica that starts stale misses one that has become proven.
+So the host notes where each log ended, before any can grow, and drops a group from the note once its files are the store's own. That costs an old store two small writes.
+`TestFilesThatGoBeyondAnOldStoreAreRefilledThoughItHasCaughtUpAndRestarted` answers 99 for 4 without the note.
 
 It is `Config.DistrustFiles`, which package `fleet` always sets. A host outside a fleet has no probation unless its program asks for one, and keeps its files as the guide has always said.
 

@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
+	"github.com/afloat-raft/afloat/status"
 )
 
 func TestFilesThatGoBeyondANewOrOldStoreAreRefilledIfTheyAreDistrusted(t *testing.T) {
@@ -40,6 +42,60 @@ func TestFilesThatGoBeyondANewOrOldStoreAreRefilledIfTheyAreDistrusted(t *testin
 				check(t, c.Start(3, build))
 				if c.wantWhole(t, 3); !slices.Equal(c.disks[3].aside, []uint64{99}) {
 					t.Fatalf("the files that were set aside have the counts %v", c.disks[3].aside)
+				}
+			})
+		})
+	}
+}
+
+func TestFilesThatGoBeyondAnOldStoreAreRefilledThoughItHasCaughtUpAndRestarted(t *testing.T) {
+	for name, reboots := range map[string]bool{"its mark shows its age": false, "a peer does": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				c, copied := startOwnDisks(t), t.TempDir()
+				build, cannotOpen := c.build, c.build
+				build.Configure = func(config *afloat.Config) {
+					c.build.Configure(config)
+					config.DistrustFiles = true
+				}
+				cannotOpen.Configure = func(config *afloat.Config) {
+					build.Configure(config)
+					config.Kinds[0].Open = func(afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) {
+						return nil, afloat.Stamp{}, errors.New("the volume is not there yet")
+					}
+				}
+				c.Stop(3)
+				check(t, os.CopyFS(copied, os.DirFS(c.Dir(3))))
+				check(t, c.Start(3, build))
+				write(t, c.Leader(1), 1)
+				c.count++
+				wantCount(t, c.Host(3).Group(1), c.count)
+				check(t, c.Host(3).Group(1).Snapshot(t.Context()))
+
+				c.Stop(3)
+				c.disks[3].save(99, c.disks[3].stamp)
+				check(t, os.RemoveAll(c.Dir(3)))
+				check(t, os.CopyFS(c.Dir(3), os.DirFS(copied)))
+				if reboots {
+					c.Reboot(3)
+				}
+				check(t, c.Start(3, cannotOpen))
+				last := statusOf(t, c.Leader(1)).Last
+				c.Eventually("the old store has caught up", func() bool {
+					st := statusOf(t, c.Host(3).Group(1))
+					return st.Last >= last && st.Standing == status.Proven
+				})
+				for range 2 { // The second start must keep the files that the first has made.
+					c.Restart(3, build)
+					if c.wantWhole(t, 3); !slices.Equal(c.disks[3].aside, []uint64{99}) {
+						t.Fatalf("the files that were set aside have the counts %v", c.disks[3].aside)
+					}
+					check(t, c.Host(3).Group(1).Snapshot(t.Context()))
+					c.Eventually("the store no longer calls the log old", func() bool {
+						note, err := c.Host(3).Storage().Note("afloat-old-logs")
+						return err == nil && string(note) == "{}"
+					})
 				}
 			})
 		})
