@@ -61,7 +61,9 @@ func (b *backupRun) sampleTraffic(ctx context.Context, span time.Duration) ([]af
 		}
 	}
 	rates := b.survey.groupRates()
-	slices.SortFunc(leads, func(a, b *Replica) int { return cmp.Compare(rates[b.Group].WritesPerSecond, rates[a.Group].WritesPerSecond) })
+	slices.SortFunc(leads, func(a, b *Replica) int {
+		return cmp.Compare(rates[b.Group].WritesPerSecond, rates[a.Group].WritesPerSecond)
+	})
 	leads = leads[:min(len(leads), sampledGroups)]
 	samples, errs := make([]afloat.GroupBackup, len(leads)), make([]error, len(leads))
 	fanOut(len(leads), func(i int) {
