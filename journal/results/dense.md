@@ -4,6 +4,23 @@ Three hosts run as processes on one AMD EPYC machine, each with `GOMAXPROCS=2`, 
 `go run ./dense -groups 100000`, or `-groups 50000 -level 2`. During a fault, 60 busy groups each take 20 writes a second, and a random idle group takes one every 4 ms.
 A pause is the longest that one of those writes took. At the end every group is read, and the sum of the counters is checked against the writes. It was right in every run that got that far.
 
+## With clients waiting at every group
+
+After a restart, every group now has a read waiting at once, which is retried until it is answered. These are **single runs** of 100,000 groups on a quiet 32-core machine, eight cores to a fleet, with the stores on its disk.
+`-fleet` runs package fleet too. [The design](../design/dense-restarts.md) says what changed.
+
+| | measured | aim |
+|---|---|---|
+| idle cores a host | 0.024; **0.052** with `-fleet`, most of it the collector | 0.03 |
+| a host is killed: pause of a busy group | 142 ms; **274** with `-fleet` | 250 ms |
+| all restart, on flat files: until every group has answered | 8.7 s | |
+| a blackout, on flat files | 13.5 s | |
+| all restart, on Pebble beside a mirror | **28 s** | 10 s |
+| a blackout, likewise | **44 s** | 10 s |
+| a commit, which compares every group and raises its level | 28 s, of which 17 compare | 60 s |
+
+## Earlier, with 1,024 reads at a time
+
 The ranges are over one to six runs, on a machine that other work kept at a load of 40 to 120 on 32 cores. The work is bound by the latency of memory, so neighbours slow it: with four such fleets
 at once on another machine, idle cores were 0.033 to 0.039, and a freeze paused a busy group for 390 to 570 ms.
 
