@@ -127,3 +127,21 @@ func TestTheServiceIsNotFoundedWithoutGroups(t *testing.T) {
 	s.refuses(`has no "groups"`, newProgram, "init", "--cluster", file, "--dry-run")
 	s.refuses(`has no "groups"`, newProgram, "init", "--cluster", file, "--token", "any")
 }
+
+func TestInitCommitsAClusterThatItFoundsOnTheNewReleaseUnlessItIsToldNotTo(t *testing.T) {
+	for flag, level := range map[string]string{"--no-commit=false": "3", "--no-commit": "1"} {
+		t.Run(flag, func(t *testing.T) {
+			s := newShell(t)
+			dir, cluster := s.handMade(3)
+			file, runtimeDir := dir+"/cluster.json", afloattest.RuntimeDir(t)
+			for _, h := range cluster.Hosts {
+				s.spawn("--cluster", file, "--id", h.ID, "--runtime-dir", runtimeDir)
+			}
+			s.found("--cluster", file, flag)
+			said, _ := s.command(newProgram, "status", "--cluster", file, "--json").Output() // it may not be healthy yet
+			if !strings.Contains(string(said), `"min_protocol_level": `+level) {
+				t.Errorf("status says:\n%s", said)
+			}
+		})
+	}
+}

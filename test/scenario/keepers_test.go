@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/internal/testenv"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // putBack reboots some hosts on old copies, as a restore of their volumes does.
@@ -301,5 +302,23 @@ func TestAmongTenHostsAGroupDoesWithoutTwoWhileHalfOfThemHaveGoneOnRunning(t *te
 		wantCount(t, c.Host(1).Group(1), 5)
 		reboot(1, 2, 3, 6)
 		waitWithholds(t, c, 1, "[9 10]")
+	})
+}
+
+func TestAVouchingForOneGroupLeavesTheHostsOtherGroupsWaiting(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 3, oldBuild)
+		c.Create(2, "tally", 1, 2, 3)
+		write(t, c.Leader(1), 5)
+		c.WaitHealthy(2, 1, 2, 3)
+		blackOutBut(t, c, oldBuild, 3)
+		for _, id := range ids(1, 2) {
+			check(t, c.Host(id).VouchFor(c.Context(), 1))
+		}
+		wantCount(t, c.Leader(1), 5)
+		if st := statusOf(t, c.Host(1).Group(2)); st.Standing != status.Unproven || st.Leader != 0 {
+			t.Errorf("in the other group the replica is %v, and has the leader %d", st.Standing, st.Leader)
+		}
 	})
 }

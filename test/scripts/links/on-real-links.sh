@@ -55,7 +55,7 @@ for n in $(seq "$hosts"); do
 		--runtime-dir "$work/run$n" --insecure --keep-log "${KEEP_LOG:-256KiB}" >"$work/host$n.log" 2>&1 &
 	pids+=($!)
 done
-found() { afloat init --token "$(afloat init --dry-run | sed -n 's/^token: //p')"; }
+found() { afloat init --no-commit --token "$(afloat init --dry-run | sed -n 's/^token: //p')"; }
 await found
 await status .healthy
 ip netns exec "$ns-hub" "$witness" record 10.2.0.1:29001 "${SEED:-6}" >"$work/history" 2>"$work/recorder.log" &
