@@ -143,14 +143,26 @@ func (t *Transport) IsBanned(host backend.HostID) bool {
 }
 
 // everKnown counts this host, the known ones and the banned ones. It looks at each once, so that a ban does not change the count.
+// Each handshake needs it, so it is counted afresh only once in a tick, or for a new peer.
 func (t *Transport) everKnown() int {
+	tick, peers := t.ticks.Load(), t.peerCount()
+	if last := t.counted.Load(); last != nil && last.tick == tick && last.peers == peers {
+		return last.hosts
+	}
 	hosts := 1
 	for _, p := range t.allPeers(nil) {
 		if p.knownAddress() != "" || p.isClosed() {
 			hosts++
 		}
 	}
+	t.counted.Store(&hostCount{tick, peers, hosts})
 	return hosts
+}
+
+// hostCount is a result of everKnown, and when it held.
+type hostCount struct {
+	tick         int64
+	peers, hosts int
 }
 
 func (p *peer) knownAddress() string {
