@@ -243,7 +243,7 @@ func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 			return
 		case idle.Add(1) < relayPatience:
 			continue
-		case h.awaitsAnswers():
+		case h.awaitsAnswers(context.Background()):
 			pause = timeout
 		case pause == timeout:
 			leaveRelays()
@@ -261,9 +261,11 @@ func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 }
 
 // awaitsAnswers reports whether some replica withholds its vote until more hosts have answered.
-func (h *Host) awaitsAnswers() (awaits bool) {
-	_ = h.eachShard(context.Background(), func(s *replica.Shard) { awaits = awaits || s.AwaitsAnswers() }) // It fails only if the host has stopped.
-	return awaits
+func (h *Host) awaitsAnswers(ctx context.Context) bool {
+	return slices.ContainsFunc(h.loops, func(l *loop) bool {
+		awaits, err := ask(ctx, l, func(s *replica.Shard) (bool, error) { return s.AwaitsAnswers(), nil })
+		return awaits || err != nil
+	})
 }
 
 // amendInquiry tells the shards of an answer. If that has shown the store to be old, they have been told so before.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -76,16 +77,22 @@ func await[T any](ctx context.Context, items <-chan T) bool {
 
 // keepTelling opens one line after the other to a keeper, until ctx ends.
 // The pause does not grow while the keeper is down: it may return on an old disk that knows no newer host, and only this call shows it so.
+// So a dial is given up before TCP repeats it ever more rarely, unless the keeper's name takes that long to look up.
 func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
-	for {
-		pause := t.limits.tellInterval
-		if c, err := t.openLine(ctx, host, t.limits.patientDialTimeout); err == nil {
+	for limit := t.limits.dialTimeout; ; {
+		next := time.After(t.limits.tellInterval)
+		c, err := t.openLine(ctx, host, limit)
+		limit = t.limits.dialTimeout
+		switch lookUp := new(net.DNSError); {
+		case err == nil:
 			t.succeedFormerStore(c.hello)
 			t.tellOver(ctx, c)
-		} else if errors.Is(err, errNoLines) {
-			pause = t.limits.noLinesPause
+		case errors.Is(err, errNoLines):
+			next = time.After(t.limits.noLinesPause)
+		case errors.As(err, &lookUp):
+			limit = t.limits.patientDialTimeout
 		}
-		if !await(ctx, time.After(pause)) {
+		if !await(ctx, next) || ctx.Err() != nil {
 			return
 		}
 	}
@@ -100,6 +107,9 @@ func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeo
 	raw, err := t.open(ctx, addr, dialTimeout)
 	if err != nil {
 		return nil, err
+	}
+	if tcp, ok := raw.(*net.TCPConn); ok { // An idle line sends nothing else that would show its other end to have lost power.
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 5}) // The defaults only take longer.
 	}
 	ours := t.helloFor(host, controlLane)
 	ours.Idle, ours.Founding, ours.OnlyAsks = true, false, true

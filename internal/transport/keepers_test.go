@@ -43,6 +43,20 @@ func TestAKeeperThatIsDownIsDialledAsOftenAsItWouldBeTold(t *testing.T) {
 	eventually(t, "it is dialled twenty times", func() bool { return dials.Load() >= 20 })
 }
 
+// One patient dial would outlast the test.
+func TestAKeeperWhoseMachineIsSilentIsDialledAfreshAsOften(t *testing.T) {
+	var dials atomic.Int64
+	pair(t, both(both(newNotebook(11, runs.Notes{}).use, tellingOften), func(o *Options, l *limits) {
+		l.dialTimeout, l.patientDialTimeout = 10*time.Millisecond, time.Hour
+		o.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
+			dials.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+	}), plain)
+	eventually(t, "it is dialled twenty times", func() bool { return dials.Load() >= 20 })
+}
+
 // brokenNotebook cannot save.
 type brokenNotebook struct{ *notebook }
 

@@ -127,7 +127,7 @@ func (t *Transport) takeQuestion(asker backend.HostID) *question {
 		if r.asking[host] == nil {
 			isUp := make(chan struct{}, 1)
 			r.asking[host] = isUp
-			t.running.Go(func() { t.askFor(host, isUp) })
+			go t.askFor(host, isUp) // Like a start's own questions, it ends soon after Close.
 		}
 	}
 	signal(r.asking[asker])

@@ -26,7 +26,19 @@ Each set of three would then have to serve a part of the askers. That is a chang
 
 Keepers were 14 and one for every 40 hosts, so that twelve always answered. They are now 16 at most, and a start waits for twelve of them. With one host in a hundred dead, five of 16 are so for one host in 2.5 million.
 
-MEASURED
+**Measured** in one process on the fake clock, once each: a group in each cell of five, one host in a hundred dead, and the first four seconds after a blackout of all.
+The processor's time includes the start, and a shared heap that grows with the fleet.
+
+| hosts | dials a host, before | with relays | most by one relay | CPU a host, before | with relays |
+|---:|---:|---:|---:|---:|---:|
+| 50 | 82 | 46 | 142 | 67 ms | 55 ms |
+| 150 | 237 | 55 | 310 | 169 ms | 70 ms |
+| 600 | not run | 57 | 1,091 | not run | 103 ms |
+
+Every group was healthy after 2.7 s, at each size. So connections meet the aim of 1.5 times from 50 to 600, and the processor's time, at 1.9, does not.
+A profile at 300 hosts showed one term that grew with the fleet, the count of known hosts in each handshake. That is now taken once in a tick; its gain was not measured.
+
+RIG
 
 ## Small fleets
 

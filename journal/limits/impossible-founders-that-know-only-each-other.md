@@ -24,4 +24,7 @@ The same argument covers copies from below level 3 in a fleet of any size: those
 **What could be mended.** If a newer host runs, the hosts can tell, but only if it calls. A host called its own keepers, and was the keeper of other hosts, so in a large fleet few of a founder's callers had a note of it.
 A pair of hosts now ranks the same from both ends. A founder's first keepers therefore call it every second, which is less than the 1.5 election timeouts for which it listens by default (`TestMostOfAHostsKeepersHaveItAsAKeeper`).
 
+A machine without power refuses no dial, and closes no line. An idle line then lasted until TCP's keepalive of 15 s, and a dial was repeated ever more rarely for 30 s.
+Lines now have a keepalive of one second, and a dial is begun afresh after two. It is still a race against those 1.5 timeouts, so it promises nothing with a short election timeout.
+
 **The safe default.** A restored disk is unproven, asks every host that it knows, and is made stale by the first that knows better. `afloat restore` founds a new cluster, and so never does this. Anchors close the case.
