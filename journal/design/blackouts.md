@@ -38,7 +38,17 @@ The processor's time includes the start, and a shared heap that grows with the f
 Every group was healthy after 2.7 s, at each size. So connections meet the aim of 1.5 times from 50 to 600, and the processor's time, at 1.9, does not.
 A profile at 300 hosts showed one term that grew with the fleet, the count of known hosts in each handshake. That is now taken once in a tick; its gain was not measured.
 
-RIG
+**On real processes,** the stage `blackouts` has 150 hosts, each with a supervisor and a door, two of them dead, under checked load. All 450 processes shared four cores of an overloaded machine.
+The times are from the start of the last host until every group that had all of its voters had taken a write.
+
+| blackout of | first run | second run |
+|---|---:|---:|
+| a cell | 3.3 s | 4.4 s |
+| two zones | 5.7 s | 4.5 s |
+| everything | 10.4 s | 7.9 s |
+
+The first run missed the 10 s, while the machine stalled for 0.9 s. It then ended on a fault of the new stage, which judged a status that 21 running hosts had not answered in time. The stage now waits for one that all have answered.
+The second passed, with 64,526 answers checked. Its hosts took 4.7 s to be started. An earlier run was stopped, since the rig itself took 15 s to start 60 hosts.
 
 ## Small fleets
 

@@ -8,5 +8,6 @@ No limit, load or assertion of a test was eased, unless it says so here.
 | `internal/runs/keepers_test.go`, `internal/transport/keepers_test.go` | They follow new signatures, and give each inquiry a roster equal to its known hosts. | No expected value changed. |
 | The planted bugs `runs-told-before-the-sync` and `runs-fences-assumed-below-their-level` | They follow the lines that moved. | |
 | The simulator's seeds that end in 24 | They have ten hosts at the highest level, where they had a drawn number. | No seed had a fleet of 10 to 14, whose fences are new. |
+| The new stage `blackouts` | After its first whole run, it waits for a status that every running host has answered. Its limit of 10 s is unchanged. | It had judged the advice of a status that took 21 slow hosts for dead. |
 | The rig's `found`, and that of the scripts on storage and links | They pass `--no-commit` to `init`, but in the new stages. | `init` now commits, and they were written for a fleet that it has not. The end-to-end tests that found a fleet on v2 now run committed. |
 | `TestLearnersThatAreUpDoNotKeepAGroupFromDoingWithoutTwoHosts` | It demanded that a group waits for any silent learner. It now demands that the group serves without one on standby, and waits, as before, once that learner's promotion has begun. | [That is the new rule](../design/blackouts.md#learners). |
