@@ -301,7 +301,13 @@ func TestAmongTenHostsAGroupDoesWithoutTwoWhileHalfOfThemHaveGoneOnRunning(t *te
 		c.WaitHealthy(1, 1, 2, 3, 4, 5)
 		wantCount(t, c.Host(1).Group(1), 5)
 		reboot(1, 2, 3, 6)
-		waitWithholds(t, c, 1, "[9 10]")
+		c.Eventually("host 1 has every answer that it can get, and waits for more", func() bool {
+			st, err := c.Host(1).Status(t.Context())
+			return err == nil && st.Answers.Answered == 7 && st.AwaitsAnswers
+		})
+		if _, err := c.Host(4).Group(1).Read(within(t, 3*time.Second), nil); err == nil {
+			t.Error("the group serves, though only four hosts have gone on running")
+		}
 	})
 }
 
