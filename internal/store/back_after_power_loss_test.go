@@ -48,6 +48,43 @@ func TestTheOldProgramGoesBackAfterAPowerLossWhicheverBackendIsListedFirst(t *te
 	r.check()
 }
 
+// Flat previews, as it ships. In the first format the witness is a file all the same, which comes only after the switch.
+func TestTheWayBackIsOpenFromTheInstantOfTheSwitch(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		r := newRig(t, 1).shareBlobs(true)
+		r.track, r.options.Drivers[0].Previews, r.options.Upgraded = true, true, upgraded
+		r.open()
+		r.churn(10)
+		r.mirrorOnly("twin")
+		w := wreckAt(r, 1, 0)
+		r.migrate("twin")
+		r.idle() // A running writer waits for the witness too.
+		r.churn(3)
+		for n, w := range w.stop() {
+			if err := r.withoutPower(w, n).takeUpAlone(w.step, n); err != nil {
+				t.Fatalf("upgraded %v, before %s: %v", upgraded, w.step, err)
+			}
+		}
+	}
+}
+
+// An earlier build would take the mirror up on the flag alone.
+func TestTheFlagOfASwitchEndsBeforeTheWayBackIsGivenABatchThatItMustReadBack(t *testing.T) {
+	r := newRig(t, 1)
+	mirror := r.spyOn("flat")
+	r.beginDualWriting()
+	r.must(r.setInStep(r.current().mirror)) // as it is until the witness has come
+	given := false
+	mirror.apply = func(*backend.Batch) {
+		if given = true; r.storedRecord().inStep {
+			t.Error("the flag is still set")
+		}
+	}
+	if r.write(r.create(1, 1, 10)); !given {
+		t.Error("the mirror was given no batch")
+	}
+}
+
 // withoutPower returns a rig on what a power loss leaves of a wreck, with no mark.
 func (r *rig) withoutPower(w wreck, seed int) *rig {
 	again := r.after(w)

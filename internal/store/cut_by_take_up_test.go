@@ -16,6 +16,7 @@ func TestAStaleTakeUpDoesNotDestroyEntriesThatOnlyTheMirrorCanStillRead(t *testi
 	r.write(u)
 	r.migrate("pebble")
 	r.reboot()
+	r.loseWitness()
 	for path := range files(t, r.disk, r.current().authority.dir("/data")) {
 		if strings.Contains(path, "/MANIFEST-") {
 			r.must(r.disk.FlipBit(path, 20))
@@ -37,7 +38,7 @@ func TestAStaleTakeUpDoesNotDestroyEntriesThatOnlyTheMirrorCanStillRead(t *testi
 	}
 }
 
-// onlyInTheMirror returns a store that has lost its power just after a switch, and then its authority. It returns the last entry too.
+// onlyInTheMirror returns a store that has lost its power just after a switch, and then its witness and its authority. It returns the last entry too.
 func onlyInTheMirror(t *testing.T, entryBytes int) (*rig, backend.Entry) {
 	r := newRig(t, 1)
 	r.open()
@@ -45,6 +46,7 @@ func onlyInTheMirror(t *testing.T, entryBytes int) (*rig, backend.Entry) {
 	r.write(u)
 	r.migrate("twin")
 	r.reboot()
+	r.loseWitness()
 	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
 	return r, u.Entries[49]
 }
@@ -100,6 +102,7 @@ func TestAStaleTakeUpSetsItsCutsAsideWithNoFreeInode(t *testing.T) {
 	r.write(u)
 	r.migrate("twin")
 	r.reboot()
+	r.loseWitness()
 	r.takeInodes()
 	if r.must(Rollback(r.oldRelease(), "flat")); !r.hasSetAside(u.Entries[49].Data) {
 		t.Fatal("the entries are gone")

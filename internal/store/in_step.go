@@ -41,6 +41,15 @@ func (s *Store) setInStep(mirror place) error {
 	})
 }
 
+// endFlagOfSwitch comes before a batch. A switch sets the flag even where the witness is to be a file, so that the way back is open from its first
+// instant. As a rule the writer has waited for that file (way_back.go), and the flag has gone with its coming. Otherwise it must go now, since it would vouch for a batch that nobody has read back.
+func (s *Store) endFlagOfSwitch() error {
+	if r := s.current(); !r.inStep || s.witnessFitsRecord(r) || !s.isServing() {
+		return nil
+	}
+	return s.withRoom(s.clearInStep)
+}
+
 // clearInStep durably clears the flag.
 func (s *Store) clearInStep() error {
 	if !s.current().inStep {
@@ -65,6 +74,9 @@ func ForgetWitness(fsys disk.FS, dir string) error {
 	r, err := decodeRecord(b)
 	if err != nil || !r.inStep {
 		return cmp.Or(err, fsys.Remove(filepath.Join(dir, witnessName)))
+	}
+	if err := ignoreAbsent(fsys.Remove(filepath.Join(dir, witnessName))); err != nil {
+		return err
 	}
 	r.inStep = false
 	return disk.ReplaceFile(fsys, filepath.Join(dir, recordName), r.encode())

@@ -313,7 +313,7 @@ func (m *mirror) decide(h *hold) (bool, error) {
 			return errUnchanged
 		}
 		r.swapRoles(checksum)
-		r.inStep = s.witnessFitsRecord(r) && s.isServing() // the former authority has synced every batch
+		r.inStep = (s.witnessFitsRecord(r) || r.needsWayBack()) && s.isServing() // the former authority has synced every batch
 		return nil
 	})
 	if errors.Is(err, errUnchanged) {
@@ -357,7 +357,7 @@ func (m *mirror) swap(held time.Duration) {
 	m.writing.Lock()
 	m.given = nil // As the authority it is written without sums.
 	m.writing.Unlock()
-	if s.current().inStep {
+	if r := s.current(); r.inStep && s.witnessFitsRecord(r) {
 		s.witness.syncing.Store(s.authority)
 		s.witness.written.Store(true)
 	}

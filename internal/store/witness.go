@@ -149,7 +149,9 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 		} else if nextBoot == 0 { // a start sets the flag along with its boot
 			err = s.setInStep(m.place)
 		}
-		w.written.Store(err == nil)
+		if w.written.Store(err == nil); err == nil && !inRecord && nextBoot == 0 {
+			_ = s.clearInStep() // Now, since STORE may be on the mirror's volume, without which the writer must be able to go on. Failing that, see endFlagOfSwitch.
+		}
 	}
 	if err != nil || !attached {
 		w.syncing.Store(nil)

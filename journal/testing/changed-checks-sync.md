@@ -11,3 +11,5 @@
 | `TestTheWayBackIsKeptAndJudgedThroughARolloutOfAFix` | It waited for the file `WITNESS` on each host. It waits until each reports its mirror as attached and synced for each batch. | A new fleet has format 2, whose witness is a flag in `STORE`. |
 | the fleet's tests whose old program only calls itself 4e5f285d | Their rig gives the hosts a cluster id that upgrades no store. | That is what the real build gets. With format 2, status rightly calls their way back blocked. |
 | the workload of `test/powercut` | Its replicas are unproven, where they were stale by omission. | `TestAfterAPowerCutTheBaselinesOldProgramAloneGoesBackWithAllThatWasAcknowledged` failed at its first cut, also before the copies. It had been written for the flag. Every build, by design, lets `WITNESS` vouch for no mirror whose replicas are all stale. The test's demands are unchanged. |
+| `TestAPowerCutCatchesARollbackPathThatSkipsTheSyncAfterADirectWrite`, the control of that test | It ignored the old program's refusals, and waited for a silent loss. It now runs the very check that it controls, which must end in a loss or in a refusal for damage. | Flat's stamp shows the skipped sync, so the old program refuses. The control ran for ten minutes without a loss, and was stopped. |
+| the tests of `cut_by_take_up_test.go` | They also lose the witness before the take-up. | They got their incomplete way back from the moment without a witness after a switch, which is now closed. Their demands are unchanged. |

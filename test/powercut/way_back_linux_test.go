@@ -16,7 +16,7 @@ func TestAfterAPowerCutTheBaselinesOldProgramAloneGoesBackWithAllThatWasAcknowle
 	for name, mkfs := range fileSystems {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t, mkfs)
-			if err := m.cutAndGoBack(m.buildBaseline(), true); err != nil {
+			if err := m.cutAndGoBack(m.buildBaseline()); err != nil {
 				t.Fatal(err)
 			}
 		})
@@ -27,7 +27,7 @@ func TestAfterAPowerCutTodaysOldProgramAloneTakesAnUpgradedStoreBack(t *testing.
 	for name, mkfs := range fileSystems {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t, mkfs).inFormat(2)
-			if err := m.cutAndGoBack(m.build("../.."), true); err != nil {
+			if err := m.cutAndGoBack(m.build("../..")); err != nil {
 				t.Fatal(err)
 			}
 		})
@@ -61,12 +61,12 @@ func TestTheBaselinesProgramsRefuseAnUpgradedStore(t *testing.T) {
 	}
 }
 
-// This is the control. The old program believes the store, so a rollback path that is not synced loses writes.
+// This is the control. A rollback path that is not synced loses writes, or shows by its stamp that it has, and is then refused.
 func TestAPowerCutCatchesARollbackPathThatSkipsTheSyncAfterADirectWrite(t *testing.T) {
 	m := newMachine(t, fileSystems["ext4"])
 	m.env = append(m.env, bugVariable+"=1")
-	err := m.cutAndGoBack(m.buildBaseline(), false)
-	if err == nil || !strings.Contains(err.Error(), lostWrite) {
+	err := m.cutAndGoBack(m.buildBaseline())
+	if err == nil || !strings.Contains(err.Error(), lostWrite) && !strings.Contains(err.Error(), "damaged") {
 		t.Fatalf("no loss was noticed: %v", err)
 	}
 	t.Log(err)
@@ -90,7 +90,7 @@ func (m *machine) build(source string) string {
 
 // cutAndGoBack cuts the power of a store that has switched to Pebble. After most cuts one of the programs in bin
 // rolls it back, and the next start checks the flat files. After the others today's program starts on it as it is.
-func (m *machine) cutAndGoBack(bin string, mustGoBack bool) error {
+func (m *machine) cutAndGoBack(bin string) error {
 	image, dir := make([]byte, deviceBytes), filepath.Join(m.mount, "store")
 	m.env = append(m.env, staysVariable+"=1")
 	program, wasOpen, wentBack := "", false, 0
@@ -99,7 +99,7 @@ func (m *machine) cutAndGoBack(bin string, mustGoBack bool) error {
 		err := m.whileMounted(func() error {
 			if program != "" {
 				err := run(filepath.Join(bin, program), "store", "rollback", "--data", dir, "--runtime-dir", filepath.Join(bin, "no-mark"))
-				if err != nil && wasOpen && mustGoBack {
+				if err != nil && wasOpen {
 					return err
 				} else if err == nil && program == "afloat-v1" {
 					wentBack++
@@ -113,7 +113,7 @@ func (m *machine) cutAndGoBack(bin string, mustGoBack bool) error {
 		})
 		if err != nil {
 			return fmt.Errorf("after %d cuts: %w", n, err)
-		} else if wentBack >= 3*cutsEach && mustGoBack { // the control goes on until it fails
+		} else if wentBack >= 3*cutsEach {
 			m.t.Logf("the old program went back after %d of %d cuts", wentBack, n)
 			return nil
 		}

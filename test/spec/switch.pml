@@ -261,7 +261,7 @@ active proctype store() {
 	do
 	/* Faults. */
 	:: d_step { process != down -> mustBeComplete = (up -> attached : mustBeComplete); forget() }
-	:: atomic { mustBeComplete = up && attached && syncing && stands; forget();
+	:: atomic { mustBeComplete = up && (attached && syncing && stands || mirror == installed && record == 1); forget();
 		if :: marked = false; vouched = false; markNumber = 0 :: true fi;
 		if :: lose(0) :: sync(0) fi;
 		if :: lose(1) :: sync(1) fi;
@@ -365,7 +365,14 @@ active proctype store() {
 #else
 	:: d_step { up && writer == idle && hold && !replacing -> hold = false }
 #endif
-	:: atomic { up && writer == idle && !hold && writes < WRITES ->
+	/* Where the witness is a file, the flag that the switch has set ends before the next batch. */
+#if defined(IN_RECORD) || defined(FLAG_OUTLASTS_THE_SWITCH)
+#define mayBegin true
+#else
+#define mayBegin (!inStep)
+	:: d_step { up && writer == idle && !hold && inStep -> inStep = false; syncedInStep = false }
+#endif
+	:: atomic { up && writer == idle && !hold && writes < WRITES && mayBegin ->
 		assert(A == acked);
 		if
 		:: ledgerLast < LENGTH -> cut = ledgerLast
@@ -435,7 +442,7 @@ active proctype store() {
 		cut = 0; target = 0; writer = idle; assert(A == acked) }
 
 	/* A new snapshot, whose state is synced at once. An attached mirror has been given the snapshot, or is detached. */
-	:: atomic { up && writer == idle && !hold && !owed && names[authority] == 0 ->
+	:: atomic { up && writer == idle && !hold && !owed && names[authority] == 0 && mayBegin ->
 		blobs[authority] = 2; names[authority] = 1; number[authority]++; sync(authority); markNumber = number[authority]; stampAt(markNumber);
 		if
 		:: attached -> blobs[other] = blobs[other] | 2; names[other] = 1; number[other] = markNumber
@@ -506,9 +513,7 @@ active proctype store() {
 	:: d_step { mirror == proved && hold -> replacing = true; mirror = decided }
 #endif
 	:: d_step { mirror == decided -> record = 1 - authority; mirror = renamed; stampAt(number[authority]);
-#ifdef IN_RECORD
 		inStep = record == 1
-#endif
 		}
 	:: d_step { mirror == renamed -> mirror = installed;
 #ifndef SWITCH_SKIPS_FOLDER_SYNC
@@ -517,7 +522,10 @@ active proctype store() {
 		}
 	/* swap and endHold. */
 	:: d_step { mirror == installed -> authority = 1 - authority; hold = false; replacing = false; mirror = following;
-		checked = 0; inherited = 0; saved = 0; savedEntry = 0; syncing = inStep && authority == 1;
+		checked = 0; inherited = 0; saved = 0; savedEntry = 0;
+#ifdef IN_RECORD
+		syncing = inStep && authority == 1;
+#endif
 		assert(A == acked && whole(authority));
 #ifdef WITNESS
 		assert(!(authority == 0 && writes == WRITES && length(A) == LENGTH))
