@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,7 @@ func TestRivalRecoveriesBothStopUntilTheOperatorKeepsOne(t *testing.T) {
 			t.Parallel()
 			testenv.Run(t, func(t *testing.T) {
 				f := newFleet(t, 2, 1, 2)
+				f.allowTwoMinutes()
 				f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2}}, []afloat.HostID{1, 2}
 				cluster := f.up("v1").awaitHealth().ClusterID
 				f.countTo(1)
@@ -62,6 +64,13 @@ func TestRivalRecoveriesBothStopUntilTheOperatorKeepsOne(t *testing.T) {
 	}
 }
 
+// allowTwoMinutes is for a test with several recoveries, each of which waits for seconds.
+func (f *testFleet) allowTwoMinutes() {
+	ctx, cancel := testenv.WithLimit(context.Background(), f.t, 2*time.Minute)
+	f.t.Cleanup(cancel)
+	f.ctx = ctx
+}
+
 // expectRivalry waits until status tells the operator to choose a history of group 1, and checks that no plan chooses one.
 func (f *testFleet) expectRivalry(detail string) {
 	f.t.Helper()
@@ -79,6 +88,7 @@ func TestTwoRecoveriesThatMadeOneIncarnationBothStop(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 2, 1, 1)
+		f.allowTwoMinutes()
 		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1}}, []afloat.HostID{1}
 		cluster := f.up("v1").awaitHealth().ClusterID
 		backups := f.backUp(1)

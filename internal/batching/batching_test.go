@@ -120,6 +120,21 @@ func TestRareStallsDoNotKeepUpASpellThatABurstHasBegun(t *testing.T) {
 	}
 }
 
+// Batching halves these stalls, which no probe could tell from chance.
+func TestBatchingLastsThroughAScarcityThatItOnlyEases(t *testing.T) {
+	b, unbatched := new(Host).NewBatcher(), 0
+	for range 600 {
+		stall := 40 * ms
+		if b.Period() < firstPeriod {
+			stall, unbatched = 80*ms, unbatched+1
+		}
+		run(b, 100*ms, ms, 100*ms-stall, stall)
+	}
+	if unbatched > 30 {
+		t.Errorf("the host did not batch in %d rounds of 600", unbatched)
+	}
+}
+
 // A neighbour's bursts come at random, whatever this host does.
 func TestAHostSeldomBatchesBetweenANeighboursBursts(t *testing.T) {
 	for _, c := range []struct{ burst, meanGap time.Duration }{{500 * ms, 3 * time.Second}, {2 * time.Second, 10 * time.Second}, {5 * time.Second, 30 * time.Second}} {

@@ -12,8 +12,8 @@ const (
 	payoff = 100
 	// They add at most maxDebtAtOnce in each debtWindow, so that one long pause, such as an election, changes nothing.
 	debtWindow, maxDebtAtOnce = 250 * time.Millisecond, 25 * time.Millisecond
-	// beginningDebt begins a spell of batching, and doublingDebt doubles its period.
-	beginningDebt, doublingDebt = 4 * maxDebtAtOnce, maxDebtAtOnce + minStall
+	// beginningDebt begins a spell of batching, doublingDebt doubles its period, and prolongingDebt keeps it up.
+	beginningDebt, doublingDebt, prolongingDebt = 4 * maxDebtAtOnce, maxDebtAtOnce + minStall, 2*maxDebtAtOnce + minStall
 	// Each spell whose stalls do not return doubles the debt that begins the next, up to mostBeginningDebt.
 	mostBeginningDebt = 4 * beginningDebt
 
@@ -134,12 +134,17 @@ func (s *scarcity) beginSpell(now time.Duration) {
 	s.holdUntil(now + firstHold)
 }
 
-// prolong follows a stall that batching has not prevented. Such stalls keep a hold up only for its trial, since they may be a neighbour's.
+// prolong follows a stall that batching has not prevented. Such stalls may be a neighbour's, so they
+// keep a hold up only for its trial, unless they go on all the time.
 func (s *scarcity) prolong(now time.Duration) {
 	if s.debt >= doublingDebt {
 		s.fullPeriod = min(2*s.fullPeriod, maxPeriod)
 	}
-	s.holdUntil(max(s.holdEnd, min(now+firstHold, s.held.from+trialTime)))
+	end := min(now+firstHold, s.held.from+trialTime)
+	if s.debt >= prolongingDebt {
+		s.debt, end = 0, now+firstHold
+	}
+	s.holdUntil(max(s.holdEnd, end))
 }
 
 func (s *scarcity) relapse(now time.Duration, felt bool) {
