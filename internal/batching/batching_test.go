@@ -135,6 +135,16 @@ func TestBatchingLastsThroughAScarcityThatItOnlyEases(t *testing.T) {
 	}
 }
 
+func TestThePeriodDoublesOnceMoreOnAQuotaThatItStillExceeds(t *testing.T) {
+	b := new(Host).NewBatcher()
+	for b.Period() <= maxPeriod && b.now < 5*time.Second {
+		run(b, 110*ms, ms, 50*ms, 50*ms)
+	}
+	if b.Period() != direPeriod {
+		t.Errorf("the period is %v", b.Period())
+	}
+}
+
 // A neighbour's bursts come at random, whatever this host does.
 func TestAHostSeldomBatchesBetweenANeighboursBursts(t *testing.T) {
 	for _, c := range []struct{ burst, meanGap time.Duration }{{500 * ms, 3 * time.Second}, {2 * time.Second, 10 * time.Second}, {5 * time.Second, 30 * time.Second}} {

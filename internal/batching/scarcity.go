@@ -3,8 +3,10 @@ package batching
 import "time"
 
 const (
-	// A spell begins with firstPeriod, which is doubled if the stalls go on. maxPeriod is the longest that a request waits.
+	// A spell begins with firstPeriod, which is doubled if the stalls go on.
 	firstPeriod, maxPeriod = 4 * time.Millisecond, 8 * time.Millisecond
+	// If they then still fill over direShare of the time, direPeriod is tried. That is the longest that a request waits.
+	direPeriod, direShare = 16 * time.Millisecond, 0.2
 
 	// A wait is a stall if it is longer than twice the usual one, and minStall more.
 	minStall = 10 * time.Millisecond
@@ -90,6 +92,9 @@ func (s *scarcity) noteStall(now, took time.Duration, felt bool) {
 	}
 	heldShare := s.held.share(min(now, s.holdEnd))
 	switch {
+	case now < s.holdEnd && s.fullPeriod == maxPeriod && now-s.held.from >= firstHold && heldShare > direShare:
+		s.fullPeriod, s.held = direPeriod, sample{from: now}
+		s.prolong(now)
 	case now < s.probeEnd && now-s.held.from >= trialTime && heldShare > curedShare*s.unbatchedShare:
 		s.incurableShare, s.incurableUntil, s.doubtedUntil = heldShare, now+memory, 0
 		s.endSpell(now)
@@ -138,7 +143,7 @@ func (s *scarcity) beginSpell(now time.Duration) {
 // keep a hold up only for its trial, unless they go on all the time.
 func (s *scarcity) prolong(now time.Duration) {
 	if s.debt >= doublingDebt {
-		s.fullPeriod = min(2*s.fullPeriod, maxPeriod)
+		s.fullPeriod = max(s.fullPeriod, maxPeriod)
 	}
 	end := min(now+firstHold, s.held.from+trialTime)
 	if s.debt >= prolongingDebt {
