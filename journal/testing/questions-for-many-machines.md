@@ -44,3 +44,13 @@ They were rehearsed unattended on four cores, with the stores in memory, 10 MB o
 | every stage, with one host dead throughout; all served 6 s after the blackout | 20 | 216,781 | 0 | 0 |
 
 **Not rehearsed:** two hosts on one machine's address with separate disks, and the fill at full size with more than one cell.
+
+## Before either: one full host
+
+Does a host of 5 GB go forward, back and forward again in 120 s each, on one core, 4 GiB of memory and 8 GiB of disk? The last run took 90, 93 and 176 s. One machine can answer that, in about eight minutes:
+
+```sh
+make build && BIN=bin test/scripts/fleet/large-host.sh /var/tmp/large   # as root
+```
+
+That has run only with 60 MB of values, where it passed. **The full size has not been measured on this code.**
