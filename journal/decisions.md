@@ -195,3 +195,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [A door among hundreds](design/doors-among-many.md), [dense hosts whose clients wait at every group](design/dense-restarts.md), [two questions for real machines](testing/questions-for-many-machines.md), and [the checks that changed](testing/changed-checks-scale.md).
 - [A spell of batching ends with its stalls](design/ending-a-spell.md), unless a probe shows that they return.
 - [Pebble's large batches are written once](design/spill-files.md).
+- [One goroutine reads all quiet connections, and what limits a read and a light load](design/one-reader.md).

@@ -69,6 +69,20 @@ type lateFollowers struct {
 	calm [demands]int
 	// rolloutUntil is RolloutTime after this host or a follower was last seen to drain or to copy its store. Nobody is late until then.
 	rolloutUntil time.Duration
+	// appendGap is a moving average of the time between the rounds in which the shard's leaders append. The last was at appendedAt.
+	appendGap, appendedAt time.Duration
+}
+
+// appendsOverlap notes a round with new entries, and reports whether more than two such rounds come while this host syncs one.
+// The followers' disks are then never idle either, so lateness would save them no sync, and would only lengthen the tail.
+func (n *Node) appendsOverlap(self *peer) bool {
+	l, now := &n.host.late, n.host.Now
+	sync := n.route(self).timers[acknowledgement].usual
+	if now > l.appendedAt {
+		l.appendGap += (min(now-l.appendedAt, 2*sync) - l.appendGap) / 8
+		l.appendedAt = now
+	}
+	return 2*l.appendGap < sync
 }
 
 // noteFitness keeps every follower prompt through the steps of a rollout in which all hosts are fit.
@@ -130,14 +144,15 @@ func (n *Node) chooseLate() {
 		return
 	}
 	n.makeAllPrompt()
-	heir := n.firstHeir()
+	self, heir := n.peer(n.host.ID), n.firstHeir()
+	overlap := self != nil && n.appendsOverlap(self)
 	// The leader syncs anyway. The heir must have a log that can be elected, or a failover would wait for the next in rank.
-	anyway := func(p *peer) bool { return n.isSelf(p) || p == heir || p.role == backend.Learner }
+	anyway := func(p *peer) bool { return overlap || p == self || p == heir || p.role == backend.Learner }
 	n.betOnQuickest(n.goal(acknowledgement, n.log.last), anyway, func(p *peer) {
 		p.late, n.hasLate = true, true
 		n.route(p).owe(n, p, SizeOf(n.log.inMemory(first, n.log.last, n.host.Limits.LateBytes)))
 	})
-	if self := n.peer(n.host.ID); self != nil {
+	if self != nil {
 		n.startTiming(self, n.goal(acknowledgement, n.log.last), n.hasLate)
 	}
 }

@@ -124,6 +124,19 @@ func TestOnlyTheQuickestQuorumGetsAnEntryAtOnce(t *testing.T) {
 	w.expect(w.until(func() bool { return w.holders() == 5 }) <= w.leader.host.Span(LateTime), "they get the entry within LateTime")
 }
 
+func TestNobodyIsLateWhileWritesComeFasterThanTheDiskSyncs(t *testing.T) {
+	w := newTimedWorld(t)
+	holdersWithSyncsOf := func(sync time.Duration) int {
+		for range 20 { // 1.2 ms apart
+			w.leader.route(w.leader.peer(1)).timers[acknowledgement].usual = sync
+			w.write()
+		}
+		return w.holders()
+	}
+	w.expect(holdersWithSyncsOf(5*ms) == 5, "every follower gets the entry at once")
+	w.expect(holdersWithSyncsOf(ms) == 3, "two followers are late again")
+}
+
 func TestTheFirstInRankIsNeverLate(t *testing.T) {
 	w := newTimedWorld(t)
 	w.slowDown(w.heir, 30*ms)

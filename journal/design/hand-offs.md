@@ -6,6 +6,8 @@
 
 Figures are from `bench -for 1500ms -burst-gb 0` on an otherwise idle 32-core AMD EPYC virtual machine: five processes of six threads, flat, 256 bytes. Variants took turns, three times.
 
+[A later study](one-reader.md) has the counts, and what limits each aim now.
+
 ## The problem
 At 1,250 writes a second one write took 129 system calls, of which 4.4 were syncs. Whenever a goroutine is made ready while a processor is idle, Go wakes a thread, and in a virtual machine that costs tens of microseconds.
 A follower passed an entry from its reader to the loop, to the store's writer, and to the loop again.

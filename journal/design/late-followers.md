@@ -42,3 +42,22 @@ One build, with `CalmBatches` at 256 and out of reach, in turn. [hand-offs.md](h
 - *Any answer of twice the usual time that was outrun should count against lateness.* One batch in 100 was, by next to nothing. Four batches of five then went to everybody, and the gain was 5 to 18%.
 - *A late follower is only 40 ms behind, so compaction need not care.* With `KeepLogBytes` of 1 the leader dropped entries that it had kept back, and the follower needed a snapshot.
   `TestOneFullSnapshotRefillsAReplicaWhileWritesGoOn` found it. A compaction now wakes the late followers first.
+
+## What they cost the tail
+On flat files at 1,250 writes a second, p99 was 3.4 ms where 4e5f285d had 2.6. One build, with lateness and without, in turn on a quiet machine; [one-reader.md](one-reader.md) has the method. Cells are three runs, in µs.
+
+| | late followers | everybody prompt |
+|---|---|---|
+| two syncs in a row, 1,250/s: p99 | 2,783, 3,295, 2,959 | 2,495, 2,927, 2,767 |
+| its CPU a write | 1,796, 1,929, 1,833 | 2,334, 2,400, 2,421 |
+| one sync, 1,250/s: p99 | 2,687, 2,735, 2,959 | 2,639, 2,039, 2,143 |
+| its CPU, and device writes a write | 2,106, 1,984, 2,193; 13 | 2,751, 2,392, 2,455; 17 |
+| one sync, 20,000/s: p50 | 2,207, 2,159, 2,207 | 2,079, 1,895, 1,911 |
+| its p99 | 4,511, 4,639, 4,735 | 4,415, 4,063, 4,095 |
+| its CPU, and device writes a write | 443, 445, 453; 1.6 | 482, 482, 484; 1.6 |
+
+So lateness is a cause, of 7 to 13% with two syncs, and of up to 38% with one. The rest of that gap is within the range of the runs. Each disk is busy for over half of the time at that rate, and a write that waits for three given disks is slower than one that takes the first three of five.
+To wake the others after 1.5 times the usual time, by an exact timer, changed nothing: 2,703, 2,607 and 2,495, against 2,591, 2,751 and 2,511.
+
+At 1,250/s that price buys a quarter of the processor time and of the disk's operations, and is kept. At 20,000/s it buys no disk operation at all, since every host syncs without a pause anyway.
+**So nobody is late while a shard appends in more than two rounds for each sync of its own disk** (`appendsOverlap`). That takes 8% more processor time at such rates. The rule goes by the leader's own disk, so a distant quorum does not set it off.
