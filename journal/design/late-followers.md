@@ -60,4 +60,4 @@ So lateness is a cause, of 7 to 13% with two syncs, and of up to 38% with one. T
 To wake the others after 1.5 times the usual time, by an exact timer, changed nothing: 2,703, 2,607 and 2,495, against 2,591, 2,751 and 2,511.
 
 At 1,250/s that price buys a quarter of the processor time and of the disk's operations, and is kept. At 20,000/s it buys no disk operation at all, since every host syncs without a pause anyway.
-**So nobody is late while a shard appends in more than two rounds for each sync of its own disk** (`appendsOverlap`). That takes 8% more processor time at such rates. The rule goes by the leader's own disk, so a distant quorum does not set it off.
+**So nobody is late while a shard appends in more than two rounds for each sync of its own disk** (`appendsOverlap`). By the table that takes 8% more processor time at such rates; the rule itself was not timed on a quiet machine. The rule goes by the leader's own disk, so a distant quorum does not set it off.
