@@ -38,7 +38,10 @@ The processor's time includes the start, and a shared heap that grows with the f
 Every group was healthy after 2.7 s, at each size. So connections meet the aim of 1.5 times from 50 to 600, and the processor's time, at 1.9, does not.
 A profile at 300 hosts showed one term that grew with the fleet, the count of known hosts in each handshake. That is now taken once in a tick; its gain was not measured.
 
-**On real processes,** the stage `blackouts` has 150 hosts, each with a supervisor and a door, two of them dead, under checked load. All 450 processes shared four cores of an overloaded machine.
+`bench/wide` gives a smaller ratio of CPU for real processes on 32 quiet cores, at a86f5aa6, in one run each. A blackout cost a host 331 ms beyond idling and 97 dials at 50 hosts, and 428 ms and 142 dials at 600: 1.29 and 1.46 times.
+The fleets of 50 ran twelve at once, so that the machine was as full. They took 6.6 s, and that of 600 took 17.3 s.
+
+**Under load,** the stage `blackouts` has 150 hosts, each with a supervisor and a door, two of them dead, under checked load. All 450 processes shared four cores of an overloaded machine.
 The times are from the start of the last host until every group that had all of its voters had taken a write.
 
 | blackout of | first run | second run |
