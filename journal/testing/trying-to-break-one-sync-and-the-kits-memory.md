@@ -49,7 +49,7 @@ The changelog has the upgrade step, and `TestAResultThatDiffersByChanceStopsNoGr
 ## False alarms
 
 - The first torture broke P6, with "went back with only 0 whole replicas". Its stores had been put on the file system of its runtime folders, so no host kept a mark, as their logs said. The same seed passed with the stores on a disk.
-- `TestAZeroedLastWriteNeverPassesForATornOne` failed three times of three on Pebble in format 2. It zeroed no spill file, so it damaged the mirror alone, and did not expect the store's report of that. 6ff09792 had mended the test meanwhile.
+- `TestAZeroedLastWriteNeverPassesForATornOne` failed three times of three on Pebble in format 2. It zeroed no spill file, so it damaged the mirror alone, and did not expect the store's report of that. 6ff09792 had changed the test to do so meanwhile. It was not run again here.
 
 ## What was not tried
 
