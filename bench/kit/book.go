@@ -110,7 +110,10 @@ const sampleEvery = 8
 
 // measure counts the time until the last credit has arrived.
 // In the phase "paced" transfers fall due at half of the last peak, whether or not earlier ones were answered, and their latency counts from then.
-func (b *book) measure(ctx context.Context, phase string) error {
+func (b *book) measure(ctx context.Context, phase string, duration time.Duration) error {
+	if phase != "within" && phase != "between" && phase != "paced" {
+		return fmt.Errorf("there is no phase %q", phase)
+	}
 	began, before, tallies := time.Now(), usageNow(), make([]tally, *callers)
 	gap := time.Duration(2 * float64(*callers) / b.peak * float64(time.Second))
 	for i := range tallies {
@@ -122,9 +125,9 @@ func (b *book) measure(ctx context.Context, phase string) error {
 			time.Sleep(t.due.Sub(asked))
 			asked, t.due = t.due, t.due.Add(gap)
 		}
-		if asked.Sub(began) >= *duration {
+		if asked.Sub(began) >= duration {
 			return false, nil
-		} else if asked.Sub(began) >= *duration*3/4 {
+		} else if asked.Sub(began) >= duration*3/4 {
 			t.inLastQuarter++
 		}
 		err := b.pay(ctx, from, b.payee(from, phase != "between"))

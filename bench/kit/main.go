@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -26,10 +27,10 @@ const hosts, groups = 3, 64
 
 var (
 	system   = flag.String("system", "kit", "kit, kit-processes for each host in a process of its own, or bbolt")
-	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), and paced, which is within at half the rate of the phase before")
+	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), and paced, which is within at half the rate of the phase before; each may have a length, as in within:1m")
 	accounts = flag.Int("accounts", 1_000_000, "how many accounts the book has")
 	callers  = flag.Int("callers", 4096, "how many transfers are under way at once")
-	duration = flag.Duration("for", 8*time.Second, "how long each phase lasts")
+	duration = flag.Duration("for", 8*time.Second, "how long a phase without a length lasts")
 	cacheMiB = flag.Int64("cache", 0, "the kit's cache on each host, in MiB (default: the kit's)")
 	parent   = flag.String("dir", "", "`folder` for the data (default: the temporary one)")
 	profile  = flag.String("cpuprofile", "", "`file` for a profile of the phases")
@@ -94,7 +95,12 @@ func run(ctx context.Context, l ledger) error {
 		}
 	}
 	for phase := range strings.SplitSeq(*phases, ",") {
-		if err := b.measure(ctx, phase); err != nil {
+		phase, length, _ := strings.Cut(phase, ":")
+		lasts, err := time.ParseDuration(cmp.Or(length, duration.String()))
+		if err == nil {
+			err = b.measure(ctx, phase, lasts)
+		}
+		if err != nil {
 			return err
 		}
 	}
