@@ -197,3 +197,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [Pebble's large batches are written once](design/spill-files.md).
 - [One goroutine reads all quiet connections, and what limits a read and a light load](design/one-reader.md).
 - [Trying to break one sync, and the kit's memory](testing/trying-to-break-one-sync-and-the-kits-memory.md): no loss, and a group that varying results can stop.
+- [The kit's speed](design/kit-speed.md), and [the checks that changed with it](testing/changed-checks-kit-speed.md).

@@ -1,6 +1,6 @@
 # Idempotency keys age by real time
 
-Decision: a key is forgotten when a replicated *horizon* reaches its deadline. The leader keeps that horizon behind the group's time by as much as that time has strayed from its monotonic clock.
+Decision: a key is forgotten only once a replicated *horizon* has reached its deadline. The leader keeps that horizon behind the group's time by as much as that time has strayed from its monotonic clock.
 It holds.
 The code and the argument are in `kit/internal/state/horizon.go`, and the tests in `kit/horizon_test.go`.
 

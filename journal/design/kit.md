@@ -27,7 +27,8 @@ A trial ledger took 838 lines of plumbing for 78 lines of rules. `examples/payme
 
 ## Speed
 
-The aim was five times the bbolt ledger's rate within a group, and a third of that between groups. [The figures](../../docs/kit.md#speed) are 11 times, or 9.9 for the worst pair of runs, and 0.73.
+The aim was five times the bbolt ledger's rate within a group, and a third of that between groups. At commit 87ec57b9, with 500,000 accounts and a cache of 16 MiB, the bbolt ledger did 2,460 to 3,090 a second, and the kit 30,600 to 31,500 within a group and 21,600 to 23,500 between groups.
+That is 11 times, or 9.9 for the worst pair of runs, and 0.73. [Later work](kit-speed.md) has replaced much of what follows.
 An earlier run, on a crowded machine and with a book no larger than the cache, had given 2,333, 20,427 and 14,769 a second.
 
 **The roofline.** One replica alone applies a transfer in about 70 µs of CPU, compactions included. Three replicas on 32 cores would then allow 150,000 a second, before Raft. The whole takes 830 µs, so it is five times off.
