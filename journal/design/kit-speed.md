@@ -53,7 +53,7 @@ A row that is not in memory costs a `Get` in Pebble on each replica. With this s
 One replica alone so takes 42 to 57 µs a transfer with 8 million accounts and 32 MiB, against 7.5 when the book fits.
 
 On 32 cores, 2.5 million accounts and 12 MiB gave 26,000 a second at 900 µs, before the last change. Pebble's blocks then had a quarter of the cache, less whatever a third memtable took, which could be all. They now have half.
-A later run with 8 million accounts did not end within its two minutes, so the present build has no figure on 32 cores. BIGBOOK
+A later run with 8 million accounts did not end within its two minutes, so the present build has no figure on 32 cores. On four busy cores it took 418 µs a transfer with 2.5 million accounts and 10 MiB, and 265 with 600,000 and 4 MiB, against 26 when the book fits. Both were stopped before their audits had ended.
 
 | tried on one replica, with 4 million accounts and 16 MiB, one run each | µs |
 |---|---|
