@@ -145,7 +145,7 @@ func (h *Host) askPeersAtStart() {
 	}
 	peers := h.peersToAsk()
 	h.inquiry.Inquiry = runs.NewInquiry(runs.Start{
-		Host: h.ID(), Store: h.store.ID(), Run: h.store.Point().Run, WasUnproven: h.store.WasUnproven(),
+		Host: h.ID(), Store: h.store.ID(),
 		Known: slices.Clone(peers), Roster: h.rosters.current().Last(), Peers: members, Retired: h.transport.Banned(),
 	})
 	for _, l := range h.loops {

@@ -41,7 +41,7 @@ func (f *fence) outcome() error {
 // CountAsDead names the hosts that are gone for good, and are yet to be banned, in place of any that it has named before.
 // It lasts until this host restarts.
 //
-// Among ten hosts or more, and from protocol level 3, a leader promotes a learner only once about half of the known hosts have
+// Among 15 hosts or more, and from protocol level 3, a leader promotes a learner only once a little over half of the known hosts have
 // noted how far its store has come, and as many of those that it has known since its last such promotion. These are counted among them,
 // as banned hosts are. If they return, they are as good as restored from old copies.
 func (h *Host) CountAsDead(hosts ...HostID) {

@@ -11,8 +11,6 @@ type Answer struct {
 	// Notes are its notes of the asker's stores. Hosts is how many hosts it knows, with itself and the retired ones, or 0 if it does not say.
 	Notes []Point
 	Hosts int
-	// Heard means that its running process has itself heard the store of the last note.
-	Heard bool
 }
 
 // HostAnswer is an answer with the host that has given it, or that it is for.
@@ -26,21 +24,10 @@ func (a Answer) RanOnAnother(store uint64) bool {
 	return len(a.Notes) > 0 && a.Notes[len(a.Notes)-1].Store != store
 }
 
-// IsFirsthand reports whether the answer's host would show a start to be old, had it noted a fence that the start's disk lacks.
-//
-// A host that was restored may have forgotten a fence, however long ago that was. But a process that has heard an earlier run of this
-// disk was either running at the fence, or heard the store after it, and so has a note that is as late. Neither holds if what it has
-// heard is the old copy itself. So the present run does not count, and nor does any if the last may have been an old copy's too.
-func (a Answer) IsFirsthand(s Start) bool {
-	return a.Heard && !s.WasUnproven && len(a.Notes) > 0 && !a.RanOnAnother(s.Store) && a.Notes[len(a.Notes)-1].Run != s.Run
-}
-
 // Start is what a host knows as it begins to ask.
 type Start struct {
-	Host       backend.HostID
-	Store, Run uint64
-	// WasUnproven means that the run before this one has left some replica unproven.
-	WasUnproven bool
+	Host  backend.HostID
+	Store uint64
 	// Known are the other hosts, and Roster those that the disk has on record, or none. Both are in order.
 	Known, Roster []backend.HostID
 	// Peers are the members of the host's groups.
@@ -57,8 +44,6 @@ type Inquiry struct {
 	unanswered []backend.HostID
 	// missing has the known hosts, and those of the roster, that have given no answer which counts. heard has those that have given any.
 	missing, heard map[backend.HostID]bool
-	// firsthand counts the firsthand answers of the roster's hosts.
-	firsthand int
 	// unseen is by how many hosts the largest fleet that an answer has named exceeds this start's, counting the retired ones in both.
 	unseen int
 }
@@ -86,9 +71,6 @@ func (q *Inquiry) Take(answers ...HostAnswer) {
 		q.unseen = max(q.unseen, a.Hosts-q.hosts()-q.start.Retired)
 		if !a.RanOnAnother(q.start.Store) {
 			delete(q.missing, a.Host)
-		}
-		if a.IsFirsthand(q.start) && slices.Contains(q.start.Roster, a.Host) {
-			q.firsthand++
 		}
 	}
 	slices.Sort(taken)
@@ -122,11 +104,9 @@ func (q *Inquiry) Keepers() (heard, all int) {
 func (q *Inquiry) MeetsFences() bool {
 	roster, missing := len(q.start.Roster)+1, len(q.missing)+q.unseen
 	silentPeers := countFunc(q.unanswered, func(host backend.HostID) bool { return q.start.Peers[host] })
-	if hosts := min(q.hosts(), roster); hosts >= LargeFleet {
-		heard, keepers := q.Keepers()
-		return mayDoWithout(hosts, missing, silentPeers, keepers-heard)
-	}
-	return roster >= FencedFleet && q.firsthand >= roster-FenceSize(roster) && missing <= 2 && silentPeers <= 1
+	hosts := min(q.hosts(), roster)
+	heard, keepers := q.Keepers()
+	return hosts >= LargeFleet && mayDoWithout(hosts, missing, silentPeers, keepers-heard)
 }
 
 // mayDoWithout is the rule for a large fleet. Peers hear a store sooner than its keepers, and may hear it while those are cut off.

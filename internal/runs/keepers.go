@@ -48,12 +48,8 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-const (
-	// LargeFleet is the fewest hosts among which two may be silent after a blackout of all.
-	LargeFleet = 15
-	// FencedFleet is the fewest among which two may be silent while half of the fleet has gone on running.
-	FencedFleet = 10
-)
+// LargeFleet is the fewest hosts among which two may be silent.
+const LargeFleet = 15
 
 // MayBeSilent returns the most hosts of a fleet whose answers a start may do without, though every host has rebooted.
 func MayBeSilent(hosts int) int {
@@ -68,17 +64,11 @@ func MayBeSilent(hosts int) int {
 // after a promotion, and only if its leader's disk is among them. A fence has that disk noted by so many hosts that those which may
 // be silent, and half of the fleet on old disks too, still leave one. test/spec/keepers is a model of this.
 
-// A smaller fleet could not spare so many for each promotion, and fences to a bare majority. One host that has noted the fence must then
-// be enough, so only firsthand answers count: see [Answer.IsFirsthand].
-
-// FenceSize returns how many other hosts must have synced a note for a fence.
+// FenceSize returns how many other hosts must have synced a note for a fence. A small fleet needs none.
 // A copy may be from when the fleet was a little larger, and more could be silent.
 func FenceSize(hosts int) int {
-	switch {
-	case hosts < FencedFleet:
+	if hosts < LargeFleet {
 		return 0
-	case hosts < LargeFleet:
-		return hosts / 2
 	}
 	return hosts/2 + MayBeSilent(hosts+hosts/10)
 }

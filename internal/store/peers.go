@@ -19,15 +19,13 @@ type peerNotes struct {
 	mu       sync.Mutex
 	notes    runs.Notes
 	catchUps catchUps
-	// heard has the store on which this run has last heard each peer.
-	heard map[backend.HostID]uint64
 	// changes counts the changes to both, and saved is how many of those PEERS has.
 	changes, saved uint64
 }
 
 // loadPeerNotes does without a file that it cannot read, since the peers soon tell their points again.
 func (s *Store) loadPeerNotes() {
-	s.peers.notes, s.peers.heard = runs.Notes{}, map[backend.HostID]uint64{}
+	s.peers.notes = runs.Notes{}
 	err := s.readSealed(peersName, peersMagic, func(in *field.Reader) {
 		if s.peers.notes = runs.ReadNotes(in); in.Len() > 0 {
 			s.peers.notes.ReadDetails(in)
@@ -47,14 +45,6 @@ func (s *Store) NotesOf(peer backend.HostID) []runs.Point {
 	return slices.Clone(s.peers.notes[peer])
 }
 
-// HasHeard reports whether this run has itself heard the store of a peer's last note: see [runs.Answer].
-func (s *Store) HasHeard(peer backend.HostID) bool {
-	s.peers.mu.Lock()
-	defer s.peers.mu.Unlock()
-	notes := s.peers.notes[peer]
-	return len(notes) > 0 && notes[len(notes)-1].Store == s.peers.heard[peer]
-}
-
 // NotePeer is [runs.Notes.Take]. It does no I/O.
 func (s *Store) NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) runs.Change {
 	s.peers.mu.Lock()
@@ -62,9 +52,6 @@ func (s *Store) NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) 
 	change := s.peers.notes.Take(peer, p, shown)
 	if change == runs.Advanced || change == runs.NewRun {
 		s.peers.changes++
-	}
-	if change != runs.Contested {
-		s.peers.heard[peer] = p.Store
 	}
 	return change
 }

@@ -134,9 +134,6 @@ func (s *Store) hasUnproven() bool {
 	return slices.ContainsFunc(s.opened, func(r backend.Replica) bool { return r.Standing == backend.Unproven })
 }
 
-// WasUnproven reports whether the run before this one has left some replica unproven.
-func (s *Store) WasUnproven() bool { return s.wasUnproven }
-
 // IsBehind reports whether a peer's notes show that this store is an old copy.
 //
 // A host may have gone back to a build that tells no points, been restored there, and have healed. So a note from before that is void

@@ -89,5 +89,5 @@ func (t *Transport) succeedFormerStore(keepers *wire.Hello) {
 }
 
 func answerOf(theirs *wire.Hello) runs.Answer {
-	return runs.Answer{Notes: theirs.Notes, Hosts: theirs.Hosts, Heard: theirs.Heard}
+	return runs.Answer{Notes: theirs.Notes, Hosts: theirs.Hosts}
 }

@@ -23,7 +23,6 @@ type Notebook interface {
 	// IsBehind reports whether a peer's notes show that this host's store is an old copy.
 	IsBehind(notes []runs.Point) bool
 	NotesOf(peer backend.HostID) []runs.Point
-	HasHeard(peer backend.HostID) bool
 	NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) runs.Change
 	// SavePeerNotes is the only one that waits for the disk.
 	SavePeerNotes() error
@@ -38,7 +37,6 @@ var (
 // addNotes shows a peer what is noted of it, which also asks it to tell its points.
 func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 	if book := t.opts.Notebook; book != nil {
-		ours.Heard = book.HasHeard(to) // It is read first, so that the notes have what was heard.
 		ours.KeepsNotes, ours.Notes = true, book.NotesOf(to)
 		ours.Ancestry, ours.Hosts = book.Ancestry(), t.everKnown()
 	}

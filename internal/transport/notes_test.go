@@ -50,8 +50,6 @@ func (n *notebook) IsBehind(notes []runs.Point) bool {
 	return slices.ContainsFunc(notes, func(p runs.Point) bool { return p.Store == own.Store && p.Run != own.Run })
 }
 
-func (*notebook) HasHeard(backend.HostID) bool { return false }
-
 func (n *notebook) NotesOf(peer backend.HostID) []runs.Point {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -75,8 +75,6 @@ type Hello struct {
 	Line bool
 	// Hosts is how many hosts the sender knows, with itself and the banned ones, or 0 if it does not say.
 	Hosts int
-	// Heard says that the sender's process has itself heard the store of the last note.
-	Heard bool
 }
 
 // Echo says that a host has claimed, under one of its lineages, to have read some number of bytes.
@@ -97,7 +95,6 @@ const (
 	flagOnlyAsks
 	flagLine
 	flagHosts // Hosts comes after the details of the notes
-	flagHeard
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -122,7 +119,6 @@ func (h *Hello) flags() (flags uint16) {
 	set(flagUnaccepted, h.Unaccepted)
 	set(flagOnlyAsks, h.OnlyAsks)
 	set(flagLine, h.Line)
-	set(flagHeard, h.Heard)
 	set(flagHosts, h.KeepsNotes && h.Hosts != 0)
 	return flags
 }
@@ -214,7 +210,6 @@ func decodeHello(body []byte) (*Hello, error) {
 	flags := r.Uint()
 	h.Founding, h.Idle, h.Removed = flags&flagFounding != 0, flags&flagIdle != 0, flags&flagRemoved != 0
 	h.Unaccepted, h.OnlyAsks, h.Line = flags&flagUnaccepted != 0, flags&flagOnlyAsks != 0, flags&flagLine != 0
-	h.Heard = flags&flagHeard != 0
 	if h.Boot = r.Uint(); flags&flagLineage != 0 {
 		h.Lineage = r.Uint()
 	}

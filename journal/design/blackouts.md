@@ -55,6 +55,9 @@ The second passed, with 64,526 answers checked. Its hosts took 4.7 s to be start
 
 ## Small fleets
 
+**This rule was built in ae39b4d9, and then removed.** Its second reader would not accept what it gives up, which is told below: no promise may be narrowed for a shorter wait.
+Since no rule avoids that, fleets of under 15 hosts keep their wait for all but one. Its tests went with it, and the one on ten hosts now demands the wait.
+
 A fence of the large kind would need seven of ten hosts. A bare majority leaves one host in common with the answers, and that one may have been restored a year ago, and have forgotten.
 So an answer counts only if it is **firsthand**: the very process that gives it has heard an earlier run of this disk. It was then running at any later fence, or has heard the store since.
 

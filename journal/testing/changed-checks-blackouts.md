@@ -12,3 +12,5 @@ No limit, load or assertion of a test was eased, unless it says so here.
 | The rig's `found`, and that of the scripts on storage and links | They pass `--no-commit` to `init`, but in the new stages. | `init` now commits, and they were written for a fleet that it has not. The end-to-end tests that found a fleet on v2 now run committed. |
 | `TestLearnersThatAreUpDoNotKeepAGroupFromDoingWithoutTwoHosts` | It demanded that a group waits for any silent learner. It now demands that the group serves without one on standby, and waits, as before, once that learner's promotion has begun. | [That is the new rule](../design/blackouts.md#learners). |
 | `TestAmongTenHostsAGroupDoesWithoutTwoWhileHalfOfThemHaveGoneOnRunning` | It looked for the silent hosts in host 1's reason to wait. It now demands that the host waits with all seven answers, and that the group answers no read. | In one run of three on the real clock the group did wait, but host 1 named another true reason first: it had heard of a commit that it lacked. |
+| `TestJointConsensusAndCompressionBeginWithTheCommit` | It demands one more step at level 3: the new host is on standby before it is a plain learner. | That is the new rule. The test still demands the exact sequence. |
+| the tests of firsthand answers, and the simulator's seeds that end in 24 | The former are gone, and the seeds are as before. The test on ten hosts is `TestAmongTenHostsARebootedGroupWaitsForAllButOne`. | [Their rule was removed](../design/blackouts.md#small-fleets). |

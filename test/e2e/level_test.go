@@ -76,7 +76,9 @@ func (r rig) replaceHost(old afloat.HostID) (steps []string) {
 		members, err := backend.DecodeMembership(e.Data)
 		r.check(err)
 		role := func(id afloat.HostID) string {
-			if m, ok := members.Find(id); ok {
+			if m, ok := members.Find(id); m.Standby {
+				return "standby"
+			} else if ok {
 				return m.Role.String()
 			}
 			return "gone"
@@ -129,7 +131,7 @@ func TestJointConsensusAndCompressionBeginWithTheCommit(t *testing.T) {
 	}
 	load := r.startTraffic()
 	r.operate("group transfer", "--group", 1, "--host", 2) // the host that goes is made to lead
-	if steps, want := r.replaceHost(2), []string{"voter and learner", "outgoing and incoming", "gone and voter"}; !slices.Equal(steps, want) {
+	if steps, want := r.replaceHost(2), []string{"voter and standby", "voter and learner", "outgoing and incoming", "gone and voter"}; !slices.Equal(steps, want) {
 		t.Errorf("after the commit, the old and the new host were %q; want %q", steps, want)
 	}
 

@@ -280,34 +280,30 @@ func TestInASmallFleetTooAnOldDiskThatNeedsNoOtherHostWaitsForItsKeepers(t *test
 }
 
 // Hosts 1 to 5 have the group, and hosts 9 and 10 are dead.
-func TestAmongTenHostsAGroupDoesWithoutTwoWhileHalfOfThemHaveGoneOnRunning(t *testing.T) {
+func TestAmongTenHostsARebootedGroupWaitsForAllButOne(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := startGroup(t, 10, 5, fenced)
 		write(t, c.Leader(1), 5)
 		c.Kill(9)
 		c.Kill(10)
-		reboot := func(hosts ...afloat.HostID) {
-			time.Sleep(3 * time.Second) // nothing shows when the keepers have heard them
-			for _, id := range hosts {
-				c.Kill(id)
-				c.Reboot(id)
-			}
-			for _, id := range hosts {
-				check(t, c.Start(id, fenced))
-			}
+		for id := afloat.HostID(1); id <= 3; id++ {
+			c.Kill(id)
+			c.Reboot(id)
 		}
-		reboot(1, 2, 3)
-		c.WaitHealthy(1, 1, 2, 3, 4, 5)
-		wantCount(t, c.Host(1).Group(1), 5)
-		reboot(1, 2, 3, 6)
+		for id := afloat.HostID(1); id <= 3; id++ {
+			check(t, c.Start(id, fenced))
+		}
 		c.Eventually("host 1 has every answer that it can get, and waits for more", func() bool {
 			st, err := c.Host(1).Status(t.Context())
 			return err == nil && st.Answers.Answered == 7 && st.AwaitsAnswers
 		})
 		if _, err := c.Host(4).Group(1).Read(within(t, 3*time.Second), nil); err == nil {
-			t.Error("the group serves, though only four hosts have gone on running")
+			t.Error("the group serves, though two hosts that may know better are silent")
 		}
+		check(t, c.Start(9, fenced))
+		c.WaitHealthy(1, 1, 2, 3, 4, 5)
+		wantCount(t, c.Host(1).Group(1), 5)
 	})
 }
 

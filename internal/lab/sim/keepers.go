@@ -53,7 +53,7 @@ func (p *process) askPeers() {
 	members := map[backend.HostID]bool{}
 	p.shard.AddMembers(members)
 	p.inquiry = runs.NewInquiry(runs.Start{
-		Host: p.id, Store: p.store.ID(), Run: p.store.Point().Run, WasUnproven: p.store.WasUnproven(), Known: p.others(), Roster: p.others(), Peers: members,
+		Host: p.id, Store: p.store.ID(), Known: p.others(), Roster: p.others(), Peers: members,
 	})
 	for _, id := range p.others() {
 		p.keepAsking(id)
@@ -69,7 +69,7 @@ func (p *process) keepAsking(id backend.HostID) {
 			p.after(w.electionTimeout, func() { p.keepAsking(id) })
 			return
 		}
-		answer := runs.Answer{Notes: q.store.NotesOf(p.id), Hosts: len(w.hosts), Heard: q.store.HasHeard(p.id)}
+		answer := runs.Answer{Notes: q.store.NotesOf(p.id), Hosts: len(w.hosts)}
 		p.onDisk(0, func() { // behind becomeStale
 			p.enqueue(func() {
 				p.inquiry.Take(runs.HostAnswer{Host: id, Answer: answer})

@@ -10,10 +10,8 @@ import (
 )
 
 // largeFleet has a group on hosts 1 to 3, at the level of fences. Its hosts tell nothing but in a fence.
-func (w *world) largeFleet() *mix { return w.fencedFleet(runs.LargeFleet) }
-
-func (w *world) fencedFleet(hosts int) *mix {
-	w.populate(quietPlan(hosts))
+func (w *world) largeFleet() *mix {
+	w.populate(quietPlan(runs.LargeFleet))
 	w.raised = true
 	m := &mix{world: w, g: w.found(charter{kind: memoryKind, founders: fiveHosts[:3], level: w.newest().supports(), cluster: ourCluster})}
 	m.settle()
@@ -68,42 +66,6 @@ func TestAFormerCellThatIsRestoredWithHalfOfTheFleetElectsNobody(t *testing.T) {
 			h.putBack(h.backups[0])
 		}
 		w.startAgain(restored...)
-		w.pass(10 * w.electionTimeout)
-		m.expect(m.g.leader() == nil && w.host(1).running.store.FoundOld(), "the disk of the leader that fenced is found out")
-	})
-}
-
-// Hosts 4 and 5 take the group over, and are then silent. The fence reaches five hosts, of which all but one are silent or put back.
-func TestInASmallFleetOneHostThatHasNotedAFenceFindsTheFormerCellOut(t *testing.T) {
-	script(t, func(w *world) {
-		m := w.fencedFleet(runs.FencedFleet)
-		m.transfer(w.host(1))
-		cell := w.hosts[:3]
-		for _, h := range cell {
-			for _, id := range h.running.others() {
-				h.running.tell(id)
-			}
-		}
-		w.stayDown(append(slices.Clone(cell), w.hosts[8:]...)...)
-		w.startAgain(cell...)
-		m.settle() // with sound disks, the group does without hosts 9 and 10
-
-		w.startAgain(w.hosts[8:]...)
-		m.transfer(w.host(1))
-		for _, h := range cell {
-			for _, id := range h.running.others() {
-				h.running.tell(id)
-			}
-			h.backUp()
-		}
-		m.do(m.g.ask(&raft.Change{Add: fiveHosts[3:], Promote: fiveHosts[3:]}))
-		m.transfer(w.host(4))
-		m.do(m.g.ask(&raft.Change{Remove: []backend.HostID{1, 2, 3}}))
-		w.stayDown(w.hosts[:5]...)
-		for _, h := range cell {
-			h.putBack(h.backups[0])
-		}
-		w.startAgain(cell...)
 		w.pass(10 * w.electionTimeout)
 		m.expect(m.g.leader() == nil && w.host(1).running.store.FoundOld(), "the disk of the leader that fenced is found out")
 	})

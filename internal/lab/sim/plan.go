@@ -104,8 +104,6 @@ func (w *world) drawPlan() plan {
 	}
 	if w.seed%50 == 49 { // Its leaders fence, and its starts may do without two answers.
 		p.hostCount, p.foundsAtTop, p.oldShare = runs.LargeFleet, true, 0
-	} else if w.seed%100 == 24 { // These may only with firsthand answers.
-		p.hostCount, p.foundsAtTop, p.oldShare = runs.FencedFleet, true, 0
 	}
 	return p
 }
