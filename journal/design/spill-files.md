@@ -41,6 +41,9 @@ Three alternating runs on a quiet 32-core EPYC VM, with `bench -for 3s -burst-gb
 
 Bytes written for each of payload went from 2.17 to 1.11. A light load never spills, and is unchanged.
 
+After the switch the peak is 887, 814 and 900 thousand at 14 to 15 µs, against 193, 268 and 289 at 44 to 70 for 4e5f285d, with no failed write and no detached mirror.
+That is together with the other changes of format 2, and was not measured alone. It is more than 2 GB/s, so the disk takes a burst of 3 s faster than the roofline assumed. A sustained peak was not measured.
+
 ## What it costs
 
-A mirror on Pebble reads a spilled batch back from the device, and no longer from a memtable. Damage to a run costs up to 64 KiB of entries, where it cost 16.
+A mirror on Pebble reads a spilled batch back from the device, and no longer from a memtable. The peak before the switch was not timed. Damage to a run costs up to 64 KiB of entries, where it cost 16.
