@@ -70,5 +70,6 @@ No option of Pebble's comes near. Half the rate needs a miss of about 5 µs, whi
 - **Sorting a write-back only by slot,** as integers, cost more in Pebble's skip list than it saved: 8.0 µs against 7.3.
 - **A query beside a `Restore` was refused.** No host does that, but the test of moves does, and its consumer then stopped, once in a few runs. Such a query now waits.
 - **A handler's query could have missed a switch.** A view orders only the changes to cached spaces, and switches arrived in a new space while this was written. That was seen in the merge.
+- **`TestMessagesSurviveMovesAndARollout` ran out of its two minutes once,** under the race detector, on four cores that also ran three other packages. The test after it took eight times its usual time, so starvation is the likely cause. Alone it takes 29 s, and took 24 before this work.
 
 The benchmark does not yet run through a rollout. No run was long enough for ids to expire or for the filters to run out of memory.
