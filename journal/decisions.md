@@ -122,6 +122,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [contradictions-mended](testing/contradictions-mended.md): where the documents of 93481c62 disagreed, and what they say now.
 - [planted-bugs-that-later-rules-hid](testing/planted-bugs-that-later-rules-hid.md): eight that were not caught, of which three still survive a check.
 - [check-of-the-take-up](testing/check-of-the-take-up.md): the rig on the merged tree, with [the checks that changed](testing/changed-checks-grow-promises.md).
+- [check-of-the-second-format](testing/check-of-the-second-format.md): the rig on both store formats, with [the checks that changed](testing/changed-checks-promises-of-formats.md).
 - [second-reading-of-the-take-up](testing/second-reading-of-the-take-up.md): second reading of the checks that changed with the take-up, and of four arguments.
 - [last-record](testing/last-record.md): the record of clients' requests against the promises, after the last fixes.
 - [rig-runs](testing/rig-runs/README.md): every run of the rig, and what was made of each failure.
