@@ -14,3 +14,4 @@ No limit, load or assertion of a test was eased, unless it says so here.
 | `TestAmongTenHostsAGroupDoesWithoutTwoWhileHalfOfThemHaveGoneOnRunning` | It looked for the silent hosts in host 1's reason to wait. It now demands that the host waits with all seven answers, and that the group answers no read. | In one run of three on the real clock the group did wait, but host 1 named another true reason first: it had heard of a commit that it lacked. |
 | `TestJointConsensusAndCompressionBeginWithTheCommit` | It demands one more step at level 3: the new host is on standby before it is a plain learner. | That is the new rule. The test still demands the exact sequence. |
 | the tests of firsthand answers, and the simulator's seeds that end in 24 | The former are gone, and the seeds are as before. The test on ten hosts is `TestAmongTenHostsARebootedGroupWaitsForAllButOne`. | [Their rule was removed](../design/blackouts.md#small-fleets). |
+| `TestARecoveryKeepsFilesThatAreAheadOfEveryLog` | Its operator calls `AcceptOld` for the old copy, where it called `Accept`. The assertions are the same. | A keeper now hears a run as soon as a peer does. So on the real clock host 3 knew the copy to be old in most runs, and `Accept` was rightly refused. |

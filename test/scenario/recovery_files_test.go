@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -44,7 +45,10 @@ func TestARecoveryKeepsFilesThatAreAheadOfEveryLog(t *testing.T) {
 			check(t, c.Start(id, build))
 		}
 		wantErr(t, c.Host(3).Group(1).Recover(c.Context()), afloat.ErrInvalid)
-		c.Accept(2)
+		// Host 3 is a keeper, and may have heard the newer disk before it stopped.
+		if err := c.Host(2).AcceptOld(c.Context()); !errors.Is(err, afloat.ErrUnconfirmed) {
+			check(t, err)
+		}
 		check(t, c.Host(2).Group(1).Recover(c.Context()))
 		wantCount(t, c.Host(2).Group(1), 5)
 	})

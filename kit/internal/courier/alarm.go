@@ -30,20 +30,29 @@ func (c *Courier) setAlarm(group afloat.GroupID, due uint64) {
 	c.dropAlarm(group)
 	a := &alarm{due: due}
 	c.alarms[group] = a
-	a.timer = time.AfterFunc(0, func() {
+	c.ringAfter(0, group, a)
+}
+
+// ringAfter makes no timer that is due at once. On a fake clock those run in the caller, and two at a time crash Go's race detector.
+func (c *Courier) ringAfter(wait time.Duration, group afloat.GroupID, a *alarm) {
+	if wait == 0 {
+		c.spawn(func() { c.ring(group, a) })
+		return
+	}
+	a.timer = time.AfterFunc(wait, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.alarms[group] == a {
-			c.spawn(func() { c.ring(group, a) })
+			c.ringAfter(0, group, a)
 		}
 	})
 }
 
 func (c *Courier) dropAlarm(group afloat.GroupID) {
-	if a := c.alarms[group]; a != nil {
+	if a := c.alarms[group]; a != nil && a.timer != nil {
 		a.timer.Stop()
-		delete(c.alarms, group)
 	}
+	delete(c.alarms, group)
 }
 
 func (c *Courier) ring(group afloat.GroupID, a *alarm) {
@@ -71,6 +80,6 @@ func (c *Courier) ring(group afloat.GroupID, a *alarm) {
 		return err
 	})
 	if c.alarms[group] == a {
-		a.timer.Reset(wait)
+		c.ringAfter(wait, group, a)
 	}
 }
