@@ -58,7 +58,9 @@ func (s *socketSet) watch(sweep func([]readiness)) {
 			for i, e := range events[:n] {
 				ready[i] = readiness{id: uint32(e.Fd), hungUp: e.Events&^unix.EPOLLIN != 0}
 			}
-			sweep(ready[:n])
+			if n > 0 {
+				sweep(ready[:n])
+			}
 		}
 		return false
 	})
