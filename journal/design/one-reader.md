@@ -49,7 +49,7 @@ If a round holds the goroutine up for a whole beat of the failure detector, ever
 | one `GET` through a door: p50 | 495, 463, 439 | 479, 479, 423 |
 | 50 connections' `GET`s through one door, thousands a second | 38.7, 39.8, 40.0 | **37.1, 37.8, 37.7** |
 
-With TLS, on one core and at the peak, the two were compared only on an overloaded machine, where neither was clearly ahead.
+With TLS, on one core and at the peak, the two were compared only on an overloaded machine, where the differences were within the noise (last medians of a read: 178 for 164 with TLS, and 101 for 95 on one core).
 The last row is a loss of 5%. Its cause is not traced; one goroutine now runs two shards' rounds in turn.
 
 ## What was tried, and left
@@ -63,7 +63,7 @@ Branch `wip/kernel-timers` (74ee916c) has all of these but the last, switched by
 | Those, with acknowledgements on the data lane, and sends before the store's wake. | CPU 1,916, 1,853, 1,923; 5.4 segments for one writer's 7.3 | The two were not told apart. A reply could wait behind a lost entry, which needs the tests of failing paths. This is the best next step outside the store. |
 | A door or server writes a lone reply without its writer (`wip/lone-replies`, 778a8cec). | `GET` through a door 415, 447, 463 | 4%, within the noise, for 50 lines. |
 | The client never stops its watchdog's timer. | The client's CPU for a `SET` 156, 172, 161, for 128 to 140 | Worse. |
-| A leader spins for up to twice the usual time, while a read round of under 250 µs is open (`wip/spinning-reads`, 85680ed4). | On a busy machine only: a read 164 (124 to 196) for 188 (158 to 221), in five runs each | It burns a processor for the whole round trip, and helps only where that is as short as on loopback. |
+| A leader spins for up to twice the usual time, while a read round of under 250 µs is open (`wip/spinning-reads`, 85680ed4). | On a busy machine only: a read 164 (124 to 196) for 188 (158 to 221), in five runs each; later 115 for 155, with no more CPU | It burns a processor for the whole round trip, and helps only where that is as short as on loopback. It is the one thing that came near the aim, and should be timed across a real network. |
 
 **Not built: hand-offs through an eventfd,** which wake no thread. While the state machine or the caller then computes, nobody polls the network, for up to 20 ms. The thread that Go wakes is the price of avoiding that.
 
