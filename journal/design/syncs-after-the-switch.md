@@ -1,7 +1,7 @@
 # Two syncs side by side after the switch
 
 **Decision.** A running store keeps `STORE`'s flag *in step* set while the way back is synced for each batch, and flat has each frame compared before it writes it. No note is synced.
-**Holds:** yes, where both backends are in the store's folder. Elsewhere `WITNESS` and its notes stay.
+**Holds:** in part. The flag is used only [beside a copy of the batch](one-sync.md), which replaces its renewal each second.
 **Code:** `internal/store/in_step.go`, `backend/flat/preview.go`, and `IN_RECORD` in `test/spec/switch.pml`.
 
 ## The problem
