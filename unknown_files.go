@@ -95,6 +95,9 @@ func (h *Host) saveOldLogs() {
 		err = h.store.SaveNote(oldLogsNote, data)
 	}
 	if err != nil && h.store.Err() == nil {
+		u.mu.Lock()
+		u.unsaved = true
+		u.mu.Unlock()
 		h.config.Logger.Error("cannot note which replicas have files from beyond this old store; if the host stops before it has caught up, move those files away", "err", err)
 	}
 }

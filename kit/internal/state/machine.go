@@ -167,7 +167,7 @@ func (m *Machine) Apply(batch []*afloat.Command) error {
 		return err
 	}
 	m.reportWork(before)
-	m.db.trim()
+	m.db.trim(m)
 	return nil
 }
 
@@ -254,7 +254,7 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer m.db.trim()
+	defer m.db.trim(nil)
 	defer from.close()
 	h := &from.head
 	switch {

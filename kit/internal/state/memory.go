@@ -63,24 +63,28 @@ func (mem *memory) next(p *pool) (_ *Machine, count int) {
 const shedShare, shedChunks = 16, 64
 
 // trim brings the pools within their limits. It passes over a machine that is busy, since that calls trim when it is done.
-func (mem *memory) trim() {
-	mem.trimPool(&mem.pending, (*Machine).shedPending)
-	mem.trimPool(&mem.cached, (*Machine).shedCached)
+// It waits only for the machine that has just applied, if any, whose lock the building of a filter may hold for a moment.
+func (mem *memory) trim(applied *Machine) {
+	mem.trimPool(&mem.pending, applied, (*Machine).shedPending)
+	mem.trimPool(&mem.cached, applied, (*Machine).shedCached)
 }
 
-func (mem *memory) trimPool(p *pool, shed func(*Machine)) {
+func (mem *memory) trimPool(p *pool, applied *Machine, shed func(*Machine)) {
 	for turns := 0; p.used.Load() > p.limit; turns++ {
 		m, count := mem.next(p)
 		if turns >= 2*shedShare*count {
 			return
 		}
-		if m.mu.TryLock() {
-			if m.failure == nil {
-				shed(m)
-			}
-			m.account()
-			m.mu.Unlock()
+		if m == applied {
+			m.mu.Lock()
+		} else if !m.mu.TryLock() {
+			continue
 		}
+		if m.failure == nil {
+			shed(m)
+		}
+		m.account()
+		m.mu.Unlock()
 	}
 }
 

@@ -162,7 +162,7 @@ func TestAQueryHasEveryAppliedCommandWhileOtherGroupsTakeItsMemory(t *testing.T)
 		for applied.Load() < commands {
 			for range 4 { // as another group would
 				db.cached.used.Add(db.cached.limit / 2)
-				db.trim()
+				db.trim(nil)
 				db.cached.used.Add(-db.cached.limit / 2)
 			}
 		}
@@ -193,7 +193,7 @@ func TestHalfACommandIsNeitherReadNorWrittenBack(t *testing.T) {
 		m.Apply([]*afloat.Command{commandNumbered(2), {Data: (&Call{Key: "1", ID: "other", Name: "fails"}).Command(oneGroup)}})
 	}()
 	db.pending.used.Add(db.pending.limit)
-	db.trim()
+	db.trim(nil)
 	if got, err := countOf(m, 1); err == nil {
 		t.Fatalf("a machine that has failed answers %d", got)
 	}
