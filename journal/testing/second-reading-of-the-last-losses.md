@@ -26,3 +26,18 @@ This was a reading, and no new run.
 | [The founding's](changed-checks-founding-notes.md) | As strict. Only the set-up changed. |
 | [Those of probation](changed-checks-probation.md) | Three demanded the wrong answer, and now demand its absence. That gives up a group's service when all of its live replicas are on probation. |
 | [The simulator's operator](changed-checks-blackouts.md) | It vouches in one more case, so its demand for progress is weaker there. That is the price of waiting for keepers in place of a timer. Its checks of safety are the same. |
+
+## The checks that changed with the later work
+
+The same reader read these, and each commit whose subject begins with `SAFETY`.
+
+| checks | verdict |
+|---|---|
+| [One sync](changed-checks-sync.md) | As strict. The sweeps keep their cases and add format 2. The control of the power cuts now accepts a refusal for damage as well as a loss, and both show the planted fault. |
+| [Rival recoveries, and batching](changed-checks-tail.md) | Each demanded the fault that was mended. Two new tests of rivals were given two minutes, where fleet's tests have one. |
+| [Blackouts](changed-checks-blackouts.md) | As strict, but for the simulator's operator. The last three rows are this reader's own. Another has read the first two of those, and nobody the third. |
+| [The kit's](changed-checks-kit-speed.md), [replays](changed-checks-replay.md), [zones](changed-checks-zones.md) and [doors](changed-checks-scale.md) | Only set-ups and golden bytes of unreleased formats changed. |
+| [The rig's](changed-checks-promises-of-formats.md) | As strict. `wrong-*` waits for a status that the hosts have answered, and judges it as before. |
+
+**One rule was refused.** Fleets of 10 to 14 hosts were to do without two answers after a reboot. That [narrowed a promise](../design/blackouts.md#small-fleets), and was removed.
+**One rule was accepted with a doubt.** A new cluster's id says in its low bits that no host of 4e5f285d took part, which puts data in another field. [The other carriers](../design/one-sync.md) cost more.
