@@ -115,6 +115,9 @@ func (p *Policy) Judge(v *View) Verdict {
 		p.blameLinks(v, func(backend.HostID) bool { return true })
 		return Verdict{Action: Resign, Reason: WritesFail, To: v.Heir()} // a transfer would wait for the entry that is stuck
 	}
+	if heir := p.trustedHeir(v); heir != 0 {
+		return Verdict{Action: Resign, Reason: Withholds, To: heir}
+	}
 	verdict := p.considerTransfer(v)
 	if !v.Beat {
 		return verdict

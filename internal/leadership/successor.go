@@ -49,6 +49,20 @@ func (v *View) Heir() backend.HostID {
 	return 0
 }
 
+// trustedHeir returns the voter for which a leader on probation should resign, or 0. Such a leader gives out no snapshot, so it can commit
+// nothing while its quorum needs one, and a transfer waits for a commit. A voter that has its whole log can win, and give that snapshot.
+func (p *Policy) trustedHeir(v *View) backend.HostID {
+	if !v.Beat || v.Fitness != Probation || v.Commit >= v.Last || !p.clock.Elapsed(ticks.Timeout, v.CommittedAt) {
+		return 0
+	}
+	for i := range v.Members {
+		if m := &v.Members[i]; !m.Self && m.Role == backend.Voter && m.Answers && m.Fitness < Damaged && m.Synced == v.Last {
+			return m.Host
+		}
+	}
+	return 0
+}
+
 // laterVouching returns a voter that was vouched for after this leader's election and could take over, or nil. A Rejoin entry may wait
 // for ever for a voter that answers but syncs nothing. The vouched voter counts towards that entry only once it leads, in a term that leaps.
 func (v *View) laterVouching() *Member {

@@ -48,6 +48,7 @@ const (
 	PathFails
 	AcknowledgementsLost
 	RepliesLost
+	Withholds
 )
 
 func (r Reason) String() string {
@@ -66,6 +67,7 @@ func (r Reason) String() string {
 		PathFails:            "the path to the leader is failing",
 		AcknowledgementsLost: "the leader keeps asking for an acknowledgement that it was sent",
 		RepliesLost:          "the leader keeps saying that it does not hear this follower",
+		Withholds:            "the leader is on probation, and commits nothing",
 	}[r]
 }
 

@@ -21,3 +21,10 @@
 
 **Later, option 2 was taken for every kind,** and `StrictProbation` was deleted. A fault may cost time, but never a right answer, and [no rule can give both](../limits/impossible-to-serve-without-a-trusted-state.md).
 The promise that the exception kept is for one replica that is down *or* upgrading. The wait needs one of each, and a third that is behind the log. The two periods of grace went with it.
+
+## A leader that could neither commit nor hand over
+
+Once a leader on probation gave out no snapshot at all, the torture's first seed stopped four groups for good, in two runs of two. The canary had been elected by two laggards that needed a snapshot, while a fourth voter was empty.
+So it could commit nothing, and a transfer waits for a commit of the leader's own term. A trusted voter with the whole log stood by.
+Such a leader now resigns for that voter after one election timeout without a commit. To let a transfer begin without a commit would have changed the rule for every leader.
+`TestALeaderOnProbationThatCannotCommitResignsForATrustedVoter` waits for ever without it.

@@ -76,3 +76,37 @@ func TestALeaderOnProbationGivesNothingOutThoughItHasNoSuccessor(t *testing.T) {
 		wantCount(t, c.Host(3).Group(1), 1)
 	})
 }
+
+// Hosts 4 and 5 need a snapshot, which host 1 withholds. So it can commit nothing, and a transfer would wait for ever.
+func TestALeaderOnProbationThatCannotCommitResignsForATrustedVoter(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		shortLog := func(c *afloat.Config) { c.KeepLogBytes = 1 }
+		build := with(soundBuild, shortLog)
+		c := startGroup(t, 5, 5, build)
+		c.WaitHealthy(1)
+		behind := statusOf(t, c.Leader(1)).Last
+		c.Stop(4)
+		c.Stop(5)
+		count := uint64(0)
+		c.Eventually("host 1 has dropped entries that hosts 4 and 5 lack", func() bool {
+			write(t, c.Leader(1), 10)
+			count += 10
+			check(t, c.Host(1).Group(1).Snapshot(t.Context()))
+			return statusOf(t, c.Host(1).Group(1)).First > behind+5
+		})
+		for _, id := range ids(1, 2, 3) {
+			wantCount(t, c.Host(id).Group(1), count)
+		}
+		for _, id := range ids(2, 3, 1) {
+			c.Kill(id)
+		}
+		check(t, c.Start(1, with(build, func(c *afloat.Config) { c.Probation = []string{"tally"} })))
+		check(t, c.Start(4, build))
+		check(t, c.Start(5, build))
+		c.Eventually("host 1 leads", func() bool { return statusOf(t, c.Host(4).Group(1)).Leader == 1 })
+		check(t, c.Start(2, build))
+		waitForCount(t, c, 4, count)
+		wantCount(t, c.Host(4).Group(1), count)
+	})
+}
