@@ -23,6 +23,11 @@ func TestAHostThatHasNoDirectoryLeadsNoGroup(t *testing.T) {
 		f.must(f.Transfer(f.ctx, 1, 6))
 		f.stop(2, 6)
 		f.wipe(6)
+		f.mu.Lock()
+		options := f.options[6]
+		options.ignoresIntroductions = true // Another host's could bring it the directory at any moment.
+		f.options[6] = options
+		f.mu.Unlock()
 		f.must(f.start(6, "v1"))
 
 		host := f.agent(6).Host()

@@ -35,7 +35,7 @@ func (a *Agent) takeIntroduction(r *http.Request) (any, error) {
 	if err := caller.validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	if a.host.ClusterID() != 0 {
+	if a.host.ClusterID() != 0 && !a.options.ignoresIntroductions {
 		a.introduced.Store(&caller)
 	}
 	return "ok", nil

@@ -41,3 +41,14 @@ The same reader read these, and each commit whose subject begins with `SAFETY`.
 
 **One rule was refused.** Fleets of 10 to 14 hosts were to do without two answers after a reboot. That [narrowed a promise](../design/blackouts.md#small-fleets), and was removed.
 **One rule was accepted with a doubt.** A new cluster's id says in its low bits that no host of 4e5f285d took part, which puts data in another field. [The other carriers](../design/one-sync.md) cost more.
+
+## What the last run of CI found
+
+Nobody has read these changes a second time.
+
+| failure | cause | change |
+|---|---|---|
+| `TestEveryPromiseHoldsUnderTorture`, twice | [A leader on probation could neither commit nor hand over](../design/what-leaves-a-replica-on-probation.md#a-leader-that-could-neither-commit-nor-hand-over). | The product is fixed. The test is unchanged. |
+| `TestAHostThatHasNoDirectoryLeadsNoGroup`, in most runs on the real clock | Another host's introduction brought the emptied host its directory within 0.4 s of its first leading, so it never had to drain. Why that race has turned was not traced. | That host ignores introductions. The assertions are the same. |
+| `TestAGroupIsSplitUnderLoadWhileItsLeadersRestart`, once | It ran out of its 120 s under the race detector, while a sweep of the simulator shared the machine. Eight copies then took 38 to 46 s, but for one that was still making progress after 70 s. | CI runs it, and `TestMessagesSurviveMovesAndARollout`, without the detector. `make test-full` keeps that. |
+| The race detector crashed in the kit's tests, once | On a fake clock, Go runs a timer that is due at once in its caller, and two such shared the detector's context. | The kit's alarm makes no such timer. |
