@@ -123,8 +123,8 @@ HUNGRY := kit kv examples/ledger examples/payments
 ci-kv:
 	$(RACE) -parallel 4 ./kv
 
-# With the detector these move slots under unpaced load for a third to all of their limit. It sees them in test-full.
-BUSY_KITS := SplitUnderLoadWhileItsLeadersRestart|MessagesSurviveMovesAndARollout
+# With the detector these restart hosts under unpaced load for a third to all of their limit. It sees them in test-full.
+BUSY_KITS := SplitUnderLoadWhileItsLeadersRestart|MessagesSurviveMovesAndARollout|WhoseDatabaseFailsStopsAndIsMended
 ci-kit:
 	$(RACE) -parallel 4 -skip '$(BUSY_KITS)' ./kit
 	$(TEST) -run '$(BUSY_KITS)' ./kit
