@@ -97,3 +97,8 @@ These were read, and not run.
 | `TestJointConsensusAndCompressionBeginWithTheCommit` | As strict as it was. It demands the exact sequence with one more step, and still none before the commit. |
 | the tests of firsthand answers, and the one on ten hosts | They went with their rule. The new test demands the wait where the old one allowed the group to serve, and that it serves once one more host is back. |
 | db9f2c8d, the note of where old logs ended | I found no run that keeps foreign files while the note can be written. It is saved before any replica starts, or before the replicas are told. A note that is out of date costs only a refill. If saving fails, the host logs that and goes on, with no second try, and the old gap is then open. |
+
+## After the last fixes
+
+At 0272de3, with seed 60217 and beside other tests, `rollout`, `earlier-v1`, `earlier-v2`, `wrong-payments`, `switched-payments`, `switch-cuts` and `restored-cells` had no finding and no doubt.
+`payments` took no further step after one of its rollouts had ended, and was stopped after 12 minutes without a verdict. That is not traced.
