@@ -290,10 +290,15 @@ func TestOneBitThatTurnsInATableOfStatesWhileAHostIsDownDoesNotCostEveryReplica(
 	r := started(t, "pebble")
 	r.scrubFully()
 	r.stopCleanly()
-	for path := range files(t, r.disk, "/data") {
-		if strings.HasSuffix(path, ".sst") {
+	damaged := 0
+	for path, content := range files(t, r.disk, "/data") {
+		if strings.HasSuffix(path, ".sst") && content != "" { // The stop may cut off a compaction, whose table is then empty.
 			r.must(r.disk.FlipBit(path, 50))
+			damaged++
 		}
+	}
+	if damaged == 0 {
+		t.Fatal("there was no table to damage")
 	}
 	r.open()
 	r.check()
