@@ -19,19 +19,17 @@ type cuts struct {
 
 // Begin has group 1 number the cut and pass it first, so no group has passed it before the call.
 func (c *cuts) Begin(ctx context.Context) (uint64, error) {
-	cut, err := state.Passed(c.write(ctx, 1, state.Cut, 0))
-	if err != nil {
-		return 0, err
-	}
-	return cut, c.Pass(ctx, 1, cut)
+	return state.Passed(c.write(ctx, 1, newCapturedCut, 0))
 }
+
+func newCapturedCut(slots route.Map, _ uint64) []byte { return state.NewCut(slots, true) }
 
 func (c *cuts) Pass(ctx context.Context, group afloat.GroupID, cut uint64) error {
 	_, err := state.Outcome(c.write(ctx, group, state.Cut, cut))
 	return err
 }
 
-// Release may be left out. The group then drops its capture at the next backup, or after a day.
+// Release may be left out. The group then drops its capture after a day.
 func (c *cuts) Release(ctx context.Context, group afloat.GroupID, cut uint64) error {
 	_, err := state.Outcome(c.write(ctx, group, state.Release, cut))
 	return err

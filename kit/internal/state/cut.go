@@ -23,69 +23,132 @@ import (
 //
 // Any other message that was sent is in the sender's captured outbox. It is delivered after a restore, and the receiver's
 // marks say whether it has run. A capture lasts only as long as its machine, but every replica makes the same one.
+//
+// Cuts may overlap. A group that goes from one cut straight to a later one has the same state at all cuts in between, so one capture
+// serves them all. The low 16 bits of a cut's number count the cuts that need a capture. So the group knows how many releases to wait for,
+// and captures nothing for a cut that nobody will read. If a forced recovery upsets that count, a capture ends early or late, but is never wrong.
 
-// captureLife ends a capture whose backup was abandoned, since a capture keeps the database from dropping old rows.
-const captureLife = 24 * time.Hour
+// These bound the captures of cuts that were abandoned, since a capture keeps the database from dropping old rows.
+const captureLife, maxCaptures = 24 * time.Hour, 16
 
 // pageBytes is the size beyond which a page takes no more rows.
 const pageBytes = 256 << 10
 
-var errNoCapture = errors.New("this replica no longer has the state at that cut: it has restarted, or another backup has begun")
+// ErrNoCapture fails a read at a cut, so that the client asks the group's other replicas.
+var ErrNoCapture = errors.New("this replica no longer has the state at that cut: it has restarted, or the cut was released")
 
-// capture is a machine's state as it was at the last cut. Queries read it while the machine goes on.
+// capture is a machine's state at the cuts after one number, up to that in its head. Queries read it while the machine goes on.
 type capture struct {
-	mu     sync.Mutex
-	cut    uint64
-	rows   *view // nil if there is none
-	expiry *time.Timer
+	after    uint64
+	released map[uint64]bool
+	expiry   *time.Timer
+	// reading is held by readers of the rows, and by whoever closes them.
+	reading sync.RWMutex
+	rows    *view
 }
 
-func (c *capture) replace(cut uint64, captured *view) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.drop()
-	if c.cut, c.rows = cut, captured; captured != nil {
-		c.expiry = time.AfterFunc(captureLife, func() { c.release(cut) })
-	}
+func (c *capture) serves(cut uint64) bool { return c.after < cut && cut <= c.rows.head.cut }
+
+// capturedBetween counts the cuts that need a capture, after one and up to another.
+func capturedBetween(after, upTo uint64) int { return int(uint16(upTo - after)) }
+
+// captures are a machine's, the oldest first.
+type captures struct {
+	mu   sync.Mutex
+	list []*capture
 }
 
-func (c *capture) release(cut uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.cut == cut {
-		c.drop()
-	}
+func (cs *captures) add(after uint64, rows *view) {
+	c := &capture{after: after, released: map[uint64]bool{}, rows: rows}
+	c.expiry = time.AfterFunc(captureLife, func() { cs.drop(func(other *capture) bool { return other == c }) })
+	cs.drop(func(other *capture) bool { return len(cs.list) == maxCaptures && other == cs.list[0] })
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.list = append(cs.list, c)
 }
 
-func (c *capture) drop() {
-	if c.rows != nil {
+// drop closes the captures for which ends returns true. It calls that with the lock held.
+func (cs *captures) drop(ends func(*capture) bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	var kept []*capture
+	for _, c := range cs.list {
+		if !ends(c) {
+			kept = append(kept, c)
+			continue
+		}
 		c.expiry.Stop()
+		c.reading.Lock()
 		c.rows.close()
-		c.rows = nil
+		c.reading.Unlock()
 	}
+	cs.list = kept
+}
+
+func (cs *captures) dropAll() { cs.drop(func(*capture) bool { return true }) }
+
+func (cs *captures) release(cut uint64) {
+	cs.drop(func(c *capture) bool {
+		if c.serves(cut) {
+			c.released[cut] = true
+		}
+		return len(c.released) >= capturedBetween(c.after, c.rows.head.cut)
+	})
+}
+
+// read calls f with the state at a cut. That must take only a moment, since a release waits for it. The view was made in the middle of a
+// batch, so the machine's cache does not have its rows: f must use its layers alone.
+func (cs *captures) read(cut uint64, f func(*view) error) error {
+	cs.mu.Lock()
+	i := slices.IndexFunc(cs.list, func(c *capture) bool { return c.serves(cut) && !c.released[cut] })
+	if i < 0 {
+		cs.mu.Unlock()
+		return ErrNoCapture
+	}
+	c := cs.list[i]
+	c.reading.RLock()
+	defer c.reading.RUnlock()
+	cs.mu.Unlock()
+	return f(c.rows)
 }
 
 // pass captures the state if a cut is new to the group.
 func (m *Machine) pass(cut uint64) {
-	if cut > m.head.cut {
-		m.head.cut = cut
-		captured, _ := m.viewLocked(true) // A write-back fails only if the database has, and another replica is then asked.
-		m.capture.replace(cut, captured)
+	last := m.head.cut
+	if cut <= last {
+		return
+	}
+	if m.head.cut = cut; capturedBetween(last, cut) > 0 {
+		if captured, err := m.viewLocked(true); err == nil { // A write-back fails only if the database has, and another replica is then asked.
+			m.captures.add(last, captured)
+		}
 	}
 }
 
-// Cut returns the entry that has a group pass a cut. With 0 it only names a number for a new one. Its outcome is read by [Passed].
+// NewCut returns the entry with which group 1 numbers a cut and passes it, so that no group has passed it before. The entry must be timed.
+// Unless the cut is captured, no group can be read at it, and none needs a [Release]. The outcome is read by [Passed].
+func NewCut(m route.Map, captured bool) []byte { return field.AppendBool(opNewCut.begin(m), captured) }
+
+func (m *Machine) newCut(r *field.Reader) []byte {
+	const counted = 1<<16 - 1
+	count := m.head.cut
+	if r.Bool() {
+		count++
+	}
+	m.pass((max(m.head.cut, m.head.time) | counted) + 1 | count&counted)
+	return field.AppendUint(done.result(), m.head.cut)
+}
+
+// Cut returns the entry that has a group pass a cut. Its outcome is read by [Passed].
 func Cut(m route.Map, cut uint64) []byte { return field.AppendUint(opCut.begin(m), cut) }
 
 func (m *Machine) cut(r *field.Reader) []byte {
 	cut := r.Uint()
-	if m.pass(cut); cut == 0 {
-		cut = max(m.head.cut+1, m.head.time)
-	}
+	m.pass(cut)
 	return field.AppendUint(done.result(), cut)
 }
 
-// Passed is [Outcome] for a [Cut]. It returns the cut's number.
+// Passed is [Outcome] for a [NewCut] or a [Cut]. It returns the cut's number.
 func Passed(result []byte, err error) (cut uint64, _ error) {
 	if result, err = Outcome(result, err); err != nil {
 		return 0, err
@@ -101,8 +164,8 @@ func Release(m route.Map, cut uint64) []byte { return field.AppendUint(opRelease
 // SnapshotAtCut implements [afloat.Kind.SnapshotAtCut]. Like Snapshot, it checks the rows against the running sum.
 func (m *Machine) SnapshotAtCut(cut uint64) func(io.Writer) error {
 	return func(w io.Writer) error {
-		for p := (pager{cut: cut}); !p.ended; {
-			err := m.capture.nextPage(&p)
+		for p := (pager{}); !p.ended; {
+			err := m.captures.read(cut, p.nextPage)
 			if err == nil {
 				_, err = w.Write(p.page)
 			}
@@ -116,7 +179,6 @@ func (m *Machine) SnapshotAtCut(cut uint64) func(io.Writer) error {
 
 // pager makes the snapshot of a capture in pages. The capture is not locked while one is written, so a slow reader never holds up Apply.
 type pager struct {
-	cut  uint64
 	page []byte
 	// next is the key with which the next page begins, or nil before the first. sum is that of the rows so far.
 	next  []byte
@@ -124,16 +186,11 @@ type pager struct {
 	ended bool
 }
 
-func (c *capture) nextPage(p *pager) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.rows == nil || c.cut != p.cut {
-		return errNoCapture
-	}
+func (p *pager) nextPage(from *view) error {
 	if p.page, p.ended = p.page[:0], true; p.next == nil {
-		p.page, p.next = field.AppendBytes(p.page, c.rows.head.appendTo(nil)), after(headSpace.key())
+		p.page, p.next = field.AppendBytes(p.page, from.head.appendTo(nil)), after(headSpace.key())
 	}
-	err := c.rows.scan(p.next, endSpace.key(), func(key, value []byte) bool {
+	err := from.scan(p.next, endSpace.key(), func(key, value []byte) bool {
 		if len(p.page) >= pageBytes {
 			p.next, p.ended = slices.Clone(key), false
 			return false
@@ -144,7 +201,7 @@ func (c *capture) nextPage(p *pager) error {
 	if err != nil || !p.ended {
 		return err
 	}
-	if p.page = append(p.page, 0); p.sum != c.rows.head.sum {
+	if p.page = append(p.page, 0); p.sum != from.head.sum {
 		return fmt.Errorf("%w: %w", errWrongSum, afloat.ErrStateDamaged)
 	}
 	return nil

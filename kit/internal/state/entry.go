@@ -29,6 +29,13 @@ const (
 	opSetSwitch
 )
 
+// These entries and queries are for cuts, migrations and consumers.
+const (
+	opNewCut op = iota + 32
+	opSeek
+	opAtCut op = 96
+)
+
 // These are queries.
 const (
 	opQuery op = iota + 64

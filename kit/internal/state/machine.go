@@ -79,8 +79,8 @@ type Machine struct {
 	// traced is the sum of the rows that the head's trail has last taken in.
 	traced uint64
 	post
-	capture capture
-	moves   *move.Replica
+	captures captures
+	moves    *move.Replica
 	// reported is the last of those replicas that a report has carried.
 	reported *move.Replica
 	// served is the head's slots as of the last report. slotsStored means that the database has the head's present slots and moves.
@@ -231,6 +231,10 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 		return m.forget(&r)
 	case opCut:
 		return m.cut(&r), nil
+	case opNewCut:
+		return m.newCut(&r), nil
+	case opSeek:
+		return m.seek(&r)
 	case opRetain, opAdvance:
 		return m.changeFeed(o, &r)
 	case opMove:
@@ -238,7 +242,7 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 	case opSetSwitch:
 		return m.setSwitch(&r)
 	case opRelease:
-		m.capture.release(r.Uint())
+		m.captures.release(r.Uint())
 		return done.result(), nil
 	}
 	return malformed.result(), nil
@@ -248,6 +252,9 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	r := field.NewReader(query)
 	o, founded := readOp(&r)
+	if o == opAtCut {
+		return m.readAtCut(&r)
+	}
 	m.restoring.RLock()
 	from, err := m.view(o != opQuery && o != opQueued && o != opMoves)
 	m.restoring.RUnlock()
@@ -289,7 +296,7 @@ func (m *Machine) Close(removed bool) {
 	m.mu.Unlock()
 	m.dropRows(errShut)
 	m.db.discharge(m)
-	m.capture.replace(0, nil)
+	m.captures.dropAll()
 	m.moves.Close()
 	m.report(m.stored.group, Work{Due: Never, Moves: m.moves})
 	if !removed {

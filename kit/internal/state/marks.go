@@ -98,15 +98,18 @@ func (k *mark) covers(from, to route.Slot, seq uint64) bool {
 
 func (m *Machine) loadMarks() error {
 	m.marks = map[markName]*mark{}
+	return scanMarks(m, func(k *mark) { m.marks[k.name()] = k })
+}
+
+func scanMarks(from reader, visit func(*mark)) error {
 	var seq uint64
-	return m.scan(markSpace.key(), after(markSpace.key()), func(key, value []byte) bool {
+	return from.scan(markSpace.key(), after(markSpace.key()), func(key, value []byte) bool {
 		if len(key) == 1+2*numberBytes {
 			seq = binary.BigEndian.Uint64(value)
 			return true
 		}
 		r := field.NewReader(value)
-		k := &mark{from: readSet(&r), to: readSet(&r), seq: seq}
-		m.marks[k.name()] = k
+		visit(&mark{from: readSet(&r), to: readSet(&r), seq: seq})
 		return true
 	})
 }

@@ -1,0 +1,277 @@
+package kit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/move"
+	"github.com/afloat-raft/afloat/route"
+)
+
+// ErrCutLost means that a group no longer has its state at a cut, as when all of its replicas have restarted. Begin again with a new cut.
+var ErrCutLost = errors.New("the cut is lost")
+
+// releaseTime is how long [Cut.Close] tries for.
+const releaseTime = 5 * time.Second
+
+// Cut is the state of all keys at one consistent point: each message that was sent in it has either arrived in it, or is in flight,
+// and no other has arrived. Read it with [Value.Scan], [Table.Scan] and [Message.InFlight], and go on from it with [Feed.Seek].
+// It is safe for concurrent use.
+type Cut struct {
+	client *Client
+	slots  route.Map
+	number uint64
+	// layout has the groups' parts in moves at the cut, and holders the group that has each slot's rows there.
+	layout  move.Layout
+	holders [route.Slots]afloat.GroupID
+}
+
+// Cut takes a cut, which has every command that was answered before the call. Writes and moves go on meanwhile, and cuts may overlap each other and backups.
+// It needs every group, and waits for one that is down, so give ctx a deadline. It fails with [move.ErrClosed] while a forced recovery keeps slots closed.
+//
+// Close the cut when you have read it. Until then, and for a day at most, the hosts keep each row's old value on disk as well.
+func (c *Client) Cut(ctx context.Context) (*Cut, error) {
+	slots, err := c.groups.Map(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// With a request id, a retry leaves no second cut behind that nobody would release.
+	begun, err := c.groups.Do(ctx, 1, afloat.Request{Command: state.NewCut(slots, true), Timed: true, Frees: true})
+	cut := &Cut{client: c, slots: slots}
+	if cut.number, err = state.Passed(begun.Data, err); err != nil {
+		return nil, fmt.Errorf("take a cut: %w", err)
+	}
+	if cut.layout, err = (move.Operator{Groups: groupsAtCut{movingGroups{c.groups}, cut}, Founded: slots.Founded}).Survey(ctx); err == nil {
+		err = cut.findHolders()
+	}
+	if err != nil {
+		_ = cut.Close() // The cause says more.
+		return nil, fmt.Errorf("take a cut: %w", err)
+	}
+	return cut, nil
+}
+
+// groupsAtCut has each group pass a cut when it is asked for its state, and returns its state there.
+type groupsAtCut struct {
+	movingGroups
+	cut *Cut
+}
+
+func (g groupsAtCut) State(ctx context.Context, group afloat.GroupID) ([]byte, error) {
+	if _, err := state.Outcome(g.Write(ctx, group, afloat.Request{Command: state.Cut(g.cut.slots, g.cut.number), Frees: true})); err != nil {
+		return nil, err
+	}
+	return state.Outcome(g.cut.read(ctx, group, state.MovesAt(g.cut.slots, g.cut.number)))
+}
+
+// findHolders gives each slot to its owner. One that its giver has given up and its taker does not own yet is whole in the taker's sealed copy,
+// since no group has taken a step of a move whose cause the cut lacks.
+func (c *Cut) findHolders() error {
+	for group, s := range c.layout {
+		held := s.Owned
+		if giver := c.layout[s.In.From]; s.In.Sealed && giver.Out.Phase == move.Given && giver.Out.To == group && giver.Attempt == s.In.Attempt {
+			held = route.With(held, s.In.Slots)
+		}
+		if s.InDoubt || len(s.Closed) > 0 || s.HoldsMessages {
+			return fmt.Errorf("group %d: %w", group, move.ErrClosed)
+		}
+		for _, slots := range held {
+			for slot := slots.First; slot <= slots.Last; slot++ {
+				if other := c.holders[slot]; other != 0 {
+					return fmt.Errorf("groups %d and %d both have slot %d: %w", other, group, slot, move.ErrClosed)
+				}
+				c.holders[slot] = group
+			}
+		}
+	}
+	if slot := slices.Index(c.holders[:], 0); slot >= 0 {
+		return fmt.Errorf("no group has slot %d: %w", slot, move.ErrClosed)
+	}
+	return nil
+}
+
+// Close has the hosts drop the cut. If that fails, they drop it after a day.
+func (c *Cut) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTime)
+	defer cancel()
+	// A group that was added since the cut may have passed it too. And one that is down must not keep the others from their release.
+	all, _ := c.client.groups.Groups(ctx)
+	all = slices.AppendSeq(all, maps.Keys(c.layout))
+	slices.Sort(all)
+	all = slices.Compact(all)
+	errs := make([]error, len(all))
+	var releasing sync.WaitGroup
+	for i, group := range all {
+		releasing.Go(func() {
+			_, errs[i] = state.Outcome(c.client.groups.Write(ctx, group, afloat.Request{Command: state.Release(c.slots, c.number), Frees: true}))
+		})
+	}
+	releasing.Wait()
+	return errors.Join(errs...)
+}
+
+func (c *Cut) read(ctx context.Context, group afloat.GroupID, query []byte) ([]byte, error) {
+	result, err := c.client.groups.Read(ctx, group, query)
+	if err != nil && strings.Contains(err.Error(), state.ErrNoCapture.Error()) { // Only the text of a query's error comes from another host.
+		err = fmt.Errorf("%w: %w", ErrCutLost, err)
+	}
+	return result, err
+}
+
+// pages reads all groups side by side, and calls visit with the items of the slots that they hold, one page at a time.
+func (c *Cut) pages(ctx context.Context, query func(cursor []byte) []byte, visit func([]state.Item) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	pages := make(chan []state.Item)
+	var readErr error
+	go func() {
+		defer close(pages)
+		readErr = eachGroup(ctx, c.layout, func(ctx context.Context, group afloat.GroupID) error {
+			for cursor := []byte(nil); ; {
+				items, next, err := state.PageIn(c.read(ctx, group, query(cursor)))
+				if err != nil {
+					return err
+				}
+				select {
+				case pages <- slices.DeleteFunc(items, func(item state.Item) bool { return c.holders[item.Slot] != group }):
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+				if cursor = next; len(next) == 0 {
+					return nil
+				}
+			}
+		})
+	}()
+	defer stop()
+	for page := range pages {
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+	return readErr
+}
+
+// decodeItem leaves out a field that this build's T lacks.
+func (c *codec[T]) decodeItem(item state.Item) (T, error) {
+	value, err := c.unmarshal(clientDecoder, item.Payload)
+	if err != nil {
+		err = fmt.Errorf("this build's %T cannot hold what key %.100q has: %w", value, item.Key, err)
+	}
+	return value, err
+}
+
+// Scan calls visit with every value that the table has at a cut, under any key, until visit fails. The calls come one at a time, on the caller's goroutine.
+// The keys come in no order, and each key's ids in theirs. It rides out elections and restarts, and fails with [ErrCutLost] if no replica of some group has the cut.
+func (t *Table[V]) Scan(ctx context.Context, cut *Cut, visit func(key, id string, value V) error) error {
+	query := func(cursor []byte) []byte { return state.ValuesAt(cut.slots, cut.number, t.name, cursor) }
+	return cut.pages(ctx, query, func(page []state.Item) error {
+		for _, item := range page {
+			value, err := t.values.decodeItem(item)
+			if err == nil {
+				err = visit(item.Key, item.ID, value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Scan calls visit with the value of every key that has one at a cut, as [Table.Scan] does.
+func (x *Value[V]) Scan(ctx context.Context, cut *Cut, visit func(key string, value V) error) error {
+	return x.table.Scan(ctx, cut, func(key, _ string, value V) error { return visit(key, value) })
+}
+
+// The messages of many outboxes are gathered up to these bounds, so that each receiver is asked about them all at once.
+const gatheredMessages, gatheredBytes = 64 << 10, 16 << 20
+
+// InFlight calls visit with every message of this kind that is sent and has not arrived at a cut, in no order, as [Table.Scan] does.
+func (m *Message[M]) InFlight(ctx context.Context, cut *Cut, visit func(to string, message M) error) error {
+	var gathered []state.Item
+	bytes := 0
+	flush := func() error {
+		inFlight, err := cut.notArrived(ctx, gathered)
+		gathered, bytes = nil, 0
+		for i := 0; i < len(inFlight) && err == nil; i++ {
+			var message M
+			if message, err = m.messages.decodeItem(inFlight[i]); err == nil {
+				err = visit(inFlight[i].Key, message)
+			}
+		}
+		return err
+	}
+	query := func(cursor []byte) []byte { return state.OutboxAt(cut.slots, cut.number, m.name, cursor) }
+	err := cut.pages(ctx, query, func(page []state.Item) error {
+		for _, item := range page {
+			gathered, bytes = append(gathered, item), bytes+len(item.Key)+len(item.Payload)
+		}
+		if len(gathered) < gatheredMessages && bytes < gatheredBytes {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// notArrived leaves out the messages that had run at the cut, and whose senders had not yet heard of that.
+func (c *Cut) notArrived(ctx context.Context, messages []state.Item) (inFlight []state.Item, _ error) {
+	byReceiver := map[afloat.GroupID][]state.Item{}
+	for _, message := range messages {
+		receiver := c.holders[route.SlotOf(message.Key)]
+		byReceiver[receiver] = append(byReceiver[receiver], message)
+	}
+	var mu sync.Mutex
+	err := eachGroup(ctx, c.layout, func(ctx context.Context, group afloat.GroupID) error {
+		asked := byReceiver[group]
+		if len(asked) == 0 {
+			return nil
+		}
+		haveRun, err := state.Outcome(c.read(ctx, group, state.HaveRun(c.slots, c.number, asked)))
+		mu.Lock()
+		defer mu.Unlock()
+		for i, hasRun := range haveRun {
+			if hasRun == 0 {
+				inFlight = append(inFlight, asked[i])
+			}
+		}
+		return err
+	})
+	return inFlight, err
+}
+
+// Seek puts a consumer at a cut, whether it is new, behind or ahead. [Feed.Follow] then gives it just the events that came after the cut.
+// So a copy that is loaded from the cut, and then kept up from the feed, misses nothing and counts nothing twice.
+//
+// No process may follow under that name meanwhile. Seek first and then load, and if either fails, begin again with a new cut.
+func (f *Feed[E]) Seek(ctx context.Context, cut *Cut, consumer string) error {
+	_, present, err := cut.client.survey(ctx)
+	if err != nil {
+		return err
+	}
+	return eachGroup(ctx, present, func(ctx context.Context, group afloat.GroupID) (err error) {
+		var last state.Place
+		if _, hadSlots := cut.layout[group]; hadSlots {
+			if last, err = state.PlaceIn(cut.read(ctx, group, state.LastEventAt(cut.slots, cut.number, f.name))); err != nil {
+				return err
+			}
+		}
+		res, err := cut.client.groups.Do(ctx, group, afloat.Request{Command: state.Seek(cut.slots, f.name, consumer, last)})
+		found, err := state.Number(res.Data, err)
+		if err == nil && found == 0 {
+			err = fmt.Errorf("%w: the group has lost events of it", ErrCutLost)
+		}
+		return err
+	})
+}
