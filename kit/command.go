@@ -133,6 +133,7 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 	if err != nil {
 		return result, err
 	}
+	call.Payload = traced(ctx, call.Payload)
 	// No attempt may be made so late that the group has forgotten an earlier one.
 	limit, began := c.service.keepIDs()/2, time.Now()
 	if deadline, has := ctx.Deadline(); !has || deadline.Sub(began) > limit {

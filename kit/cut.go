@@ -161,7 +161,7 @@ func (c *Cut) pages(ctx context.Context, query func(cursor []byte) []byte, visit
 
 // decodeItem leaves out a field that this build's T lacks.
 func (c *codec[T]) decodeItem(item state.Item) (T, error) {
-	value, err := c.unmarshal(clientDecoder, item.Payload)
+	value, err := c.unmarshal(clientDecoder, state.Untraced(item.Payload))
 	if err != nil {
 		err = fmt.Errorf("this build's %T cannot hold what key %.100q has: %w", value, item.Key, err)
 	}

@@ -57,7 +57,7 @@ func ruleNames[T any](sort string, handlers map[string]T) (names []string) {
 }
 
 func (e *explainer) Command(tx *state.Tx, name string, payload []byte) (result []byte, refused bool, err error) {
-	err = e.watch(&Trace{tx: tx, sort: commandSort, name: name, payload: payload}, func() ([]byte, error) {
+	err = e.watch(&Trace{tx: tx, sort: commandSort, name: name, payload: state.Untraced(payload)}, func() ([]byte, error) {
 		result, refused, err = e.rules.Command(tx, name, payload)
 		return result, err
 	})
@@ -65,7 +65,9 @@ func (e *explainer) Command(tx *state.Tx, name string, payload []byte) (result [
 }
 
 func (e *explainer) Message(tx *state.Tx, name string, payload []byte) error {
-	return e.watch(&Trace{tx: tx, sort: messageSort, name: name, payload: payload}, func() ([]byte, error) { return nil, e.rules.Message(tx, name, payload) })
+	return e.watch(&Trace{tx: tx, sort: messageSort, name: name, payload: state.Untraced(payload)}, func() ([]byte, error) {
+		return nil, e.rules.Message(tx, name, payload)
+	})
 }
 
 func (e *explainer) Timer(tx *state.Tx, name, id string) error {
@@ -114,6 +116,9 @@ func netEffects(all []state.Effect) (net []state.Effect) {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
 	})
 	for _, e := range all {
+		if e.Verb >= state.Sends {
+			e.Value = state.Untraced(e.Value)
+		}
 		if last := len(net) - 1; last >= 0 && e.Verb < state.Sends && net[last].Verb == e.Verb && net[last].Name == e.Name && net[last].ID == e.ID {
 			net[last].Value = e.Value
 		} else {

@@ -37,11 +37,12 @@ type Event[E any] struct {
 	// A group that a restore or a forced recovery has taken back gives the numbers of the events that it has lost to new ones.
 	Group  afloat.GroupID `json:"group"`
 	Number uint64         `json:"number"`
-	// Time, Key and ID are what the handler's [Tx] had.
-	Time  time.Time `json:"time"`
-	Key   string    `json:"key"`
-	ID    string    `json:"id,omitempty"`
-	Value E         `json:"value"`
+	// Time, Key, ID and TraceParent are what the handler's [Tx] had.
+	Time        time.Time `json:"time"`
+	Key         string    `json:"key"`
+	ID          string    `json:"id,omitempty"`
+	TraceParent string    `json:"traceparent,omitempty"`
+	Value       E         `json:"value"`
 }
 
 // NewFeed declares a feed.
@@ -53,7 +54,7 @@ func NewFeed[E any](s *Service, name string) *Feed[E] {
 
 // Publish adds an event of up to 4 MiB to the feed. A command that is refused publishes nothing, and nor does a retry.
 func (f *Feed[E]) Publish(tx *Tx, event E) {
-	tx.tx.Publish(f.name, f.events.encode(tx.tx.Buffer(), event))
+	tx.tx.Publish(f.name, f.events.encode(tx.tracedBuffer(), event))
 }
 
 // Follow calls handle with the events that a consumer has not handled yet, until ctx ends, handle fails, or the consumer has fallen behind
@@ -196,11 +197,12 @@ func handleUnread[E any](ctx context.Context, c cursor, u state.Unread, handle f
 	events, number := make([]Event[E], len(u.Events)), u.After
 	for i, e := range u.Events {
 		number++
+		trace, value := state.SplitTrace(e.Payload)
 		events[i] = Event[E]{
 			Name: fmt.Sprintf("%d-%d-%016x", c.group, number, e.Origin), Group: c.group, Number: number,
-			Time: time.Unix(0, int64(e.Time)).UTC(), Key: e.Key, ID: e.ID,
+			Time: time.Unix(0, int64(e.Time)).UTC(), Key: e.Key, ID: e.ID, TraceParent: formatTrace(trace),
 		}
-		if err := clientDecoder.Unmarshal(e.Payload, &events[i].Value); err != nil {
+		if err := clientDecoder.Unmarshal(value, &events[i].Value); err != nil {
 			return fmt.Errorf("this build's %T cannot hold event %s: %w", events[i].Value, events[i].Name, err)
 		}
 	}

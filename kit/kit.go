@@ -104,6 +104,7 @@ func (r rules) Command(tx *state.Tx, name string, payload []byte) ([]byte, bool,
 	if err != nil {
 		return nil, false, err
 	}
+	tx.Trace, payload = state.SplitTrace(payload)
 	return handler.run(tx, payload)
 }
 
@@ -119,7 +120,7 @@ func (r rules) HasMessages() bool { return len(r.messages) > 0 }
 
 func (r rules) Message(tx *state.Tx, name string, payload []byte) error {
 	handle, err := find(r.messages, "message", name)
-	if err == nil {
+	if tx.Trace, payload = state.SplitTrace(payload); err == nil {
 		err = handle(tx, payload)
 	}
 	return cmp.Or(err, tx.Err())
@@ -138,7 +139,7 @@ func (s *Service) admit(entry []byte) error {
 	for call := range state.CommandsIn(entry) {
 		handler, err := find(s.commands, "command", call.Name)
 		if err == nil {
-			err = handler.check(call.Payload)
+			err = handler.check(state.Untraced(call.Payload))
 		}
 		if err != nil {
 			return err

@@ -116,7 +116,7 @@ func NewMessage[M any](s *Service, name string, handle func(*Tx, M)) *Message[M]
 // earlier messages of any kind from the same key to the same key. Within a group that is as a rule before the command is answered.
 // Between groups it takes one more commit, or as long as the other group is down.
 func (m *Message[M]) Send(tx *Tx, to string, message M) {
-	tx.tx.Send(to, m.name, m.messages.encode(tx.tx.Buffer(), message))
+	tx.tx.Send(to, m.name, m.messages.encode(tx.tracedBuffer(), message))
 }
 
 // Timer is a kind of timer. Each key can have any number of them running, under different ids.

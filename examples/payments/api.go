@@ -18,7 +18,7 @@ func api(client *kit.Client) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, f func(context.Context, *http.Request) (Account, error)) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+			ctx, cancel := context.WithTimeout(kit.WithTraceParent(r.Context(), r.Header.Get("Traceparent")), 5*time.Second)
 			defer cancel()
 			switch a, err := f(ctx, r); {
 			case err == nil:

@@ -33,6 +33,7 @@ var (
 	data       = flag.String("data", "payments-data", "`folder` for the hosts' folders")
 	runtimeDir = flag.String("runtime-dir", "", "`folder` on a tmpfs that outlives the process (default: /dev/shm)")
 	follow     = flag.String("follow", "", "print each payment that the consumer with this `name` has not seen, and wait for more")
+	audit      = flag.Bool("audit", false, "print a trial balance of all accounts at one cut; with -follow, go on from there")
 	split      = flag.Uint64("split", 0, "move half of the accounts of the `group` with this number to a new group")
 	skew       = flag.Duration("skew", 0, "make this host's wall clock wrong by a `duration`, to see that it does no harm")
 )
@@ -45,10 +46,8 @@ func main() {
 	cluster, err := fleet.LoadCluster(*file)
 	switch {
 	case err != nil:
-	case *follow != "":
-		err = printPayments(ctx, cluster)
-	case *split != 0:
-		err = splitGroup(ctx, cluster)
+	case *audit || *follow != "" || *split != 0:
+		err = runClient(ctx, cluster)
 	case *id != 0:
 		err = runHost(ctx, cluster)
 	default:
@@ -86,9 +85,18 @@ func runHost(ctx context.Context, cluster fleet.Cluster) error {
 	return errors.Join(err, host.Err(), host.Close())
 }
 
-func printPayments(ctx context.Context, cluster fleet.Cluster) error {
+func runClient(ctx context.Context, cluster fleet.Cluster) error {
 	client, err := kit.Dial(ctx, cluster)
-	if err != nil {
+	if err == nil && *split != 0 {
+		var taker afloat.GroupID
+		if taker, err = client.Split(ctx, afloat.GroupID(*split)); err == nil {
+			fmt.Printf("Group %d has taken half of group %d.\n", taker, *split)
+		}
+	}
+	if err == nil && *audit {
+		err = printTrialBalance(ctx, client)
+	}
+	if err != nil || *follow == "" {
 		return err
 	}
 	return payments.Follow(ctx, client, *follow, func(events []kit.Event[Payment]) (err error) {
@@ -99,14 +107,22 @@ func printPayments(ctx context.Context, cluster fleet.Cluster) error {
 	})
 }
 
-func splitGroup(ctx context.Context, cluster fleet.Cluster) error {
-	client, err := kit.Dial(ctx, cluster)
+// printTrialBalance adds up the books while payments go on. The total is always 0.
+func printTrialBalance(ctx context.Context, client *kit.Client) error {
+	cut, err := client.Cut(ctx)
 	if err != nil {
 		return err
 	}
-	taker, err := client.Split(ctx, afloat.GroupID(*split))
+	defer cut.Close()
+	var accounts, booked, inFlight int64
+	err = errors.Join(
+		account.Scan(ctx, cut, func(_ string, a Account) error { accounts++; booked += a.Cents; return nil }),
+		credit.InFlight(ctx, cut, func(_ string, cents int64) error { inFlight += cents; return nil }))
+	if err == nil && *follow != "" {
+		err = payments.Seek(ctx, cut, *follow)
+	}
 	if err == nil {
-		fmt.Printf("Group %d has taken half of group %d.\n", taker, *split)
+		fmt.Printf("%d accounts hold %d cents, and %d are on their way. Total: %d\n", accounts, booked, inFlight, booked+inFlight)
 	}
 	return err
 }

@@ -73,6 +73,8 @@ type Tx struct {
 	machine *Machine
 	id      string
 	err     error
+	// Trace is the context that the handler's command or message has come with, or nil: see traceparent.go.
+	Trace []byte
 	// Watch is nil except in a rehearsal's fork.
 	Watch *Watch
 }
@@ -136,7 +138,7 @@ func (m *Machine) command(call *Call) ([]byte, error) {
 	if err := m.fireTimers(); err != nil {
 		return nil, err
 	}
-	key, hash := m.idKey(call), hashOf([]byte(call.Name), call.Payload)
+	key, hash := m.idKey(call), hashOf([]byte(call.Name), Untraced(call.Payload))
 	if earlier, err := m.findID(key); err != nil {
 		return nil, err
 	} else if earlier != nil {
