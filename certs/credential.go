@@ -245,9 +245,9 @@ func (c *Credential) ServerConfig(admit ...Role) *tls.Config {
 // shown must be good, so [Identify] can be believed.
 func (c *Credential) OpenServerConfig() *tls.Config { return c.openConfig(Host, Operator, Client) }
 
-// AdminServerConfig is like OpenServerConfig, but takes a viewer's certificate too. It is for a port that checks the role at each request.
+// AdminServerConfig is like OpenServerConfig, but takes a viewer's or a consumer's certificate too. It is for a port that checks the role at each request.
 func (c *Credential) AdminServerConfig() *tls.Config {
-	return c.openConfig(Host, Operator, Viewer, Client)
+	return c.openConfig(Host, Operator, Viewer, Client, Consumer)
 }
 
 func (c *Credential) openConfig(admit ...Role) *tls.Config {

@@ -1,5 +1,5 @@
-// Package certs makes and loads the certificates with which hosts, operators, viewers and
-// clients prove who they are.
+// Package certs makes and loads the certificates with which hosts, operators, viewers,
+// clients and consumers prove who they are.
 //
 // A cluster has one [Authority], which issues each party a folder of three files:
 // ca.crt, tls.crt and tls.key. [Load] turns such a folder into TLS configurations
@@ -10,6 +10,7 @@
 //	afloat:///CLUSTER/operator/NAME
 //	afloat:///CLUSTER/viewer/NAME
 //	afloat:///CLUSTER/client/NAME
+//	afloat:///CLUSTER/consumer/NAME
 //
 // so any other authority that can issue such names will do as well. If it has name
 // constraints on URIs, the names need a domain, as in afloat://example.com/CLUSTER/host/ID, which is ignored, and which
@@ -40,6 +41,7 @@ const (
 	Operator Role = "operator" // uses the admin API
 	Viewer   Role = "viewer"   // reads status and metrics on the admin API; 4e5f285d refuses it
 	Client   Role = "client"   // uses the service
+	Consumer Role = "consumer" // follows the feeds of a service of the kit under its own name, and reads its cuts
 )
 
 // ErrNoCredential reports a peer that showed no certificate.
@@ -76,8 +78,8 @@ func (id Identity) uri() (*url.URL, error) {
 
 func (id Identity) check() error {
 	switch {
-	case id.Role != Host && id.Role != Operator && id.Role != Viewer && id.Role != Client:
-		return fmt.Errorf("unknown role %q: use host, operator, viewer or client", id.Role)
+	case id.Role != Host && id.Role != Operator && id.Role != Viewer && id.Role != Client && id.Role != Consumer:
+		return fmt.Errorf("unknown role %q: use host, operator, viewer, client or consumer", id.Role)
 	case id.Cluster == "":
 		return errors.New("the cluster has no name")
 	case id.Role == Host && id.Host == 0:

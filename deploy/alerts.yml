@@ -251,3 +251,42 @@ groups:
         annotations:
           summary: "{{ $value }} groups cannot raise their level."
           action: "`afloat status` names the hosts that they wait for. Repair or replace those."
+
+      # A service that is built with the kit.
+      - alert: AfloatMessagesWait
+        expr: max by (job) (afloat_service_outbox_age_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "A message between groups has waited for {{ $value | humanizeDuration }}."
+          action: "Its receiver's group is down, overloaded, or below the sender's level. `afloat status` says which."
+      - alert: AfloatTimersLate
+        expr: max by (job) (afloat_service_timers_late_seconds) > 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A timer is {{ $value | humanizeDuration }} late."
+          action: "See whether the hosts' clocks agree. The log of the group's leader says why it cannot run timers."
+      - alert: AfloatConsumerLags
+        expr: max by (job, feed, consumer) (afloat_service_consumer_lag_seconds) > 600
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.consumer }} is {{ $value | humanizeDuration }} behind in {{ $labels.feed }}."
+          action: "Start it or speed it up before the feed drops what it lacks. If it has stopped for good, call `Feed.Drop`."
+      - alert: AfloatConsumerFellBehind
+        expr: sum by (job, feed, consumer) (afloat_service_consumer_lost_events) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.feed }} has dropped {{ $value }} events that {{ $labels.consumer }} had not handled."
+          action: "Load the consumer again from a cut, or call `Feed.Skip`. `Feed.Retain` keeps more."
+      - alert: AfloatMigrationStalled
+        expr: >
+          sum by (job, name) (afloat_service_migrated_ratio) > 0 < 1
+          and changes((sum by (job, name) (afloat_service_migrated_keys))[15m:1m]) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The migration {{ $labels.name }} has begun, and visits no more keys."
+          action: "`afloat status` names the groups that have no leader, have stopped, or lack its level."

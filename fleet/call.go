@@ -13,6 +13,12 @@ func (c *Client) Call(ctx context.Context, to Host, timeout time.Duration, path 
 	return c.call(ctx, to, timeout, path, request, reply)
 }
 
+// Refuse answers a request to a mounted endpoint with an error, so that [Client.Call] returns one that matches [ErrDenied] if this does. A denial is logged.
+func (a *Agent) Refuse(w http.ResponseWriter, err error) { reply(w, nil, err) }
+
+// Stopping is closed when the host begins to stop. An endpoint that waits should answer then.
+func (a *Agent) Stopping() <-chan struct{} { return a.ctx.Done() }
+
 // ReadOrder decodes the JSON of a request to an endpoint that was added with [Agent.Mount], and has it written to the audit log.
 // So it must hold no secret. A field that the value lacks is refused, since half an order must never be carried out.
 func (a *Agent) ReadOrder(r *http.Request, into any) error {

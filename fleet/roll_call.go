@@ -54,7 +54,7 @@ func (a *Agent) signOfLife() string {
 func (a *Agent) takeSignOfLife(r *http.Request) {
 	query := r.URL.Query()
 	id, _ := strconv.ParseUint(query.Get("from"), 10, 64) // A host of 4e5f285d does not say, and is asked instead.
-	if _, known := a.newest().Host(afloat.HostID(id)); known && r.Context().Err() == nil && !a.isViewer(r) {
+	if _, known := a.newest().Host(afloat.HostID(id)); known && r.Context().Err() == nil && !a.isOnlooker(r) {
 		a.rollCall.mu.Lock()
 		defer a.rollCall.mu.Unlock()
 		a.rollCall.of(afloat.HostID(id)).hear(query.Get("share") == "true")

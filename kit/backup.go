@@ -19,10 +19,10 @@ type cuts struct {
 
 // Begin has group 1 number the cut and pass it first, so no group has passed it before the call.
 func (c *cuts) Begin(ctx context.Context) (uint64, error) {
-	return state.Passed(c.write(ctx, 1, newCapturedCut, 0))
+	return state.Passed(c.write(ctx, 1, newCut, 0))
 }
 
-func newCapturedCut(slots route.Map, _ uint64) []byte { return state.NewCut(slots, true) }
+func newCut(slots route.Map, _ uint64) []byte { return state.NewCut(slots) }
 
 func (c *cuts) Pass(ctx context.Context, group afloat.GroupID, cut uint64) error {
 	_, err := state.Outcome(c.write(ctx, group, state.Cut, cut))

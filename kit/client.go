@@ -44,7 +44,8 @@ type groups interface {
 }
 
 // Dial returns a client for a process that is no host. It needs only some of the cluster's hosts, and calls their admin ports,
-// with the operator's certificate if the cluster has any. A host has a faster one: see [Host.Client].
+// with the certificate in the folder cluster.Certs: a client's, a consumer's or an operator's. A call that this does not allow fails with [fleet.ErrDenied].
+// A host has a faster one: see [Host.Client].
 func Dial(ctx context.Context, cluster fleet.Cluster) (*Client, error) {
 	admin, err := fleet.NewClient(cluster, fleet.ClientOptions{})
 	if err != nil {

@@ -82,7 +82,7 @@ type Command[C, R any] struct {
 
 // NewCommand declares a kind of write. If the handler returns an error, all that it did is undone, and the client gets a [Refusal].
 func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error)) *Command[C, R] {
-	commands, results := newCodec[C](), newCodec[R]()
+	commands, results, counter := newCodec[C](), newCodec[R](), s.newCounter(commandSort, name)
 	declare(s, &s.commands, "command", name, commandHandler{
 		check: func(payload []byte) error {
 			_, err := commands.decode(payload)
@@ -96,6 +96,9 @@ func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error
 			result, refusal := handle(&Tx{tx}, command)
 			if refusal == nil {
 				refusal = tx.Err()
+			}
+			if tx.Count(counter); refusal != nil {
+				tx.Count(counter + 1)
 			}
 			if encoded := results.appendResult(tx.Buffer(), result, refusal); len(encoded) <= MaxCallBytes {
 				return encoded, refusal != nil, nil

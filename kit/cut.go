@@ -44,7 +44,7 @@ func (c *Client) Cut(ctx context.Context) (*Cut, error) {
 		return nil, err
 	}
 	// With a request id, a retry leaves no second cut behind that nobody would release.
-	begun, err := c.groups.Do(ctx, 1, afloat.Request{Command: state.NewCut(slots, true), Timed: true, Frees: true})
+	begun, err := c.groups.Do(ctx, 1, afloat.Request{Command: state.NewCut(slots), Timed: true, Frees: true})
 	cut := &Cut{client: c, slots: slots}
 	if cut.number, err = state.Passed(begun.Data, err); err != nil {
 		return nil, fmt.Errorf("take a cut: %w", err)

@@ -120,15 +120,12 @@ func TestACaptureLastsUntilEveryCutThatItServesIsReleased(t *testing.T) {
 		number, _ := state.Passed(d.fleet.Write(t.Context(), group, afloat.Request{Command: entry}))
 		return number
 	}
-	first, second := write(1, state.NewCut(sandboxSlots, true)), write(1, state.NewCut(sandboxSlots, true))
+	first, second := write(1, state.NewCut(sandboxSlots)), write(1, state.NewCut(sandboxSlots))
 	write(2, state.Cut(sandboxSlots, second))
 	for range 2 {
 		write(2, state.Release(sandboxSlots, second))
 	}
 	check(t, d.fleet.machines[2].SnapshotAtCut(first)(io.Discard))
-	if unread := write(1, state.NewCut(sandboxSlots, false)); unread <= second || d.fleet.hasCut(unread) {
-		t.Errorf("cut %d, which follows %d and needs no capture, has one", unread, second)
-	}
 
 	abandoned := must(d.Client().Cut(t.Context()))
 	for range 16 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 // ErrFellBehind means that a group has dropped events of a feed which a consumer had not handled. See [Feed.Skip].
 var ErrFellBehind = errors.New("the consumer has fallen off the feed")
 
-// A group without news is asked again after a pause, which doubles from minPoll to maxPoll.
+// What has failed or is not ready is tried again after a pause, which doubles from minPoll to maxPoll.
 const minPoll, maxPoll = 10 * time.Millisecond, time.Second
 
 // Feed is a record of events, which handlers publish and consumers outside the service follow.
@@ -63,7 +64,7 @@ func (f *Feed[E]) Publish(tx *Tx, event E) {
 // The groups keep a cursor under the consumer's name, and move it after handle has returned nil. A new consumer begins with the oldest
 // events that are kept, once every group has answered. After a crash or a restore, or while two processes follow under one name,
 // some events come again: recognise them by [Event.Name]. A field that this build's E lacks is left out.
-// Follow asks each quiet group once a second, so the first event after a pause can be that late.
+// The hosts tell Follow which groups have news, so a quiet group costs next to nothing.
 func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, handle func([]Event[E]) error) error {
 	slots, err := client.groups.Map(ctx)
 	if err == nil {
@@ -86,15 +87,31 @@ func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, h
 		}
 		return err
 	}
-	var followed sync.Map
-	var follow func(afloat.GroupID)
-	follow = func(group afloat.GroupID) {
-		if _, known := followed.LoadOrStore(group, true); !known {
-			all.Go(func() error { return followGroup(ctx, cursor{client, slots, group, f.name, consumer}, follow, inTurn) })
+	var followed sync.Map // afloat.GroupID to the channel that tells its follower of news
+	var follow func(afloat.GroupID) chan struct{}
+	follow = func(group afloat.GroupID) chan struct{} {
+		found, known := followed.LoadOrStore(group, make(chan struct{}, 1))
+		news := found.(chan struct{}) //nolint:forcetypeassert // nothing else is put there
+		if !known {
+			all.Go(func() error {
+				return followGroup(ctx, cursor{client, slots, group, f.name, consumer}, news, follow, inTurn)
+			})
 		}
+		return news
 	}
 	for group := range afloat.GroupID(slots.Founded) {
 		follow(group + 1)
+	}
+	if client.admin != nil {
+		all.Go(func() error {
+			client.hearNews(ctx, f.name, func(group afloat.GroupID) {
+				select {
+				case follow(group) <- struct{}{}:
+				default:
+				}
+			})
+			return ctx.Err()
+		})
 	}
 	return all.Wait()
 }
@@ -157,17 +174,25 @@ func (c cursor) await(ctx context.Context, waits []state.Wait) error {
 
 // rest waits for a pause, and doubles it.
 func rest(ctx context.Context, pause *time.Duration) error {
-	select {
-	case <-time.After(*pause):
-		*pause = min(2**pause, maxPoll)
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	defer func() { *pause = min(2**pause, maxPoll) }()
+	return sleep(ctx, *pause)
+}
+
+// awaitNews returns once the group may have more events. A sandbox has no hosts to tell of that.
+func (c cursor) awaitNews(ctx context.Context, news <-chan struct{}, pause *time.Duration) error {
+	if c.client.admin == nil {
+		return rest(ctx, pause)
 	}
+	select {
+	case <-news:
+	case <-time.After(longestQuiet/2 + rand.N(longestQuiet/2)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 // followGroup follows one group's part of a feed, and calls follow for each group that has taken slots from it.
-func followGroup[E any](ctx context.Context, c cursor, follow func(afloat.GroupID), handle func([]Event[E]) error) error {
+func followGroup[E any](ctx context.Context, c cursor, news <-chan struct{}, follow func(afloat.GroupID) chan struct{}, handle func([]Event[E]) error) error {
 	for pause := minPoll; ; {
 		u, err := c.unread(ctx)
 		if err != nil {
@@ -182,7 +207,7 @@ func followGroup[E any](ctx context.Context, c cursor, follow func(afloat.GroupI
 			return err
 		}
 		if len(u.Events) == 0 {
-			err = rest(ctx, &pause)
+			err = c.awaitNews(ctx, news, &pause)
 		} else {
 			pause, err = minPoll, handleUnread(ctx, c, u, handle)
 		}
@@ -225,6 +250,19 @@ func (f *Feed[E]) Skip(ctx context.Context, client *Client, consumer string) err
 			return err
 		}
 		return c.advance(ctx, u.After, u.DroppedOrigin)
+	})
+}
+
+// Drop deletes the cursors of a consumer that has stopped for good, so that status and the metrics no longer show it. Its name is then new again.
+func (f *Feed[E]) Drop(ctx context.Context, client *Client, consumer string) error {
+	slots, layout, err := client.survey(ctx)
+	if err != nil {
+		return err
+	}
+	return eachGroup(ctx, layout, func(ctx context.Context, group afloat.GroupID) error {
+		res, err := client.groups.Do(ctx, group, afloat.Request{Command: state.DropConsumer(slots, f.name, consumer), Frees: true})
+		_, err = state.Outcome(res.Data, err)
+		return err
 	})
 }
 

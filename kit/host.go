@@ -78,14 +78,19 @@ type Host struct {
 // The fleet is then founded, watched, repaired and rolled out like any other. Its keys are spread over the groups that it is founded with, until [Client.Split] adds more.
 func Start(s *Service, storage Storage, config afloat.Config, options fleet.Options) (*Host, error) {
 	log := cmp.Or(config.Logger, slog.Default()).With("host", config.ID)
-	duties := newDuties(log)
-	kind, db, err := s.open(storage, log, duties.report)
+	duties, news := newDuties(log), newNewsDesk(s)
+	kind, db, err := s.open(storage, log, func(group afloat.GroupID, w state.Work) {
+		duties.report(group, w)
+		news.report(group, w)
+	})
 	if err != nil {
 		return nil, err
 	}
+	monitor := newMonitor(s, db)
 	config.Kinds = append([]afloat.Kind{kind}, config.Kinds...)
 	onLeads := config.Events.Leads
 	config.Events.Leads = func(group afloat.GroupID, leads bool) {
+		monitor.setLeads(group, leads)
 		if duties.setLeads(group, leads); onLeads != nil {
 			onLeads(group, leads)
 		}
@@ -93,16 +98,19 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	ownCuts, otherCuts := new(cuts), options.Cuts
 	options.Cuts = map[string]fleet.Cuts{s.Name: ownCuts}
 	maps.Copy(options.Cuts, otherCuts)
-	options.Closures = duties.mover
+	options.Closures, options.Service = duties.mover, monitor.report.Load
 	agent, err := fleet.Start(config, options)
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	db.Pace(agent.Host().Storage().Budget())
-	groups := route.Serve(agent, s.admit)
+	gate := new(gate)
+	groups := route.ServeClients(agent, s.admit, gate.permit)
+	gate.groups.Store(groups)
 	h := &Host{agent: agent, db: db, client: &Client{groups: groups, admin: agent.Client()}, done: make(chan struct{})}
 	ownCuts.client.Store(h.client)
 	h.mountSwitches(s)
+	h.mountNews(news)
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		defer stop()
@@ -114,10 +122,14 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	}()
 	go func() {
 		defer close(h.done)
-		var scrubbing sync.WaitGroup
-		scrubbing.Go(func() { h.scrub(ctx, cmp.Or(config.ScrubInterval, 24*time.Hour)) })
+		var working sync.WaitGroup
+		working.Go(func() { h.scrub(ctx, cmp.Or(config.ScrubInterval, 24*time.Hour)) })
+		working.Go(func() { monitor.run(ctx, groups, h.levelOf) })
+		if len(s.migrations) > 0 {
+			working.Go(func() { migrator{s, groups, monitor.behind}.run(ctx) })
+		}
 		duties.run(ctx, hostFleet{groups, db, agent.Host()})
-		scrubbing.Wait()
+		working.Wait()
 		h.closeErr = errors.Join(agent.Close(), db.Close())
 	}()
 	return h, nil
@@ -126,6 +138,11 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 // scrub has each replica whose rows are wrong answer a query. That fails, so the host refills even a replica that is idle.
 func (h *Host) scrub(ctx context.Context, interval time.Duration) {
 	h.db.Scrub(ctx, interval, func(group afloat.GroupID) { _, _ = h.agent.Host().Group(group).Peek(ctx, nil) })
+}
+
+func (h *Host) levelOf(ctx context.Context, group afloat.GroupID) uint16 {
+	st, _ := h.agent.Host().Group(group).Status(ctx) // It is zero after a failure.
+	return st.Level.App
 }
 
 // hostFleet is the courier's view of a host.

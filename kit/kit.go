@@ -18,6 +18,7 @@
 //	[NewTimer]              what happens at a deadline
 //	[NewFeed]               what other systems can follow
 //	[NewSwitch]             what an operator turns on gradually
+//	[NewMigration]          what changes every key's stored data, once
 //	[NewInvariant]          what a rehearsal checks before a new level is committed
 //
 // Each host process calls replay.Main with [Service.Scratch], and then [Start]. Commands and queries go through a [Client], which a host has, and any other process gets from [Dial].
@@ -41,6 +42,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 )
 
@@ -61,6 +63,9 @@ type Service struct {
 	timers        map[string]func(*Tx, string)
 	invariants    map[string]*Invariant
 	switches      map[string]*Switch
+	migrations    map[string]*Migration
+	// counted has the handlers in the order of their counters.
+	counted []fleet.HandlerRuns
 	// inUse is set once a database has been opened for the service.
 	inUse atomic.Bool
 }

@@ -34,8 +34,10 @@ type storm struct {
 
 var quiet = slog.New(slog.DiscardHandler)
 
-func startStorm(t *testing.T) *storm {
-	s := &storm{scripted: newScripted(1, 0), t: t}
+func startStorm(t *testing.T) *storm { return startStormOf(t, newScripted(1, 0)) }
+
+func startStormOf(t *testing.T, service scripted) *storm {
+	s := &storm{scripted: service, t: t}
 	hosts := []duties{newDuties(quiet), newDuties(quiet), newDuties(quiet)}
 	s.memoryFleet = newMemoryFleet(s.Service, newYear, func(group afloat.GroupID, w state.Work) {
 		for _, c := range hosts {

@@ -16,7 +16,7 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Sandbox runs a service in memory, for tests of its rules. It has eight groups at the service's highest level, so
+// Sandbox runs a service in memory, for tests of its rules. It has eight groups at the service's highest level, unless [Sandbox.SetLevel] says otherwise. So
 // most messages arrive only after their command is answered, as in a fleet. Its clock moves only when it is told to.
 type Sandbox struct {
 	fleet   *memoryFleet
@@ -75,6 +75,7 @@ var sandboxSlots = route.Map{Founded: sandboxGroups}
 // memoryFleet has one replica of each group, and applies every write at once.
 type memoryFleet struct {
 	*state.DB
+	service  *Service
 	level    uint16
 	machines map[afloat.GroupID]*state.Machine
 
@@ -87,7 +88,7 @@ type memoryFleet struct {
 
 func newMemoryFleet(s *Service, now time.Time, report func(afloat.GroupID, state.Work)) *memoryFleet {
 	_, db, err := s.open(Storage{Dir: "sandbox", CacheBytes: 4 << 20, FS: disk.NewSim(0)}, slog.Default(), report)
-	f := &memoryFleet{DB: must(db, err), level: max(s.Level, 1), now: now, machines: map[afloat.GroupID]*state.Machine{}, work: map[afloat.GroupID]state.Work{}}
+	f := &memoryFleet{DB: must(db, err), service: s, level: max(s.Level, 1), now: now, machines: map[afloat.GroupID]*state.Machine{}, work: map[afloat.GroupID]state.Work{}}
 	f.applied.L, db.Elapsed = &f.mu, func() time.Duration { return f.elapsed }
 	for group := afloat.GroupID(1); group <= sandboxGroups; group++ {
 		m, _, err := db.Open(group, rules{s}, func(group afloat.GroupID, w state.Work) {
@@ -119,11 +120,11 @@ func (f *memoryFleet) Now(context.Context, afloat.GroupID) (time.Time, error) {
 }
 
 func (f *memoryFleet) Write(_ context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
-	if req.Level > f.level {
-		return nil, fmt.Errorf("Service.Level is %d: %w", f.level, afloat.ErrLevel)
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if req.Level > f.level {
+		return nil, fmt.Errorf("the sandbox is at level %d: %w", f.level, afloat.ErrLevel)
+	}
 	return f.apply(group, bytes.Clone(req.Command)), nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 	"github.com/afloat-raft/afloat/move"
 	"github.com/afloat-raft/afloat/route"
@@ -61,6 +62,16 @@ func (c *Client) Split(ctx context.Context, group afloat.GroupID) (afloat.GroupI
 		return 0, err
 	}
 	return plan.Moves[0].To, growth.Run(ctx, plan, nil)
+}
+
+// NewGrowth returns the means to spread a service's slots over more groups, as `afloat grow` does. It takes the operator's certificate.
+func NewGrowth(ctx context.Context, admin *fleet.Client) (move.Growth, error) {
+	groups, err := route.Dial(ctx, admin)
+	if err != nil {
+		return move.Growth{}, err
+	}
+	slots, err := groups.Map(ctx)
+	return move.Growth{Operator: (&Client{groups: groups}).operator(slots), Fleet: admin}, err
 }
 
 func (c *Client) operator(slots route.Map) move.Operator {

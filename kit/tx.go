@@ -101,10 +101,11 @@ type Message[M any] struct {
 // NewMessage declares a kind of message, whose handler runs at the key that it was sent to. The handler cannot refuse,
 // since the sender has already acted. To decline a payment, send it back in another message.
 func NewMessage[M any](s *Service, name string, handle func(*Tx, M)) *Message[M] {
-	messages := newCodec[M]()
+	messages, counter := newCodec[M](), s.newCounter(messageSort, name)
 	declare(s, &s.messages, "message", name, func(tx *state.Tx, payload []byte) error {
 		message, err := messages.decode(payload)
 		if err == nil {
+			tx.Count(counter)
 			handle(&Tx{tx}, message)
 		}
 		return err
@@ -124,7 +125,11 @@ type Timer struct{ name string }
 
 // NewTimer declares a kind of timer, whose handler runs at the key that has set it, and is given the timer's id.
 func NewTimer(s *Service, name string, handle func(tx *Tx, id string)) *Timer {
-	declare(s, &s.timers, "timer", name, handle)
+	counter := s.newCounter(timerSort, name)
+	declare(s, &s.timers, "timer", name, func(tx *Tx, id string) {
+		tx.tx.Count(counter)
+		handle(tx, id)
+	})
 	return &Timer{name}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
@@ -62,6 +63,7 @@ type failure string
 
 const (
 	invalid failure = "invalid"
+	denied  failure = "denied" // The admin port has refused the caller. No host answers with it.
 	failed  failure = "failed" // The state machine has failed a query.
 )
 
@@ -76,6 +78,7 @@ type cause struct {
 // The client keeps its own account of those, so refusals come first.
 var causes = []cause{
 	{invalid, afloat.ErrInvalid, dispatch.Invalid},
+	{denied, errors.Join(afloat.ErrInvalid, fleet.ErrDenied), dispatch.Invalid},
 	{"id_reused", afloat.ErrIDReused, dispatch.Failed},
 	{"level", afloat.ErrLevel, dispatch.Failed},
 	{"result_lost", afloat.ErrResultLost, dispatch.Answered},
@@ -130,13 +133,29 @@ func (a *answer) err() error {
 // Hosts and operators can then write and read the application's groups. admit, unless nil, is given their commands for the kind that the fleet
 // was founded with. One for which it returns an error is refused with [afloat.ErrInvalid], and never reaches the log.
 func Serve(agent *fleet.Agent, admit func(command []byte) error) *Client {
-	c := newClient(agent.Client(), agent)
-	c.SetZone(agent.Self().Zone)
-	agent.Mount("POST "+endpoint, fleet.HostsToo, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return ServeClients(agent, admit, nil)
+}
+
+// Permit returns an error unless the holder of a client's or a consumer's certificate may make a write, or else, if that is nil, a query.
+type Permit func(ctx context.Context, caller certs.Identity, write *afloat.Request, query []byte) error
+
+// ServeClients is [Serve], but also answers clients and consumers, for the groups of the kind that the fleet was founded with.
+// A call that permit refuses with [fleet.ErrDenied] fails with that error, and is logged. After any other error, the client tries again.
+func ServeClients(agent *fleet.Agent, admit func(command []byte) error, permit Permit) *Client {
+	c, who := newClient(agent.Client(), agent), fleet.HostsToo
+	if c.SetZone(agent.Self().Zone); permit != nil {
+		who = fleet.HostsAndClients
+	}
+	agent.Mount("POST "+endpoint, who, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var a answer
 		var call call
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 2*afloat.MaxCommandBytes)).Decode(&call); err != nil {
 			a.Failure, a.Message = invalid, err.Error()
+		} else if err := c.permitted(r.Context(), agent.Caller(r), &call, permit); errors.Is(err, fleet.ErrDenied) {
+			agent.Refuse(w, err)
+			return
+		} else if err != nil {
+			a.fail(&call, fmt.Errorf("%s: %w", err.Error(), afloat.ErrUnavailable))
 		} else {
 			a = c.answer(r.Context(), &call, admit)
 		}
@@ -144,6 +163,20 @@ func Serve(agent *fleet.Agent, admit func(command []byte) error) *Client {
 		_ = json.NewEncoder(w).Encode(a) // A caller that has gone away needs no telling.
 	}))
 	return c
+}
+
+func (c *Client) permitted(ctx context.Context, caller certs.Identity, call *call, permit Permit) error {
+	switch dir := c.knownDirectory(); {
+	case caller.Role == certs.Operator || caller.Role == certs.Host || call.Group == 0: // A ping names no group.
+		return nil
+	case dir == nil || call.Group > afloat.GroupID(len(dir.Groups)):
+		return afloat.ErrNoReplica
+	case dir.KindOf(call.Group) != dir.Kind:
+		return fmt.Errorf("%w: group %d is not the service's", fleet.ErrDenied, call.Group)
+	case call.Probe && call.Write == nil:
+		return nil
+	}
+	return permit(ctx, caller, call.Write, call.Query)
 }
 
 // answer runs a call on this host. It lets none through to the directory's group, which has rules of its own for who may write. admit may be nil.

@@ -72,7 +72,7 @@ func (w *wire) exchange(ctx context.Context, timeout time.Duration, c *call) dis
 	a, err := w.ask(ctx, timeout, c)
 	switch {
 	case errors.Is(err, fleet.ErrDenied):
-		a = answer{Failure: invalid, Message: err.Error()}
+		a = answer{Failure: denied, Message: err.Error()}
 	case errors.Is(err, errQueued):
 		return dispatch.Answer[afloat.Result]{Lost: err}
 	case ctx.Err() != nil && (err != nil || a.Failure != ""):

@@ -32,6 +32,10 @@ holders pass that folder as --certs. Hosts log every order with its caller's nam
 A viewer sees status, metrics, the console and dry runs, but no data, and can
 change nothing.
 
+--client and --consumer do the same for the callers of a service that is built with
+the kit. A client runs commands and queries. A consumer follows feeds under its own
+name, and reads all keys at a cut. Neither can operate the fleet or take a backup.
+
 Running this again renews all under the same authority, also those that only DIR
 has, each host's for the addresses that it had. Hosts pick up new files without
 a restart. It makes an authority only if neither DIR nor the cluster file's
@@ -52,9 +56,12 @@ key, so the new folders can be handed out in any order.`,
 	named := map[certs.Role]*[]string{
 		certs.Operator: f.StringSlice("operator", nil, "make only the certificates of operators with these `names`"),
 		certs.Viewer:   f.StringSlice("viewer", nil, "make only the read-only certificates with these `names`"),
+		certs.Client:   f.StringSlice("client", nil, "make only the certificates of the service's clients with these `names`"),
+		certs.Consumer: f.StringSlice("consumer", nil, "make only the certificates of the consumers with these `names`"),
 	}
-	cmd.MarkFlagsMutuallyExclusive("host", "operator")
-	cmd.MarkFlagsMutuallyExclusive("host", "viewer")
+	for role := range named {
+		cmd.MarkFlagsMutuallyExclusive("host", string(role))
+	}
 	life := f.Duration("valid-for", 365*24*time.Hour, "how long the certificates last")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *life <= 0 {
@@ -138,7 +145,7 @@ func hasAuthorityFile(dir string) bool {
 // holderName is what can be part of a folder's name anywhere.
 var holderName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,47}$`)
 
-// namedRequests says what goes into the folders of operators and viewers that have names.
+// namedRequests says what goes into the folders of the parties that have names.
 func namedRequests(root string, named map[certs.Role]*[]string) (map[string]certs.Request, error) {
 	requests := map[string]certs.Request{}
 	for role, names := range named {
@@ -164,7 +171,7 @@ func certificateRequests(cluster fleet.Cluster, root string, only afloat.HostID,
 		folders, _ := os.ReadDir(root) // the cluster file need not list a host that has joined later
 		for _, folder := range folders {
 			role, name, _ := strings.Cut(folder.Name(), "-")
-			if role := certs.Role(role); folder.IsDir() && name != "" && (role == certs.Operator || role == certs.Viewer) {
+			if role := certs.Role(role); folder.IsDir() && name != "" && slices.Contains([]certs.Role{certs.Operator, certs.Viewer, certs.Client, certs.Consumer}, role) {
 				requests[filepath.Join(root, folder.Name())] = certs.Request{Role: role, Name: name}
 			}
 			var id afloat.HostID

@@ -18,7 +18,8 @@ func growCommand() *cobra.Command {
 		Short: "Spread the keys over more groups, while they serve",
 		Long: `Founds more groups, and moves slots to them. A slot serves while its keys are copied.
 It is then frozen for a few commits, for which a door holds its commands. Request
-ids move with it. This needs application level 5.
+ids move with it. It works for a service that is built with the kit, and for the
+reference service from its application level 5 on.
 
 --groups spreads the slots evenly, and goes on where it was cut off if you run it
 again. --split halves one busy group each time that it is run. The hosts finish or
@@ -33,7 +34,7 @@ undo a move that has begun, even if this command is stopped.`,
 	dryRun := cmd.Flags().Bool("dry-run", false, "print the plan, and change nothing")
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	return operate(cmd, func(ctx context.Context, op operator) error {
-		growth, err := kv.NewGrowth(ctx, op.Client)
+		growth, err := newGrowth(ctx, op.Client)
 		var plan move.Plan
 		if err == nil && cmd.Flags().Changed("split") {
 			plan, err = growth.PlanSplit(ctx, afloat.GroupID(*split))

@@ -86,6 +86,7 @@ func printSummary(out io.Writer, st fleet.Status) error {
 		fmt.Fprintf(w, "Notice\t%s\n", strings.Join(st.Notices, "\n\t"))
 	}
 	printTraffic(w, st)
+	printService(w, st)
 	printUnmarkedWriters(w, st.UnsafeClients)
 	var tallies []string
 	for _, t := range st.Progress {

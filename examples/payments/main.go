@@ -23,6 +23,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/console"
+	"github.com/afloat-raft/afloat/fleet/metrics"
 	"github.com/afloat-raft/afloat/kit"
 	"github.com/afloat-raft/afloat/replay"
 )
@@ -69,6 +70,7 @@ func runHost(ctx context.Context, cluster fleet.Cluster) error {
 		return supervisor.NotStarted(err)
 	}
 	console.Mount(host.Agent())
+	metrics.Mount(host.Agent(), fleet.HostsAndViewers)
 	server, served := &http.Server{Addr: host.Agent().Self().Client, Handler: api(host.Client()), ReadTimeout: 10 * time.Second}, make(chan error, 1)
 	go func() { served <- server.ListenAndServe() }()
 	if err = supervisor.Up(); err == nil {

@@ -2,7 +2,7 @@
 //
 // It keeps no state: each scrape reads the host's [fleet.Report]. No label names
 // a group or a peer, so the number of series depends on neither. Nothing that an
-// application stores appears in a metric.
+// application stores appears in a metric, but for the names of a service's consumers.
 package metrics
 
 import (
@@ -74,6 +74,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("host_info", "The host's id, zone, release and build. Always 1.", 1,
 		"id", fmt.Sprint(r.ID), "zone", c.agent.Self().Zone, "release", r.Release, "build", r.Build)
 	s.traffic(&r)
+	s.service(r.Service)
 	s.latency(r.Latency)
 	s.replicas(r.Replicas)
 	s.gauge("groups_differing", "Groups in which this host's replica has diverged, or in which it has found replicas to differ.", float64(len(r.Findings.Differences)))

@@ -36,6 +36,14 @@ func check(t *testing.T, err error) {
 	}
 }
 
+func someService() *fleet.ServiceReport {
+	return &fleet.ServiceReport{
+		Handlers:   []fleet.HandlerRuns{{Sort: "command", Name: "pay", Runs: 5, Refusals: 2}},
+		Consumers:  []fleet.ConsumerLag{{Feed: "payments", Consumer: "auditor", Events: 3}},
+		Migrations: []fleet.Migration{{Name: "cents", Finished: [][2]int{{4096, 8191}, {0, 5000}}}},
+	}
+}
+
 // startFleet starts two hosts, and returns the first.
 func startFleet(t *testing.T, groups int) *fleet.Agent {
 	agent, _ := startFleetWithRegistry(t, groups)
@@ -59,7 +67,7 @@ func startFleetWithRegistry(t *testing.T, groups int) (*fleet.Agent, *prometheus
 		agent, err := fleet.Start(afloat.Config{
 			ID: h.ID, Dir: dir + "/store", RuntimeDir: afloattest.RuntimeDir(t), Listener: listeners[h.Raft],
 			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kv.Kind(1)}, Logger: slog.New(slog.DiscardHandler),
-		}, fleet.Options{Cluster: cluster, Listener: listeners[h.Admin], Connections: func() int { return 7 }})
+		}, fleet.Options{Cluster: cluster, Listener: listeners[h.Admin], Connections: func() int { return 7 }, Service: someService})
 		check(t, err)
 		t.Cleanup(func() { agent.Close() })
 		agents = append(agents, agent)
@@ -133,6 +141,7 @@ func TestTheMetricsFollowWhatHappens(t *testing.T) {
 	for name, want := range map[string]float64{
 		`afloat_host_info{build="` + buildinfo.Name() + `",id="1",release="v2",zone="z0"}`: 1, `afloat_store_info{authority="flat",mirror=""}`: 1,
 		`afloat_peers_connected{dialect="2"}`: 1, "afloat_replicas_leading": 0,
+		`afloat_service_refusals_total{name="pay"}`: 2, `afloat_service_migrated_ratio{name="cents"}`: 0.5, `afloat_service_consumer_lag_events{consumer="auditor",feed="payments"}`: 3,
 		"afloat_client_connections": 7, `afloat_hot_group_id{rank="1"}`: float64(led.ID()), `afloat_hot_group_id{rank="2"}`: 0,
 	} {
 		if got, ok := after[name]; !ok || got != want {

@@ -2,6 +2,7 @@
 import {h} from './dom.js';
 import {chart} from './chart.js';
 import {card, count, doing, facts, figure, hostLink, plural, prose, sentence} from './parts.js';
+import {serviceRows} from './service.js';
 import {hottest, trafficRow} from './traffic.js';
 
 const stages = ['new', 'copying', 'halfway', 'restarting', 'old', 'trouble', 'down'];
@@ -13,6 +14,7 @@ export const fleetPage = fleet => [
   h('div', {class: 'row four'}, progress(fleet), wayBack(fleet), health(fleet), levels(fleet)),
   card('Hosts', {id: 'hosts'}, tally(fleet.hosts), grid(fleet)),
   traffic(fleet),
+  ...serviceRows(fleet),
   h('div', {class: 'row wide-left'}, card('Latency', {id: 'latency'}, chart(fleet.latency)), next(fleet)),
   hottest(fleet.traffic),
 ];

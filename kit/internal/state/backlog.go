@@ -21,6 +21,19 @@ type backlog struct {
 	// bytesFor is by the receiving slot, and between counts messages by the sending and the receiving slot. Neither has a zero.
 	bytesFor map[route.Slot]int
 	between  map[[2]route.Slot]int
+	// sentIn counts messages by their numbers, which are times, to about a second.
+	sentIn map[uint64]int
+}
+
+const secondBits = 30
+
+// oldest returns a time before which the oldest message was sent, or Never.
+func (b *backlog) oldest() uint64 {
+	oldest := uint64(Never)
+	for second := range b.sentIn {
+		oldest = min(oldest, (second+1)<<secondBits)
+	}
+	return oldest
 }
 
 func (b *backlog) has(from, to route.Slot) bool { return b.between[[2]route.Slot{from, to}] > 0 }
@@ -30,11 +43,12 @@ func (b *backlog) crowded(to route.Slot) bool { return b.bytesFor[to] > slotByte
 // count adds a message, or with a sign of -1 takes it away.
 func (b *backlog) count(m Message, sign int) {
 	if b.between == nil {
-		b.bytesFor, b.between = map[route.Slot]int{}, map[[2]route.Slot]int{}
+		b.bytesFor, b.between, b.sentIn = map[route.Slot]int{}, map[[2]route.Slot]int{}, map[uint64]int{}
 	}
 	bytes := sign * (messageOverheadBytes + len(m.Row))
 	add(b.bytesFor, m.To, bytes)
 	add(b.between, [2]route.Slot{m.From, m.To}, sign)
+	add(b.sentIn, m.Seq>>secondBits, sign)
 	if b.bytes += bytes; b.bytes == 0 { // A map never shrinks.
 		*b = backlog{}
 	}

@@ -200,7 +200,7 @@ func (m *Machine) seek(r *field.Reader) ([]byte, error) {
 	origin, known, err := e.originOf(m, feed, past.Number)
 	found := past.Number < e.dropped || known && origin == past.Origin
 	if found && err == nil {
-		err = m.set(cursorKey(feed, consumer), field.AppendUint(nil, past.Number))
+		err = m.setCursor(feed, consumer, field.AppendUint(nil, past.Number))
 	}
 	return field.AppendBool(done.result(), found), err
 }

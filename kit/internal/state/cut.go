@@ -25,8 +25,8 @@ import (
 // marks say whether it has run. A capture lasts only as long as its machine, but every replica makes the same one.
 //
 // Cuts may overlap. A group that goes from one cut straight to a later one has the same state at all cuts in between, so one capture
-// serves them all. The low 16 bits of a cut's number count the cuts that need a capture. So the group knows how many releases to wait for,
-// and captures nothing for a cut that nobody will read. If a forced recovery upsets that count, a capture ends early or late, but is never wrong.
+// serves them all. The low 16 bits of a cut's number count the cuts, so the group knows how many releases to wait for.
+// If a forced recovery upsets that count, a capture ends early or late, but is never wrong.
 
 // These bound the captures of cuts that were abandoned, since a capture keeps the database from dropping old rows.
 const captureLife, maxCaptures = 24 * time.Hour, 16
@@ -49,8 +49,8 @@ type capture struct {
 
 func (c *capture) serves(cut uint64) bool { return c.after < cut && cut <= c.rows.head.cut }
 
-// capturedBetween counts the cuts that need a capture, after one and up to another.
-func capturedBetween(after, upTo uint64) int { return int(uint16(upTo - after)) }
+// cuts counts those that the capture serves.
+func (c *capture) cuts() int { return max(int(uint16(c.rows.head.cut-c.after)), 1) }
 
 // captures are a machine's, the oldest first.
 type captures struct {
@@ -92,7 +92,7 @@ func (cs *captures) release(cut uint64) {
 		if c.serves(cut) {
 			c.released[cut] = true
 		}
-		return len(c.released) >= capturedBetween(c.after, c.rows.head.cut)
+		return len(c.released) >= c.cuts()
 	})
 }
 
@@ -114,11 +114,8 @@ func (cs *captures) read(cut uint64, f func(*view) error) error {
 
 // pass captures the state if a cut is new to the group.
 func (m *Machine) pass(cut uint64) {
-	last := m.head.cut
-	if cut <= last {
-		return
-	}
-	if m.head.cut = cut; capturedBetween(last, cut) > 0 {
+	if last := m.head.cut; cut > last {
+		m.head.cut = cut
 		if captured, err := m.viewLocked(true); err == nil { // A write-back fails only if the database has, and another replica is then asked.
 			m.captures.add(last, captured)
 		}
@@ -126,16 +123,12 @@ func (m *Machine) pass(cut uint64) {
 }
 
 // NewCut returns the entry with which group 1 numbers a cut and passes it, so that no group has passed it before. The entry must be timed.
-// Unless the cut is captured, no group can be read at it, and none needs a [Release]. The outcome is read by [Passed].
-func NewCut(m route.Map, captured bool) []byte { return field.AppendBool(opNewCut.begin(m), captured) }
+// The outcome is read by [Passed].
+func NewCut(m route.Map) []byte { return opNewCut.begin(m) }
 
-func (m *Machine) newCut(r *field.Reader) []byte {
+func (m *Machine) newCut() []byte {
 	const counted = 1<<16 - 1
-	count := m.head.cut
-	if r.Bool() {
-		count++
-	}
-	m.pass((max(m.head.cut, m.head.time) | counted) + 1 | count&counted)
+	m.pass((max(m.head.cut, m.head.time) | counted) + 1 | (m.head.cut+1)&counted)
 	return field.AppendUint(done.result(), m.head.cut)
 }
 

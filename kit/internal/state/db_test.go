@@ -38,6 +38,7 @@ func (tally) Command(tx *Tx, _ string, padding []byte) ([]byte, bool, error) {
 	return nil, false, nil
 }
 func (tally) Message(*Tx, string, []byte) error                 { return nil }
+func (tally) Migration(*Tx, string) error                       { return nil }
 func (tally) Timer(*Tx, string, string) error                   { return nil }
 func (tally) Query(v *View, _ string, _ []byte) ([]byte, error) { return v.Get("n", ""), nil }
 

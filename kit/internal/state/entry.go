@@ -33,7 +33,10 @@ const (
 const (
 	opNewCut op = iota + 32
 	opSeek
-	opAtCut op = 96
+	opMigrate
+	opDropConsumer
+	opAtCut   op = 96
+	opLastCut op = 97
 )
 
 // These are queries.

@@ -128,6 +128,7 @@ func (tx *Tx) Publish(feed string, payload []byte) {
 	e.last, e.bytes = e.last+1, e.bytes+countedBytes(row)
 	m.replace(eventKey(feed, e.last), nil, row)
 	must(m.putExtent(feed, e))
+	m.notePublished(feed)
 }
 
 // Retain returns the entry that sets how many bytes of a feed a group keeps.
@@ -167,7 +168,7 @@ func (m *Machine) changeFeed(o op, r *field.Reader) ([]byte, error) {
 	if number < e.dropped || number == e.dropped && origin == e.droppedOrigin || row != nil && origin == binary.BigEndian.Uint64(row) {
 		cursor = max(cursor, number)
 	}
-	return done.result(), m.set(cursorKey(feed, consumer), field.AppendUint(nil, cursor))
+	return done.result(), m.setCursor(feed, consumer, field.AppendUint(nil, cursor))
 }
 
 func cursorOf(from reader, feed, consumer string) (cursor uint64, known bool, err error) {
@@ -251,4 +252,17 @@ func UnreadIn(result []byte, err error) (Unread, error) {
 		u.Events = append(u.Events, Event{binary.BigEndian.Uint64(whole), row.Uint(), string(row.Bytes()), string(row.Bytes()), row.Rest()})
 	}
 	return u, errors.Join(err, r.Err())
+}
+
+// DropConsumer returns the entry that deletes a consumer's cursor.
+func DropConsumer(m route.Map, feed, consumer string) []byte {
+	return append(field.AppendBytes(opDropConsumer.begin(m), feed), consumer...)
+}
+
+func (m *Machine) dropConsumer(r *field.Reader) ([]byte, error) {
+	feed, consumer := string(r.Bytes()), string(r.Rest())
+	if r.Err() != nil {
+		return malformed.result(), nil
+	}
+	return done.result(), m.setCursor(feed, consumer, nil)
 }

@@ -20,6 +20,7 @@ type Rules interface {
 	Command(tx *Tx, name string, payload []byte) (result []byte, refused bool, err error)
 	Message(tx *Tx, name string, payload []byte) error
 	Timer(tx *Tx, name, id string) error
+	Migration(tx *Tx, name string) error
 	Query(v *View, name string, payload []byte) ([]byte, error)
 	// HasMessages reports whether the application has declared any message.
 	HasMessages() bool
@@ -40,6 +41,8 @@ type Work struct {
 	// Cut is the last cut that the group has passed, and Owned are the slots that it serves. Tenure changes whenever those do.
 	Cut, Tenure uint64
 	Owned       SlotSet
+	// Published names the feeds that have new events. It is valid only during the report.
+	Published []string
 	// Moves, unless it is nil, has news for the host's mover.
 	Moves *move.Replica
 }
@@ -79,6 +82,7 @@ type Machine struct {
 	// traced is the sum of the rows that the head's trail has last taken in.
 	traced uint64
 	post
+	gauges
 	captures captures
 	moves    *move.Replica
 	// reported is the last of those replicas that a report has carried.
@@ -131,7 +135,7 @@ func (m *Machine) rebuild() (err error) {
 	}
 	m.timers = queue{skipped: Never}
 	_, err = m.timers.due(&m.rows, 0)
-	return errors.Join(err, m.loadMarks(), m.loadBacklog())
+	return errors.Join(err, m.loadMarks(), m.loadBacklog(), m.loadConsumers())
 }
 
 // reportWork reports what there is to do, and the messages that were sent since the head was as given.
@@ -151,7 +155,7 @@ func (m *Machine) reportWork(before head) {
 	if m.moves.Written() || m.reported != m.moves {
 		w.Moves, m.reported = m.moves, m.moves
 	}
-	m.sent = nil
+	m.sent, w.Published, m.published = nil, m.published, m.published[:0]
 	m.report(m.stored.group, w)
 }
 
@@ -232,7 +236,11 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 	case opCut:
 		return m.cut(&r), nil
 	case opNewCut:
-		return m.newCut(&r), nil
+		return m.newCut(), nil
+	case opMigrate:
+		return m.migrate(&r)
+	case opDropConsumer:
+		return m.dropConsumer(&r)
 	case opSeek:
 		return m.seek(&r)
 	case opRetain, opAdvance:
@@ -256,7 +264,7 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 		return m.readAtCut(&r)
 	}
 	m.restoring.RLock()
-	from, err := m.view(o != opQuery && o != opQueued && o != opMoves)
+	from, err := m.view(o != opQuery && o != opQueued && o != opMoves && o != opLastCut)
 	m.restoring.RUnlock()
 	if err != nil {
 		return nil, err
@@ -267,6 +275,8 @@ func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	switch {
 	case o == opQueued:
 		return field.AppendUint(done.result(), h.queued), nil
+	case o == opLastCut:
+		return field.AppendUint(done.result(), h.cut), nil
 	case o == opMoves:
 		return append(done.result(), h.moves...), nil
 	case o == opSwitch:

@@ -1,0 +1,155 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// ServiceSlots is how many slots a service's keys are spread over, as in package route.
+const ServiceSlots = 1 << 14
+
+// lateAfter is the wait of a message or a timer that status remarks on.
+const lateAfter = time.Minute
+
+// ServiceReport describes a service that is built with package kit. A host's covers the groups that it leads, and is up to a second old.
+// That of [Status] adds up the hosts', and so leaves out any group without a leader.
+type ServiceReport struct {
+	// CommandsPerSecond and RefusalsPerSecond are means over the last five seconds. The former includes the latter.
+	CommandsPerSecond float64 `json:"commands_per_s"`
+	RefusalsPerSecond float64 `json:"refusals_per_s"`
+	// Handlers is only in a host's report.
+	Handlers []HandlerRuns `json:"handlers,omitempty"`
+	Outbox   Outbox        `json:"outbox"`
+	// TimersLate is how long ago the first timer that has not fired was due.
+	TimersLate time.Duration `json:"timers_late_ns"`
+	// Consumers begin with the one that is furthest behind. A host reports 100 at most.
+	Consumers  []ConsumerLag `json:"consumers,omitempty"`
+	Migrations []Migration   `json:"migrations,omitempty"`
+	// DiskBytes is the size of the host's database, with all of its replicas.
+	DiskBytes uint64 `json:"disk_bytes"`
+}
+
+// HandlerRuns counts the runs of one handler in the groups that a host has led since it started. A retry that gets the first answer is no run.
+type HandlerRuns struct {
+	// Sort is command, message or timer.
+	Sort string `json:"sort"`
+	Name string `json:"name"`
+	// Runs includes Refusals.
+	Runs     uint64 `json:"runs"`
+	Refusals uint64 `json:"refusals,omitempty"`
+}
+
+// Outbox describes the messages that wait for other groups.
+type Outbox struct {
+	Messages uint64 `json:"messages"`
+	Bytes    uint64 `json:"bytes"`
+	// Age is how long the oldest has waited, at least.
+	Age time.Duration `json:"age_ns"`
+}
+
+// Add takes another outbox in.
+func (o *Outbox) Add(other Outbox) {
+	o.Messages, o.Bytes, o.Age = o.Messages+other.Messages, o.Bytes+other.Bytes, max(o.Age, other.Age)
+}
+
+// ConsumerLag is how far one consumer is behind in one feed.
+type ConsumerLag struct {
+	Feed     string `json:"feed"`
+	Consumer string `json:"consumer"`
+	// Events counts those that it has not handled, and Lost those of them that the feed has dropped.
+	Events uint64 `json:"events"`
+	Lost   uint64 `json:"lost"`
+	// Age is how long the oldest has waited, at least.
+	Age time.Duration `json:"age_ns"`
+}
+
+// Add takes in the same consumer's lag in other groups.
+func (l *ConsumerLag) Add(other ConsumerLag) {
+	l.Events, l.Lost, l.Age = l.Events+other.Events, l.Lost+other.Lost, max(l.Age, other.Age)
+}
+
+// Compare puts the consumer that is further behind first.
+func (l ConsumerLag) Compare(other ConsumerLag) int {
+	return cmp.Or(cmp.Compare(other.Lost, l.Lost), cmp.Compare(other.Events, l.Events), cmp.Compare(l.Feed, other.Feed), cmp.Compare(l.Consumer, other.Consumer))
+}
+
+// Migration is how far a migration of stored data has come.
+type Migration struct {
+	Name string `json:"name"`
+	// Level is the application level at which it begins.
+	Level uint16 `json:"level"`
+	// Keys counts those that it has visited. Just after a group has changed its leader or its slots, some count twice or not at all.
+	Keys uint64 `json:"keys"`
+	// Finished has, in a host's report, the first and last of each range of slots whose keys are all visited.
+	Finished [][2]int `json:"finished,omitempty"`
+	// Percent is, in a status, the share of those slots, rounded down. It is 100 only when the migration has ended.
+	Percent int `json:"percent"`
+}
+
+// FinishedSlots counts the slots of Finished, each once.
+func (m *Migration) FinishedSlots() (count int) {
+	next := 0
+	for _, slots := range slices.SortedFunc(slices.Values(m.Finished), func(a, b [2]int) int { return a[0] - b[0] }) {
+		count, next = count+max(slots[1]+1-max(slots[0], next), 0), max(next, slots[1]+1)
+	}
+	return count
+}
+
+// service returns nil if no host reports one.
+func (s *survey) service() (sum *ServiceReport) {
+	for _, id := range sortedKeys(s.reports) {
+		if r := s.reports[id].Service; r != nil {
+			sum = cmp.Or(sum, &ServiceReport{})
+			sum.add(r)
+		}
+	}
+	if sum == nil {
+		return nil
+	}
+	slices.SortFunc(sum.Consumers, ConsumerLag.Compare)
+	for i := range sum.Migrations {
+		m := &sum.Migrations[i]
+		m.Percent, m.Finished = 100*m.FinishedSlots()/ServiceSlots, nil
+	}
+	return sum
+}
+
+func (r *ServiceReport) add(other *ServiceReport) {
+	r.CommandsPerSecond, r.RefusalsPerSecond = r.CommandsPerSecond+other.CommandsPerSecond, r.RefusalsPerSecond+other.RefusalsPerSecond
+	r.TimersLate, r.DiskBytes = max(r.TimersLate, other.TimersLate), r.DiskBytes+other.DiskBytes
+	r.Outbox.Add(other.Outbox)
+	for _, lag := range other.Consumers {
+		if i := slices.IndexFunc(r.Consumers, func(l ConsumerLag) bool { return l.Feed == lag.Feed && l.Consumer == lag.Consumer }); i >= 0 {
+			r.Consumers[i].Add(lag)
+		} else {
+			r.Consumers = append(r.Consumers, lag)
+		}
+	}
+	for _, m := range other.Migrations {
+		i := slices.IndexFunc(r.Migrations, func(known Migration) bool { return known.Name == m.Name })
+		if i < 0 {
+			i, r.Migrations = len(r.Migrations), append(r.Migrations, Migration{Name: m.Name, Level: m.Level})
+		}
+		r.Migrations[i].Keys, r.Migrations[i].Finished = r.Migrations[i].Keys+m.Keys, append(r.Migrations[i].Finished, m.Finished...)
+	}
+}
+
+func (r *ServiceReport) notices() (notices []string) {
+	if r == nil {
+		return nil
+	}
+	if r.Outbox.Age > lateAfter {
+		notices = append(notices, fmt.Sprintf("a message has waited for %v; its receiver's group is down, overloaded, or below the sender's level", r.Outbox.Age.Round(time.Second)))
+	}
+	if r.TimersLate > lateAfter {
+		notices = append(notices, fmt.Sprintf("a timer is %v late; see the hosts' clocks and logs", r.TimersLate.Round(time.Second)))
+	}
+	for _, lag := range r.Consumers {
+		if lag.Lost > 0 {
+			notices = append(notices, fmt.Sprintf("the consumer %s has missed %d events of %s; load it from a cut, or have it skip them", lag.Consumer, lag.Lost, lag.Feed))
+		}
+	}
+	return notices
+}

@@ -1,0 +1,57 @@
+package kit
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/route"
+)
+
+// gate says what the holders of clients' and consumers' certificates may do. docs/SECURITY.md has the rules.
+type gate struct {
+	// groups is nil until the host has started.
+	groups atomic.Pointer[route.Client]
+	// begun is a cut that group 1 was seen to have passed.
+	begun atomic.Uint64
+}
+
+// permit implements [route.Permit].
+func (g *gate) permit(ctx context.Context, caller certs.Identity, write *afloat.Request, query []byte) error {
+	groups := g.groups.Load()
+	if groups == nil {
+		return afloat.ErrUnavailable
+	}
+	slots, err := groups.Map(ctx)
+	if err != nil {
+		return err
+	}
+	if write != nil {
+		query = write.Command
+	}
+	switch p := state.PurposeOf(query); {
+	case p.Founded != uint64(slots.Founded) || p.Use == state.Operating:
+		return fmt.Errorf("%w: this needs the operator's certificate, not that of %s", fleet.ErrDenied, caller)
+	case p.Use == state.Surveying:
+		return nil
+	case p.Use == state.Calling && (caller.Role != certs.Client || write != nil && write.Frees):
+		return fmt.Errorf("%w: commands and queries need a client's certificate, not that of %s", fleet.ErrDenied, caller)
+	case p.Use != state.Calling && caller.Role != certs.Consumer:
+		return fmt.Errorf("%w: feeds and cuts need a consumer's certificate, not that of %s", fleet.ErrDenied, caller)
+	case p.Use == state.Following && p.Consumer != caller.Name && !strings.HasPrefix(p.Consumer, caller.Name+"/"):
+		return fmt.Errorf("%w: %s may follow only as %q, or under a name that begins %q", fleet.ErrDenied, caller, caller.Name, caller.Name+"/")
+	case p.Passes > g.begun.Load():
+		// A group that had passed a cut before it began would give a later backup an old state.
+		last, err := state.Number(groups.Read(ctx, 1, state.LastCut(slots)))
+		if g.begun.Store(last); err == nil && p.Passes > last {
+			err = fmt.Errorf("%w: cut %d has not begun", fleet.ErrDenied, p.Passes)
+		}
+		return err
+	}
+	return nil
+}

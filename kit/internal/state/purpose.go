@@ -1,0 +1,56 @@
+package state
+
+import (
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/route"
+)
+
+// Use is what an entry or a query is for, by which a host decides who may send it.
+type Use uint8
+
+// The uses. Whatever this file does not name is for hosts and operators.
+const (
+	Operating Use = iota
+	Calling       // the application's commands and queries
+	Surveying     // where the slots are, and how many messages wait
+	Following     // one consumer's cursor, and its events
+	Cutting       // taking, reading and releasing cuts
+)
+
+// Purpose is what a host needs to know of an entry or a query to decide that.
+type Purpose struct {
+	Use
+	// Founded is how many groups the caller takes the fleet to be founded with. A new group believes its first entry.
+	Founded uint64
+	// Consumer is set for Following. Passes is the cut that the entry has its group pass, or 0.
+	Consumer string
+	Passes   uint64
+}
+
+// PurposeOf reads an entry or a query.
+func PurposeOf(data []byte) (p Purpose) {
+	r := field.NewReader(data)
+	var o op
+	switch o, p.Founded = readOp(&r); o {
+	case opCommand, opPack, opQuery:
+		p.Use = Calling
+	case opMoves, opQueued:
+		p.Use = Surveying
+	case opUnread, opDropConsumer, opAdvance, opSeek:
+		if r.Bytes(); o == opAdvance || o == opSeek {
+			_, _ = r.Uint(), r.Uint()
+		}
+		p.Use, p.Consumer = Following, string(r.Rest())
+	case opNewCut, opRelease, opAtCut:
+		p.Use = Cutting
+	case opCut:
+		p.Use, p.Passes = Cutting, r.Uint()
+	}
+	if r.Err() != nil {
+		return Purpose{}
+	}
+	return p
+}
+
+// LastCut returns the query for the last cut that a group has passed. Its outcome is read by [Number].
+func LastCut(m route.Map) []byte { return opLastCut.begin(m) }

@@ -1,0 +1,136 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// gauges is what a machine keeps in memory for monitoring. No entry's outcome depends on it.
+type gauges struct {
+	// runs counts how often each handler has run since the machine was opened, by the number that [Tx.Count] was given.
+	runs []uint64
+	// consumers has those with a cursor.
+	consumers map[Consumer]bool
+	// published names the feeds to which the present batch has added.
+	published []string
+}
+
+// Consumer is a name under which a feed is followed.
+type Consumer struct{ Feed, Name string }
+
+// Count adds one to a counter of [Stats.Runs].
+func (tx *Tx) Count(counter int) {
+	g := &tx.machine.gauges
+	if counter >= len(g.runs) {
+		g.runs = append(g.runs, make([]uint64, counter+1-len(g.runs))...)
+	}
+	g.runs[counter]++
+}
+
+func (g *gauges) notePublished(feed string) {
+	if !slices.Contains(g.published, feed) {
+		g.published = append(g.published, feed)
+	}
+}
+
+func (m *Machine) loadConsumers() error {
+	m.consumers = map[Consumer]bool{}
+	return m.scan(cursorSpace.key(), after(cursorSpace.key()), func(key, _ []byte) bool {
+		r := field.NewReader(key[1:])
+		m.consumers[Consumer{string(r.Bytes()), string(r.Rest())}] = true
+		return true
+	})
+}
+
+// setCursor stores a consumer's cursor, or with nil deletes it.
+func (m *Machine) setCursor(feed, consumer string, row []byte) error {
+	if m.consumers[Consumer{feed, consumer}] = true; row == nil {
+		delete(m.consumers, Consumer{feed, consumer})
+	}
+	return m.set(cursorKey(feed, consumer), row)
+}
+
+// Stats is one replica at a glance. Its times are the group's, in nanoseconds since 1970.
+type Stats struct {
+	// Machine and Version say which state this describes.
+	Machine         *Machine
+	Version, Tenure uint64
+	Time            uint64
+	Runs            []uint64
+	// Queued messages of so many bytes wait in the outbox. The oldest was sent before OldestSent, which is [Never] if there is none.
+	Queued, QueuedBytes, OldestSent uint64
+	// NextTimer is no later than the first deadline, or is Never.
+	NextTimer uint64
+	Lags      []Lag
+}
+
+// Lag is how many events a consumer has not handled, and how many of those are dropped. Oldest is the time of the first that is kept, or [Never].
+type Lag struct {
+	Consumer
+	Events, Lost, Oldest uint64
+}
+
+// Stats describes a replica. If that has not changed since the last stats, it returns those.
+func (db *DB) Stats(group afloat.GroupID, last Stats) (Stats, error) {
+	m := db.seriesOf(group).machine.Load()
+	if m == nil {
+		return last, ErrStaleTenure
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.check(); err != nil || m == last.Machine && m.version == last.Version {
+		return last, err
+	}
+	defer m.account()
+	s := Stats{
+		Machine: m, Version: m.version, Tenure: m.head.tenure, Time: m.head.time, Runs: slices.Clone(m.runs),
+		Queued: m.head.queued, QueuedBytes: uint64(m.backlog.bytes), OldestSent: m.backlog.oldest(), NextTimer: m.timers.next,
+	}
+	for consumer := range m.consumers {
+		lag, err := m.lagOf(consumer)
+		if err != nil {
+			return last, err
+		}
+		s.Lags = append(s.Lags, lag)
+	}
+	return s, nil
+}
+
+func (m *Machine) lagOf(c Consumer) (Lag, error) {
+	e, err := extentOf(m, c.Feed)
+	if err != nil {
+		return Lag{}, err
+	}
+	cursor, _, err := cursorOf(m, c.Feed, c.Name)
+	if err != nil || cursor >= e.last {
+		return Lag{Consumer: c, Oldest: Never}, err
+	}
+	lag := Lag{c, e.last - cursor, e.dropped - min(cursor, e.dropped), Never}
+	row, err := m.peek(eventKey(c.Feed, max(cursor, e.dropped)+1))
+	if row != nil {
+		r := field.NewReader(row[numberBytes:])
+		lag.Oldest = r.Uint()
+	}
+	return lag, err
+}
+
+// Held returns the groups that have or have had a machine on this host.
+func (db *DB) Held() (groups []afloat.GroupID) {
+	for group, s := range db.series.Range {
+		if s.(*series).machine.Load() != nil { //nolint:forcetypeassert // nothing else is put there
+			groups = append(groups, group.(afloat.GroupID)) //nolint:forcetypeassert // the same
+		}
+	}
+	return groups
+}
+
+// DiskBytes is the size of the database, or 0 once that has failed.
+func (db *DB) DiskBytes() (bytes uint64) {
+	_ = db.guard.Use(func() error { // A failure is in Err.
+		bytes = db.engine.Metrics().DiskSpaceUsage()
+		return nil
+	})
+	return bytes
+}

@@ -1,0 +1,125 @@
+package kit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/route"
+)
+
+// Migration changes what every key has stored.
+type Migration struct {
+	name  string
+	level uint16
+	visit func(*Tx)
+}
+
+// NewMigration declares a migration. Once a rollout's commit has raised the groups to level, the hosts call visit at every key, in paced steps.
+// `afloat status` shows how far they are. Commands go on meanwhile, so until then every handler must cope with keys of both forms.
+//
+// visit runs exactly once at each key that has a value or a row of a table throughout, whatever crashes and moves there are.
+// It runs at most once at a key that is made or emptied meanwhile. Migrations visit a key in the order of their levels, and then of their names.
+// Like the handler of a message, visit cannot refuse, and stops its group if it panics. No rehearsal runs it, so test it with [Sandbox.SetLevel].
+func NewMigration(s *Service, name string, level uint16, visit func(tx *Tx)) *Migration {
+	if level < 2 || level > s.Level {
+		panic(fmt.Sprintf("kit: the migration %q needs a level from 2 to Service.Level", name))
+	}
+	m := &Migration{name, level, visit}
+	declare(s, &s.migrations, "migration", name, m)
+	return m
+}
+
+func (r rules) Migration(tx *state.Tx, name string) error {
+	m, err := find(r.migrations, "migration", name)
+	if err == nil {
+		m.visit(&Tx{tx})
+	}
+	return cmp.Or(err, tx.Err())
+}
+
+// migrationsUpTo returns the names of the migrations that run at a level, in their order.
+func (s *Service) migrationsUpTo(level uint16) (names []string) {
+	for name, m := range s.migrations {
+		if m.level <= level {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(s.migrations[a].level, s.migrations[b].level), cmp.Compare(a, b))
+	})
+	return names
+}
+
+// migrator takes the steps of migrations for the groups that a host leads, one step at a time. It rests for as long as each step
+// has taken, so it slows down when the groups are busy. Nothing here bears on safety: see the state's migration.go.
+type migrator struct {
+	service *Service
+	groups  groups
+	// behind returns the groups with a slot in which a migration of their level is unfinished, each with that level.
+	behind func() map[afloat.GroupID]uint16
+}
+
+const (
+	// stepPatience is how long a step may take before the next group has its turn.
+	stepPatience = 5 * time.Second
+	// migratorPause is the rest after a turn of all groups.
+	migratorPause = 500 * time.Millisecond
+)
+
+func (m migrator) run(ctx context.Context) {
+	slots, err := m.groups.Map(ctx)
+	for err == nil {
+		for group := range m.behind() {
+			for slot := route.Slot(0); slot < route.Slots && err == nil; {
+				level, isBehind := m.behind()[group]
+				if !isBehind {
+					break
+				}
+				began := time.Now()
+				if slot, err = m.step(ctx, slots, group, level, slot); err == nil {
+					err = sleep(ctx, time.Since(began))
+				}
+			}
+			err = ctx.Err() // A group that has failed is still behind in the next turn.
+		}
+		err = sleep(ctx, migratorPause)
+	}
+}
+
+func (m migrator) step(ctx context.Context, slots route.Map, group afloat.GroupID, level uint16, from route.Slot) (next route.Slot, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, stepPatience)
+	defer cancel()
+	req := afloat.Request{Command: state.Migrate(slots, from, m.service.migrationsUpTo(level)), Level: level, Timed: true}
+	slot, err := state.Number(m.groups.Write(ctx, group, req))
+	return route.Slot(slot), err
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// SetLevel puts a sandbox's groups at an application level, and returns once the migrations up to that level have visited every key.
+// To test one, begin with the level before it, store data by the old rules, and then set its level.
+func (b *Sandbox) SetLevel(level uint16) {
+	b.fleet.mu.Lock()
+	b.fleet.level = level
+	b.fleet.mu.Unlock()
+	m := migrator{service: b.fleet.service, groups: b.fleet}
+	for group := range b.fleet.machines {
+		for slot := route.Slot(0); slot < route.Slots; b.Advance(0) {
+			if next, err := m.step(context.Background(), sandboxSlots, group, level, slot); err == nil { // Otherwise the outbox is full.
+				slot = next
+			}
+		}
+	}
+}

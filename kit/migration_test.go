@@ -1,0 +1,155 @@
+package kit
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/route"
+)
+
+// migrating is the scripted service with two migrations, each of which adds its letter to a key's visits.
+type migrating struct {
+	scripted
+	visits *Value[string]
+}
+
+func newMigrating() migrating {
+	s := migrating{scripted: newScripted(3, 0)}
+	s.visits = NewValue[string](s.Service, "visits")
+	for name, level := range map[string]uint16{"b": 2, "a": 3} {
+		NewMigration(s.Service, name, level, func(tx *Tx) {
+			before, _ := s.visits.Get(tx)
+			s.visits.Put(tx, before+name)
+		})
+	}
+	return s
+}
+
+// wantVisits demands that so many keys have been visited, each as given.
+func (s migrating) wantVisits(t *testing.T, client *Client, keys int, want string) {
+	t.Helper()
+	cut, visited := must(client.Cut(t.Context())), 0
+	check(t, s.visits.Scan(t.Context(), cut, func(key, visits string) error {
+		if visited++; visits != want {
+			return fmt.Errorf("%.10q has had the visits %q", key, visits)
+		}
+		return nil
+	}))
+	if check(t, cut.Close()); visited != keys {
+		t.Fatalf("%d of %d keys were visited", visited, keys)
+	}
+}
+
+func TestAMigrationVisitsEachKeyOnceFromItsLevelOn(t *testing.T) {
+	s := newMigrating()
+	box := NewSandbox(s.Service, newYear)
+	defer box.Close()
+	box.SetLevel(1)
+	keys := []string{"", "\xff\xff"}
+	for i := 0; len(keys) < stepKeysAndMore; i++ { // One slot takes several steps.
+		if key := fmt.Sprint(i); route.SlotOf(key) == 7 {
+			keys = append(keys, key)
+		}
+	}
+	for i, key := range keys {
+		rows := []Step{countA}
+		for n := 0; i%100 == 0 && n < 5000; n++ { // So does one key's table.
+			rows = append(rows, Step{"count", fmt.Sprint(n), 0})
+		}
+		must(s.run.Do(t.Context(), box.Client(), key, "1", rows))
+	}
+	must(s.run.Do(t.Context(), box.Client(), "stores nothing", "1", nil))
+	s.wantVisits(t, box.Client(), 0, "")
+	box.SetLevel(2)
+	s.wantVisits(t, box.Client(), len(keys), "b")
+	box.SetLevel(3)
+	box.SetLevel(3)
+	s.wantVisits(t, box.Client(), len(keys), "ba")
+}
+
+const stepKeysAndMore = 300
+
+func TestAMigrationVisitsEachKeyOnceWhileSlotsMoveAndStepsAreLateOrRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := newMigrating()
+		s := startStormOf(t, service.scripted)
+		client := &Client{groups: s.memoryFleet}
+		const keys = 1000
+		for i := range keys {
+			must(s.run.Do(t.Context(), client, fmt.Sprint(i), "1", []Step{countA}))
+		}
+		behind := func() map[afloat.GroupID]uint16 {
+			all := map[afloat.GroupID]uint16{}
+			for group := range s.machines {
+				all[group] = 3
+			}
+			return all
+		}
+		stopMoving := s.keepMoving()
+		ctx, stop := context.WithCancel(t.Context())
+		var migrators sync.WaitGroup
+		for range 2 {
+			migrators.Go(func() { migrator{s.Service, s, behind}.run(ctx) })
+		}
+		for range 10 {
+			time.Sleep(time.Second)
+			s.reload(1 + rand.N[afloat.GroupID](sandboxGroups))
+		}
+		stopMoving(10)
+		s.await("the migrations have ended", func() bool {
+			time.Sleep(5 * time.Second)
+			var finished []route.Range
+			for group := range s.machines {
+				all, _, err := s.Migrated(group, sandboxGroups, []string{"a"})
+				check(t, err)
+				finished = route.Union(finished, all[0].Finished)
+			}
+			return len(finished) == 1 && finished[0].Len() == route.Slots
+		})
+		stop()
+		migrators.Wait()
+		service.wantVisits(t, client, keys, "ba")
+	})
+}
+
+func TestAMigrationAtAnyStepOfAMoveVisitsTheKeyOnce(t *testing.T) {
+	for step := range stepsOfAMove {
+		synctest.Test(t, func(t *testing.T) {
+			s := newMigrating()
+			d, steps := newStepped(t, s.scripted), 0
+			d.want("1", "", nil, countA)
+			m := d.moveOf("key")
+			migrate := func() {
+				for _, group := range []afloat.GroupID{m.From, m.To} {
+					must(d.fleet.Write(t.Context(), group, afloat.Request{Command: state.Migrate(sandboxSlots, m.Slots.First, []string{"b"})}))
+				}
+			}
+			d.before = func(afloat.GroupID, afloat.Request) error {
+				if steps++; steps > step {
+					migrate()
+				}
+				return nil
+			}
+			d.move(m)
+			migrate()
+			s.wantVisits(t, d.Client(), 1, "b")
+		})
+	}
+}
+
+func TestAMigrationNeedsALevelThatOlderBuildsLack(t *testing.T) {
+	defer func() {
+		if got := fmt.Sprint(recover()); !strings.Contains(got, "needs a level") {
+			t.Fatal(got)
+		}
+	}()
+	NewMigration(&Service{Name: "s"}, "early", 1, func(*Tx) {})
+}

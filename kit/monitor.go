@@ -1,0 +1,189 @@
+package kit
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/route"
+)
+
+const (
+	// samplePause is the time between two looks at the groups. rateSamples of them make a rate.
+	samplePause, rateSamples = time.Second, 5
+	// maxConsumers bounds those that a host reports, since callers choose their names.
+	maxConsumers = 100
+)
+
+// newCounter returns the number under which the machines count a handler's runs. The next number counts its refusals.
+func (s *Service) newCounter(sort, name string) int {
+	s.counted = append(s.counted, fleet.HandlerRuns{Sort: sort, Name: name})
+	return 2 * (len(s.counted) - 1)
+}
+
+// monitor looks at the groups that a host leads, for its reports and its migrator. It works in the background, so that no report waits for a busy group.
+type monitor struct {
+	service *Service
+	db      *state.DB
+	leads   sync.Map // of afloat.GroupID
+	report  atomic.Pointer[fleet.ServiceReport]
+	// lagging is for [migrator.behind].
+	lagging atomic.Pointer[map[afloat.GroupID]uint16]
+
+	// The rest belongs to run's goroutine. runs adds up the groups' counters while this host has led them.
+	groups map[afloat.GroupID]*groupSample
+	runs   []uint64
+	recent []commandCount
+}
+
+// groupSample is the last look at a group.
+type groupSample struct {
+	state.Stats
+	// timeSeen is when the group's time was first seen to be what it is.
+	timeSeen time.Time
+	// migrated was read at some version and tenure, and is nil before that.
+	migrated                        []state.Migrated
+	migratedVersion, migratedTenure uint64
+}
+
+// age returns how long ago a time of the group's was. An idle group's time stands still, so this adds for how long that has been seen. It trusts no wall clock.
+func (g *groupSample) age(then uint64) time.Duration {
+	now := g.Time + uint64(time.Since(g.timeSeen))
+	return time.Duration(now - min(then, now))
+}
+
+type commandCount struct {
+	at             time.Time
+	runs, refusals uint64
+}
+
+func newMonitor(s *Service, db *state.DB) *monitor {
+	m := &monitor{service: s, db: db, runs: make([]uint64, 2*len(s.counted))}
+	m.report.Store(&fleet.ServiceReport{})
+	m.lagging.Store(new(map[afloat.GroupID]uint16))
+	return m
+}
+
+func (m *monitor) setLeads(group afloat.GroupID, leads bool) {
+	if leads {
+		m.leads.Store(group, nil)
+	} else {
+		m.leads.Delete(group)
+	}
+}
+
+func (m *monitor) behind() map[afloat.GroupID]uint16 { return *m.lagging.Load() }
+
+// levelOf returns a group's application level, or 0 if that is not known now.
+type levelOf func(context.Context, afloat.GroupID) uint16
+
+// run works until ctx ends.
+func (m *monitor) run(ctx context.Context, f groups, level levelOf) {
+	for slots, err := f.Map(ctx); err == nil; err = sleep(ctx, samplePause) {
+		m.sample()
+		if len(m.service.migrations) > 0 {
+			m.sampleMigrations(ctx, slots, level)
+		}
+		m.report.Store(m.summary())
+	}
+}
+
+func (m *monitor) sample() {
+	groups := map[afloat.GroupID]*groupSample{}
+	for led := range m.leads.Range {
+		group := led.(afloat.GroupID) //nolint:forcetypeassert // nothing else is put there
+		g := cmp.Or(m.groups[group], &groupSample{})
+		stats, err := m.db.Stats(group, g.Stats)
+		if err != nil { // The group is of another kind, or its replica is being restored.
+			continue
+		}
+		if stats.Machine != g.Machine {
+			g = &groupSample{Stats: stats, timeSeen: time.Now()}
+		} else if stats.Time != g.Time {
+			g.timeSeen = time.Now()
+		}
+		for i, runs := range stats.Runs {
+			if m.runs[i] += runs; i < len(g.Runs) {
+				m.runs[i] -= g.Runs[i]
+			}
+		}
+		g.Stats, groups[group] = stats, g
+	}
+	m.groups = groups
+}
+
+func (m *monitor) sampleMigrations(ctx context.Context, slots route.Map, levelOf levelOf) {
+	names, behind := m.service.migrationsUpTo(m.service.Level), map[afloat.GroupID]uint16{}
+	for group, g := range m.groups {
+		pending := slices.IndexFunc(g.migrated, func(d state.Migrated) bool { return d.Pending > 0 })
+		if g.migrated != nil && g.migratedTenure == g.Tenure && pending < 0 {
+			continue
+		}
+		level := levelOf(ctx, group)
+		mayHaveGoneOn := pending >= 0 && m.service.migrations[names[pending]].level <= level && g.migratedVersion != g.Version
+		if g.migrated == nil || g.migratedTenure != g.Tenure || mayHaveGoneOn {
+			g.migratedVersion = g.Version
+			g.migrated, g.migratedTenure, _ = m.db.Migrated(group, slots.Founded, names) // After a failure it is nil, and is read again.
+			pending = slices.IndexFunc(g.migrated, func(d state.Migrated) bool { return d.Pending > 0 })
+		}
+		if pending >= 0 && m.service.migrations[names[pending]].level <= level {
+			behind[group] = level
+		}
+	}
+	m.lagging.Store(&behind)
+}
+
+func (m *monitor) summary() *fleet.ServiceReport {
+	r := &fleet.ServiceReport{Handlers: slices.Clone(m.service.counted), DiskBytes: m.db.DiskBytes()}
+	now := commandCount{at: time.Now()}
+	for i := range r.Handlers {
+		h := &r.Handlers[i]
+		if h.Runs, h.Refusals = m.runs[2*i], m.runs[2*i+1]; h.Sort == commandSort {
+			now.runs, now.refusals = now.runs+h.Runs, now.refusals+h.Refusals
+		}
+	}
+	if m.recent = append(m.recent[max(len(m.recent)-rateSamples, 0):], now); len(m.recent) > 1 {
+		then := m.recent[0]
+		seconds := now.at.Sub(then.at).Seconds()
+		r.CommandsPerSecond, r.RefusalsPerSecond = float64(now.runs-then.runs)/seconds, float64(now.refusals-then.refusals)/seconds
+	}
+	for _, name := range m.service.migrationsUpTo(m.service.Level) {
+		r.Migrations = append(r.Migrations, fleet.Migration{Name: name, Level: m.service.migrations[name].level})
+	}
+	lags := map[state.Consumer]fleet.ConsumerLag{}
+	for _, g := range m.groups {
+		r.Outbox.Add(fleet.Outbox{Messages: g.Queued, Bytes: g.QueuedBytes, Age: g.age(g.OldestSent)})
+		r.TimersLate = max(r.TimersLate, g.age(g.NextTimer))
+		for _, lag := range g.Lags {
+			sum := lags[lag.Consumer]
+			sum.Add(fleet.ConsumerLag{Events: lag.Events, Lost: lag.Lost, Age: g.age(lag.Oldest)})
+			sum.Feed, sum.Consumer = printable(lag.Feed), printable(lag.Name)
+			lags[lag.Consumer] = sum
+		}
+		for i, d := range g.migrated {
+			r.Migrations[i].Keys += d.Visited
+			for _, slots := range d.Finished {
+				r.Migrations[i].Finished = append(r.Migrations[i].Finished, [2]int{int(slots.First), int(slots.Last)})
+			}
+		}
+	}
+	r.Consumers = slices.SortedFunc(maps.Values(lags), fleet.ConsumerLag.Compare)
+	r.Consumers = r.Consumers[:min(len(r.Consumers), maxConsumers)]
+	return r
+}
+
+// printable quotes a name that a terminal or a metric's label could not take as it is. Different names stay different.
+func printable(name string) string {
+	if quoted := strconv.Quote(name); quoted[1:len(quoted)-1] != name || name == "" {
+		return quoted
+	}
+	return name
+}
