@@ -18,7 +18,7 @@ const orderTimeout = 30 * time.Second
 // order is the body of every request that changes a host. Each uses a few of its fields.
 type order struct {
 	holder
-	// Boot, unless 0, is the only start of the host that the order is meant for.
+	// Boot, unless 0, is the only start of the host that the order is meant for. Any start takes a migration, but only that one counts it as asked for since then.
 	Boot uint64 `json:"boot,string,omitzero"`
 	// Looked, unless 0, is that start's [Report.Clock] in the look that a restart rests on.
 	Looked time.Duration `json:"looked_ns,omitzero"`

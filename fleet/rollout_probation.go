@@ -20,9 +20,11 @@ const (
 	canaryEntries = 1000
 	canaryTime    = 2 * time.Second
 
-	// A host hashes one replica at a time, or up to sixteen that have less than this many bytes together.
+	// A host hashes one replica at a time, or several that have less than this many bytes together.
 	// More at once would take all of its processors, and those of its peers, from the writes.
 	hashedBytes = 2 << 20
+	// Most of a small group's time goes to waiting for its followers, so a host with thousands has more in hand. See sharesOf.
+	fewestShares, mostShares = 16, 256
 	// While the fleet soaks, the wait between two comparisons is this many times as long as the last one took.
 	soakIdleFactor = 50
 )
@@ -118,12 +120,14 @@ func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placeme
 	if comparer.giveUpOn(sortedKeys(s.down)...); j.course.action == actionBack {
 		comparer.persistence, comparer.returned = min(j.patience, callTimeout), j.rolled
 	}
-	results := make([]*comparison, len(groups))
+	results, least := make([]*comparison, len(groups)), int64(hashedBytes/min(max(len(groups)/32, fewestShares), mostShares))
 	work, ctx := errgroup.WithContext(ctx)
 	for i, p := range groups {
 		lead, bytes := s.leads[p.Group], int64(hashedBytes)
-		if lead != nil {
-			bytes = min(max(lead.SnapshotBytes+lead.LogBytes, hashedBytes/16), hashedBytes)
+		if lead != nil && lead.ThinSnapshot { // That says nothing of the state's size.
+			bytes = min(max(lead.LogBytes, hashedBytes/fewestShares), hashedBytes)
+		} else if lead != nil {
+			bytes = lead.bytesToHash(least)
 		}
 		if err := cmp.Or(j.paused(), room.Acquire(ctx, bytes)); err != nil {
 			work.Go(func() error { return err })

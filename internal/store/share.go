@@ -169,12 +169,13 @@ func (i *instance) readLinked(blob backend.Blob, progressed func()) arrival {
 }
 
 // evictBlob has the next reads of a shared snapshot come from the device. They also report a file that cannot be opened.
-func (i *instance) evictBlob(id backend.BlobID) {
+func (i *instance) evictBlob(id backend.BlobID) (evicted bool) {
 	if file, err := i.sharer.BlobFile(id); err == nil {
 		if f, err := i.store.fs.Open(file.Path); err == nil {
-			_, _ = f.Evict(), f.Close()
+			return errors.Join(f.Evict(), f.Close()) == nil
 		}
 	}
+	return false
 }
 
 // linkBlob gives one backend the other's file of a snapshot, if the two can share it.

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"strings"
 	"syscall"
@@ -169,5 +171,50 @@ func TestADropThatWaitsForTheReaderOfABackupSaysSo(t *testing.T) {
 	reader.Release()
 	if r.reach(Idle); r.Status().HeldUp != "" {
 		t.Fatalf("%+v", r.Status())
+	}
+}
+
+// Only the device loses the sector, and the page cache keeps it.
+func TestARestoreStandsForASwitchsReadingOnlyIfThatWasAskedForSinceTheStart(t *testing.T) {
+	sinceStart := func(r *rig) error { return r.MigrateSinceStart("pebble", "") }
+	for name, c := range map[string]struct {
+		expected, damaged, readAgain bool
+		ask                          func(*rig) error
+	}{
+		"a rollout":             {expected: true, ask: sinceStart},
+		"an operator":           {expected: true, readAgain: true, ask: func(r *rig) error { return r.Migrate("pebble", "") }},
+		"after a pause":         {expected: true, readAgain: true, ask: func(r *rig) error { return errors.Join(sinceStart(r), r.Pause(), r.Resume()) }},
+		"an ordinary start":     {readAgain: true, ask: sinceStart},
+		"a restore that failed": {expected: true, damaged: true, ask: sinceStart},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := sharing(t)
+			r.options.ExpectsSwitch = c.expected
+			r.restart()
+			if c.damaged {
+				r.must(r.disk.LoseSector(r.fileOf(r.current().authority, "blobs/"), 1024))
+			}
+			restore, err := r.OpenSnapshot(1, r.replica(1).Snapshot)
+			r.must(err)
+			_, err = io.Copy(io.Discard, restore)
+			if restore.Release(); errors.Is(err, backend.ErrDamaged) != c.damaged {
+				t.Fatalf("the restore ended with %v", err)
+			}
+			read := r.countReads(".blob")
+			r.must(c.ask(r))
+			if c.damaged {
+				if r.workAWhile(); r.Status().Authority != "flat" {
+					t.Fatalf("%+v", r.Status())
+				}
+				return
+			}
+			r.workUntil("the switch", func() bool { return r.Status().Authority == "pebble" })
+			if bytes := read.Swap(0); (bytes >= bigSnapshot) != c.readAgain {
+				t.Fatalf("the switch read %d bytes of the snapshot", bytes)
+			}
+			if r.migrate("flat"); read.Load() < bigSnapshot {
+				t.Fatalf("the next switch read %d bytes of the snapshot", read.Load())
+			}
+		})
 	}
 }

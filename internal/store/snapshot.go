@@ -41,6 +41,7 @@ func (s *Store) review(id backend.BlobID) {
 	if s.blobLives(id) {
 		return
 	}
+	delete(s.restores.sound, id)
 	for _, i := range [...]*instance{s.authority, s.follower} {
 		if i != nil && i.blobs[id] && (i != s.follower || !s.blobs.mirrored[id]) {
 			delete(i.blobs, id)
@@ -209,6 +210,8 @@ type SnapshotReader struct {
 	next   int
 	unread []byte
 	sum    hash.Hash
+	// fromDevice means that the snapshot left the page cache before the first Read.
+	fromDevice bool
 }
 
 // OpenSnapshot holds a snapshot, without I/O. It returns [backend.ErrNotFound] if that is gone.
@@ -253,6 +256,9 @@ func (r *SnapshotReader) Read(p []byte) (int, error) {
 		if r.next == r.header.Chunks() {
 			return 0, io.EOF
 		}
+		if r.next == 0 {
+			r.fromDevice = r.leaveCache()
+		}
 		chunk, err := r.nextChunk()
 		if err != nil {
 			return 0, fmt.Errorf("read snapshot %d of group %d: %w", r.header.Index, r.id.Group, asDamage(err))
@@ -262,7 +268,9 @@ func (r *SnapshotReader) Read(p []byte) (int, error) {
 			return 0, r.s.wrongSum(r.id, r.header.Index)
 		}
 		r.unread = chunk
-		r.next++
+		if r.next++; r.next == r.header.Chunks() && r.fromDevice {
+			r.s.noteRestored(r.id)
+		}
 	}
 	n := copy(p, r.unread)
 	r.unread = r.unread[n:]

@@ -94,9 +94,13 @@ func endOfRange(index uint64) uint64 { return index | (rangeEntries - 1) }
 // verifyChunk reads the next chunk back, and after the last checks the SHA-256
 // in the authority's header. If the file is shared, or was just copied, a good sum
 // vouches for both backends, and the authority is read again only to locate a fault.
-// A shared file is read only if the operator has asked for that.
+// A shared file is read only for a switch, or if the operator has asked for that.
 func (m *mirror) verifyChunk(c *shadow) error {
 	b := &c.blob
+	if m.wasRestored(b) {
+		b.checked = b.chunks
+		return nil
+	}
 	readBoth := b.copied < c.wantChunks() && !b.linked
 	chunk, err := readMirrorChunk(m, b.id, b.checked)
 	if err != nil {

@@ -53,4 +53,4 @@ Does a host of 5 GB go forward, back and forward again in 120 s each, on one cor
 make build && BIN=bin test/scripts/fleet/large-host.sh /var/tmp/large   # as root
 ```
 
-That has run only with 60 MB of values, where it passed. **The full size has not been measured on this code.**
+It does: [25, 96 and 23 s](../design/one-reading-of-a-large-host.md), in a cell of three.
