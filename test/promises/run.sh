@@ -40,6 +40,10 @@ if chosen '.*payments' || chosen control-no-compare; then
 		build payments -overlay "$out/bin/payments.json" ./examples/payments &&
 		build payments-next -overlay "$out/bin/payments.json" -ldflags "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp=next" ./examples/payments || exit 2
 fi
+if chosen trial-payments || chosen migrated-payments; then
+	sed "s|}}\$|, \"examples/payments/books.go\": \"$here/testdata/books.go\"}}|" "$out/bin/payments.json" >"$out/bin/books.json" &&
+		build payments-books -overlay "$out/bin/books.json" -ldflags "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp=books" ./examples/payments || exit 2
+fi
 wrong_payments() { # the build's name, and the edit of bank.go
 	sed "$2" "$bin/../examples/payments/bank.go" >"$out/bin/$1.go"
 	grep -q '1<<50' "$out/bin/$1.go" || { echo "$0: the fault of $1 no longer fits examples/payments/bank.go" >&2; return 1; }

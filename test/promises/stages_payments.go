@@ -124,12 +124,15 @@ func (r *run) put(path, format string, args ...any) {
 }
 
 // foundPayments funds the accounts and places the holds. It sends no load yet. The builds beside the two sound ones are v3 and so on.
-func (r *run) foundPayments(builds ...string) *load {
+func (r *run) foundPayments(builds ...string) *load { return r.foundPaymentsAs(shape{}, builds...) }
+
+func (r *run) foundPaymentsAs(s shape, builds ...string) *load {
 	programs := []string{r.bin + "/payments", r.bin + "/payments-next"}
 	for _, name := range builds {
 		programs = append(programs, r.bin+"/"+name)
 	}
-	r.found(shape{groups: 16, payments: true, programs: programs})
+	s.groups, s.payments, s.programs = 16, true, programs
+	r.found(s)
 	l := r.newLoad()
 	for id := 1; id <= r.groups; id++ {
 		g := &group{id: id, tag: fmt.Sprint(keyMark, "payer", id), keys: map[string]bool{}}
