@@ -44,7 +44,7 @@ func (g *gate) permit(ctx context.Context, caller certs.Identity, write *afloat.
 	case p.Use != state.Calling && caller.Role != certs.Consumer:
 		return fmt.Errorf("%w: feeds and cuts need a consumer's certificate, not that of %s", fleet.ErrDenied, caller)
 	case p.Use == state.Following && p.Consumer != caller.Name && !strings.HasPrefix(p.Consumer, caller.Name+"/"):
-		return fmt.Errorf("%w: %s may follow only as %q, or under a name that begins %q", fleet.ErrDenied, caller, caller.Name, caller.Name+"/")
+		return fmt.Errorf("%w: the certificate of %s may follow only as %q, or under a name that begins %q", fleet.ErrDenied, caller, caller.Name, caller.Name+"/")
 	case p.Passes > g.begun.Load():
 		// A group that had passed a cut before it began would give a later backup an old state.
 		last, err := state.Number(groups.Read(ctx, 1, state.LastCut(slots)))

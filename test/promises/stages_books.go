@@ -81,7 +81,7 @@ func trialPayments(r *run) {
 	a := r.startAuditor(consumer)
 
 	var loaded string
-	var following *operation
+	var following *feed
 	for i, f := range shuffled(r, killed, killed, paused, cut, unpowered, unpowered, wiped, allKilled) {
 		strike := r.ready("growth", f, r.anyLeader(), pMoneyAddsUp, pCut)
 		growth := r.begin("grow --groups %d --yes", r.groups+i+1)
@@ -89,8 +89,10 @@ func trialPayments(r *run) {
 			var err error
 			loaded, err = r.offline(booksProgram, "copy %s", consumer)
 			r.expect(pFollowsCut, err == nil, "the copy was not loaded: %v", err)
-			following = &operation{r: r, program: "payments", line: fmt.Sprintf("-cluster %s -follow copy", consumer)}
+			following = &feed{&operation{r: r, program: "payments", line: fmt.Sprintf("-cluster %s -follow copy", consumer)}}
 			following.resume()
+		} else if i > 2 {
+			following.crash()
 		}
 		time.Sleep(r.between(0.2, 1))
 		if f.name == allKilled.name {
@@ -120,7 +122,7 @@ func trialPayments(r *run) {
 }
 
 // checkCopy waits until a cut's balances and the events after it give the live ones of the payers and their payees.
-func (r *run) checkCopy(loaded string, following *operation) {
+func (r *run) checkCopy(loaded string, following *feed) {
 	fault := ""
 	for deadline := now() + readBackLimit; now() < deadline; sleep(1) {
 		books, seen := map[string]int64{}, map[string]bool{}
@@ -150,7 +152,8 @@ func (r *run) checkCopy(loaded string, following *operation) {
 			break
 		}
 	}
-	following.interrupt()
+	following.cancel()
+	<-following.done
 	r.expect(pFollowsCut, fault == "", "%s", fault)
 }
 
