@@ -53,15 +53,7 @@ key, so the new folders can be handed out in any order.`,
 	dir := f.String("dir", "", "the `folder` to write (default: the cluster file's certs)")
 	only := f.Uint64("host", 0, "make only this `id`'s certificate; the cluster file need not list it")
 	addresses := f.StringSlice("address", nil, "further DNS `names` or IP addresses by which clients reach the hosts")
-	named := map[certs.Role]*[]string{
-		certs.Operator: f.StringSlice("operator", nil, "make only the certificates of operators with these `names`"),
-		certs.Viewer:   f.StringSlice("viewer", nil, "make only the read-only certificates with these `names`"),
-		certs.Client:   f.StringSlice("client", nil, "make only the certificates of the service's clients with these `names`"),
-		certs.Consumer: f.StringSlice("consumer", nil, "make only the certificates of the consumers with these `names`"),
-	}
-	for role := range named {
-		cmd.MarkFlagsMutuallyExclusive("host", string(role))
-	}
+	named := namedFlags(cmd)
 	life := f.Duration("valid-for", 365*24*time.Hour, "how long the certificates last")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *life <= 0 {
@@ -112,6 +104,21 @@ key, so the new folders can be handed out in any order.`,
 		return nil
 	}
 	return cmd
+}
+
+// namedFlags adds a flag for each role whose holders have names.
+func namedFlags(cmd *cobra.Command) map[certs.Role]*[]string {
+	f := cmd.Flags()
+	named := map[certs.Role]*[]string{
+		certs.Operator: f.StringSlice("operator", nil, "make only the certificates of operators with these `names`"),
+		certs.Viewer:   f.StringSlice("viewer", nil, "make only the read-only certificates with these `names`"),
+		certs.Client:   f.StringSlice("client", nil, "make only the certificates of the service's clients with these `names`"),
+		certs.Consumer: f.StringSlice("consumer", nil, "make only the certificates of the consumers with these `names`"),
+	}
+	for role := range named {
+		cmd.MarkFlagsMutuallyExclusive("host", string(role))
+	}
+	return named
 }
 
 // openAuthority makes no second authority for a cluster that is seen to have one, since no host would accept what that issues.
