@@ -102,3 +102,8 @@ These were read, and not run.
 
 At 0272de3, with seed 60217 and beside other tests, `rollout`, `earlier-v1`, `earlier-v2`, `wrong-payments`, `switched-payments`, `switch-cuts` and `restored-cells` had no finding and no doubt.
 `payments` took no further step after one of its rollouts had ended, and was stopped after 12 minutes without a verdict. That is not traced.
+
+**It was the rig.** The last line of its log was "copy the disk of 1", 0.8 s after a rollout had begun by the schedule of that seed. Every step from there has a limit and logs when it runs out, but for one: the wait until each thread of the stopped host shows the state `T`.
+A thread that starts a program waits in the state `D` until its child has called `exec`. If the rig stops that child first, the thread never stops, and a supervisor starts programs just as a rollout begins.
+A loop that starts `/bin/true`, stopped in the rig's way, was left so (`D`, in `kernel_clone`) in 7 tries of 100. The stalled run's own threads were not looked at, so that it was this is inferred.
+The rig now wakes the host and stops it again if a thread has not stopped in a second. It still copies only while none runs, and no limit has changed.

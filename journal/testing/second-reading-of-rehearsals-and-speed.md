@@ -1,0 +1,20 @@
+# Second reading: the changes after the last losses, and those for speed
+
+The reader wrote none of these changes.
+
+## What the last run of CI had found
+
+| change | verdict |
+|---|---|
+| `TestAHostThatHasNoDirectoryLeadsNoGroup`, with `ignoresIntroductions` | As strict. The hook only keeps the test's premise true: that the host has no directory. Both waits are unchanged, and the second still needs the directory to come by the join address. It is an unexported field, so no user can set it. |
+| `TestARecoveryKeepsFilesThatAreAheadOfEveryLog`, with `AcceptOld` | As strict for its subject: the recovery must still end with the count that only the files hold. It tolerates the same `ErrUnconfirmed` as `Accept` did. It no longer shows that plain `Accept` takes this disk, which depended on a race and was never promised. |
+| Three tests of the kit run without the race detector in CI | Weaker in CI: a race that only they reach is now found by `make test-full` alone. Their limits and assertions are the same. That one of them made no progress under the detector was not traced. |
+| A leader on probation resigns for a trusted voter (`trustedHeir`) | Safe. It ends in `resignFor`, as the rule for failing writes does: the leader steps down, and the heir stands in an ordinary election. It changes nobody's vote or count, and the heir itself refuses unless it is proven. |
+
+The rule can cost time in three ways, none of which is worse than the wait for ever that it ends:
+
+- It does not look at the heir's standing. An heir that is stale or unproven does not stand, so the group has an election by timeout, and perhaps the same leader again, once for each timeout.
+- It cannot tell a commit that is slow from one that is impossible. With commits of over an election timeout it resigns where it would have handed over.
+- A full disk hides a probation in the reported fitness. Such a leader does not resign, and such a follower can be named, and then gives out nothing either.
+
+The simulator has no probation, so only `TestALeaderOnProbationThatCannotCommitResignsForATrustedVoter` and the torture exercise the rule.
