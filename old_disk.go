@@ -1,6 +1,7 @@
 package afloat
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,7 +28,9 @@ func (h *Host) onBehind(peer HostID, notes []runs.Point) {
 	h.oldID.handled, h.oldID.notes = id, map[HostID][]runs.Point{peer: notes}
 	h.config.Logger.Warn("this store is an old copy, since a peer has seen a later state of it. Its replicas are stale until they have caught up, "+
 		"and it is no longer accepted; check that the right volume is mounted", "peer", peer)
-	if h.noteOldLogs(); h.store.RecordOld() != nil {
+	// The news is recorded even without the note, so that the next start knows it, and writes the note before any log grows.
+	if err := errors.Join(h.noteOldLogs(), h.store.RecordOld()); err != nil {
+		h.store.Fail(err)
 		return
 	}
 	var saved atomic.Int64

@@ -2,6 +2,9 @@ package afloat
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -10,6 +13,7 @@ import (
 
 // With Config.DistrustFiles, a replica sets aside files that go beyond an old store: see internal/replica/unknown_files.go.
 // It may catch up first, and the store then no longer shows that. So the host notes where the old logs ended, before any can grow.
+// If it cannot, it does not run: its next start would take the files for the store's own.
 
 const oldLogsNote = "afloat-old-logs"
 
@@ -25,13 +29,15 @@ type unknownFiles struct {
 }
 
 // recallOldLogs is called before any replica starts.
-func (h *Host) recallOldLogs() {
+func (h *Host) recallOldLogs() error {
 	if !h.config.DistrustFiles || h.store.KeepsFormerAuthority() {
-		return
+		return nil
 	}
 	var noted map[GroupID]uint64
-	if data, err := h.store.Note(oldLogsNote); err == nil {
+	if data, err := h.store.LastingNote(oldLogsNote); err == nil {
 		_ = json.Unmarshal(data, &noted) // The store has verified the bytes that saveOldLogs wrote.
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	u := &h.unknownFiles
 	u.ends, u.old = map[GroupID]uint64{}, map[GroupID]uint64{}
@@ -47,11 +53,14 @@ func (h *Host) recallOldLogs() {
 		}
 	}
 	u.unsaved = len(u.old)+len(noted) > 0
-	h.saveOldLogs()
+	if err := h.saveOldLogs(); len(u.old) > 0 {
+		return err
+	}
+	return nil // A note that is out of date costs only a refill.
 }
 
 // noteOldLogs is called when a peer has shown the store to be old, before its replicas are told.
-func (h *Host) noteOldLogs() {
+func (h *Host) noteOldLogs() error {
 	u := &h.unknownFiles
 	u.mu.Lock()
 	for group, end := range u.ends {
@@ -60,7 +69,7 @@ func (h *Host) noteOldLogs() {
 		}
 	}
 	u.mu.Unlock()
-	h.saveOldLogs()
+	return h.saveOldLogs()
 }
 
 // oldLogEnd is [replica.Config.OldLogEnd].
@@ -82,7 +91,7 @@ func (u *unknownFiles) forget(group GroupID) bool {
 	return wasNoted
 }
 
-func (h *Host) saveOldLogs() {
+func (h *Host) saveOldLogs() error {
 	u := &h.unknownFiles
 	u.saving.Lock()
 	defer u.saving.Unlock()
@@ -94,10 +103,11 @@ func (h *Host) saveOldLogs() {
 	if due && err == nil {
 		err = h.store.SaveNote(oldLogsNote, data)
 	}
-	if err != nil && h.store.Err() == nil {
-		u.mu.Lock()
-		u.unsaved = true
-		u.mu.Unlock()
-		h.config.Logger.Error("cannot note which replicas have files from beyond this old store; if the host stops before it has caught up, move those files away", "err", err)
+	if err == nil {
+		return nil
 	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.unsaved = true
+	return fmt.Errorf("the store is an old copy, and cannot record where its logs end: %w", err)
 }

@@ -26,10 +26,9 @@ func (s *Store) notePath(name string) (string, error) {
 	return filepath.Join(s.options.Dir, notesFolder, name), s.Err()
 }
 
-// noteOwner begins a note's body, and ties it to its name, this store and its cluster.
-func (s *Store) noteOwner(name string) []byte {
-	r := s.current()
-	return field.AppendBytes(field.AppendUint(field.AppendUint(nil, r.id), r.clusterID), name)
+// noteOwner begins a note's body, and ties it to its name, a store's id and the cluster.
+func (s *Store) noteOwner(name string, id uint64) []byte {
+	return field.AppendBytes(field.AppendUint(field.AppendUint(nil, id), s.current().clusterID), name)
 }
 
 // SaveNote durably replaces a small file that the application keeps in the store.
@@ -45,7 +44,7 @@ func (s *Store) saveNote(name string, data []byte) error {
 		err = s.fs.MkdirAll(filepath.Dir(path))
 	}
 	if err == nil {
-		err = disk.ReplaceFile(s.fs, path, seal(bytes.Join([][]byte{[]byte(noteMagic), s.noteOwner(name), data}, nil)))
+		err = disk.ReplaceFile(s.fs, path, seal(bytes.Join([][]byte{[]byte(noteMagic), s.noteOwner(name, s.current().id), data}, nil)))
 	}
 	if err != nil {
 		return fmt.Errorf("save a note: %w", err)
@@ -59,7 +58,18 @@ func (s *Store) saveNote(name string, data []byte) error {
 func (s *Store) Note(name string) ([]byte, error) {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
-	return s.note(name)
+	return s.note(name, s.current().id)
+}
+
+// LastingNote is [Store.Note] for a note that must outlast [Store.Renew] being cut off, which leaves it under the store's former id.
+func (s *Store) LastingNote(name string) ([]byte, error) {
+	s.noteMu.Lock()
+	defer s.noteMu.Unlock()
+	data, err := s.note(name, s.current().id)
+	if former := s.past.Load().oldID; former != 0 && errors.Is(err, fs.ErrNotExist) {
+		return s.note(name, former)
+	}
+	return data, err
 }
 
 // keepingNotes carries the notes over a change of the store's id. The application is running, and would not save them again.
@@ -72,7 +82,7 @@ func (s *Store) keepingNotes(changeID func() error) error {
 	}
 	notes := map[string][]byte{}
 	for _, f := range files {
-		if data, err := s.note(f.Name); err == nil {
+		if data, err := s.note(f.Name, s.current().id); err == nil {
 			notes[f.Name] = data
 		}
 	}
@@ -83,7 +93,7 @@ func (s *Store) keepingNotes(changeID func() error) error {
 	return err
 }
 
-func (s *Store) note(name string) ([]byte, error) {
+func (s *Store) note(name string, id uint64) ([]byte, error) {
 	path, err := s.notePath(name)
 	if err != nil {
 		return nil, fmt.Errorf("read a note: %w", err)
@@ -93,7 +103,7 @@ func (s *Store) note(name string) ([]byte, error) {
 		return nil, fmt.Errorf("read a note: %w", err)
 	}
 	body, _ := unseal(b, noteMagic)
-	data, ours := bytes.CutPrefix(body, s.noteOwner(name))
+	data, ours := bytes.CutPrefix(body, s.noteOwner(name, id))
 	if !ours {
 		return nil, fmt.Errorf("%s is damaged, or is not this store's, so it counts as none: %w", path, fs.ErrNotExist)
 	}

@@ -110,6 +110,18 @@ func TestARenewedStoreKeepsItsMarkAndItsApplicationsNotes(t *testing.T) {
 	}
 }
 
+func TestALastingNoteOutlastsARenewalThatIsCutOff(t *testing.T) {
+	r := started(t, "flat")
+	r.must(r.SaveNote("ends", []byte("7")))
+	id := r.ID()
+	r.must(r.RecordOld())
+	r.crash(false)
+	r.open()
+	if note, err := r.LastingNote("ends"); string(note) != "7" || r.ID() == id {
+		t.Fatalf("the note is %q (%v), and the id went from %x to %x", note, err, id, r.ID())
+	}
+}
+
 func TestARenewedStoreKeepsAnAnchor(t *testing.T) {
 	r := anchored(t)
 	r.must(r.RecordOld())

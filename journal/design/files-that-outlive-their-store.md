@@ -19,6 +19,10 @@ To refuse entries until the files are open would close that, but a state machine
 So the host notes where each log ended, before any can grow, and drops a group from the note once its files are the store's own. That costs an old store two small writes.
 `TestFilesThatGoBeyondAnOldStoreAreRefilledThoughItHasCaughtUpAndRestarted` answers 99 for 4 without the note.
 
+**A note that cannot be written.** The host at first logged that and went on, which opened the same gap again. It now does not start, or stops, as it does when `STORE` cannot record that it is old. Both files draw on the same reserve, so a full disk is no new way to lose a host.
+To keep only the affected replicas from growing their logs would have saved the host's other groups, for a second way of being stalled; an old store's replicas are all stale anyway.
+`TestFilesThatGoBeyondAnOldStoreAreRefilledThoughItsNoteCouldNotBeWritten` answered 99 for 4. Reading the code showed another way to lose the note: it is tied to the store's id, which changes just afterwards, and a crash in that change left it under the former id. `LastingNote` accepts that id.
+
 It is `Config.DistrustFiles`, which package `fleet` always sets. A host outside a fleet has no probation unless its program asks for one, and keeps its files as the guide has always said.
 
 **The test.** `TestTheOldBuildAnswersNothingFromTheFilesOfACanaryThatHasLostItsStore` answers 1,001 for 1 without the fix.
