@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -49,6 +50,9 @@ func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, p
 		h, err := c.find(ctx, id)
 		if err == nil {
 			err = c.call(ctx, h, writeTimeout, rehearsalPath, req, &reply)
+		}
+		if errors.Is(err, errNoEndpoint) {
+			err = errors.ErrUnsupported
 		}
 		return reply, err
 	}

@@ -9,6 +9,7 @@ package rehearsal
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -50,6 +51,7 @@ const (
 type Fleet struct {
 	Hosts []afloat.HostID
 	// Call has a host's [Stage.Serve] answer a request. It must wait for up to two minutes, and be safe for concurrent use.
+	// For a host that has no stage, its error must match [errors.ErrUnsupported]. Any other error means that the host is lost.
 	Call func(context.Context, afloat.HostID, Request) (Reply, error)
 	// Interrupted, unless nil, is asked before each round. Its error ends the rehearsal.
 	Interrupted func() error
@@ -63,8 +65,10 @@ func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 	d := &driver{Fleet: fleet, Options: o, left: map[string][]afloat.GroupID{}, unfit: map[afloat.GroupID]bool{}, forked: map[afloat.GroupID]bool{}, rules: map[string]bool{}}
 	for tries := 0; !d.isOver() && tries < maxFruitlessPasses; {
 		cast, err := d.chooseCast(ctx)
-		if err != nil || len(cast) == 0 {
+		if err != nil {
 			return d.report(), err
+		} else if len(cast) == 0 {
+			break
 		}
 		before := d.steps()
 		if err := d.pass(ctx, cast); err != nil {
@@ -74,8 +78,9 @@ func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 			tries = 0
 		}
 	}
-	if d.ran == 0 && d.trouble != nil && len(d.findings.Faults) == 0 {
-		return d.report(), fmt.Errorf("no fork could be made; try again: %w", d.trouble)
+	// To the driver, a fleet whose hosts or forks it has lost looks like one that has nothing to rehearse.
+	if d.trouble != nil && len(d.findings.Faults) == 0 && (d.steps() == 0 || !d.isOver()) {
+		return d.report(), fmt.Errorf("the rehearsal was cut short; try again: %w", d.trouble)
 	}
 	return d.report(), nil
 }
@@ -134,7 +139,7 @@ func (d *driver) callAll(ctx context.Context, requests map[afloat.HostID]Request
 			reply, err := d.Call(ctx, id, req)
 			if mu.Lock(); err == nil {
 				replies[id] = reply
-			} else {
+			} else if !errors.Is(err, errors.ErrUnsupported) {
 				d.trouble = err
 			}
 			mu.Unlock()
@@ -160,7 +165,7 @@ func (d *driver) look(ctx context.Context) map[afloat.GroupID][]placed {
 	replies, groups := d.callAll(ctx, requests), map[afloat.GroupID][]placed{}
 	d.Hosts, d.skipped = slices.Sorted(maps.Keys(replies)), "no host that is past its probation supports a higher application level than its groups have"
 	if len(replies) == 0 {
-		d.skipped = fmt.Sprintf("no host takes part in rehearsals, as none of version 0.0.6 does (%v)", d.trouble)
+		d.skipped = "no host takes part in rehearsals, as none of version 0.0.6 does"
 	}
 	for _, id := range d.Hosts {
 		for _, c := range replies[id].Replicas {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -217,6 +218,41 @@ func TestARehearsalOutlastsOneFollowerButDoesNotPassWithoutAnyFork(t *testing.T)
 		if report, err := h.rehearse("panic", rehearsal.Options{}); lost == 0 && report.Err() == nil || lost == 1 && err == nil {
 			t.Fatalf("%v\n%s", err, report)
 		}
+	}
+}
+
+// Such a rehearsal has tried nothing of a fleet that is busy, so a commit must not take it for that of an idle one.
+func TestARehearsalDoesNotPassIfItLosesItsHosts(t *testing.T) {
+	for name, isLost := range map[string]func(call int64, req rehearsal.Request) bool{
+		"at once":                 func(int64, rehearsal.Request) bool { return true },
+		"as it looks for traffic": func(call int64, _ rehearsal.Request) bool { return call > 3 },
+		"in every round":          func(_ int64, req rehearsal.Request) bool { return req.Round != nil && len(req.Round.Spans) > 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newTheatre(t)
+			var calls atomic.Int64
+			call, refused := h.fleet.Call, errors.New("connection refused")
+			h.fleet.Call = func(ctx context.Context, id afloat.HostID, req rehearsal.Request) (rehearsal.Reply, error) {
+				if isLost(calls.Add(1), req) {
+					return rehearsal.Reply{}, refused
+				}
+				return call(ctx, id, req)
+			}
+			if report, err := h.rehearse("panic", rehearsal.Options{}); !errors.Is(err, refused) {
+				t.Fatalf("%v\n%s", err, report)
+			}
+		})
+	}
+}
+
+func TestHostsThatAreOlderThanRehearsalsAreNotLost(t *testing.T) {
+	t.Parallel()
+	old := rehearsal.Fleet{Hosts: []afloat.HostID{1, 2, 3}, Call: func(context.Context, afloat.HostID, rehearsal.Request) (rehearsal.Reply, error) {
+		return rehearsal.Reply{}, errors.ErrUnsupported
+	}}
+	if report, err := rehearsal.Run(t.Context(), old, rehearsal.Options{}); err != nil || !strings.Contains(report.Skipped, "no host takes part") {
+		t.Fatalf("%v\n%s", err, report)
 	}
 }
 

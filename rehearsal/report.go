@@ -48,6 +48,8 @@ func (d *driver) report() Report {
 	}
 	switch {
 	case d.steps() > 0 || len(r.Faults) > 0:
+	case d.trouble != nil:
+		r.Skipped = "hosts or forks were lost"
 	case len(r.Groups) > 0:
 		r.Skipped = "the fleet is idle, or at least the groups that were forked"
 	default:

@@ -37,6 +37,12 @@ Reading the log back from the store needs no hook, but a kind on disk cuts its l
 At the lowest priority a process gets about a seventieth of a busy core. So the priority drops only after the program has started, and a round leaves its remaining groups for the next after 10 s.
 A hang was at first 250 looks of the process's own guard, which starve with it. On busy cores a loop then outlasted the round's 90 s in every run, and was reported without its command. It is now 5 s and ten looks.
 
+## A fleet that is lost looks idle
+
+A second reader found that a commit could go on with no rehearsal, if the hosts were lost at the wrong moment. The driver took no answer at all for hosts of version 0.0.6, no applied entry for an idle fleet, and rounds that all failed for idle groups.
+Only a failure to make the first forks was an error. Now a rehearsal that has lost any host or fork passes only if it has seen steps and has run its time. A host that lacks the endpoint is not lost.
+`TestARehearsalDoesNotPassIfItLosesItsHosts` has the three cases, which all passed a level that panics.
+
 ## What it costs the writes
 
 Five hosts and the load shared four cores of a machine that was busy with other work, and had their stores in memory. So these runs show no more than the size of the effect. Each pair is `afloat bench` for 6 or 8 s at rest, and then beside a rehearsal.

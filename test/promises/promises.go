@@ -181,5 +181,9 @@ const (
 	pBlackouts         promise = 379
 	pCopiedBatch       promise = 400
 	pFormats           promise = 402
+	pRehearsed         promise = 420
+	pNoLeak            promise = 421
+	pOnlyDiffers       promise = 422
+	pForksEnd          promise = 423
 	pSwitchSeen        promise = 430
 )

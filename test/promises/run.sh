@@ -55,6 +55,11 @@ if chosen wrong-payments || chosen control-no-compare; then
 		wrong_payments payments-row 's/add(tx, Account{Cents: cents/& + 1<<50/' &&
 		wrong_payments payments-event 's/payments.Publish(tx, p)/p.Cents += 1<<50; &/' || exit 2
 fi
+if chosen rehearsed-payments; then
+	sed 's/^func pay(tx \*kit.Tx, p Payment) {/& makeMistake(tx, p)/' "$bin/../examples/payments/bank.go" >"$out/bin/mistaken.go" &&
+		sed "s|}}\$|, \"examples/payments/bank.go\": \"$out/bin/mistaken.go\", \"examples/payments/mistakes.go\": \"$here/testdata/mistakes.go\"}}|" "$out/bin/payments.json" >"$out/bin/mistaken.json" &&
+		build payments-mistaken -overlay "$out/bin/mistaken.json" -ldflags "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp=mistaken" ./examples/payments || exit 2
+fi
 if chosen adapter; then # The example keeps its marks in /dev/shm, and the rig gives each machine a folder of its own for them.
 	sed 's|afloat.Config{|&RuntimeDir: filepath.Join(*dir, "../runtime"), |' "$bin/../hashicorp/example/main.go" >"$out/bin/example.go" &&
 		printf '{"Replace": {"example/main.go": "%s"}}' "$out/bin/example.go" >"$out/bin/example.json" &&
