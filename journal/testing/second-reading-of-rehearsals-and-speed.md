@@ -18,3 +18,9 @@ The rule can cost time in three ways, none of which is worse than the wait for e
 - A full disk hides a probation in the reported fitness. Such a leader does not resign, and such a follower can be named, and then gives out nothing either.
 
 The simulator has no probation, so only `TestALeaderOnProbationThatCannotCommitResignsForATrustedVoter` and the torture exercise the rule.
+
+## The later changes
+
+| change | verdict |
+|---|---|
+| [flakes-123](../bugs/flakes/flakes-123-a-table-that-a-compaction-had-just-begun.md), an empty table is not damaged | Stricter. An empty file has no bit to turn, every other table is hit as before, and the test can no longer pass with none. |
