@@ -61,7 +61,7 @@ func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.te
 func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	// The group remembers only so many requests of one client, and of all clients together.
 	if limits := &r.shard.host.Limits; !machine.HasID(p.entry.Data) && len(r.open) >= max(1, min(limits.SessionRecords, limits.Records/8)) {
-		r.queues = true
+		r.flow(p.class).wait()
 		return false
 	}
 	flight, ok := r.takeOff(p)
@@ -82,7 +82,7 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	m := r.node.Envelope(r.leader)
 	write := raft.Forward{Entries: []backend.Entry{p.entry}, Proposal: p.forward.number, Attempt: r.lastAttempt, Overdue: p.insists() || r.backlog > 0}
 	if write.Repeated = p.ambiguous; !p.ambiguous {
-		write.TimeLeft = max(p.arrivedAt+p.allowed-r.shard.wall.Now-r.flightTime()/2, 1)
+		write.TimeLeft = max(p.arrivedAt+p.allowed-r.shard.wall.Now-r.flightTime(p)/2, 1)
 	}
 	write.Pack(m)
 	m.Require(r.kind, p.entry.Level)

@@ -287,7 +287,7 @@ func TestAnswersToADeletedReplicaDoNotServeItsSuccessor(t *testing.T) {
 func TestALeaderDropsAFollowersWriteThatItHeldInAnEarlierTerm(t *testing.T) {
 	c, machine := newRecordingTrio(t)
 	r := c.replica(1)
-	r.window.sent += 1 << 30 // so that the write is held
+	r.flow(small).window.sent += 1 << 30 // so that the write is held
 	c.writeThrough(2, "pay")
 	held := r.held
 	if r.held = nil; len(held) != 1 {
@@ -296,7 +296,7 @@ func TestALeaderDropsAFollowersWriteThatItHeldInAnEarlierTerm(t *testing.T) {
 	c.hosts[1].shard.Stop() // the follower gives the write up
 	c.transfer(t, 1, 3)
 	c.transfer(t, 3, 1)
-	r.held, r.window.finished = held, r.window.sent
+	r.held, r.flow(small).window.finished = held, r.flow(small).window.sent
 	c.writeThrough(1, "other")
 	machine.want(t, "other")
 }

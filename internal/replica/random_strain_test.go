@@ -75,15 +75,15 @@ func TestWritesEndTruthfullyAndLeaveNothingBehindAfterRandomStrain(t *testing.T)
 			}
 			for _, h := range g.hosts {
 				s := h.shard
-				for way, both := range s.routes {
-					for _, w := range []*sharedWindow{&both.small, &both.large} {
+				for way, windows := range s.routes {
+					for _, w := range windows {
 						if w.inFlight() != 0 || len(w.waiting) > 0 {
-							t.Errorf("host %d, route %v: %+v", s.host.ID, way, *w)
+							t.Errorf("host %d, route %v: %+v", s.host.ID, way, w)
 						}
 					}
 				}
 				for _, r := range s.ordered {
-					if r.pendingBytes != 0 || r.window.inFlight() != 0 || r.full || len(r.open) > 0 || r.node.Leads() && r.sendersTerm == r.term && len(r.taken) > 0 {
+					if r.pendingBytes != 0 || r.inFlight() != 0 || r.refusedBytes != 0 || len(r.open) > 0 || r.node.Leads() && r.sendersTerm == r.term && len(r.taken) > 0 {
 						t.Errorf("host %d, group %d: %+v, %+v", s.host.ID, r.group, r.admission, r.forwarder)
 					}
 				}

@@ -62,7 +62,7 @@ func (r *replica) admitRead(q *Read) bool {
 			}
 		}
 	}
-	return r.hasRoom()
+	return r.hasRoom(small)
 }
 
 // queueRead notes that a read is ready, and has to wait for others.

@@ -238,11 +238,11 @@ func TestAFollowersWritesEachRunOnceAndLeaveNothingBehindHoweverTheyEnd(t *testi
 			t.Fatalf("write %d has come to %+v", i, *a)
 		}
 		records, _ := leader.machine.Remembered()
-		if len(follower.open) != 0 || follower.window.sent != follower.window.finished || follower.pendingBytes != 0 || records != 1 {
+		if len(follower.open) != 0 || follower.inFlight() != 0 || follower.pendingBytes != 0 || records != 1 {
 			t.Fatalf("after write %d the ids %v are open, %d and %d bytes are held, and the group has %d records",
-				i, follower.open, follower.window.sent-follower.window.finished, follower.pendingBytes, records)
+				i, follower.open, follower.inFlight(), follower.pendingBytes, records)
 		}
-		if shared := &follower.shard.routes[1].small; shared.inFlight() != 0 {
+		if shared := &follower.shard.routes[1][small]; shared.inFlight() != 0 {
 			t.Fatalf("after write %d, %d bytes still count against the shared window", i, shared.inFlight())
 		}
 	}

@@ -1,0 +1,331 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/ticks"
+)
+
+// A flow is one group's writes of one class of size. Each flow is admitted, and refused, by itself. All share the queues of links
+// and disks, so the larger a class, the shorter the queue that it aims at. Small writes therefore get through a flood of large ones.
+// A write must fit three windows (window.go).
+//
+//   - The groups of a shard share disks, links and processors, so the flows of a class take turns at a window of bytes that are not yet committed.
+//   - A group may be slower than its neighbours, so the flow has its own window of bytes, which aims at twice the time.
+//   - If this host leads the group, the flow has a window of entries for the state machine.
+
+// class is a range of sizes.
+type class uint8
+
+const (
+	small class = iota
+	medium
+	large
+	classes
+)
+
+// share returns a class's part of the time that small writes may take.
+func (c class) share(d time.Duration) time.Duration {
+	return d * time.Duration(classes-c) / time.Duration(classes)
+}
+
+// leastBytes returns the size of the smallest write of a class.
+func (s *Shard) leastBytes(c class) int {
+	return [...]int{0, s.host.Limits.WindowBytes / 8, s.host.Limits.WindowBytes}[c] + 1
+}
+
+func (s *Shard) classOf(bytes int) (c class) {
+	for c < large && bytes >= s.leastBytes(c+1) {
+		c++
+	}
+	return c
+}
+
+type flow struct {
+	replica         *replica
+	class           class
+	window, machine window
+	// pendingBytes counts the flow's writes that have no answer yet.
+	pendingBytes int
+	// waits means that the last write that was tried found no room. waitsFor is the window at which the flow stands in line, if any.
+	waits    bool
+	waitsFor *sharedWindow
+	// lastTurn is the shard's count of turns as of the last write that this flow sent.
+	lastTurn int
+	// overloadedUntil is a while after one of its writes was last refused: see admission.go.
+	overloadedUntil time.Duration
+}
+
+// flow returns the flow of a class. A replica that is never written to has none.
+func (r *replica) flow(c class) *flow {
+	if r.flows[c] == nil {
+		r.flows[c] = &flow{replica: r, class: c}
+	}
+	return r.flows[c]
+}
+
+// route is where writes go: to the leader on another host, or with this host's id into its own logs.
+type route [classes]sharedWindow
+
+// sharedWindow is one at which flows take turns.
+type sharedWindow struct {
+	window
+	class class
+	// distance is that of the group which has last asked for room.
+	distance time.Duration
+	// inTurn is how much had been sent with the last write that did not overtake.
+	inTurn  int
+	waiting []*flow
+	// turn is the flow that has just been called from waiting.
+	turn *flow
+}
+
+// windows are a shard's.
+type windows struct {
+	// wall is the owner's clock. The host's own falls behind it while rounds are long, which would hide an overload of the processor.
+	wall   ticks.Clock
+	routes map[backend.HostID]*route
+	// contended are those for which some flow waits.
+	contended []*sharedWindow
+	// turns counts the writes that were sent.
+	turns int
+	// bursts are how many beats' worth of each class this round has sent, on all routes together.
+	bursts [classes]float64
+	// movedAt is when a write of any group last got through.
+	movedAt time.Duration
+	// largeBytes is the part of the shard's pendingBytes that large writes take.
+	largeBytes int
+}
+
+func (s *Shard) route(leader backend.HostID) *route {
+	way := s.routes[leader]
+	if way == nil {
+		way = &route{{class: small}, {class: medium}, {class: large}}
+		s.routes[leader] = way
+	}
+	return way
+}
+
+// pace returns the length of one of the times that admission aims at. Together they must fit a request's time.
+func (s *Shard) pace(t raft.Ticks) time.Duration {
+	return min(s.host.Span(t), s.config.RequestTimeout*time.Duration(t)/time.Duration(raft.RequestTime))
+}
+
+// hasWindow starts afresh if nothing has finished for long, since all that is in flight may belong to groups that are stuck.
+func (s *Shard) hasWindow(w *sharedWindow) bool {
+	if s.wall.Elapsed(raft.QuietTime, w.movedAt) {
+		w.finished = w.sent
+	}
+	return w.hasRoom(&s.wall, s.host.Limits.WindowBytes, w.distance)
+}
+
+// maySend also keeps a round to one beat's worth of writes. Where the processor is the limit, heartbeats then still leave in time.
+func (s *Shard) maySend(w *sharedWindow) bool { return s.hasWindow(w) && s.bursts[w.class] <= 1 }
+
+// renewBursts begins a round. One large write can be worth many beats, and so many rounds then pass before the next.
+func (w *windows) renewBursts() {
+	for c, burst := range w.bursts {
+		w.bursts[c] = max(min(burst, float64(raft.Timeout/raft.Beat))-1, 0)
+	}
+}
+
+// wantsRound reports whether some flow waits only for the next round.
+func (s *Shard) wantsRound() bool { return slices.ContainsFunc(s.contended, s.hasWindow) }
+
+// flight is a write's place in the windows of bytes. It is zero while the write is not in flight.
+type flight struct {
+	flow             *flow
+	shared           *sharedWindow
+	aim              time.Duration
+	inFlow, inShared place
+}
+
+// takeOff gives a write its place in the windows, or reports false if it must wait for one.
+func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
+	s, f, least := r.shard, r.flow(p.class), r.shard.host.Limits.WindowBytes/len(r.shard.ordered)
+	c := &s.wall
+	if !f.window.hasRoom(c, least, r.distance) || !f.machine.hasRoom(c, least/p.bytes, 0) {
+		f.wait()
+		return flight{}, false
+	}
+	w := &s.route(r.leader)[f.class]
+	w.distance = r.distance
+	// A flow with nothing in flight may overtake a little. The others may be slow for reasons that are only theirs.
+	// So may a write that has been sent before: it has had its turn, and can no longer be refused.
+	inTurn := s.maySend(w) && (len(w.waiting) == 0 || w.turn == f)
+	overtakes := f.window.inFlight() == 0 && w.sent+p.bytes <= max(w.inTurn, w.finished)+s.host.Limits.OvertakeBytes
+	if inTurn {
+		w.inTurn = w.sent + p.bytes
+	} else if !overtakes && !p.repeated && !p.ambiguous {
+		f.waitFor(w)
+		return flight{}, false
+	}
+	s.turns++
+	f.waits, f.lastTurn = false, s.turns
+	s.bursts[f.class] += float64(p.bytes) / float64(max(w.perBeat(c), s.host.Limits.WindowBytes))
+	if r.node.Leads() && max(r.distance, f.window.shown.took) > s.host.Span(raft.Noticeable) {
+		r.node.TimeTrips(raft.Timeout) // A leader that is far from its quorum may give way to a nearer one.
+	}
+	if w.inFlight() == 0 {
+		r.timeDistance() // ahead of any queue
+	}
+	return flight{f, w, r.aim(), f.window.enter(c, p.bytes, r.distance), w.enter(c, p.bytes, r.distance)}, true
+}
+
+// aim returns the longest that the replica's writes are to be in flight under overload. At most half of that is distance.
+func (r *replica) aim() time.Duration {
+	aim := raft.FlightTime
+	if !r.node.Leads() {
+		aim = raft.ForwardTime
+	}
+	return max(r.shard.pace(aim), 2*r.distance)
+}
+
+// timeDistance sends echoes along the way of the replica's writes, about once in a beat.
+func (r *replica) timeDistance() {
+	if s := r.shard; r.timedAt != s.host.Beats {
+		r.timedAt = s.host.Beats
+		r.node.SendEchoes(s.queued)
+	}
+}
+
+// queued returns how long it may take to work off all that the shard has in flight. It leaves out the least
+// window, since a light load shows only a low rate, and would otherwise always seem to queue for a whole round trip.
+func (s *Shard) queued() (total time.Duration) {
+	for _, way := range s.routes {
+		for c := range way {
+			w := &way[c]
+			total += w.timeFor(&s.wall, max(w.inFlight()-s.host.Limits.WindowBytes, 0), w.distance)
+		}
+	}
+	return total
+}
+
+// inFlight returns how many bytes of the replica's writes are in flight.
+func (r *replica) inFlight() (bytes int) {
+	for _, f := range r.flows {
+		if f != nil {
+			bytes += f.window.inFlight()
+		}
+	}
+	return bytes
+}
+
+// onTheirWay returns how many bytes this shard has in flight to the replica's leader, or as that leader.
+func (r *replica) onTheirWay() (bytes int) {
+	if way := r.shard.routes[r.leader]; way != nil {
+		for c := range way {
+			bytes += way[c].inFlight()
+		}
+	}
+	return max(bytes, r.inFlight())
+}
+
+// land ends a forwarded write's flight, if it has one.
+func (r *replica) land(f *flight, gotThrough bool) {
+	switch c := &r.shard.wall; {
+	case f.flow == nil:
+		return
+	case gotThrough:
+		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class)
+		f.shared.leave(c, &f.inShared, f.aim, f.flow.class)
+		r.shard.movedAt = c.Now
+	default:
+		f.flow.window.drop(c, &f.inFlow)
+		f.shared.drop(c, &f.inShared)
+	}
+	*f = flight{}
+}
+
+func (f *flow) wait() { f.waits, f.replica.queues = true, true }
+
+// waitFor puts the flow in line, ahead of those that have sent a write more lately. So a refusal does not cost it its place.
+func (f *flow) waitFor(w *sharedWindow) {
+	if f.wait(); f.waitsFor == w {
+		return
+	}
+	if s := f.replica.shard; len(w.waiting) == 0 && w.turn == nil {
+		s.contended = append(s.contended, w)
+	}
+	at := sort.Search(len(w.waiting), func(i int) bool { return w.waiting[i].lastTurn > f.lastTurn })
+	f.waitsFor, w.waiting = w, slices.Insert(w.waiting, at, f)
+}
+
+// callWaiting gives their turns to the flows that wait for a window, and to the replicas that wait for background work or a permit.
+func (s *Shard) callWaiting() {
+	for i := 0; i < len(s.contended); {
+		w := s.contended[i]
+		for len(w.waiting) > 0 && s.maySend(w) {
+			f := w.waiting[0]
+			if w.waiting = dropFront(w.waiting, 1); f.waitsFor == w {
+				f.waitsFor, w.turn = nil, f
+				f.replica.advance()
+				w.turn = nil
+			}
+		}
+		if len(w.waiting) > 0 {
+			i++
+		} else {
+			s.contended = slices.Delete(s.contended, i, i+1)
+		}
+	}
+	s.scheduler.CallNext()
+	s.grantPermits()
+	s.beginFoundings()
+}
+
+// logged are the entries that this leader has appended, and no voter has applied.
+type logged struct {
+	flights []loggedFlight
+	// committed counts those at the front of flights that are.
+	committed int
+}
+
+type loggedFlight struct {
+	flight
+	index     uint64
+	inMachine place
+}
+
+func (r *replica) noteLogged(index uint64, f flight) {
+	r.logged.flights = append(r.logged.flights, loggedFlight{f, index, f.flow.machine.enter(&r.shard.wall, 1, 0)})
+}
+
+// landLogged ends the flights of the entries that are committed, and applied. It is enough that a follower has applied them,
+// so a leader whose own state machine is slow does not hold its group back. It falls behind instead, and then hands over.
+func (r *replica) landLogged() {
+	l, c := &r.logged, &r.shard.wall
+	if len(l.flights) == 0 {
+		return
+	}
+	for ; l.committed < len(l.flights) && l.flights[l.committed].index <= r.node.Commit(); l.committed++ {
+		f := &l.flights[l.committed]
+		f.shared.leave(c, &f.inShared, f.aim, f.flow.class)
+		f.inMachine.since = c.Now
+	}
+	n, applied, aim := 0, r.node.FurthestApplied(), r.shard.pace(raft.ApplyTime)
+	for ; n < l.committed && l.flights[n].index <= applied; n++ {
+		f := &l.flights[n]
+		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class)
+		f.flow.machine.leave(c, &f.inMachine, aim, f.flow.class)
+		r.shard.movedAt = c.Now
+	}
+	l.flights, l.committed = dropFront(l.flights, n), l.committed-n
+}
+
+// forgetLogged follows the end of a leadership.
+func (r *replica) forgetLogged() {
+	for i := range r.logged.flights {
+		r.land(&r.logged.flights[i].flight, false)
+	}
+	for _, f := range r.flows {
+		if f != nil {
+			f.machine = window{}
+		}
+	}
+	r.logged = logged{}
+}
