@@ -231,6 +231,7 @@ func (r *replica) land(f *flight, gotThrough bool) {
 	case f.flow == nil:
 		return
 	case gotThrough:
+		f.inFlow.alone, f.inShared.alone = false, false // It may have queued at the leader.
 		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class)
 		f.shared.leave(c, &f.inShared, f.aim, f.flow.class)
 		r.shard.movedAt = c.Now
