@@ -78,7 +78,8 @@ func TestWritesThatWaitOnlyForTheNextRoundAskForItAtOnce(t *testing.T) {
 		c.write(10 << 10)
 	}
 	c.pass(100 * time.Millisecond)
-	leader.routes[1][medium].size = 256 << 10 // room for all, but not in one round
+	w := &leader.routes[1][medium]
+	w.size, w.shown.aim = 256<<10, leader.pace(raft.FlightTime) // room for all, but not in one round
 	for range 10 {
 		c.write(10 << 10)
 	}

@@ -1,0 +1,120 @@
+package main
+
+// These stages offer far more small writes than the processors can do.
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// leastBurstShare is how much of its peak a fleet must do in a burst. The clients share its cores, and their retries take some.
+const leastBurstShare = 0.75
+
+func init() {
+	stages = append(stages, stage{name: "burst", run: burst, gib: 6})
+}
+
+// crowdCounts says how the writes of a crowd have ended.
+type crowdCounts struct{ done, refused, other atomic.Int64 }
+
+// crowd keeps so many writes in flight on each of so many connections for each group and its leader, and sends each that is refused again at once.
+// Each connection adds to a counter of its own, which must end at the number of its writes that were done. It returns how many were done in each second.
+func (r *run) crowd(connections, depth int, lasting float64, sum *crowdCounts) (perSecond float64) {
+	var over atomic.Bool
+	var clients sync.WaitGroup
+	for _, g := range r.load.groups {
+		leader := r.leader(g.id)
+		for i := range connections {
+			clients.Go(func() { r.keepAdding(leader, fmt.Sprint(g.tag, "crowd", depth, "-", i), depth, &over, sum) })
+		}
+	}
+	sleep(1)
+	before := sum.done.Load()
+	sleep(lasting)
+	perSecond = float64(sum.done.Load()-before) / lasting
+	over.Store(true)
+	clients.Wait()
+	return perSecond
+}
+
+func (r *run) keepAdding(h *host, key string, depth int, over *atomic.Bool, sum *crowdCounts) {
+	line := r.lineTo(h)
+	defer line.close()
+	_, err := line.do("PING")
+	must(err)
+	conn, add := line.conn, fmt.Sprintf("*4\r\n$3\r\nTAG\r\n$1\r\n1\r\n$4\r\nINCR\r\n$%d\r\n%s\r\n", len(key), key)
+	must(conn.SetDeadline(time.Now().Add(time.Minute)))
+	owed := make(chan int, depth)
+	go func() {
+		for n := range owed {
+			conn.Write([]byte(strings.Repeat(add, n))) // The reader sees a failure too.
+		}
+	}()
+	defer close(owed)
+	owed <- depth
+	var done, unknown int64
+	for open, again := depth, 0; open+again > 0; {
+		if again > 0 && (line.in.Buffered() == 0 || again >= 256) {
+			owed <- again
+			open, again = open+again, 0
+		}
+		got, err := line.receive()
+		if err != nil || len(got.items) != 4 {
+			sum.other.Add(int64(open))
+			return
+		}
+		open--
+		switch answer := got.items[3]; {
+		case !answer.failed:
+			done++
+			sum.done.Add(1)
+		case strings.Contains(answer.text, "overloaded"):
+			sum.refused.Add(1)
+		default:
+			unknown++
+			sum.other.Add(1)
+		}
+		if !over.Load() {
+			again++
+		}
+	}
+	got, err := line.do("GET", key)
+	for deadline := now() + readBackLimit; (err != nil || got.failed) && now() < deadline; sleep(0.1) {
+		got, err = line.do("GET", key)
+	}
+	n := number(got.text)
+	r.expect(pLinearizable, done <= n && n <= done+unknown, "%s is %q, after %d additions were done, and %d ended unknown", key, got.text, done, unknown)
+}
+
+// burst compares the peak of clients that wait their turn with what gets done when a hundred times as many writes arrive.
+func burst(r *run) {
+	r.found(shape{groups: 8, start: "committed"})
+	l := r.connect()
+	r.settle()
+	sleep(2)
+	r.mark("the peak", 0)
+	var calm, crowded crowdCounts
+	peak := r.crowd(2, 256, 4, &calm)
+	before := r.status().Elections
+	s := r.mark("a burst", pOverload)
+	r.count("burst")
+	var payments sync.WaitGroup
+	payments.Go(func() { l.pay(9, 5, l.groups, r.hosts[:1]) })
+	rate := r.crowd(16, 4096, 8, &crowded)
+	payments.Wait()
+	r.mark("the burst ends", 0)
+	after := r.status().Elections
+	r.expectInTime(pOverload, s.interval, maps.Equal(before, after), "in a burst, the elections went from %s to %s", show(before), show(after))
+	r.judges = append(r.judges, func(history []*attempt) {
+		counts, _ := outcomes(history, s.interval, offered)
+		p50, p99, _ := latencies(history, s.interval)
+		text := fmt.Sprintf("%.0f writes a second at the peak, and %.0f in the burst, which had %d refusals and %d other failures; single writes: %s, p50 %v, p99 %v",
+			peak, rate, crowded.refused.Load(), crowded.other.Load(), show(counts), p50, p99)
+		r.note("%s", text)
+		r.expectInTime(pOverload, s.interval, rate >= leastBurstShare*peak && crowded.other.Load() == 0, "%s", text)
+	})
+}
