@@ -9,7 +9,7 @@ import (
 )
 
 // To a leader whose own links are slow, its group looks overloaded. Only a measurement can tell the two apart. So while writes queue, or
-// are given up, the leader times its paths with probes. If some are slow again and again, it has a successor time its own paths as it rehearses,
+// are given up, the leader times its paths with probes. If some are slow, it has a successor time its own paths as it rehearses,
 // and gives way if more of those are quick. A quick path carries twice the traffic of the leader's host, which no link can
 // that is only as full as the leader's. The leader's host is then unfit to lead until its slow paths have proved quick (blame.go).
 
@@ -92,9 +92,7 @@ func (p *Policy) watchSpeed(v *View) (goal int, slow bool) {
 	for i := range v.Members {
 		if m := &v.Members[i]; !m.Self && m.Answers {
 			gap := partitionTime
-			if runs := p.path(m.Host).timing.slowRuns; runs == 1 {
-				gap = 0
-			} else if runs >= 2 {
+			if p.path(m.Host).timing.slowRuns >= 2 {
 				gap = retimingGap // No successor has done better, and the path has no room to spare.
 			}
 			p.timePath(v.Origin, m.Host, leastQuickBytes/4, gap)
@@ -212,8 +210,8 @@ func (p *Policy) endTiming(t *timing) {
 	}
 }
 
-// isSlow reports whether a path has lately been found slow twice in a row. Once may have been a stall.
+// isSlow reports whether a path has lately been found slow. That may have been a stall, so isOutdone times it again before the leader gives way.
 func (p *Policy) isSlow(to backend.HostID) bool {
 	t := &p.path(to).timing
-	return t.slowRuns >= 2 && !p.clock.Elapsed(2*partitionTime, t.began)
+	return t.slowRuns > 0 && !p.clock.Elapsed(2*partitionTime, t.began)
 }

@@ -31,9 +31,9 @@ func (s *Shard) syncHasWaited(t raft.Ticks) bool {
 // backlogBytes is an amount of entries that may by itself explain a slow sync.
 const backlogBytes = 256 << 10
 
-// diskIsBackedUp reports whether much is waiting for the disk, and has been for long.
-func (s *Shard) diskIsBackedUp() bool {
-	return s.unsyncedBytes > backlogBytes && s.syncHasWaited(raft.SlowDisk)
+// diskQueuesFor reports whether much is waiting for the disk, and has been for so long.
+func (s *Shard) diskQueuesFor(t raft.Ticks) bool {
+	return s.unsyncedBytes > backlogBytes && s.syncHasWaited(t)
 }
 
 // judgeFitness decides whether this host is a good place for a leader. One that is
@@ -41,7 +41,7 @@ func (s *Shard) diskIsBackedUp() bool {
 func (s *Shard) judgeFitness() {
 	h := &s.host
 	patience := raft.Patience
-	if s.diskIsBackedUp() && !s.diskBehind() { // The disk may only be overloaded, as any other would be.
+	if s.diskQueuesFor(raft.SlowDisk) && !s.diskBehind() { // The disk may only be overloaded, as any other would be.
 		patience = raft.QuietTime
 		h.Policy.NoteDiskBacklog()
 	}

@@ -116,11 +116,12 @@ func (s *Shard) pace(t raft.Ticks) time.Duration {
 }
 
 // hasWindow starts afresh if nothing has finished for long, since all that is in flight may belong to groups that are stuck.
+// A window follows its own quorums, and does not see what other leaders send. The host's disk does, so only small writes add to a long queue there.
 func (s *Shard) hasWindow(w *sharedWindow) bool {
 	if s.wall.Elapsed(raft.QuietTime, w.movedAt) {
 		w.finished = w.sent
 	}
-	return w.hasRoom(&s.wall, s.host.Limits.WindowBytes, w.distance)
+	return w.hasRoom(&s.wall, s.host.Limits.WindowBytes, w.distance) && (w.class == small || !s.diskQueuesFor(raft.Timeout))
 }
 
 // maySend also keeps a round to one beat's worth of writes. Where the processor is the limit, heartbeats then still leave in time.

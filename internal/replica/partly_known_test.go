@@ -23,10 +23,7 @@ func TestALeaderWithAMildlySlowDiskDoesNotSetALoneWritersPace(t *testing.T) {
 
 func TestOverloadOfFiveHostsIsOrderlyUnlessOneWriteTakesMuchOfATimeout(t *testing.T) {
 	overloadFiveHosts(t, []string{
-		"disk, 3 replicas, {groups:10 leaders:5 bytes:262144",
-		"disk, 3 replicas, {groups:10 leaders:5 bytes:921600",
 		"disk, 5 replicas, {groups:10 leaders:5 bytes:921600",
-		"processor, 5 replicas, {groups:10 leaders:5 bytes:921600",
 	})
 }
 

@@ -79,7 +79,7 @@ func TestWritesThatWaitOnlyForTheNextRoundAskForItAtOnce(t *testing.T) {
 	}
 	c.pass(100 * time.Millisecond)
 	w := &leader.routes[1][medium]
-	w.size, w.shown.aim = 256<<10, leader.pace(raft.FlightTime) // room for all, but not in one round
+	w.size, w.shown.aim = 256<<10, leader.host.Span(raft.FlightTime) // room for all, but not in one round
 	for range 10 {
 		c.write(10 << 10)
 	}

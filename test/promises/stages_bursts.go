@@ -19,7 +19,10 @@ func init() {
 }
 
 // crowdCounts says how the writes of a crowd have ended.
-type crowdCounts struct{ done, refused, other atomic.Int64 }
+type crowdCounts struct {
+	done, refused, other atomic.Int64
+	cause                atomic.Value // of one of the others
+}
 
 // crowd keeps so many writes in flight on each of so many connections for each group and its leader, and sends each that is refused again at once.
 // Each connection adds to a counter of its own, which must end at the number of its writes that were done. It returns how many were done in each second.
@@ -46,7 +49,7 @@ func (r *run) keepAdding(h *host, key string, depth int, over *atomic.Bool, sum 
 	defer line.close()
 	_, err := line.do("PING")
 	must(err)
-	conn, add := line.conn, fmt.Sprintf("*4\r\n$3\r\nTAG\r\n$1\r\n1\r\n$4\r\nINCR\r\n$%d\r\n%s\r\n", len(key), key)
+	conn, add := line.conn, fmt.Sprintf("*4\r\n$3\r\nTAG\r\n$1\r\n1\r\n$4\r\nInCR\r\n$%d\r\n%s\r\n", len(key), key)
 	must(conn.SetDeadline(time.Now().Add(time.Minute)))
 	owed := make(chan int, depth)
 	go func() {
@@ -76,6 +79,7 @@ func (r *run) keepAdding(h *host, key string, depth int, over *atomic.Bool, sum 
 			sum.refused.Add(1)
 		default:
 			unknown++
+			sum.cause.Store(answer.text)
 			sum.other.Add(1)
 		}
 		if !over.Load() {
@@ -103,17 +107,19 @@ func burst(r *run) {
 	s := r.mark("a burst", pOverload)
 	r.count("burst")
 	var payments sync.WaitGroup
-	payments.Go(func() { l.pay(9, 5, l.groups, r.hosts[:1]) })
+	payments.Go(func() {
+		l.pay(9, 5, l.groups, r.hosts[:1])
+		r.mark("the burst ends", 0)
+	})
 	rate := r.crowd(16, 4096, 8, &crowded)
 	payments.Wait()
-	r.mark("the burst ends", 0)
 	after := r.status().Elections
 	r.expectInTime(pOverload, s.interval, maps.Equal(before, after), "in a burst, the elections went from %s to %s", show(before), show(after))
 	r.judges = append(r.judges, func(history []*attempt) {
 		counts, _ := outcomes(history, s.interval, offered)
 		p50, p99, _ := latencies(history, s.interval)
-		text := fmt.Sprintf("%.0f writes a second at the peak, and %.0f in the burst, which had %d refusals and %d other failures; single writes: %s, p50 %v, p99 %v",
-			peak, rate, crowded.refused.Load(), crowded.other.Load(), show(counts), p50, p99)
+		text := fmt.Sprintf("%.0f writes a second at the peak, and %.0f in the burst, which had %d refusals and %d other failures (%v); single writes: %s, p50 %v, p99 %v",
+			peak, rate, crowded.refused.Load(), crowded.other.Load(), crowded.cause.Load(), show(counts), p50, p99)
 		r.note("%s", text)
 		r.expectInTime(pOverload, s.interval, rate >= leastBurstShare*peak && crowded.other.Load() == 0, "%s", text)
 	})

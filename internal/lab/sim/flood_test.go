@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package sim
 
 import (
