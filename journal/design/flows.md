@@ -1,7 +1,8 @@
 # Admission by size, and windows that allow for distance
 
 **Decision:** a group's writes are admitted as three flows by size, a window is a rate times the round trip plus an aim, and costly reads take turns.
-**Holds:** yes, except where one write from each leader takes most of the request timeout.
+**Replaced** by [one admission](one-admission.md), but for the reads. This code is in commit 259e59f9.
+**Held:** yes, except where one write from each leader takes most of the request timeout.
 **Code:** `flow.go`, `window.go`, `admission.go` and `read_turns.go` in `internal/replica`; `internal/leadership/echo.go`; `internal/raft/oversize.go`.
 
 This builds on [the windows](windows.md).

@@ -1,0 +1,46 @@
+# One admission: flows by size, on windows that know distance and deadlines
+
+**Decision:** a group's writes are three flows by size, as in [flows](flows.md), on the windows of [distance and deadlines](distance-and-deadlines.md).
+**Holds:** yes, except where one write from each leader or shard takes most of the request timeout.
+**Code:** `flow.go`, `window.go` and `admission.go` in `internal/replica`.
+
+## The problem
+Two admissions had been built side by side, and the merge kept the one that refuses a group as a whole. Beside a flood of 256 KiB writes on links of 100 Mbit/s, 925 of 2,400 payments were refused.
+
+## The rules
+| rule | from |
+|---|---|
+| Three flows by size, each with its own windows and its own overload. A larger one aims at a shorter queue. | flows |
+| Under overload, a follower that is behind has 256 KiB in flight. | flows |
+| Large writes count for half against the memory of small ones. | flows, less its second clause |
+| Echoes bound the distance, trains open a window, and a write that could not end in time is refused. Windows go by the owner's clock. | distance and deadlines |
+| A window aims at no less than twice what a lone write takes. | new |
+| A disk with a long queue gives little credit, and its host sends only small writes. | new |
+
+Deleted from 7998b790: the aim of a sixth while a voter is behind, its floor of four times the quickest commit with that commit's memory, its condition of overload, the doubled aim of small writes, and the separate count of a round's small writes.
+Not taken from 259e59f9: `oversize.go`, the threefold queue of small writes, the two round trips of patience, the refusal by a stale timing, the rank of repeated writes, the wait for a slow disk before a window starts afresh, and runs of flights.
+
+## What each part gains
+In simulated time, by `go test -tags known_failures ./internal/replica`. Each row adds to the one above.
+
+| | payments beside a flood: cases that fail, of 6 | five hosts: cases that fail, of 32 | unknown outcomes in the worst |
+|---|---|---|---|
+| 7998b790 | 6 | 4 | 27 |
+| flows, and the limit for a follower that is behind | 0 | 3 or more | 22 |
+| the floor of twice a lone write | 4 | 4 | 20 |
+| that floor at the leader only | 0 | 3 | 20 |
+| a disk with a long queue | 0 | 1 | 3 |
+
+On five real processes and four cores, in single runs of `test/promises`:
+
+| stage | 7998b790 | now |
+|---|---|---|
+| `flood-of-writes`, 2,400 payments | 925 refused, p99 2.4 s | none refused, p99 0.81 s |
+| `flood-in-rollout`, 6,000 payments | 180 refused, p99 2.1 s | none refused, p99 0.43 s |
+
+## What failed
+- **The floor for forwarded writes.** A lone forward waits in the leader's queue, so the follower's window grew, and refusals came late from the leader and not at once from the follower.
+  To have a leader's refusal halve that window, close it, or forget its floor left two cases of six failing. So a follower forwards large writes one at a time if a commit takes over a third of a timeout.
+- **One threshold for a disk's queue.** From 0.5 to 1 timeout, each left more unknown outcomes, or a handover among equal disks. Credit is cut at half a timeout, and large writes are held at a whole one.
+  The five-host cases are sensitive to such details, so these figures are a fit, and not a law.
+- **Either half of that rule alone.** Cutting credit at a whole timeout changed nothing. Holding large writes alone left the handover, whose backlog had come from another leader.
