@@ -177,9 +177,9 @@ func TestVerdictsOnALeader(t *testing.T) {
 			s.eachBeat = func() { s.NoteAcknowledgement(2); s.NoteAcknowledgement(3) }
 		}},
 		"writes are refused, and its paths are quick": {given: func(s *scene) { s.strain(); s.returning = []backend.HostID{2, 3} }},
-		"writes are refused, and a path is slow twice": {
+		"writes are refused, and a path is slow": {
 			func(s *scene) { s.strain(); s.returning = []backend.HostID{2} },
-			transfer(2, SlowPaths, Terms{Contacts: MoreQuick, QuickBytes: leastQuickBytes}), 7 * beat},
+			transfer(2, SlowPaths, Terms{Contacts: MoreQuick, QuickBytes: leastQuickBytes}), 4 * beat},
 		"writes are refused, and its shard is too busy to time a path": {given: func(s *scene) {
 			s.eachBeat = func() { s.Strained(s.Group, 1); s.NoteLateRound(beat) }
 		}},
