@@ -1,5 +1,6 @@
 // Package starvation measures how long this process's threads wait for a processor, as they do under a tight quota or beside greedy neighbours.
-// It reads Linux's scheduler statistics. Where there are none, no thread seems to wait. It also times the processor itself, which may be throttled.
+// It reads Linux's scheduler statistics. Where there are none, no thread seems to wait. It also times the processor itself, which may be throttled,
+// or shared with other machines by a hypervisor.
 package starvation
 
 import (
@@ -24,6 +25,7 @@ type Meter struct {
 	pace    time.Duration
 	timedAt time.Time
 	result  uint64
+	theft   theft
 }
 
 // Starvation returns how many times as long the threads have taken for their work since an earlier call, as they would have without waiting.
@@ -44,7 +46,7 @@ func (m *Meter) Starvation() float64 {
 // paceSteps makes a piece of work of about 20 µs. The quickest of paceTries counts, so that no wait for a processor does.
 const paceSteps, paceTries = 10_000, 4
 
-// Pace returns what the processor takes for a fixed piece of work. Each step needs the result of the last, so a busy
+// Pace returns what the processor takes for a fixed piece of work, with a hypervisor's share of that time. Each step needs the result of the last, so a busy
 // thread on the same core hardly slows it. Hosts compare their paces, so every build must time the same work.
 func (m *Meter) Pace() time.Duration {
 	m.mu.Lock()
@@ -59,6 +61,8 @@ func (m *Meter) Pace() time.Duration {
 			}
 			m.result, m.pace = x, min(m.pace, time.Since(m.timedAt))
 		}
+		stat, _ := os.ReadFile("/proc/stat") // Where there is none, nothing seems stolen.
+		m.pace += time.Duration(float64(m.pace) * m.theft.update(string(stat)))
 	}
 	return m.pace
 }
