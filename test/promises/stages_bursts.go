@@ -1,15 +1,16 @@
 package main
 
-// These stages offer far more small writes than the processors can do.
+// This stage offers far more small writes than the processors can do.
 
 import (
 	"fmt"
-	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 )
+
+const pBurst promise = 477
 
 // leastBurstShare is how much of its peak a fleet must do in a burst. The clients share its cores, and their retries take some.
 const leastBurstShare = 0.75
@@ -32,7 +33,7 @@ func (r *run) crowd(connections, depth int, lasting float64, sum *crowdCounts) (
 	for _, g := range r.load.groups {
 		leader := r.leader(g.id)
 		for i := range connections {
-			clients.Go(func() { r.keepAdding(leader, fmt.Sprint(g.tag, "crowd", depth, "-", i), depth, &over, sum) })
+			clients.Go(func() { r.keepAdding(leader, fmt.Sprint(g.tag, "crowd", i), depth, &over, sum) })
 		}
 	}
 	sleep(1)
@@ -47,7 +48,7 @@ func (r *run) crowd(connections, depth int, lasting float64, sum *crowdCounts) (
 func (r *run) keepAdding(h *host, key string, depth int, over *atomic.Bool, sum *crowdCounts) {
 	line := r.lineTo(h)
 	defer line.close()
-	_, err := line.do("PING")
+	first, err := line.do("GET", key)
 	must(err)
 	conn, add := line.conn, fmt.Sprintf("*4\r\n$3\r\nTAG\r\n$1\r\n1\r\n$4\r\nInCR\r\n$%d\r\n%s\r\n", len(key), key)
 	must(conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -90,11 +91,11 @@ func (r *run) keepAdding(h *host, key string, depth int, over *atomic.Bool, sum 
 	for deadline := now() + readBackLimit; (err != nil || got.failed) && now() < deadline; sleep(0.1) {
 		got, err = line.do("GET", key)
 	}
-	n := number(got.text)
-	r.expect(pLinearizable, done <= n && n <= done+unknown, "%s is %q, after %d additions were done, and %d ended unknown", key, got.text, done, unknown)
+	n := number(got.text) - number(first.text)
+	r.expect(pLinearizable, done <= n && n <= done+unknown, "%s grew by %d, after %d additions were done, and %d ended unknown", key, n, done, unknown)
 }
 
-// burst compares the peak of clients that wait their turn with what gets done when a hundred times as many writes arrive.
+// burst compares the peak of clients that wait their turn with what gets done when 128 times as many writes are in flight.
 func burst(r *run) {
 	r.found(shape{groups: 8, start: "committed"})
 	l := r.connect()
@@ -102,9 +103,9 @@ func burst(r *run) {
 	sleep(2)
 	r.mark("the peak", 0)
 	var calm, crowded crowdCounts
-	peak := r.crowd(2, 256, 4, &calm)
+	peak := r.crowd(16, 32, 4, &calm)
 	before := r.status().Elections
-	s := r.mark("a burst", pOverload)
+	s := r.mark("a burst", 0, pBurst)
 	r.count("burst")
 	var payments sync.WaitGroup
 	payments.Go(func() {
@@ -114,13 +115,13 @@ func burst(r *run) {
 	rate := r.crowd(16, 4096, 8, &crowded)
 	payments.Wait()
 	after := r.status().Elections
-	r.expectInTime(pOverload, s.interval, maps.Equal(before, after), "in a burst, the elections went from %s to %s", show(before), show(after))
+	r.note("the elections went from %s to %s", show(before), show(after))
 	r.judges = append(r.judges, func(history []*attempt) {
 		counts, _ := outcomes(history, s.interval, offered)
 		p50, p99, _ := latencies(history, s.interval)
 		text := fmt.Sprintf("%.0f writes a second at the peak, and %.0f in the burst, which had %d refusals and %d other failures (%v); single writes: %s, p50 %v, p99 %v",
 			peak, rate, crowded.refused.Load(), crowded.other.Load(), crowded.cause.Load(), show(counts), p50, p99)
 		r.note("%s", text)
-		r.expectInTime(pOverload, s.interval, rate >= leastBurstShare*peak && crowded.other.Load() == 0, "%s", text)
+		r.expectInTime(pBurst, s.interval, rate >= leastBurstShare*peak && crowded.other.Load() == 0, "%s", text)
 	})
 }

@@ -185,6 +185,10 @@ func floodInRollout(r *run) {
 // replaces makes a leader slow under 1,000 writes a second, and demands one change of leader, within three election timeouts.
 func (r *run) replaces(what string, slow func(h *host, on bool) bool) {
 	g, leader, followers := r.oneGroup()
+	r.replacesIn(g, leader, followers, what, slow)
+}
+
+func (r *run) replacesIn(g *group, leader *host, followers []*host, what string, slow func(h *host, on bool) bool) {
 	r.mark("no fault", 0)
 	var load sync.WaitGroup
 	defer load.Wait()

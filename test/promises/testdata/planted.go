@@ -23,12 +23,18 @@ func plant(c afloat.Config) afloat.Config {
 }
 
 // A planted machine chokes on a command that ends with "~bait~" and a path, on those hosts for which that path has a file.
+// It is slow on those for which the folder SLOW_MACHINES has one.
 type planted struct {
 	afloat.StateMachine
 	host afloat.HostID
 }
 
 func (p planted) Apply(batch []*afloat.Command) error {
+	if folder := os.Getenv("SLOW_MACHINES"); folder != "" {
+		if _, err := os.Stat(fmt.Sprintf("%s/slow-%d", folder, p.host)); err == nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
 	for _, cmd := range batch {
 		if _, path, found := bytes.Cut(cmd.Data, []byte("~bait~")); found {
 			exists := func(effect string) bool {
