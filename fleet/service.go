@@ -80,7 +80,7 @@ type Migration struct {
 	Name string `json:"name"`
 	// Level is the application level at which it begins.
 	Level uint16 `json:"level"`
-	// Keys counts those that it has visited. Just after a group has changed its leader or its slots, some count twice or not at all.
+	// Keys counts those that it has visited. Just after a group has changed its leader, some count twice or not at all.
 	Keys uint64 `json:"keys"`
 	// Finished has, in a host's report, the first and last of each range of slots whose keys are all visited.
 	Finished [][2]int `json:"finished,omitempty"`

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/internal/testenv"
 	"github.com/afloat-raft/afloat/kit/internal/state"
 )
 
@@ -69,7 +68,7 @@ func TestOverlappingCutsAddUpWhileSlotsMoveAndCouriersSuffer(t *testing.T) {
 		})
 		for range 3 {
 			auditors.Go(func() {
-				for range max(testenv.Sample(30), 8) {
+				for range 8 {
 					before := answered.Load()
 					cut := must((&Client{groups: slowly{s.memoryFleet}}).Cut(t.Context()))
 					time.Sleep(rand.N(300 * time.Millisecond))

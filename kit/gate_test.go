@@ -54,7 +54,7 @@ func TestAClientAndAConsumerCanDoOnlyWhatTheirCertificatesAllow(t *testing.T) {
 		{"another number of groups", "", write(state.NewCut(route.Map{Founded: 3}))},
 		{"a feed's size", "", func(c *Client) error { return h.events.Retain(h.ctx, c, 1) }},
 		{"a message", "", write(state.Deliver(slots, 0, state.SlotSet{}, nil, true))},
-		{"a migration", "", write(state.Migrate(slots, 0, []string{"none"}))},
+		{"a migration", "", write(state.Migrate(slots, []string{"none"}))},
 		{"a switch", "", write(state.SetSwitch(slots, "any", switches.Setting{Version: 1}))},
 		{"a move", "", func(c *Client) error { return errorOf(c.Move(h.ctx, move.Move{From: 1, To: 2})) }},
 		{"a backup", "", func(c *Client) error {

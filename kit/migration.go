@@ -3,6 +3,7 @@ package kit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -72,31 +73,29 @@ const (
 )
 
 func (m migrator) run(ctx context.Context) {
-	slots, err := m.groups.Map(ctx)
-	for err == nil {
+	for slots, err := m.groups.Map(ctx); err == nil; err = sleep(ctx, migratorPause) {
 		for group := range m.behind() {
-			for slot := route.Slot(0); slot < route.Slots && err == nil; {
-				level, isBehind := m.behind()[group]
-				if !isBehind {
-					break
-				}
-				began := time.Now()
-				if slot, err = m.step(ctx, slots, group, level, slot); err == nil {
-					err = sleep(ctx, time.Since(began))
-				}
-			}
-			err = ctx.Err() // A group that has failed is still behind in the next turn.
+			m.finish(ctx, slots, group)
 		}
-		err = sleep(ctx, migratorPause)
 	}
 }
 
-func (m migrator) step(ctx context.Context, slots route.Map, group afloat.GroupID, level uint16, from route.Slot) (next route.Slot, _ error) {
+// finish takes a group's steps until none is left, this host no longer leads it, or one fails. The group is then still behind in the next turn.
+func (m migrator) finish(ctx context.Context, slots route.Map, group afloat.GroupID) {
+	for level := m.behind()[group]; level != 0; level = m.behind()[group] {
+		began := time.Now()
+		if worked, err := m.step(ctx, slots, group, level); err != nil || !worked || sleep(ctx, time.Since(began)) != nil {
+			return
+		}
+	}
+}
+
+func (m migrator) step(ctx context.Context, slots route.Map, group afloat.GroupID, level uint16) (worked bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, stepPatience)
 	defer cancel()
-	req := afloat.Request{Command: state.Migrate(slots, from, m.service.migrationsUpTo(level)), Level: level, Timed: true}
-	slot, err := state.Number(m.groups.Write(ctx, group, req))
-	return route.Slot(slot), err
+	req := afloat.Request{Command: state.Migrate(slots, m.service.migrationsUpTo(level)), Level: level, Timed: true}
+	steps, err := state.Number(m.groups.Write(ctx, group, req))
+	return steps > 0, err
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
@@ -116,10 +115,9 @@ func (b *Sandbox) SetLevel(level uint16) {
 	b.fleet.mu.Unlock()
 	m := migrator{service: b.fleet.service, groups: b.fleet}
 	for group := range b.fleet.machines {
-		for slot := route.Slot(0); slot < route.Slots; b.Advance(0) {
-			if next, err := m.step(context.Background(), sandboxSlots, group, level, slot); err == nil { // Otherwise the outbox is full.
-				slot = next
-			}
+		for more := true; more; b.Advance(0) {
+			worked, err := m.step(context.Background(), sandboxSlots, group, level)
+			more = worked || errors.Is(err, state.ErrOutboxFull)
 		}
 	}
 }

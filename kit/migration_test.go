@@ -2,6 +2,7 @@ package kit
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/move"
 	"github.com/afloat-raft/afloat/route"
 )
 
@@ -54,14 +56,12 @@ func TestAMigrationVisitsEachKeyOnceFromItsLevelOn(t *testing.T) {
 	defer box.Close()
 	box.SetLevel(1)
 	keys := []string{"", "\xff\xff"}
-	for i := 0; len(keys) < stepKeysAndMore; i++ { // One slot takes several steps.
-		if key := fmt.Sprint(i); route.SlotOf(key) == 7 {
-			keys = append(keys, key)
-		}
+	for i := range 600 {
+		keys = append(keys, fmt.Sprint(i))
 	}
 	for i, key := range keys {
 		rows := []Step{countA}
-		for n := 0; i%100 == 0 && n < 5000; n++ { // So does one key's table.
+		for n := 0; i == 2 && n < 5000; n++ { // A step ends within this key's table.
 			rows = append(rows, Step{"count", fmt.Sprint(n), 0})
 		}
 		must(s.run.Do(t.Context(), box.Client(), key, "1", rows))
@@ -74,8 +74,6 @@ func TestAMigrationVisitsEachKeyOnceFromItsLevelOn(t *testing.T) {
 	box.SetLevel(3)
 	s.wantVisits(t, box.Client(), len(keys), "ba")
 }
-
-const stepKeysAndMore = 300
 
 func TestAMigrationVisitsEachKeyOnceWhileSlotsMoveAndStepsAreLateOrRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -108,9 +106,7 @@ func TestAMigrationVisitsEachKeyOnceWhileSlotsMoveAndStepsAreLateOrRepeated(t *t
 			time.Sleep(5 * time.Second)
 			var finished []route.Range
 			for group := range s.machines {
-				all, _, err := s.Migrated(group, sandboxGroups, []string{"a"})
-				check(t, err)
-				finished = route.Union(finished, all[0].Finished)
+				finished = route.Union(finished, must(s.Stats(group, []string{"a"}, state.Stats{})).Migrations[0].Finished)
 			}
 			return len(finished) == 1 && finished[0].Len() == route.Slots
 		})
@@ -120,27 +116,45 @@ func TestAMigrationVisitsEachKeyOnceWhileSlotsMoveAndStepsAreLateOrRepeated(t *t
 	})
 }
 
-func TestAMigrationAtAnyStepOfAMoveVisitsTheKeyOnce(t *testing.T) {
+// keysInSlot7 are so many that a migration takes three steps in that slot.
+var keysInSlot7 = sync.OnceValue(func() (keys []string) {
+	for key := make([]byte, 4); len(keys) < 600; binary.BigEndian.PutUint32(key, binary.BigEndian.Uint32(key)+1) {
+		if route.SlotOf(string(key)) == 7 {
+			keys = append(keys, string(key))
+		}
+	}
+	return keys
+})
+
+func TestASlotThatMovesInTheMiddleOfAMigrationHasEachKeyVisitedOnce(t *testing.T) {
 	for step := range stepsOfAMove {
 		synctest.Test(t, func(t *testing.T) {
 			s := newMigrating()
-			d, steps := newStepped(t, s.scripted), 0
-			d.want("1", "", nil, countA)
-			m := d.moveOf("key")
-			migrate := func() {
-				for _, group := range []afloat.GroupID{m.From, m.To} {
-					must(d.fleet.Write(t.Context(), group, afloat.Request{Command: state.Migrate(sandboxSlots, m.Slots.First, []string{"b"})}))
+			open := NewMessage(s.Service, "open", func(tx *Tx, _ int) { s.visits.Put(tx, "") })
+			openAll := NewCommand(s.Service, "open", func(tx *Tx, _ int) (int, error) {
+				for _, key := range keysInSlot7() {
+					open.Send(tx, key, 0)
 				}
+				return 0, nil
+			})
+			d, steps := newStepped(t, s.scripted), 0
+			must(openAll.Do(t.Context(), d.Client(), keyIn(1, sandboxGroups), "1", 0))
+			d.deliver()
+			migrate := func(group afloat.GroupID) {
+				must(d.fleet.Write(t.Context(), group, afloat.Request{Command: state.Migrate(sandboxSlots, []string{"b"})}))
 			}
+			migrate(1)
 			d.before = func(afloat.GroupID, afloat.Request) error {
-				if steps++; steps > step {
-					migrate()
+				if steps++; steps == step+1 {
+					migrate(1)
+					migrate(2)
 				}
 				return nil
 			}
-			d.move(m)
-			migrate()
-			s.wantVisits(t, d.Client(), 1, "b")
+			d.move(move.Move{Slots: route.Range{First: 5, Last: 9}, From: 1, To: 2})
+			d.move(move.Move{Slots: route.Range{First: 7, Last: 7}, From: 2, To: 1})
+			d.SetLevel(2)
+			s.wantVisits(t, d.Client(), len(keysInSlot7()), "b")
 		})
 	}
 }

@@ -31,10 +31,11 @@ func (s *Service) newCounter(sort, name string) int {
 
 // monitor looks at the groups that a host leads, for its reports and its migrator. It works in the background, so that no report waits for a busy group.
 type monitor struct {
-	service *Service
-	db      *state.DB
-	leads   sync.Map // of afloat.GroupID
-	report  atomic.Pointer[fleet.ServiceReport]
+	service    *Service
+	migrations []string
+	db         *state.DB
+	leads      sync.Map // of afloat.GroupID
+	report     atomic.Pointer[fleet.ServiceReport]
 	// lagging is for [migrator.behind].
 	lagging atomic.Pointer[map[afloat.GroupID]uint16]
 
@@ -49,9 +50,6 @@ type groupSample struct {
 	state.Stats
 	// timeSeen is when the group's time was first seen to be what it is.
 	timeSeen time.Time
-	// migrated was read at some version and tenure, and is nil before that.
-	migrated                        []state.Migrated
-	migratedVersion, migratedTenure uint64
 }
 
 // age returns how long ago a time of the group's was. An idle group's time stands still, so this adds for how long that has been seen. It trusts no wall clock.
@@ -66,7 +64,7 @@ type commandCount struct {
 }
 
 func newMonitor(s *Service, db *state.DB) *monitor {
-	m := &monitor{service: s, db: db, runs: make([]uint64, 2*len(s.counted))}
+	m := &monitor{service: s, migrations: s.migrationsUpTo(s.Level), db: db, runs: make([]uint64, 2*len(s.counted))}
 	m.report.Store(&fleet.ServiceReport{})
 	m.lagging.Store(new(map[afloat.GroupID]uint16))
 	return m
@@ -86,12 +84,10 @@ func (m *monitor) behind() map[afloat.GroupID]uint16 { return *m.lagging.Load() 
 type levelOf func(context.Context, afloat.GroupID) uint16
 
 // run works until ctx ends.
-func (m *monitor) run(ctx context.Context, f groups, level levelOf) {
-	for slots, err := f.Map(ctx); err == nil; err = sleep(ctx, samplePause) {
+func (m *monitor) run(ctx context.Context, level levelOf) {
+	for err := ctx.Err(); err == nil; err = sleep(ctx, samplePause) {
 		m.sample()
-		if len(m.service.migrations) > 0 {
-			m.sampleMigrations(ctx, slots, level)
-		}
+		m.findBehind(ctx, level)
 		m.report.Store(m.summary())
 	}
 }
@@ -101,7 +97,7 @@ func (m *monitor) sample() {
 	for led := range m.leads.Range {
 		group := led.(afloat.GroupID) //nolint:forcetypeassert // nothing else is put there
 		g := cmp.Or(m.groups[group], &groupSample{})
-		stats, err := m.db.Stats(group, g.Stats)
+		stats, err := m.db.Stats(group, m.migrations, g.Stats)
 		if err != nil { // The group is of another kind, or its replica is being restored.
 			continue
 		}
@@ -120,22 +116,13 @@ func (m *monitor) sample() {
 	m.groups = groups
 }
 
-func (m *monitor) sampleMigrations(ctx context.Context, slots route.Map, levelOf levelOf) {
-	names, behind := m.service.migrationsUpTo(m.service.Level), map[afloat.GroupID]uint16{}
+func (m *monitor) findBehind(ctx context.Context, levelOf levelOf) {
+	behind := map[afloat.GroupID]uint16{}
 	for group, g := range m.groups {
-		pending := slices.IndexFunc(g.migrated, func(d state.Migrated) bool { return d.Pending > 0 })
-		if g.migrated != nil && g.migratedTenure == g.Tenure && pending < 0 {
-			continue
-		}
-		level := levelOf(ctx, group)
-		mayHaveGoneOn := pending >= 0 && m.service.migrations[names[pending]].level <= level && g.migratedVersion != g.Version
-		if g.migrated == nil || g.migratedTenure != g.Tenure || mayHaveGoneOn {
-			g.migratedVersion = g.Version
-			g.migrated, g.migratedTenure, _ = m.db.Migrated(group, slots.Founded, names) // After a failure it is nil, and is read again.
-			pending = slices.IndexFunc(g.migrated, func(d state.Migrated) bool { return d.Pending > 0 })
-		}
-		if pending >= 0 && m.service.migrations[names[pending]].level <= level {
-			behind[group] = level
+		if first := slices.IndexFunc(g.Migrations, func(d state.Migrated) bool { return d.Pending }); first >= 0 {
+			if level := levelOf(ctx, group); level >= m.service.migrations[m.migrations[first]].level {
+				behind[group] = level
+			}
 		}
 	}
 	m.lagging.Store(&behind)
@@ -155,10 +142,10 @@ func (m *monitor) summary() *fleet.ServiceReport {
 		seconds := now.at.Sub(then.at).Seconds()
 		r.CommandsPerSecond, r.RefusalsPerSecond = float64(now.runs-then.runs)/seconds, float64(now.refusals-then.refusals)/seconds
 	}
-	for _, name := range m.service.migrationsUpTo(m.service.Level) {
+	for _, name := range m.migrations {
 		r.Migrations = append(r.Migrations, fleet.Migration{Name: name, Level: m.service.migrations[name].level})
 	}
-	lags := map[state.Consumer]fleet.ConsumerLag{}
+	lags, finished := map[state.Consumer]fleet.ConsumerLag{}, make([][]route.Range, len(m.migrations))
 	for _, g := range m.groups {
 		r.Outbox.Add(fleet.Outbox{Messages: g.Queued, Bytes: g.QueuedBytes, Age: g.age(g.OldestSent)})
 		r.TimersLate = max(r.TimersLate, g.age(g.NextTimer))
@@ -168,11 +155,14 @@ func (m *monitor) summary() *fleet.ServiceReport {
 			sum.Feed, sum.Consumer = printable(lag.Feed), printable(lag.Name)
 			lags[lag.Consumer] = sum
 		}
-		for i, d := range g.migrated {
+		for i, d := range g.Migrations {
 			r.Migrations[i].Keys += d.Visited
-			for _, slots := range d.Finished {
-				r.Migrations[i].Finished = append(r.Migrations[i].Finished, [2]int{int(slots.First), int(slots.Last)})
-			}
+			finished[i] = route.Union(finished[i], d.Finished)
+		}
+	}
+	for i := range r.Migrations {
+		for _, slots := range finished[i] {
+			r.Migrations[i].Finished = append(r.Migrations[i].Finished, [2]int{int(slots.First), int(slots.Last)})
 		}
 	}
 	r.Consumers = slices.SortedFunc(maps.Values(lags), fleet.ConsumerLag.Compare)

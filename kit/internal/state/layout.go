@@ -20,19 +20,20 @@ type space byte
 // The spaces. Those of values and timers begin with a slot, and every id, message and mark names its slots.
 // The queue only indexes other rows. So all that belongs to a range of slots can be picked out, and moved.
 const (
-	headSpace   space = 0
-	extentSpace space = 'F'
-	timerQueue  space = 'T'
-	cursorSpace space = 'c'
-	eventSpace  space = 'f'
-	idSpace     space = 'i'
-	markSpace   space = 'm'
-	outbox      space = 'o'
-	switchSpace space = 's'
-	timerSpace  space = 't'
-	valueSpace  space = 'v'
-	waitSpace   space = 'w'
-	endSpace    space = 0xff
+	headSpace     space = 0
+	extentSpace   space = 'F'
+	timerQueue    space = 'T'
+	cursorSpace   space = 'c'
+	eventSpace    space = 'f'
+	progressSpace space = 'g'
+	idSpace       space = 'i'
+	markSpace     space = 'm'
+	outbox        space = 'o'
+	switchSpace   space = 's'
+	timerSpace    space = 't'
+	valueSpace    space = 'v'
+	waitSpace     space = 'w'
+	endSpace      space = 0xff
 )
 
 func (s space) key() []byte { return append(make([]byte, 0, 64), byte(s)) }

@@ -1,53 +1,75 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
+	"maps"
 	"slices"
 
-	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A migration goes through each slot's keys in order. How far it has come there is a row among the slot's values, which changes in the same
-// entry as the keys that are visited. So that row moves with the slot, is saved with it, and is lost only with the visits that it stands for.
-// A step may therefore come twice, late, or from a host that no longer leads.
+// A migration goes through each slot's keys in order. How far it has come is a row of the group's, which changes in the same entry as the keys
+// that are visited. So a step may come twice, late, or from a host that no longer leads.
+//
+// Only the group that serves a slot goes on there, and a move's baggage has the giver's progress as of the freeze. That replaces
+// whatever the taker has noted of those slots. So a group's progress in the slots that it serves always belongs to the rows that it has.
 
-// These decide what an entry does, so they are part of the format. A step visits stepKeys keys at most. To look at a row or a slot costs it a share of one.
-const (
-	stepKeys                    = 256
-	keyCost, slotCost, lookCost = 16, 64, 1
-)
+// A step visits stepKeys keys, and looks at stepRows rows, at most. These decide what an entry does, so they are part of the format.
+const stepKeys, stepRows = 256, 4096
 
-// progress is how far one migration has come in one slot. next is the least row that it has not passed.
+// progress is how far one migration has come.
 type progress struct {
-	finished bool
+	// visited counts the keys that this group has visited. finished are the slots that need no more visits.
 	visited  uint64
-	next     []byte
+	finished []route.Range
+	// begun has, in order, the least row that is not passed in each slot that is begun and not finished.
+	begun [][]byte
 }
+
+func progressKey(migration string) []byte { return append(progressSpace.key(), migration...) }
 
 func slotValues(slot route.Slot) []byte {
 	return binary.BigEndian.AppendUint16(valueSpace.key(), uint16(slot))
 }
 
-// progressKey has an empty key and an empty table's name. No table of an application has that name.
-func progressKey(slot route.Slot, migration string) []byte {
-	return append(append(slotValues(slot), 0, 0), migration...)
-}
+func slotIn(row []byte) route.Slot { return route.Slot(binary.BigEndian.Uint16(row[1:])) }
 
-func progressOf(from reader, slot route.Slot, migration string) (progress, error) {
-	row, err := from.get(progressKey(slot, migration))
-	if row == nil {
-		return progress{next: slotValues(slot)}, err
-	}
+func decodeProgress(row []byte) (p progress) {
 	r := field.NewReader(row)
-	return progress{r.Bool(), r.Uint(), r.Rest()}, nil
+	for p.visited, p.finished = r.Uint(), readRanges(&r); r.Len() > 0; {
+		if next := r.Bytes(); len(next) > 3 {
+			p.begun = append(p.begun, next)
+		}
+	}
+	return p
 }
 
-// Migrate returns the entry that takes one step of some migrations, in the group's slots from one on. Each slot finishes them in the given order.
-// The entry must be timed. Its outcome is read by [Number], and is the slot with which to go on, or [route.Slots].
-func Migrate(m route.Map, from route.Slot, migrations []string) []byte {
-	b := field.AppendUint(opMigrate.begin(m), from)
+func (m *Machine) progressOf(migration string) (progress, error) {
+	row, err := m.get(progressKey(migration))
+	return decodeProgress(row), err
+}
+
+// advance stores a migration's progress together with some more.
+func (m *Machine) advance(migration string, p, more progress) error {
+	finished, begun := route.Union(p.finished, more.finished), slices.Concat(p.begun, more.begun)
+	slices.SortFunc(begun, bytes.Compare)
+	row := appendRanges(field.AppendUint(nil, p.visited+more.visited), finished)
+	for i, next := range begun {
+		slot := slotIn(next)
+		if isLast := i+1 == len(begun) || slotIn(begun[i+1]) != slot; isLast && !covers(finished, slot) {
+			row = field.AppendBytes(row, next)
+		}
+	}
+	return m.set(progressKey(migration), row)
+}
+
+// Migrate returns the entry that takes one step of the first of some migrations that is unfinished in any slot of the group's.
+// It must be timed. Its outcome is read by [Number], and is 0 if there was none.
+func Migrate(m route.Map, migrations []string) []byte {
+	b := opMigrate.begin(m)
 	for _, name := range migrations {
 		b = field.AppendBytes(b, name)
 	}
@@ -55,110 +77,113 @@ func Migrate(m route.Map, from route.Slot, migrations []string) []byte {
 }
 
 func (m *Machine) migrate(r *field.Reader) ([]byte, error) {
-	slot := readSlot(r)
-	var names []string
-	for r.Len() > 0 {
-		names = append(names, string(r.Bytes()))
-	}
-	switch m.observeTime(); {
-	case r.Err() != nil:
-		return malformed.result(), nil
-	case m.backlog.bytes > outboxBytes/2: // Commands need the rest.
+	if m.observeTime(); m.backlog.bytes > outboxBytes/2 { // Commands need the rest.
 		return outboxFull.result(), nil
 	}
-	budget, err := stepKeys*keyCost, m.fireTimers()
-	for ; slot < route.Slots && err == nil; slot++ {
-		finished := true
-		for i := 0; i < len(names) && finished && err == nil && m.head.owns(slot); i++ {
-			finished, err = m.migrateSlot(slot, names[i], &budget)
+	if err := m.fireTimers(); err != nil {
+		return nil, err
+	}
+	for r.Len() > 0 {
+		name := string(r.Bytes())
+		p, err := m.progressOf(name)
+		if err != nil || r.Err() != nil {
+			return malformed.result(), err
 		}
-		if !finished {
-			break
+		if pending := route.Minus(m.head.owned, p.finished); len(pending) > 0 {
+			return field.AppendBool(done.result(), true), m.visitNext(name, p, pending[0])
 		}
 	}
-	return field.AppendUint(done.result(), slot), err
+	return field.AppendBool(done.result(), false), nil
 }
 
-// migrateSlot visits a slot's next keys, as far as a budget lasts.
-func (m *Machine) migrateSlot(slot route.Slot, name string, budget *int) (finished bool, _ error) {
-	p, err := progressOf(m, slot, name)
-	if *budget -= lookCost; err != nil || p.finished || *budget <= 0 {
-		return p.finished, err
+// visitNext visits the next keys of some slots.
+func (m *Machine) visitNext(migration string, p progress, slots route.Range) error {
+	from := slotValues(slots.First)
+	for _, next := range p.begun {
+		if slot := slotIn(next); slot == slots.First {
+			from = next
+		} else if slots.Has(slot) { // It has come by a move, and has its turn later.
+			slots.Last = slot - 1
+		}
 	}
 	var keys []string
-	p.finished, *budget = true, *budget-slotCost
-	err = m.scan(p.next, slotValues(slot+1), func(row, _ []byte) bool {
-		r := field.NewReader(row[3:]) // The space and the slot come first.
-		key, table := r.Bytes(), r.Bytes()
-		if *budget <= 0 && len(keys) > 0 {
-			p.finished = false
-			return false
+	rows, more := 0, progress{finished: []route.Range{slots}}
+	err := m.scan(from, slotValues(slots.Last+1), func(row, _ []byte) bool {
+		owner := field.NewReader(row[3:]) // The space and the slot come first.
+		if key := owner.Bytes(); len(keys) == 0 || keys[len(keys)-1] != string(key) {
+			keys = append(keys, string(key))
 		}
-		if *budget -= lookCost; len(table) > 0 && (len(keys) == 0 || keys[len(keys)-1] != string(key)) {
-			keys, *budget = append(keys, string(key)), *budget-keyCost
+		if rows++; len(keys) < stepKeys && rows < stepRows {
+			return true
 		}
-		return true
+		more.finished = route.Without(more.finished, route.Range{First: slotIn(row), Last: slots.Last})
+		more.begun = [][]byte{behindKey(keys[len(keys)-1])}
+		return false
 	})
 	for i := 0; i < len(keys) && err == nil; i++ {
-		if err = m.rules.Migration(m.begin(keys[i]), name); err == nil {
+		if err = m.rules.Migration(m.begin(keys[i]), migration); err == nil {
 			err = m.deliverLocal()
 		}
 	}
-	if err != nil {
-		return false, err
+	if more.visited = uint64(len(keys)); err != nil {
+		return err
 	}
-	row := field.AppendUint(field.AppendBool(nil, p.finished), p.visited+uint64(len(keys)))
-	if !p.finished {
-		row = append(row, after(valueSpace.of(keys[len(keys)-1]))...)
-	}
-	return p.finished, m.set(progressKey(slot, name), row)
+	return m.advance(migration, p, more)
 }
 
-// Migrated is how far a migration has come in the slots that a group serves.
+// behindKey returns a row that is above all of a key's, and below those of the next. It is longer than a slot's prefix, since a key's length ends below 0x80.
+func behindKey(key string) []byte { return after(valueSpace.of(key)) }
+
+// within returns the progress in some slots.
+func (p progress) within(slots []route.Range) progress {
+	p.finished = route.Common(p.finished, slots)
+	p.begun = slices.DeleteFunc(p.begun, func(next []byte) bool { return !covers(slots, slotIn(next)) })
+	return p
+}
+
+func covers(ranges []route.Range, slot route.Slot) bool {
+	return route.Covered(ranges, route.Range{First: slot, Last: slot})
+}
+
+// packMigrations appends, as one string, some slots and every migration's name and progress.
+func (m *Machine) packMigrations(b []byte, slots route.Range) ([]byte, error) {
+	all := appendRange(nil, slots)
+	err := m.scan(progressSpace.key(), after(progressSpace.key()), func(key, row []byte) bool {
+		all = field.AppendBytes(field.AppendBytes(all, key[1:]), row)
+		return true
+	})
+	return field.AppendBytes(b, all), err
+}
+
+func (m *Machine) unpackMigrations(baggage *field.Reader) error {
+	r := field.NewReader(baggage.Bytes())
+	slots, theirs := []route.Range{readRange(&r)}, map[string]progress{}
+	err := m.scan(progressSpace.key(), after(progressSpace.key()), func(key, _ []byte) bool {
+		theirs[string(key[1:])] = progress{}
+		return true
+	})
+	for r.Len() > 0 {
+		name, p := string(r.Bytes()), decodeProgress(r.Bytes()).within(slots)
+		p.visited = 0
+		theirs[name] = p
+	}
+	others := route.Minus([]route.Range{{Last: route.Slots - 1}}, slots)
+	for _, name := range slices.Sorted(maps.Keys(theirs)) {
+		ours, readErr := m.progressOf(name)
+		err = errors.Join(err, readErr, m.advance(name, ours.within(others), theirs[name]))
+	}
+	return err
+}
+
+// Migrated is how far a migration has come in a group.
 type Migrated struct {
-	// Finished are the slots whose keys are all visited, and Pending counts the others.
+	// Finished are the slots that it serves, and that need no more visits. Pending means that it serves others too.
 	Finished []route.Range
-	Pending  int
+	Pending  bool
 	Visited  uint64
 }
 
-// Migrated reads a replica's progress in each of some migrations, and the tenure for which that holds.
-func (db *DB) Migrated(group afloat.GroupID, founded int, migrations []string) (all []Migrated, tenure uint64, _ error) {
-	m := db.seriesOf(group).machine.Load()
-	if m == nil {
-		return nil, 0, ErrStaleTenure
-	}
-	from, err := m.view(false)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer from.close()
-	h := from.head
-	h.meet(group, uint64(founded))
-	all = make([]Migrated, len(migrations))
-	for i, name := range migrations {
-		for _, slots := range h.owned {
-			for slot := slots.First; slot <= slots.Last; slot++ {
-				p, err := progressOf(from.layers, slot, name)
-				if err != nil {
-					return nil, 0, err
-				}
-				all[i].add(slot, p)
-			}
-		}
-		all[i].Finished = slices.Clip(all[i].Finished)
-	}
-	return all, h.tenure, nil
-}
-
-func (d *Migrated) add(slot route.Slot, p progress) {
-	d.Visited += p.visited
-	switch last := len(d.Finished) - 1; {
-	case !p.finished:
-		d.Pending++
-	case last >= 0 && d.Finished[last].Last+1 == slot:
-		d.Finished[last].Last = slot
-	default:
-		d.Finished = append(d.Finished, route.Range{First: slot, Last: slot})
-	}
+func (m *Machine) migrated(migration string) (Migrated, error) {
+	p, err := m.progressOf(migration)
+	return Migrated{route.Common(p.finished, m.head.owned), m.head.founded == 0 || len(route.Minus(m.head.owned, p.finished)) > 0, p.visited}, err
 }

@@ -15,7 +15,7 @@ import (
 // A slot's values, timers, idempotency keys and undelivered messages move as rows. A group may hold such rows of slots that it does
 // not serve: before it is given them, while they are frozen, and until they are swept. None of those is read, fires, expires or is delivered.
 //
-// The baggage has the giver's time, last message's number and horizon, its marks for the slots, and where each of its feeds stands.
+// The baggage has the giver's time, last message's number and horizon, its marks for the slots, its switches and migrations, and where each of its feeds stands.
 
 // sweepRows is how many rows one sweep looks at. It decides what an entry does, so it is part of the format.
 const sweepRows = 1024
@@ -173,6 +173,9 @@ func (s store) Pass(cut uint64) uint64 {
 func (s store) Pack(slots route.Range) ([]byte, error) {
 	b := s.packMarks(s.head.pack(field.AppendUint(field.AppendUint(nil, s.head.time), s.head.seq)), slots)
 	b, packErr := s.packSwitches(b)
+	if packErr == nil {
+		b, packErr = s.packMigrations(b, slots)
+	}
 	if packErr != nil {
 		return nil, packErr
 	}
@@ -189,7 +192,7 @@ func (s store) Unpack(giver afloat.GroupID, baggage []byte) (err error) {
 	s.head.time, s.head.seq = max(s.head.time, r.Uint()), max(s.head.seq, r.Uint())
 	s.unpackAgeing(&r)
 	s.unpackMarks(&r)
-	err = s.unpackSwitches(&r)
+	err = errors.Join(s.unpackSwitches(&r), s.unpackMigrations(&r))
 	for r.Len() > 0 && err == nil {
 		err = s.unpackFeed(giver, &r)
 	}

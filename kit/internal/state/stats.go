@@ -55,15 +55,16 @@ func (m *Machine) setCursor(feed, consumer string, row []byte) error {
 // Stats is one replica at a glance. Its times are the group's, in nanoseconds since 1970.
 type Stats struct {
 	// Machine and Version say which state this describes.
-	Machine         *Machine
-	Version, Tenure uint64
-	Time            uint64
-	Runs            []uint64
+	Machine *Machine
+	Version uint64
+	Time    uint64
+	Runs    []uint64
 	// Queued messages of so many bytes wait in the outbox. The oldest was sent before OldestSent, which is [Never] if there is none.
 	Queued, QueuedBytes, OldestSent uint64
 	// NextTimer is no later than the first deadline, or is Never.
-	NextTimer uint64
-	Lags      []Lag
+	NextTimer  uint64
+	Lags       []Lag
+	Migrations []Migrated
 }
 
 // Lag is how many events a consumer has not handled, and how many of those are dropped. Oldest is the time of the first that is kept, or [Never].
@@ -72,8 +73,8 @@ type Lag struct {
 	Events, Lost, Oldest uint64
 }
 
-// Stats describes a replica. If that has not changed since the last stats, it returns those.
-func (db *DB) Stats(group afloat.GroupID, last Stats) (Stats, error) {
+// Stats describes a replica, and its progress in some migrations. If the replica has not changed since the last stats, it returns those.
+func (db *DB) Stats(group afloat.GroupID, migrations []string, last Stats) (Stats, error) {
 	m := db.seriesOf(group).machine.Load()
 	if m == nil {
 		return last, ErrStaleTenure
@@ -85,7 +86,7 @@ func (db *DB) Stats(group afloat.GroupID, last Stats) (Stats, error) {
 	}
 	defer m.account()
 	s := Stats{
-		Machine: m, Version: m.version, Tenure: m.head.tenure, Time: m.head.time, Runs: slices.Clone(m.runs),
+		Machine: m, Version: m.version, Time: m.head.time, Runs: slices.Clone(m.runs),
 		Queued: m.head.queued, QueuedBytes: uint64(m.backlog.bytes), OldestSent: m.backlog.oldest(), NextTimer: m.timers.next,
 	}
 	for consumer := range m.consumers {
@@ -94,6 +95,13 @@ func (db *DB) Stats(group afloat.GroupID, last Stats) (Stats, error) {
 			return last, err
 		}
 		s.Lags = append(s.Lags, lag)
+	}
+	for _, name := range migrations {
+		migrated, err := m.migrated(name)
+		if err != nil {
+			return last, err
+		}
+		s.Migrations = append(s.Migrations, migrated)
 	}
 	return s, nil
 }
