@@ -12,6 +12,7 @@ The stages are those of `FAULTS=none one-machine.sh`: floor, found, fill, traffi
 | run | machines | cores | minutes | core-hours |
 |---|---|---|---|---|
 | the question | 30 hosts of one core, a generator of four, an operator of two | 36 | 30 | 18 |
+| the same machines then rehearse the second question's faults: a power cut, a zone back and forward, and a blackout | the same | 36 | 12 | 7 |
 | a check of each mend | 10 hosts, a generator, an operator | 16 | 25 | 7 |
 
 ## Second: does the code keep its promises with 600 hosts, 4,000 groups, 3 TB and 150,000 writes a second, through a rollout and a blackout with dead machines?
@@ -28,6 +29,8 @@ It takes 55 to 70 minutes, or 630 to 800 core-hours. The last one cost 614, of w
 
 `cluster-file.sh` deals hosts to zones in turn. So give it the 475 addresses, and then the first 125 again: the two hosts of a machine then share a zone, and no cell.
 Each host needs its own `RESULTS` and `STORES`. The second store does not fit the volume that loses unsynced writes, so the power cuts of hosts 476 to 600 are only kills and reboots.
+
+Both runs also ask where the time goes. Each machine's disk, network and processor are measured first, so that each phase has a limit to stand beside, and each machine is sampled throughout.
 
 ## What the scripts can do
 

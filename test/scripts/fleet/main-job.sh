@@ -6,8 +6,9 @@
 #   REST_SECONDS         the length of each measurement at rest (60)
 #   DEAD                 the hosts that stay dead, such as 7,13, for the operator's stages (none)
 #   STAGE_SECONDS        how long a stage may take, after which it is ended and fails (1500)
-# Each stage adds its name and exit status to RESULTS/stages when it ends, so it may be run in the background.
+# Each stage adds when it began and ended, its name and its exit status to RESULTS/stages when it ends, so it may be run in the background.
 # Run the stages in this order, each on the machines that it names, as one-machine.sh does. One that fails can be run again.
+#   hardware ID    each host's, all at once: measures what its machine can do
 #   floor ID       each host's: serves as the floor
 #   traffic floor  each generator's
 #   measure floor  the operator's
@@ -18,6 +19,7 @@
 #   evacuate       the operator's, likewise: replaces their replicas, and leaves them in the fleet
 #   fill NAME      each generator's, under a name of its own
 #   traffic fleet  each generator's
+#   profile ID     any host's, if wanted: profiles its processor time from now on, into a file for each 20 s
 #   forward        the operator's, as are all that name no other. For the latency of a rollout alone, go on with commit and read-back.
 #   power-cuts     announces them. Cut the power now, and start those hosts again.
 #   back           waits until all is well. Then the canary and the rest of its zone go back, and forward again.
@@ -37,9 +39,10 @@ set -eu
 [ $# -ge 1 ] || { echo "usage: $0 STAGE" >&2; exit 2; }
 mkdir -p "$RESULTS" "$STORES"
 if [ -z "${STAGE_IS_TIMED:-}" ]; then
+	began=$EPOCHREALTIME
 	STAGE_IS_TIMED=1 timeout "${STAGE_SECONDS:-1500}" "$0" "$@" && ended=0 || ended=$?
 	((ended != 124)) || echo "$0: $* has hung" >&2
-	echo "$* $ended" >>"$RESULTS/stages"
+	echo "$began $EPOCHREALTIME $* $ended" >>"$RESULTS/stages"
 	exit $ended
 fi
 cd "$(dirname "$0")"
@@ -61,17 +64,32 @@ helper() {
 	echo "$! $(birth $!)" >"$RESULTS/$1.helper"
 }
 
+admin() { jq -r ".hosts[$1 - 1].admin // empty" "$CLUSTER"; }
+
+# watch starts the probes of a machine, and of the given host on it.
+watch() {
+	helper stalls ./stalls.py ${1:+"$STORES" "$CLUSTER" "$1"}
+	# shellcheck disable=SC2046 # a spare has no address in the cluster file
+	helper machine.tsv ./machine.py "$STORES" $([ $# -eq 0 ] || admin "$1")
+}
+
+profiles() {
+	while sleep 1; do curl -fsS -o "$RESULTS/cpu-$EPOCHSECONDS.pprof" "http://$1/debug/pprof/profile?seconds=20" || true; done
+}
+
 case $1 in
+hardware) ./hardware.py "$STORES" "$CLUSTER" "$2" | tee "$RESULTS/hardware.json" | grep . ;;
+profile) helper profiles profiles "$(admin "$2")" ;;
 floor)
 	rm -f "$RESULTS/cellfloor.log"
 	helper cellfloor env GODEBUG=asyncpreemptoff=1 "$BIN/cellfloor" -cluster "$CLUSTER" -id "$2" -data "$STORES"
 	until [ -s "$RESULTS/cellfloor.log" ] || ((SECONDS > 60)); do sleep 0.2; done
-	helper stalls ./stalls.py "$STORES" "$CLUSTER" "$2"
+	watch "$2"
 	grep -q serving "$RESULTS/cellfloor.log" || { echo "$0: the floor does not serve; see cellfloor.log on each host of its cell" >&2 && exit 1; }
 	;;
 traffic)
 	./load.sh traffic "$2" $((share * ${WRITES_PER_HOST:-250}))
-	helper stalls ./stalls.py
+	watch
 	./load.sh await "$2"
 	;;
 measure) ./drive.sh "wait:warm-up:$((rest / 6))" "wait:$2:$rest" wait:set-up:0 ;;
@@ -79,15 +97,17 @@ end) ./load.sh stop "$2" ;;
 start)
 	dismiss cellfloor
 	./host.sh "$2" reboot start
-	helper stalls ./stalls.py "$STORES" "$CLUSTER" "$2"
+	watch "$2"
 	;;
 found)
+	watch
 	helper samples.jsonl ./usage.py sample "$CLUSTER" $((rest / 6))
 	./drive.sh init healthy
 	;;
 evacuate) ./drive.sh evacuate healthy ;;
 accept) ./drive.sh "accept:$2" ;;
 fill) # Each value is written twice, so that each host has a long log, as it would in service.
+	watch
 	for load in first-pass ballast; do
 		./load.sh ballast $load $((share * ${VALUES_MB:-2750} / 5)) --name "$2" # Five hosts hold each value.
 		./load.sh await $load
@@ -106,7 +126,7 @@ read-back)
 	jq -es 'all(.checks | .answers > 0 and .wrong + .unread == 0)' "$RESULTS"/{fleet,ballast}.json
 	;;
 finish)
-	for name in cellfloor stalls samples.jsonl; do dismiss $name; done
+	for name in cellfloor stalls machine.tsv profiles samples.jsonl; do dismiss $name; done
 	for home in "$STORES"/host-*; do [ ! -e "$home" ] || ./host.sh "${home##*-}" reboot; done
 	;;
 *) echo "$0: no stage $1" >&2 && exit 2 ;;

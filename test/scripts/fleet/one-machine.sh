@@ -36,6 +36,7 @@ trap finish EXIT
 
 # shellcheck disable=SC2046 # each address is a word
 ./cluster-file.sh small $((hosts * 20 / 3)) $(yes 127.0.0.1 | head -n "$hosts") >"$CLUSTER"
+HARDWARE_SECONDS=0.2 on_hosts hardware
 on_hosts floor
 on_generators traffic floor
 on operator measure floor
@@ -48,6 +49,7 @@ for id in ${dead//,/ }; do on "host-$id" finish; done
 [ -z "$dead" ] || on operator evacuate
 side_by_side generator fill 1 2
 on_generators traffic fleet
+on host-2 profile 2
 on operator forward
 
 # shellcheck disable=SC2046 # each id is a word
