@@ -114,7 +114,7 @@ fill) # Each value is written twice, so that each host has a long log, as it wou
 		[ $load = ballast ] || ./load.sh abandon $load
 	done
 	;;
-forward) ./drive.sh "wait:warm-up:$((rest / 6))" "wait:rest-v1:$rest" forward "wait:rest-mirrored:$((rest / 2))" ;;
+forward) ./drive.sh healthy "wait:warm-up:$((rest / 6))" "wait:rest-v1:$rest" forward "wait:rest-mirrored:$((rest / 2))" ;;
 power-cuts | lost-machine | blackout) ./drive.sh "wait:$1:0" ;;
 back) ./drive.sh healthy back-wave back-wave forward ;;
 repair) ./drive.sh "repair:$2" healthy forward ;; # The spare has come up on the old release.

@@ -4,7 +4,7 @@
 report.py RESULTS OUT   RESULTS has a folder for each machine. BIN, in the environment, is the folder with the run's afloat.
 If some machines had two hosts, give each host a folder, and say in MACHINES how many machines there were.
 
-It writes fleet.json and fleet.svg into OUT, and pauses.tsv, which has each long pause with the stalls around it. It prints tables of the rest.
+It writes fleet.json and fleet.svg into OUT, and pauses.tsv, which has each long pause with the stalls around it. It prints tables of the rest, and then those of where.py.
 """
 import bisect
 import collections
@@ -16,6 +16,9 @@ import statistics
 import subprocess
 import sys
 import tempfile
+
+import where
+from where import table
 
 FAULTY = {"power-cuts", "lost-machine", "repair"}
 ROLLING = {"forward", "back", "forward-again", "commit"}
@@ -80,12 +83,6 @@ def longest_pause(seconds):
     return round(max(s["longest_pause_ms"] for s in seconds))
 
 
-def table(heading, rows):
-    print("\n|", " | ".join(heading), "|\n" + "|---" * len(heading) + "|")
-    for row in rows:
-        print("|", " | ".join(cell if isinstance(cell, str) else f"{cell:,}" for cell in row), "|")
-
-
 def median_generators(results, phases):
     """Returns the median, over the generators, of each phase's p99. A generator on a starved machine hardly moves that."""
     p99s = collections.defaultdict(list)
@@ -93,21 +90,6 @@ def median_generators(results, phases):
         for name, seconds in phases.split(json.loads(file.read_text())["seconds"]).items():
             p99s[name].append(percentile(seconds, 99))
     return {name: statistics.median_high(values) for name, values in p99s.items()}
-
-
-def host_times(log):
-    """Returns each step that has rolled hosts, with the seconds from each host's first check until it was done."""
-    steps = []
-    for text in re.split(r"^== ", log.read_text(), flags=re.M)[1:]:
-        began, took = {}, {}
-        for hours, minutes, seconds, host, phase in re.findall(r"^(\d\d):(\d\d):(\d\d) host (\d+): ([\w-]+)", text, re.M):
-            now = int(hours) * 3600 + int(minutes) * 60 + int(seconds)
-            began.setdefault(host, now)
-            if phase == "done":
-                took[host] = (now - began[host]) % 86400
-        if took:
-            steps.append((text.split()[0], list(took.values())))
-    return steps
 
 
 def stalls_of(machine):
@@ -129,11 +111,11 @@ def long_pauses(results, operator, phases):
     for (second, cell), seen in sorted(pauses.items()):
         pause, generator, median, own = max(seen)
         longest = {}
-        for where, stalls in [("", own), *((f" on {host}", hosts.get(host, [])) for host in cell)]:
+        for place, stalls in [("", own), *((f" on {host}", hosts.get(host, [])) for host in cell)]:
             for at, what, ms in stalls:
                 if at < second + 1 and at + ms / 1000 > second - pause / 1000:
-                    longest[what] = max(longest.get(what, (0, "")), (ms, where))
-        stalls = ", ".join(f"{what} {ms}{where}" for what, (ms, where) in sorted(longest.items()))
+                    longest[what] = max(longest.get(what, (0, "")), (ms, place))
+        stalls = ", ".join(f"{what} {ms}{place}" for what, (ms, place) in sorted(longest.items()))
         yield Pause(second, phases.at(second), f"{cell[0]} to {cell[-1]}", pause, generator, round(median), len(seen), stalls)
 
 
@@ -170,15 +152,15 @@ def main(results, out):
     phases, directory = Phases(operator / "steps.tsv"), json.loads((operator / "directory.json").read_text())
     floor, fleet, ballast = (merged(results.glob(f"*/{name}.json")) for name in ("floor", "fleet", "ballast*"))
     during = {"floor": phases.split(floor["seconds"])["floor"]} | phases.split(fleet["seconds"])
-    times, medians = host_times(operator / "rollout.log"), median_generators(results, phases)
+    run, medians = where.Run(results), median_generators(results, phases)
 
-    table(["phase", "seconds", "writes/s", "p50", "p99", "p99.9", "median generator's p99", "worst 10 s p99", "longest pause", "failed"], (
-        [name, len(seconds), sum(s["writes"] for s in seconds) // len(seconds), *(percentile(seconds, p) for p in (50, 99, 99.9)),
+    table(["phase", "seconds", "writes/s", "p50", "p90", "p99", "p99.9", "median generator's p99", "worst 10 s p99", "longest pause", "failed"], (
+        [name, len(seconds), sum(s["writes"] for s in seconds) // len(seconds), *(percentile(seconds, p) for p in (50, 90, 99, 99.9)),
          medians[name], worst_window(seconds), longest_pause(seconds), sum(s["failed"] for s in seconds)] for name, seconds in during.items()))
-    table(["step", "hosts", "median host, s", "slowest host, s"], ([step, len(took), statistics.median(took), max(took)] for step, took in times))
     table(["load", "generators", "answers", "wrong", "keys read back", "unread"], (
         [name, r["generators"], *(r["checks"][count] for count in ("answers", "wrong", "read_back", "unread"))]
         for name, r in (("floor", floor), ("traffic", fleet), ("ballast", ballast))))
+    where.print_all(run)
     with open(out / "pauses.tsv", "w") as file:
         for row in (Pause._fields, *long_pauses(results, operator, phases)):
             print(*row, sep="\t", file=file)
@@ -199,7 +181,7 @@ def main(results, out):
         "rollout_worst_10s_p99_ms": max(worst_window(measured[name]) for name in ROLLING & measured.keys()),
         "longest_pause_without_faults_ms": max(longest_pause(measured[name]) for name in measured.keys() - FAULTY),
         "longest_pause_ms": longest_pause(whole),
-        "slowest_migration_s": max(max(took) for _, took in times),
+        "slowest_migration_s": max(v.steps[-1].ended - v.steps[0].began for visits in run.rollouts.values() for v in visits),
         "blackout_s": blackout_seconds(results, operator / "steps.tsv"),
     }
     (out / "fleet.json").write_text(json.dumps(record, indent=2) + "\n")
