@@ -21,6 +21,16 @@ func Aligned(buf *[]byte, size int, offset int64) []byte {
 	return (*buf)[skip:skip]
 }
 
+// ForOneReading returns a buffer for so many bytes at an offset of a file, which nobody is going to read again soon. If they are many, and
+// not cached, [OS] reads them past the page cache where it can. To fill that cache and to empty it again is nearly half the cost of a restore.
+func ForOneReading(size int, offset int64) []byte {
+	if size < directBytes {
+		return make([]byte, size)
+	}
+	buf := make([]byte, size+PageBytes)
+	return buf[misalignment(buf, offset):][:size:size]
+}
+
 // misalignment returns how much further on b would have to start to be aligned with an offset.
 func misalignment(b []byte, offset int64) int {
 	return int((uintptr(offset) - uintptr(unsafe.Pointer(unsafe.SliceData(b)))) % PageBytes)

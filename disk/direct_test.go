@@ -2,6 +2,8 @@ package disk_test
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -52,5 +54,32 @@ func TestAFileThatIsOpenForReadingTakesNoAlignedWrite(t *testing.T) {
 	_, err = f.WriteAt(disk.Aligned(new([]byte), 1<<20, 0)[:1<<20], 0)
 	if size, _ := f.Size(); err == nil || size != 0 {
 		t.Fatalf("the write gave %v, and the file has %d bytes", err, size)
+	}
+}
+
+func TestAReadPastTheCacheGivesWhatAnyOtherWould(t *testing.T) {
+	source, path := rand.NewChaCha8([32]byte{}), filepath.Join(t.TempDir(), "file")
+	rng, want := rand.New(source), make([]byte, 2<<20+5)
+	_, _ = source.Read(want)
+	if err := disk.ReplaceFile(disk.OS(), path, want); err != nil {
+		t.Fatal(err)
+	}
+	f, err := disk.OS().Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	for i := range 60 {
+		if i%3 > 0 {
+			if err := f.Evict(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		size, offset := 1+rng.IntN(1<<20), rng.IntN(len(want)+disk.PageBytes)
+		got, rest := disk.ForOneReading(size, int64(offset)), want[min(offset, len(want)):]
+		n, err := f.ReadAt(got, int64(offset))
+		if !bytes.Equal(got[:n], rest[:min(size, len(rest))]) || (err != nil) != (n < size) || err != nil && !errors.Is(err, io.EOF) {
+			t.Fatalf("%d bytes at %d gave %d that are wrong, or the wrong error: %v", size, offset, n, err)
+		}
 	}
 }

@@ -115,7 +115,7 @@ func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
 	if from == to || !f.writable {
 		return f.File.WriteAt(b, offset)
 	}
-	direct := openDirect(f.File)
+	direct := openDirect(f.File, os.O_WRONLY)
 	if direct == nil {
 		return f.File.WriteAt(b, offset)
 	}

@@ -14,12 +14,12 @@ func (f *osFile) Sync() error { return syncBy(unix.SYS_FDATASYNC, "fdatasync", f
 
 func syncDir(f *os.File) error { return syncBy(unix.SYS_FSYNC, "sync", f) }
 
-// openDirect opens a file again, whatever its name is by now, to be written past
+// openDirect opens a file again, whatever its name is by now, to be read or written past
 // the page cache. It returns nil if the system will not.
-func openDirect(f *os.File) (direct *os.File) {
+func openDirect(f *os.File, access int) (direct *os.File) {
 	if raw, err := f.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			direct, _ = os.OpenFile(fmt.Sprint("/proc/self/fd/", fd), os.O_WRONLY|unix.O_DIRECT, 0)
+			direct, _ = os.OpenFile(fmt.Sprint("/proc/self/fd/", fd), access|unix.O_DIRECT, 0)
 		})
 	}
 	return direct

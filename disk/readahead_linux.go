@@ -51,7 +51,35 @@ func (f *osFile) Evict() error {
 
 // ReadAt gives the disk one piece at a time, so that the log can get in between.
 func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
-	return inPieces(p, offset, readAheadBytes, f.readPiece)
+	done := f.readDirect(p, offset)
+	n, err := inPieces(p[done:], offset+int64(done), readAheadBytes, f.readPiece)
+	return done + n, err
+}
+
+// readDirect reads as much as it can of a buffer from [ForOneReading] past the page cache, unless that has the bytes. Any error is left to the plain read.
+func (f *osFile) readDirect(p []byte, offset int64) (done int) {
+	from, to := directPart(p, offset)
+	if from == 0 || f.writable { // At the start of a page, any large buffer is aligned.
+		return 0
+	}
+	if done, _ = f.File.ReadAt(p[:from], offset); done < from || f.readCached(p[from:][:PageBytes], offset+int64(from)) > 0 {
+		return done
+	}
+	direct := openDirect(f.File, os.O_RDONLY)
+	if direct == nil {
+		return done
+	}
+	defer direct.Close()
+	n, _ := inPieces(p[from:to], offset+int64(from), readAheadBytes, direct.ReadAt)
+	return from + n
+}
+
+// readCached reads what the page cache has at an offset.
+func (f *osFile) readCached(p []byte, offset int64) (n int) {
+	if raw, err := f.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { n, _ = unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT) })
+	}
+	return max(n, 0)
 }
 
 // readPiece costs one system call if the bytes are cached. If not, a small read may fetch some more.

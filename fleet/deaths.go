@@ -140,12 +140,16 @@ func (j *hostJob) diedInRestart(ctx context.Context, failure error) bool {
 	return silent && j.survives(ctx, alone, j.report, failure)
 }
 
-// wavesPastDead returns the waves that can run now, which are the planned ones unless a host has died. If all hosts that are left are held up,
+// upsetWaves reports whether the waves may no longer be as they would be planned now.
+func (d *deaths) upsetWaves() bool {
+	d.Lock()
+	defer d.Unlock()
+	return d.cause != nil
+}
+
+// wavesPastDead returns the waves that can run now that a host has died. If all hosts that are left are held up,
 // it waits for the dead to return or to be replaced. It returns no waves once every host is done.
-func (r *roller) wavesPastDead(ctx context.Context, planned [][]afloat.HostID) (waves [][]afloat.HostID, err error) {
-	if r.deaths.cause == nil {
-		return planned, nil
-	}
+func (r *roller) wavesPastDead(ctx context.Context) (waves [][]afloat.HostID, err error) {
 	for began := time.Now(); ; {
 		waves, awaited, err := r.attendToDead(ctx)
 		if err != nil {

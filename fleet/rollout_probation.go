@@ -20,7 +20,7 @@ const (
 	canaryEntries = 1000
 	canaryTime    = 2 * time.Second
 
-	// A host hashes one replica at a time, or several that have less than this many bytes together.
+	// A host hashes two replicas at a time, so that one goes on while the other waits for its slowest peer, or more that have less than this many bytes together.
 	// More at once would take all of its processors, and those of its peers, from the writes.
 	hashedBytes = 2 << 20
 	// Most of a small group's time goes to waiting for its followers, so a host with thousands has more in hand. See sharesOf.
@@ -129,6 +129,7 @@ func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placeme
 		} else if lead != nil {
 			bytes = lead.bytesToHash(least)
 		}
+		bytes = min(bytes, hashedBytes/2)
 		if err := cmp.Or(j.paused(), room.Acquire(ctx, bytes)); err != nil {
 			work.Go(func() error { return err })
 			break

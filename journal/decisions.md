@@ -203,3 +203,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [What is left of a rollout's p99](design/a-rollouts-tail.md), and a slow mirror that never switched.
 - [One sync for a write: a copy of the batch beside the log](design/one-sync.md).
 - [A large host's snapshots are read once](design/one-reading-of-a-large-host.md).
+- [A wave does not wait for its slowest tenth](design/stragglers.md).

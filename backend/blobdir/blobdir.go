@@ -223,7 +223,7 @@ func (d *Dir) readChunk(blob backend.BlobID, n, chunks int) ([]byte, error) {
 		return nil, err
 	}
 	if length := binary.LittleEndian.Uint32(header[4:]); length > 0 && length <= backend.ChunkBytes {
-		chunk := make([]byte, length)
+		chunk := disk.ForOneReading(int(length), int64(n)*slotBytes+headerBytes)
 		if read, err := f.ReadAt(chunk, int64(n)*slotBytes+headerBytes); read < len(chunk) {
 			return nil, err
 		}

@@ -1,0 +1,163 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Among a hundred machines one is always several times as slow as the rest. If each wave waited for its last host, a rollout would take as long
+// as if all were that slow. So going forward without a soak, the next wave begins when all but a tenth of this one are done. A host
+// that shares a group with one of those stragglers waits for it. So the hosts in hand never share a group, and the claim names them all.
+// See journal/design/stragglers.md.
+
+// stragglerShare is how many hosts a wave must have for each that it may leave behind.
+const stragglerShare = 10
+
+// crew has the hosts whose waves have begun, and whose turns have not ended.
+type crew struct {
+	jobs  errgroup.Group
+	slots chan struct{} // one for each host that counts against the limit
+
+	mu    sync.Mutex
+	turns map[afloat.HostID]*turn
+}
+
+// turn is one host's place in a crew.
+type turn struct {
+	job *hostJob
+	// after has the turns of its peers that had not ended when its wave began.
+	after []*turn
+	// inHand means that it waits for none of those any more. It is under the crew's lock.
+	inHand bool
+	// heldUp means that a dead host has put it off. It may be read once ended is closed.
+	heldUp bool
+	ended  chan struct{}
+}
+
+func newCrew(limit int) *crew {
+	return &crew{slots: make(chan struct{}, limit), turns: map[afloat.HostID]*turn{}}
+}
+
+// admit gives each host of a wave a turn.
+func (c *crew) admit(r *roller, wave []afloat.HostID) (turns []*turn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, id := range wave {
+		t := &turn{job: r.jobFor(id), ended: make(chan struct{})}
+		for _, peer := range t.job.circle {
+			if c.turns[peer] != nil {
+				t.after = append(t.after, c.turns[peer])
+			}
+		}
+		t.inHand, turns = len(t.after) == 0, append(turns, t)
+	}
+	for _, t := range turns {
+		c.turns[t.job.id] = t
+	}
+	return turns
+}
+
+// claimed returns the hosts that may be restarted now.
+func (c *crew) claimed() []afloat.HostID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.turns)), func(id afloat.HostID) bool { return !c.turns[id].inHand })
+}
+
+func (c *crew) end(t *turn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.turns, t.job.id)
+	close(t.ended)
+}
+
+// runWave claims the first of some waves, and takes its hosts through their steps. Unless it leaves stragglers, it
+// returns once the whole crew is done, with the hosts of that wave that no dead one has held up.
+func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afloat.HostID) (taken []afloat.HostID, err error) {
+	turns, next := c.admit(r, waves[0]), slices.Concat(waves[1:min(2, len(waves))]...)
+	err = r.beat(ctx, func(claim *Claim) { claim.Wave, claim.Waves, claim.Hosts = number, number-1+len(waves), c.claimed() })
+	if err != nil {
+		return nil, err
+	}
+	r.emit(Event{Phase: PhaseWave, Detail: listed("host", waves[0])})
+	ended, begun, unhindered := make(chan struct{}, len(turns)), 0, next
+	for _, t := range turns {
+		if len(t.after) > 0 {
+			unhindered = except(unhindered, t.job.circle...)
+			c.jobs.Go(func() error { return r.takeLateTurn(ctx, c, t, next) })
+			continue
+		}
+		c.slots <- struct{}{}
+		begun++
+		c.jobs.Go(func() error {
+			defer func() { ended <- struct{}{} }()
+			return r.takeTurn(ctx, c, t)
+		})
+	}
+	r.snapshotAhead(ctx, unhindered)
+	if r.course.action == actionForward && r.Soak == 0 && r.Limit > 1 && len(next) > 0 && begun >= stragglerShare {
+		for range begun - begun/stragglerShare {
+			<-ended
+		}
+		if r.interrupted() == nil {
+			return nil, nil
+		}
+	}
+	err = c.jobs.Wait()
+	for _, t := range turns {
+		if !t.heldUp {
+			taken = append(taken, t.job.id)
+		}
+	}
+	return taken, err
+}
+
+// takeTurn needs a slot, and gives it back. One host's failure starts no other, but cancels none: a restart is seen through.
+func (r *roller) takeTurn(ctx context.Context, c *crew, t *turn) error {
+	defer c.end(t)
+	leaveSlot, id := sync.OnceFunc(func() { <-c.slots }), t.job.id
+	defer leaveSlot()
+	if t.job.leaveSlot = leaveSlot; r.Limit == 1 { // One host at a time means that the next begins only once this one is done.
+		t.job.leaveSlot = func() {}
+	}
+	err := t.job.roll(ctx)
+	if t.heldUp = errors.Is(err, errHeldUp); t.heldUp {
+		r.emit(Event{Host: id, Phase: PhasePassedOver, Detail: err.Error()})
+		return nil
+	}
+	if r.passOver(ctx, id, err) || err == nil || errors.Is(err, errAnotherFailed) {
+		return nil
+	}
+	r.failing.Store(true)
+	return err
+}
+
+// takeLateTurn is for a host whose peers have straggled. If one of those is held up, so is this host, and both are planned anew.
+func (r *roller) takeLateTurn(ctx context.Context, c *crew, t *turn, next []afloat.HostID) error {
+	for _, earlier := range t.after {
+		<-earlier.ended
+		t.heldUp = t.heldUp || earlier.heldUp
+	}
+	if t.heldUp || r.failing.Load() {
+		c.end(t)
+		return nil
+	}
+	c.mu.Lock()
+	t.inHand = true
+	c.mu.Unlock()
+	if err := r.beat(ctx, func(claim *Claim) { claim.Hosts = c.claimed() }); err != nil {
+		r.failing.Store(true)
+		c.end(t)
+		return err
+	}
+	c.slots <- struct{}{}
+	r.snapshotAhead(ctx, slices.DeleteFunc(slices.Clone(next), func(id afloat.HostID) bool { return !slices.Contains(t.job.circle, id) }))
+	return r.takeTurn(ctx, c, t)
+}
