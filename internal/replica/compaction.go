@@ -44,6 +44,7 @@ type compaction struct {
 	marks []mark
 	// expendable is an index up to which the log may go, once a snapshot covers it.
 	expendable uint64
+	archiving
 
 	// Only the state machine knows what a delete has freed. To weigh its state is to
 	// have it write a snapshot that is counted, and not stored.
@@ -123,7 +124,7 @@ func (r *replica) countLog(entries []backend.Entry) {
 // snapshot goes as new entries come, and adds nothing to the log at its longest.
 func (r *replica) ageLog() {
 	keep := r.keepBytes()
-	for len(r.marks) > 1 && r.logBytes-r.marks[1].bytes >= keep {
+	for len(r.marks) > 1 && r.logBytes-r.marks[1].bytes >= keep && !r.keepsForArchive(r.marks[1], keep) {
 		r.marks = r.marks[1:]
 		r.expendable = max(r.expendable, r.marks[0].index)
 	}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// This file is a replica's part in a continuous archive: it says where its log ends, keeps the log that the archive lacks, and lets that be read.
+
+const (
+	// A replica keeps up to archiveKeepBytes of log beyond the usual for the archive, and less on a disk that is filling.
+	archiveKeepBytes = 256 << 20
+	// No replica keeps any once the archive has stored nothing for archivePatience.
+	archivePatience = 5 * time.Minute
+)
+
+// ErrNotInLog means that a log does not go through some position: it was cut there, or has another entry.
+var ErrNotInLog = errors.New("the replica's log does not have that entry")
+
+// archiving is what a replica knows of the archive.
+type archiving struct {
+	// commitAtPause is its commit index at the last call of LogEnds. The archive has all up to archived.
+	commitAtPause, archived uint64
+}
+
+// LogEnds describes the log of each replica that takes part in its group. The first call has all of them keep their logs for the archive.
+func (s *Shard) LogEnds() []status.LogEnd {
+	if s.keepsForArchiveUntil == 0 {
+		s.keepsForArchiveUntil = s.host.Now + archivePatience
+	}
+	ends := make([]status.LogEnd, 0, len(s.ordered))
+	for _, r := range s.ordered {
+		if r.commitAtPause = r.node.Commit(); r.alive() && !r.node.Withdrawn() && !r.node.Empty() {
+			end := r.node.LogEnd()
+			end.Trusted = r.trustedByArchive() == nil
+			ends = append(ends, end)
+		}
+	}
+	return ends
+}
+
+// Archived says that the archive has all that was committed at the last call of LogEnds.
+func (s *Shard) Archived() {
+	s.keepsForArchiveUntil = s.host.Now + archivePatience
+	for _, r := range s.ordered {
+		r.archived = r.commitAtPause
+	}
+}
+
+// keepsForArchive reports whether the log before a mark must stay, though the usual amount follows it.
+func (r *replica) keepsForArchive(m mark, usualBytes int64) bool {
+	s := r.shard
+	return s.host.Now < s.keepsForArchiveUntil && m.index > r.archived && float64(r.logBytes-m.bytes-usualBytes) < archiveKeepBytes*(1-s.space.Pressure)
+}
+
+func (r *replica) trustedByArchive() error {
+	switch {
+	case r.stopped() != nil:
+		return r.refusal()
+	case r.onProbation:
+		return ErrProbation
+	case r.node.Standing() == backend.Stale:
+		return fmt.Errorf("the replica is stale: %w", ErrUnavailable)
+	}
+	return nil
+}
+
+// AwaitLog waits until the entry at last is committed and in the store, and checks that the log leads there from after.
+// If some other entry is committed in the place of last, the error is [ErrOverwritten].
+func AwaitLog(history backend.Incarnation, after, last backend.Position) Task {
+	var read readIndex
+	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+		n := r.node
+		if err := r.trustedByArchive(); err != nil {
+			return raft.Waiting, err
+		}
+		switch end := n.LastPosition(); {
+		case n.Incarnation() != history || last.Index+1 < n.First():
+			return raft.Waiting, ErrNotInLog
+		case !n.Holds(last) && (n.Commit() >= last.Index || n.Commit() == end.Index && end.Term > last.Term):
+			return raft.Waiting, ErrOverwritten
+		case n.Commit() < last.Index && !n.Leads(): // A follower of a quiet group hears of a commit only with the next heartbeat.
+			_, err := read.await(r)
+			return raft.Waiting, err
+		case n.Stored() < last.Index:
+			return raft.Waiting, nil
+		case !n.Holds(after):
+			return raft.Waiting, ErrNotInLog
+		}
+		return raft.Done, nil
+	}}
+}
+
+// ErrOverwritten means that an entry was never committed.
+var ErrOverwritten = errors.New("a later leader has overwritten that entry")

@@ -1,0 +1,109 @@
+package afloat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// This file has what a continuous archive needs of a host. Package fleet builds one on it.
+
+// LogEnd is where a replica's log ended during a [Pause].
+type LogEnd = status.LogEnd
+
+var (
+	// ErrNotInLog means that a replica's log has been cut behind the given position, or has another entry there.
+	ErrNotInLog = replica.ErrNotInLog
+
+	errPauseLapsed = errors.New("afloat: the pause has ended by itself")
+)
+
+// Pause is a short time in which a host's replicas append and acknowledge nothing new.
+//
+// If some hosts are paused at one instant, take for each group an end that [LogEnd.HasAllCommitted]. Those logs have all that was committed before
+// that instant, and nothing that was proposed after it. So once their last entries are committed too, they are a consistent cut for any application.
+type Pause struct {
+	host    *Host
+	limit   *time.Timer
+	resumed chan struct{}
+	noting  sync.WaitGroup
+	ends    [][]LogEnd
+}
+
+// Pause returns once the host is paused. It goes on at [Pause.Resume], or by itself after limit, or after half an election timeout if that is less.
+func (h *Host) Pause(limit time.Duration) (*Pause, error) {
+	p := &Pause{host: h, resumed: make(chan struct{}), ends: make([][]LogEnd, len(h.loops))}
+	p.limit = time.AfterFunc(min(limit, h.config.ElectionTimeout/2), func() { close(p.resumed) })
+	paused := make(chan struct{}, len(h.loops))
+	p.noting.Add(len(h.loops))
+	for i, l := range h.loops {
+		l.post(func() { // This is the one call that blocks a round.
+			paused <- struct{}{}
+			p.ends[i] = l.shard.LogEnds()
+			p.noting.Done()
+			<-p.resumed
+		})
+	}
+	for range h.loops {
+		select {
+		case <-paused:
+		case <-p.resumed:
+			return nil, errPauseLapsed
+		}
+	}
+	return p, nil
+}
+
+// Resume ends the pause, and returns where each replica's log has ended throughout. It fails if the pause had ended before.
+func (p *Pause) Resume() ([]LogEnd, error) {
+	if !p.limit.Stop() {
+		return nil, errPauseLapsed
+	}
+	close(p.resumed)
+	p.noting.Wait()
+	return slices.Concat(p.ends...), nil
+}
+
+// Archived says that an archive has all that was committed during this pause, which must be the host's last. Until then replicas keep that log,
+// beyond what they usually keep: up to 256 MiB each, less on a disk that is filling, and none once this has not been called for five minutes.
+func (p *Pause) Archived(ctx context.Context) error {
+	return p.host.eachShard(ctx, (*replica.Shard).Archived)
+}
+
+// ReadLog waits until the entry at last is committed, and then gives take all entries from after up to there, in order and about a MiB at a time.
+// It fails if last is overwritten, and on a replica that is stale, has diverged or is on probation. After a failure, what take was given still holds.
+func (g *Group) ReadLog(ctx context.Context, history Incarnation, after, last backend.Position, take func([]backend.Entry) error) error {
+	const pageBytes = 1 << 20
+	for {
+		// This is checked again for each page, and after it is read, since the replica may be replaced meanwhile.
+		check := func() error { return g.run(ctx, replica.AwaitLog(history, after, last)) }
+		err := check()
+		if err == nil && after.Index >= last.Index {
+			return nil
+		}
+		var entries []backend.Entry
+		if err == nil {
+			entries, err = g.loop.host.store.Entries(g.id, after.Index+1, last.Index, pageBytes)
+		}
+		if err == nil {
+			err = check()
+		}
+		if err == nil {
+			err = take(entries)
+		}
+		if err != nil {
+			return fmt.Errorf("afloat: read the log of group %d from entry %d to %d: %w", g.id, after.Index+1, last.Index, err)
+		}
+		end := &entries[len(entries)-1]
+		if after = (backend.Position{Index: end.Index, Term: end.Term}); after == last {
+			return nil
+		}
+	}
+}
