@@ -145,6 +145,13 @@ groups:
         annotations:
           summary: "The fleet has no backup from the last 30 hours."
           action: "Run `afloat backup`, and see why the scheduled one has failed."
+      - alert: AfloatArchiveLags
+        expr: min by (job) (afloat_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive lacks more than a minute of writes. The fleet serves on."
+          action: "See that `afloat archive` runs, and read what it prints. If it was ended on purpose, run `afloat archive forget`."
       - alert: AfloatStoreNotAccepted
         expr: afloat_store_accepted * on (job, instance) group_left (id) afloat_host_info == 0
         for: 5m

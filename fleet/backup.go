@@ -25,12 +25,21 @@ const backupsAtOnce, backupsPerHost = 64, 2
 // If it succeeds, the backup has every write that was acknowledged before the call. That takes a quorum of each group, and no other host.
 // If it fails, it leaves the folder as it was. progress may be nil.
 func (c *Client) BackupFleet(ctx context.Context, folder string, progress func(CopyProgress)) (*archive.Backup, error) {
-	return c.BackupFleetWithTraffic(ctx, folder, 0, progress)
+	return c.BackupFleetWith(ctx, folder, BackupOptions{Progress: progress})
 }
 
-// BackupFleetWithTraffic is [Client.BackupFleet], and then also records the commands of the busiest groups for some time, for package replay.
-func (c *Client) BackupFleetWithTraffic(ctx context.Context, folder string, traffic time.Duration, progress func(CopyProgress)) (*archive.Backup, error) {
-	if traffic < 0 || traffic > MaxTraffic {
+// BackupOptions are for [Client.BackupFleetWith]. Each may be zero.
+type BackupOptions struct {
+	// Traffic is how long the commands of the busiest groups are recorded after the backup, for package replay.
+	Traffic time.Duration
+	// EncryptTo has the public keys. The backup that is returned must then be opened again, with a private key, before it can be read.
+	EncryptTo archive.Sealer
+	Progress  func(CopyProgress)
+}
+
+// BackupFleetWith is [Client.BackupFleet] with options.
+func (c *Client) BackupFleetWith(ctx context.Context, folder string, o BackupOptions) (*archive.Backup, error) {
+	if o.Traffic < 0 || o.Traffic > MaxTraffic {
 		return nil, fmt.Errorf("%w: a backup records traffic for up to %v", ErrRefused, MaxTraffic)
 	}
 	began := time.Now()
@@ -46,11 +55,17 @@ func (c *Client) BackupFleetWithTraffic(ctx context.Context, folder string, traf
 		return nil, fmt.Errorf("nothing was saved: %w", err)
 	}
 	defer draft.Discard()
-	b := &backupRun{Client: c, draft: draft, meter: copyMeter{report: progress}, cuts: map[string]uint64{}, saved: map[afloat.GroupID]archive.Group{}}
-	b.versioned, b.versions = map[string]bool{}, map[afloat.GroupID]uint64{}
+	draft.EncryptTo(o.EncryptTo)
+	b := c.newBackupRun(func(group afloat.GroupID, fetch fetchGroup) error {
+		return draft.WriteGroup(group, func(w io.Writer) error {
+			_, err := fetch(w)
+			return err
+		})
+	})
+	b.meter.report = o.Progress
 	manifest, err := b.saveAll(ctx)
-	if b.releaseCuts(ctx); err == nil && traffic > 0 {
-		manifest.Traffic, err = b.sampleTraffic(ctx, traffic)
+	if b.releaseCuts(ctx); err == nil && o.Traffic > 0 {
+		manifest.Traffic, err = b.sampleTraffic(ctx, draft, o.Traffic)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("no backup was made, and earlier ones are untouched: %w", err)
@@ -67,10 +82,21 @@ func (c *Client) BackupFleetWithTraffic(ctx context.Context, folder string, traf
 	return saved, nil
 }
 
-// backupRun is one call of BackupFleet.
+// fetchGroup writes one host's backup of a group.
+type fetchGroup func(io.Writer) (afloat.GroupBackup, error)
+
+func (c *Client) newBackupRun(keep func(afloat.GroupID, fetchGroup) error) *backupRun {
+	return &backupRun{
+		Client: c, keep: keep, cuts: map[string]uint64{}, versioned: map[string]bool{},
+		saved: map[afloat.GroupID]archive.Group{}, versions: map[afloat.GroupID]uint64{},
+	}
+}
+
+// backupRun is one call of BackupFleet, or one batch of an archive's snapshots.
 type backupRun struct {
 	*Client
-	draft *archive.Draft
+	// keep stores a group, in place of any earlier attempt.
+	keep  func(afloat.GroupID, fetchGroup) error
 	meter copyMeter
 	// survey and cuts change only while no group is being saved. cuts has each kind's, which is 0 for most.
 	survey *survey
@@ -131,17 +157,22 @@ func (b *backupRun) surveyUnforked(ctx context.Context) (s *survey, err error) {
 
 func (b *backupRun) manifest() (m archive.Manifest, err error) {
 	dir := b.survey.dir
-	m = archive.Manifest{Cluster: dir.Cluster, ClusterID: dir.ClusterID, Backend: b.survey.common().Backend}
-	if dir.Commit != nil {
-		m.Backend = dir.Commit.Goal.Backend
-	} else if dir.Rollout != nil {
-		m.Backend = dir.Rollout.From.Backend
-	}
+	m = archive.Manifest{Cluster: dir.Cluster, ClusterID: dir.ClusterID, Backend: dir.backendToRestore(b.survey.common().Backend)}
 	for _, group := range sortedKeys(b.saved) {
 		m.Groups = append(m.Groups, b.saved[group])
 	}
 	m.Directory, err = json.Marshal(dir)
 	return m, err
+}
+
+// backendToRestore returns the backend that a restore puts the stores on, given the one that all hosts have, or "".
+func (d *Directory) backendToRestore(common string) string {
+	if d.Commit != nil {
+		return d.Commit.Goal.Backend
+	} else if d.Rollout != nil {
+		return d.Rollout.From.Backend
+	}
+	return common
 }
 
 // groupsToSave returns the directory's groups and the application's own, each with its leader first.
@@ -250,10 +281,10 @@ func (b *backupRun) save(ctx context.Context, p Placement) error {
 	}
 	p.Hosts = b.survey.oldBuildFirst(p)
 	err = b.fromAny(ctx, p, func(id afloat.HostID) error {
-		return b.draft.WriteGroup(p.Group, func(w io.Writer) (err error) {
+		return b.keep(p.Group, func(w io.Writer) (_ afloat.GroupBackup, err error) {
 			saved.Host = id
 			saved.GroupBackup, err = b.fetch(ctx, id, backupRequest{Group: p.Group, Kind: kind, Cut: b.cuts[kind]}, w)
-			return err
+			return saved.GroupBackup, err
 		})
 	})
 	if err != nil {

@@ -53,7 +53,7 @@ func (a *Agent) serveTraffic(r *http.Request) (any, error) {
 }
 
 // sampleTraffic leaves out a group that is idle, or whose leader's host fails meanwhile.
-func (b *backupRun) sampleTraffic(ctx context.Context, span time.Duration) ([]afloat.GroupBackup, error) {
+func (b *backupRun) sampleTraffic(ctx context.Context, draft *archive.Draft, span time.Duration) ([]afloat.GroupBackup, error) {
 	var leads []*Replica
 	for group := range b.saved {
 		if lead := b.survey.leads[group]; lead != nil {
@@ -73,7 +73,7 @@ func (b *backupRun) sampleTraffic(ctx context.Context, span time.Duration) ([]af
 			err = b.call(ctx, h, span+orderTimeout, "/v1/backup/traffic", trafficRequest{leads[i].Group, span}, &reply)
 		}
 		if err == nil && len(reply.Entries) > 0 {
-			samples[i], errs[i] = b.draft.WriteTraffic(leads[i].Group, reply.Level, reply.Entries)
+			samples[i], errs[i] = draft.WriteTraffic(leads[i].Group, reply.Level, reply.Entries)
 		}
 	})
 	samples = slices.DeleteFunc(samples, func(s afloat.GroupBackup) bool { return s.Group == 0 })

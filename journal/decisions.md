@@ -144,6 +144,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [keepers](design/keepers.md): who hears how far a store has come, and whose answers a reboot waits for.
 - [changing-addresses](design/changing-addresses.md): changing a host's addresses.
 - [fleet-backups](design/fleet-backups.md): backing up and restoring a whole fleet.
+- [continuous-archive](design/continuous-archive.md): cuts at one instant, restore to a time, encryption, and a standby.
 - [hashicorp-adapter](design/hashicorp-adapter.md): the adapter for hashicorp/raft.
 - [kubernetes](design/kubernetes.md): the Kubernetes recipe.
 - [leaders-by-load](design/leaders-by-load.md): measuring traffic, and spreading leaders by it.

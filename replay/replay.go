@@ -18,7 +18,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 	"github.com/afloat-raft/afloat/internal/fork"
 )
 
@@ -31,6 +33,8 @@ type request struct {
 	Backup string          `json:"backup,omitempty"`
 	Group  backend.GroupID `json:"group,omitempty"`
 	Index  uint64          `json:"index,omitempty"`
+	// Apply stands alone, and is answered with Applied.
+	Apply *timeline.Job `json:"apply,omitempty"`
 }
 
 type reply struct {
@@ -43,6 +47,8 @@ type reply struct {
 	// Runs and Steps are as in [Group].
 	Runs  map[string]int `json:"runs,omitempty"`
 	Steps []string       `json:"steps,omitempty"`
+
+	Applied *afloat.GroupBackup `json:"applied,omitempty"`
 }
 
 // outcome is what a build has made of a group's snapshot, and of its log up to some entry.
@@ -181,9 +187,9 @@ type process struct {
 	replies *json.Decoder
 }
 
-func start(ctx context.Context, program string, stderr io.Writer) (*process, error) {
+func start(ctx context.Context, program string, stderr io.Writer, environment ...string) (*process, error) {
 	cmd := exec.CommandContext(ctx, program, Argument)
-	cmd.Stderr = stderr
+	cmd.Stderr, cmd.Env = stderr, append(cmd.Environ(), environment...)
 	in, inErr := cmd.StdinPipe()
 	out, outErr := cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr); err != nil {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/fork"
@@ -35,9 +36,13 @@ func Serve(kinds []statemachine.Kind, in io.Reader, out io.Writer) error {
 			return err
 		}
 		var r reply
-		if req.Backup != "" {
+		switch {
+		case req.Apply != nil:
+			r.Applied = new(afloat.GroupBackup)
+			*r.Applied, err = s.apply(req.Apply)
+		case req.Backup != "":
 			r.Groups, err = s.open(req.Backup)
-		} else {
+		default:
 			r, err = s.replay(req.Group, req.Index)
 		}
 		if err != nil {

@@ -95,7 +95,7 @@ func openFleetBackup(folder string, only backend.GroupID) (map[backend.GroupID]s
 		if err := errors.Join(g.Copy(io.Discard, state), state.Close()); err != nil {
 			return nil, err
 		}
-		s.header = backend.Snapshot{Position: backend.Position{Index: g.Index, Term: g.Term}, Levels: backend.Levels{Active: g.Level, Pending: g.Level}, Blob: 1, Size: g.Bytes}
+		s.header = headerOf(g)
 		if j := slices.IndexFunc(b.Traffic, func(t afloat.GroupBackup) bool { return t.Group == g.Group && t.Level == g.Level }); j >= 0 {
 			if err := s.addTraffic(b, b.Traffic[j]); err != nil {
 				return nil, err
@@ -104,6 +104,10 @@ func openFleetBackup(folder string, only backend.GroupID) (map[backend.GroupID]s
 		sources[g.Group] = s
 	}
 	return sources, nil
+}
+
+func headerOf(g afloat.GroupBackup) backend.Snapshot {
+	return backend.Snapshot{Position: backend.Position{Index: g.Index, Term: g.Term}, Levels: backend.Levels{Active: g.Level, Pending: g.Level}, Blob: 1, Size: g.Bytes}
 }
 
 func (s *source) addTraffic(b *archive.Backup, sample afloat.GroupBackup) error {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -17,7 +19,7 @@ import (
 
 func fleetBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "backup --to DIR",
+		Use:   "backup --to DIR [--encrypt-to FILE]",
 		Short: "Save the whole fleet, while it serves",
 		Long: `Each run adds a backup to DIR, in a folder of its own. It has one copy of every
 group, with every write that was acknowledged before the run began. Hosts may be
@@ -30,13 +32,21 @@ changes or deletes an earlier backup. ` + "`afloat restore`" + ` brings the flee
 	to := cmd.Flags().String("to", "", "the `folder` of this cluster's backups")
 	// This gives afloat replay something to run. It is off because no restore needs it, and the backup then takes that much longer. See journal/design/rehearsal.md.
 	traffic := cmd.Flags().Duration("traffic", 0, "also record the busiest groups' commands for this long, up to a minute, for afloat replay")
+	sealer := encryptToFlag(cmd)
 	require(cmd, "to")
 	cmd.AddCommand(checkBackupCommand())
 	return operate(cmd, func(ctx context.Context, op operator) error {
 		if *to == "" {
 			return errors.New("--to is empty; name the folder of this cluster's backups")
 		}
-		saved, err := op.BackupFleetWithTraffic(ctx, *to, *traffic, op.printCopying("saved"))
+		if strings.Contains(*to, "://") {
+			return errors.New("a backup goes to a folder; `afloat archive` writes to a bucket")
+		}
+		encryptTo, err := sealer()
+		if err != nil {
+			return err
+		}
+		saved, err := op.BackupFleetWith(ctx, *to, fleet.BackupOptions{Traffic: *traffic, EncryptTo: encryptTo, Progress: op.printCopying("saved")})
 		if err != nil {
 			return err
 		}
@@ -48,17 +58,23 @@ func checkBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "check --from DIR",
 		Short:   "Read a backup, and hold every file against its manifest",
-		Long:    "This needs no fleet. It exits with status 1 if anything is missing or damaged.",
+		Long:    "This needs no fleet and no key. It exits with status 1 if anything is missing or damaged.",
 		Example: "  afloat backup check --from /backups/pay",
 		Args:    cobra.NoArgs,
 	}
-	from := fromFlag(cmd)
+	from, key := fromFlag(cmd, ""), keyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		saved, err := archive.Open(*from)
+		saved, err := openBackup(*from, key)
+		if errors.Is(err, archive.ErrNeedsKey) {
+			saved, err = archive.Inspect(*from)
+		}
 		if err == nil {
 			err = saved.Check(cmd.Context())
 		}
-		if err == nil {
+		if err == nil && saved.Locked() {
+			cmd.Printf("Checked %s, of cluster %q (%s). It is whole.\nIt is encrypted to %s. Pass --key to see that your key opens it.\n",
+				saved.Path, saved.Cluster, saved.ClusterID, strings.Join(saved.Keys, ", "))
+		} else if err == nil {
 			cmd.Printf("Checked %s. It is whole.\n", describeBackup(saved))
 		}
 		return err
@@ -66,10 +82,49 @@ func checkBackupCommand() *cobra.Command {
 	return cmd
 }
 
+func openBackup(path string, key func() (archive.Opener, error)) (*archive.Backup, error) {
+	opener, err := key()
+	if err != nil {
+		return nil, err
+	}
+	saved, err := archive.Inspect(path)
+	if err != nil {
+		return nil, err
+	}
+	return saved, saved.Unlock(opener)
+}
+
+// restoreFlags returns a function that opens a backup, or makes one of an archive's cut. The caller must call remove, which is never nil.
+func restoreFlags(cmd *cobra.Command) func(context.Context) (saved *archive.Backup, remove func(), err error) {
+	from, key, findCut := fromFlag(cmd, ", or an archive's folder or URL"), keyFlag(cmd), cutFlags(cmd)
+	open := readerFlags(cmd, key)
+	return func(ctx context.Context) (*archive.Backup, func(), error) {
+		if !isArchive(*from) {
+			saved, err := openBackup(*from, key)
+			return saved, func() {}, cmp.Or(refuseCutFlags(cmd, *from), err)
+		}
+		r, err := open(*from)
+		if err != nil {
+			return nil, func() {}, err
+		}
+		cut, err := findCut(ctx, r.store)
+		if err != nil {
+			return nil, func() {}, err
+		}
+		cmd.Printf("Reading %s. To take the same again, pass --cut %d.\n", cut, cut.Number)
+		local, _, remove, err := r.copyOf(ctx, cut)
+		if err != nil {
+			return nil, remove, err
+		}
+		saved, err := local.Backup(ctx, r.apply)
+		return saved, remove, err
+	}
+}
+
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore --from DIR [--yes]",
-		Short: "Bring a fleet back from a backup, on hosts that were started empty",
+		Use:   "restore --from DIR|URL [--at TIME] [--yes]",
+		Short: "Bring a fleet back from a backup or an archive, on hosts that were started empty",
 		Long: `Start every host of the cluster file on an empty folder, and run this in place of
 ` + "`afloat init`" + `. The hosts may have any addresses, and there may be more or fewer than
 before. The backup gives the groups, the backend and the levels. A host that
@@ -77,14 +132,19 @@ cannot run those is restarted on the release that the fleet was committed to.
 
 The result is a new cluster, which the live one refuses, so a drill does no harm.
 No client is served until every group is whole. Hosts that hold data are refused.
-If this is cut off, run it again.`,
-		Example: "  afloat restore --cluster new-cluster.json --from /backups/pay",
+If this is cut off, run it again.
+
+An archive's cut is first brought into the folder for temporary files, where
+--program applies its log. That takes room for all data, in the clear.`,
+		Example: "  afloat restore --cluster new-cluster.json --from /backups/pay\n" +
+			"  afloat restore --cluster new-cluster.json --from s3://archives/pay --key archive.key --at 2027-01-08T14:03:00Z",
 	}
-	from := fromFlag(cmd)
+	open := restoreFlags(cmd)
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the backup and the hosts' folders, and change nothing")
 	return operate(cmd, func(ctx context.Context, op operator) error {
-		saved, err := archive.Open(*from)
+		saved, remove, err := open(ctx)
+		defer remove()
 		if err != nil {
 			return err
 		}
@@ -111,8 +171,8 @@ If this is cut off, run it again.`,
 	})
 }
 
-func fromFlag(cmd *cobra.Command) *string {
-	from := cmd.Flags().String("from", "", "a `folder` of backups, for the last of them, or the folder of one")
+func fromFlag(cmd *cobra.Command, alternatives string) *string {
+	from := cmd.Flags().String("from", "", "a `folder` of backups, for the last of them, or the folder of one"+alternatives)
 	require(cmd, "from")
 	return from
 }

@@ -1,16 +1,22 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet/archive"
 	"github.com/afloat-raft/afloat/kv"
 	"github.com/afloat-raft/afloat/replay"
 )
@@ -24,17 +30,24 @@ it. The command fails if their states or results differ, or if the backup has to
 commands to tell. It works for any application whose program calls replay.Main.
 
 A host's backup has the log since each group's last snapshot, which is next to none if
-the state is on disk. ` + "`afloat backup --traffic 10s`" + ` has commands for any application.`,
+the state is on disk. ` + "`afloat backup --traffic 10s`" + ` has commands for any application.
+So has a continuous archive, with the real log from its snapshots up to some cut.`,
 		Example: "  afloat replay --in /backups/pay --old /opt/afloat/afloat --new /opt/afloat/afloat-next",
 		Args:    cobra.NoArgs,
 	}
 	f, asJSON := cmd.Flags(), jsonFlag(cmd)
-	backup := f.StringP("in", "i", "", "the `path` of a fleet's backup, or of a host's")
+	backup := f.StringP("in", "i", "", "the `path` of a fleet's backup or of a host's, or an archive's folder or URL")
+	prepare := replayFlags(cmd)
 	least := f.Uint("min-commands", 100, "fail unless at least this `many` commands were replayed")
 	oldProgram, newProgram := f.String("old", "", "the `program` that is trusted"), f.String("new", "", "the `program` to try")
 	require(cmd, "in", "old", "new")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		groups, err := replay.Compare(cmd.Context(), *backup, *oldProgram, *newProgram, cmd.ErrOrStderr())
+		path, remove, err := prepare(cmd.Context(), *backup)
+		defer remove()
+		if err != nil {
+			return err
+		}
+		groups, err := replay.Compare(cmd.Context(), path, *oldProgram, *newProgram, cmd.ErrOrStderr())
 		if err == nil && *asJSON {
 			err = printJSON(cmd.OutOrStdout(), groups)
 		} else if err == nil {
@@ -49,6 +62,52 @@ the state is on disk. ` + "`afloat backup --traffic 10s`" + ` has commands for a
 		return err
 	}
 	return cmd
+}
+
+// replayedBytes is how much of each group's log in an archive is replayed. The programs hold all of that in memory.
+const replayedBytes = 4 << 20
+
+// replayFlags returns a function that gives the path of a backup in the clear. It writes an archive's cut, or an encrypted backup,
+// among the temporary files for that. The caller must call remove, which is never nil.
+func replayFlags(cmd *cobra.Command) func(ctx context.Context, location string) (path string, remove func(), err error) {
+	key, findCut := keyFlag(cmd), cutFlags(cmd)
+	return func(ctx context.Context, location string) (string, func(), error) {
+		if !isArchive(location) {
+			path, remove, err := decryptBackup(location, key)
+			return path, remove, cmp.Or(refuseCutFlags(cmd, location), err)
+		}
+		store, storeErr := openStore(location)
+		opener, keyErr := key()
+		if err := cmp.Or(storeErr, keyErr); err != nil {
+			return "", func() {}, err
+		}
+		cut, err := findCut(ctx, store)
+		if err != nil {
+			return "", func() {}, err
+		}
+		local, scratch, remove, err := archiveReader{store: store, opener: opener}.copyOf(ctx, cut)
+		if err != nil {
+			return "", remove, err
+		}
+		path := filepath.Join(scratch, "backup")
+		return path, remove, local.Export(path, replayedBytes)
+	}
+}
+
+// decryptBackup returns any path but that of a fleet's encrypted backup as it is.
+func decryptBackup(path string, key func() (archive.Opener, error)) (_ string, remove func(), _ error) {
+	if _, err := archive.Open(path); !errors.Is(err, archive.ErrNeedsKey) {
+		return path, func() {}, nil
+	}
+	saved, err := openBackup(path, key)
+	if err != nil {
+		return "", func() {}, err
+	}
+	draft, err := disk.NewDraft(os.TempDir(), "afloat-archive-")
+	if err != nil {
+		return "", func() {}, err
+	}
+	return draft.Path, draft.Close, saved.Decrypt(draft.Path)
 }
 
 // countRuns returns how often any rule has run, and the declared rules that have not.

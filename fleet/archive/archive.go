@@ -24,7 +24,9 @@ import (
 )
 
 const (
-	format       = 1
+	// A backup in the clear has the first format, and an encrypted one the second.
+	format, sealedFormat = 1, 2
+
 	manifestFile = "manifest.json"
 	sumFile      = "manifest.sha256"
 )
@@ -42,11 +44,14 @@ type Manifest struct {
 	// Backend is the one that a restore puts the stores on. It is "" if the fleet had never committed, and its hosts differed.
 	Backend string `json:"backend,omitempty"`
 	// Directory is the fleet's, as package fleet encodes it.
-	Directory json.RawMessage `json:"directory"`
+	Directory json.RawMessage `json:"directory,omitempty"`
 	// Groups are in the order of their ids.
-	Groups []Group `json:"groups"`
+	Groups []Group `json:"groups,omitempty"`
 	// Traffic describes the samples of some groups' later entries, which only a replay reads. Index is the entry before a sample's first.
 	Traffic []afloat.GroupBackup `json:"traffic,omitempty"`
+	// Keys are the public keys that the backup is encrypted to, and Sealed describes its files as they are stored.
+	Keys   []string     `json:"keys,omitempty"`
+	Sealed []SealedFile `json:"sealed,omitempty"`
 }
 
 // Group describes the file of one group.
@@ -64,10 +69,32 @@ type Backup struct {
 	Path string
 	// ID tells it from every other backup. It is the beginning of its manifest's SHA-256.
 	ID uint64
+
+	// opener is nil unless the backup is encrypted and unlocked. openGroup is nil unless it was assembled.
+	opener    Opener
+	openGroup func(afloat.GroupID) (io.ReadCloser, error)
+}
+
+// Assemble returns a backup that has no folder of its own. name stands for its path in messages.
+func Assemble(m Manifest, name string, id uint64, openGroup func(afloat.GroupID) (io.ReadCloser, error)) *Backup {
+	return &Backup{Manifest: m, Path: name, ID: id, openGroup: openGroup}
 }
 
 // Open reads the manifest of a backup. path is that backup's own folder, or a folder of backups, of which Open takes the last.
+// If that is encrypted, the error matches [ErrNeedsKey]: use [Inspect] and [Backup.Unlock].
 func Open(path string) (*Backup, error) {
+	b, err := Inspect(path)
+	if err == nil {
+		err = b.Unlock(nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// Inspect is [Open] for a backup that may be encrypted. Until that is unlocked, it has no directory and no groups, and can only be checked.
+func Inspect(path string) (*Backup, error) {
 	last, _, err := lastIn(path)
 	if err != nil {
 		return nil, err
@@ -87,8 +114,8 @@ func Open(path string) (*Backup, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the backup in %s is damaged: %w", b.Path, err)
 	}
-	if b.Format != format {
-		return nil, fmt.Errorf("the backup in %s has format %d, and this build reads only %d", b.Path, b.Format, format)
+	if b.Format != format && b.Format != sealedFormat {
+		return nil, fmt.Errorf("the backup in %s has format %d, and this build reads none above %d", b.Path, b.Format, sealedFormat)
 	}
 	b.ID = idOf(data)
 	return b, nil
@@ -130,13 +157,19 @@ func (m *Manifest) Bytes() (total int64) {
 
 // OpenGroup opens the file of a group. It does not check the bytes.
 func (b *Backup) OpenGroup(group afloat.GroupID) (io.ReadCloser, error) {
-	return os.Open(groupFile(b.Path, group))
+	if b.openGroup != nil {
+		return b.openGroup(group)
+	}
+	return b.openFile(groupFile(b.Path, group))
 }
 
-// Check reads every group's file, and holds it against the manifest.
+// Check reads every file, and holds it against the manifest. For an encrypted backup that takes no key. Once that is unlocked, it is decrypted too.
 func (b *Backup) Check(ctx context.Context) error {
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(max(8, runtime.GOMAXPROCS(0)))
+	for _, file := range b.Sealed {
+		all.Go(func() error { return file.check(ctx, b.Path) })
+	}
 	for _, sample := range b.Traffic {
 		all.Go(func() error {
 			_, err := b.ReadTraffic(sample)

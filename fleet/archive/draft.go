@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/disk"
@@ -21,6 +23,11 @@ type Draft struct {
 	work   *disk.Draft
 	// earlier are the drafts that were being written when this one began.
 	earlier []string
+
+	// sealer is nil unless the backup is encrypted. sealed then has its files so far, by their names.
+	sealer Sealer
+	mu     sync.Mutex
+	sealed map[string]SealedFile
 }
 
 // Begin starts a backup in a folder of backups, which it makes if need be. It refuses if the last backup there is of another
@@ -33,7 +40,7 @@ func Begin(folder string, cluster afloat.ClusterID) (*Draft, error) {
 		return nil, fmt.Errorf("%s is itself a backup; name the folder above it", folder)
 	}
 	// A damaged backup must not prevent the next.
-	if last, err := Open(folder); err == nil && last.ClusterID != cluster {
+	if last, err := Inspect(folder); err == nil && last.ClusterID != cluster {
 		return nil, fmt.Errorf("%s has backups of cluster %s, and this is cluster %s; choose another folder", folder, last.ClusterID, cluster)
 	}
 	work, err := disk.NewDraft(folder, draftPrefix)
@@ -56,7 +63,23 @@ func Begin(folder string, cluster afloat.ClusterID) (*Draft, error) {
 
 // WriteGroup durably writes the file of a group, in place of any earlier attempt.
 func (d *Draft) WriteGroup(group afloat.GroupID, write func(io.Writer) error) error {
-	return writeFile(groupFile(d.work.Path, group), write)
+	return d.writeSealed(groupFile(d.work.Path, group), write)
+}
+
+// LinkGroup makes a file on the same file system that of a group, in a backup that is not encrypted.
+func (d *Draft) LinkGroup(group afloat.GroupID, path string) error {
+	return os.Link(path, groupFile(d.work.Path, group))
+}
+
+// WriteSynced durably writes data to a new file, in steps that stall no host which shares the disk.
+func WriteSynced(f *os.File, data []byte) error {
+	w := &syncingFile{file: f}
+	for step := range slices.Chunk(data, syncBytes) {
+		if _, err := w.Write(step); err != nil {
+			return err
+		}
+	}
+	return f.Sync()
 }
 
 func writeFile(path string, write func(io.Writer) error) error {
@@ -89,7 +112,11 @@ func (s *syncingFile) Write(p []byte) (int, error) {
 // Finish writes the manifest, and gives the backup its name. It then deletes the drafts of runs that began earlier, and were overtaken.
 func (d *Draft) Finish(m Manifest) (*Backup, error) {
 	m.Format = format
-	data, err := json.MarshalIndent(m, "", " ")
+	public, err := d.publish(m)
+	if err != nil {
+		return nil, err
+	}
+	data, err := json.MarshalIndent(public, "", " ")
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +142,7 @@ func (d *Draft) Finish(m Manifest) (*Backup, error) {
 			_ = os.RemoveAll(doomed) // The next backup tries again.
 		}
 	}
+	m.Keys = public.Keys
 	return &Backup{Manifest: m, Path: path, ID: idOf(data)}, nil
 }
 

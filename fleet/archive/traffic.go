@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/afloat-raft/afloat"
@@ -35,19 +34,19 @@ func (d *Draft) WriteTraffic(group afloat.GroupID, level afloat.Level, entries [
 	}
 	sum := sha256.Sum256(data)
 	sample := afloat.GroupBackup{Group: group, Level: level, Index: entries[0].Index - 1, Bytes: int64(len(data)), SHA256: hex.EncodeToString(sum[:])}
-	return sample, writeFile(trafficFile(d.work.Path, group), func(w io.Writer) error { _, err := w.Write(data); return err })
+	return sample, d.writeSealed(trafficFile(d.work.Path, group), func(w io.Writer) error { _, err := w.Write(data); return err })
 }
 
 // ReadTraffic returns the entries of an element of [Manifest.Traffic], and checks them.
 func (b *Backup) ReadTraffic(sample afloat.GroupBackup) (entries []Entry, err error) {
-	f, err := os.Open(trafficFile(b.Path, sample.Group))
+	f, err := b.openFile(trafficFile(b.Path, sample.Group))
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
 	var data bytes.Buffer
 	if err := sample.Copy(&data, f); err != nil {
-		return nil, fmt.Errorf("%s: %w", f.Name(), err)
+		return nil, fmt.Errorf("%s: %w", trafficFile(b.Path, sample.Group), err)
 	}
 	err = json.Unmarshal(data.Bytes(), &entries)
 	return entries, err

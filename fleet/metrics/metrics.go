@@ -85,6 +85,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.identity(&r.HostStatus)
 	s.certificate(r.Certificate)
 	s.backup(c.agent.LastBackup())
+	s.archive(c.agent.ArchivedUpTo())
 	s.storage(r.Storage)
 	s.mirror(r.Storage)
 	s.rollout(r.Claim)
@@ -215,6 +216,12 @@ func (s scrape) backup(began time.Time) {
 		age = time.Since(began).Seconds()
 	}
 	s.gauge("backup_age_seconds", "The time since the last good backup of the fleet began, or infinite if this host knows of none. Take the minimum over the fleet.", age)
+}
+
+func (s scrape) archive(upTo time.Time) {
+	if !upTo.IsZero() {
+		s.gauge("archive_lag_seconds", "The age of the last cut that the continuous archive can restore, or absent if there is no archive. Take the minimum over the fleet.", time.Since(upTo).Seconds())
+	}
 }
 
 func (s scrape) storage(st afloat.StorageStatus) {

@@ -130,6 +130,10 @@ func TestTheLibraryLinksNoEngineCommandLineOrWebServer(t *testing.T) {
 	forbid(t, linked, "github.com/spf13", "github.com/charmbracelet", "github.com/prometheus", "net/http")
 }
 
+func TestAHostLinksNoClientOfBucketsAndNoEncryptionOfBackups(t *testing.T) {
+	forbid(t, list(t, "-deps", module, module+"/fleet", module+"/kit", module+"/kv", module+"/replay"), "github.com/minio/minio-go", "filippo.io/age")
+}
+
 func TestTheProgramLinksNoBrowserDriver(t *testing.T) {
 	forbid(t, list(t, "-deps", module+"/cmd/afloat"), "github.com/chromedp")
 }

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet/archive"
+	"github.com/afloat-raft/afloat/fleet/archive/timeline"
+	"github.com/afloat-raft/afloat/replay"
+)
+
+// This file has what the commands that read a continuous archive share.
+
+// archiveReader is an archive, with the means to open it and to apply its log.
+type archiveReader struct {
+	store  timeline.Store
+	opener archive.Opener
+	apply  timeline.Applier
+}
+
+// readerFlags returns a function that opens an archive with the flags --key and --program.
+func readerFlags(cmd *cobra.Command, key func() (archive.Opener, error)) func(location string) (archiveReader, error) {
+	program := cmd.Flags().String("program", "", "the `program` that the fleet's hosts run, which applies an archive's log (default: this one)")
+	return func(location string) (archiveReader, error) {
+		store, storeErr := openStore(location)
+		opener, keyErr := key()
+		self, selfErr := os.Executable()
+		return archiveReader{store, opener, replay.Program(cmp.Or(*program, self), cmd.ErrOrStderr())}, cmp.Or(storeErr, keyErr, selfErr)
+	}
+}
+
+// moment is a flag that names a time. It demands a zone, since a restore an hour off would look right.
+type moment struct{ time.Time }
+
+func (m *moment) Type() string { return "time" }
+
+func (m *moment) String() string {
+	if m.IsZero() {
+		return ""
+	}
+	return m.Format(time.RFC3339Nano)
+}
+
+func (m *moment) Set(text string) (err error) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02 15:04:05Z07:00", "2006-01-02 15:04Z07:00"} {
+		if m.Time, err = time.Parse(layout, text); err == nil && !m.IsZero() {
+			return nil
+		}
+	}
+	return errors.New("give a date, a time and a zone, such as 2027-01-08T14:03:00Z or 2027-01-08T15:03:00+01:00")
+}
+
+// cutFlags returns a function that finds the cut which --at or --cut names, or else the last.
+func cutFlags(cmd *cobra.Command) func(context.Context, timeline.Store) (*timeline.Cut, error) {
+	var at moment
+	cmd.Flags().Var(&at, "at", "take an archive's last cut before this `time`, such as 2027-01-08T14:03:00Z (default: its last)")
+	number := cmd.Flags().Uint64("cut", 0, "take the archive's cut with this `number`, which needs no later object")
+	cmd.MarkFlagsMutuallyExclusive("at", "cut")
+	return func(ctx context.Context, store timeline.Store) (*timeline.Cut, error) {
+		if cmd.Flags().Changed("cut") {
+			return timeline.ReadCut(ctx, store, *number)
+		}
+		return timeline.Before(ctx, store, at.Time)
+	}
+}
+
+// refuseCutFlags keeps a command from taking a backup for the time that was asked for.
+func refuseCutFlags(cmd *cobra.Command, location string) error {
+	if cmd.Flags().Changed("at") || cmd.Flags().Changed("cut") {
+		return fmt.Errorf("--at and --cut need a continuous archive, and %s is none", location)
+	}
+	return nil
+}
+
+// copyOf brings a cut into a new folder among the temporary files. The caller must call remove, which is never nil.
+func (r archiveReader) copyOf(ctx context.Context, cut *timeline.Cut) (local *timeline.Copy, scratch string, remove func(), err error) {
+	draft, err := disk.NewDraft(os.TempDir(), "afloat-archive-")
+	if err != nil {
+		return nil, "", func() {}, err
+	}
+	if local, err = timeline.OpenCopy(filepath.Join(draft.Path, "copy")); err != nil {
+		return nil, "", draft.Close, err
+	}
+	return local, draft.Path, func() { _ = local.Close(); draft.Close() }, local.Update(ctx, r.store, r.opener, cut)
+}

@@ -1,0 +1,337 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/fleet/archive"
+	"github.com/afloat-raft/afloat/fleet/archive/timeline"
+)
+
+// The archiver keeps nothing but the archive's last cut, so it can be killed at any time, and started anywhere.
+// For each cut it pauses the fleet (archive_cut.go), copies the log since the last (archive_log.go), and adds any snapshots that are finished (archive_snapshots.go).
+
+// The defaults of [ArchiveOptions].
+const (
+	DefaultCutEvery    = 5 * time.Second
+	DefaultArchiveKeep = 7 * 24 * time.Hour
+)
+
+// ArchiveOptions are for [Client.Archive]. Each may be zero.
+type ArchiveOptions struct {
+	// Every is the time between two cuts, and Keep is how far back the archive can be restored.
+	Every, Keep time.Duration
+	// EncryptTo has the public keys. If they differ from those of the archive's last snapshots, new ones are taken at once.
+	EncryptTo archive.Sealer
+	// OnCut is told of each cut that is stored, and OnTrouble of each attempt that has failed and will be made again. Calls may overlap.
+	OnCut     func(ArchivedCut)
+	OnTrouble func(error)
+}
+
+// ArchivedCut describes a cut that has just been stored.
+type ArchivedCut struct {
+	*timeline.Cut
+	// Paused is how long the hosts took to pause, and Took is the time from then until the cut was stored.
+	Paused, Took time.Duration
+}
+
+// archiver is one call of Archive. Only its own goroutine changes it, except where a field says otherwise.
+type archiver struct {
+	*Client
+	ArchiveOptions
+	store timeline.Store
+	keys  []string
+	// last is the archive's last cut as far as the archiver knows, or nil. inDoubt means that there may be a later one.
+	last    atomic.Pointer[timeline.Cut]
+	inDoubt bool
+	// restorable is the time of the last cut that can be restored, or that of the start.
+	restorable time.Time
+	pauseLimit time.Duration
+	// floor is the pruner's choice of the oldest cut.
+	floor atomic.Uint64
+
+	// renewing has snapshots of all groups, and mending those of groups that have none. Each is nil unless it is under way.
+	renewing, mending *snapshotBatch
+	batchEnded        chan struct{}
+	working           sync.WaitGroup
+}
+
+// Archive copies the fleet's snapshots and committed log to a store, with a consistent cut of all groups every few seconds, until ctx ends.
+// It goes on from the store's last cut, waits out every fault, and deletes what has aged. No write waits for it, except for a few milliseconds at each cut.
+// It fails only if the store cannot be used at the start, has another cluster's archive, or is fenced ([timeline.ErrFenced]).
+func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOptions) error {
+	if o.Every, o.Keep = cmp.Or(o.Every, DefaultCutEvery), cmp.Or(o.Keep, DefaultArchiveKeep); o.Every < 0 || o.Every > time.Minute || o.Keep < 0 {
+		return fmt.Errorf("%w: cuts must be at most a minute apart, and be kept for some time", ErrRefused)
+	}
+	a := &archiver{Client: c, ArchiveOptions: o, store: patientStore{store, c.patience}, restorable: time.Now(), pauseLimit: leastPauseLimit, batchEnded: make(chan struct{}, 1)}
+	if o.EncryptTo != nil {
+		a.keys = o.EncryptTo.Keys()
+	}
+	if err := timeline.CheckExclusive(ctx, store); err != nil {
+		return err
+	}
+	last, err := timeline.Last(ctx, store)
+	if err != nil {
+		return err
+	}
+	a.last.Store(last)
+	ctx, stop := context.WithCancel(ctx)
+	defer a.working.Wait()
+	defer stop()
+	a.working.Go(func() { a.keepPruning(ctx) })
+	return a.keepCutting(ctx)
+}
+
+func (a *archiver) keepCutting(ctx context.Context) error {
+	for failures := 0; ; {
+		began := time.Now()
+		err := a.cut(ctx)
+		wait := a.Every - time.Since(began)
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, timeline.ErrFenced), errors.Is(err, errOtherArchive):
+			return err
+		case err != nil:
+			a.trouble(fmt.Errorf("no cut was stored: %w", err))
+			wait, failures = min(a.Every, 250*time.Millisecond<<min(failures, 3)), failures+1
+		default:
+			failures = 0
+			a.beginSnapshots(ctx)
+		}
+		select {
+		case <-time.After(max(wait, a.Every/20)):
+		case <-a.batchEnded:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (a *archiver) trouble(err error) {
+	if a.OnTrouble != nil {
+		a.OnTrouble(err)
+	}
+}
+
+var errOtherArchive = errors.New("choose another place for this cluster's archive")
+
+// catchUp reads the cuts that another archiver has added, or that this one has added without hearing so.
+func (a *archiver) catchUp(ctx context.Context) error {
+	for a.inDoubt {
+		next := uint64(1)
+		if last := a.last.Load(); last != nil {
+			next = last.Number + 1
+		}
+		c, err := timeline.ReadCut(ctx, a.store, next)
+		if a.inDoubt = !errors.Is(err, fs.ErrNotExist); err == nil {
+			a.last.Store(c)
+		} else if a.inDoubt {
+			return err
+		}
+	}
+	if last := a.last.Load(); last != nil && last.Fence {
+		return fmt.Errorf("%s: %w. If this fleet still serves clients, stop it", a.store, timeline.ErrFenced)
+	}
+	return nil
+}
+
+// cut makes one attempt at the next cut.
+func (a *archiver) cut(ctx context.Context) error {
+	if err := a.catchUp(ctx); err != nil {
+		return err
+	}
+	last, dir := cmp.Or(a.last.Load(), new(timeline.Cut)), a.known.Load()
+	var err error
+	if dir == nil || !dir.founded() || last.Number > 0 && last.ClusterID != dir.ClusterID {
+		if dir, err = a.directoryFor(ctx, last); err != nil {
+			return err
+		}
+	}
+	finished := a.finishedBatch() // Its snapshots are from before the instant.
+	at := a.pauseFleet(ctx, dir.Hosts, a.pauseLimit)
+	if dir, err = a.directoryFor(ctx, last); err != nil { // It is from after the instant, so it has every group that any state can refer to.
+		return err
+	}
+	copies, err := at.planCopies(dir, last)
+	if err != nil && at.late {
+		a.pauseLimit = min(2*a.pauseLimit, mostPauseLimit)
+	} else if at.took < a.pauseLimit/8 {
+		a.pauseLimit = max(a.pauseLimit/2, leastPauseLimit)
+	}
+	if err != nil {
+		return err
+	}
+	pack := timeline.NewPack(a.store, a.EncryptTo, last.Number)
+	if err := a.copyLogs(ctx, at, copies, pack); err != nil {
+		return err
+	}
+	next, err := a.describe(ctx, at, dir, last, copies, pack)
+	if err != nil {
+		return err
+	}
+	finished.addTo(next, last.Number+1)
+	next.Backend = dir.backendToRestore(next.Backend)
+	if err := timeline.Append(ctx, a.store, a.last.Load(), next); err != nil {
+		if a.inDoubt = true; errors.Is(err, fs.ErrExist) {
+			return errors.Join(errors.New("another writer has added a cut; run only one archiver"), a.catchUp(ctx))
+		}
+		return err
+	}
+	a.last.Store(next)
+	a.dropBatch(finished)
+	a.announce(ctx, at, dir, next)
+	return nil
+}
+
+// directoryFor reads the directory, and checks that the fleet can go on from a cut.
+func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Directory, error) {
+	h, err := a.headOnce(ctx)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := a.directoryAt(ctx, h.revision())
+	switch {
+	case err != nil:
+		return nil, err
+	case !dir.founded():
+		return nil, errors.New("the fleet is still being founded or restored")
+	case last.Number > 0 && last.ClusterID != dir.ClusterID:
+		return nil, fmt.Errorf("%s has the archive of cluster %s, and this is cluster %s; %w", a.store, last.ClusterID, dir.ClusterID, errOtherArchive)
+	}
+	return dir, nil
+}
+
+// planCopies has one for each of the directory's groups, and for each of the application's own, in order.
+func (at *instant) planCopies(dir *Directory, last *timeline.Cut) ([]*logCopy, error) {
+	var groups []afloat.GroupID
+	for _, p := range dir.Groups {
+		groups = append(groups, p.Group)
+	}
+	for group := range at.ends {
+		if dir.lacks(group) {
+			groups = append(groups, group)
+		}
+	}
+	// A group that the directory lacks is known only to its own hosts. So it has ended only if none of those may be silent.
+	for _, id := range sortedKeys(at.absent) {
+		for i := len(dir.Groups); i < len(last.Groups) && dir.Announced[id].HoldsUnlisted; i++ {
+			if dir.lacks(last.Groups[i].Group) {
+				groups = append(groups, last.Groups[i].Group)
+			}
+		}
+	}
+	slices.Sort(groups)
+	var copies []*logCopy
+	for _, group := range slices.Compact(groups) {
+		end, err := at.endOf(group)
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, at.newLogCopy(end, last.Find(group)))
+	}
+	return copies, nil
+}
+
+// cutBacklogBytes is about what a restore could have read in the time that it spends on one more cut.
+const cutBacklogBytes = 256 << 10
+
+// describe stores the rest of the log, and returns the cut that follows last.
+func (a *archiver) describe(ctx context.Context, at *instant, dir *Directory, last *timeline.Cut, copies []*logCopy, pack *timeline.Pack) (*timeline.Cut, error) {
+	log, bytes, err := pack.Finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next := &timeline.Cut{
+		Time: at.time.UTC(), Oldest: a.floor.Load(), Cluster: dir.Cluster, ClusterID: dir.ClusterID, Backend: last.Backend, Log: log, Keys: a.keys, Renewal: last.Renewal,
+	}
+	next.Renewal.Backlog += bytes + cutBacklogBytes
+	for _, l := range copies {
+		g := timeline.Group{Group: l.Group, Incarnation: l.Incarnation, Began: last.Number + 1}
+		if !l.broken {
+			g = *last.Find(l.Group)
+		}
+		g.Index, g.Term, g.Voters = l.Last.Index, l.Last.Term, 0
+		for _, v := range l.end.Voters {
+			if v.Role != backend.Outgoing {
+				g.Voters++
+			}
+		}
+		next.Groups = append(next.Groups, g)
+	}
+	next.Directory, err = json.Marshal(dir)
+	return next, err
+}
+
+// announce tells the hosts of a stored cut, so that they drop its log and report the lag.
+func (a *archiver) announce(ctx context.Context, at *instant, dir *Directory, stored *timeline.Cut) {
+	if stored.Restorable() {
+		a.restorable = at.time
+	}
+	took := time.Since(at.time)
+	fanOut(len(dir.Hosts), func(i int) { // A host that does not hear of it keeps more log, and reports a longer lag.
+		if h := dir.Hosts[i]; at.absent[h.ID] == nil {
+			_ = a.call(ctx, h, answerWait, "/v1/archive/stored", archiveRequest{Pause: at.id, Lag: time.Since(a.restorable)}, nil)
+		}
+	})
+	if a.OnCut != nil {
+		a.OnCut(ArchivedCut{stored, at.took, took})
+	}
+}
+
+// keepPruning chooses the oldest cut, and deletes what lies before it a turn later, once a stored cut names it.
+func (a *archiver) keepPruning(ctx context.Context) {
+	for pruned := uint64(1); sleep(ctx, min(max(a.Keep/16, a.Every), time.Hour)) == nil; {
+		last := a.last.Load()
+		if last == nil || last.Fence {
+			continue
+		}
+		var err error
+		if last.Oldest > pruned {
+			if err = timeline.Prune(ctx, a.store, last); err == nil {
+				pruned = last.Oldest
+			}
+		}
+		floor, floorErr := timeline.Floor(ctx, a.store, last, last.Time.Add(-a.Keep))
+		if a.floor.Store(floor); ctx.Err() == nil && cmp.Or(err, floorErr) != nil {
+			a.trouble(fmt.Errorf("the archive was not pruned: %w", cmp.Or(err, floorErr)))
+		}
+	}
+}
+
+// ForgetArchive has every host stop reporting the archive's lag, once the archiver has been ended for good.
+func (c *Client) ForgetArchive(ctx context.Context) error {
+	dir, err := c.Directory(ctx)
+	if err != nil {
+		return err
+	}
+	return forHosts(dir.hostIDs(), func(i int) error {
+		return c.call(ctx, dir.Hosts[i], callTimeout, "/v1/archive/forget", archiveRequest{}, nil)
+	})
+}
+
+// patientStore tries again to create an object, so that one failed request does not waste all the others of a pack.
+type patientStore struct {
+	timeline.Store
+	patience time.Duration
+}
+
+func (s patientStore) Create(ctx context.Context, name string, data []byte) error {
+	var outcome error
+	err := retry(ctx, s.patience, func() error {
+		if outcome = s.Store.Create(ctx, name, data); errors.Is(outcome, fs.ErrExist) {
+			return nil
+		}
+		return outcome
+	})
+	return cmp.Or(err, outcome)
+}

@@ -1,0 +1,83 @@
+// Package keys encrypts backups and archives with age (https://age-encryption.org), so that the program age opens them too.
+// It is a package of its own so that hosts need not link that library. Whoever writes needs only public keys.
+package keys
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"filippo.io/age"
+)
+
+// Public is some public keys. It implements archive.Sealer: any one of their private keys opens what it has written.
+type Public struct{ recipients []age.Recipient }
+
+// ReadPublic reads a file with one public key on each line, as for `age -R`. It takes only post-quantum keys, as age advises: a stolen archive stays valuable for years.
+func ReadPublic(path string) (*Public, error) {
+	text, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Contains(text, []byte("AGE-SECRET-KEY-")) {
+		return nil, fmt.Errorf("%s has a private key, which must not be where backups are written; `age-keygen -y` prints its public key", path)
+	}
+	recipients, err := age.ParsePostQuantumRecipients(bytes.NewReader(text))
+	if err != nil {
+		return nil, fmt.Errorf("the public keys in %s: %w; each must begin with age1pq1, as those of `age-keygen -pq` do, from age 1.3 on", path, err)
+	}
+	return &Public{recipients}, nil
+}
+
+// Seal implements archive.Sealer.
+func (p *Public) Seal(w io.Writer) (io.WriteCloser, error) { return age.Encrypt(w, p.recipients...) }
+
+// Keys implements archive.Sealer. A key has two thousand letters, so it gives the beginning of each.
+func (p *Public) Keys() (names []string) {
+	for _, r := range p.recipients {
+		names = append(names, fmt.Sprintf("%.62s", fmt.Sprint(r)))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Private is some private keys. It implements archive.Opener.
+type Private struct{ identities []age.Identity }
+
+// ReadPrivate reads files with private keys, as `age-keygen` writes them.
+func ReadPrivate(paths ...string) (*Private, error) {
+	p := new(Private)
+	for _, path := range paths {
+		text, err := readText(path)
+		if err != nil {
+			return nil, err
+		}
+		identities, err := age.ParseIdentities(bytes.NewReader(text))
+		if err != nil {
+			return nil, fmt.Errorf("the private keys in %s: %w", path, err)
+		}
+		p.identities = append(p.identities, identities...)
+	}
+	return p, nil
+}
+
+// Open implements archive.Opener.
+func (p *Private) Open(r io.Reader) (io.Reader, error) {
+	opened, err := age.Decrypt(r, p.identities...)
+	if _, unmatched := errors.AsType[*age.NoIdentityMatchError](err); unmatched {
+		return nil, errors.New("none of the private keys opens it")
+	}
+	return opened, err
+}
+
+// readText drops what editors and clipboards add: a byte order mark, and blanks around lines.
+func readText(path string) (text []byte, err error) {
+	data, err := os.ReadFile(path)
+	for line := range bytes.Lines(bytes.TrimPrefix(data, []byte("\uFEFF"))) {
+		text = append(append(text, bytes.TrimSpace(line)...), '\n')
+	}
+	return text, err
+}

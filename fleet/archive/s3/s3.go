@@ -1,0 +1,133 @@
+// Package s3 keeps a continuous archive in a bucket of any server with the API of Amazon S3 and its conditional writes.
+// It is a package of its own so that hosts need not link the client library.
+//
+// It calls only the endpoint that it is given, with the keys that it is given. It looks for no other credentials, and asks no metadata service.
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// Scheme begins the URL of a bucket.
+const Scheme = "s3://"
+
+// requestTime ends a request for one object that hangs. The largest object takes that long at 2 Mbit/s.
+const requestTime = 90 * time.Second
+
+// Server says how to reach a server.
+type Server struct {
+	// Endpoint is its URL, such as https://s3.eu-west-1.amazonaws.com. It has no default.
+	Endpoint string
+	// Region is us-east-1 by default.
+	Region                             string
+	AccessKey, SecretKey, SessionToken string
+}
+
+// FromEnvironment reads the variables that Amazon's own programs read.
+func FromEnvironment() Server {
+	return Server{
+		Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+	}
+}
+
+// Bucket is the objects under one prefix of a bucket. It implements timeline.Store.
+type Bucket struct {
+	client         *minio.Client
+	bucket, prefix string
+}
+
+// Open takes a URL of the form s3://bucket/prefix. It sends no request.
+func (s Server) Open(location string) (*Bucket, error) {
+	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(location, Scheme), "/")
+	endpoint, err := url.Parse(s.Endpoint)
+	switch {
+	case !strings.HasPrefix(location, Scheme) || bucket == "":
+		return nil, fmt.Errorf("%q names no bucket; write s3://BUCKET/PREFIX", location)
+	case err != nil || endpoint.Host == "" || endpoint.Scheme != "https" && endpoint.Scheme != "http" || strings.Trim(endpoint.Path, "/") != "":
+		return nil, errors.New("set AWS_ENDPOINT_URL to the S3 server's scheme, host and port, such as https://s3.eu-west-1.amazonaws.com")
+	case s.AccessKey == "" || s.SecretKey == "":
+		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY; no other source of credentials is tried")
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(s.AccessKey, s.SecretKey, s.SessionToken), Secure: endpoint.Scheme == "https", Region: cmp.Or(s.Region, "us-east-1"), MaxRetries: 3,
+	})
+	return &Bucket{client: client, bucket: bucket, prefix: strings.Trim(path.Clean("/"+prefix), "/")}, err
+}
+
+func (b *Bucket) String() string { return Scheme + path.Join(b.bucket, b.prefix) }
+
+func (b *Bucket) key(name string) string { return path.Join(b.prefix, name) }
+
+// Create implements timeline.Store.
+func (b *Bucket) Create(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTime)
+	defer cancel()
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.PutObject(ctx, b.bucket, b.key(name), bytes.NewReader(data), int64(len(data)), options)
+	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+		return fmt.Errorf("%s: %w", name, fs.ErrExist)
+	}
+	return err
+}
+
+// Read implements timeline.Store.
+func (b *Bucket) Read(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTime)
+	defer cancel()
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, b.key(name), minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	} else if err != nil {
+		return nil, fmt.Errorf("read %s in %s: %w", name, b, err)
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+// List implements timeline.Store.
+func (b *Bucket) List(ctx context.Context, folder string) (names []string, err error) {
+	prefix := b.key(folder) + "/"
+	for o := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		if o.Err != nil {
+			return nil, o.Err
+		}
+		names = append(names, folder+"/"+strings.TrimPrefix(o.Key, prefix))
+	}
+	slices.Sort(names)
+	return names, ctx.Err() // The library ends a listing in silence when ctx does.
+}
+
+// Delete implements timeline.Store.
+func (b *Bucket) Delete(ctx context.Context, names []string) error {
+	objects := make([]minio.ObjectInfo, len(names))
+	for i, name := range names {
+		objects[i].Key = b.key(name)
+	}
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.bucket, slices.Values(objects), minio.RemoveObjectsOptions{})
+	if err != nil {
+		return err
+	}
+	for result := range results {
+		if result.Err != nil {
+			return result.Err
+		}
+	}
+	return ctx.Err()
+}

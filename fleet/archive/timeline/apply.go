@@ -1,0 +1,165 @@
+package timeline
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/fleet/archive"
+)
+
+// Job has a state machine restore a group's snapshot, apply its log, and write the snapshot that results to the file Out. Its files have whole paths.
+type Job struct {
+	Files
+	Out string `json:"out"`
+}
+
+// Applier does jobs, and describes what each has written. scratch is an empty folder for it. Package replay has one.
+type Applier func(ctx context.Context, scratch string, jobs []Job) ([]afloat.GroupBackup, error)
+
+func appendPage(b, encoded []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(encoded))), encoded...)
+}
+
+// ReadLog gives take the entries of the log, a page at a time. It fails, perhaps only at the end, if the file has changed.
+func (f *Files) ReadLog(take func([]backend.Entry) error) error {
+	if f.LogBytes == 0 {
+		return nil
+	}
+	file, err := os.Open(f.Log)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum, changed := crc32.NewIEEE(), fmt.Errorf("the log of group %d in %s has changed", f.Saved.Group, f.Log)
+	for r := bufio.NewReader(io.TeeReader(io.LimitReader(file, f.LogBytes), sum)); ; {
+		size, err := binary.ReadUvarint(r)
+		if errors.Is(err, io.EOF) && sum.Sum32() == f.LogCRC {
+			return nil
+		} else if err != nil || size > uint64(f.LogBytes) {
+			return changed
+		}
+		page := make([]byte, size)
+		_, err = io.ReadFull(r, page)
+		var all []backend.Entry
+		for len(page) > 0 && err == nil {
+			var e backend.Entry
+			e, page, err = backend.DecodeEntry(page)
+			all = append(all, e)
+		}
+		if err != nil {
+			return changed
+		}
+		if err := take(all); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Copy) withPaths(f *Files) Files {
+	whole := *f
+	whole.State, whole.Log = c.path(f.State), c.path(f.Log)
+	return whole
+}
+
+// Shorten applies the logs that have grown long beside their snapshots. So a copy that follows an archive never has much left to apply,
+// and writes a few times the bytes of the log at most.
+func (c *Copy) Shorten(ctx context.Context, apply Applier) error {
+	const leastBytes = 256 << 10
+	return c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > max(f.Saved.Bytes/4, leastBytes) })
+}
+
+func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) bool) error {
+	var jobs []Job
+	var outs []string
+	for _, group := range slices.Sorted(maps.Keys(c.Groups)) {
+		if f := c.Groups[group]; chosen(f) {
+			outs = append(outs, c.newName())
+			jobs = append(jobs, Job{c.withPaths(f), c.path(outs[len(outs)-1])})
+		}
+	}
+	if len(jobs) == 0 {
+		return nil
+	}
+	scratch := c.path(c.newName())
+	if err := os.Mkdir(scratch, 0o700); err != nil {
+		return err
+	}
+	results, err := apply(ctx, scratch, jobs)
+	if err != nil {
+		return err
+	}
+	for i, saved := range results {
+		if g := c.Cut.Find(jobs[i].Saved.Group); saved.Group != g.Group || saved.Index != g.Index || saved.Term != g.Term {
+			return fmt.Errorf("the log has brought group %d to entry %d, and %s has entry %d", g.Group, saved.Index, c.Cut, g.Index)
+		}
+		c.Groups[saved.Group] = &Files{Saved: saved, State: outs[i], Log: c.newName()}
+	}
+	return c.save()
+}
+
+// Backup applies all of the log, and returns the cut as a backup to restore. That can be used until the copy is changed or closed.
+// Its id is that of the cut, whatever bytes the state machines write.
+func (c *Copy) Backup(ctx context.Context, apply Applier) (*archive.Backup, error) {
+	if err := c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > 0 }); err != nil {
+		return nil, err
+	}
+	id, err := strconv.ParseUint(c.Hash[:16], 16, 64)
+	if err != nil {
+		return nil, err
+	}
+	open := func(group afloat.GroupID) (io.ReadCloser, error) { return os.Open(c.path(c.Groups[group].State)) }
+	return archive.Assemble(c.manifest(), c.Cut.String(), id, open), nil
+}
+
+func (c *Copy) manifest() archive.Manifest {
+	m := archive.Manifest{Cluster: c.Cut.Cluster, ClusterID: c.Cut.ClusterID, Began: c.Cut.Time, Backend: c.Cut.Backend, Directory: c.Cut.Directory}
+	for i := range c.Cut.Groups {
+		g := &c.Cut.Groups[i]
+		m.Groups = append(m.Groups, archive.Group{GroupBackup: c.Groups[g.Group].Saved, Voters: g.Voters})
+	}
+	return m
+}
+
+// Export writes the snapshots as a backup in a folder, and up to maxBytes of each group's log as its traffic. That is for a replay: the snapshots are of no one instant.
+func (c *Copy) Export(folder string, maxBytes int) error {
+	draft, err := archive.Begin(folder, c.Cut.ClusterID)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	m := c.manifest()
+	for i := range m.Groups {
+		f := c.withPaths(c.Groups[m.Groups[i].Group])
+		var log []archive.Entry
+		room := maxBytes
+		err := errors.Join(draft.LinkGroup(f.Saved.Group, f.State), f.ReadLog(func(page []backend.Entry) error {
+			for _, e := range page {
+				if room -= e.Size(); room >= 0 {
+					log = append(log, archive.Entry(e))
+				}
+			}
+			return nil
+		}))
+		if err == nil && len(log) > 0 {
+			var sample afloat.GroupBackup
+			sample, err = draft.WriteTraffic(f.Saved.Group, f.Saved.Level, log)
+			m.Traffic = append(m.Traffic, sample)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err = draft.Finish(m)
+	return err
+}

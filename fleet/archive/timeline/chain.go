@@ -1,0 +1,200 @@
+package timeline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// ErrEmpty means that an archive has no cut that can be restored.
+var ErrEmpty = errors.New("there is no cut that can be restored")
+
+// readsAtOnce is how many objects are read ahead.
+const readsAtOnce = 8
+
+// Last returns an archive's last cut, which may be its fence, or nil if it has none.
+func Last(ctx context.Context, store Store) (*Cut, error) {
+	names, err := store.List(ctx, cutsFolder)
+	if err != nil {
+		return nil, fmt.Errorf("list the archive in %s: %w", store, err)
+	}
+	for _, name := range slices.Backward(names) {
+		if number, ok := numberIn(name); ok && name == cutName(number) {
+			return ReadCut(ctx, store, number)
+		}
+	}
+	return nil, nil //nolint:nilnil // as documented
+}
+
+// Before returns the last restorable cut whose time is not after at. With the zero time, that is the last of all.
+func Before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
+	last, err := Last(ctx, store)
+	if err != nil {
+		return nil, err
+	} else if last == nil {
+		return nil, fmt.Errorf("%w in %s", ErrEmpty, store)
+	}
+	return last.before(ctx, store, at)
+}
+
+// before is Before for the archive that ends with this cut.
+func (c *Cut) before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
+	found := c
+	if !at.IsZero() && c.Time.After(at) {
+		found = nil
+		for low, high := c.Oldest, c.Number; low < high; {
+			middle, err := ReadCut(ctx, store, low+(high-low)/2)
+			switch {
+			case err != nil:
+				return nil, err
+			case middle.Time.After(at):
+				high = middle.Number
+			default:
+				found, low = middle, middle.Number+1
+			}
+		}
+	}
+	for found != nil && !found.Restorable() {
+		if found.Number <= c.Oldest {
+			found = nil
+			break
+		}
+		var err error
+		if found, err = ReadCut(ctx, store, found.Number-1); err != nil {
+			return nil, err
+		}
+	}
+	if found == nil && at.IsZero() {
+		return nil, fmt.Errorf("%w in %s, since its first snapshots were not finished", ErrEmpty, store)
+	} else if found == nil {
+		return nil, fmt.Errorf("%w in %s from before %s", ErrEmpty, store, at.Format(time.RFC3339))
+	}
+	return found, nil
+}
+
+// walk visits in order the cuts after one number up to another, and checks that each follows the one before.
+// previous is the hash of the cut at after, or "" if that is not known. It returns the hash of the last.
+func walk(ctx context.Context, store Store, after uint64, previous string, upTo uint64, visit func(*Cut) error) (string, error) {
+	err := readAhead(ctx, int(upTo-after), func(ctx context.Context, i int) (*Cut, error) { return ReadCut(ctx, store, after+1+uint64(i)) }, func(c *Cut) error {
+		if previous != "" && c.Previous != previous {
+			return damage(store, cutName(c.Number), fmt.Errorf("it does not follow %s", cutName(c.Number-1)))
+		}
+		previous = c.Hash
+		return visit(c)
+	})
+	return previous, err
+}
+
+// readAhead reads n things, several at a time, and visits them in order.
+func readAhead[T any](ctx context.Context, n int, read func(context.Context, int) (T, error), visit func(T) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	queue := make(chan chan T, readsAtOnce)
+	all.Go(func() error {
+		defer close(queue)
+		for i := range n {
+			result := make(chan T, 1)
+			select {
+			case queue <- result:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			all.Go(func() error {
+				value, err := read(ctx, i)
+				if err == nil {
+					result <- value
+				}
+				return err
+			})
+		}
+		return nil
+	})
+	all.Go(func() error {
+		for result := range queue {
+			select {
+			case value := <-result:
+				if err := visit(value); err != nil {
+					return err
+				}
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	return all.Wait()
+}
+
+// Fence ends an archive, so that no archiver can add a cut, and returns the last one that can be restored. It may be called again.
+// It refuses an archive that has none.
+func Fence(ctx context.Context, store Store) (*Cut, error) {
+	for {
+		last, err := Last(ctx, store)
+		if err != nil {
+			return nil, err
+		} else if last == nil {
+			return nil, fmt.Errorf("%w in %s", ErrEmpty, store)
+		}
+		restorable, err := last.before(ctx, store, time.Time{})
+		if err != nil || last.Fence {
+			return restorable, err
+		}
+		err = Append(ctx, store, last, &Cut{Fence: true, Time: time.Now().UTC(), Cluster: last.Cluster, ClusterID: last.ClusterID})
+		if !errors.Is(err, fs.ErrExist) {
+			return restorable, err
+		}
+	}
+}
+
+// CheckExclusive fails unless a store refuses to create an object twice. Fences and rival archivers rest on that, and some S3 servers ignore the condition.
+func CheckExclusive(ctx context.Context, store Store) error {
+	const name = dataFolder + "/exclusive"
+	err := store.Create(ctx, name, []byte(name))
+	if err == nil {
+		err = store.Create(ctx, name, []byte(name))
+	}
+	switch {
+	case errors.Is(err, fs.ErrExist):
+		return nil
+	case err == nil:
+		return fmt.Errorf("%s has overwritten an object in spite of If-None-Match, so an archive there could not be fenced; use a server with conditional writes", store)
+	}
+	return fmt.Errorf("write to %s: %w", store, err)
+}
+
+// Floor returns the cut that should be the oldest, so that the archive which ends with last can be restored as of any time since the given one.
+func Floor(ctx context.Context, store Store, last *Cut, since time.Time) (uint64, error) {
+	floor, err := last.before(ctx, store, since)
+	if errors.Is(err, ErrEmpty) {
+		return last.Oldest, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return floor.Number, nil
+}
+
+// Prune deletes all that no cut from the oldest of a stored cut on needs.
+func Prune(ctx context.Context, store Store, last *Cut) error {
+	oldest, err := ReadCut(ctx, store, last.Oldest)
+	if err != nil {
+		return err
+	}
+	needsAfter := oldest.needsAfter()
+	for _, folder := range []string{cutsFolder, dataFolder} {
+		names, err := store.List(ctx, folder)
+		if err == nil {
+			err = store.Delete(ctx, slices.DeleteFunc(names, func(name string) bool {
+				number, ok := numberIn(name)
+				return !ok || number >= needsAfter
+			}))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package timeline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet/archive"
+)
+
+// Summary describes an archive that [Check] has found whole.
+type Summary struct {
+	// First and Last are the first and the last cut that can be restored, and Cuts is how many can.
+	First, Last *Cut
+	Cuts        int
+	// LongestGap is the longest time between two of those.
+	LongestGap time.Duration
+	Objects    int
+	Bytes      int64
+	// Keys are all the public keys that some object is encrypted to, and Clear means that some is encrypted to none.
+	Keys   []string
+	Clear  bool
+	Fenced bool
+	// Opened means that the last cut's snapshots and entries were read too, as a restore would.
+	Opened bool
+}
+
+// Check reads all that any cut needs, and holds it against the chain of hashes. That takes no key. If opener is not nil, or if the last
+// cut needs none, it also reads that cut as a restore would, and checks that the entries of each group lead from its snapshot to the cut.
+func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, error) {
+	var s Summary
+	last, err := Last(ctx, store)
+	if err != nil {
+		return s, err
+	} else if last == nil {
+		return s, fmt.Errorf("%w in %s", ErrEmpty, store)
+	}
+	oldest, err := ReadCut(ctx, store, last.Oldest)
+	if err != nil {
+		return s, err
+	}
+	needsAfter := oldest.needsAfter()
+	var parts []part
+	_, err = walk(ctx, store, needsAfter-1, "", last.Number, func(c *Cut) error {
+		for _, p := range partsOf(c, slices.Concat(c.Snapshots, c.Log)) {
+			if p.After >= needsAfter {
+				parts = append(parts, p)
+				s.countObject(p)
+			}
+		}
+		if c.Number >= oldest.Number && c.Restorable() {
+			s.countCut(c)
+		}
+		return nil
+	})
+	if err == nil {
+		err = readAhead(ctx, len(parts), func(ctx context.Context, i int) ([]byte, error) { return readStored(ctx, store, parts[i]) }, func([]byte) error { return nil })
+	}
+	if s.Fenced = last.Fence; err != nil {
+		return s, err
+	} else if s.Last == nil {
+		return s, fmt.Errorf("%w in %s, since its first snapshots were not finished", ErrEmpty, store)
+	}
+	err = read(ctx, store, opener, nil, s.Last, nowhere{})
+	if s.Opened = err == nil; errors.Is(err, archive.ErrNeedsKey) {
+		return s, nil
+	}
+	return s, err
+}
+
+func (s *Summary) countObject(p part) {
+	s.Objects, s.Bytes, s.Clear = s.Objects+1, s.Bytes+p.Bytes, s.Clear || len(p.keys) == 0
+	for _, key := range p.keys {
+		if !slices.Contains(s.Keys, key) {
+			s.Keys = append(s.Keys, key)
+		}
+	}
+}
+
+func (s *Summary) countCut(c *Cut) {
+	if s.First == nil {
+		s.First, s.Last = c, c
+	}
+	s.Cuts, s.Last, s.LongestGap = s.Cuts+1, c, max(s.LongestGap, c.Time.Sub(s.Last.Time))
+}
+
+// CheckKey opens one of the objects that a restorable cut needs. opener may be nil.
+func (c *Cut) CheckKey(ctx context.Context, store Store, opener archive.Opener) error {
+	if len(c.Groups) == 0 {
+		return nil
+	}
+	base, err := ReadCut(ctx, store, c.Groups[0].Base)
+	if err != nil {
+		return err
+	}
+	parts := partsOf(base, base.Snapshots)
+	return readParts(ctx, store, opener, parts[max(len(parts)-1, 0):], func(uint64, record) error { return nil })
+}
+
+// nowhere is a sink that keeps nothing.
+type nowhere struct{}
+
+func (nowhere) beginSnapshot(afloat.GroupID)               {}
+func (nowhere) addToSnapshot(afloat.GroupID, []byte) error { return nil }
+func (nowhere) endSnapshot(afloat.GroupBackup)             {}
+func (nowhere) addEntries(afloat.GroupID, []byte) error    { return nil }

@@ -1,0 +1,249 @@
+package timeline
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet/archive"
+)
+
+const (
+	contentsFile = "afloat-copy.json"
+	// Each of a copy's other files is named by this and a number, which is never used twice.
+	filePrefix = "part-"
+	// bufferBytes is how much a copy gathers in memory, over all groups, before it writes to their files.
+	bufferBytes = 64 << 20
+)
+
+// errStaleCopy means that a copy must begin anew.
+var errStaleCopy = errors.New("the local copy cannot be used")
+
+// Copy is a private folder with every group as of one cut, in the clear: a snapshot, and the log from there.
+//
+// It is only a cache, and so is never synced. Its list of contents is replaced last, and has a hash of each file.
+// After any error it must be closed, and can be opened again.
+type Copy struct {
+	dir  string
+	lock io.Closer
+	contents
+	// buffers has what is yet to be appended to some files, and sizes how much those have already.
+	buffers       map[string][]byte
+	sizes         map[string]int64
+	bufferedBytes int
+}
+
+type contents struct {
+	// Cut is nil in an empty copy.
+	Cut    *Cut                      `json:"cut"`
+	Hash   string                    `json:"hash"`
+	Groups map[afloat.GroupID]*Files `json:"groups"`
+	Named  uint64                    `json:"named"`
+}
+
+// Files describes one group in a [Copy]. Builds of different ages exchange it, so no field may change its meaning.
+type Files struct {
+	// Saved describes the file State.
+	Saved afloat.GroupBackup `json:"saved"`
+	State string             `json:"state"`
+	// The first LogBytes of the file Log are the later entries, in pages that each follow their length. LogCRC is their CRC-32. The file may be missing if there are none.
+	Log      string `json:"log"`
+	LogBytes int64  `json:"log_bytes"`
+	LogCRC   uint32 `json:"log_crc"`
+}
+
+// OpenCopy locks a copy's folder, which it makes if need be. If another process has it, the error matches [disk.ErrLocked].
+func OpenCopy(dir string) (*Copy, error) {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		err = os.MkdirAll(dir, 0o700)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := &Copy{dir: dir, buffers: map[string][]byte{}, sizes: map[string]int64{}}
+	if c.lock, err = disk.OS().Lock(dir); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	data, err := os.ReadFile(c.path(contentsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = c.checkEmpty()
+	}
+	if err == nil && (json.Unmarshal(data, &c.contents) != nil || c.Cut == nil) {
+		err = c.Clear()
+	} else if err == nil {
+		c.Cut.Hash, err = c.Hash, c.sweep()
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// checkEmpty keeps a copy from deleting what is not its own.
+func (c *Copy) checkEmpty() error {
+	entries, err := os.ReadDir(c.dir)
+	if err == nil && slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		return e.Name() != "lost+found" && !strings.HasPrefix(e.Name(), contentsFile)
+	}) {
+		return fmt.Errorf("%s holds other files; name an empty folder", c.dir)
+	}
+	return err
+}
+
+// Close gives up the folder, and leaves its files.
+func (c *Copy) Close() error { return c.lock.Close() }
+
+// Clear empties the copy.
+func (c *Copy) Clear() error {
+	c.contents = contents{Groups: map[afloat.GroupID]*Files{}}
+	return c.save()
+}
+
+// ClearIfDamaged reads all of the copy, and empties it if a file has changed, as one may have in a power cut.
+func (c *Copy) ClearIfDamaged() error {
+	var all errgroup.Group
+	all.SetLimit(runtime.GOMAXPROCS(0))
+	for _, f := range c.Groups {
+		all.Go(func() error {
+			whole := c.withPaths(f)
+			state, err := os.Open(whole.State)
+			if err != nil {
+				return err
+			}
+			return errors.Join(f.Saved.Copy(io.Discard, state), state.Close(), whole.ReadLog(func([]backend.Entry) error { return nil }))
+		})
+	}
+	if all.Wait() != nil {
+		return c.Clear()
+	}
+	return nil
+}
+
+// Update brings the copy to a restorable cut. It reads only what is new, unless the copy is of a later cut, of another archive, or from before the cut's snapshots.
+func (c *Copy) Update(ctx context.Context, store Store, opener archive.Opener, target *Cut) error {
+	if c.Cut != nil && c.Cut.Hash == target.Hash {
+		return nil
+	}
+	err := errStaleCopy
+	if c.Cut != nil && c.Cut.ClusterID == target.ClusterID && c.Cut.Number < target.Number && c.Cut.Number >= target.needsAfter() {
+		err = read(ctx, store, opener, c.Cut, target, c)
+	}
+	if errors.Is(err, errStaleCopy) {
+		if err = c.Clear(); err == nil {
+			err = read(ctx, store, opener, nil, target, c)
+		}
+	}
+	if err == nil {
+		err = c.flush()
+	}
+	if err != nil {
+		return err
+	}
+	for group := range c.Groups {
+		if target.Find(group) == nil {
+			delete(c.Groups, group)
+		}
+	}
+	c.Cut, c.Hash = target, target.Hash
+	return c.save()
+}
+
+func (c *Copy) path(name string) string { return filepath.Join(c.dir, name) }
+
+func (c *Copy) newName() string {
+	c.Named++
+	return filePrefix + strconv.FormatUint(c.Named, 10)
+}
+
+// save replaces the list of contents, and then deletes the files that it does not name.
+func (c *Copy) save() error {
+	data, err := json.Marshal(c.contents)
+	if err == nil {
+		err = os.WriteFile(c.path(contentsFile+".new"), data, 0o600)
+	}
+	if err == nil {
+		err = os.Rename(c.path(contentsFile+".new"), c.path(contentsFile))
+	}
+	if err != nil {
+		return err
+	}
+	return c.sweep()
+}
+
+func (c *Copy) sweep() error {
+	named := map[string]bool{}
+	for _, f := range c.Groups {
+		named[f.State], named[f.Log] = true, true
+	}
+	entries, err := os.ReadDir(c.dir)
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), filePrefix) && !named[e.Name()] {
+			err = errors.Join(err, os.RemoveAll(c.path(e.Name())))
+		}
+	}
+	return err
+}
+
+// write appends to a file of so many bytes. Anything beyond those is from an update that was cut off.
+func (c *Copy) write(name string, size int64, data []byte) error {
+	if _, begun := c.buffers[name]; !begun {
+		c.sizes[name] = size
+	}
+	c.buffers[name], c.bufferedBytes = append(c.buffers[name], data...), c.bufferedBytes+len(data)
+	if c.bufferedBytes < bufferBytes {
+		return nil
+	}
+	return c.flush()
+}
+
+func (c *Copy) flush() error {
+	for name, data := range c.buffers {
+		f, err := os.OpenFile(c.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = f.WriteAt(data, c.sizes[name])
+		if err := errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+	}
+	c.buffers, c.sizes, c.bufferedBytes = map[string][]byte{}, map[string]int64{}, 0
+	return nil
+}
+
+func (c *Copy) beginSnapshot(group afloat.GroupID) {
+	c.Groups[group] = &Files{State: c.newName(), Log: c.newName()}
+}
+
+func (c *Copy) addToSnapshot(group afloat.GroupID, data []byte) error {
+	f := c.Groups[group]
+	f.Saved.Bytes += int64(len(data))
+	return c.write(f.State, f.Saved.Bytes-int64(len(data)), data)
+}
+
+func (c *Copy) endSnapshot(saved afloat.GroupBackup) { c.Groups[saved.Group].Saved = saved }
+
+func (c *Copy) addEntries(group afloat.GroupID, encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	f, page := c.Groups[group], appendPage(nil, encoded)
+	f.LogBytes, f.LogCRC = f.LogBytes+int64(len(page)), crc32.Update(f.LogCRC, crc32.IEEETable, page)
+	return c.write(f.Log, f.LogBytes-int64(len(page)), page)
+}

@@ -1,0 +1,201 @@
+package timeline
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+)
+
+const format = 1
+
+var (
+	// ErrDamaged means that an object is missing or has changed. The error names it.
+	ErrDamaged = errors.New("the archive is damaged")
+	// ErrFenced means that a standby was promoted from the archive, which has ended it.
+	ErrFenced = errors.New("a standby was promoted from this archive, so it takes no more cuts")
+)
+
+// Cut says where each group's log ended at one instant, and where the archive has what leads there. It is never encrypted, and holds no application's data.
+type Cut struct {
+	Format int `json:"format"`
+	// Number is 1 for an archive's first cut. Previous is the Hash of the cut before.
+	Number   uint64 `json:"number"`
+	Previous string `json:"previous,omitempty"`
+	// Time is the instant, by the archiver's clock. It rises from cut to cut.
+	Time time.Time `json:"time"`
+	// Oldest is the first cut that pruning has left restorable.
+	Oldest uint64 `json:"oldest"`
+	// Fence means that this is no cut, but the end of the archive.
+	Fence bool `json:"fence,omitempty"`
+
+	Cluster   string           `json:"cluster"`
+	ClusterID afloat.ClusterID `json:"cluster_id"`
+	// Backend and Directory are as in a backup's manifest.
+	Backend   string          `json:"backend,omitempty"`
+	Directory json.RawMessage `json:"directory,omitempty"`
+	// Groups are in the order of their ids.
+	Groups []Group `json:"groups,omitempty"`
+
+	// Log has each group's entries since the cut before, and Snapshots has those that were finished since. Keys are the public keys that both are encrypted to.
+	Log       []Object `json:"log,omitempty"`
+	Snapshots []Object `json:"snapshots,omitempty"`
+	Keys      []string `json:"keys,omitempty"`
+	// Renewal describes the last snapshots of all groups.
+	Renewal Renewal `json:"renewal,omitzero"`
+
+	// Hash is the SHA-256 of the cut's object, in hexadecimal.
+	Hash string `json:"-"`
+}
+
+// Group is one group in a cut.
+type Group struct {
+	Group       afloat.GroupID     `json:"group"`
+	Incarnation afloat.Incarnation `json:"incarnation,string"`
+	// Index and Term name its last entry.
+	Index  uint64 `json:"index"`
+	Term   uint64 `json:"term"`
+	Voters int    `json:"voters"`
+	// Began is the cut from which the archive has its log without a gap.
+	Began uint64 `json:"began"`
+	// Base is the cut with its last snapshot, or 0 if it has none since Began. That snapshot has all of the cut Since, and perhaps more.
+	Base  uint64 `json:"base,omitempty"`
+	Since uint64 `json:"since,omitempty"`
+}
+
+// Position returns that of the group's last entry.
+func (g *Group) Position() backend.Position { return backend.Position{Index: g.Index, Term: g.Term} }
+
+// Renewal is what the archiver decides by when to take new snapshots.
+type Renewal struct {
+	Time time.Time `json:"time"`
+	Keys []string  `json:"keys,omitempty"`
+	// Bytes is their size, and Backlog is about how much a restore must read besides.
+	Bytes   int64 `json:"bytes"`
+	Backlog int64 `json:"backlog"`
+}
+
+// Object describes a data object as it is stored, so that it can be checked without a key.
+type Object struct {
+	// After is the last cut when its data began to be gathered.
+	After  uint64 `json:"after"`
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+func (o Object) name() string { return fmt.Sprintf("%s/%012d-%.32s", dataFolder, o.After, o.SHA256) }
+
+func cutName(number uint64) string { return fmt.Sprintf("%s/%012d", cutsFolder, number) }
+
+// numberIn returns the number with which an object's name begins. Other files have none.
+func numberIn(name string) (number uint64, ok bool) {
+	_, err := fmt.Sscanf(name[len(cutsFolder)+1:], "%12d", &number) // Both folders' names are as long.
+	return number, err == nil
+}
+
+// Restorable reports whether every group has a snapshot. The archive's first cuts are not, nor those just after a group was added or had a gap.
+func (c *Cut) Restorable() bool {
+	return !c.Fence && !slices.ContainsFunc(c.Groups, func(g Group) bool { return g.Base == 0 })
+}
+
+// Find returns a group, or nil.
+func (c *Cut) Find(group afloat.GroupID) *Group {
+	if i, found := slices.BinarySearchFunc(c.Groups, group, func(g Group, id afloat.GroupID) int { return cmp.Compare(g.Group, id) }); found {
+		return &c.Groups[i]
+	}
+	return nil
+}
+
+// needsAfter returns the cut such that only later ones, and objects that were begun after it, are needed for this one and for its successors.
+func (c *Cut) needsAfter() uint64 {
+	after := c.Number
+	for i := range c.Groups {
+		after = min(after, cmp.Or(c.Groups[i].Since, c.Groups[i].Began))
+	}
+	return after
+}
+
+func (c *Cut) String() string {
+	return fmt.Sprintf("cut %d of %s", c.Number, c.Time.UTC().Format(time.RFC3339Nano))
+}
+
+func compress(data []byte) []byte {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)) // These options are valid.
+	return e.EncodeAll(data, nil)
+}
+
+func decompress(data []byte) ([]byte, error) {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30), zstd.WithDecoderConcurrency(1)) // So are these.
+	defer d.Close()
+	return d.DecodeAll(data, nil)
+}
+
+func hashOf(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:])
+}
+
+// Append stores c as the successor of last, which is nil in an empty archive. If the archive has another such cut, the error matches [fs.ErrExist].
+// It sets the fields that chain the two.
+func Append(ctx context.Context, store Store, last, c *Cut) error {
+	c.Format, c.Number, c.Oldest = format, 1, max(c.Oldest, 1)
+	if last != nil {
+		c.Number, c.Previous, c.Oldest = last.Number+1, last.Hash, max(c.Oldest, last.Oldest)
+		if !c.Time.After(last.Time) {
+			c.Time = last.Time.Add(time.Nanosecond)
+		}
+	}
+	text, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	data := compress(text)
+	c.Hash = hashOf(data)
+	return store.Create(ctx, cutName(c.Number), data)
+}
+
+// ReadCut reads a cut. If that is missing, the error matches both [ErrDamaged] and [fs.ErrNotExist].
+func ReadCut(ctx context.Context, store Store, number uint64) (*Cut, error) {
+	data, err := readObject(ctx, store, cutName(number))
+	if err != nil {
+		return nil, err
+	}
+	c := &Cut{Hash: hashOf(data)}
+	text, err := decompress(data)
+	if err == nil {
+		err = json.Unmarshal(text, c)
+	}
+	switch {
+	case c.Format > format:
+		return nil, fmt.Errorf("%s in %s has format %d, and this build reads only %d", cutName(number), store, c.Format, format)
+	case err == nil && c.Number != number:
+		err = fmt.Errorf("it holds cut %d", c.Number)
+	}
+	if err != nil {
+		return nil, damage(store, cutName(number), err)
+	}
+	return c, nil
+}
+
+func readObject(ctx context.Context, store Store, name string) ([]byte, error) {
+	data, err := store.Read(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, damage(store, name, fs.ErrNotExist)
+	}
+	return data, err
+}
+
+func damage(store Store, name string, why error) error {
+	return fmt.Errorf("%w: %s in %s: %w", ErrDamaged, name, store, why)
+}

@@ -1,0 +1,232 @@
+package timeline
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet/archive"
+)
+
+// objectBytes is how many bytes of records end an object.
+const objectBytes = 16 << 20
+
+// sort says what a record holds.
+type sort byte
+
+const (
+	// entries are some of a group's next, in their canonical form.
+	entries sort = iota + 1
+	// A snapshot is a beginning, its bytes, and an end with its description. Another beginning drops what came before.
+	snapshotBegins
+	snapshotBytes
+	snapshotEnds
+)
+
+type record struct {
+	group afloat.GroupID
+	sort  sort
+	data  []byte
+}
+
+// Pack gathers the log or the snapshots of many groups in few objects. It is safe for concurrent use, by one goroutine for each group.
+type Pack struct {
+	store  Store
+	sealer archive.Sealer
+	after  uint64
+
+	mu      sync.Mutex
+	records []byte
+	objects []Object
+	bytes   int64
+	// failure is that of the first object that was not stored. The pack then has a hole.
+	failure error
+}
+
+// NewPack begins a pack for a cut that follows the given one. With a nil sealer it is not encrypted.
+func NewPack(store Store, sealer archive.Sealer, after uint64) *Pack {
+	return &Pack{store: store, sealer: sealer, after: after}
+}
+
+// AddEntries adds a group's next entries, each as backend.AppendEntry encodes it.
+func (p *Pack) AddEntries(ctx context.Context, group afloat.GroupID, encoded []byte) error {
+	return p.add(ctx, record{group, entries, encoded})
+}
+
+// AddSnapshot adds what write writes as a group's snapshot, in place of any earlier attempt.
+func (p *Pack) AddSnapshot(ctx context.Context, group afloat.GroupID, write func(io.Writer) (afloat.GroupBackup, error)) error {
+	if err := p.add(ctx, record{group: group, sort: snapshotBegins}); err != nil {
+		return err
+	}
+	saved, err := write(writerFunc(func(data []byte) error { return p.add(ctx, record{group, snapshotBytes, data}) }))
+	if err != nil {
+		return err
+	}
+	described, err := json.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	return p.add(ctx, record{group, snapshotEnds, described})
+}
+
+type writerFunc func([]byte) error
+
+func (f writerFunc) Write(data []byte) (int, error) { return len(data), f(data) }
+
+// add has the caller that fills an object store it, while others fill the next.
+func (p *Pack) add(ctx context.Context, r record) error {
+	p.mu.Lock()
+	p.records = append(binary.AppendUvarint(p.records, uint64(r.group)), byte(r.sort))
+	p.records = append(binary.AppendUvarint(p.records, uint64(len(r.data))), r.data...)
+	p.bytes += int64(len(r.data))
+	return p.flushAndUnlock(ctx, objectBytes)
+}
+
+func (p *Pack) flushAndUnlock(ctx context.Context, leastBytes int) error {
+	defer p.mu.Unlock()
+	if p.failure != nil || len(p.records) < leastBytes {
+		return p.failure
+	}
+	records, place := p.records, len(p.objects)
+	p.records, p.objects = nil, append(p.objects, Object{})
+	p.mu.Unlock()
+	stored, err := p.storeObject(ctx, records)
+	p.mu.Lock()
+	if p.objects[place] = stored; err != nil && p.failure == nil {
+		p.failure = fmt.Errorf("write to %s: %w", p.store, err)
+	}
+	return p.failure
+}
+
+func (p *Pack) storeObject(ctx context.Context, records []byte) (Object, error) {
+	data := compress(records)
+	if p.sealer != nil {
+		var sealed bytes.Buffer
+		w, err := p.sealer.Seal(&sealed)
+		if err != nil {
+			return Object{}, err
+		}
+		if _, err := w.Write(data); err != nil {
+			return Object{}, err
+		}
+		if err := w.Close(); err != nil {
+			return Object{}, err
+		}
+		data = sealed.Bytes()
+	}
+	o := Object{After: p.after, Bytes: int64(len(data)), SHA256: hashOf(data)}
+	if err := p.store.Create(ctx, o.name(), data); !errors.Is(err, fs.ErrExist) { // Its name has its hash.
+		return o, err
+	}
+	return o, nil
+}
+
+// Err returns why the pack can no longer be finished, or nil.
+func (p *Pack) Err() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.failure
+}
+
+// Finish stores the rest, once all other calls have returned. It returns the objects for the cut, and the size of what was added.
+func (p *Pack) Finish(ctx context.Context) (objects []Object, bytes int64, err error) {
+	p.mu.Lock()
+	err = p.flushAndUnlock(ctx, 1)
+	return p.objects, p.bytes, err
+}
+
+// part is a data object of some cut.
+type part struct {
+	Object
+	cut  uint64
+	keys []string
+}
+
+func partsOf(c *Cut, objects []Object) (parts []part) {
+	for _, o := range objects {
+		parts = append(parts, part{o, c.Number, c.Keys})
+	}
+	return parts
+}
+
+// readStored returns a part's bytes as they are stored, and checks them.
+func readStored(ctx context.Context, store Store, p part) ([]byte, error) {
+	data, err := readObject(ctx, store, p.name())
+	if err == nil && hashOf(data) != p.SHA256 {
+		return nil, damage(store, p.name(), fmt.Errorf("it has %d bytes with the SHA-256 %.12s, and cut %d says %d with %.12s", len(data), hashOf(data), p.cut, p.Bytes, p.SHA256))
+	}
+	return data, err
+}
+
+// readParts visits the records of some parts in order, each with the number of its cut.
+func readParts(ctx context.Context, store Store, opener archive.Opener, parts []part, visit func(cut uint64, r record) error) error {
+	type opened struct {
+		part
+		records []byte
+	}
+	return readAhead(ctx, len(parts), func(ctx context.Context, i int) (opened, error) {
+		data, err := readStored(ctx, store, parts[i])
+		if err != nil {
+			return opened{}, err
+		}
+		if data, err = unseal(data, parts[i].keys, opener); err != nil {
+			return opened{}, fmt.Errorf("open %s in %s: %w", parts[i].name(), store, err)
+		}
+		if data, err = decompress(data); err != nil {
+			return opened{}, damage(store, parts[i].name(), err)
+		}
+		return opened{parts[i], data}, nil
+	}, func(o opened) error {
+		for rest := o.records; len(rest) > 0; {
+			r, ok := cutRecord(&rest)
+			if !ok {
+				return damage(store, o.name(), errors.New("a record is cut short"))
+			}
+			if err := visit(o.cut, r); errors.Is(err, errMisfit) {
+				return damage(store, o.name(), err)
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func unseal(data []byte, keys []string, opener archive.Opener) ([]byte, error) {
+	if len(keys) == 0 {
+		return data, nil
+	}
+	var r io.Reader
+	err := archive.ErrNeedsKey
+	if opener != nil {
+		r, err = opener.Open(bytes.NewReader(data))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; it needs the private key of one of %q", err, keys)
+	}
+	return io.ReadAll(r)
+}
+
+// cutRecord takes the first record off some bytes.
+func cutRecord(b *[]byte) (r record, ok bool) {
+	group, n := binary.Uvarint(*b)
+	if n <= 0 || n == len(*b) {
+		return r, false
+	}
+	r.group, r.sort = afloat.GroupID(group), sort((*b)[n])
+	rest := (*b)[n+1:]
+	size, n := binary.Uvarint(rest)
+	if n <= 0 || size > uint64(len(rest)-n) {
+		return r, false
+	}
+	r.data, *b = slices.Clip(rest[n:n+int(size)]), rest[n+int(size):]
+	return r, true
+}

@@ -1,0 +1,98 @@
+// Package timeline keeps the continuous archive of a fleet in a folder or a bucket: a chain of consistent cuts, with the
+// snapshots and the log that lead to each. It writes, checks, prunes and fences one, and brings a local copy up to any cut.
+// docs/formats/archive.md gives the format.
+//
+// It assumes of a [Store] only that creating an object is atomic, durable and exclusive. No object is ever changed. A cut is written
+// after all that it names, and under the next number, so the chain has one writer at a time and never refers to what is not there.
+// A reader holds every byte against a hash in the chain, and every entry against the one before, and refuses whatever does not fit.
+package timeline
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet/archive"
+)
+
+// Store holds an archive's objects, whose names are a folder, a slash and a file's name. It is safe for concurrent use.
+type Store interface {
+	// Create durably makes an object, whole or not at all. If there is one of that name, it changes nothing, and the error matches [fs.ErrExist].
+	Create(ctx context.Context, name string, data []byte) error
+	// Read returns an object. If there is none, the error matches [fs.ErrNotExist].
+	Read(ctx context.Context, name string) ([]byte, error)
+	// List returns the whole names of the objects in a folder, in order.
+	List(ctx context.Context, folder string) ([]string, error)
+	// Delete deletes those of some objects that exist.
+	Delete(ctx context.Context, names []string) error
+	// String says where the objects are, for messages.
+	String() string
+}
+
+const cutsFolder, dataFolder = "cuts", "data"
+
+// Folder is a [Store] in a folder, on a file system with hard links.
+type Folder string
+
+// MakeFolder makes the folders of an archive, unless they exist. No later call does, so an archive that is deleted or unmounted fails its writer.
+func MakeFolder(path string) (Folder, error) {
+	err := errors.Join(os.MkdirAll(filepath.Join(path, cutsFolder), 0o700), os.MkdirAll(filepath.Join(path, dataFolder), 0o700))
+	if err == nil {
+		err = errors.Join(disk.OS().SyncDir(path), disk.OS().SyncDir(filepath.Dir(path)))
+	}
+	return Folder(path), err
+}
+
+// IsFolder reports whether a path is the folder of a continuous archive.
+func IsFolder(path string) bool {
+	_, err := os.Stat(filepath.Join(path, cutsFolder))
+	return err == nil
+}
+
+func (f Folder) String() string { return string(f) }
+
+func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+
+// Create implements [Store]. Its unfinished file begins with the object's number, so that pruning deletes what a crash has left.
+func (f Folder) Create(_ context.Context, name string, data []byte) error {
+	draft, err := os.CreateTemp(f.path(dataFolder), filepath.Base(name)+".unfinished-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err := errors.Join(archive.WriteSynced(draft, data), draft.Close()); err != nil {
+		return err
+	}
+	err = os.Link(draft.Name(), f.path(name))
+	if syncErr := disk.OS().SyncDir(filepath.Dir(f.path(name))); syncErr != nil { // An earlier attempt may have linked it, and not synced.
+		return syncErr
+	}
+	return err
+}
+
+// Read implements [Store].
+func (f Folder) Read(_ context.Context, name string) ([]byte, error) {
+	return os.ReadFile(f.path(name))
+}
+
+// List implements [Store].
+func (f Folder) List(_ context.Context, folder string) (names []string, err error) {
+	entries, err := os.ReadDir(f.path(folder))
+	for _, e := range entries {
+		names = append(names, folder+"/"+e.Name())
+	}
+	return names, err
+}
+
+// Delete implements [Store].
+func (f Folder) Delete(_ context.Context, names []string) error {
+	for _, name := range names {
+		if err := os.Remove(f.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// This file finds where every group's log ended at one instant. [afloat.Pause] has the argument, and journal/design/continuous-archive.md the other ways.
+//
+// The instant is after each host that counts has said that it is paused, and before any is told to go on. A host counts only if it was
+// still paused when it was told. So no clock is compared with another, and the limit on a pause only decides whether an attempt succeeds.
+
+const (
+	// The limit on a pause begins at leastPauseLimit, and doubles up to mostPauseLimit while hosts miss it. Stragglers are waited for half as long.
+	leastPauseLimit, mostPauseLimit = 40 * time.Millisecond, 500 * time.Millisecond
+	// answerWait is how long a host may take over a step of a cut before it is left out.
+	answerWait = time.Second
+)
+
+// instant is what the hosts have said of one pause.
+type instant struct {
+	id   uint64
+	time time.Time
+	// ends has each group's by host. Hosts that do not count are in absent, and late means that some of those only missed the limit.
+	ends   map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd
+	absent map[afloat.HostID]error
+	late   bool
+	// took is how long the hosts took to pause.
+	took time.Duration
+}
+
+// pauseFleet pauses all hosts that answer, and lets them go on.
+func (c *Client) pauseFleet(ctx context.Context, hosts []Host, limit time.Duration) *instant {
+	at := &instant{id: rand.Uint64(), ends: map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd{}, absent: map[afloat.HostID]error{}}
+	errs, ends := make([]error, len(hosts)), make([][]afloat.LogEnd, len(hosts))
+	// The first call opens the connections, and finds the hosts that would only keep the others waiting.
+	fanOut(len(hosts), func(i int) { errs[i] = c.call(ctx, hosts[i], answerWait, "/v1/archive/ready", archiveRequest{}, nil) })
+
+	var pausing, resuming sync.WaitGroup
+	var mu sync.Mutex // It orders each host's pause before the instant, or after it.
+	passed, began := make(chan struct{}), time.Now()
+	for i, h := range hosts {
+		if errs[i] != nil {
+			continue
+		}
+		pausing.Add(1)
+		resuming.Go(func() {
+			err := c.call(ctx, h, answerWait, "/v1/archive/pause", archiveRequest{Pause: at.id, Limit: limit}, nil)
+			mu.Lock()
+			inTime := at.time.IsZero()
+			mu.Unlock()
+			pausing.Done()
+			if <-passed; err == nil {
+				ends[i], err = c.resume(ctx, h, at.id)
+			}
+			if err == nil && !inTime {
+				err = h.wrap(fmt.Errorf("it has not paused within %v", limit/2))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			errs[i], at.late = err, at.late || err != nil
+		})
+	}
+	pass := sync.OnceFunc(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		at.time, at.took = time.Now(), time.Since(began)
+		close(passed)
+	})
+	stragglers := time.AfterFunc(limit/2, pass)
+	pausing.Wait()
+	stragglers.Stop()
+	pass()
+	resuming.Wait()
+	for i, h := range hosts {
+		at.add(h.ID, ends[i], errs[i])
+	}
+	return at
+}
+
+func (c *Client) resume(ctx context.Context, h Host, id uint64) (ends []afloat.LogEnd, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*answerWait)
+	defer cancel()
+	resp, err := c.open(ctx, h, "/v1/archive/resume", archiveRequest{Pause: id})
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if err = gob.NewDecoder(resp.Body).Decode(&ends); err == nil {
+		_, err = io.Copy(io.Discard, resp.Body) // so that the connection is kept
+	}
+	return ends, h.wrap(err)
+}
+
+func (at *instant) add(host afloat.HostID, ends []afloat.LogEnd, err error) {
+	if errors.Is(err, errNoEndpoint) {
+		err = fmt.Errorf("host %d runs a build that cannot be archived", host)
+	}
+	if err != nil {
+		at.absent[host] = err
+		return
+	}
+	for i := range ends {
+		group := ends[i].Group
+		if at.ends[group] == nil {
+			at.ends[group] = map[afloat.HostID]*afloat.LogEnd{}
+		}
+		at.ends[group][host] = &ends[i]
+	}
+}
+
+// endOf returns the end of a log that has all that a group had committed at the instant. It takes the shortest, whose last entry is the surest to be committed.
+func (at *instant) endOf(group afloat.GroupID) (*afloat.LogEnd, error) {
+	var found *afloat.LogEnd
+	ends := at.ends[group]
+	for _, end := range ends {
+		if found != nil && found.Incarnation == end.Incarnation && !found.IsLaterThan(end) || !end.HasAllCommitted(func(id afloat.HostID) *afloat.LogEnd { return ends[id] }) {
+			continue
+		}
+		if found != nil && found.Incarnation != end.Incarnation {
+			return nil, fmt.Errorf("group %d has two histories; see `afloat status`", group)
+		}
+		found = end
+	}
+	if found == nil {
+		return nil, errors.Join(fmt.Errorf("group %d has no quorum of proven voters on the hosts that have paused", group), at.whyAbsent())
+	}
+	return found, nil
+}
+
+// whyAbsent gives the reasons of the first few hosts.
+func (at *instant) whyAbsent() (err error) {
+	hosts := sortedKeys(at.absent)
+	for _, id := range hosts[:min(len(hosts), 3)] {
+		err = errors.Join(err, at.absent[id])
+	}
+	return err
+}
+
+// sources returns the hosts that may be asked for a group's log up to an end, and that still have the entry after an index. The leader is first.
+func (at *instant) sources(end *afloat.LogEnd, after uint64) (hosts []afloat.HostID) {
+	ends := at.ends[end.Group]
+	for id, e := range ends {
+		if e.Trusted && e.Incarnation == end.Incarnation && e.First <= after+1 {
+			hosts = append(hosts, id)
+		}
+	}
+	rank := func(id afloat.HostID) int {
+		switch e := ends[id]; {
+		case end.IsLaterThan(e):
+			return 2
+		case !e.Leads:
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(hosts, func(a, b afloat.HostID) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a, b)) })
+	return hosts
+}

@@ -1,0 +1,200 @@
+package fleet
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// This file is a host's part in [Client.Archive]. The two large replies are in gob, since they have a record for each replica every few seconds.
+
+const (
+	// archiveNote is the name under which the store keeps how far the archive has come, once in archiveNoteGap.
+	archiveNote, archiveNoteGap = "archive", 10 * time.Minute
+	// A host reads the logs of so many groups at once, and waits so long for a cut's last entry to be committed.
+	logsAtOnce, commitWait = 8, 2 * time.Second
+)
+
+// archivePart is what a host remembers of the archiver.
+type archivePart struct {
+	mu sync.Mutex
+	// pause is the last, and pauseID is what the archiver has called it.
+	pause   *afloat.Pause
+	pauseID uint64
+	// upTo is zero until the archiver has called. noted is when that was last written to the store.
+	upTo, noted time.Time
+}
+
+// archiveRequest is the body of each request of the archiver.
+type archiveRequest struct {
+	Pause uint64        `json:"pause,string,omitzero"`
+	Limit time.Duration `json:"limit_ns,omitzero"`
+	// Lag is the age of the last cut that can be restored.
+	Lag  time.Duration `json:"lag_ns,omitzero"`
+	Logs []logRange    `json:"logs,omitzero"`
+}
+
+// logRange asks for a group's entries from one position up to another. If those are equal, it only asks whether that is committed.
+type logRange struct {
+	Group       afloat.GroupID     `json:"group"`
+	Incarnation afloat.Incarnation `json:"incarnation,string"`
+	After       backend.Position   `json:"after"`
+	Last        backend.Position   `json:"last"`
+}
+
+// logPage is a part of the reply to some logRanges. It has the next entries up to Last, or else says why there are no more.
+type logPage struct {
+	Group   afloat.GroupID
+	Entries []byte
+	Last    backend.Position
+	Error   string
+	// Gap means that the error is [afloat.ErrNotInLog].
+	Gap bool
+}
+
+func (a *Agent) mountArchive() {
+	mount := func(path string, serve func(http.ResponseWriter, *http.Request, *archiveRequest) error) {
+		a.Mount("POST /v1/archive/"+path, OperatorsOnly, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var req archiveRequest
+			err := readBody(r, maxReplyBytes, &req)
+			if err == nil {
+				err = serve(w, r, &req)
+			}
+			if err != nil {
+				reply(w, nil, err)
+			}
+		}))
+	}
+	mount("ready", func(http.ResponseWriter, *http.Request, *archiveRequest) error { return nil })
+	mount("pause", a.servePause)
+	mount("resume", a.serveResume)
+	mount("log", a.serveLogs)
+	mount("stored", a.serveStored)
+	mount("forget", func(http.ResponseWriter, *http.Request, *archiveRequest) error {
+		a.archive.mu.Lock()
+		defer a.archive.mu.Unlock()
+		a.archive.upTo, a.archive.noted = time.Time{}, time.Time{}
+		return a.host.Storage().SaveNote(archiveNote, []byte("none"))
+	})
+}
+
+func (a *Agent) servePause(_ http.ResponseWriter, _ *http.Request, req *archiveRequest) error {
+	pause, err := a.host.Pause(req.Limit)
+	a.archive.mu.Lock()
+	defer a.archive.mu.Unlock()
+	a.archive.pause, a.archive.pauseID = pause, req.Pause
+	return err
+}
+
+// pauseCalled returns the last pause if it has that id, and otherwise nil.
+func (a *Agent) pauseCalled(id uint64) *afloat.Pause {
+	a.archive.mu.Lock()
+	defer a.archive.mu.Unlock()
+	if a.archive.pauseID != id {
+		return nil
+	}
+	return a.archive.pause
+}
+
+func (a *Agent) serveResume(w http.ResponseWriter, _ *http.Request, req *archiveRequest) error {
+	pause := a.pauseCalled(req.Pause)
+	if pause == nil {
+		return errors.New("the host has restarted, or another archiver has paused it since")
+	}
+	ends, err := pause.Resume()
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_ = gob.NewEncoder(w).Encode(ends) // An archiver that has gone away needs no telling.
+	return nil
+}
+
+func (a *Agent) serveStored(_ http.ResponseWriter, r *http.Request, req *archiveRequest) (err error) {
+	if pause := a.pauseCalled(req.Pause); pause != nil {
+		err = pause.Archived(r.Context())
+	}
+	part := &a.archive
+	part.mu.Lock()
+	upTo, due := time.Now().Add(-req.Lag), part.noted.IsZero() || time.Since(part.noted) >= archiveNoteGap
+	if part.upTo = upTo; due {
+		part.noted = time.Now()
+	}
+	part.mu.Unlock()
+	if due {
+		err = errors.Join(err, a.host.Storage().SaveNote(archiveNote, upTo.AppendFormat(nil, time.RFC3339Nano)))
+	}
+	return err
+}
+
+// ArchivedUpTo returns the time of the last cut that the continuous archive can restore, as far as this host has heard. It is zero if there is no archive.
+func (a *Agent) ArchivedUpTo() time.Time {
+	a.archive.mu.Lock()
+	upTo := a.archive.upTo
+	a.archive.mu.Unlock()
+	if upTo.IsZero() {
+		note, _ := a.host.Storage().Note(archiveNote)
+		upTo, _ = time.Parse(time.RFC3339Nano, string(note))
+	}
+	return upTo
+}
+
+var errUncommitted = fmt.Errorf("the cut's last entry was not committed within %v", commitWait)
+
+// serveLogs gives up all groups once one has waited in vain, since the host is then as a rule cut off, and the others would each wait as long.
+func (a *Agent) serveLogs(w http.ResponseWriter, r *http.Request, req *archiveRequest) error {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	out := &steadyWriter{w: w, control: http.NewResponseController(w)}
+	_ = out.control.SetReadDeadline(time.Time{})
+	var mu sync.Mutex
+	encoder := gob.NewEncoder(out)
+	send := func(page *logPage) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return encoder.Encode(page)
+	}
+	all, ctx := errgroup.WithContext(r.Context())
+	all.SetLimit(logsAtOnce)
+	for i := 0; i < len(req.Logs) && ctx.Err() == nil; i++ {
+		all.Go(func() error { return a.sendLog(ctx, req.Logs[i], send) })
+	}
+	_ = all.Wait() // The archiver asks another host for whatever it has not been sent.
+	return nil
+}
+
+func (a *Agent) sendLog(ctx context.Context, want logRange, send func(*logPage) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	waiting := time.AfterFunc(commitWait, func() { cancel(errUncommitted) })
+	defer waiting.Stop()
+	err := a.host.Group(want.Group).ReadLog(ctx, want.Incarnation, want.After, want.Last, func(entries []backend.Entry) error {
+		waiting.Stop()
+		page := logPage{Group: want.Group}
+		for i := range entries {
+			e := &entries[i]
+			if e.Kind == backend.EntryDissolve {
+				return errors.New("the group is being dissolved")
+			}
+			page.Entries, page.Last = backend.AppendEntry(page.Entries, e), backend.Position{Index: e.Index, Term: e.Term}
+		}
+		return send(&page)
+	})
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return errors.Join(send(&logPage{Group: want.Group, Error: context.Cause(ctx).Error()}), context.Cause(ctx))
+	case err != nil:
+		return send(&logPage{Group: want.Group, Error: err.Error(), Gap: errors.Is(err, afloat.ErrNotInLog)})
+	case want.After == want.Last:
+		return send(&logPage{Group: want.Group, Last: want.Last})
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package fleet
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet/archive/timeline"
+)
+
+// This file copies the log from one cut to the next.
+
+// logCopy is one group's part of that.
+type logCopy struct {
+	// logRange is what is still to be copied.
+	logRange
+	end *afloat.LogEnd
+	// sources are the hosts that have not been asked yet, and failure is the last one's.
+	sources []afloat.HostID
+	failure error
+	// mayHave means that some host has failed for another reason than a gap. broken means that the group's log begins anew at the cut.
+	mayHave, broken, done bool
+}
+
+// newLogCopy plans the copy of a group's log since an earlier cut, in which it is nil if it is new.
+func (at *instant) newLogCopy(end *afloat.LogEnd, before *timeline.Group) *logCopy {
+	l := &logCopy{logRange: logRange{Group: end.Group, Incarnation: end.Incarnation, Last: end.Last}, end: end}
+	if before == nil || before.Incarnation != end.Incarnation || before.Index >= end.Last.Index && before.Position() != end.Last {
+		l.beginAnew(at)
+		return l
+	}
+	l.After, l.sources = before.Position(), at.sources(end, before.Index)
+	l.done = l.After == l.Last
+	return l
+}
+
+// beginAnew gives up the entries before the cut, and only asks whether its last is committed.
+func (l *logCopy) beginAnew(at *instant) {
+	l.broken, l.After, l.sources = true, l.Last, at.sources(l.end, l.Last.Index)
+}
+
+// copyLogs asks each host once for all groups that it is the best source of, and then the next best for what is left.
+func (c *Client) copyLogs(ctx context.Context, at *instant, copies []*logCopy, pack *timeline.Pack) error {
+	for {
+		asked := map[afloat.HostID]map[afloat.GroupID]*logCopy{}
+		for _, l := range copies {
+			if l.done {
+				continue
+			}
+			if len(l.sources) == 0 && !l.broken && !l.mayHave {
+				l.beginAnew(at)
+			}
+			if len(l.sources) == 0 {
+				return errors.Join(fmt.Errorf("no replica that serves and is not on probation has given the log of group %d", l.Group), l.failure)
+			}
+			if asked[l.sources[0]] == nil {
+				asked[l.sources[0]] = map[afloat.GroupID]*logCopy{}
+			}
+			asked[l.sources[0]][l.Group], l.sources = l, l.sources[1:]
+		}
+		if len(asked) == 0 {
+			return nil
+		}
+		hosts := sortedKeys(asked)
+		fanOut(len(hosts), func(i int) {
+			waiting := asked[hosts[i]]
+			err := c.copyFrom(ctx, hosts[i], waiting, pack)
+			for _, l := range waiting {
+				l.failure, l.mayHave = err, true
+			}
+		})
+		if err := errors.Join(pack.Err(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+}
+
+// copyFrom takes each group out of waiting once the host has given or refused it.
+func (c *Client) copyFrom(ctx context.Context, id afloat.HostID, waiting map[afloat.GroupID]*logCopy, pack *timeline.Pack) error {
+	h, err := c.find(ctx, id)
+	if err != nil {
+		return err
+	}
+	var req archiveRequest
+	for _, l := range waiting {
+		req.Logs = append(req.Logs, l.logRange)
+	}
+	const silence = commitWait + answerWait
+	reading, flow := watchFlow(ctx, silence)
+	defer flow.stop()
+	resp, err := c.open(reading, h, "/v1/archive/log", req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	for decoder := gob.NewDecoder(io.TeeReader(resp.Body, flow)); ; {
+		var page logPage
+		if err := decoder.Decode(&page); err != nil {
+			return h.wrap(fmt.Errorf("its reply has ended early: %w", err))
+		}
+		l := waiting[page.Group]
+		switch {
+		case l == nil:
+			return h.wrap(fmt.Errorf("it has sent more of group %d than was asked for", page.Group))
+		case page.Error != "":
+			l.failure, l.mayHave = h.wrap(errors.New(page.Error)), l.mayHave || !page.Gap
+			delete(waiting, l.Group)
+			continue
+		case len(page.Entries) > 0:
+			flow.timer.Reset(time.Hour) // The wait for the store is not the host's.
+			if err := pack.AddEntries(ctx, l.Group, page.Entries); err != nil {
+				return err
+			}
+			flow.timer.Reset(silence)
+		}
+		if l.After, l.done = page.Last, page.Last == l.Last; l.done {
+			delete(waiting, l.Group)
+		}
+	}
+}
