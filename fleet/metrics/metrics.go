@@ -219,9 +219,11 @@ func (s scrape) backup(began time.Time) {
 }
 
 func (s scrape) archive(upTo time.Time) {
+	lag := math.NaN() // Prometheus leaves it out of a minimum, and no comparison holds for it.
 	if !upTo.IsZero() {
-		s.gauge("archive_lag_seconds", "The age of the last cut that the continuous archive can restore, or absent if there is no archive. Take the minimum over the fleet.", time.Since(upTo).Seconds())
+		lag = time.Since(upTo).Seconds()
 	}
+	s.gauge("archive_lag_seconds", "The age of the last cut that the continuous archive can restore, or NaN if this host knows of no archive. Take the minimum over the fleet.", lag)
 }
 
 func (s scrape) storage(st afloat.StorageStatus) {
