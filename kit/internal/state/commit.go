@@ -3,8 +3,8 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/pebbledb"
+	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
 // series is one group's commits to the database. Each group has its own chain and its own lock, so groups commit side by side.
@@ -23,6 +24,9 @@ type series struct {
 	// mu is held across a commit, but not across a sync. Whoever reads beside the group's machine takes a snapshot under it: see package pebbledb.
 	mu      sync.RWMutex
 	commits uint64
+	// shelving is as of the last commit, and merging has the runs that a merge has taken.
+	shelving *shelving
+	merging  map[*sorted.Run]bool
 	// clears counts the deletions of the state. isWrong means that a scrub has found the rows wrong since the last. It can be read without the lock.
 	clears  uint64
 	isWrong atomic.Bool
@@ -43,18 +47,19 @@ func chainOf(group afloat.GroupID) pebbledb.Chain {
 func (db *DB) seriesOf(group afloat.GroupID) *series {
 	found, known := db.series.Load(group)
 	if !known {
-		found, _ = db.series.LoadOrStore(group, &series{chain: chainOf(group)})
+		found, _ = db.series.LoadOrStore(group, &series{chain: chainOf(group), shelving: newShelving(nil), merging: map[*sorted.Run]bool{}})
 	}
 	return found.(*series) //nolint:forcetypeassert // nothing else is put there
 }
 
-// loadSeries reads every chain, and fails if one has a hole.
+// loadSeries reads every chain and every list of shelves. It fails if a chain has a hole, or a run is missing.
 func (db *DB) loadSeries() (err error) {
 	db.series.Clear()
 	it, err := db.engine.NewIter(nil)
 	if err != nil {
 		return pebbledb.Classify(err)
 	}
+	var runs []*sorted.Run
 	end := stored{group: 1}.keyIn(headSpace, nil)
 	for next := afloat.GroupID(1); err == nil && it.Error() == nil; next++ { // To move the iterator again would clear its error.
 		if it.SetBounds(chainOf(next), end); !it.First() {
@@ -65,28 +70,74 @@ func (db *DB) loadSeries() (err error) {
 		}
 		next = afloat.GroupID(binary.BigEndian.Uint64(it.Key()[numberBytes:]))
 		s := db.seriesOf(next)
-		s.commits, _, err = s.chain.Read(it, 0)
+		if s.commits, _, err = s.chain.Read(it, 0); err == nil {
+			err = db.storedOf(next).loadShelves()
+			runs = append(runs, runsOn(s.shelving.shelves)...)
+		}
 	}
-	return cmp.Or(pebbledb.Classify(it.Close()), err)
+	if err = cmp.Or(pebbledb.Classify(it.Close()), err); err != nil {
+		return err
+	}
+	return db.runs.Sweep(runs)
+}
+
+func (s stored) loadShelves() error {
+	row, err := s.getRow(shelvesKey())
+	if row == nil && err == nil {
+		if row, err = s.getRow(headSpace.key()); row != nil {
+			return fmt.Errorf("group %d has no list of shelves, so it was stored by a build that was never released", s.group)
+		}
+	}
+	if row == nil {
+		return pebbledb.Classify(err)
+	}
+	shelves, err := readShelves(row, s.db.runs)
+	s.series.shelving = newShelving(shelves)
+	return pebbledb.Classify(err)
 }
 
 // commit writes a group's batch, and closes it. Pebble's log keeps batches in order, so a crash loses only the last ones.
-func (db *DB) commit(group afloat.GroupID, b *pebble.Batch) error {
-	files, s := db.guard.Files, db.seriesOf(group)
+// edit is given the present shelves, which it must not change. It returns the new ones, or nil for a group without state, and whether to go on.
+func (s stored) commit(b *pebble.Batch, edit func([]shelf) ([]shelf, bool)) error {
+	db, series := s.db, s.series
+	files := db.guard.Files
 	files.Scheduler.Start()
 	files.Scheduler.AwaitRoom(files.Fuse.Done())
 	return db.guard.Use(func() error {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if err := s.damaged(); err != nil {
+		series.mu.Lock()
+		defer series.mu.Unlock()
+		if err := series.damaged(); err != nil {
 			return err
 		}
-		s.chain.Extend(b, s.commits, nil)
+		old := series.shelving
+		shelves, goOn := edit(old.shelves)
+		if !goOn {
+			return b.Close()
+		} else if shelves != nil {
+			s.addRow(b, shelvesKey(), appendShelves(nil, shelves))
+		}
+		series.chain.Extend(b, series.commits, nil)
 		if err := b.Commit(pebble.NoSync); err != nil {
 			return err
 		}
-		s.commits++
+		series.commits, series.shelving = series.commits+1, newShelving(shelves)
+		db.retire(old, shelves)
+		s.beginMerges()
 		return b.Close()
+	})
+}
+
+// retire releases the shelving that a commit has replaced. If that has dropped a run, it must be durable first.
+func (db *DB) retire(old *shelving, present []shelf) {
+	kept := runsOn(present)
+	if !slices.ContainsFunc(runsOn(old.shelves), func(r *sorted.Run) bool { return !slices.Contains(kept, r) }) {
+		db.release(old)
+		return
+	}
+	db.watching.Go(func() {
+		if db.sync() == nil {
+			db.release(old)
+		}
 	})
 }
 
@@ -95,20 +146,9 @@ func (db *DB) sync() error {
 	return db.guard.Use(func() error { return db.engine.LogData(nil, pebble.Sync) })
 }
 
-// snapshotOf returns a snapshot in which a group is as one of its commits has left it. It has all that had returned before the call.
-func (db *DB) snapshotOf(group afloat.GroupID) (*pebble.Snapshot, error) {
-	s := db.seriesOf(group)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if err := errors.Join(db.Err(), s.damaged()); err != nil {
-		return nil, err
-	}
-	return db.engine.NewSnapshot(), nil
-}
-
 // clear durably deletes a group's head and rows, in one step.
 func (db *DB) clear(group afloat.GroupID) error {
-	from, empty := stored{db.engine, group}, true
+	from, empty := db.storedOf(group), true
 	err := from.scan(headSpace.key(), endSpace.key(), func(_, _ []byte) bool {
 		empty = false
 		return false
@@ -123,7 +163,7 @@ func (db *DB) clear(group afloat.GroupID) error {
 		_ = b.DeleteRange(from.keyIn(part, nil), from.keyIn(part, endSpace.key()), nil)
 	}
 	defer s.countClear() // A scrub may have begun in between.
-	if err := db.commit(group, b); err != nil {
+	if err := from.commit(b, func([]shelf) ([]shelf, bool) { return nil, true }); err != nil {
 		return err
 	}
 	return db.sync()

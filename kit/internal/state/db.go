@@ -25,6 +25,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/pebbledb"
+	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
 // These are the names in a DB's folder. The file damageNote asks the next start to set the engine's folder aside.
@@ -50,6 +51,9 @@ type DB struct {
 
 	*opening
 	memory
+	// maxLoose is how many loose rows a shelf may have been given.
+	maxLoose  uint64
+	merging   merging
 	series    sync.Map // afloat.GroupID to *series
 	watching  sync.WaitGroup
 	closeOnce sync.Once
@@ -59,6 +63,7 @@ type DB struct {
 type opening struct {
 	engine *pebble.DB
 	guard  *pebbledb.Engine
+	runs   *sorted.Folder
 }
 
 // OpenDB opens or creates a database. It sets a damaged one aside and begins again, so that the replicas are refilled from their peers.
@@ -66,6 +71,7 @@ func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB,
 	opened := time.Now()
 	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
 	db.cached.limit, db.pending.limit, db.filters.limit, db.building = cacheBytes/2, cacheBytes/2, cacheBytes/2, make(chan struct{}, 1)
+	db.maxLoose, db.merging = uint64(min(max(cacheBytes>>14, 64), 1024)), newMerging()
 	err := files.MkdirAll(dir)
 	if err == nil {
 		db.lock, err = files.Lock(dir)
@@ -127,6 +133,9 @@ func (db *DB) create() error {
 	return db.rename(newFolder, engineFolder)
 }
 
+// leastBlockBytes is the least memory for Pebble's blocks, and for the guides of runs. Without it each lookup reads its indexes and filters again.
+const leastBlockBytes = 4 << 20
+
 // openEngine opens Pebble, and checks that no group lacks a commit.
 func (db *DB) openEngine(folder string, readOnly bool) (err error) {
 	files := &pebbledb.Files{Dir: db.path(folder), FS: db.files, Bulk: pacedFS{db.files, db}, ReadOnly: readOnly}
@@ -136,15 +145,16 @@ func (db *DB) openEngine(folder string, readOnly bool) (err error) {
 		}
 	}
 	db.opening = &opening{guard: pebbledb.New(files, db.log)}
+	db.runs = sorted.NewFolder(files, int(max(db.cacheBytes/2, leastBlockBytes)), func(err error) { noteFailure(files, err) })
 	o := db.guard.Options()
 	o.ErrorIfNotExists = folder != newFolder
 	o.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { noteDamage(files, info.Details) }
 	o.EventListener.BackgroundError = func(err error) { noteFailure(files, err) }
 	// Pebble takes the room for its memtables out of the cache.
-	memtableBytes := min(max(db.cacheBytes/4, 256<<10), 64<<20)
-	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = db.cacheBytes/2+2*memtableBytes, uint64(memtableBytes), 4
+	memtableBytes := min(max(db.cacheBytes/8, 256<<10), 64<<20)
+	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = max(db.cacheBytes/4, leastBlockBytes)+2*memtableBytes, uint64(memtableBytes), 4
 	o.LBaseMaxBytes, o.CompactionConcurrencyRange = 4*memtableBytes, func() (lower, upper int) { return 1, 4 }
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Nearly every idempotency key is new. The other levels inherit this.
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Many a lookup finds nothing. The other levels inherit this.
 	if db.engine, err = db.guard.Open(o); err == nil {
 		err = db.guard.Use(db.loadSeries)
 	}
@@ -167,7 +177,7 @@ func noteDamage(files *pebbledb.Files, cause error) {
 	}
 }
 
-// noteFailure stops the database after a flush or a compaction has failed. Pebble would try again for ever, and hold up every write.
+// noteFailure stops the database after a flush, a compaction or a read of a run has failed. Pebble would try again for ever, and hold up every write.
 func noteFailure(files *pebbledb.Files, cause error) {
 	switch {
 	case errors.Is(cause, pebble.ErrCancelledCompaction):

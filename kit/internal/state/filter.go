@@ -2,46 +2,28 @@ package state
 
 import (
 	"hash/maphash"
-	"math/bits"
 	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// Nearly every idempotency key is new, and Pebble takes tens of microseconds to say so. So each generation has a Bloom filter in memory.
+// Nearly every idempotency key is new, and to ask each run of a shelf takes microseconds. So each generation has a Bloom filter in memory.
 // It only saves looking, so replicas need not agree on it. It is built from the rows in the background: after a start, and whenever the generation has outgrown it.
-// The filters of a host have a limit. Beyond that they get fewer bits for each key, so more and more lookups reach Pebble.
+// The filters of a host have a limit. Beyond that they get fewer bits for each key, so more and more lookups reach the shelves.
 
 const (
 	// A filter is built with builtBits for each key, and built again once it has only leastBits, when it errs for one key in 300.
 	builtBits, leastBits = 28, 13
-	// A key sets bitsPerKey bits in one block, which is a line of the processor's cache.
-	bitsPerKey, blockBits = 6, 512
+	blockBits            = 8 * sorted.FilterBlockBytes
 	// firstBlocks is the size of a new generation's filter.
 	firstBlocks = 16
 )
 
-// bitset is a set of hashes. An empty one may have any.
-type bitset [][blockBits / 64]uint64
-
 func hashOfID(key []byte) uint64 { return maphash.Bytes(keySeed, key[idOffset:]) }
-
-// spot returns a hash's block, and a number whose digits name its bits there.
-func (b bitset) spot(hash uint64) (_ *[blockBits / 64]uint64, digits uint64) {
-	block, rest := bits.Mul64(hash, uint64(len(b)))
-	high, low := bits.Mul64(rest, 0x9e3779b185ebca87)
-	return &b[block], high ^ low
-}
-
-func (b bitset) add(hash uint64) {
-	block, digits := b.spot(hash)
-	for range bitsPerKey {
-		block[digits%blockBits/64] |= 1 << (digits % 64)
-		digits /= blockBits
-	}
-}
 
 // filter is one generation's. Its machine's lock guards it.
 type filter struct {
-	bitset bitset
+	bitset sorted.Filter
 	noted  int
 	// rebuildAt is the count of keys at which it is worth building again. queued means that a goroutine is to do that.
 	rebuildAt uint64
@@ -51,31 +33,18 @@ type filter struct {
 	dropped atomic.Bool
 }
 
-func (f *filter) mayHave(hash uint64) bool {
-	if len(f.bitset) == 0 {
-		return true
-	}
-	block, digits := f.bitset.spot(hash)
-	found := uint64(1)
-	for range bitsPerKey {
-		found &= block[digits%blockBits/64] >> (digits % 64)
-		digits /= blockBits
-	}
-	return found != 0
-}
+func (f *filter) mayHave(hash uint64) bool { return f.bitset.MayHave(hash) }
 
 func (f *filter) add(hash uint64) {
-	if len(f.bitset) > 0 {
-		f.bitset.add(hash)
-	}
+	f.bitset.Add(hash)
 	if f.late != nil {
 		f.late = append(f.late, hash)
 	}
 }
 
-func (m *Machine) setBitset(f *filter, b bitset) {
-	m.db.filters.note(&f.noted, len(b)*blockBits/8)
-	f.bitset, f.rebuildAt = b, uint64(len(b)*blockBits/leastBits)
+func (m *Machine) setBitset(f *filter, b sorted.Filter) {
+	m.db.filters.note(&f.noted, len(b))
+	f.bitset, f.rebuildAt = b, uint64(8*len(b)/leastBits)
 }
 
 // freeBlocks returns how many blocks a filter can have within the limit.
@@ -87,7 +56,7 @@ func (m *Machine) freeBlocks(f *filter) uint64 {
 func (m *Machine) beginFilter(end uint64) {
 	f := new(filter)
 	m.filters[end] = f
-	m.setBitset(f, make(bitset, min(firstBlocks, m.freeBlocks(f))))
+	m.setBitset(f, make(sorted.Filter, sorted.FilterBlockBytes*min(firstBlocks, m.freeBlocks(f))))
 }
 
 func (m *Machine) dropFilter(end uint64) {
@@ -124,17 +93,17 @@ func (m *Machine) buildFilter(f *filter, end uint64) {
 	if built == nil {
 		return
 	}
-	defer from.from.Close()
+	defer from.close()
 	stopped := func() bool { return f.dropped.Load() || m.db.guard.Files.Fuse.Cause() != nil }
 	err := from.scan(idSpace.at(end), idSpace.at(end+1), func(key, _ []byte) bool {
-		built.add(hashOfID(key))
+		built.Add(hashOfID(key))
 		return !stopped()
 	})
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err == nil && !stopped() {
 		for _, hash := range f.late {
-			built.add(hash)
+			built.Add(hash)
 		}
 		retryAt := f.rebuildAt
 		m.setBitset(f, built)
@@ -144,7 +113,7 @@ func (m *Machine) buildFilter(f *filter, end uint64) {
 }
 
 // beginBuild returns a snapshot and an empty filter, unless there is no room for one that is much better.
-func (m *Machine) beginBuild(f *filter, end uint64) (stored, bitset) {
+func (m *Machine) beginBuild(f *filter, end uint64) (stored, sorted.Filter) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if f.dropped.Load() || m.failure != nil || m.awaitWriteBack() != nil {
@@ -159,7 +128,7 @@ func (m *Machine) beginBuild(f *filter, end uint64) (stored, bitset) {
 	fairBits := min(builtBits, 8*float64(m.db.filters.limit)/float64(max(m.db.keys.used.Load(), 1)))
 	blocks := min(max(uint64(fairBits*float64(keys))/blockBits, firstBlocks), m.freeBlocks(f))
 	f.rebuildAt = keys + keys/4 + 1
-	if blocks*blockBits < 2*keys || 2*blocks < 3*uint64(len(f.bitset)) {
+	if blocks*blockBits < 2*keys || 2*blocks < 3*uint64(len(f.bitset)/sorted.FilterBlockBytes) {
 		f.queued = false
 		return stored{}, nil
 	}
@@ -169,5 +138,5 @@ func (m *Machine) beginBuild(f *filter, end uint64) (stored, bitset) {
 			f.late = append(f.late, hashOfID(key))
 		}
 	}
-	return stored{m.db.engine.NewSnapshot(), m.stored.group}, make(bitset, blocks)
+	return m.stored.snapshot(), make(sorted.Filter, sorted.FilterBlockBytes*blocks)
 }

@@ -117,7 +117,7 @@ func (m *Machine) forgetIDs() {
 		if g.last > h.horizon || !m.mayForget() {
 			return false
 		}
-		h.sum, m.forgotten = h.sum-g.sum, append(m.forgotten, g.end)
+		h.sum, m.forgotten = h.sum-g.sum, true
 		m.dropFilter(g.end)
 		return true
 	})

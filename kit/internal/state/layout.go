@@ -2,12 +2,10 @@ package state
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
@@ -192,77 +190,4 @@ func readRanges(r *field.Reader) (ranges []route.Range) {
 		ranges = append(ranges, readRange(r))
 	}
 	return ranges
-}
-
-// stored reads one group's rows from the database, or from a snapshot of it.
-type stored struct {
-	from  pebble.Reader
-	group afloat.GroupID
-}
-
-// idsApart is added to a group's number in the keys of its idempotency keys. So those fill tables of their own, which no lookup of a value opens.
-const idsApart = 1 << 63
-
-// appendPrefix appends what comes before the keys of a space in the database.
-func (s stored) appendPrefix(b []byte, in space) []byte {
-	if in == idSpace {
-		return binary.BigEndian.AppendUint64(b, uint64(s.group)+idsApart)
-	}
-	return binary.BigEndian.AppendUint64(b, uint64(s.group))
-}
-
-func (s stored) keyIn(in space, key []byte) []byte {
-	return append(s.appendPrefix(make([]byte, 0, numberBytes+len(key)), in), key...)
-}
-
-func (s stored) fullKey(key []byte) []byte { return s.keyIn(space(key[0]), key) }
-
-// get returns nil if there is no such row.
-func (s stored) get(key []byte) ([]byte, error) {
-	if space(key[0]) == idSpace {
-		return s.getIfAny(key)
-	}
-	value, closer, err := s.from.Get(s.fullKey(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return append([]byte{}, value...), closer.Close()
-}
-
-// getIfAny is get for a row that as a rule does not exist. Pebble's own Get skips the filters of the bottom level, and would read a block there.
-func (s stored) getIfAny(key []byte) ([]byte, error) {
-	it, err := s.from.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return nil, err
-	}
-	if !it.SeekPrefixGE(s.fullKey(key)) { // With the default comparer, a key's prefix is the whole key.
-		return nil, it.Close()
-	}
-	value, err := it.ValueAndErr()
-	value = append([]byte{}, value...)
-	return value, errors.Join(err, it.Close())
-}
-
-// scan visits the rows from lower to just below upper in order, until visit returns false. The bytes are valid only during the call.
-func (s stored) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	return layers{stored: s}.scan(lower, upper, visit)
-}
-
-// head returns the zero head and stamp if the group has no state.
-func (s stored) head() (h head, stamp afloat.Stamp, err error) {
-	value, err := s.get(headSpace.key())
-	if value == nil {
-		return h, stamp, err
-	}
-	if h, err = decodeHead(value[copy(stamp[:], value):]); err != nil || len(h.owned) > 0 {
-		return h, stamp, err
-	}
-	if value, err = s.get(slotsKey()); value == nil {
-		return h, stamp, err
-	}
-	r := field.NewReader(value)
-	h.owned, h.moves = readRanges(&r), r.Bytes()
-	return h, stamp, r.End()
 }

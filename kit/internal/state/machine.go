@@ -75,9 +75,9 @@ type Machine struct {
 	level  uint16
 	cause  cause
 	timers queue
-	// filters has one for each generation, by its end. forgotten has the ends of those whose rows are yet to be deleted.
+	// filters has one for each generation, by its end. forgotten means that the rows of some others are yet to be deleted.
 	filters   map[uint64]*filter
-	forgotten []uint64
+	forgotten bool
 	stopwatch stopwatch
 	// traced is the sum of the rows that the head's trail has last taken in.
 	traced uint64
@@ -103,7 +103,7 @@ func (db *DB) Open(group afloat.GroupID, rules Rules, report func(afloat.GroupID
 	if group == 0 || group >= idsApart {
 		return nil, afloat.Stamp{}, fmt.Errorf("a group of the kit has a number from 1 to 2⁶³-1, and not %d", group)
 	}
-	m := &Machine{db: db, rules: rules, report: report, series: db.seriesOf(group), rows: rows{stored: stored{db.engine, group}}}
+	m := &Machine{db: db, rules: rules, report: report, series: db.seriesOf(group), rows: rows{stored: db.storedOf(group)}}
 	err := db.Err()
 	if err == nil {
 		m.head, m.stamp, err = m.stored.head()
@@ -191,7 +191,7 @@ func (m *Machine) applyBatch(batch []*afloat.Command) (err error) {
 		}
 		m.traceRows()
 		m.stamp, m.unwritten = c.Stamp, true
-		if err = m.tellMover(); err == nil && len(m.forgotten) > 0 { // No later command may find those rows.
+		if err = m.tellMover(); err == nil && m.forgotten { // No later command may find those rows.
 			err = m.writeBackNow()
 		} else if err == nil && m.mustWriteBack() {
 			err = m.beginWriteBack(false)

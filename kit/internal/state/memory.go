@@ -125,7 +125,7 @@ func (m *Machine) dropRows(why error) {
 	_ = m.awaitWriteBack() // Its rows are dropped too.
 	m.writing, m.durable, m.durableNumber = nil, afloat.Stamp{}, m.writeBacks
 	m.failure, m.version = why, m.version+1
-	m.cached, m.pending, m.ordered, m.forgotten = table{}, table{}, nil, nil
+	m.cached, m.pending, m.ordered, m.forgotten = table{}, table{}, nil, false
 	for end := range m.filters {
 		m.dropFilter(end)
 	}

@@ -47,12 +47,11 @@ func (db *DB) scrubGroup(ctx context.Context, group afloat.GroupID) error {
 	s.mu.RLock()
 	clears := s.clears
 	s.mu.RUnlock()
-	snapshot, err := db.snapshotOf(group)
-	if err != nil {
+	if err := errors.Join(db.Err(), s.damaged()); err != nil {
 		return err
 	}
-	defer snapshot.Close()
-	from := stored{snapshot, group}
+	from := db.storedOf(group).snapshot()
+	defer from.close()
 	h, stamp, err := from.head()
 	if err != nil || stamp == (afloat.Stamp{}) { // Rows without a head are being restored.
 		return err

@@ -115,7 +115,7 @@ func (m *Machine) resume(stamp afloat.Stamp) error {
 func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
 	var key, value []byte
 	var sum uint64
-	b := m.db.engine.NewBatch()
+	var rows table
 	for {
 		if key, err = ReadField(r, key); err != nil || !isRowKey(key) {
 			break
@@ -124,17 +124,17 @@ func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
 			break
 		}
 		sum += hashOf(key, value)
-		if _ = b.Set(m.stored.fullKey(key), value, nil); b.Len() >= pageBytes {
-			if err := m.db.commit(m.stored.group, b); err != nil {
+		if rows.put(key, value, dirty); rows.dirtyBytes >= maxDirtyBytes {
+			if err := m.stored.store(&rows, nil, m.head.generations); err != nil {
 				return err
 			}
-			b = m.db.engine.NewBatch()
+			rows = table{expected: rows.count}
 		}
 	}
 	if err == nil && sum != m.head.sum {
 		err = errWrongSum
 	}
-	return errors.Join(err, m.db.commit(m.stored.group, b))
+	return errors.Join(err, m.stored.store(&rows, nil, m.head.generations))
 }
 
 // ReadField reads a length and that many bytes, into buf if that has room. Without an error, the bytes are not nil.
@@ -155,7 +155,7 @@ func ReadField(r *bufio.Reader, buf []byte) ([]byte, error) {
 
 // SetAside moves a group's state out of the database, into a file of its own that holds a snapshot.
 func (db *DB) SetAside(group afloat.GroupID) error {
-	s := stored{db.engine, group}
+	s := db.storedOf(group)
 	h, stamp, err := s.head()
 	if err != nil || stamp == (afloat.Stamp{}) {
 		return err

@@ -2,10 +2,8 @@ package state
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/btree"
 )
 
@@ -25,7 +23,7 @@ func (l layers) get(key []byte) ([]byte, error) {
 // scan is [stored.scan] with the changes, which may be nil.
 func (l layers) scan(lower, upper []byte, visit func(key, value []byte) bool) (err error) {
 	more := true
-	for _, end := range [...][]byte{{byte(idSpace)}, {byte(idSpace + 1)}, upper} {
+	for _, end := range [...][]byte{{byte(idSpace)}, {byte(idSpace + 1)}, {byte(valueSpace)}, {byte(valueSpace + 1)}, upper} {
 		if bytes.Compare(upper, end) < 0 {
 			end = upper
 		}
@@ -37,38 +35,37 @@ func (l layers) scan(lower, upper []byte, visit func(key, value []byte) bool) (e
 	return err
 }
 
-// scanAdjacent is scan for rows that lie together in the database. It reports whether visit wants more.
+// scanAdjacent is scan for rows that [stored.open] can give. It reports whether visit wants more.
 func (l layers) scanAdjacent(lower, upper []byte, visit func(key, value []byte) bool) (more bool, err error) {
-	it, err := l.stored.from.NewIter(&pebble.IterOptions{LowerBound: l.stored.fullKey(lower), UpperBound: l.stored.keyIn(space(lower[0]), upper)})
+	rows, closeRows, err := l.stored.open(lower, upper)
 	if err != nil {
 		return false, err
 	}
-	defer it.Close()
-	it.First()
-	more = true
-	storedBelow := func(limit []byte) {
-		for more && it.Valid() && bytes.Compare(it.Key()[numberBytes:], limit) < 0 {
-			var value []byte
-			if value, err = it.ValueAndErr(); value == nil { // That would stand for no row.
-				value = []byte{}
+	defer closeRows()
+	valid, more := rows.Next(), true
+	// storedUpTo visits the stored rows below a key, and passes over any that has it.
+	storedUpTo := func(limit []byte) {
+		for more && valid {
+			key, value := rows.Row()
+			order := bytes.Compare(key, limit)
+			if order > 0 {
+				break
 			}
-			if more = err == nil && visit(it.Key()[numberBytes:], value); more {
-				it.Next()
+			if more = order == 0 || value == nil || visit(key, value); more {
+				valid = rows.Next()
 			}
 		}
-		more = more && it.Error() == nil
+		more = more && rows.Err() == nil
 	}
 	if l.changes != nil {
 		l.changes.AscendRange(change{key: lower}, change{key: upper}, func(c change) bool {
-			if storedBelow(c.key); more && it.Valid() && bytes.Equal(it.Key()[numberBytes:], c.key) {
-				it.Next()
-			}
+			storedUpTo(c.key)
 			more = more && (c.value == nil || visit(c.key, c.value))
 			return more
 		})
 	}
-	storedBelow(upper)
-	return more, cmp.Or(err, it.Error())
+	storedUpTo(upper)
+	return more, rows.Err()
 }
 
 // view is a group's state as it was between two changes. Any goroutine may read it while the machine goes on, and must close it.
@@ -85,7 +82,7 @@ func (m *Machine) viewLocked(all bool) (*view, error) {
 	if err := m.awaitWriteBack(); err != nil {
 		return nil, err
 	}
-	v := &view{layers{stored{m.db.engine.NewSnapshot(), m.stored.group}, m.order(all)}, m.head, m, m.version}
+	v := &view{layers{m.stored.snapshot(), m.order(all)}, m.head, m, m.version}
 	v.head.generations = slices.Clone(v.head.generations)
 	return v, nil
 }
@@ -105,7 +102,7 @@ func (m *Machine) view(all bool) (*view, error) {
 	return m.viewLocked(all)
 }
 
-func (v *view) close() { _ = v.stored.from.Close() } // A snapshot's Close cannot fail.
+func (v *view) close() { v.stored.close() }
 
 // withCache calls f if the machine is idle, and still in the view's state.
 func (v *view) withCache(f func(*table)) {

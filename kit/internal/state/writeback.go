@@ -1,10 +1,7 @@
 package state
 
 import (
-	"bytes"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/statemachine"
@@ -64,17 +61,10 @@ func (m *Machine) beginWriteBack(sync bool) error {
 	}
 	w := &writeBack{rows: m.takeChanges(), committed: make(chan struct{})}
 	m.writeBacks++
-	head, stamp, forgotten, number := m.headRows(), m.stamp, m.forgotten, m.writeBacks
-	m.writing, m.unwritten, m.forgotten = w, false, nil
+	head, stamp, generations, number := m.headRows(), m.stamp, slices.Clone(m.head.generations), m.writeBacks
+	m.writing, m.unwritten, m.forgotten = w, false, false
 	m.db.watching.Go(func() {
-		b := m.stored.batchOf(m.db.engine, &w.rows)
-		for _, end := range forgotten {
-			_ = b.DeleteRange(m.stored.fullKey(idSpace.at(end)), m.stored.fullKey(idSpace.at(end+1)), nil)
-		}
-		for _, row := range head {
-			_ = b.Set(m.stored.fullKey(row.key), row.value, nil)
-		}
-		w.err = m.db.commit(m.stored.group, b)
+		w.err = m.stored.store(&w.rows, head, generations)
 		close(w.committed)
 		isDurable := w.err == nil && sync && m.db.sync() == nil
 
@@ -108,22 +98,6 @@ func (r *rows) takeChanges() table {
 	t.dirty, t.unordered, t.dirtyBytes = nil, nil, 0
 	r.pending, r.ordered = table{expected: changes.count}, nil
 	return changes
-}
-
-// batchOf returns a batch with a table's dirty rows. It sorts them, since Pebble inserts neighbours faster.
-func (s stored) batchOf(engine *pebble.DB, t *table) *pebble.Batch {
-	changes := slices.DeleteFunc(t.flagged(make([]record, 0, len(t.dirty)), t.dirty, dirty), func(c record) bool { return c.is(absent) && c.is(onlyHere) })
-	slices.SortFunc(changes, func(a, b record) int { return bytes.Compare(a.key(), b.key()) })
-	b := engine.NewBatchWithSize(1024 + t.dirtyBytes + 4*len(changes))
-	var full []byte
-	for _, c := range changes {
-		if full = append(s.appendPrefix(full[:0], space(c.key()[0])), c.key()...); c.is(absent) {
-			_ = b.Delete(full, nil) // Only an indexed batch can fail.
-		} else {
-			_ = b.Set(full, c.value(), nil)
-		}
-	}
-	return b
 }
 
 // Sync implements statemachine.OnDisk. Groups that sync together share one sync of the database's log.

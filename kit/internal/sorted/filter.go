@@ -1,0 +1,44 @@
+package sorted
+
+import "math/bits"
+
+// FilterBlockBytes is the unit of a filter's size. A key sets bitsPerKey bits in one block, which is a line of the processor's cache.
+const FilterBlockBytes = 64
+
+const bitsPerKey, blockBits = 6, 8 * FilterBlockBytes
+
+// Filter is a Bloom filter of hashes. One without bytes may have any, and takes none.
+type Filter []byte
+
+// spot returns a hash's block, and a number whose digits name its bits there.
+func (f Filter) spot(hash uint64) (_ *[FilterBlockBytes]byte, digits uint64) {
+	block, rest := bits.Mul64(hash, uint64(len(f)/FilterBlockBytes))
+	high, low := bits.Mul64(rest, 0x9e3779b185ebca87)
+	return (*[FilterBlockBytes]byte)(f[block*FilterBlockBytes:]), high ^ low
+}
+
+// Add adds a hash.
+func (f Filter) Add(hash uint64) {
+	if len(f) == 0 {
+		return
+	}
+	block, digits := f.spot(hash)
+	for range bitsPerKey {
+		block[digits%blockBits/8] |= 1 << (digits % 8)
+		digits /= blockBits
+	}
+}
+
+// MayHave is false only for a hash that was not added.
+func (f Filter) MayHave(hash uint64) bool {
+	if len(f) == 0 {
+		return true
+	}
+	block, digits := f.spot(hash)
+	found := byte(1)
+	for range bitsPerKey {
+		found &= block[digits%blockBits/8] >> (digits % 8)
+		digits /= blockBits
+	}
+	return found != 0
+}

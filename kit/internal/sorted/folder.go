@@ -1,0 +1,140 @@
+package sorted
+
+import (
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/pebbledb"
+)
+
+const (
+	suffix = ".run"
+	// maxOpen is how many runs of a folder have a file descriptor.
+	maxOpen = 4096
+	// BulkBytes is the size from which a run should be written within the budget for bulk work, and from which it is deleted so.
+	BulkBytes = 16 << 20
+)
+
+// Folder has runs beside the files of a Pebble database. They share its fuse, so a failed write stops all others, and they are closed with it.
+type Folder struct {
+	files         *pebbledb.Files
+	failed        func(error)
+	guides, opens queue
+}
+
+// NewFolder returns a folder that keeps up to so many bytes of guides in memory. It calls failed when a run is wrong, or cannot be read.
+func NewFolder(files *pebbledb.Files, guideBytes int, failed func(error)) *Folder {
+	return &Folder{files: files, failed: failed, guides: queue{limit: guideBytes}, opens: queue{limit: maxOpen}}
+}
+
+// Run returns a run that was written before. Nobody holds a reference to it yet.
+func (f *Folder) Run(info Info) *Run { return &Run{Info: info, folder: f} }
+
+func nameOf(number uint64) string { return fmt.Sprintf("%016x%s", number, suffix) }
+
+func (r *Run) path() string { return filepath.Join(r.folder.files.Dir, nameOf(r.Number)) }
+
+// Sync makes the names of new runs durable. A failure blows the fuse.
+func (f *Folder) Sync() { f.files.Fuse.Change(func() error { return f.files.FS.SyncDir(f.files.Dir) }) }
+
+// Sweep is for a start. It fails unless each of some runs has a file of the right size. It then deletes all others, unless the folder is only read.
+func (f *Folder) Sweep(runs []*Run) error {
+	list, err := f.files.FS.List(f.files.Dir)
+	if err != nil {
+		return f.files.Refused(err)
+	}
+	others := map[string]int64{}
+	for _, file := range list {
+		if filepath.Ext(file.Name) == suffix {
+			others[file.Name] = file.Size
+		}
+	}
+	for _, r := range runs {
+		name := nameOf(r.Number)
+		if others[name] != int64(r.Bytes) {
+			return fmt.Errorf("%w: %s is missing, or does not have its %d bytes", backend.ErrDamaged, name, r.Bytes)
+		}
+		delete(others, name)
+	}
+	for name := range others {
+		if !f.files.ReadOnly {
+			f.files.Fuse.Change(func() error { return f.files.FS.Remove(filepath.Join(f.files.Dir, name)) })
+		}
+	}
+	return nil
+}
+
+// Hold adds a reference.
+func (r *Run) Hold() { r.refs.Add(1) }
+
+// Release drops a reference, and reports whether that was the last.
+func (r *Run) Release() bool { return r.refs.Add(-1) == 0 }
+
+// Delete is for a run that nobody holds, and that no crash can make the caller need again. It may wait for the budget.
+func (r *Run) Delete() {
+	r.close()
+	files := r.folder.files
+	files.Fuse.Change(func() error {
+		if r.Bytes >= BulkBytes {
+			return disk.RemoveInSteps(files.Bulk, r.path())
+		}
+		return files.FS.Remove(r.path())
+	})
+}
+
+func (r *Run) readAt(b []byte, offset uint64) (err error) {
+	for r.mu.RLock(); r.file == nil; r.mu.RLock() {
+		r.mu.RUnlock()
+		if err := r.open(); err != nil {
+			return r.failed(err)
+		}
+	}
+	_, err = r.file.ReadAt(b, int64(offset))
+	if r.mu.RUnlock(); err != nil {
+		return r.failed(err)
+	}
+	return nil
+}
+
+func (r *Run) open() (err error) {
+	r.folder.opens.add(1, r.close)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.file == nil {
+		r.file, err = r.folder.files.Open(r.path())
+	}
+	return err
+}
+
+func (r *Run) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.file != nil {
+		_ = r.file.Close() // It was only read.
+		r.file = nil
+	}
+}
+
+// queue bounds something that runs keep, by dropping the oldest. What is still in use is soon fetched again, and what belonged to a deleted run is not.
+type queue struct {
+	mu          sync.Mutex
+	limit, used int
+	items       []queued
+}
+
+type queued struct {
+	size int
+	drop func()
+}
+
+func (q *queue) add(size int, drop func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.items, q.used = append(q.items, queued{size, drop}), q.used+size; q.used > q.limit; q.items = q.items[1:] {
+		q.items[0].drop()
+		q.used, q.items[0] = q.used-q.items[0].size, queued{}
+	}
+}

@@ -1,0 +1,156 @@
+package sorted
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// filterBits is how many bits a guide's filter has for each key. It then errs for one key in a hundred.
+const filterBits = 10
+
+// Placing says where a new run is to lie.
+type Placing struct {
+	// Oldest means that no run will lie below it. It then needs no deletions, and no filter, since a lookup ends there anyway.
+	Oldest bool
+	// Paced has it written within the budget for bulk work.
+	Paced bool
+}
+
+// Write returns a run with some rows, or nil if there are none to keep. Nobody holds a reference to it yet.
+// Its bytes are durable, and its name is after [Folder.Sync]. After an error, its file stays until [Folder.Sweep].
+func (f *Folder) Write(rows Rows, placing Placing) (*Run, error) {
+	w := writers.Get().(*writer) //nolint:forcetypeassert // nothing else is put there
+	defer writers.Put(w)
+	w.run, w.placing, w.file, w.written = f.Run(Info{Number: rand.Uint64()}), placing, nil, 0
+	w.out, w.pageAt, w.last, w.hashes = w.out[:0], 0, w.last[:0], w.hashes[:0]
+	w.guide.reset()
+	w.root.reset()
+	for rows.Next() && f.files.Fuse.Cause() == nil {
+		if key, value := rows.Row(); value != nil || !placing.Oldest {
+			w.add(key, value)
+		}
+	}
+	if w.run.Rows > 0 && rows.Err() == nil {
+		w.finish()
+	}
+	if w.file != nil {
+		_ = w.file.Close() // It was synced, or is of no use.
+	}
+	if err := cmp.Or(rows.Err(), f.files.Fuse.Cause()); err != nil || w.run.Rows == 0 {
+		return nil, err
+	}
+	return w.run, nil
+}
+
+// indexWriter gathers an [index].
+type indexWriter struct{ entries, fences []byte }
+
+func (x *indexWriter) reset() { x.entries, x.fences = x.entries[:0], x.fences[:0] }
+
+// add follows the appending of the block's fence.
+func (x *indexWriter) add(block extent) {
+	x.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(x.entries, block.offset), uint32(block.bytes))
+	x.entries = binary.LittleEndian.AppendUint32(x.entries, uint32(len(x.fences)))
+}
+
+func (x *indexWriter) appendTo(b []byte) []byte {
+	return append(append(binary.LittleEndian.AppendUint32(b, uint32(len(x.entries)/entryBytes)), x.entries...), x.fences...)
+}
+
+type writer struct {
+	run     *Run
+	placing Placing
+	// file is nil until the first section is written. out has the present section, and the present page begins at pageAt in that.
+	file    disk.File
+	written uint64
+	out     []byte
+	pageAt  int
+	// last is the last key, and hashes has those of the section's keys.
+	last        []byte
+	hashes      []uint64
+	guide, root indexWriter
+}
+
+var writers = sync.Pool{New: func() any { return new(writer) }}
+
+func (w *writer) add(key, value []byte) {
+	shared := sharedBytes(w.last, key)
+	if w.last = append(w.last[:shared], key[shared:]...); len(w.out) == w.pageAt {
+		fence := key[:min(shared+1, len(key))]
+		if w.guide.fences, shared = append(w.guide.fences, fence...), 0; w.pageAt == 0 {
+			w.root.fences = append(w.root.fences, fence...)
+		}
+	}
+	if w.out = appendRow(w.out, shared, key, value); !w.placing.Oldest {
+		w.hashes = append(w.hashes, xxhash.Sum64(key))
+	}
+	if w.run.Rows++; value == nil {
+		w.run.Deletions++
+	}
+	if len(w.out)-w.pageAt >= pageBytes {
+		if w.guide.add(w.endBlock()); len(w.guide.entries) == sectionPages*entryBytes || len(w.guide.fences) >= fenceBytes {
+			w.endSection()
+			w.flush()
+		}
+	}
+}
+
+func (w *writer) endBlock() extent {
+	offset := w.written + uint64(w.pageAt)
+	w.out = binary.LittleEndian.AppendUint32(w.out, w.run.checksum(offset, w.out[w.pageAt:]))
+	block := extent{offset, uint64(len(w.out) - w.pageAt)}
+	w.pageAt = len(w.out)
+	return block
+}
+
+func (w *writer) endSection() {
+	size := (len(w.hashes)*filterBits + blockBits - 1) / blockBits * FilterBlockBytes
+	w.out = slices.Grow(w.guide.appendTo(w.out), size)
+	filter := Filter(w.out[len(w.out):][:size])
+	clear(filter)
+	for _, hash := range w.hashes {
+		filter.Add(hash)
+	}
+	w.out, w.hashes = w.out[:len(w.out)+size], w.hashes[:0]
+	w.root.add(w.endBlock())
+	w.guide.reset()
+}
+
+// flush leaves a failure in the fuse.
+func (w *writer) flush() {
+	files, path := w.run.folder.files, w.run.path()
+	files.Fuse.Change(func() (err error) {
+		if w.file == nil {
+			if w.file, err = files.FS.Create(path); err == nil && w.placing.Paced {
+				_ = w.file.Close() // Nothing was written through it.
+				w.file, err = files.Bulk.Edit(path)
+			}
+		}
+		if err == nil {
+			_, err = w.file.WriteAt(w.out, int64(w.written))
+		}
+		return err
+	})
+	w.written, w.out, w.pageAt = w.written+uint64(len(w.out)), w.out[:0], 0
+}
+
+func (w *writer) finish() {
+	if len(w.out) > w.pageAt {
+		w.guide.add(w.endBlock())
+	}
+	if len(w.out) > 0 {
+		w.endSection()
+	}
+	w.out = w.root.appendTo(w.out)
+	w.run.Root = w.endBlock().offset
+	w.flush()
+	w.run.Bytes = w.written
+	w.run.folder.files.Fuse.Change(func() error { return w.file.Sync() })
+}
