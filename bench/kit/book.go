@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -101,59 +103,83 @@ func (b *book) fill(ctx context.Context) error {
 
 // tally is what one caller has done in a phase. It keeps the latency of one transfer in sampleEvery, so that its memory matters little.
 type tally struct {
-	transfers, inLastQuarter int
-	waits                    []time.Duration
-	due                      time.Time
+	transfers int
+	waits     []wait
+	due       time.Time
 }
+
+// wait says when in its phase a transfer was due, and how long it took from then.
+type wait struct{ due, took time.Duration }
 
 const sampleEvery = 8
 
 // measure counts the time until the last credit has arrived.
-// In the phase "paced" transfers fall due at half of the last peak, whether or not earlier ones were answered, and their latency counts from then.
+// In the phases "paced" and "rollout", transfers fall due at half of the last peak, whether or not earlier ones were answered, and their latency counts from then.
 func (b *book) measure(ctx context.Context, phase string, duration time.Duration) error {
-	if phase != "within" && phase != "between" && phase != "paced" {
-		return fmt.Errorf("there is no phase %q", phase)
+	paced := phase == "paced" || phase == "rollout"
+	var ending errgroup.Group
+	var lasts atomic.Int64
+	lasts.Store(int64(duration))
+	began := time.Now()
+	if processes, canRoll := b.ledger.(*processLedger); phase == "rollout" && canRoll {
+		lasts.Store(math.MaxInt64)
+		ending.Go(func() error {
+			defer func() { lasts.Store(int64(time.Since(began))) }()
+			return processes.rollOut(ctx)
+		})
+	} else if phase != "within" && phase != "between" && phase != "paced" {
+		return fmt.Errorf("%s has no phase %q", *system, phase)
 	}
-	began, before, tallies := time.Now(), usageNow(), make([]tally, *callers)
+	before, tallies := usageNow(), make([]tally, *callers)
 	gap := time.Duration(2 * float64(*callers) / b.peak * float64(time.Second))
 	for i := range tallies {
 		tallies[i].due = began.Add(time.Duration(rand.Float64() * float64(gap)))
 	}
 	err := inParallel(ctx, func(ctx context.Context, caller int) (bool, error) {
 		t, from, asked := &tallies[caller], skewed(*accounts), time.Now()
-		if phase == "paced" {
+		if paced {
 			time.Sleep(t.due.Sub(asked))
 			asked, t.due = t.due, t.due.Add(gap)
 		}
-		if asked.Sub(began) >= duration {
+		if int64(asked.Sub(began)) >= lasts.Load() {
 			return false, nil
-		} else if asked.Sub(began) >= duration*3/4 {
-			t.inLastQuarter++
 		}
 		err := b.pay(ctx, from, b.payee(from, phase != "between"))
 		if t.transfers++; (t.transfers+caller)%sampleEvery == 0 {
-			t.waits = append(t.waits, time.Since(asked))
+			t.waits = append(t.waits, wait{asked.Sub(began), time.Since(asked)})
 		}
 		return true, err
 	})
 	answered := time.Now()
-	if err = errors.Join(err, b.settle(ctx)); err != nil {
+	if err = errors.Join(err, ending.Wait(), b.settle(ctx)); err != nil {
 		return err
 	}
 	took, settling, after := time.Since(began), time.Since(answered), usageNow()
 	var all tally
 	for _, t := range tallies {
-		all.transfers, all.inLastQuarter, all.waits = all.transfers+t.transfers, all.inLastQuarter+t.inLastQuarter, append(all.waits, t.waits...)
+		all.transfers, all.waits = all.transfers+t.transfers, append(all.waits, t.waits...)
 	}
-	slices.Sort(all.waits)
 	n := float64(all.transfers)
-	if phase != "paced" {
+	if !paced {
 		b.peak = n / took.Seconds()
 	}
-	fmt.Printf("%s %s: %.0f transfers/s (%.0f in the last quarter), %.1f µs of CPU and %.0f bytes written each, p50 %.1f ms, p99 %.1f ms, settled in %.2f s\n",
-		*system, phase, n/took.Seconds(), 4*float64(all.inLastQuarter)/duration.Seconds(), (after.cpu-before.cpu).Seconds()*1e6/n, float64(after.writtenBytes-before.writtenBytes)/n,
-		all.waits[len(all.waits)/2].Seconds()*1e3, all.waits[len(all.waits)*99/100].Seconds()*1e3, settling.Seconds())
+	fmt.Printf("%s %s: %.0f transfers/s for %.0f s, %.1f µs of CPU and %.0f bytes written each, %s, settled in %.2f s\n",
+		*system, phase, n/took.Seconds(), took.Seconds(), (after.cpu-before.cpu).Seconds()*1e6/n, float64(after.writtenBytes-before.writtenBytes)/n,
+		describe(all.waits, time.Duration(lasts.Load())), settling.Seconds())
 	return nil
+}
+
+func describe(waits []wait, lasted time.Duration) string {
+	slices.SortFunc(waits, func(a, b wait) int { return cmp.Compare(a.took, b.took) })
+	inLastQuarter := 0
+	for _, w := range waits {
+		if w.due >= lasted*3/4 {
+			inLastQuarter += sampleEvery
+		}
+	}
+	ms := func(share float64) float64 { return waits[int(share*float64(len(waits)-1))].took.Seconds() * 1e3 }
+	return fmt.Sprintf("%.0f/s in the last quarter, p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, longest %.0f ms",
+		4*float64(inLastQuarter)/lasted.Seconds(), ms(0.5), ms(0.99), ms(0.999), ms(1))
 }
 
 // audit checks every balance.

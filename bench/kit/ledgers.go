@@ -67,7 +67,7 @@ func (l *kitLedger) clientFor(name string) *kit.Client {
 
 func (l *kitLedger) start(spec hostSpec, listeners [2]net.Listener) error {
 	config, options := spec.settings(listeners)
-	h, err := kit.Start(bank, kit.Storage{Dir: spec.stateDir(), CacheBytes: *cacheMiB << 20}, config, options)
+	h, err := kit.Start(bank, spec.storage(), config, options)
 	if err == nil {
 		l.hosts = append(l.hosts, h)
 	}

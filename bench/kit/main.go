@@ -20,6 +20,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/replay"
 	"github.com/afloat-raft/afloat/route"
 )
 
@@ -27,7 +28,7 @@ const hosts, groups = 3, 64
 
 var (
 	system   = flag.String("system", "kit", "kit, kit-processes for each host in a process of its own, or bbolt")
-	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), and paced, which is within at half the rate of the phase before; each may have a length, as in within:1m")
+	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), paced, which is within at half the last peak, and rollout, which is paced for as long as a rollout takes (only for kit-processes); each may have a length, as in within:1m")
 	accounts = flag.Int("accounts", 1_000_000, "how many accounts the book has")
 	callers  = flag.Int("callers", 4096, "how many transfers are under way at once")
 	duration = flag.Duration("for", 8*time.Second, "how long a phase without a length lasts")
@@ -54,6 +55,7 @@ func groupOf(name string) afloat.GroupID {
 }
 
 func main() {
+	replay.Main(bank.Scratch)
 	flag.Parse()
 	slog.SetLogLoggerLevel(slog.LevelError)
 	if spec := os.Getenv(hostVariable); spec != "" {
@@ -63,7 +65,7 @@ func main() {
 		return
 	}
 	l, known := map[string]ledger{"kit": new(kitLedger), "kit-processes": new(processLedger), "bbolt": new(boltLedger)}[*system]
-	if !known || *accounts < 100*groups || strings.HasPrefix(*phases, "paced") {
+	if !known || *accounts < 100*groups || strings.HasPrefix(*phases, "paced") || strings.HasPrefix(*phases, "rollout") {
 		log.Fatal("-system must be kit, kit-processes or bbolt, -accounts at least 6400, and the first phase not paced")
 	}
 	if err := run(context.Background(), l); err != nil {
@@ -125,7 +127,7 @@ func found(ctx context.Context, l ledger, dir, marks string) error {
 		cluster.Hosts = append(cluster.Hosts, fleet.Host{ID: afloat.HostID(i + 1), Zone: fmt.Sprint(i), Raft: listeners[i][0].Addr().String(), Admin: listeners[i][1].Addr().String()})
 	}
 	for i, h := range cluster.Hosts {
-		if err := l.start(hostSpec{h.ID, dir, marks, cluster}, listeners[i]); err != nil {
+		if err := l.start(hostSpec{h.ID, dir, marks, cluster, "v1"}, listeners[i]); err != nil {
 			return err
 		}
 	}
@@ -134,6 +136,9 @@ func found(ctx context.Context, l ledger, dir, marks string) error {
 		return err
 	}
 	plan, err := admin.PlanInit(ctx)
+	for began := time.Now(); err != nil && time.Since(began) < 10*time.Second; plan, err = admin.PlanInit(ctx) { // A process may not be up yet.
+		time.Sleep(50 * time.Millisecond)
+	}
 	if err == nil {
 		_, err = admin.Init(ctx, plan.Token)
 	}

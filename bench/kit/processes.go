@@ -9,6 +9,9 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
@@ -23,32 +26,56 @@ type hostSpec struct {
 	ID         afloat.HostID
 	Dir, Marks string
 	Cluster    fleet.Cluster
+	// Release is "v1" or "v2". The second has the application level 2, whose rules are the same.
+	Release string
 }
 
 func (s hostSpec) stateDir() string { return fmt.Sprint(s.Dir, "/state-", s.ID) }
+
+func (s hostSpec) storage() kit.Storage {
+	return kit.Storage{Dir: s.stateDir(), CacheBytes: *cacheMiB << 20}
+}
 
 func (s hostSpec) settings(listeners [2]net.Listener) (afloat.Config, fleet.Options) {
 	return afloat.Config{ID: s.ID, Dir: fmt.Sprint(s.Dir, "/store-", s.ID), RuntimeDir: s.Marks, Listener: listeners[0]},
 		fleet.Options{Cluster: s.Cluster, Listener: listeners[1]}
 }
 
-// serveHost runs one host on the listeners that it has inherited, until its standard input ends.
-func serveHost(encoded string) (err error) {
+// serveHost runs one host until its standard input ends. If a rollout restarts the host, the process is replaced and keeps its id.
+func serveHost(encoded string) error {
 	var spec hostSpec
-	var listeners [2]net.Listener
-	err = json.Unmarshal([]byte(encoded), &spec)
-	for i := 0; i < len(listeners) && err == nil; i++ {
-		listeners[i], err = net.FileListener(os.NewFile(uintptr(3+i), "listener"))
+	if err := json.Unmarshal([]byte(encoded), &spec); err != nil {
+		return err
 	}
-	l := new(kitLedger)
-	if err == nil {
-		err = l.start(spec, listeners)
+	config, options := spec.settings([2]net.Listener{})
+	next := make(chan string, 2)
+	options.Releases, options.Running = []string{"v1", "v2"}, spec.Release
+	options.Restart = func(release string) error {
+		next <- release
+		return nil
 	}
-	if err == nil {
-		_, err = io.Copy(io.Discard, os.Stdin)
+	if spec.Release == "v2" {
+		bank.Level = 2
 	}
-	l.close()
-	return err
+	h, err := kit.Start(bank, spec.storage(), config, options)
+	if err != nil {
+		return err
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		next <- ""
+	}()
+	spec.Release = <-next
+	if err := h.Close(); err != nil || spec.Release == "" {
+		return err
+	}
+	return syscall.Exec("/proc/self/exe", os.Args, spec.environment())
+}
+
+func (s hostSpec) environment() []string {
+	encoded, _ := json.Marshal(s)
+	others := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, hostVariable+"=") })
+	return append(others, hostVariable+"="+string(encoded))
 }
 
 // processLedger has each host in a process of its own. The callers reach them through kit.Dial.
@@ -56,19 +83,14 @@ type processLedger struct {
 	kitLedger
 	hosts  []*exec.Cmd
 	inputs []io.Closer
+	admin  *fleet.Client
 }
 
 func (l *processLedger) start(spec hostSpec, listeners [2]net.Listener) error {
-	encoded, _ := json.Marshal(spec)
 	cmd := exec.Command(os.Args[0], os.Args[1:]...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), hostVariable+"="+string(encoded)), os.Stderr
-	for _, listener := range listeners {
-		file, err := listener.(*net.TCPListener).File() //nolint:forcetypeassert // they listen on TCP
-		if err = errors.Join(err, listener.Close()); err != nil {
-			return err
-		}
-		defer file.Close() //nolint:gocritic // both are needed until the start
-		cmd.ExtraFiles = append(cmd.ExtraFiles, file)
+	cmd.Env, cmd.Stderr = spec.environment(), os.Stderr
+	if err := errors.Join(listeners[0].Close(), listeners[1].Close()); err != nil { // The host takes their ports, at each start.
+		return err
 	}
 	input, err := cmd.StdinPipe()
 	if err == nil {
@@ -81,8 +103,18 @@ func (l *processLedger) start(spec hostSpec, listeners [2]net.Listener) error {
 }
 
 func (l *processLedger) connect(ctx context.Context, cluster fleet.Cluster) (err error) {
-	l.dialed, err = kit.Dial(ctx, cluster)
+	if l.admin, err = fleet.NewClient(cluster, fleet.ClientOptions{}); err == nil {
+		l.dialed, err = kit.Dial(ctx, cluster)
+	}
 	return err
+}
+
+// rollOut takes each host to the second release in turn, and commits that.
+func (l *processLedger) rollOut(ctx context.Context) error {
+	if err := l.admin.Forward(ctx, fleet.Rollout{To: fleet.Goal{Release: "v2"}}); err != nil {
+		return err
+	}
+	return l.admin.Commit(ctx, fleet.Rollout{})
 }
 
 func (l *processLedger) close() {

@@ -50,8 +50,9 @@ type Message struct {
 
 // messageIn returns the message in a row of an outbox. It shares the row's bytes, which its receiver checks.
 func messageIn(key, row []byte) Message {
-	l, _ := decodeLetter(row)
-	return Message{Ref: Ref{numberIn(key), l.from}, To: route.SlotOf(l.key), Level: l.level, Row: row}
+	r := field.NewReader(row)
+	from, level := readSlot(&r), uint16(r.Uint())
+	return Message{Ref: Ref{numberIn(key), from}, To: route.SlotOf(string(r.Bytes())), Level: level, Row: row}
 }
 
 // letter is what a message says.
@@ -69,8 +70,9 @@ func (l *letter) encode() []byte {
 
 func decodeLetter(row []byte) (letter, error) {
 	r := field.NewReader(row)
-	l := letter{from: readSlot(&r), level: uint16(r.Uint()), key: string(r.Bytes()), name: string(r.Bytes()), payload: r.Rest()}
-	return l, r.Err()
+	from, level, key, name := readSlot(&r), uint16(r.Uint()), r.Bytes(), r.Bytes()
+	both := string(key) + string(name) // It is one allocation.
+	return letter{from, level, both[:len(key)], both[len(key):], r.Rest()}, r.Err()
 }
 
 // post is a machine's part in messages.
@@ -117,9 +119,9 @@ func (m *Machine) enqueue(message Message) {
 }
 
 func (m *Machine) dequeue(key, row []byte) {
+	m.backlog.count(messageIn(key, row), -1)
 	m.replace(key, row, nil)
 	m.head.queued--
-	m.backlog.count(messageIn(key, row), -1)
 }
 
 // unsend takes back all but the first so many messages of the batch, whose rows have been rolled back.
@@ -279,7 +281,7 @@ func (m *Machine) forget(r *field.Reader) ([]byte, error) {
 	for seq := uint64(0); r.Len() > 0; {
 		seq += r.Uint()
 		key := Ref{seq, readSlot(r)}.key()
-		if row, err := m.get(key); err != nil {
+		if row, err := m.peek(key); err != nil {
 			return nil, err
 		} else if row != nil {
 			m.dequeue(key, row)

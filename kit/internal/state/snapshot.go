@@ -128,7 +128,7 @@ func (m *Machine) restoreRows(r *bufio.Reader) (err error) {
 			if err := m.stored.store(&rows, nil, m.head.generations); err != nil {
 				return err
 			}
-			rows = table{expected: rows.count}
+			rows.free()
 		}
 	}
 	if err == nil && sum != m.head.sum {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
+	"sync"
 )
 
 // A host keeps millions of rows in memory. As a map they would take three times the room, and the garbage collector would follow
@@ -158,12 +159,13 @@ func (t *table) put(key, value []byte, flags byte) {
 func (t *table) add(key, value []byte, flags byte) place {
 	size, last := recordBytes(len(key), len(value)), len(t.chunks)-1
 	if last < 0 || len(t.chunks[last])+size > cap(t.chunks[last]) {
-		t.chunks, last = append(t.chunks, make([]byte, 0, max(chunkBytes, size))), last+1
+		t.chunks, last = append(t.chunks, newChunk(size)), last+1
 		t.chunkedBytes += cap(t.chunks[last])
 	}
 	offset := len(t.chunks[last])
 	t.chunks[last] = t.chunks[last][:offset+size]
 	r, p := record(t.chunks[last][offset:]), t.first+place(last*placesInChunk+offset/headerBytes)
+	r[0] = 0
 	copy(r[headerBytes:], key)
 	r.setValue(len(key), value)
 	t.flag(r, p, flags&^absent)
@@ -189,7 +191,8 @@ func (t *table) retire(r record) {
 
 func (t *table) resize(size int) {
 	old := t.index
-	t.index = make([]uint64, size)
+	defer freeIndex(old)
+	t.index = newIndex(size)
 	for _, entry := range old {
 		if entry != 0 {
 			i := int(entry>>32) & (size - 1)
@@ -233,8 +236,8 @@ func (t *table) recycle(evict bool) {
 	}
 	t.chunks[0], t.chunks, t.first = nil, t.chunks[1:], t.first+placesInChunk
 	t.chunkedBytes, t.deadBytes = t.chunkedBytes-cap(chunk), t.deadBytes-len(chunk)
-	if t.count == 0 {
-		*t = table{}
+	if freeChunk(chunk); t.count == 0 {
+		t.free()
 	} else if 8*t.count < len(t.index) {
 		t.resize(len(t.index) / 2)
 	}
@@ -248,4 +251,47 @@ func (t *table) flagged(records []record, places []place, flag byte) []record {
 		}
 	}
 	return records
+}
+
+// A busy host goes through hundreds of megabytes of chunks and indexes each second. Were they left to the collector, it would run that much more often.
+var (
+	freeChunks  = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+	freeIndexes [bits.UintSize]sync.Pool // of *[]uint64, by the length of their size in bits
+)
+
+// newChunk returns an empty chunk with room for a record. That room is not zeroed.
+func newChunk(recordBytes int) []byte {
+	if recordBytes > chunkBytes {
+		return make([]byte, 0, recordBytes)
+	}
+	return freeChunks.Get().(*[chunkBytes]byte)[:0] //nolint:forcetypeassert // nothing else is put there
+}
+
+func freeChunk(chunk []byte) {
+	if cap(chunk) == chunkBytes {
+		freeChunks.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+	}
+}
+
+func newIndex(size int) []uint64 {
+	if index, found := freeIndexes[bits.Len(uint(size))].Get().(*[]uint64); found {
+		clear(*index)
+		return *index
+	}
+	return make([]uint64, size)
+}
+
+func freeIndex(index []uint64) {
+	if index != nil {
+		freeIndexes[bits.Len(uint(len(index)))].Put(&index)
+	}
+}
+
+// free empties a table. Nothing may still use one of its records.
+func (t *table) free() {
+	for _, chunk := range t.chunks {
+		freeChunk(chunk)
+	}
+	freeIndex(t.index)
+	*t = table{}
 }

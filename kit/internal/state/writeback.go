@@ -73,6 +73,9 @@ func (m *Machine) beginWriteBack(sync bool) error {
 		if m.writing == w && w.err == nil {
 			m.writing = nil
 		}
+		if m.writing != w { // No handler is running, so none has one of its rows in hand.
+			w.rows.free()
+		}
 		if isDurable && number > m.durableNumber {
 			m.durable, m.durableNumber = stamp, number
 		}
