@@ -35,8 +35,9 @@ type lane struct {
 	groups groups
 	slots  route.Map
 
-	mu       sync.Mutex
-	underWay int
+	mu sync.Mutex
+	// underWay counts the writes, and packsUnderWay those that are packs.
+	underWay, packsUnderWay int
 	// open is the pack that gathers, or nil. A write is under way while there is one.
 	open *pack
 }
@@ -69,7 +70,7 @@ func (c *Client) laneTo(id laneID, slots route.Map) *lane {
 func (l *lane) write(ctx context.Context, command []byte) (afloat.Result, error) {
 	p, place := l.join(command)
 	if p == nil {
-		defer l.ended()
+		defer l.ended(0)
 		return l.send(ctx, command)
 	}
 	select {
@@ -99,7 +100,7 @@ func (l *lane) send(ctx context.Context, entry []byte) (res afloat.Result, err e
 func (l *lane) join(command []byte) (_ *pack, place int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.underWay < writesUnderWay || len(command) > packBytes {
+	if l.hasRoom() || len(command) > packBytes {
 		l.underWay++
 		return nil, 0
 	}
@@ -130,10 +131,13 @@ func (l *lane) leave(p *pack, place int) error {
 	return afloat.ErrUnknown
 }
 
-func (l *lane) ended() {
+// hasRoom reports whether another write may go. A lane that is busy enough for packs sends one at a time, so that each takes more commands.
+func (l *lane) hasRoom() bool { return l.underWay < writesUnderWay && l.packsUnderWay == 0 }
+
+func (l *lane) ended(packs int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.underWay--; l.open != nil && l.underWay < writesUnderWay {
+	if l.underWay, l.packsUnderWay = l.underWay-1, l.packsUnderWay-packs; l.open != nil && l.hasRoom() {
 		l.sendOpen()
 	}
 }
@@ -141,11 +145,11 @@ func (l *lane) ended() {
 func (l *lane) sendOpen() {
 	p := l.open
 	ctx, cancel := context.WithCancel(context.Background())
-	l.open, l.underWay, p.cancel = nil, l.underWay+1, cancel
+	l.open, l.underWay, l.packsUnderWay, p.cancel = nil, l.underWay+1, l.packsUnderWay+1, cancel
 	go func() {
 		defer cancel()
 		res, err := l.send(ctx, state.Pack(l.slots, p.commands))
-		l.ended()
+		l.ended(1)
 		if p.index, p.err = res.Index, err; err == nil {
 			p.answers, p.err = state.AnswersIn(res.Data, len(p.commands))
 		}
