@@ -6,6 +6,7 @@ import (
 	"math"
 	"reflect"
 	"sync"
+	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -44,7 +45,7 @@ func newCodec[T any]() *codec[T] {
 	if err := storable(reflect.TypeFor[T](), map[reflect.Type]bool{}); err != nil {
 		panic(fmt.Sprintf("kit: %v cannot be stored: %v", reflect.TypeFor[T](), err))
 	}
-	return &codec[T]{shape: shapeOf(reflect.TypeFor[T]()), spares: sync.Pool{New: func() any { return new(T) }}}
+	return &codec[T]{shape: shapeOf(reflect.TypeFor[T](), 0), spares: sync.Pool{New: func() any { return new(T) }}}
 }
 
 func (c *codec[T]) borrow() *T { return c.spares.Get().(*T) } //nolint:forcetypeassert // nothing else is put there
@@ -57,22 +58,29 @@ func (c *codec[T]) giveBack(spare *T) (value T) {
 }
 
 func (c *codec[T]) marshal(b []byte, value T) ([]byte, error) {
+	if c.shape.plain {
+		return c.shape.appendTo(b, unsafe.Pointer(&value), nil)
+	}
 	spare := c.borrow()
 	*spare = value
-	b, err := c.shape.appendTo(b, reflect.ValueOf(spare).Elem())
+	b, err := c.shape.appendTo(b, unsafe.Pointer(spare), unsafe.Pointer(spare))
 	c.giveBack(spare)
 	return b, err
 }
 
 // unmarshal returns a value that shares nothing with the data.
 func (c *codec[T]) unmarshal(library cbor.DecMode, data []byte) (T, error) {
+	isWhole := func(rest []byte) bool { return rest != nil && len(rest) == 0 }
+	var value T
+	if c.shape.plain && isWhole(c.shape.read(data, unsafe.Pointer(&value), nil)) {
+		return value, nil
+	}
 	spare := c.borrow()
-	if c.shape.kind != reflect.Invalid {
-		into := reflect.ValueOf(spare).Elem()
-		if rest := c.shape.read(data, into); rest != nil && len(rest) == 0 {
+	if !c.shape.plain && c.shape.kind != reflect.Invalid {
+		if isWhole(c.shape.read(data, unsafe.Pointer(spare), unsafe.Pointer(spare))) {
 			return c.giveBack(spare), nil
 		}
-		into.SetZero()
+		*spare = value
 	}
 	err := library.Unmarshal(data, spare)
 	return c.giveBack(spare), err
@@ -83,7 +91,7 @@ func (c *codec[T]) encode(b []byte, value T) []byte { return must(c.marshal(b, v
 
 func (c *codec[T]) decode(data []byte) (value T, err error) {
 	if value, err = c.unmarshal(decoder, data); err != nil {
-		err = fmt.Errorf("this build's %T cannot hold what another has written: %w", value, err)
+		err = fmt.Errorf("this build's %v cannot hold what another has written: %w", c.shape.of, err)
 	}
 	return value, err
 }

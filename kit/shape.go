@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unsafe"
 )
 
 // Most of what a service stores is numbers, strings and structs of them. The CBOR library spends several times as long on finding
@@ -19,57 +20,101 @@ const (
 	cborFalse, cborTrue                       = 0xf4, 0xf5
 )
 
-// shape says how the values of one type are encoded. Its kind is Bool, Int, Uint, String or Struct, or else Invalid for the library's.
+// shape says where a part of a value is, and how it is encoded. Its kind is Bool, Int, Uint, String or Struct, or else Invalid for the library's.
+//
+// Its methods are given the whole value's address, so that the value can stay on the stack, which one that reflection sees cannot.
+// Unless the shape is plain, they get the same address again as onHeap, for the library.
 type shape struct {
-	kind reflect.Kind
+	kind         reflect.Kind
+	of           reflect.Type
+	offset, size uintptr
+	// plain means that no part is left to the library.
+	plain bool
 	// fields are in the order of their encoded names.
 	fields []shapedField
 }
 
 type shapedField struct {
 	shape
-	index int
 	// name is encoded.
 	name     string
 	omitZero bool
 }
 
+func partOf[T any](whole unsafe.Pointer, s *shape) *T { return (*T)(unsafe.Add(whole, s.offset)) }
+
+func (s *shape) reflected(onHeap unsafe.Pointer) reflect.Value {
+	return reflect.NewAt(s.of, unsafe.Add(onHeap, s.offset))
+}
+
+// bits returns those of a number or a boolean, at the top of the result.
+func (s *shape) bits(whole unsafe.Pointer) uint64 {
+	switch s.size {
+	case 8:
+		return *partOf[uint64](whole, s)
+	case 4:
+		return uint64(*partOf[uint32](whole, s)) << 32
+	case 2:
+		return uint64(*partOf[uint16](whole, s)) << 48
+	default:
+		return uint64(*partOf[uint8](whole, s)) << 56
+	}
+}
+
+// setNumber keeps as many low bits as the number has.
+func (s *shape) setNumber(whole unsafe.Pointer, n uint64) {
+	switch s.size {
+	case 8:
+		*partOf[uint64](whole, s) = n
+	case 4:
+		*partOf[uint32](whole, s) = uint32(n)
+	case 2:
+		*partOf[uint16](whole, s) = uint16(n)
+	default:
+		*partOf[uint8](whole, s) = uint8(n)
+	}
+}
+
+// spareBits is how many bits a number has fewer than 64.
+func (s *shape) spareBits() uintptr { return 64 - 8*s.size }
+
 // ownWays are the methods by which a type takes a hand in its encoding.
 var ownWays = []string{"MarshalCBOR", "UnmarshalCBOR", "MarshalBinary", "UnmarshalBinary", "IsZero"}
 
-func shapeOf(t reflect.Type) shape {
+func shapeOf(t reflect.Type, offset uintptr) shape {
 	hasMethod := func(name string) bool {
 		_, has := reflect.PointerTo(t).MethodByName(name)
 		return has
 	}
+	s := shape{of: t, offset: offset, size: t.Size()}
 	switch zero := reflect.Zero(t); {
 	case slices.ContainsFunc(ownWays, hasMethod) || strings.Contains(t.PkgPath(), "fxamacker/cbor"):
 	case zero.CanInt():
-		return shape{kind: reflect.Int}
+		s.kind = reflect.Int
 	case zero.CanUint():
-		return shape{kind: reflect.Uint}
+		s.kind = reflect.Uint
 	case t.Kind() == reflect.Bool || t.Kind() == reflect.String:
-		return shape{kind: t.Kind()}
+		s.kind = t.Kind()
 	case t.Kind() == reflect.Struct:
-		return shapeOfStruct(t)
+		s.kind, s.fields = fieldsOf(t, offset)
 	}
-	return shape{}
+	s.plain = s.kind != reflect.Invalid && !slices.ContainsFunc(s.fields, func(f shapedField) bool { return !f.plain })
+	return s
 }
 
-func shapeOfStruct(t reflect.Type) shape {
-	s := shape{kind: reflect.Struct}
+func fieldsOf(t reflect.Type, offset uintptr) (_ reflect.Kind, fields []shapedField) {
 	for f := range t.Fields() {
 		name, option, _ := strings.Cut(cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json")), ",")
 		name = cmp.Or(name, f.Name)
-		field := shapedField{shapeOf(f.Type), f.Index[0], string(appendHead(nil, cborText, uint64(len(name)))) + name, option == "omitzero"}
-		isTaken := slices.ContainsFunc(s.fields, func(other shapedField) bool { return other.name == field.name })
+		field := shapedField{shapeOf(f.Type, offset+f.Offset), string(appendHead(nil, cborText, uint64(len(name)))) + name, option == "omitzero"}
+		isTaken := slices.ContainsFunc(fields, func(other shapedField) bool { return other.name == field.name })
 		if isTaken || f.Anonymous || !f.IsExported() || name == "-" || option != "" && (!field.omitZero || field.kind == reflect.Invalid) {
-			return shape{}
+			return reflect.Invalid, nil
 		}
-		s.fields = append(s.fields, field)
+		fields = append(fields, field)
 	}
-	slices.SortFunc(s.fields, func(a, b shapedField) int { return strings.Compare(a.name, b.name) })
-	return s
+	slices.SortFunc(fields, func(a, b shapedField) int { return strings.Compare(a.name, b.name) })
+	return reflect.Struct, fields
 }
 
 func appendHead(b []byte, major byte, n uint64) []byte {
@@ -105,80 +150,94 @@ func readHead(b []byte) (major byte, n uint64, rest []byte) {
 	return major, n, b[1+size:]
 }
 
-// appendTo appends a value, which must be addressable.
-func (s *shape) appendTo(b []byte, v reflect.Value) (_ []byte, err error) {
+func (s *shape) appendTo(b []byte, whole, onHeap unsafe.Pointer) (_ []byte, err error) {
 	switch s.kind {
 	case reflect.Bool:
-		if v.Bool() {
+		if s.bits(whole) != 0 {
 			return append(b, cborTrue), nil
 		}
 		return append(b, cborFalse), nil
 	case reflect.Int:
-		if v.Int() < 0 {
-			return appendHead(b, cborNegative, uint64(^v.Int())), nil
+		n := int64(s.bits(whole)) >> s.spareBits()
+		if n < 0 {
+			return appendHead(b, cborNegative, uint64(^n)), nil
 		}
-		return appendHead(b, cborUint, uint64(v.Int())), nil
+		return appendHead(b, cborUint, uint64(n)), nil
 	case reflect.Uint:
-		return appendHead(b, cborUint, v.Uint()), nil
+		return appendHead(b, cborUint, s.bits(whole)>>s.spareBits()), nil
 	case reflect.String:
-		return append(appendHead(b, cborText, uint64(v.Len())), v.String()...), nil
+		text := *partOf[string](whole, s)
+		return append(appendHead(b, cborText, uint64(len(text))), text...), nil
 	case reflect.Struct:
 		var count uint64
 		for i := range s.fields {
-			if !s.fields[i].isOmitted(v) {
+			if f := &s.fields[i]; !f.omitZero || !f.isZero(whole, onHeap) {
 				count++
 			}
 		}
 		b = appendHead(b, cborMap, count)
 		for i := 0; i < len(s.fields) && err == nil; i++ {
-			if f := &s.fields[i]; !f.isOmitted(v) {
-				b, err = f.appendTo(append(b, f.name...), v.Field(f.index))
+			if f := &s.fields[i]; !f.omitZero || !f.isZero(whole, onHeap) {
+				b, err = f.appendTo(append(b, f.name...), whole, onHeap)
 			}
 		}
 		return b, err
 	default:
-		encoded, err := encoder.Marshal(v.Addr().Interface())
+		encoded, err := encoder.Marshal(s.reflected(onHeap).Interface())
 		return append(b, encoded...), err
 	}
 }
 
-func (f *shapedField) isOmitted(parent reflect.Value) bool {
-	return f.omitZero && parent.Field(f.index).IsZero()
+func (s *shape) isZero(whole, onHeap unsafe.Pointer) bool {
+	switch {
+	case !s.plain:
+		return s.reflected(onHeap).Elem().IsZero()
+	case s.kind == reflect.String:
+		return *partOf[string](whole, s) == ""
+	case s.kind != reflect.Struct:
+		return s.bits(whole) == 0
+	}
+	for i := range s.fields {
+		if !s.fields[i].isZero(whole, onHeap) {
+			return false
+		}
+	}
+	return true
 }
 
-// read sets a value that was zero, and returns the bytes that follow it. It returns nil unless it has found what it would have written.
-func (s *shape) read(b []byte, v reflect.Value) (rest []byte) {
+// read sets a part that was zero, and returns the bytes that follow it. It returns nil unless it has found what it would have written.
+func (s *shape) read(b []byte, whole, onHeap unsafe.Pointer) (rest []byte) {
 	if s.kind == reflect.Invalid {
-		rest, err := decoder.UnmarshalFirst(b, v.Addr().Interface())
+		rest, err := decoder.UnmarshalFirst(b, s.reflected(onHeap).Interface())
 		if err != nil {
 			return nil
 		}
 		return b[len(b)-len(rest):]
 	}
-	major, n, rest := readHead(b)
-	switch signed := int64(n) ^ -int64(major/cborNegative); {
+	switch major, n, rest := readHead(b); {
 	case rest == nil:
-	case s.kind == reflect.Int && major <= cborNegative && n <= math.MaxInt64 && !v.OverflowInt(signed):
-		v.SetInt(signed)
+	case s.kind == reflect.Int && major <= cborNegative && n <= math.MaxInt64>>s.spareBits():
+		s.setNumber(whole, n^-uint64(major/cborNegative))
+		return rest
 	case s.kind == reflect.String && major == cborText && n <= uint64(len(rest)):
-		v.SetString(string(rest[:n]))
+		*partOf[string](whole, s) = string(rest[:n])
 		return rest[n:]
 	case s.kind == reflect.Struct && major == cborMap:
-		return s.readFields(rest, v, n)
-	case s.kind == reflect.Uint && major == cborUint && !v.OverflowUint(n):
-		v.SetUint(n)
+		return s.readFields(rest, whole, onHeap, n)
+	case s.kind == reflect.Uint && major == cborUint && n <= math.MaxUint64>>s.spareBits():
+		s.setNumber(whole, n)
+		return rest
 	case s.kind == reflect.Bool && (b[0] == cborFalse || b[0] == cborTrue):
-		v.SetBool(b[0] == cborTrue)
-	default:
-		return nil
+		s.setNumber(whole, uint64(b[0]-cborFalse))
+		return rest
 	}
-	return rest
+	return nil
 }
 
-func (s *shape) readFields(b []byte, v reflect.Value, count uint64) []byte {
+func (s *shape) readFields(b []byte, whole, onHeap unsafe.Pointer, count uint64) []byte {
 	for i := 0; i < len(s.fields) && count > 0; i++ {
 		if f := &s.fields[i]; len(b) >= len(f.name) && string(b[:len(f.name)]) == f.name {
-			b, count = f.read(b[len(f.name):], v.Field(f.index)), count-1
+			b, count = f.read(b[len(f.name):], whole, onHeap), count-1
 		}
 	}
 	if count > 0 {

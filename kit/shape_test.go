@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 	"time"
+	"unsafe"
 
 	"pgregory.net/rapid"
 )
@@ -48,7 +49,8 @@ func agreesWithTheLibrary[T any](t *testing.T, values *rapid.Generator[T]) {
 		if got := c.encode(nil, value); !bytes.Equal(got, data) {
 			t.Fatalf("the bytes are %x, and the library's %x", got, data)
 		}
-		if rest := c.shape.read(data, reflect.ValueOf(new(T)).Elem()); rest == nil || len(rest) > 0 {
+		into := unsafe.Pointer(new(T))
+		if rest := c.shape.read(data, into, into); rest == nil || len(rest) > 0 {
 			t.Fatalf("a shape cannot read its own %x", data)
 		}
 		for range 50 {
@@ -76,7 +78,7 @@ func TestShapesWriteAndReadAsTheLibraryDoes(t *testing.T) {
 		N  int
 	}
 	agreesWithTheLibrary(t, rapid.Map(rapid.Int32(), func(n int32) timed { return timed{time.Unix(int64(n), 5), int(n)} }))
-	if shapeOf(reflect.TypeFor[mixed]()).kind != reflect.Struct || shapeOf(reflect.TypeFor[shouted]()).kind != reflect.Invalid {
+	if newCodec[mixed]().shape.kind != reflect.Struct || newCodec[shouted]().shape.kind != reflect.Invalid {
 		t.Fatal("a struct has no shape, or a type that encodes itself has one")
 	}
 }

@@ -134,11 +134,19 @@ func (db *DB) Held() (groups []afloat.GroupID) {
 	return groups
 }
 
-// DiskBytes is the size of the database, or 0 once that has failed.
+// DiskBytes is the size of the database. Once that has failed, it counts only the runs.
 func (db *DB) DiskBytes() (bytes uint64) {
 	_ = db.guard.Use(func() error { // A failure is in Err.
 		bytes = db.engine.Metrics().DiskSpaceUsage()
 		return nil
 	})
+	for _, found := range db.series.Range {
+		s := found.(*series) //nolint:forcetypeassert // nothing else is put there
+		s.mu.RLock()
+		for _, r := range runsOn(s.shelving.shelves) {
+			bytes += r.Bytes
+		}
+		s.mu.RUnlock()
+	}
 	return bytes
 }
