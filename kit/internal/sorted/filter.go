@@ -42,3 +42,12 @@ func (f Filter) MayHave(hash uint64) bool {
 	}
 	return found != 0
 }
+
+// Touch returns some byte of a hash's block, which brings that into the processor's cache.
+func (f Filter) Touch(hash uint64) byte {
+	if len(f) == 0 {
+		return 0
+	}
+	block, _ := f.spot(hash)
+	return block[0]
+}

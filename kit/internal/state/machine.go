@@ -69,8 +69,9 @@ type Machine struct {
 	cachedNoted, pendingNoted, keysNoted int
 
 	// tx is that of the running handler.
-	tx      Tx
-	scratch scratch
+	tx         Tx
+	scratch    scratch
+	prefetcher prefetcher
 	// level is the application level of the entry that is being applied.
 	level  uint16
 	cause  cause

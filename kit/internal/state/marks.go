@@ -74,6 +74,8 @@ type mark struct {
 	// servedIn is one more than the tenure in which the group was last seen to serve all of the receiving slots.
 	alone    bool
 	servedIn uint64
+	// key is nil until numberKey is first called.
+	key []byte
 }
 
 // markName is the names of a mark's sending and receiving slots.
@@ -83,7 +85,10 @@ func (k *mark) name() markName { return markName{k.from.name, k.to.name} }
 
 // A mark has two rows, since its number changes with each parcel, and its ranges never do.
 func (k *mark) numberKey() []byte {
-	return binary.BigEndian.AppendUint64(markSpace.at(k.from.name), k.to.name)
+	if k.key == nil {
+		k.key = slices.Clip(binary.BigEndian.AppendUint64(markSpace.at(k.from.name), k.to.name))
+	}
+	return k.key
 }
 
 func (k *mark) number() []byte { return binary.BigEndian.AppendUint64(nil, k.seq) }
@@ -122,9 +127,10 @@ func (m *Machine) raiseMark(from, to SlotSet, seq uint64) *mark {
 		m.marks[k.name()] = k
 		m.replace(k.numberKey(), nil, k.number())
 		m.replace(k.rangesKey(), nil, k.ranges())
-	} else if old := k.number(); seq > k.seq {
+	} else if seq > k.seq {
+		both := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(m.scratch.numbers[:0], k.seq), seq)
 		k.seq = seq
-		m.replace(k.numberKey(), old, k.number())
+		m.replace(k.numberKey(), both[:numberBytes], both[numberBytes:])
 	}
 	return k
 }

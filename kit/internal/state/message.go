@@ -36,7 +36,9 @@ type Ref struct {
 	From route.Slot
 }
 
-func (r Ref) key() []byte { return binary.BigEndian.AppendUint16(outbox.at(r.Seq), uint16(r.From)) }
+func (r Ref) appendKey(b []byte) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(append(b, byte(outbox)), r.Seq), uint16(r.From))
+}
 
 // Message is one that waits in an outbox.
 type Message struct {
@@ -113,7 +115,7 @@ func (tx *Tx) Send(key, name string, payload []byte) {
 }
 
 func (m *Machine) enqueue(message Message) {
-	m.replace(message.key(), nil, message.Row)
+	m.replace(message.appendKey(m.scratch.outboxKey[:0]), nil, message.Row)
 	m.head.queued++
 	m.backlog.count(message, 1)
 }
@@ -202,6 +204,14 @@ func (m *Machine) deliver(r *field.Reader) ([]byte, error) {
 		return nil, err
 	}
 	for _, p := range parcels {
+		for _, message := range p.Messages {
+			r := field.NewReader(message.Row)
+			_, _ = r.Uint(), r.Uint()
+			m.prefetcher.expectHandlerAt(string(r.Bytes()))
+		}
+	}
+	m.prefetch()
+	for _, p := range parcels {
 		if goOn, err := m.receiveParcel(p, to); err != nil || !goOn {
 			return outboxFull.result(), err
 		}
@@ -278,9 +288,14 @@ func Forget(m route.Map, cut uint64, delivered []Ref) []byte {
 
 func (m *Machine) forget(r *field.Reader) ([]byte, error) {
 	m.pass(r.Uint())
+	for ahead, seq := *r, uint64(0); ahead.Len() > 0; {
+		seq += ahead.Uint()
+		m.prefetcher.pending = append(m.prefetcher.pending, tagOf(Ref{seq, readSlot(&ahead)}.appendKey(m.scratch.outboxKey[:0])))
+	}
+	m.prefetch()
 	for seq := uint64(0); r.Len() > 0; {
 		seq += r.Uint()
-		key := Ref{seq, readSlot(r)}.key()
+		key := Ref{seq, readSlot(r)}.appendKey(m.scratch.outboxKey[:0])
 		if row, err := m.peek(key); err != nil {
 			return nil, err
 		} else if row != nil {

@@ -62,19 +62,35 @@ func readPacked(pack *field.Reader) (_ Call, ok bool) {
 	return call, o == opCommand && r.Err() == nil
 }
 
+// packed is one of a pack's commands.
+type packed struct {
+	Call
+	ok bool
+}
+
 func (m *Machine) pack(r *field.Reader) ([]byte, error) {
 	result := append(make([]byte, 0, r.Len()/2), byte(done))
 	for r.Len() > 0 {
-		var answer []byte
-		var err error
-		if call, ok := readPacked(r); !ok {
-			answer = malformed.result()
-		} else if len(result) >= packResultBytes {
-			answer = putOff.result()
-		} else if answer, err = m.command(&call); err != nil {
-			return nil, err
+		var room [32]packed
+		commands := room[:0]
+		for r.Len() > 0 && len(commands) < len(room) {
+			call, ok := readPacked(r)
+			m.expectCommand(&call)
+			commands = append(commands, packed{call, ok})
 		}
-		result = field.AppendBytes(result, answer)
+		m.prefetch()
+		for i := range commands {
+			var answer []byte
+			var err error
+			if !commands[i].ok {
+				answer = malformed.result()
+			} else if len(result) >= packResultBytes {
+				answer = putOff.result()
+			} else if answer, err = m.command(&commands[i].Call); err != nil {
+				return nil, err
+			}
+			result = field.AppendBytes(result, answer)
+		}
 	}
 	return result, nil
 }

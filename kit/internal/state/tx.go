@@ -36,13 +36,24 @@ func must(err error) {
 type View struct {
 	from peeker
 	key  string
-	// scratch has the key of the last row that was read or changed.
-	scratch []byte
+	// scratch has the key of the last row that was read or changed. Its first ownerBytes stay, unless that is 0.
+	scratch    []byte
+	ownerBytes int
+	// firstRow, unless nil, is told of the first row: see [prefetcher].
+	firstRow *[]byte
 }
 
 // rowOf returns the key of a value, which is valid until the next call.
 func (v *View) rowOf(table, id string) []byte {
-	v.scratch = append(field.AppendBytes(appendOwner(append(v.scratch[:0], byte(valueSpace)), v.key), table), id...)
+	isFirst := v.ownerBytes == 0
+	if isFirst {
+		v.scratch = appendOwner(append(v.scratch[:0], byte(valueSpace)), v.key)
+		v.ownerBytes = len(v.scratch)
+	}
+	v.scratch = append(field.AppendBytes(v.scratch[:v.ownerBytes], table), id...)
+	if row := v.scratch[v.ownerBytes:]; isFirst && v.firstRow != nil && len(row) <= maxGuessBytes {
+		*v.firstRow = append((*v.firstRow)[:0], row...)
+	}
 	return v.scratch
 }
 
@@ -82,7 +93,7 @@ type Tx struct {
 // begin comes before each handler.
 func (m *Machine) begin(key string) *Tx {
 	m.traceRows()
-	m.tx = Tx{View: View{&m.rows, key, m.tx.scratch}, machine: m}
+	m.tx = Tx{View: View{from: &m.rows, key: key, scratch: m.tx.scratch, firstRow: &m.prefetcher.firstRow}, machine: m}
 	return &m.tx
 }
 
@@ -92,6 +103,8 @@ func (tx *Tx) Buffer() []byte { return tx.machine.scratch.encoded[:0] }
 // scratch is room for the bytes that a command as a rule needs for a moment. Whatever does not fit is allocated.
 type scratch struct {
 	encoded, idKey, idRow, messages [128]byte
+	numbers                         [2 * numberBytes]byte
+	outboxKey                       [3 + numberBytes]byte
 }
 
 // Now returns the group's time.
