@@ -23,7 +23,7 @@ import (
 type Storage struct {
 	// Dir is the folder of the database that they share. It is made private to the user if it does not exist. It is required, and must not be in the store's folder.
 	Dir string
-	// CacheBytes is the memory for rows that are read again. The default is 256 MiB. With filters of idempotency keys and writes, the kit takes up to three and a quarter times as much.
+	// CacheBytes is the memory for rows that are read again. The default is 256 MiB. With indexes, filters of idempotency keys and writes, the kit takes less than four times as much.
 	CacheBytes int64
 	// FS replaces the real disk, for tests.
 	FS disk.FS

@@ -70,7 +70,7 @@ type opening struct {
 func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
 	opened := time.Now()
 	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
-	db.cached.limit, db.pending.limit, db.filters.limit, db.building = cacheBytes/2, cacheBytes/2, cacheBytes/2, make(chan struct{}, 1)
+	db.cached.limit, db.pending.limit, db.filters.limit, db.building = cacheBytes, cacheBytes/2, cacheBytes/2, make(chan struct{}, 1)
 	db.maxLoose, db.merging = uint64(min(max(cacheBytes>>14, 64), 1024)), newMerging()
 	err := files.MkdirAll(dir)
 	if err == nil {
@@ -152,7 +152,7 @@ func (db *DB) openEngine(folder string, readOnly bool) (err error) {
 	o.EventListener.BackgroundError = func(err error) { noteFailure(files, err) }
 	// Pebble takes the room for its memtables out of the cache.
 	memtableBytes := min(max(db.cacheBytes/8, 256<<10), 64<<20)
-	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = max(db.cacheBytes/4, leastBlockBytes)+2*memtableBytes, uint64(memtableBytes), 4
+	o.CacheSize, o.MemTableSize, o.MemTableStopWritesThreshold = max(db.cacheBytes/8, leastBlockBytes)+2*memtableBytes, uint64(memtableBytes), 4
 	o.LBaseMaxBytes, o.CompactionConcurrencyRange = 4*memtableBytes, func() (lower, upper int) { return 1, 4 }
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Many a lookup finds nothing. The other levels inherit this.
 	if db.engine, err = db.guard.Open(o); err == nil {

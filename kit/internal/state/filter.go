@@ -132,10 +132,10 @@ func (m *Machine) beginBuild(f *filter, end uint64) (stored, sorted.Filter) {
 		f.queued = false
 		return stored{}, nil
 	}
-	f.late = []uint64{}
-	for _, r := range m.pending.flagged(nil, m.pending.dirty, dirty) {
-		if key := r.key(); space(key[0]) == idSpace && numberIn(key) == end {
-			f.late = append(f.late, hashOfID(key))
+	f.late = make([]uint64, 0, len(m.pending.dirty))
+	for _, p := range m.pending.dirty {
+		if r := m.pending.at(p); r.is(dirty) && space(r.key()[0]) == idSpace && numberIn(r.key()) == end {
+			f.late = append(f.late, hashOfID(r.key()))
 		}
 	}
 	return m.stored.snapshot(), make(sorted.Filter, sorted.FilterBlockBytes*blocks)

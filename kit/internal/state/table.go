@@ -73,7 +73,7 @@ type table struct {
 	// index has a tag and a place for each live record, at the tag's home or behind it without a gap. No tag is 0.
 	index []uint64
 	count int
-	// expected is how many rows the first index is made for.
+	// expected is how many rows the first index and lists are made for.
 	expected int
 	// first is the place at which the chunks begin.
 	chunks [][]byte
@@ -129,6 +129,9 @@ func (t *table) get(key []byte) record {
 
 // put stores a value, or nil for no row, and adds some flags. onlyHere is not added to a record that is dirty already.
 func (t *table) put(key, value []byte, flags byte) {
+	if t.index == nil && t.expected > 0 {
+		t.dirty, t.unordered = make([]place, 0, t.expected), make([]place, 0, t.expected)
+	}
 	if 4*t.count >= 3*len(t.index) {
 		t.resize(max(16, 2*len(t.index), 1<<bits.Len(uint(t.expected*4/3))))
 	}

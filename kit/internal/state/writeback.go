@@ -94,11 +94,13 @@ func (m *Machine) writeBackNow() error {
 // takeChanges returns a table of all dirty rows, which are clean from now on.
 func (r *rows) takeChanges() table {
 	changes, t := r.pending, &r.cached
-	for _, c := range t.flagged(nil, t.dirty, dirty) {
-		changes.put(c.key(), c.value(), c[0]&(dirty|onlyHere))
-		c[0] &^= dirty | onlyHere | unordered
+	for _, p := range t.dirty {
+		if c := t.at(p); c != nil && c.is(dirty) {
+			changes.put(c.key(), c.value(), c[0]&(dirty|onlyHere))
+			c[0] &^= dirty | onlyHere | unordered
+		}
 	}
-	t.dirty, t.unordered, t.dirtyBytes = nil, nil, 0
+	t.dirty, t.unordered, t.dirtyBytes = t.dirty[:0], t.unordered[:0], 0
 	r.pending, r.ordered = table{expected: changes.count}, nil
 	return changes
 }
