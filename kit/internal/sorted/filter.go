@@ -10,6 +10,12 @@ const bitsPerKey, blockBits = 6, 8 * FilterBlockBytes
 // Filter is a Bloom filter of hashes. One without bytes may have any, and takes none.
 type Filter []byte
 
+// filterBytes has ten bits for each key. A filter then errs for one key in a hundred.
+func filterBytes(keys int) int { return (10*keys + blockBits - 1) / blockBits * FilterBlockBytes }
+
+// NewFilter returns an empty filter for so many keys.
+func NewFilter(keys int) Filter { return make(Filter, filterBytes(keys)) }
+
 // spot returns a hash's block, and a number whose digits name its bits there.
 func (f Filter) spot(hash uint64) (_ *[FilterBlockBytes]byte, digits uint64) {
 	block, rest := bits.Mul64(hash, uint64(len(f)/FilterBlockBytes))

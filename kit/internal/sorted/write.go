@@ -12,9 +12,6 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// filterBits is how many bits a guide's filter has for each key. It then errs for one key in a hundred.
-const filterBits = 10
-
 // Placing says where a new run is to lie.
 type Placing struct {
 	// Oldest means that no run will lie below it. It then needs no deletions, and no filter, since a lookup ends there anyway.
@@ -111,7 +108,7 @@ func (w *writer) endBlock() extent {
 }
 
 func (w *writer) endSection() {
-	size := (len(w.hashes)*filterBits + blockBits - 1) / blockBits * FilterBlockBytes
+	size := filterBytes(len(w.hashes))
 	w.out = slices.Grow(w.guide.appendTo(w.out), size)
 	filter := Filter(w.out[len(w.out):][:size])
 	clear(filter)

@@ -13,8 +13,8 @@ import (
 // Values and idempotency keys are nearly all that a busy group stores, so they are stored in bulk. A group's values lie on one shelf,
 // and each generation of its keys on another. A shelf is some runs of package sorted, and above those its loose rows, which are Pebble's.
 //
-// A small write-back only adds loose rows, so a quiet group costs no file. A large one makes a run of its rows and all loose ones, so a
-// busy group's lookups never reach Pebble. Runs are merged in the background (merge.go).
+// A small write-back only adds loose rows, so a quiet group costs no file. Once those would be too many, it makes a run of its rows
+// and all loose ones. Runs are merged in the background (merge.go).
 //
 // Pebble has the list of a group's shelves in one row, which changes in the same batch as the loose rows and the head. A run is
 // durable before a batch names it, and is deleted only once a batch that drops it is durable. So each crash leaves a whole state.
@@ -25,6 +25,8 @@ type shelf struct {
 	name string
 	// These count all that was written to its loose rows since it last had none.
 	looseRows, looseBytes uint64
+	// looseKeys has the xxHash64 of their keys, so that few lookups of other rows reach Pebble.
+	looseKeys sorted.Filter
 	// runs has the newest first.
 	runs []*sorted.Run
 }
@@ -100,7 +102,8 @@ func shelvesKey() []byte { return append(headSpace.key(), 1) }
 func appendShelves(b []byte, shelves []shelf) []byte {
 	b = field.AppendUint(b, len(shelves))
 	for _, s := range shelves {
-		b = field.AppendUint(field.AppendUint(field.AppendUint(field.AppendBytes(b, s.name), s.looseRows), s.looseBytes), len(s.runs))
+		b = field.AppendUint(field.AppendUint(field.AppendBytes(b, s.name), s.looseRows), s.looseBytes)
+		b = field.AppendUint(field.AppendBytes(b, s.looseKeys), len(s.runs))
 		for _, r := range s.runs {
 			for _, n := range [...]uint64{r.Number, r.Bytes, r.Root, r.Rows, r.Deletions} {
 				b = field.AppendUint(b, n)
@@ -112,8 +115,8 @@ func appendShelves(b []byte, shelves []shelf) []byte {
 
 func readShelves(row []byte, folder *sorted.Folder) (shelves []shelf, _ error) {
 	r := field.NewReader(row)
-	for range r.Count(4) {
-		s := shelf{name: string(r.Bytes()), looseRows: r.Uint(), looseBytes: r.Uint()}
+	for range r.Count(5) {
+		s := shelf{name: string(r.Bytes()), looseRows: r.Uint(), looseBytes: r.Uint(), looseKeys: r.Bytes()}
 		for range r.Count(5) {
 			s.runs = append(s.runs, folder.Run(sorted.Info{Number: r.Uint(), Bytes: r.Uint(), Root: r.Uint(), Rows: r.Uint(), Deletions: r.Uint()}))
 		}

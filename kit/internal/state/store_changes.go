@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
@@ -89,8 +90,12 @@ func (s stored) shelve(b *pebble.Batch, on shelf, changes []record) (shelf, erro
 		more.looseBytes += uint64(changes[i].bytes())
 	}
 	if more.looseRows < s.db.maxLoose && more.looseBytes < maxLooseBytes {
+		if more.looseKeys = slices.Clone(on.looseKeys); on.looseRows == 0 {
+			more.looseKeys = sorted.NewFilter(int(s.db.maxLoose))
+		}
 		row := []byte{}
 		for _, c := range changes {
+			more.looseKeys.Add(xxhash.Sum64(c.key()))
 			if row = appendLoose(row[:0], c.value()); c.is(absent) && len(on.runs) == 0 {
 				s.addRow(b, c.key(), nil)
 			} else {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat"
@@ -79,7 +80,7 @@ func (s stored) get(key []byte) ([]byte, error) {
 	}
 	on := shelfIn(s.shelving().shelves, shelfName(key))
 	defer s.unlock()
-	if on.looseRows > 0 {
+	if on.looseRows > 0 && on.looseKeys.MayHave(xxhash.Sum64(key)) {
 		if row, err := s.getRow(key); row != nil || err != nil {
 			return valueInLoose(row), err
 		}
