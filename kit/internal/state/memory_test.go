@@ -105,7 +105,7 @@ func TestAPowerLossAmongEvictionsAndWriteBacksLeavesAStateThatTheLogCompletes(t 
 	want := snapshotOf(t, reference)
 
 	sim := disk.NewSim(1)
-	db, m, _ := openSmall(t, sim, 64<<10)
+	db, m, _ := openSmall(t, sim, 32<<10)
 	images := map[*disk.Sim]uint64{}
 	for n, synced := uint64(0), uint64(0); n < commands; n += 125 {
 		if ok(t, applyUpTo(m, n, n+125)); n%1000 == 500 {
