@@ -123,11 +123,8 @@ HUNGRY := kit kv examples/ledger examples/payments
 ci-kv:
 	$(RACE) -parallel 4 ./kv
 
-# With the detector these restart hosts under unpaced load for a third to all of their limit. It sees them in test-full.
-BUSY_KITS := SplitUnderLoadWhileItsLeadersRestart|MessagesSurviveMovesAndARollout|WhoseDatabaseFailsStopsAndIsMended
 ci-kit:
-	$(RACE) -parallel 4 -skip '$(BUSY_KITS)' ./kit
-	$(TEST) -run '$(BUSY_KITS)' ./kit
+	$(RACE) -parallel 4 ./kit
 
 ci-examples:
 	$(RACE) -p 1 -parallel 4 ./examples/ledger ./examples/payments
@@ -187,7 +184,7 @@ test-full: ## also the long tests, and those that need stock Redis clients, spin
 	.ci/install redis-cli:redis-tools promtool:prometheus spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	test/e2e/testdata/clients/install.sh
 	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./internal/store ./test/e2e
-	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)|$(BUSY_KITS)' ./fleet ./kit
+	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
 	AFLOAT_LONG=1 AFLOAT_STRESS=60s $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C test/interop -count=1 ./...
 	AFLOAT_LONG=1 $(GO) test -C test/powercut -count=1 -timeout 40m -v .

@@ -204,3 +204,5 @@ One file for each decision: the problem, the options with their figures, what fa
 - [One sync for a write: a copy of the batch beside the log](design/one-sync.md).
 - [A large host's snapshots are read once](design/one-reading-of-a-large-host.md).
 - [A wave does not wait for its slowest tenth](design/stragglers.md).
+- [The kit's tests under the race detector](testing/kit-tests-under-the-race-detector.md): starved, and no replica that cannot catch up.
+- [The kit's values and ids lie in sorted runs](design/kit-runs.md), and [the checks that changed with that](testing/changed-checks-kit-runs.md).
