@@ -36,7 +36,9 @@ type Ref struct {
 	From route.Slot
 }
 
-func (r Ref) key() []byte { return binary.BigEndian.AppendUint16(outbox.at(r.Seq), uint16(r.From)) }
+func (r Ref) appendKey(b []byte) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(append(b, byte(outbox)), r.Seq), uint16(r.From))
+}
 
 // Message is one that waits in an outbox.
 type Message struct {
@@ -50,8 +52,9 @@ type Message struct {
 
 // messageIn returns the message in a row of an outbox. It shares the row's bytes, which its receiver checks.
 func messageIn(key, row []byte) Message {
-	l, _ := decodeLetter(row)
-	return Message{Ref: Ref{numberIn(key), l.from}, To: route.SlotOf(l.key), Level: l.level, Row: row}
+	r := field.NewReader(row)
+	from, level := readSlot(&r), uint16(r.Uint())
+	return Message{Ref: Ref{numberIn(key), from}, To: route.SlotOf(string(r.Bytes())), Level: level, Row: row}
 }
 
 // letter is what a message says.
@@ -69,8 +72,9 @@ func (l *letter) encode() []byte {
 
 func decodeLetter(row []byte) (letter, error) {
 	r := field.NewReader(row)
-	l := letter{from: readSlot(&r), level: uint16(r.Uint()), key: string(r.Bytes()), name: string(r.Bytes()), payload: r.Rest()}
-	return l, r.Err()
+	from, level, key, name := readSlot(&r), uint16(r.Uint()), r.Bytes(), r.Bytes()
+	both := string(key) + string(name) // It is one allocation.
+	return letter{from, level, both[:len(key)], both[len(key):], r.Rest()}, r.Err()
 }
 
 // post is a machine's part in messages.
@@ -111,15 +115,15 @@ func (tx *Tx) Send(key, name string, payload []byte) {
 }
 
 func (m *Machine) enqueue(message Message) {
-	m.replace(message.key(), nil, message.Row)
+	m.replace(message.appendKey(m.scratch.outboxKey[:0]), nil, message.Row)
 	m.head.queued++
 	m.backlog.count(message, 1)
 }
 
 func (m *Machine) dequeue(key, row []byte) {
+	m.backlog.count(messageIn(key, row), -1)
 	m.replace(key, row, nil)
 	m.head.queued--
-	m.backlog.count(messageIn(key, row), -1)
 }
 
 // unsend takes back all but the first so many messages of the batch, whose rows have been rolled back.
@@ -200,6 +204,14 @@ func (m *Machine) deliver(r *field.Reader) ([]byte, error) {
 		return nil, err
 	}
 	for _, p := range parcels {
+		for _, message := range p.Messages {
+			r := field.NewReader(message.Row)
+			_, _ = r.Uint(), r.Uint()
+			m.prefetcher.expectHandlerAt(string(r.Bytes()))
+		}
+	}
+	m.prefetch()
+	for _, p := range parcels {
 		if goOn, err := m.receiveParcel(p, to); err != nil || !goOn {
 			return outboxFull.result(), err
 		}
@@ -276,10 +288,15 @@ func Forget(m route.Map, cut uint64, delivered []Ref) []byte {
 
 func (m *Machine) forget(r *field.Reader) ([]byte, error) {
 	m.pass(r.Uint())
+	for ahead, seq := *r, uint64(0); ahead.Len() > 0; {
+		seq += ahead.Uint()
+		m.prefetcher.pending = append(m.prefetcher.pending, tagOf(Ref{seq, readSlot(&ahead)}.appendKey(m.scratch.outboxKey[:0])))
+	}
+	m.prefetch()
 	for seq := uint64(0); r.Len() > 0; {
 		seq += r.Uint()
-		key := Ref{seq, readSlot(r)}.key()
-		if row, err := m.get(key); err != nil {
+		key := Ref{seq, readSlot(r)}.appendKey(m.scratch.outboxKey[:0])
+		if row, err := m.peek(key); err != nil {
 			return nil, err
 		} else if row != nil {
 			m.dequeue(key, row)
