@@ -61,7 +61,7 @@ func (s *Store) orderSyncs(authority *instance, batch backend.Batch, bytes int) 
 func (s *Store) syncBatch(authority *instance, batch backend.Batch, order syncOrder) (toMirror *delivery, took time.Duration, err error) {
 	usesCopier := order.proof == byCopy || order.proof == byStampInCopy
 	if usesCopier {
-		if err := authority.copier.open(); err != nil {
+		if err := authority.copier.open(s.Space().Pressure > scarcePressure); err != nil {
 			return nil, 0, err
 		}
 	}
