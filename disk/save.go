@@ -14,6 +14,8 @@ type Write struct {
 	File   File
 	Bytes  []byte
 	Offset int64
+	// Overwrites says that every one of those places has been written and synced before, and that the file has not been cut since.
+	Overwrites bool
 }
 
 // Saver is a [File] that has its own way to make a write and then a sync.
@@ -39,7 +41,7 @@ func (w Write) Save() error {
 }
 
 // SaveWith saves two writes, to different files, on one thread. Where [Overlaps] holds for both, the disk is given both before either is synced.
-// It returns how much longer the other took than the first.
+// If the other overwrites, and both files are on one ext4, one flush of the disk's cache serves both. It returns how much longer the other took than the first.
 func (w Write) SaveWith(other Write) (longer time.Duration, err error) {
 	if made, longer, err := saveAtOnce(w, other); made {
 		return longer, err

@@ -53,7 +53,7 @@ func TestTwoWritesAreSavedPastTheLayersThatAllowIt(t *testing.T) {
 		first, firstPath := newFileToSave(t)
 		second, secondPath := newFileToSave(t)
 		layer := &countingLayer{File: second, opaque: opaque}
-		if _, err := (Write{first, []byte("log"), 2}).SaveWith(Write{layer, []byte("copy"), 0}); err != nil {
+		if _, err := (Write{File: first, Bytes: []byte("log"), Offset: 2}).SaveWith(Write{File: layer, Bytes: []byte("copy")}); err != nil {
 			t.Fatal(err)
 		}
 		for path, want := range map[string]string{firstPath: "\x00\x00log", secondPath: "copy"} {
@@ -79,7 +79,7 @@ func TestASaveFailsIfEitherFileDoes(t *testing.T) {
 		syscall.EBADF:  openToSave(t, path, os.O_RDONLY),
 		os.ErrClosed:   closed,
 	} {
-		good, bad := Write{File: sound, Bytes: []byte("x")}, Write{File: faulty, Bytes: []byte("x")}
+		good, bad := Write{File: sound, Bytes: []byte("x")}, Write{File: faulty, Bytes: []byte("x"), Overwrites: true}
 		_, asFirst := bad.SaveWith(good)
 		_, asSecond := good.SaveWith(bad)
 		for i, err := range []error{bad.Save(), asFirst, asSecond} {

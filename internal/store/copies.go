@@ -148,7 +148,7 @@ type copier struct {
 	paths     copyPaths
 	authority uint64
 
-	// files are nil until open is called, and sizes are theirs.
+	// files are nil until open is called, and sizes say how much of each has been written and synced.
 	files  [2]disk.File
 	sizes  [2]int
 	buffer []byte
@@ -197,7 +197,7 @@ func (c *copier) takes(batch backend.Batch, limit int, roomIsShort bool) bool {
 func (c *copier) prepare(content batchCopy) disk.Write {
 	turn := content.Sequence % 2
 	c.buffer = content.encode(c.buffer, c.authority)
-	return disk.Write{File: c.files[turn], Bytes: c.buffer}
+	return disk.Write{File: c.files[turn], Bytes: c.buffer, Overwrites: len(c.buffer) <= c.sizes[turn]}
 }
 
 // noteSize follows an attempt to save the copy that was last prepared.
