@@ -1,0 +1,62 @@
+# One thread, and one flush, for a batch and its copy
+
+**Decision.** One thread writes and syncs a batch's log and [its copy](one-sync.md), and does not return to Go in between. On ext4 they share one flush of the disk's cache. Neither AIO, io_uring nor helper threads are used.
+**Holds:** yes.
+**Code:** `disk/save.go`, `disk/save_linux.go` and `internal/store/beside.go`.
+
+Unless it says otherwise, a figure is from an otherwise idle 32-core AMD EPYC virtual machine, with ext4 without a journal on one virtio disk that has a volatile cache. Five hosts share that disk. Times are in µs.
+
+## Where the time of one write goes
+`bench/timeline.py` traces the system calls of one writer, and follows each write through the second follower to answer. The cells are medians, which tracing lengthens by up to a tenth.
+
+TIMELINE
+
+The sleeps of all five hosts' threads, for each write at 1,250 a second, by `perf` on four busy cores with six threads a host:
+
+| the thread sleeps | before | with one thread |
+|---|---|---|
+| in a sync | 12.9 | 12.3 |
+| as Go's monitor | 13.4 | 10.5 |
+| for want of work, or before it steals some | 11.5 | 8.9 |
+| in Go's poller | 6.0 | 7.0 |
+| since it is preempted | 6.9 | 3.6 |
+
+A block trace at 20,000 a second showed 6.7 operations for a batch, where the floor has two: the log's pages 1, the copy's 2.5, inodes 1.2, and flushes 2. The copy's file had grown a page at a time, and was scattered.
+Without a journal, ext4 writes a file's inode in each sync after its time stamp has changed, which is every 4 ms.
+
+## Ways to sync two files
+Branch `wip/path-ways-to-sync` (dedbbbd7) makes a batch of 330 bytes durable every 1.2 ms. Cells are the medians of three runs. The kernel's workers are counted too, which no figure of `bench` does.
+
+| | p50 on one core | CPU + workers | switches, whole machine | CPU + workers, six threads |
+|---|---|---|---|---|
+| no disk at all | 12 | 38 + 1 | 2.3 | 66 + 1 |
+| the floor: one direct write with `O_DSYNC` | 275 | 114 + 27 | 7.7 | 139 + 28 |
+| a goroutine for each file, as before | 383 | 217 + 63 | 21.9 | 354 + 49 |
+| **all calls on one thread, which gives its processor up once** | 402 | 191 + 50 | 15.4 | 184 + 43 |
+| the same as raw calls, which would stop the host with its disk | 414 | 162 + 55 | 11.6 | 158 + 50 |
+| the same on a helper thread outside Go's scheduler, with an eventfd | 432 | 176 + 52 | 13.5 | 227 + 48 |
+| that, with the copy as a direct write | 471 | 195 + 58 | 13.5 | 245 + 53 |
+| that, with both in one file, and so one flush | 333 | 151 + 27 | 9.9 | 183 + 32 |
+| a helper thread for each file | 434 | 197 + 64 | 16.1 | 270 + 52 |
+| AIO: two direct writes with `O_DSYNC` | 356 | 119 + 146 | 14.4 | 158 + 105 |
+| AIO: raw writes, and two syncs | 407 | 72 + 164 | 17.4 | 116 + 158 |
+
+**AIO only moves the work to threads that `getrusage` does not count.** It would have met the aim for processor time in our benchmark, and saved a one-core host nothing. io_uring uses the same workers, or threads like the helpers, and [was slower](syncs-that-wake-no-thread.md).
+Helper threads spare Go's monitor, but add two wake-ups to the wait. So the plain way won, and the row with one file showed what was left: the second flush.
+
+## One flush
+The copy cannot move into the log's file. It must outlast that file's loss, Pebble's log has no room for it, and one write that held both would be zeroed as one.
+But a flush belongs to the device, not to a file. So the copy is written out with `sync_file_range`, and waited for, and only then is the log synced.
+
+That call's manual says what it leaves undone: metadata, and the disk's cache. Git's `core.fsyncMethod=batch` ends the same way, with one sync for many files. Here it is used only where neither gap is open:
+- The copy overwrites bytes that an `fdatasync` of its own has made durable. A copy that is longer than any before gets such a sync.
+- Both files are on one ext4, which overwrites in place. Its sync flushes the device, or waits for a commit of its journal whose flush is yet to come. It needs that for the log's own pages.
+
+The log, which is the authority, always gets its own `fdatasync`. So does a way back. If the argument were wrong, a power loss could tear a copy, which matters only if the log's last batch is damaged too.
+Real power cuts pass on ext4 with a journal, without, with fast commits and with journalled data. Three controls fail as they should: an append that passes for an overwrite, which is a test;
+and, by hand, no write-out (three of the four kinds lose the copy), and XFS treated as ext4 (lost after a reflink). XFS could share a flush where no block is shared, but a backup can change that at any time.
+
+Elsewhere each file is synced in turn, after both writes have begun. Where the second sync then takes over 250 µs, a second thread takes the copy as before, and the first tries again after 256 batches.
+
+## What each gains
+GAINS
