@@ -202,6 +202,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [The kit's speed](design/kit-speed.md), and [the checks that changed with it](testing/changed-checks-kit-speed.md).
 - [What is left of a rollout's p99](design/a-rollouts-tail.md), and a slow mirror that never switched.
 - [One sync for a write: a copy of the batch beside the log](design/one-sync.md).
+- [One thread, and one flush, for a batch and its copy](design/one-thread-for-a-batch.md), with where the time of one write goes.
 - [A large host's snapshots are read once](design/one-reading-of-a-large-host.md).
 - [A wave does not wait for its slowest tenth](design/stragglers.md).
 - [The kit's tests under the race detector](testing/kit-tests-under-the-race-detector.md): starved, and no replica that cannot catch up.

@@ -9,7 +9,19 @@ Unless it says otherwise, a figure is from an otherwise idle 32-core AMD EPYC vi
 ## Where the time of one write goes
 `bench/timeline.py` traces the system calls of one writer, and follows each write through the second follower to answer. The cells are medians, which tracing lengthens by up to a tenth.
 
-TIMELINE
+| step | what it waits for | floor | before (7998b790) | now | before, one core | now, one core |
+|---|---|---|---|---|---|---|
+| the leader's first send, to that follower's read | the sends, and the wake-up of an idle core | 87 | 136 | 130 | 92 | 84 |
+| to its first write | a round, and a thread for the store's writer | 3 | 64 | 53 | 25 | 28 |
+| to the end of its syncs | the disk | 268 | 439 | 332 | 413 | 328 |
+| to its answer | Go's monitor being woken, the marker, the mark, a round | 3 | 50 | 51 | 27 | 33 |
+| to the leader's read | a wake-up | 34 | 57 | 56 | 52 | 50 |
+| to its next send | a round, the state machine, the caller, a round | 10 | 80 | 80 | 44 | 37 |
+| **the whole write** | | 391 | 867 | 715 | 599 | 547 |
+| context switches | | 16 | 56 | 32 | 30 | 20 |
+| operations of the disk | | 10.2 | 14.8 | 10.6 | 14.0 | 10.4 |
+
+"One core" has `RelaxTimers` too, as `afloat host` does. The floor's column is from the quietest run of an earlier series, and the others are medians of three.
 
 The sleeps of all five hosts' threads, for each write at 1,250 a second, by `perf` on four busy cores with six threads a host:
 
@@ -59,4 +71,39 @@ and, by hand, no write-out (three of the four kinds lose the copy), and XFS trea
 Elsewhere each file is synced in turn, after both writes have begun. Where the second sync then takes over 250 µs, a second thread takes the copy as before, and the first tries again after 256 batches.
 
 ## What each gains
-GAINS
+`bench -counts -rounds 1 -for 1s -burst-gb 0`, with 32 groups, in turn with 7998b790. Cells are three runs.
+
+| | before | now (40bc3ca2, before a rebase) |
+|---|---|---|
+| one writer, p50; the floor took 389 to 451: flat | 887, 867, 851 | 759, 759, 783 |
+| after the switch | 1,167, 1,087, 1,011 | 1,003, 1,055, 911 |
+| Pebble | 1,019, 939, 859 | 899, 827, 795 |
+| flat with TLS | 935, 931, 883 | 731, 707, 831 |
+| flat with `RelaxTimers` | 879, 759, 887 | 639, 659, 603 |
+| flat on one core, with that | 647, 635, 675 | 575, 599, 587 |
+| after the switch, likewise | 719, 783, 751 | 587, 663, 631 |
+| CPU a write at 1,250/s; the floor took 424 to 509: flat | 2,077, 2,159, 1,931 | 1,630, 1,529, 1,542 |
+| after the switch | 3,026, 2,604, 2,761 | 2,746, 2,693, 2,223 |
+| Pebble | 2,312, 2,138, 2,057 | 1,804, 1,572, 1,746 |
+| flat with TLS | 2,049, 2,230, 1,981 | 1,519, 1,462, 1,702 |
+| flat with `RelaxTimers` | 1,634, 1,462, 1,562 | 1,171, 1,178, 1,148 |
+| flat on one core | 1,186, 1,331, 1,205 | 954, 975, 986 |
+| flat on one core, with `RelaxTimers` | 1,000, 905, 942 | 865, 911, 879 |
+| after the switch, likewise | 1,326, 1,274, 1,354 | 1,198, 1,260, 1,155 |
+| p99 at 20,000/s; the floor's was 1,287 to 1,519: flat | 4,031, 4,415, 4,255 | 3,567, 3,679, 3,663 |
+| after the switch | 5,727, 5,759, 4,479 | 4,223, 5,055, 4,159 |
+| Pebble | 5,503, 4,671, 4,319 | 4,223, 3,343, 3,807 |
+| flat on one core, with `RelaxTimers` | 3,711, 2,991, 3,231 | 2,575, 2,991, 3,023 |
+| p50 at 1,250/s with 500 disk operations a second, ms | 41, 42, 44 | 38, 39, 38 |
+
+The steps were timed alone in a noisier series, on branch `wip/path-one-thread` (e38d4d05), where variables switch them. These are the runs in which the machine's processors were not kept waiting, for flat.
+
+| | CPU at 1,250/s | on one core | one writer on one core | kept |
+|---|---|---|---|---|
+| before | 2,063 | 1,053 | 627 | |
+| each write fused with its sync, a thread for each file, and the copy's file in one piece | 2,011, 1,870 | 980, 892 | 671, 587 | yes |
+| one thread, but two flushes in turn | 1,588, 1,668 | 794, 839 | **895, 779** | only where the second is quick |
+| and the sends before the store's wake | 1,632, 1,558 | 870, 886 | 871, 787 | no gain |
+| and answers on the data lane | 1,578 | 907, 869 | 827, 835 | no gain in time; 5.3 packets for one writer's 7.2, and 4% fewer at 1,250/s |
+
+So one thread saves the processor time, and one flush saves the wait. With two flushes in turn, on a disk that five hosts share, a write was slower than before.
