@@ -190,10 +190,7 @@ func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
 		}
 		s.witness.notes[path] = f
 	}
-	if _, err = f.WriteAt(note, 0); err != nil {
-		return err
-	}
-	return f.Sync()
+	return disk.Write{File: f, Bytes: note}.Save()
 }
 
 // keepWitnessTrue comes before a batch is acknowledged. It is told whether the mirror has taken that batch, if it was given it.
