@@ -35,6 +35,8 @@ type instant struct {
 	ends   map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd
 	absent map[afloat.HostID]error
 	late   bool
+	// programs are those of the hosts that serve some application's group, and are not on probation.
+	programs []string
 	// took is how long the hosts took to pause.
 	took time.Duration
 }
@@ -42,7 +44,7 @@ type instant struct {
 // pauseFleet pauses all hosts that answer, and lets them go on.
 func (c *Client) pauseFleet(ctx context.Context, hosts []Host, limit time.Duration) *instant {
 	at := &instant{id: rand.Uint64(), ends: map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd{}, absent: map[afloat.HostID]error{}}
-	errs, ends := make([]error, len(hosts)), make([][]afloat.LogEnd, len(hosts))
+	errs, replies := make([]error, len(hosts)), make([]pausedHost, len(hosts))
 	// The first call opens the connections, and finds the hosts that would only keep the others waiting.
 	fanOut(len(hosts), func(i int) { errs[i] = c.call(ctx, hosts[i], answerWait, "/v1/archive/ready", archiveRequest{}, nil) })
 
@@ -61,7 +63,7 @@ func (c *Client) pauseFleet(ctx context.Context, hosts []Host, limit time.Durati
 			mu.Unlock()
 			pausing.Done()
 			if <-passed; err == nil {
-				ends[i], err = c.resume(ctx, h, at.id)
+				replies[i], err = c.resume(ctx, h, at.id)
 			}
 			if err == nil && !inTime {
 				err = h.wrap(fmt.Errorf("it has not paused within %v", limit/2))
@@ -83,26 +85,27 @@ func (c *Client) pauseFleet(ctx context.Context, hosts []Host, limit time.Durati
 	pass()
 	resuming.Wait()
 	for i, h := range hosts {
-		at.add(h.ID, ends[i], errs[i])
+		at.add(h.ID, replies[i], errs[i])
 	}
+	slices.Sort(at.programs)
 	return at
 }
 
-func (c *Client) resume(ctx context.Context, h Host, id uint64) (ends []afloat.LogEnd, err error) {
+func (c *Client) resume(ctx context.Context, h Host, id uint64) (reply pausedHost, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*answerWait)
 	defer cancel()
 	resp, err := c.open(ctx, h, "/v1/archive/resume", archiveRequest{Pause: id})
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	defer resp.Body.Close()
-	if err = gob.NewDecoder(resp.Body).Decode(&ends); err == nil {
+	if err = gob.NewDecoder(resp.Body).Decode(&reply); err == nil {
 		_, err = io.Copy(io.Discard, resp.Body) // so that the connection is kept
 	}
-	return ends, h.wrap(err)
+	return reply, h.wrap(err)
 }
 
-func (at *instant) add(host afloat.HostID, ends []afloat.LogEnd, err error) {
+func (at *instant) add(host afloat.HostID, reply pausedHost, err error) {
 	if errors.Is(err, errNoEndpoint) {
 		err = fmt.Errorf("host %d runs a build that cannot be archived", host)
 	}
@@ -110,12 +113,14 @@ func (at *instant) add(host afloat.HostID, ends []afloat.LogEnd, err error) {
 		at.absent[host] = err
 		return
 	}
-	for i := range ends {
-		group := ends[i].Group
-		if at.ends[group] == nil {
-			at.ends[group] = map[afloat.HostID]*afloat.LogEnd{}
+	for i := range reply.Ends {
+		end := &reply.Ends[i]
+		if at.ends[end.Group] == nil {
+			at.ends[end.Group] = map[afloat.HostID]*afloat.LogEnd{}
 		}
-		at.ends[group][host] = &ends[i]
+		if at.ends[end.Group][host] = end; end.Trusted && end.Group != DirectoryGroup && !slices.Contains(at.programs, reply.Program) {
+			at.programs = append(at.programs, reply.Program)
+		}
 	}
 }
 

@@ -43,6 +43,13 @@ type archiveRequest struct {
 	Logs []logRange    `json:"logs,omitzero"`
 }
 
+// pausedHost is the reply to a resumption.
+type pausedHost struct {
+	Ends []afloat.LogEnd
+	// Program names the host's as its `serve-replay` would, whatever its Config says.
+	Program string
+}
+
 // logRange asks for a group's entries from one position up to another. If those are equal, it only asks whether that is committed.
 type logRange struct {
 	Group       afloat.GroupID     `json:"group"`
@@ -115,7 +122,7 @@ func (a *Agent) serveResume(w http.ResponseWriter, _ *http.Request, req *archive
 		return err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_ = gob.NewEncoder(w).Encode(ends) // An archiver that has gone away needs no telling.
+	_ = gob.NewEncoder(w).Encode(pausedHost{ends, afloat.Release{}.Identity()}) // An archiver that has gone away needs no telling.
 	return nil
 }
 

@@ -204,6 +204,15 @@ func TestAStalledArchiveStopsNoWriteAndGoesOnFromItsLogOrFromSnapshots(t *testin
 		}
 		local := live.newCopy()
 		live.backupAt(local, store, first)
+		ofAnother := *cut
+		ofAnother.Programs = []string{"v2/another"}
+		stranger, apply := live.newCopy(), replay.Kinds(live.config(0, "v2").Kinds...)
+		live.must(stranger.Update(live.ctx, store, nil, &ofAnother))
+		if _, err := stranger.Backup(live.ctx, apply); err == nil || len(cut.Programs) != 1 {
+			t.Errorf("the cut has the programs %v, and a build that it lacks applies its log", cut.Programs)
+		}
+		_, err := stranger.Backup(live.ctx, apply.WithAnyProgram())
+		live.must(err)
 		if _, counts := live.backupAt(local, store, cut); !slices.Equal(counts, []uint64{1, 2}) {
 			t.Errorf("the counts are %v", counts)
 		}

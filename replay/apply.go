@@ -10,6 +10,8 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -73,6 +75,10 @@ func (s *server) apply(job *timeline.Job) (saved afloat.GroupBackup, err error) 
 	kind := s.kind(saved.Kind)
 	if kind == nil {
 		return saved, fmt.Errorf("it has no state machine of kind %q; name the program that the fleet's hosts run", saved.Kind)
+	}
+	if own := (afloat.Release{}).Identity(); len(job.Programs) > 0 && !slices.Contains(job.Programs, own) {
+		return saved, fmt.Errorf("it is %s, and the fleet ran %s; another build might compute another state, so name one of those, or pass --any-program",
+			own, strings.Join(job.Programs, " and "))
 	}
 	m, err := fork.Open(kind, saved.Group)
 	if err != nil {

@@ -26,14 +26,21 @@ type archiveReader struct {
 	apply  timeline.Applier
 }
 
-// readerFlags returns a function that opens an archive with the flags --key and --program.
+// readerFlags returns a function that opens an archive with the flags for keys and programs.
 func readerFlags(cmd *cobra.Command, key func() (archive.Opener, error)) func(location string) (archiveReader, error) {
 	program := cmd.Flags().String("program", "", "the `program` that the fleet's hosts run, which applies an archive's log (default: this one)")
+	// This helps if the fleet's build is lost, or has a fault that a later one mends. It is off because the restored state is whatever the program computes.
+	// See journal/design/continuous-archive.md.
+	anyProgram := cmd.Flags().Bool("any-program", false, "let --program be a build that the fleet did not run at the cut")
 	return func(location string) (archiveReader, error) {
 		store, storeErr := openStore(location)
 		opener, keyErr := key()
 		self, selfErr := os.Executable()
-		return archiveReader{store, opener, replay.Program(cmp.Or(*program, self), cmd.ErrOrStderr())}, cmp.Or(storeErr, keyErr, selfErr)
+		apply := replay.Program(cmp.Or(*program, self), cmd.ErrOrStderr())
+		if *anyProgram {
+			apply = apply.WithAnyProgram()
+		}
+		return archiveReader{store, opener, apply}, cmp.Or(storeErr, keyErr, selfErr)
 	}
 }
 

@@ -43,6 +43,8 @@ A cut is created under the next number only if that is free. So the fence is jus
 A founding cannot take a log, which has the old memberships. Applying it on the new hosts would open a second machine of the group inside a serving process. The program's `serve-replay` was there already, and gives an ordinary backup.
 The price is `--program`, and a standby that holds files and not replicas: a promotion still copies the state to the hosts.
 
+A wrong build as `--program` would restore a wrong state without a word. The hosts' checksums are not in the log, and cannot be had at a cut's index afterwards. So each cut names the builds that served, and any other is refused.
+
 ## The libraries
 
 minio-go, with static keys only and no default endpoint. Its version 7.4 would have raised eight of the console's modules through its own tools, so 7.0.98 is used.

@@ -9,10 +9,16 @@ require (
 )
 
 require (
+	filippo.io/hpke v0.4.0 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
 	go.uber.org/atomic v1.12.0 // indirect
+	golang.org/x/crypto v0.57.0 // indirect
 )
 
-require github.com/afloat-raft/afloat v0.0.0
+require (
+	filippo.io/age v1.4.0
+	github.com/afloat-raft/afloat v0.0.0
+	github.com/klauspost/compress v1.20.5
+)
 
 replace github.com/afloat-raft/afloat => ../..

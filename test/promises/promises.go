@@ -186,4 +186,8 @@ const (
 	pOnlyDiffers       promise = 422
 	pForksEnd          promise = 423
 	pSwitchSeen        promise = 430
+	pArchivedCut       promise = 490
+	pArchiveGoesOn     promise = 491
+	pPromotion         promise = 492
+	pArchiveSealed     promise = 493
 )

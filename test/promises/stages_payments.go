@@ -257,37 +257,42 @@ func (r *run) restorePayments() {
 	r.mark("a drill", pLiveDrill)
 	r.drill(shape{groups: r.groups, payments: true, programs: r.programs[1:]}, func(d *run) {
 		d.insist(pKitBackup, "restore --from %s --yes", r.backupFolder())
-		d.heal(pKitBackup)
-		d.mark("the restored payments", 0, pKitBackup)
-		l := d.newLoad()
-		defer func() { d.load = nil }() // Its answers are in the live history, or are judged here.
-		for _, g := range r.load.groups {
-			l.groups = append(l.groups, &group{id: g.id, tag: g.tag})
-		}
-		r.readRestored(d, saved, pKitBackup)
-		before := len(d.Broken)
-		d.addsUp()
-		d.holdsAreRight()
-		history := r.load.soFar()
-		each(l.groups, func(g *group) {
-			transfers, settled := map[string]*attempt{}, map[string]bool{}
-			for _, a := range history {
-				if a.Object == g.tag && a.Op == opAdd && a.Call < saved.To {
-					transfers[a.ID] = a
-					settled[a.ID] = settled[a.ID] || a.Error == "" && a.Return < saved.From-time.Second
-				}
-			}
-			var spent int64
-			for id, a := range transfers {
-				if spent += number(a.Value); !settled[id] || number(a.Value)%100 == 0 {
-					d.untilAnswered(pKitBackup, &request{attempt: *a})
-					d.locked(func() { d.Counts["transfers sent again after a restore"]++ })
-				}
-			}
-			got := d.untilAnswered(pKitBackup, &request{attempt: attempt{Object: g.tag, Op: opGet}})
-			d.expect(pKitBackup, number(got.text) == spent, "once its transfers were sent again, payer %d had spent %q, and not %d", g.id, got.text, spent)
-		})
-		d.addsUp()
-		d.expect(pKitBackup, !slices.ContainsFunc(d.Broken[before:], func(f finding) bool { return slices.Contains(f.Promises, pMoneyAddsUp) }), "the money does not add up")
+		r.checkRestoredPayments(d, saved, pKitBackup)
 	})
+}
+
+// checkRestoredPayments judges a restored fleet as a read of the live one that has lasted for some time.
+func (r *run) checkRestoredPayments(d *run, saved interval, p promise) {
+	d.heal(p)
+	d.mark("the restored payments", 0, p)
+	l := d.newLoad()
+	defer func() { d.load = nil }() // Its answers are in the live history, or are judged here.
+	for _, g := range r.load.groups {
+		l.groups = append(l.groups, &group{id: g.id, tag: g.tag})
+	}
+	r.readRestored(d, saved, p)
+	before := len(d.Broken)
+	d.addsUp()
+	d.holdsAreRight()
+	history := r.load.soFar()
+	each(l.groups, func(g *group) {
+		transfers, settled := map[string]*attempt{}, map[string]bool{}
+		for _, a := range history {
+			if a.Object == g.tag && a.Op == opAdd && a.Call < saved.To {
+				transfers[a.ID] = a
+				settled[a.ID] = settled[a.ID] || a.Error == "" && a.Return < saved.From-time.Second
+			}
+		}
+		var spent int64
+		for id, a := range transfers {
+			if spent += number(a.Value); !settled[id] || number(a.Value)%100 == 0 {
+				d.untilAnswered(p, &request{attempt: *a})
+				d.locked(func() { d.Counts["transfers sent again after a restore"]++ })
+			}
+		}
+		got := d.untilAnswered(p, &request{attempt: attempt{Object: g.tag, Op: opGet}})
+		d.expect(p, number(got.text) == spent, "once its transfers were sent again, payer %d had spent %q, and not %d", g.id, got.text, spent)
+	})
+	d.addsUp()
+	d.expect(p, !slices.ContainsFunc(d.Broken[before:], func(f finding) bool { return slices.Contains(f.Promises, pMoneyAddsUp) }), "the money does not add up")
 }

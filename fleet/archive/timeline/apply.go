@@ -22,10 +22,22 @@ import (
 type Job struct {
 	Files
 	Out string `json:"out"`
+	// Programs, unless it is empty, has the only ones that may do the job, as in [Cut].
+	Programs []string `json:"programs,omitempty"`
 }
 
 // Applier does jobs, and describes what each has written. scratch is an empty folder for it. Package replay has one.
 type Applier func(ctx context.Context, scratch string, jobs []Job) ([]afloat.GroupBackup, error)
+
+// WithAnyProgram returns an applier that does not demand a program which the fleet has run.
+func (apply Applier) WithAnyProgram() Applier {
+	return func(ctx context.Context, scratch string, jobs []Job) ([]afloat.GroupBackup, error) {
+		for i := range jobs {
+			jobs[i].Programs = nil
+		}
+		return apply(ctx, scratch, jobs)
+	}
+}
 
 func appendPage(b, encoded []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(encoded))), encoded...)
@@ -85,7 +97,7 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 	for _, group := range slices.Sorted(maps.Keys(c.Groups)) {
 		if f := c.Groups[group]; chosen(f) {
 			outs = append(outs, c.newName())
-			jobs = append(jobs, Job{c.withPaths(f), c.path(outs[len(outs)-1])})
+			jobs = append(jobs, Job{c.withPaths(f), c.path(outs[len(outs)-1]), c.Cut.Programs})
 		}
 	}
 	if len(jobs) == 0 {

@@ -45,6 +45,8 @@ type Cut struct {
 	// Backend and Directory are as in a backup's manifest.
 	Backend   string          `json:"backend,omitempty"`
 	Directory json.RawMessage `json:"directory,omitempty"`
+	// Programs has the release and build of each that served, and was not on probation. Only those are known to compute the fleet's state.
+	Programs []string `json:"programs,omitempty"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups,omitempty"`
 
