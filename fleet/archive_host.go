@@ -39,8 +39,10 @@ type archiveRequest struct {
 	Pause uint64        `json:"pause,string,omitzero"`
 	Limit time.Duration `json:"limit_ns,omitzero"`
 	// Lag is the age of the last cut that can be restored.
-	Lag  time.Duration `json:"lag_ns,omitzero"`
+	Lag time.Duration `json:"lag_ns,omitzero"`
+	// Gap is the time between the beginnings of two of Logs.
 	Logs []logRange    `json:"logs,omitzero"`
+	Gap  time.Duration `json:"gap_ns,omitzero"`
 }
 
 // pausedHost is the reply to a resumption.
@@ -171,7 +173,10 @@ func (a *Agent) serveLogs(w http.ResponseWriter, r *http.Request, req *archiveRe
 	}
 	all, ctx := errgroup.WithContext(r.Context())
 	all.SetLimit(logsAtOnce)
-	for i := 0; i < len(req.Logs) && ctx.Err() == nil; i++ {
+	for i, began := 0, time.Now(); i < len(req.Logs) && ctx.Err() == nil; i++ {
+		if early := time.Duration(i)*req.Gap - time.Since(began); early > 0 {
+			_ = sleep(ctx, early)
+		}
 		all.Go(func() error { return a.sendLog(ctx, req.Logs[i], send) })
 	}
 	_ = all.Wait() // The archiver asks another host for whatever it has not been sent.

@@ -44,7 +44,7 @@ func (l *logCopy) beginAnew(at *instant) {
 }
 
 // copyLogs asks each host once for all groups that it is the best source of, and then the next best for what is left.
-func (c *Client) copyLogs(ctx context.Context, at *instant, copies []*logCopy, pack *timeline.Pack) error {
+func (a *archiver) copyLogs(ctx context.Context, at *instant, copies []*logCopy, pack *timeline.Pack) error {
 	for {
 		asked := map[afloat.HostID]map[afloat.GroupID]*logCopy{}
 		for _, l := range copies {
@@ -68,7 +68,7 @@ func (c *Client) copyLogs(ctx context.Context, at *instant, copies []*logCopy, p
 		hosts := sortedKeys(asked)
 		fanOut(len(hosts), func(i int) {
 			waiting := asked[hosts[i]]
-			err := c.copyFrom(ctx, hosts[i], waiting, pack)
+			err := a.copyFrom(ctx, hosts[i], waiting, pack)
 			for _, l := range waiting {
 				l.failure, l.mayHave = err, true
 			}
@@ -80,19 +80,20 @@ func (c *Client) copyLogs(ctx context.Context, at *instant, copies []*logCopy, p
 }
 
 // copyFrom takes each group out of waiting once the host has given or refused it.
-func (c *Client) copyFrom(ctx context.Context, id afloat.HostID, waiting map[afloat.GroupID]*logCopy, pack *timeline.Pack) error {
-	h, err := c.find(ctx, id)
+func (a *archiver) copyFrom(ctx context.Context, id afloat.HostID, waiting map[afloat.GroupID]*logCopy, pack *timeline.Pack) error {
+	h, err := a.find(ctx, id)
 	if err != nil {
 		return err
 	}
-	var req archiveRequest
+	// Reading all groups at once would hold up the host's writes, so that is spread over up to a fifth of the time between cuts.
+	req := archiveRequest{Gap: min(a.Every/5/time.Duration(len(waiting)), time.Millisecond)}
 	for _, l := range waiting {
 		req.Logs = append(req.Logs, l.logRange)
 	}
 	const silence = commitWait + answerWait
 	reading, flow := watchFlow(ctx, silence)
 	defer flow.stop()
-	resp, err := c.open(reading, h, "/v1/archive/log", req)
+	resp, err := a.open(reading, h, "/v1/archive/log", req)
 	if err != nil {
 		return err
 	}
