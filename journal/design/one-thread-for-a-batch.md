@@ -107,3 +107,20 @@ The steps were timed alone in a noisier series, on branch `wip/path-one-thread` 
 | and answers on the data lane | 1,578 | 907, 869 | 827, 835 | no gain in time; 5.3 packets for one writer's 7.2, and 4% fewer at 1,250/s |
 
 So one thread saves the processor time, and one flush saves the wait. With two flushes in turn, on a disk that five hosts share, a write was slower than before.
+
+## What limits each aim now
+**CPU at 1,250/s** is under its aim on one core, and within 7% of it with `RelaxTimers`. At the defaults with idle cores it is 1,540, for 1,100. The difference is Go's monitor, which the end of each sync wakes, and which then sleeps 20 µs at a time: 10 of a write's 37 switches.
+Only a thread that never returns to Go avoids that, which is the helper above. By its counts it would leave about 1,250, and add two wake-ups to each sync. It would gain a one-core host with `RelaxTimers` nothing, so it was not built into the store.
+
+**No tuned setting became a default.** Timer slack changes every timer of the program and of its children, `TuneCollector` changes its collector, and `ReuseData` breaks a state machine that keeps a command's bytes. The monitor's slack alone can be set only with `CAP_SYS_NICE`.
+
+**After the switch** the way back has a thread and a flush of its own. Its whole delivery is 17% of the samples on one core, and 11 of those points are its write and sync. To share the authority's flush, it would have to know that it overwrites synced blocks.
+The copy knows that, since it empties its files at each start. A reused or restored segment does not, and a way back's sync is a promise. So that was not built.
+
+**One writer** waits 64 µs longer for the disk than the floor does, for the copy's page and the log's inode. The other 260 µs of the gap are in the first table: about half are Go waking threads, since one core does without them, and the rest is the rounds on cold caches.
+
+**p99 at 20,000/s** is twice p50, as the floor's nearly is. The one disk of all five hosts completes about 26,000 operations a second, for the floor as for us. A batch takes a little over three of them where the floor's takes two, so batches are that much longer, and a write waits for about two.
+
+**One read** was not changed. It wakes one thread (0.9 by `perf`), and [what that costs](one-reader.md#what-limits-each-aim) still holds. Nor was the door's loss of 5% with 50 connections traced.
+
+**On thirty real machines** of one core, a profile of 4e5f285d had the store at 26% of the host's samples, and the network's tunnels took as much of the machine as the host did. A quarter of the packets here carry only TCP's acknowledgement, and answers on the data lane removed a quarter of those.

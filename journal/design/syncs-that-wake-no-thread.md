@@ -1,7 +1,7 @@
 # Syncs that wake no thread
 
 **Decision.** A sync stays a blocking `fdatasync`, and gives its processor up first. Neither AIO nor io_uring is used.
-**Holds:** yes.
+**Holds:** yes. A write and its sync now [share one such call](one-thread-for-a-batch.md).
 **Code:** `disk/blocking_linux.go`.
 
 ## The problem
