@@ -13,7 +13,7 @@ import (
 
 const (
 	// worthAThread is about the processor time that a second thread costs a batch. The first takes the copy along while that delays it by less.
-	worthAThread = 250 * time.Microsecond
+	worthAThread = 100 * time.Microsecond
 	// apartBatches is how many copies the second thread saves before the first tries again. So those tries stay out of the 99th percentile.
 	apartBatches = 256
 	// mostPatience is the delay, beyond worthAThread for each, that copies may add up to before the second thread takes over.

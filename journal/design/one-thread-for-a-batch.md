@@ -68,7 +68,8 @@ The log, which is the authority, always gets its own `fdatasync`. So does a way 
 Real power cuts pass on ext4 with a journal, without, with fast commits and with journalled data. Three controls fail as they should: an append that passes for an overwrite, which is a test;
 and, by hand, no write-out (three of the four kinds lose the copy), and XFS treated as ext4 (lost after a reflink). XFS could share a flush where no block is shared, but a backup can change that at any time.
 
-Elsewhere each file is synced in turn, after both writes have begun. Where the second sync then takes over 250 µs, a second thread takes the copy as before, and the first tries again after 256 batches.
+Elsewhere each file is synced in turn, after both writes have begun. Where the second sync then takes over 100 µs, a second thread takes the copy as before, and the first tries again after 256 batches.
+That is about the processor time which the thread costs. The limit was first 250 µs, with which one writer on XFS, on a loop device of a busy machine, was slower than before in both of two runs. XFS was not timed on a quiet one.
 
 ## What each gains
 `bench -counts -rounds 1 -for 1s -burst-gb 0`, with 32 groups, in turn with 7998b790. Cells are three runs.
