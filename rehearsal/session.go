@@ -25,7 +25,8 @@ const (
 	// The scratch folder has a state three times, and a database needs room to compact. So a state may take this fraction of the free room.
 	freeRoomDivisor = 10
 	// copyRate is how many bytes of state a host writes out in a second. That is the only part of the work that has the host's own priority.
-	copyRate = 32 << 20
+	// At twice this rate, the p99 of writes rose by over a quarter: see journal/design/rehearsal.md.
+	copyRate = 16 << 20
 	// loadTime bounds the making of a host's forks, and roundTime one round of them.
 	loadTime, roundTime = 10 * time.Minute, 90 * time.Second
 	// After roundBudget, a round leaves its other groups for the next, so that forks which are starved do not seem to hang.

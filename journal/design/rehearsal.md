@@ -54,7 +54,30 @@ Five hosts and the load shared four cores of a machine that was busy with other 
 | 3 groups of about 80 MB, with the state written out at the store's budget | 13, 28, 37 | 35, 50, 45 |
 | the same at 32 MiB a second, on a busier machine | 49, 49, 66, 45 | 60, 49, 48, 43 |
 
-The budget did not hold the copy back, since a store in memory always has room in it. The copy is the only work at the host's own priority, so it now has a rate of its own. The aim of 1.25 times the p99 at rest has not been measured on a quiet machine.
+The budget did not hold the copy back, since a store in memory always has room in it. The copy is the only work at the host's own priority, so it now has a rate of its own.
+
+These runs are on quiet machines of 32 cores, with five hosts on one disk and real syncs. Each pair is 5 s at rest, and 5 s beside a commit's rehearsals, one after another. The aim is 1.25.
+kv has 5,000 requests a second, and eight forked groups of 12 MB (`bench/rehearsal.sh`). The card service has 1,900 commands a second and next to no state, and its client rounds to milliseconds.
+
+| | p99 at rest, ms | beside a rehearsal, over that at rest | median |
+|---|---|---|---|
+| kv, copied at 32 MiB a second | 3.9 to 5.0 | 1.26, 1.12, 1.26, 1.45, 1.13, 1.27, 1.26, 1.18, 1.30 | 1.26 |
+| **kv, at 16** | 4.2 to 5.6 | 1.14, 1.26, 1.34, 1.04, 1.03, 1.04, 1.18, 1.15, 1.12 | 1.14 |
+| kv, at 8 | 4.2 to 5.3 | 0.94, 1.05, 0.99, 1.07, 1.12, 1.14, 1.12, 1.06, 1.09 | 1.07 |
+| the card service on the kit, at 32 | 4 to 6 | 1.2, 1.2, 0.8, 1.25, 1.2, 1.8, 1.0, 1.0, 1.2 | 1.2 |
+
+The rows for 16 and 8 alternated on one machine, and the other two on another. At 8 the copy takes about all of the 5 s, so that row says little of the forks' own work, and a commit waits twice as long for its forks. So the rate is 16.
+Which part of the copy delays the writes was not traced.
+
+## What a new user saw
+
+Someone who wrote none of it ran the card service through all of it.
+
+- The division by zero was stopped before the commit, and so was the lost fee once an invariant was declared. Without one, the commit went through, as designed, and 1,808 cents were lost.
+- `afloat replay` passed a sound build on `afloat backup --traffic 3s`, failed a faulty one, and refused three backups that had no commands.
+- The stage `rehearsed-payments` tries to make a fork leak. Its forks change rows, results, messages, the feed and timers while hosts are killed, emptied and restored. None of 140,000 answers, 101,000 events or the final checksums showed any of it.
+  A fork's process holds no descriptor of its host's store or sockets. No leak was planted in the product to see the stage fail; its auditors are those that `control-no-compare` shows to work.
+- `afloat demo`, with its two faulty builds, took 102, 99 and 99 s. That of 4e5f285d, which has neither, took 109, 115 and 131 s. They ran by turns on four cores of a busy machine. `make demo` also links one more program.
 
 ## Something to replay
 

@@ -24,3 +24,5 @@ The simulator has no probation, so only `TestALeaderOnProbationThatCannotCommitR
 | change | verdict |
 |---|---|
 | [flakes-123](../bugs/flakes/flakes-123-a-table-that-a-compaction-had-just-begun.md), an empty table is not damaged | Stricter. An empty file has no bit to turn, every other table is hit as before, and the test can no longer pass with none. |
+| The metrics test's `Options.Service`, and `startStormOf` | Stricter: three more series are asserted, and nothing was removed. |
+| [One admission](changed-checks-one-admission.md) | As strict. The three tests that were expected to fail have the same text, and three more cases of overload run. The row of `TestVerdictsOnALeader` states the new rule, with an exact time as before. `TestWritesThatWaitOnlyForTheNextRoundAskForItAtOnce` sets one more field in its set-up. |
