@@ -143,16 +143,19 @@ func TestASlotThatMovesInTheMiddleOfAMigrationHasEachKeyVisitedOnce(t *testing.T
 			migrate := func(group afloat.GroupID) {
 				must(d.fleet.Write(t.Context(), group, afloat.Request{Command: state.Migrate(sandboxSlots, []string{"b"})}))
 			}
+			d.move(move.Move{Slots: route.Range{Last: 6}, From: 1, To: 2}) // So the taker has unfinished slots just before the one that is begun.
 			migrate(1)
 			d.before = func(afloat.GroupID, afloat.Request) error {
 				if steps++; steps == step+1 {
-					migrate(1)
-					migrate(2)
+					migrate(afloat.GroupID(1 + step%2))
 				}
 				return nil
 			}
-			d.move(move.Move{Slots: route.Range{First: 5, Last: 9}, From: 1, To: 2})
-			d.move(move.Move{Slots: route.Range{First: 7, Last: 7}, From: 2, To: 1})
+			d.move(move.Move{Slots: route.Range{First: 7, Last: 9}, From: 1, To: 2})
+			if step%3 == 0 {
+				migrate(2)
+				d.move(move.Move{Slots: route.Range{First: 7, Last: 7}, From: 2, To: 1})
+			}
 			d.SetLevel(2)
 			s.wantVisits(t, d.Client(), len(keysInSlot7()), "b")
 		})
