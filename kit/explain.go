@@ -16,6 +16,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/kit/internal/state"
+	"github.com/afloat-raft/afloat/route"
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
@@ -32,21 +33,41 @@ type explainer struct {
 	rules
 	// narrator is nil unless a command is being explained.
 	narrator statemachine.Narrator
+	// migrationSteps counts those that each fork has taken.
+	migrationSteps map[afloat.StateMachine]int
 }
+
+// rehearsedSteps is how many steps of the next level's migrations a fork takes, one after each live entry.
+const rehearsedSteps = 16
 
 // explained returns a kind that can take part in rehearsals.
 func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
-	e := &explainer{rules: rules{s}}
+	e := &explainer{rules: rules{s}, migrationSteps: map[afloat.StateMachine]int{}}
 	kind.OpenDisk = func(_ context.Context, r statemachine.Replica) (statemachine.OnDisk, afloat.Stamp, error) {
 		return db.Open(r.Group, e, func(afloat.GroupID, state.Work) {})
 	}
 	kind.Explain = func(sm afloat.StateMachine, c *afloat.Command, n statemachine.Narrator) error {
 		e.narrator = n
 		defer func() { e.narrator = nil }()
-		return sm.Apply([]*afloat.Command{c})
+		return sm.Apply(append([]*afloat.Command{c}, e.migrationStep(sm, c)...))
 	}
 	kind.Rules = slices.Concat(ruleNames(commandSort, s.commands), ruleNames(messageSort, s.messages), ruleNames(timerSort, s.timers))
+	for _, name := range s.migrationsUpTo(s.Level)[len(s.migrationsUpTo(max(s.Level, 1)-1)):] {
+		kind.Rules = append(kind.Rules, migrationSort+" "+name)
+	}
 	return kind
+}
+
+// migrationStep returns the step, if any, that a fork at the next level takes after a live entry. No host writes one before the commit.
+func (e *explainer) migrationStep(sm afloat.StateMachine, after *afloat.Command) []*afloat.Command {
+	next := e.migrationsUpTo(after.Level)[len(e.migrationsUpTo(min(e.narrator.LiveLevel(), after.Level))):]
+	if len(next) == 0 || e.migrationSteps[sm] == rehearsedSteps {
+		return nil
+	}
+	e.migrationSteps[sm]++
+	step := *after
+	step.Data = state.Migrate(route.Map{Founded: int(state.PurposeOf(after.Data).Founded)}, next)
+	return []*afloat.Command{&step}
 }
 
 func ruleNames[T any](sort string, handlers map[string]T) (names []string) {
@@ -72,6 +93,10 @@ func (e *explainer) Message(tx *state.Tx, name string, payload []byte) error {
 
 func (e *explainer) Timer(tx *state.Tx, name, id string) error {
 	return e.watch(&Trace{tx: tx, sort: timerSort, name: name, payload: must(encoder.Marshal(id))}, func() ([]byte, error) { return nil, e.rules.Timer(tx, name, id) })
+}
+
+func (e *explainer) Migration(tx *state.Tx, name string) error {
+	return e.watch(&Trace{tx: tx, sort: migrationSort, name: name}, func() ([]byte, error) { return nil, e.rules.Migration(tx, name) })
 }
 
 // watch runs a handler, which returns a result only if it is a command's.
@@ -131,7 +156,7 @@ func netEffects(all []state.Effect) (net []state.Effect) {
 // readable returns a value in CBOR's diagnostic notation, which looks like JSON.
 func readable(value []byte) string {
 	text, err := cbor.Diagnose(value)
-	if err != nil { // A string may hold bytes that are no UTF-8.
+	if err != nil && value != nil { // A string may hold bytes that are no UTF-8.
 		return fmt.Sprintf("%q", value)
 	}
 	return text

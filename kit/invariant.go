@@ -18,7 +18,7 @@ func NewInvariant(s *Service, name string, check func(*Trace) error) *Invariant 
 	return invariant
 }
 
-// Trace is what one handler has done. Ask the service's parts about it: [Command.Called], [Message.Received], [Timer.Fired], [Value.Change],
+// Trace is what one handler has done. Ask the service's parts about it: [Command.Called], [Message.Received], [Timer.Fired], [Migration.Visited], [Value.Change],
 // [Table.Changes], [Message.Sent] and [Feed.Published]. It is also a [View] of its key's state afterwards, and is valid only during the check.
 type Trace struct {
 	tx *state.Tx
@@ -30,7 +30,7 @@ type Trace struct {
 }
 
 // The sorts of handler, as a rehearsal's report names them.
-const commandSort, messageSort, timerSort = "command", "message", "timer"
+const commandSort, messageSort, timerSort, migrationSort = "command", "message", "timer", "migration"
 
 // Key returns the key at which the handler has run.
 func (trace *Trace) Key() string { return trace.tx.Key() }
@@ -78,6 +78,11 @@ func (m *Message[M]) Received(trace *Trace) (message M, received bool) {
 // Fired reports whether a run is the firing of a timer of this kind, and of which.
 func (t *Timer) Fired(trace *Trace) (id string, fired bool) {
 	return given[string](trace, timerSort, t.name)
+}
+
+// Visited reports whether a run is this migration's visit to a key.
+func (m *Migration) Visited(trace *Trace) bool {
+	return trace.sort == migrationSort && trace.name == m.name
 }
 
 // Change is a value before a run and after it. One that is absent is the zero V.

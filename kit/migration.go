@@ -25,7 +25,7 @@ type Migration struct {
 //
 // visit runs exactly once at each key that has a value or a row of a table throughout, whatever crashes and moves there are.
 // It runs at most once at a key that is made or emptied meanwhile. Migrations visit a key in the order of their levels, and then of their names.
-// Like the handler of a message, visit cannot refuse, and stops its group if it panics. No rehearsal runs it, so test it with [Sandbox.SetLevel].
+// Like the handler of a message, visit cannot refuse, and stops its group if it panics. The commit first rehearses it on some thousands of keys. Test it with [Sandbox.SetLevel] too.
 func NewMigration(s *Service, name string, level uint16, visit func(tx *Tx)) *Migration {
 	if level < 2 || level > s.Level {
 		panic(fmt.Sprintf("kit: the migration %q needs a level from 2 to Service.Level", name))
@@ -56,7 +56,7 @@ func (s *Service) migrationsUpTo(level uint16) (names []string) {
 	return names
 }
 
-// migrator takes the steps of migrations for the groups that a host leads, one step at a time. It rests for as long as each step
+// migrator takes the steps of migrations for the groups that a host leads, one step at a time. It rests in proportion to how long each step
 // has taken, so it slows down when the groups are busy. Nothing here bears on safety: see the state's migration.go.
 type migrator struct {
 	service *Service
@@ -68,6 +68,8 @@ type migrator struct {
 const (
 	// stepPatience is how long a step may take before the next group has its turn.
 	stepPatience = 5 * time.Second
+	// restFactor leaves the payments four fifths of the time.
+	restFactor = 4
 	// migratorPause is the rest after a turn of all groups.
 	migratorPause = 500 * time.Millisecond
 )
@@ -84,7 +86,7 @@ func (m migrator) run(ctx context.Context) {
 func (m migrator) finish(ctx context.Context, slots route.Map, group afloat.GroupID) {
 	for level := m.behind()[group]; level != 0; level = m.behind()[group] {
 		began := time.Now()
-		if worked, err := m.step(ctx, slots, group, level); err != nil || !worked || sleep(ctx, time.Since(began)) != nil {
+		if worked, err := m.step(ctx, slots, group, level); err != nil || !worked || sleep(ctx, restFactor*time.Since(began)) != nil {
 			return
 		}
 	}

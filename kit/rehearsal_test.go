@@ -49,6 +49,11 @@ func newTill() till {
 		}
 		return add(tx, -p.Cents), nil
 	})
+	NewMigration(s, "recount", 2, func(tx *Tx) {
+		if tx.Key() == "unforeseen" {
+			panic("a key of another form")
+		}
+	})
 	NewTimer(s, "never", func(*Tx, string) {})
 	NewInvariant(s, "money is kept", func(step *Trace) error {
 		before, after := cents.Change(step)
@@ -105,4 +110,14 @@ func TestACommitIsRefusedIfItsRehearsalBreaksAnInvariant(t *testing.T) {
 	if left := must(s.pay.Do(h.ctx, h.client, "zoe", "1", sale{To: "bob", FeesTo: "bank", Cents: 5})); left != -6 {
 		t.Fatalf("after the commit, a payment leaves %d", left)
 	}
+}
+
+func TestARehearsalRunsTheNextLevelsMigrationAndMeetsItsPanic(t *testing.T) {
+	h, s := startHosts(t, 3, 1), newTill()
+	h.rollTo(s.Service)
+	h.whileSelling(s, "ada", sale{To: "unforeseen", FeesTo: "bank", Cents: 5}, func() {
+		if err := h.admin.Commit(h.ctx, fleet.Rollout{}); err == nil || !strings.Contains(err.Error(), "migration recount") || !strings.Contains(err.Error(), "a key of another form") {
+			t.Fatalf("the commit gives %v", err)
+		}
+	})
 }
