@@ -302,7 +302,7 @@ func (a *archiver) keepPruning(ctx context.Context) {
 				pruned = last.Oldest
 			}
 		}
-		floor, floorErr := timeline.Floor(ctx, a.store, last, last.Time.Add(-a.Keep))
+		floor, floorErr := timeline.Floor(ctx, a.store, last, a.Keep, uint64(a.Keep/a.Every))
 		if a.floor.Store(floor); ctx.Err() == nil && cmp.Or(err, floorErr) != nil {
 			a.trouble(fmt.Errorf("the archive was not pruned: %w", cmp.Or(err, floorErr)))
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -26,6 +27,8 @@ var ErrNotInLog = errors.New("the replica's log does not have that entry")
 type archiving struct {
 	// commitAtPause is its commit index at the last call of LogEnds. The archive has all up to archived.
 	commitAtPause, archived uint64
+	// unwanted, unless it is zero, is how far the log is dropped as soon as the archive has it.
+	unwanted mark
 }
 
 // LogEnds describes the log of each replica that takes part in its group. The first call has all of them keep their logs for the archive.
@@ -48,8 +51,23 @@ func (s *Shard) LogEnds() []status.LogEnd {
 func (s *Shard) Archived() {
 	s.keepsForArchiveUntil = s.host.Now + archivePatience
 	for _, r := range s.ordered {
-		r.archived = r.commitAtPause
+		if r.archived = r.commitAtPause; r.unwanted.index != 0 && r.unwanted.index <= r.archived {
+			later := slices.DeleteFunc(r.marks, func(m mark) bool { return m.index <= r.unwanted.index })
+			r.expendable, r.marks, r.unwanted = max(r.expendable, r.unwanted.index), slices.Insert(later, 0, r.unwanted), mark{}
+			s.touch(r)
+		}
 	}
+}
+
+// dropsOnceArchived reports whether a log that holds deleted data must stay for the archive, and then has it dropped later.
+// All replicas drop such a log at about the same time, so the archive would have a gap.
+func (r *replica) dropsOnceArchived(upTo mark) bool {
+	s := r.shard
+	if s.host.Now >= s.keepsForArchiveUntil || upTo.index <= r.archived || s.space.Pressure > 0 {
+		return false
+	}
+	r.unwanted = upTo
+	return true
 }
 
 // keepsForArchive reports whether the log before a mark must stay, though the usual amount follows it.

@@ -33,6 +33,8 @@ Of such logs the shortest is taken: the longest may be that of a leader that was
 | A `Tail` on every replica | A copy of each entry on every host, on the path of each write, and all lost if the archiver restarts. |
 | **Read it back from the store** | Nothing is added to a write, and any replica can give it. Replicas keep the log since the last stored cut, within a bound. |
 
+**A wrong guess:** that holding back the ageing of the log is enough. A group that falls quiet for 3 s after deletes drops its whole log, on every replica at once, and cuts are 5 s apart. That drop now waits for the archive, unless the disk is filling.
+
 ## Who writes, and who applies
 
 Hosts that write to the bucket themselves would lift the limit of one machine, but each would need its credentials and both libraries. One archiver makes two requests for a cut.

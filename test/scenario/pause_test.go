@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,6 +35,31 @@ func TestAPauseThatNobodyEndsLapsesAndCountsForNothing(t *testing.T) {
 		if ends, err := p.Resume(); err == nil {
 			t.Fatalf("a pause during which a write was answered gives %+v", ends)
 		}
+	})
+}
+
+func TestALogWithDeletedDataIsDroppedOnceTheArchiveHasIt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 1, 1, soundBuild)
+		h, g := c.Host(1), c.Leader(1)
+		status := func() afloat.GroupStatus {
+			st, err := g.Status(t.Context())
+			check(t, err)
+			return st
+		}
+		_, before := pauseBriefly(t, h)
+		for _, req := range []afloat.Request{{Command: []byte(strings.Repeat("x", 200<<10))}, {Command: []byte("x"), Frees: true}} {
+			_, err := g.Do(t.Context(), req)
+			check(t, err)
+		}
+		c.Eventually("a snapshot follows the deletion", func() bool { st := status(); return st.Snapshot == st.Last })
+		if st := status(); st.First > before.Last.Index+1 && h.Storage().Status().SpacePressure == 0 {
+			t.Fatalf("the log begins with entry %d, and the archive ends with %d", st.First, before.Last.Index)
+		}
+		p, _ := pauseBriefly(t, h)
+		check(t, p.Archived(t.Context()))
+		c.Eventually("the log is dropped", func() bool { st := status(); return st.First > st.Last })
 	})
 }
 

@@ -166,9 +166,18 @@ func CheckExclusive(ctx context.Context, store Store) error {
 	return fmt.Errorf("write to %s: %w", store, err)
 }
 
-// Floor returns the cut that should be the oldest, so that the archive which ends with last can be restored as of any time since the given one.
-func Floor(ctx context.Context, store Store, last *Cut, since time.Time) (uint64, error) {
-	floor, err := last.before(ctx, store, since)
+// Floor returns the cut that should be the oldest, so that the archive which ends with last can be restored as of any time within keep.
+// It also leaves at least so many cuts, so that a clock which jumps ahead prunes nothing early.
+func Floor(ctx context.Context, store Store, last *Cut, keep time.Duration, leastCuts uint64) (uint64, error) {
+	if last.Number <= last.Oldest+leastCuts {
+		return last.Oldest, nil
+	}
+	counted, err := ReadCut(ctx, store, last.Number-leastCuts)
+	if err != nil {
+		return 0, err
+	}
+	counted.Oldest = last.Oldest
+	floor, err := counted.before(ctx, store, last.Time.Add(-keep))
 	if errors.Is(err, ErrEmpty) {
 		return last.Oldest, nil
 	} else if err != nil {

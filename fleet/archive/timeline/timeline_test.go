@@ -218,7 +218,10 @@ func TestATimeFindsTheLastCutBeforeItAndPruningKeepsWhatThoseNeed(t *testing.T) 
 		}
 	}
 	expect(3)
-	floor, err := Floor(ctx, w.store, w.last, time.Unix(7, 5))
+	if floor, err := Floor(ctx, w.store, w.last, time.Nanosecond, 4); floor != 5 {
+		t.Errorf("four cuts before the ninth, the floor is %d (%v)", floor, err)
+	}
+	floor, err := Floor(ctx, w.store, w.last, 1500*time.Millisecond, 1)
 	check(t, err)
 	nine := w.last
 	w.floor = floor
