@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,10 +37,13 @@ func (f *testFleet) newArchive() timeline.Store {
 	return store
 }
 
-func (f *testFleet) archiveTo(store timeline.Store, keep time.Duration) *archiving {
+func (f *testFleet) archiveTo(store timeline.Store, keep time.Duration, amend ...func(*Client)) *archiving {
 	a, ended := &archiving{f: f, store: store}, make(chan error, 1)
 	ctx, cancel := context.WithCancel(f.ctx)
 	client := f.newClient(ClientOptions{})
+	for _, change := range amend {
+		change(client)
+	}
 	f.supervised.Go(func() {
 		ended <- client.Archive(ctx, store, ArchiveOptions{
 			Every: 100 * time.Millisecond, Keep: keep, OnCut: func(c ArchivedCut) { a.last.Store(c.Cut) }, OnTrouble: func(err error) { a.trouble.Store(&err) },
@@ -111,6 +116,52 @@ func (f *testFleet) passToken(groups int) (acknowledged func() uint64, stop func
 	return writes.Load, func() { cancel(); <-ended }
 }
 
+// expectInstants holds each cut up to the last against the rule of passToken, and some cuts against how many writes they must have.
+func (f *testFleet) expectInstants(store timeline.Store, last *timeline.Cut, groups int, atLeast map[uint64]uint64) {
+	following := f.newCopy()
+	for number := uint64(1); number <= last.Number; number++ {
+		cut, err := timeline.ReadCut(f.ctx, store, number)
+		if f.must(err); !cut.Restorable() {
+			continue
+		}
+		_, counts := f.backupAt(following, store, cut)
+		var sum uint64
+		for i, n := range counts[:groups] {
+			if sum += n; n > counts[max(i-1, 0)] || n+1 < counts[0] {
+				f.t.Fatalf("%s has the counts %v, which were never so at one instant", cut, counts)
+			}
+		}
+		if sum < atLeast[number] {
+			f.t.Fatalf("%s has %d writes, and %d were acknowledged before it", cut, sum, atLeast[number])
+		}
+	}
+}
+
+// unevenLinks delays each request by more for a host with a higher id.
+type unevenLinks struct{ http.RoundTripper }
+
+func (u unevenLinks) RoundTrip(r *http.Request) (*http.Response, error) {
+	id, _ := strconv.Atoi(r.Header.Get(hostHeader))
+	time.Sleep(time.Duration(max(id-1, 0)) * 15 * time.Millisecond)
+	return u.RoundTripper.RoundTrip(r)
+}
+
+// No two hosts share a group, and each hears of a cut several writes after the one before.
+func TestACutIsOneInstantThoughHostsHearOfItAtDifferentTimes(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		const groups = 3
+		live := startFleet(t, 3, groups, 1, "v2")
+		_, stopWriting := live.passToken(groups)
+		store := live.newArchive()
+		a := live.archiveTo(store, 0, func(c *Client) { c.http.Transport = unevenLinks{c.http.Transport} })
+		first := a.awaitCut()
+		last := a.await("there are ten cuts", func(c *timeline.Cut) bool { return c.Number >= first.Number+10 })
+		stopWriting()
+		live.expectInstants(store, last, groups, nil)
+	})
+}
+
 func TestEveryCutIsOneInstantThroughKillsARolloutAndNewGroups(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
@@ -140,23 +191,7 @@ func TestEveryCutIsOneInstantThroughKillsARolloutAndNewGroups(t *testing.T) {
 		}
 		live.mustFail(a.stop(), context.Canceled)
 
-		following := live.newCopy()
-		for number := uint64(1); number <= last.Number; number++ {
-			cut, err := timeline.ReadCut(live.ctx, store, number)
-			if live.must(err); !cut.Restorable() {
-				continue
-			}
-			_, counts := live.backupAt(following, store, cut)
-			var sum uint64
-			for i, n := range counts[:groups] {
-				if sum += n; n > counts[max(i-1, 0)] || n+1 < counts[0] {
-					t.Fatalf("%s has the counts %v, which were never so at one instant", cut, counts)
-				}
-			}
-			if sum < atLeast[number] {
-				t.Fatalf("%s has %d writes, and %d were acknowledged before it", cut, sum, atLeast[number])
-			}
-		}
+		live.expectInstants(store, last, groups, atLeast)
 		saved, counts := live.backupAt(live.newCopy(), store, last)
 		rounds := acknowledged() / groups
 		if want := append(slices.Repeat([]uint64{rounds}, groups), 0); !slices.Equal(counts, want) {
