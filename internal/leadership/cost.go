@@ -262,6 +262,7 @@ func (p *Policy) WouldBeSlower(v *View, host backend.HostID) (slower, known bool
 		}
 		r.cost.Trip = own.Trip
 	}
-	stillSlow := r.cost.AsLeader != 0 && r.cost.Slowness > 2*p.slowness()
+	// A starved host may have lost the leadership to an election, and so have no cost as leader.
+	stillSlow := (r.cost.AsLeader != 0 || r.cost.Work > noticeable) && r.cost.Slowness > 2*p.slowness()
 	return stillSlow || 2*(r.cost.distance()+r.cost.AsLeader) > 3*(own.distance()+noticeable/2), true
 }

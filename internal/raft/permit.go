@@ -58,11 +58,21 @@ func (n *Node) Electing() bool {
 func (n *Node) Searching() bool { return n.leader == 0 || n.role == preCandidate }
 
 // CaughtUp reports whether this replica has applied all that is committed, and so has each follower that answers it.
-func (n *Node) CaughtUp() bool {
+func (n *Node) CaughtUp() bool { return n.allHaveApplied(n.commit) }
+
+// TookOver is CaughtUp, but leaves out the writes since this replica became leader. In a busy group those are never all applied.
+func (n *Node) TookOver() bool {
+	if n.role != leader {
+		return n.CaughtUp()
+	}
+	return n.allHaveApplied(min(n.commit, n.termStart))
+}
+
+func (n *Node) allHaveApplied(index uint64) bool {
 	for i := range n.peers {
-		if p := &n.peers[i]; n.role == leader && p.boot != 0 && p.applied < n.commit && n.answers(p) {
+		if p := &n.peers[i]; n.role == leader && p.boot != 0 && p.applied < index && n.answers(p) {
 			return false
 		}
 	}
-	return n.applied >= n.commit
+	return n.applied >= index
 }

@@ -164,6 +164,9 @@ func (n *Node) withheld() string {
 	case n.hasMetRecovery():
 		return "the group was recovered by force without this replica; add its host to that group, or if that was a mistake, vouch for the host"
 	case !n.votes():
+		if n.isUnchecked() { // The voters' roll call waits for this learner.
+			return n.awaitedAnswers()
+		}
 	case n.hearsay.lacksWitnessedLog(n.host, last) && !n.missesNewerLog(n.hearsay.witness.last):
 		if answers := n.awaitedAnswers(); answers != "" { // That wait also keeps this replica from electing the newer log.
 			return answers + ". Besides, " + newerLogAt(n.hearsay.witness.host)

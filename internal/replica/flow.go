@@ -287,14 +287,24 @@ type logged struct {
 	committed int
 }
 
+// loggedFlight stands for a short run of one flow's entries that were appended in one round. It has the index and the places of the last.
+// An entry that flew alone is a run by itself, since its time is that of an empty queue.
 type loggedFlight struct {
 	flight
 	index     uint64
 	inMachine place
+	loggedAt  time.Duration
 }
 
 func (r *replica) noteLogged(index uint64, f flight) {
-	r.logged.flights = append(r.logged.flights, loggedFlight{f, index, f.flow.machine.enter(&r.shard.wall, 1, 0)})
+	l, c := &r.logged, &r.shard.wall
+	if n, run := len(l.flights), r.shard.host.Limits.WindowBytes; n > l.committed {
+		last := &l.flights[n-1]
+		if last.flow == f.flow && last.loggedAt == c.Now && !last.inFlow.alone && last.inFlow.sent/run == f.inFlow.sent/run {
+			l.flights = l.flights[:n-1]
+		}
+	}
+	l.flights = append(l.flights, loggedFlight{f, index, f.flow.machine.enter(c, 1, 0), c.Now})
 }
 
 // landLogged ends the flights of the entries that are committed, and applied. It is enough that a follower has applied them,

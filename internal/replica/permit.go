@@ -82,7 +82,7 @@ func (r *replica) managePermit() {
 // isThrough reports whether a replica that has a leader has done the work that its permit was for.
 func (r *replica) isThrough() bool {
 	if r.inUse() {
-		return len(r.shard.permits.waiting[lineBusy]) == 0 || r.node.CaughtUp()
+		return len(r.shard.permits.waiting[lineBusy]) == 0 || r.node.TookOver()
 	}
 	return r.node.Asleep() || !r.maySleep() && r.node.CaughtUp()
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/raft"
+
 	"github.com/afloat-raft/afloat/backend"
 )
 
@@ -199,6 +201,40 @@ func TestLeadershipComesToRestForGoodIfItsCostComesWithLeading(t *testing.T) {
 		tries := g.allElections()
 		if g.pass(700*timeout, load...); tries == 0 || g.allElections() > tries {
 			t.Errorf("asked back: %v. There were %d elections at first, and %d in all", askedBack, tries, g.allElections())
+		}
+	}
+}
+
+// It has never given way, so it has no cost as leader to tell of.
+func TestAStarvedPreferredLeaderThatHasLostAnElectionIsNotAskedBack(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.lose = func(m *raft.Message) bool { return m.From == 1 || m.To == 1 }
+	g.pass(3 * timeout)
+	g.lose, g.hosts[0].sendByteTime, g.hosts[0].jobTime = nil, 25, timeout/20
+	stream := g.every(timeout/100, func() { g.write(2, 100) })
+	g.pass(2*timeout, stream)
+	g.pass(20*timeout, stream, g.returnTo(1, 1))
+	g.wantLeader(0, 2)
+	g.hosts[0].sendByteTime, g.hosts[0].jobTime = 0, 0
+	g.pass(3*timeout, stream, g.returnTo(1, 1))
+	g.wantLeader(1, 3)
+}
+
+// A follower of a busy group has never applied all that is committed, so a permit must not wait for that.
+func TestBusyGroupsThatShareOnePermitReplaceAFrozenLeaderTogether(t *testing.T) {
+	l := load{groups: 8, leaders: 1, bytes: 100, perSecond: 2400}
+	g := newLoaded(t, l)
+	g.latency = time.Millisecond
+	for _, h := range g.hosts {
+		h.shard.host.Limits.Permits = 1
+	}
+	offer := g.offer(l)
+	g.pass(timeout, offer)
+	g.lose = func(m *raft.Message) bool { return m.From == 1 || m.To == 1 }
+	g.pass(3*timeout/2, offer)
+	for _, r := range g.hosts[1].shard.ordered {
+		if r.node.Leader() <= 1 {
+			t.Errorf("group %d has no new leader", r.group)
 		}
 	}
 }

@@ -18,7 +18,7 @@ Two admissions had been built side by side, and the merge kept the one that refu
 | A disk with a long queue gives little credit, and its host sends only small writes. | new |
 
 Deleted from 7998b790: the aim of a sixth while a voter is behind, its floor of four times the quickest commit with that commit's memory, its condition of overload, the doubled aim of small writes, and the separate count of a round's small writes.
-Not taken from 259e59f9: `oversize.go`, the threefold queue of small writes, the two round trips of patience, the refusal by a stale timing, the rank of repeated writes, the wait for a slow disk before a window starts afresh, and runs of flights.
+Not taken from 259e59f9: `oversize.go`, the threefold queue of small writes, the two round trips of patience, the refusal by a stale timing, the rank of repeated writes, and the wait for a slow disk before a window starts afresh.
 
 ## What each part gains
 In simulated time, by `go test -tags known_failures ./internal/replica`. Each row adds to the one above.
@@ -37,6 +37,19 @@ On five real processes and four cores, in single runs of `test/promises`:
 |---|---|---|
 | `flood-of-writes`, 2,400 payments | 925 refused, p99 2.4 s | none refused, p99 0.81 s |
 | `flood-in-rollout`, 6,000 payments | 180 refused, p99 2.1 s | none refused, p99 0.43 s |
+
+## A burst
+The stage `burst` has 524,288 small writes in flight, 128 times what the peak needs, and sends each refusal again at once. Clients and hosts share four cores.
+In its first form 7998b790 did 139,000 writes a second of a peak of 253,000, and this design 142,000 of 250,000. That form had eight times the keys in the burst, which made each write dearer.
+With the same keys in both phases this design did 193,000 of 214,000, beside 4.4 million refusals and no unknown outcome. A profile gave a fifth of the processors to reading and refusing, and an eighth to the clients.
+Both builds have one to four handovers in it, where a leader's state machine falls behind its followers'.
+
+Three Go clients, each at 3,000 requests a second with two bursts of thirty times that, and 5 s for a request: at 7998b790 two of them had 48,991 and 54,081 failures, and now the three had 0, 0 and 22. Those are single runs, in which the generators were late by seconds.
+
+| tried for the burst | verdict |
+|---|---|
+| A connection that has had a refusal yields to the network poller before it reads on. | 92% of the peak in place of 90%, which is noise, and the same handovers. Not kept. |
+| Stop reading such a connection, or answer its refusals late. | Not built. A door's connection carries every group, so its payments would wait in the socket, where nothing can refuse them. |
 
 ## What failed
 - **The floor for forwarded writes.** A lone forward waits in the leader's queue, so the follower's window grew, and refusals came late from the leader and not at once from the follower.

@@ -96,3 +96,17 @@ func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 		}
 	}
 }
+
+// A learner waits for two stores to be accepted, and the voters wait for that learner.
+func TestALearnerThatHoldsUpARollCallSaysWhatItWaitsFor(t *testing.T) {
+	if err := Run(271102149, options).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+// A replica hears of its removal from beyond a leap, and in the same round from the leader that has added its host again.
+func TestAReplicaThatIsToBeSetAsideTakesNoMoreEntries(t *testing.T) {
+	if err := Run(271113420, options).Err; err != nil {
+		t.Error(err)
+	}
+}
