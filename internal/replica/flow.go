@@ -293,18 +293,18 @@ type loggedFlight struct {
 	flight
 	index     uint64
 	inMachine place
-	loggedAt  time.Duration
+	round     int
 }
 
 func (r *replica) noteLogged(index uint64, f flight) {
 	l, c := &r.logged, &r.shard.wall
 	if n, run := len(l.flights), r.shard.host.Limits.WindowBytes; n > l.committed {
 		last := &l.flights[n-1]
-		if last.flow == f.flow && last.loggedAt == c.Now && !last.inFlow.alone && last.inFlow.sent/run == f.inFlow.sent/run {
+		if last.flow == f.flow && last.round == r.shard.rounds && !last.inFlow.alone && last.inFlow.sent/run == f.inFlow.sent/run {
 			l.flights = l.flights[:n-1]
 		}
 	}
-	l.flights = append(l.flights, loggedFlight{f, index, f.flow.machine.enter(c, 1, 0), c.Now})
+	l.flights = append(l.flights, loggedFlight{f, index, f.flow.machine.enter(c, 1, 0), r.shard.rounds})
 }
 
 // landLogged ends the flights of the entries that are committed, and applied. It is enough that a follower has applied them,
