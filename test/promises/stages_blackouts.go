@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,10 +16,15 @@ const blackoutLimit = 10 * time.Second
 var vouchingCommand = regexp.MustCompile("`afloat (host vouch [^`]*)`")
 
 // blackouts has a fleet of cells of five, with a group in each, and in the first also the directory. It is founded on the current release
-// with default settings. One host in a hundred is dead throughout, and at least two.
-func blackouts(size int) func(*run) {
+// with default settings. One host in a hundred is dead throughout, and at least two. With anchors, a majority of a group's voters is enough.
+func blackouts(size int, anchored bool) func(*run) {
 	return func(r *run) {
-		r.found(shape{groups: size / founders, size: size, zones: founders, start: "founded", noRollout: true, diskMiB: 512})
+		size = cmp.Or(int(number(os.Getenv("HOSTS"))), size)
+		s := shape{groups: size / founders, size: size, zones: founders, start: "founded", noRollout: true, diskMiB: 512}
+		if anchored { // No loss of power touches that folder, so this does not show that an anchor is synced.
+			s.flags = []string{"--anchor-dir", r.scratch()}
+		}
+		r.found(s)
 		l, cells := r.connect(), slices.Collect(slices.Chunk(r.all, founders))
 		for i, g := range l.groups {
 			l.spawn(l.newClient(g, cells[i][0], false, ""), (*client).runOrdinary)
@@ -33,16 +40,21 @@ func blackouts(size int) func(*run) {
 		}
 		r.mark(fmt.Sprintf("hosts %v are dead", dead), 0, pBlackouts)
 		r.powerOff(dead...)
-		r.await("warned of a blackout", func(s fleetStatus) bool {
-			return slices.ContainsFunc(s.Notices, func(text string) bool {
-				return strings.HasPrefix(text, "after a blackout") && strings.Contains(text, "a voter is down")
-			})
-		}, pBlackouts)
+		awaited := dead
+		if anchored {
+			awaited = nil
+		} else {
+			r.await("warned of a blackout", func(s fleetStatus) bool {
+				return slices.ContainsFunc(s.Notices, func(text string) bool {
+					return strings.HasPrefix(text, "after a blackout") && strings.Contains(text, "a voter is down")
+				})
+			}, pBlackouts)
+		}
 
 		inTwoZones := slices.DeleteFunc(slices.Clone(r.all), func(h *host) bool { return h.zone > "b" })
-		r.blackOut("a cell", others[len(dead)], dead)
-		r.blackOut("two zones", inTwoZones, dead)
-		r.blackOut("everything", without(r.all, dead...), dead)
+		r.blackOut("a cell", others[len(dead)], dead, awaited)
+		r.blackOut("two zones", inTwoZones, dead, awaited)
+		r.blackOut("everything", without(r.all, dead...), dead, awaited)
 
 		r.mark("the dead return", 0)
 		each(dead, r.boot)
@@ -50,13 +62,13 @@ func blackouts(size int) func(*run) {
 	}
 }
 
-// blackOut cuts the power of some hosts, and starts them again. The groups that then lack a voter must be revived by status's one command.
-func (r *run) blackOut(what string, hosts, dead []*host) {
+// blackOut cuts the power of some hosts, and starts them again. The groups that then lack an awaited voter must be revived by status's one command.
+func (r *run) blackOut(what string, hosts, dead, awaited []*host) {
 	cellOf := func(h *host) int { return (h.id-1)/founders + 1 }
 	var whole, short []*group
 	for _, g := range r.load.groups {
 		isIn := func(h *host) bool { return cellOf(h) == g.id }
-		if slices.ContainsFunc(dead, isIn) && slices.ContainsFunc(hosts, isIn) {
+		if slices.ContainsFunc(awaited, isIn) && slices.ContainsFunc(hosts, isIn) {
 			short = append(short, g)
 		} else {
 			whole = append(whole, g)
