@@ -207,17 +207,19 @@ func TestEveryCutIsOneInstantThroughKillsARolloutAndNewGroups(t *testing.T) {
 	})
 }
 
-// stallable is a store that fails while a test says so.
+// stallable is a store that hangs while a test says so, and then fails that request.
 type stallable struct {
 	timeline.Store
-	stalled atomic.Bool
+	stalled, hangs atomic.Bool
 }
 
 func (s *stallable) Create(ctx context.Context, name string, data []byte) error {
-	if s.stalled.Load() {
-		return errors.New("the bucket is away")
+	if !s.stalled.Load() {
+		return s.Store.Create(ctx, name, data)
 	}
-	return s.Store.Create(ctx, name, data)
+	for s.hangs.Store(true); s.stalled.Load() && sleep(ctx, 10*time.Millisecond) == nil; {
+	}
+	return errors.New("the bucket was away")
 }
 
 func TestAStalledArchiveStopsNoWriteAndGoesOnFromItsLogOrFromSnapshots(t *testing.T) {
@@ -228,6 +230,7 @@ func TestAStalledArchiveStopsNoWriteAndGoesOnFromItsLogOrFromSnapshots(t *testin
 		a := live.archiveTo(store, 0)
 		first := a.awaitCut()
 		store.stalled.Store(true)
+		a.await("the archiver hangs, and so copies no more log", func(*timeline.Cut) bool { return store.hangs.Load() })
 		live.countUp(1, 2)
 		for _, id := range []afloat.HostID{1, 2, 3} { // This drops the log, whoever needs it.
 			live.must(live.agent(id).Host().Group(2).Snapshot(live.ctx))

@@ -1,0 +1,6 @@
+# Checks that changed with the archive
+
+| check | change | why it is as strict |
+|---|---|---|
+| `TestAStalledArchiveStopsNoWriteAndGoesOnFromItsLogOrFromSnapshots` | The store hangs, and the test waits for that before it writes. | In 2 of 20 runs on the real clock a cut had copied the new entries before it met the stall, so there was rightly no gap. The assertions are the same, and the gap is now certain. |
+| the stage `payments` | The judging of a restored fleet is a function of its own, which `archived-payments` also calls. | No line of it changed but the promise's name. |
