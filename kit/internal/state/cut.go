@@ -116,9 +116,7 @@ func (cs *captures) read(cut uint64, f func(*view) error) error {
 func (m *Machine) pass(cut uint64) {
 	if last := m.head.cut; cut > last {
 		m.head.cut = cut
-		if captured, err := m.viewLocked(true); err == nil { // A write-back fails only if the database has, and another replica is then asked.
-			m.captures.add(last, captured)
-		}
+		m.captures.add(last, m.viewLocked(true))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,7 @@ func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB,
 	opened := time.Now()
 	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
 	db.cached.limit, db.pending.limit, db.filters.limit, db.building = cacheBytes, cacheBytes/2, cacheBytes/2, make(chan struct{}, 1)
+	db.writers = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/8))
 	db.maxLoose, db.merging = uint64(min(max(cacheBytes>>14, 64), 1024)), newMerging()
 	err := files.MkdirAll(dir)
 	if err == nil {

@@ -116,7 +116,7 @@ func (m *Machine) buildFilter(f *filter, end uint64) {
 func (m *Machine) beginBuild(f *filter, end uint64) (stored, sorted.Filter) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if f.dropped.Load() || m.failure != nil || m.awaitWriteBack() != nil {
+	if f.dropped.Load() || m.failure != nil {
 		return stored{}, nil
 	}
 	var keys uint64
@@ -132,11 +132,18 @@ func (m *Machine) beginBuild(f *filter, end uint64) (stored, sorted.Filter) {
 		f.queued = false
 		return stored{}, nil
 	}
-	f.late = make([]uint64, 0, len(m.pending.dirty))
-	for _, p := range m.pending.dirty {
-		if r := m.pending.at(p); r.is(dirty) && space(r.key()[0]) == idSpace && numberIn(r.key()) == end {
-			f.late = append(f.late, hashOfID(r.key()))
-		}
+	if f.late = m.pending.appendIDs(make([]uint64, 0, len(m.pending.dirty)), end); m.writing != nil {
+		f.late = m.writing.rows.appendIDs(f.late, end)
 	}
 	return m.stored.snapshot(), make(sorted.Filter, sorted.FilterBlockBytes*blocks)
+}
+
+// appendIDs appends the hashes of a generation's dirty rows.
+func (t *table) appendIDs(hashes []uint64, end uint64) []uint64 {
+	for _, p := range t.dirty {
+		if r := t.at(p); r.is(dirty) && space(r.key()[0]) == idSpace && numberIn(r.key()) == end {
+			hashes = append(hashes, hashOfID(r.key()))
+		}
+	}
+	return hashes
 }

@@ -32,6 +32,8 @@ type memory struct {
 	// filters is the memory of those, and keys counts the idempotency keys that they are for. building is full while one is built.
 	filters, keys pool
 	building      chan struct{}
+	// writers has a place for each write-back that may run although nobody waits for it.
+	writers chan struct{}
 
 	machinesMu sync.RWMutex
 	machines   []*Machine
@@ -80,7 +82,7 @@ func (mem *memory) trimPool(p *pool, applied *Machine, shed func(*Machine)) {
 		} else if !m.mu.TryLock() {
 			continue
 		}
-		if m.failure == nil {
+		if m.failure == nil && (m.writing == nil || turns >= count) { // To shed could mean waiting for that write-back, so all others come first.
 			shed(m)
 		}
 		m.account()

@@ -17,7 +17,7 @@ type rows struct {
 	cached, pending table
 	// writing, unless nil, has the changes that lie between those and the stored rows.
 	writing *writeBack
-	// ordered has the changes in the order of their keys. Only scans and views need that, so it is brought up to date for them.
+	// ordered has all those changes in the order of their keys. Only scans and views need that, so it is brought up to date for them.
 	ordered *btree.BTreeG[change]
 
 	// undo has what each change has replaced since the savepoint, while there is one. Its bytes are in undoBytes.
@@ -130,6 +130,14 @@ func (r *rows) order(all bool) *btree.BTreeG[change] {
 	if r.ordered == nil {
 		r.ordered = btree.NewG(8, func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 })
 	}
+	if w := r.writing; w != nil && (!w.orderedCached || all && !w.orderedOthers) { // Its rows are older than the others, so they come first.
+		for _, p := range w.rows.unordered {
+			if changed := w.rows.at(p); changed.is(unordered) && (isCached(changed.key()) && !w.orderedCached || !isCached(changed.key()) && all) {
+				r.orderRecord(changed)
+			}
+		}
+		w.orderedCached, w.orderedOthers = true, all
+	}
 	if r.orderTable(&r.cached); all {
 		r.orderTable(&r.pending)
 	}
@@ -138,20 +146,21 @@ func (r *rows) order(all bool) *btree.BTreeG[change] {
 
 func (r *rows) orderTable(t *table) {
 	for _, changed := range t.flagged(nil, t.unordered, unordered) {
-		if changed[0] &^= unordered; changed.is(absent) && changed.is(onlyHere) {
+		if changed[0] &^= unordered; changed.is(absent) && changed.is(onlyHere) && r.writing == nil { // Otherwise the database may still have such a row.
 			r.ordered.Delete(change{key: changed.key()})
 		} else {
-			copied := slices.Clone(changed[:changed.bytes()])
-			r.ordered.ReplaceOrInsert(change{copied.key(), copied.value()})
+			r.orderRecord(changed)
 		}
 	}
 	t.unordered = t.unordered[:0]
 }
 
+func (r *rows) orderRecord(changed record) {
+	copied := slices.Clone(changed[:changed.bytes()])
+	r.ordered.ReplaceOrInsert(change{copied.key(), copied.value()})
+}
+
 // scan is [stored.scan] for the rows as they are when it is called, so visit may change them.
 func (r *rows) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	if err := r.awaitWriteBack(); err != nil {
-		return err
-	}
 	return layers{r.stored, r.order(!isCached(lower) || lower[0] != upper[0])}.scan(lower, upper, visit)
 }

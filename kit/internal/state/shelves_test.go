@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -193,4 +194,65 @@ func TestARunThatCannotBeWrittenStopsTheDatabaseAndLosesNothingSynced(t *testing
 			t.Fatalf("a full disk after %d calls leaves %d of %d synced commands", spared, at, synced)
 		}
 	}
+}
+
+func TestViewsAndScansWaitForNoWriteBackAndMissNoChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		db, m, _ := openSmall(t, disk.NewSim(1), 1<<20)
+		defer db.Close()
+		want := map[string]string{}
+		check := func(from reader, in space) {
+			t.Helper()
+			got, want := map[string]string{}, maps.Clone(want)
+			maps.DeleteFunc(want, func(key, _ string) bool { return space(key[0]) != in })
+			ok(t, from.scan(in.key(), after(in.key()), func(key, value []byte) bool {
+				got[string(key)] = string(value)
+				return true
+			}))
+			if !maps.Equal(got, want) {
+				t.Fatalf("the rows are %q, and should be %q", got, want)
+			}
+		}
+		// work changes rows of a space that is cached and of one that is not, and now and then reads them.
+		work := func(step int) {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			for range random.IntN(4) {
+				for range random.IntN(20) {
+					key, value := append([]space{valueSpace, eventSpace}[random.IntN(2)].key(), byte(random.IntN(12))), fmt.Append(nil, step)
+					if want[string(key)] = string(value); random.IntN(2) == 0 {
+						value = nil
+						delete(want, string(key))
+					}
+					ok(t, m.set(key, value))
+				}
+				if in := []space{valueSpace, eventSpace}[random.IntN(2)]; random.IntN(2) == 0 {
+					check(m, in)
+				} else if random.IntN(2) == 0 {
+					v := m.viewLocked(in == eventSpace)
+					check(v, in)
+					v.close()
+				}
+			}
+		}
+		for step := range 300 {
+			work(3 * step)
+			for range cap(db.writers) {
+				db.writers <- struct{}{}
+			}
+			m.mu.Lock()
+			ok(t, m.beginWriteBack(false))
+			m.mu.Unlock()
+			work(3*step + 1)
+			if synctest.Wait(); m.writing == nil {
+				t.Fatal("the write-back has not waited for its turn")
+			}
+			for range cap(db.writers) {
+				<-db.writers
+			}
+			work(3*step + 2)
+			synctest.Wait()
+		}
+	})
 }

@@ -185,6 +185,15 @@ func (t *table) flag(r record, p place, flags byte) {
 	r[0] |= flags
 }
 
+// disorder flags every dirty record as unordered.
+func (t *table) disorder() {
+	for _, p := range t.dirty {
+		if r := t.at(p); r != nil && r.is(dirty) {
+			t.flag(r, p, unordered)
+		}
+	}
+}
+
 func (t *table) retire(r record) {
 	if r.is(dirty) {
 		t.dirtyBytes -= r.bytes()

@@ -78,28 +78,20 @@ type view struct {
 }
 
 // viewLocked returns a view. Without all, that has only the rows of cached spaces right.
-func (m *Machine) viewLocked(all bool) (*view, error) {
-	if err := m.awaitWriteBack(); err != nil {
-		return nil, err
-	}
+func (m *Machine) viewLocked(all bool) *view {
 	v := &view{layers{m.stored.snapshot(), m.order(all)}, m.head, m, m.version}
 	v.head.generations = slices.Clone(v.head.generations)
-	return v, nil
+	return v
 }
 
 // view waits for a batch that is being applied, so it has every command for which Apply has returned.
 func (m *Machine) view(all bool) (*view, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if w := m.writing; w != nil { // Apply need not wait for this one.
-		m.mu.Unlock()
-		<-w.committed
-		m.mu.Lock()
-	}
 	if err := m.check(); err != nil {
 		return nil, err
 	}
-	return m.viewLocked(all)
+	return m.viewLocked(all), nil
 }
 
 func (v *view) close() { v.stored.close() }

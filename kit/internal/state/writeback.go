@@ -10,14 +10,15 @@ import (
 // Changes stay in memory until the host asks for a Sync, or memory runs short. Until then the log has them, so a crash loses nothing.
 // They are written back as of the end of some entry, all in one batch with the head. So the database always has the state after a whole entry.
 //
-// A write-back takes tens of milliseconds, so it runs while the machine goes on, one at a time. Until it has ended, its rows are read from
-// memory, and whoever needs an iterator or a snapshot waits. So nothing reads a key from Pebble while that is committed, as package pebbledb demands.
+// A write-back takes tens of milliseconds, so it runs while the machine goes on, one at a time. Until it has ended, its rows are read from memory.
+// They hide the same rows in the database, so it does not matter whether a snapshot or an iterator is from before its commit or after.
+// A host runs only a few at once, unless they are waited for. All groups cut their logs at about the same time, and would take every core.
 
 const (
 	// A machine writes its changes back once they have maxDirtyBytes, or it lists maxDirtyRows.
 	maxDirtyBytes, maxDirtyRows = 4 << 20, 1 << 16
 	// A Sync with lagBytes of changes does not wait for them.
-	lagBytes = 256 << 10
+	lagBytes = 64 << 10
 )
 
 // writeBack is some changes on their way to the database. Nothing changes its rows.
@@ -26,6 +27,10 @@ type writeBack struct {
 	// err is set when committed is closed.
 	committed chan struct{}
 	err       error
+	// hurry tells it that somebody waits.
+	hurry chan struct{}
+	// These say which of its rows [rows.order] has taken.
+	orderedCached, orderedOthers bool
 }
 
 // durability is what a machine knows of its write-backs.
@@ -43,11 +48,24 @@ func (r *rows) awaitWriteBack() error {
 	if r.writing == nil {
 		return nil
 	}
+	select {
+	case r.writing.hurry <- struct{}{}:
+	default:
+	}
 	if <-r.writing.committed; r.writing.err != nil {
 		return r.writing.err
 	}
-	r.writing = nil
+	r.endWriteBack()
 	return nil
+}
+
+// endWriteBack follows a commit. The order of the changes begins again, without those that are now stored.
+func (r *rows) endWriteBack() {
+	if r.writing = nil; r.ordered != nil {
+		r.ordered = nil
+		r.cached.disorder()
+		r.pending.disorder()
+	}
 }
 
 func (m *Machine) mustWriteBack() bool {
@@ -59,19 +77,26 @@ func (m *Machine) beginWriteBack(sync bool) error {
 	if err := m.awaitWriteBack(); err != nil {
 		return err
 	}
-	w := &writeBack{rows: m.takeChanges(), committed: make(chan struct{})}
+	w := &writeBack{rows: m.takeChanges(), committed: make(chan struct{}), hurry: make(chan struct{}, 1)}
 	m.writeBacks++
 	head, stamp, generations, number := m.headRows(), m.stamp, slices.Clone(m.head.generations), m.writeBacks
 	m.writing, m.unwritten, m.forgotten = w, false, false
 	m.db.watching.Go(func() {
-		w.err = m.stored.store(&w.rows, head, generations)
+		select {
+		case m.db.writers <- struct{}{}:
+			w.err = m.stored.store(&w.rows, head, generations)
+			<-m.db.writers
+		case <-w.hurry:
+			w.err = m.stored.store(&w.rows, head, generations)
+		}
 		close(w.committed)
 		isDurable := w.err == nil && sync && m.db.sync() == nil
 
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if m.writing == w && w.err == nil {
-			m.writing = nil
+			m.endWriteBack()
+			m.account()
 		}
 		if m.writing != w { // No handler is running, so none has one of its rows in hand.
 			w.rows.free()
@@ -96,12 +121,12 @@ func (r *rows) takeChanges() table {
 	changes, t := r.pending, &r.cached
 	for _, p := range t.dirty {
 		if c := t.at(p); c != nil && c.is(dirty) {
-			changes.put(c.key(), c.value(), c[0]&(dirty|onlyHere))
+			changes.put(c.key(), c.value(), c[0]&(dirty|onlyHere|unordered))
 			c[0] &^= dirty | onlyHere | unordered
 		}
 	}
 	t.dirty, t.unordered, t.dirtyBytes = t.dirty[:0], t.unordered[:0], 0
-	r.pending, r.ordered = table{expected: changes.count}, nil
+	r.pending = table{expected: changes.count}
 	return changes
 }
 
