@@ -114,23 +114,30 @@ type wait struct{ due, took time.Duration }
 const sampleEvery = 8
 
 // measure counts the time until the last credit has arrived.
-// In the phases "paced" and "rollout", transfers fall due at half of the last peak, whether or not earlier ones were answered, and their latency counts from then.
+// In every phase but "within" and "between", transfers fall due at half of the last peak, whether or not earlier ones were answered, and their latency counts from then.
 func (b *book) measure(ctx context.Context, phase string, duration time.Duration) error {
-	paced := phase == "paced" || phase == "rollout"
+	if b.peak == 0 && phase != "within" && phase != "between" {
+		return errors.New("the first phase must be within or between")
+	}
+	var event func(context.Context) error
+	if processes, apart := b.ledger.(*processLedger); apart {
+		event = map[string]func(context.Context) error{"rollout": processes.rollOut, "kills": processes.killEach}[phase]
+	}
+	paced, before := phase == "paced" || event != nil, usageNow()
 	var ending errgroup.Group
 	var lasts atomic.Int64
 	lasts.Store(int64(duration))
 	began := time.Now()
-	if processes, canRoll := b.ledger.(*processLedger); phase == "rollout" && canRoll {
+	if event != nil {
 		lasts.Store(math.MaxInt64)
 		ending.Go(func() error {
 			defer func() { lasts.Store(int64(time.Since(began))) }()
-			return processes.rollOut(ctx)
+			return event(ctx)
 		})
 	} else if phase != "within" && phase != "between" && phase != "paced" {
 		return fmt.Errorf("%s has no phase %q", *system, phase)
 	}
-	before, tallies := usageNow(), make([]tally, *callers)
+	tallies := make([]tally, *callers)
 	gap := time.Duration(2 * float64(*callers) / b.peak * float64(time.Second))
 	for i := range tallies {
 		tallies[i].due = began.Add(time.Duration(rand.Float64() * float64(gap)))

@@ -28,7 +28,7 @@ const hosts, groups = 3, 64
 
 var (
 	system   = flag.String("system", "kit", "kit, kit-processes for each host in a process of its own, or bbolt")
-	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), paced, which is within at half the last peak, and rollout, which is paced for as long as a rollout takes (only for kit-processes); each may have a length, as in within:1m")
+	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), paced, which is within at half the last peak, and for kit-processes rollout and kills, which are paced while each host is upgraded, or killed and started again; each may have a length, as in within:1m")
 	accounts = flag.Int("accounts", 1_000_000, "how many accounts the book has")
 	callers  = flag.Int("callers", 4096, "how many transfers are under way at once")
 	duration = flag.Duration("for", 8*time.Second, "how long a phase without a length lasts")
@@ -65,8 +65,8 @@ func main() {
 		return
 	}
 	l, known := map[string]ledger{"kit": new(kitLedger), "kit-processes": new(processLedger), "bbolt": new(boltLedger)}[*system]
-	if !known || *accounts < 100*groups || strings.HasPrefix(*phases, "paced") || strings.HasPrefix(*phases, "rollout") {
-		log.Fatal("-system must be kit, kit-processes or bbolt, -accounts at least 6400, and the first phase not paced")
+	if !known || *accounts < 100*groups {
+		log.Fatal("-system must be kit, kit-processes or bbolt, and -accounts at least 6400")
 	}
 	if err := run(context.Background(), l); err != nil {
 		log.Fatal(err)

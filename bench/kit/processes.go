@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
@@ -81,23 +82,36 @@ func (s hostSpec) environment() []string {
 // processLedger has each host in a process of its own. The callers reach them through kit.Dial.
 type processLedger struct {
 	kitLedger
-	hosts  []*exec.Cmd
-	inputs []io.Closer
-	admin  *fleet.Client
+	hosts []*hostProcess
+	admin *fleet.Client
+}
+
+type hostProcess struct {
+	spec  hostSpec
+	cmd   *exec.Cmd
+	input io.Closer
+}
+
+func (p *hostProcess) start() (err error) {
+	p.cmd = exec.Command(os.Args[0], os.Args[1:]...)
+	p.cmd.Env, p.cmd.Stderr = p.spec.environment(), os.Stderr
+	if p.input, err = p.cmd.StdinPipe(); err == nil {
+		err = p.cmd.Start()
+	}
+	if err == nil {
+		processes = append(processes, p.cmd.Process.Pid)
+	}
+	return err
 }
 
 func (l *processLedger) start(spec hostSpec, listeners [2]net.Listener) error {
-	cmd := exec.Command(os.Args[0], os.Args[1:]...)
-	cmd.Env, cmd.Stderr = spec.environment(), os.Stderr
-	if err := errors.Join(listeners[0].Close(), listeners[1].Close()); err != nil { // The host takes their ports, at each start.
-		return err
-	}
-	input, err := cmd.StdinPipe()
+	p := &hostProcess{spec: spec}
+	err := errors.Join(listeners[0].Close(), listeners[1].Close()) // The host takes their ports, at each start.
 	if err == nil {
-		err = cmd.Start()
+		err = p.start()
 	}
 	if err == nil {
-		l.hosts, l.inputs, processes = append(l.hosts, cmd), append(l.inputs, input), append(processes, cmd.Process.Pid)
+		l.hosts = append(l.hosts, p)
 	}
 	return err
 }
@@ -114,12 +128,36 @@ func (l *processLedger) rollOut(ctx context.Context) error {
 	if err := l.admin.Forward(ctx, fleet.Rollout{To: fleet.Goal{Release: "v2"}}); err != nil {
 		return err
 	}
+	for _, p := range l.hosts {
+		p.spec.Release = "v2"
+	}
 	return l.admin.Commit(ctx, fleet.Rollout{})
 }
 
+// killEach kills each host in turn, starts it again at once, and waits until the fleet is healthy.
+func (l *processLedger) killEach(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	defer cancel()
+	for _, p := range l.hosts {
+		retire(p.cmd.Process.Pid)
+		_, _ = p.cmd.Process.Kill(), p.cmd.Wait() // Wait only tells of the kill.
+		if err := p.start(); err != nil {
+			return err
+		}
+		for healthy := false; !healthy; {
+			time.Sleep(250 * time.Millisecond)
+			status, err := l.admin.Status(ctx)
+			if healthy = err == nil && status.Healthy; !healthy && ctx.Err() != nil {
+				return fmt.Errorf("the fleet is not healthy after a kill of host %d: %w", p.spec.ID, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
 func (l *processLedger) close() {
-	for i, cmd := range l.hosts {
-		_ = l.inputs[i].Close()
-		_ = cmd.Wait()
+	for _, p := range l.hosts {
+		_ = p.input.Close()
+		_ = p.cmd.Wait()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,12 +29,25 @@ type usage struct {
 	writtenBytes int64
 }
 
-func usageNow() (u usage) {
-	const userTicks, systemTicks, tick = 11, 12, 10 * time.Millisecond
+// retired is what processes have used that have been killed.
+var retired usage
+
+func retire(pid int) {
+	retired, processes = retired.plus(pid), slices.DeleteFunc(processes, func(other int) bool { return other == pid })
+}
+
+func usageNow() usage {
+	u := retired
 	for _, pid := range processes {
-		u.cpu += time.Duration(numberIn(pid, "stat", ") ", userTicks)+numberIn(pid, "stat", ") ", systemTicks)) * tick
-		u.writtenBytes += numberIn(pid, "io", "write_bytes:", 0)
+		u = u.plus(pid)
 	}
+	return u
+}
+
+func (u usage) plus(pid int) usage {
+	const userTicks, systemTicks, tick = 11, 12, 10 * time.Millisecond
+	u.cpu += time.Duration(numberIn(pid, "stat", ") ", userTicks)+numberIn(pid, "stat", ") ", systemTicks)) * tick
+	u.writtenBytes += numberIn(pid, "io", "write_bytes:", 0)
 	return u
 }
 
