@@ -1,6 +1,8 @@
 package grouptable
 
 import (
+	"maps"
+
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/tombstones"
 )
@@ -16,11 +18,20 @@ func NewPacked() *Packed { return &Packed{Table: Table{}} }
 
 // Pack moves the tombstones out of the map. Call it after filling the map directly.
 func (p *Packed) Pack() {
-	others := p.tombstones.Absorb(p.Table.Replicas())
-	p.Table = make(Table, len(others))
-	for _, r := range others {
+	removed := Table{}
+	for group, r := range p.Table {
+		if r.Removed != 0 {
+			removed[group] = r
+			delete(p.Table, group)
+		}
+	}
+	if len(removed) == 0 {
+		return
+	}
+	for _, r := range p.tombstones.Absorb(removed.Replicas()) {
 		p.Table[r.Group] = &r
 	}
+	p.Table = maps.Collect(maps.All(p.Table)) // A map keeps its room.
 }
 
 // Apply is [Table.Apply].

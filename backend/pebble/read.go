@@ -3,6 +3,7 @@ package pebble
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -76,6 +77,41 @@ func (b *instance) entries(group backend.GroupID, first, last uint64, maxBytes i
 	}
 	return entries, nil
 }
+
+// ShortLogs implements [backend.LogScanner]. No block is cached, so only one iterator that goes straight on reads each of them once.
+func (b *instance) ShortLogs(maxBytes int) iter.Seq2[backend.GroupID, []backend.Entry] {
+	return func(yield func(backend.GroupID, []backend.Entry) bool) {
+		reader := b.newSpillReader()
+		defer reader.close()
+		_ = b.use(func() error { // Entries explains any failure.
+			b.mu.RLock()
+			replicas := b.groups.Replicas()
+			it, err := b.db.NewIter(nil)
+			b.mu.RUnlock()
+			if err != nil {
+				return err
+			}
+			defer it.Close()
+			for i := range replicas {
+				r := &replicas[i]
+				first := r.Snapshot.Index + 1
+				if first > r.Last || r.Last-first >= mostShortEntries {
+					continue
+				}
+				bounds := runsOf(r.Group, first, r.Last)
+				it.SetBounds(bounds.LowerBound, bounds.UpperBound)
+				entries, err := reader.readEntries(it, r.Group, first, r.Last, maxBytes)
+				if err != nil || entries[len(entries)-1].Index == r.Last && !yield(r.Group, entries) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// mostShortEntries bounds a short log, so that little is read of one that turns out to be long.
+const mostShortEntries = 64
 
 // iterate returns a fixed view of a range of entries, all of which are stored.
 func (b *instance) iterate(group backend.GroupID, first, last uint64) (*pebble.Iterator, error) {

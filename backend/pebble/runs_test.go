@@ -2,6 +2,8 @@ package pebble
 
 import (
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -192,5 +194,29 @@ func TestACutInsideARunThatTheDiskRefusesToReadLosesNothing(t *testing.T) {
 	sim.SetFault(nil)
 	if l.Backend = must(small.Open(l.options)); len(must(l.Entries(1, 1, 20, 1<<20))) != 20 {
 		t.Fatal("entries are missing")
+	}
+}
+
+func TestAScanGivesTheShortLogsAsEntriesDoes(t *testing.T) {
+	const maxBytes = 600
+	for _, driver := range []backend.Driver{small, withRuns(small)} {
+		l, _ := simLogs(t, driver)
+		check(t, l.tangle(rand.New(rand.NewPCG(1, 2)), 10))
+		want, leftOut := map[backend.GroupID][]backend.Entry{}, 0
+		for _, r := range must(l.Replicas()) {
+			r.Snapshot.Position = r.Base
+			check(t, l.Apply(backend.Batch{Updates: []backend.Update{{Group: r.Group, State: &r.State}}}))
+			if r.Last == r.Base.Index {
+				continue
+			}
+			if entries := must(l.Entries(r.Group, r.Base.Index+1, r.Last, maxBytes)); entries[len(entries)-1].Index == r.Last {
+				want[r.Group] = entries
+			} else {
+				leftOut++
+			}
+		}
+		if got := maps.Collect(l.Backend.(backend.LogScanner).ShortLogs(maxBytes)); len(want) == 0 || leftOut == 0 || !reflect.DeepEqual(got, want) {
+			t.Fatalf("%d logs are short and %d are not, and the scan's %d differ", len(want), leftOut, len(got))
+		}
 	}
 }

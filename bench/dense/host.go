@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -71,6 +72,11 @@ func serve(s settings) (err error) {
 	}
 	for i, address := range strings.Split(s.peers, ",")[:s.hosts] {
 		config.Peers[afloat.HostID(i+1)] = address
+	}
+	if s.host == 1 && s.profiles != "" { // The first order to profile a step ends this one.
+		if err := profile(filepath.Join(s.profiles, "start.pprof")); err != nil {
+			return err
+		}
 	}
 	if s.fleet {
 		h.Host, err = startInFleet(s, config)
@@ -261,14 +267,15 @@ func (h *host) count(ctx context.Context, result figures) error {
 	return err
 }
 
+// idle collects the garbage only afterwards, since Go then spends seconds on giving the memory back.
 func (h *host) idle(result figures) {
+	before := cpuSeconds()
+	took := seconds(func() { time.Sleep(h.idleFor) })
+	result["cores"] = (cpuSeconds() - before) / took
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	time.Sleep(time.Second)
-	before := cpuSeconds()
-	took := seconds(func() { time.Sleep(4 * time.Second) })
-	result["cores"], result["heap_kB_a_group"] = (cpuSeconds()-before)/took, float64(memory.HeapAlloc)/float64(h.groups)/1000
+	result["heap_kB_a_group"] = float64(memory.HeapAlloc) / float64(h.groups) / 1000
 }
 
 // profile ends the CPU profile that is being taken, and begins another unless path is "".

@@ -23,7 +23,7 @@ type settings struct {
 	groups, hosts, cores, level int
 	dir, steps, lastHost        string
 	profiles                    string
-	limit                       time.Duration
+	limit, idleFor              time.Duration
 	fleet                       bool
 
 	// These are given only to the hosts' processes.
@@ -42,6 +42,7 @@ func main() {
 	flag.StringVar(&s.lastHost, "last-host", "", "another build of this program, for the last host")
 	flag.StringVar(&s.profiles, "profiles", "", "a folder for host 1's CPU profile of each step")
 	flag.DurationVar(&s.limit, "limit", 2*time.Minute, "how long a host may take over one order")
+	flag.DurationVar(&s.idleFor, "idle", 10*time.Second, "how long the step idle measures; Go collects garbage at least every two minutes")
 	flag.BoolVar(&s.fleet, "fleet", false, "run the hosts as a fleet, with a directory")
 	flag.IntVar(&s.host, "host", 0, "internal: run this host")
 	flag.StringVar(&s.peers, "peers", "", "internal: the hosts' addresses")

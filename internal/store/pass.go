@@ -31,6 +31,8 @@ const (
 	trickleInterval = 10 * time.Millisecond
 	trickleBytes    = 8 << 10
 	trickleFactor   = 4
+	// After a start, verification waits for so many surveyGaps, which is 20 s for 100,000 groups. Their elections need the processors more.
+	startRestFactor = 20
 	// Beyond mostTrickleBytes a step, verification falls behind the writer, and does not take the disk from it.
 	mostTrickleBytes = 256 << 10
 )
@@ -88,7 +90,7 @@ type session struct {
 	rereading, cached bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
-	// restUntil puts off the first pass after a switch back.
+	// restUntil puts off an attached mirror's first pass after a switch back, and after the start of a dense host.
 	restUntil  time.Duration
 	approach   approach
 	lastSurvey lastSurvey
@@ -224,6 +226,9 @@ func (m *mirror) tidy() (more bool, err error) {
 
 // advance does a step's worth of the pass, and reports whether it got anywhere.
 func (m *mirror) advance(pending bool) (bool, error) {
+	if m.attachment != nil && !pending && !m.requested && m.s.options.Now() < m.restUntil {
+		return false, nil
+	}
 	switch m.phase {
 	case copying:
 		if err := m.takeTurns(m.copySome); err != nil || len(m.todo) > 0 {
@@ -257,7 +262,7 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		}
 	case resting:
 		due := pending || m.verifyDue()
-		if (!due || !pending && m.s.options.Now() < m.restUntil) && m.attachment != nil {
+		if !due && m.attachment != nil {
 			return false, nil
 		}
 		if left := m.estimate(); left.dirty == 0 && !(due && left.unchecked > 0) && !(pending && m.maySwitch()) && !m.shouldAttach() {

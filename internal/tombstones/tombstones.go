@@ -108,8 +108,11 @@ func (s *Set) All() iter.Seq[Tombstone] {
 	}
 }
 
-// Absorb adds the tombstones among some records, and returns the other records in a new slice.
+// Absorb adds the tombstones among some records, and returns the other records: in a new slice, unless they are all.
 func (s *Set) Absorb(records []backend.Replica) (others []backend.Replica) {
+	if !slices.ContainsFunc(records, func(r backend.Replica) bool { return r.Removed != 0 }) {
+		return records
+	}
 	for i := range records {
 		if t, ok := Of(&records[i].State); ok {
 			s.Put(t)
