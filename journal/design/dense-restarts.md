@@ -30,7 +30,23 @@ The places have a ceiling of about 1,200 at 100,000 replicas. That many reads ca
 A start looked for each group's last entry in the order of a Go map. No block is cached, so each look read a block from every level. They are now in order, which took that step from 34% of a start's CPU to 11%.
 
 What is left has no one cause. Of 25 s of a host's CPU after its start, the loop has 11, replays from Pebble 4.7, verifying the mirror 3.3, writes 2 and the collector 2.6. The loop is one goroutine, and waits for memory: a replica is 6.6 kB, and an advance takes 7 µs.
-To reach 10 s on Pebble, a start would have to keep the short logs that it passes while it loads, and put the mirror's verification off. Neither was built.
+
+Two changes followed from that. They were profiled together, with three hosts on four cores of a busy Xeon VM, so each one's gain is its share of the profile.
+
+| CPU seconds of one host | before | after | |
+|---|---|---|---|
+| loading logs to replay | 6.1 | 0.6 | One iterator reads all short logs as the host starts (`backend.LogScanner`), into the memory of their replicas. Each load had read a block from every level, on a new goroutine whose stack then grew. |
+| the loop | 7.8 | 6.3 | It has no places to hand out for that, and no jobs to take back. |
+| the mirror's own work | 4.0 | 1.2 | A mirror that was complete follows the writer, but verifies nothing for 20 s at 100,000 groups. |
+| the collector | 3.4 | 1.4 | |
+| all after the start | 27.6 | 13.8 | |
+| seconds until all serve; the start's part | 26.6 to 30.1; 5.7 to 7.8 | 18.0, 18.1; 5.8, 6.0 | Flat took 11.6; 2.7 there. |
+
+A block cache would have served too, and was not tried: a cached block hides damage from the scrub.
+
+**What stands in the way of 10 s.** The start is one goroutine, and takes 4.9 s of it: Pebble is opened twice, for 1.75 s, the mirror takes 1.6, the replicas 0.7 and the scan 0.6.
+The first opening is the trial that keeps a refused store unchanged, and the mirror must be attached before the first write. They could run side by side, which would save about 2 s on two cores.
+Then each group holds an election, which writes its state to both backends several times. That is 6.3 s of the loop, which is one goroutine too. So 10 s needs both a parallel start and elections that cost less, or two shards.
 
 ## The commit
 
@@ -40,8 +56,10 @@ A state on disk counts as large, since its snapshot says nothing of it. Hashes g
 One request for many groups was not built. The requests are 40% of the hosts' CPU and most of the driver's, but the aim is met without it.
 A leader raises 512 groups at a time, where it began all at once and woke them all.
 
-A rollout still compares a host's groups sixteen at a time, which for 100,000 would take ten minutes a host.
+A rollout compared a host's groups sixteen at a time, which for 100,000 would take ten minutes a host. It now has one in hand for every 32 groups, up to 256.
 
 ## An idle fleet
 
 The library idled at 0.02 cores, but package fleet looked at every replica four times a second for leaderships to return. That was 0.025 cores for 20,000 groups. It now keeps a line of the groups that it has come to lead, and looks at 256 of them in a round.
+
+It then still measured 0.052. That was the benchmark's doing: it collected the garbage and then measured at once, while Go swept and gave the memory back. It now measures first.
