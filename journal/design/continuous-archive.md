@@ -51,3 +51,34 @@ A wrong build as `--program` would restore a wrong state without a word. The hos
 
 minio-go, with static keys only and no default endpoint. Its version 7.4 would have raised eight of the console's modules through its own tools, so 7.0.98 is used.
 age 1.4 deprecates X25519 keys, so only its post-quantum keys are taken. Older versions of `age-keygen` cannot make those, and the error says so.
+Compiled from nothing, the two add 15 s and 1.5 s of CPU to a build of `afloat`. No package that a host needs links either.
+SeaweedFS 4.18 honours `If-None-Match`, also among rivals, but keeps each loser waiting for seconds, and any conditional write for some 20 s after its start. CI uses a folder, and `with-s3.sh` runs the test of a real server.
+
+## Figures
+
+`time-an-archive.sh 10 4000 10000 1` with `FOR=15`, on 32 idle cores, the two builds in turn. The manual has the second row's runs.
+
+| the logs are read | p99 without and with, ms | the hosts' CPU | a cut is stored after |
+|---|---|---|---|
+| all at once, eight at a time (dfa9895f) | 8.51 and 9.03; 7.70 and 8.44; 17.8 and 14.4 on a disturbed machine | +1.4%, +1.8%, -0.8% | 0.2 s |
+| **spread out, a group each millisecond** | 8.29 and 8.33; 8.05 and 8.29; 8.27 and 8.18 | +0.7%, +0.3%, +0.2% | 0.5 s |
+
+With five hosts and the load on four saturated cores, one run of the first row raised the p99 from 17 to 47 ms. That was not repeated with the second. The cost of renewing all snapshots is that of a backup, and is in none of these.
+
+| every host is killed, one run each | lost | the standby serves after |
+|---|---|---|
+| kv, 5 hosts, 4,000 groups of five, SeaweedFS, four busy cores | 0.9 s | 25.5 s |
+| payments, 6 hosts, 4,000 groups of three, 8,000 accounts, a folder, one host dead before, a busy machine | 2.4 s, and no cent | 8.2 s |
+| the stage `archived-payments`, two seeds | 3.5 s, 3.3 s | 3.2 s, 2.8 s |
+
+The first of those made 20 objects: nine cuts, a fence, and ten with data.
+
+**A test that showed nothing.** With the pause taken out, the first test of cuts passed six times of six: every host held every group, so one host's sample was the whole cut.
+`TestACutIsOneInstantThoughHostsHearOfItAtDifferentTimes` gives each group a host of its own, and fails every time without the pause.
+
+## What stands in the way
+
+- A promotion copies the state to the hosts, at the speed of a restore: 8 to 9 s for 500 MiB on one disk. A minute is therefore out of reach beyond a few GiB for each disk. That takes hosts that follow the archive as replicas.
+- All bytes pass through one archiver and one standby.
+- One group without a quorum stops all cuts, since no consistent one can be had without it.
+- The pause waits for the slowest host, and was not tried beyond ten.
