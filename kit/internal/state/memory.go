@@ -101,6 +101,9 @@ func (m *Machine) shedCached() {
 	if 2*t.dirtyBytes > t.chunkedBytes || len(t.chunks) == 1 && t.dirtyBytes > 0 || m.mustWriteBack() {
 		m.failure = m.beginWriteBack(false)
 	}
+	if m.writing != nil {
+		m.writing.indexCopies()
+	}
 	for n := min(1+len(t.chunks)/shedShare, shedChunks); n > 0 && len(t.chunks) > 0; n-- {
 		t.recycle(true)
 	}

@@ -132,9 +132,7 @@ func (t *table) put(key, value []byte, flags byte) {
 	if t.index == nil && t.expected > 0 {
 		t.dirty, t.unordered = make([]place, 0, t.expected), make([]place, 0, t.expected)
 	}
-	if 4*t.count >= 3*len(t.index) {
-		t.resize(max(16, 2*len(t.index), 1<<bits.Len(uint(t.expected*4/3))))
-	}
+	t.makeRoom()
 	tag := tagOf(key)
 	r, i := t.find(key, tag)
 	if r == nil {
@@ -156,6 +154,21 @@ func (t *table) put(key, value []byte, flags byte) {
 		return
 	}
 	t.flag(r, place(t.index[i]), flags)
+}
+
+func (t *table) makeRoom() {
+	if 4*t.count >= 3*len(t.index) {
+		t.resize(max(16, 2*len(t.index), 1<<bits.Len(uint(t.expected*4/3))))
+	}
+}
+
+// enter puts a record into the index, which must lack its key.
+func (t *table) enter(p place) {
+	t.makeRoom()
+	key := t.at(p).key()
+	tag := tagOf(key)
+	_, i := t.find(key, tag)
+	t.index[i], t.count = uint64(tag)<<32|uint64(p), t.count+1
 }
 
 // add appends a record, and leaves the index to its caller.

@@ -24,6 +24,8 @@ const (
 // writeBack is some changes on their way to the database. Nothing changes its rows.
 type writeBack struct {
 	rows table
+	// indexed is how many of its dirty rows the index has.
+	indexed int
 	// err is set when committed is closed.
 	committed chan struct{}
 	err       error
@@ -31,6 +33,13 @@ type writeBack struct {
 	hurry chan struct{}
 	// These say which of its rows [rows.order] has taken.
 	orderedCached, orderedOthers bool
+}
+
+// indexCopies must come before the cache evicts a row. Until then the cache has all of its own, and to index their copies would only hold Apply up.
+func (w *writeBack) indexCopies() {
+	for ; w.indexed < len(w.rows.dirty); w.indexed++ {
+		w.rows.enter(w.rows.dirty[w.indexed])
+	}
 }
 
 // durability is what a machine knows of its write-backs.
@@ -77,7 +86,8 @@ func (m *Machine) beginWriteBack(sync bool) error {
 	if err := m.awaitWriteBack(); err != nil {
 		return err
 	}
-	w := &writeBack{rows: m.takeChanges(), committed: make(chan struct{}), hurry: make(chan struct{}, 1)}
+	w := &writeBack{indexed: len(m.pending.dirty), committed: make(chan struct{}), hurry: make(chan struct{}, 1)}
+	w.rows = m.takeChanges()
 	m.writeBacks++
 	head, stamp, generations, number := m.headRows(), m.stamp, slices.Clone(m.head.generations), m.writeBacks
 	m.writing, m.unwritten, m.forgotten = w, false, false
@@ -116,12 +126,12 @@ func (m *Machine) writeBackNow() error {
 	return m.awaitWriteBack()
 }
 
-// takeChanges returns a table of all dirty rows, which are clean from now on.
+// takeChanges returns a table of all dirty rows, which are clean from now on. Those that stay in the cache are not in its index: see [writeBack.indexCopies].
 func (r *rows) takeChanges() table {
 	changes, t := r.pending, &r.cached
 	for _, p := range t.dirty {
 		if c := t.at(p); c != nil && c.is(dirty) {
-			changes.put(c.key(), c.value(), c[0]&(dirty|onlyHere|unordered))
+			changes.add(c.key(), c.value(), c[0]&(dirty|onlyHere|unordered))
 			c[0] &^= dirty | onlyHere | unordered
 		}
 	}
@@ -132,7 +142,7 @@ func (r *rows) takeChanges() table {
 
 // Sync implements statemachine.OnDisk. Groups that sync together share one sync of the database's log.
 func (m *Machine) Sync(at afloat.Point) (afloat.Stamp, error) {
-	if durable, err := m.writeBackAs(at.Stamp); err != nil {
+	if durable, err := m.writeBackAs(at); err != nil {
 		return durable, err
 	}
 	if err := m.db.sync(); err != nil {
@@ -144,18 +154,20 @@ func (m *Machine) Sync(at afloat.Point) (afloat.Stamp, error) {
 	return at.Stamp, nil
 }
 
-// writeBackAs writes the state back under a stamp. If that would take long, it leaves it and the sync to the background, and returns the last stamp that is durable.
-func (m *Machine) writeBackAs(stamp afloat.Stamp) (durable afloat.Stamp, _ error) {
+// writeBackAs writes the state back under a point's stamp. If that would take long, it leaves it and the sync to the background, and returns the last stamp that is durable.
+func (m *Machine) writeBackAs(at afloat.Point) (durable afloat.Stamp, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	defer m.account()
 	if m.failure != nil {
 		return durable, m.failure
 	}
-	if m.stamp = stamp; m.pending.dirtyBytes+m.cached.dirtyBytes < lagBytes {
+	if m.stamp = at.Stamp; m.pending.dirtyBytes+m.cached.dirtyBytes < lagBytes {
 		return durable, m.writeBackNow()
 	}
-	if err := m.beginWriteBack(true); err != nil {
+	if at.Level > m.level { // All groups hear of a new level at once, and the kit has no files to convert.
+		m.level, m.unwritten = at.Level, true
+	} else if err := m.beginWriteBack(true); err != nil {
 		return durable, err
 	}
 	return m.durable, statemachine.ErrLags
