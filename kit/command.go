@@ -62,7 +62,7 @@ func (c *codec[T]) newCall(name, key, id string, value T) (state.Call, error) {
 	if size := len(key) + len(id) + len(payload); size > MaxCallBytes {
 		err = fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxCallBytes)
 	}
-	if err == nil {
+	if err == nil && !c.shape.plain { // A plain shape reads all that it writes.
 		_, err = c.decode(payload)
 	}
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -133,20 +134,26 @@ func (p *pebbleRows) Err() error { return cmp.Or(p.err, p.it.Error()) }
 // open returns the rows and deletions from lower on, which are right up to upper. Either all of those are shelved in one space, or none is.
 func (s stored) open(lower, upper []byte) (_ sorted.Rows, closeRows func(), _ error) {
 	held := s.shelving().hold()
-	own, err := s.rowsBetween(lower, upper)
-	if s.unlock(); err != nil {
-		s.db.release(held)
-		return nil, nil, err
-	}
-	sources := []sorted.Rows{own}
+	defer s.unlock()
+	var sources []sorted.Rows
+	inPebble := !isShelved(space(lower[0]))
 	for _, on := range held.shelves {
 		if on.overlaps(lower, upper) {
+			inPebble = inPebble || on.looseRows > 0
 			for _, r := range on.runs {
 				sources = append(sources, r.From(bytes.Clone(lower)))
 			}
 		}
 	}
-	return sorted.Merge(sources...), func() {
+	if !inPebble {
+		return sorted.Merge(sources...), func() { s.db.release(held) }, nil
+	}
+	own, err := s.rowsBetween(lower, upper)
+	if err != nil {
+		s.db.release(held)
+		return nil, nil, err
+	}
+	return sorted.Merge(slices.Insert(sources, 0, sorted.Rows(own))...), func() {
 		_ = own.it.Close() // Its error is that of the rows.
 		s.db.release(held)
 	}, nil
