@@ -1,7 +1,7 @@
 # The kit's speed
 
 Decision: clients pack commands into entries; rows stay in memory above Pebble and are written back in the background; idempotency keys lie in generations behind Bloom filters; plain types have their own CBOR codec.
-It holds. The rate was met, and the CPU, the tail and the large book were not.
+It holds, but [values and ids have since left Pebble](kit-runs.md), and the figures here are from before that.
 The code is in `kit/pack.go`, `kit/shape.go` and, in `kit/internal/state`, `table.go`, `rows.go`, `view.go`, `writeback.go`, `memory.go`, `ids.go` and `filter.go`.
 
 ## The problem
@@ -10,7 +10,7 @@ A transfer took 240 to 290 µs of CPU on 32 cores, against a roofline of about 4
 
 ## Where it stands
 
-[The manual](../../docs/kit.md#speed) has the figures and the method. Three runs, alternately with 06310bc8:
+[The manual](../../docs/kit.md#speed) has the method. Three runs, alternately with 06310bc8:
 
 | aim | 06310bc8, for 3 to 5 s | now | |
 |---|---|---|---|
