@@ -51,9 +51,9 @@ At the peak, `Apply` stood for up to a second. The likely cause is a write-back 
 | Pack rows into pages, which are Pebble's values. | Atomic commits and snapshots come free. But a miss is still a `Get`, and each byte passes through Pebble's log, memtable and compactions. Not built. |
 | A scratch file as a second cache, at a hashed place. | It does nothing for writes, and a write that the disk has lost would bring an old balance back. Not built. |
 | Replace Pebble. | Its handling of damage and of full disks is tested, and small groups need no file each. |
-| **Runs beside Pebble, and loose rows in it** | Chosen. A row costs one append, and a miss one read of 1 KiB. It is 1,100 lines, a sync of each run and of the folder, and a file descriptor for each run in use. |
+| **Runs beside Pebble, and loose rows in it** | Chosen. A row costs one append, and a miss one read of 1 KiB. It is 1,200 lines, a sync of each run and of the folder, and a file descriptor for each run in use. |
 
-A run has an index in two levels, so that all but its root can leave memory. The oldest run of a shelf has no filter, which halves the filters' memory, and costs one read for a row that does not exist.
+A run has an index in two levels, so that all but its root can leave memory. The oldest run of a shelf has no filter, which saves about half of the filters' memory, and costs one read for a row that does not exist.
 A scan must seek in every run. Scans of a few rows took 10 to 12 µs of CPU, against 11 to 15 in Pebble.
 
 ## What each change gained
