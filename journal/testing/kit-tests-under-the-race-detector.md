@@ -11,7 +11,7 @@ Nine copies ran at once on four cores of a busy machine, with `-race` and the re
 A temporary patch printed each replica's applied and last index once a second, while a test waited for a healthy fleet.
 
 - **Catching up works.** The load is four callers that each wait for their answer, and a group committed 5 to 20 entries a second. A restarted replica applied hundreds a second, as from 2 to 716 and then 836 in two samples.
-  No wait for health took more than about 20 s, and every test that failed was still making progress. The longest waits came while a group was being split, when the whole process applied only a few entries a second.
+  No wait for health took more than about 30 s, and every test that failed was still making progress. The longest waits came while a group was being split, when the whole process applied only a few entries a second.
 - **Where the CPU went.** Nine tenths of `Apply` were lookups in Pebble, and nine tenths of those `runtime/debug.Stack`. In a build with the detector, Pebble records a stack trace for each table that a lookup opens (`file_cache.go`).
   These tests have a cache of 1 KiB, so nearly every read is such a lookup. Unpaced callers then take whatever CPU there is, and the steps of a split or a rollout get the rest.
 
