@@ -232,9 +232,9 @@ func (r *replica) land(f *flight, gotThrough bool) {
 	case f.flow == nil:
 		return
 	case gotThrough:
-		f.inFlow.alone, f.inShared.alone = false, false // It may have queued at the leader.
-		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class)
-		f.shared.leave(c, &f.inShared, f.aim, f.flow.class)
+		const mayHaveQueued = true // at the leader
+		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class, mayHaveQueued)
+		f.shared.leave(c, &f.inShared, f.aim, f.flow.class, mayHaveQueued)
 		r.shard.movedAt = c.Now
 	default:
 		f.flow.window.drop(c, &f.inFlow)
@@ -314,16 +314,17 @@ func (r *replica) landLogged() {
 	if len(l.flights) == 0 {
 		return
 	}
+	overloaded := r.shard.isOverloaded()
 	for ; l.committed < len(l.flights) && l.flights[l.committed].index <= r.node.Commit(); l.committed++ {
 		f := &l.flights[l.committed]
-		f.shared.leave(c, &f.inShared, f.aim, f.flow.class)
+		f.shared.leave(c, &f.inShared, f.aim, f.flow.class, overloaded)
 		f.inMachine.since = c.Now
 	}
 	n, applied, aim := 0, r.node.FurthestApplied(), r.shard.pace(raft.ApplyTime)
 	for ; n < l.committed && l.flights[n].index <= applied; n++ {
 		f := &l.flights[n]
-		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class)
-		f.flow.machine.leave(c, &f.inMachine, aim, f.flow.class)
+		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class, overloaded)
+		f.flow.machine.leave(c, &f.inMachine, aim, f.flow.class, overloaded)
 		r.shard.movedAt = c.Now
 	}
 	l.flights, l.committed = dropFront(l.flights, n), l.committed-n

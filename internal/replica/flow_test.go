@@ -102,3 +102,18 @@ func TestALeadersSlowDiskDoesNotSetThePaceOfLargeWrites(t *testing.T) {
 		}
 	}
 }
+
+// Each leader's writes queue behind the others' at every disk, so even one that flies alone takes long.
+func TestLeadersThatShareDisksDoNotLengthenEachOthersQueues(t *testing.T) {
+	l := load{groups: 3, leaders: 3, bytes: 64 << 10, perSecond: 48}
+	g := newLoaded(t, l)
+	for _, h := range g.hosts {
+		bottlenecks["disk"](h, l)
+	}
+	offer := g.offer(l)
+	g.pass(3*timeout, offer)
+	w := &writer{group: 1, through: 1, bytes: 100}
+	if g.pass(10*timeout, offer, w.run(g)); w.failed > 0 || w.longest > timeout*3/4 {
+		t.Errorf("%d small writes failed, and the slowest took %v", w.failed, w.longest)
+	}
+}

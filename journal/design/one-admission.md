@@ -14,7 +14,7 @@ Two admissions had been built side by side, and the merge kept the one that refu
 | Under overload, a follower that is behind has 256 KiB in flight. | flows |
 | Large writes count for half against the memory of small ones. | flows, less its second clause |
 | Echoes bound the distance, trains open a window, and a write that could not end in time is refused. Windows go by the owner's clock. | distance and deadlines |
-| A window aims at no less than twice what a lone write takes. | new |
+| A leader's window aims at no less than twice what a lone write takes, unless its shard is refusing writes. | new |
 | A disk with a long queue gives little credit, and its host sends only small writes. | new |
 
 Deleted from 7998b790: the aim of a sixth while a voter is behind, its floor of four times the quickest commit with that commit's memory, its condition of overload, the doubled aim of small writes, and the separate count of a round's small writes.
@@ -37,6 +37,19 @@ On five real processes and four cores, in single runs of `test/promises`:
 |---|---|---|
 | `flood-of-writes`, 2,400 payments | 925 refused, p99 2.4 s | none refused, p99 0.81 s |
 | `flood-in-rollout`, 6,000 payments | 180 refused, p99 2.1 s | none refused, p99 0.43 s |
+
+## Several shards
+Real hosts have up to four shards, and every figure above has one. A shard's lone write queues behind the other shards', so the floor made all their windows grow together.
+Three hosts of four shards on the fake clock, eight groups, 900 KiB a second of links or disks, a flood of three times that for 10 s, and 500 payments:
+
+| the floor | payments beside writes of 64 KiB: p50, and p99 | writes of 20 KiB done on slow disks, of about 440 | `TestLargeWritesAreNotRefusedForSlowSyncsAlone` |
+|---|---|---|---|
+| always | 0.67 to 0.83 s, and 1.4 to 1.7 s | 439 | passes |
+| never | 0.27 to 0.38 s, and 0.35 to 0.69 s | 245 | 419 of 500 are refused |
+| **until the shard refuses a write** | 0.39 s, and 1.2 to 1.3 s | 347 | passes |
+
+The third keeps slow disks serving, and its price is the start of a flood, before anything has been refused. We take that for the cause of its p99, and did not time the later seconds apart. **So that case misses one election timeout.**
+Once overloaded, a host whose every commit takes over a quarter of a timeout sends large writes one at a time, until the load has dropped.
 
 ## A burst
 The stage `burst` has 524,288 small writes in flight, 128 times what the peak needs, and sends each refusal again at once. Clients and hosts share four cores.
