@@ -373,8 +373,11 @@ func TestAReplicaThatRotsOutsideARolloutStopsAnsweringUntilItIsRefilled(t *testi
 		})
 		_, err := f.compareOften().up("v1").add(1, afloat.RequestID{})
 		f.must(err)
-		st := f.awaitStatus("the rot is found", func(st Status) bool { return mentions(st.Problems, "afloat group refill") })
-		rotten := st.Hosts[slices.IndexFunc(st.Hosts, func(h HostStatus) bool { return h.Replicas.Diverged == 1 })].ID
+		isRotten := func(h HostStatus) bool { return h.Replicas.Diverged == 1 }
+		st := f.awaitStatus("the rot is found", func(st Status) bool { // The hosts do not report at one instant.
+			return mentions(st.Problems, "afloat group refill") && slices.ContainsFunc(st.Hosts, isRotten)
+		})
+		rotten := st.Hosts[slices.IndexFunc(st.Hosts, isRotten)].ID
 		_, err = f.agent(rotten).Host().Group(1).Read(f.ctx, nil)
 		f.mustFail(err, afloat.ErrDiverged)
 		f.must(f.Refill(f.ctx, 1, rotten, 0))
