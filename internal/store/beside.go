@@ -14,8 +14,8 @@ import (
 const (
 	// worthAThread is about the processor time that a second thread costs a batch. The first takes the copy along while that delays it by less.
 	worthAThread = 100 * time.Microsecond
-	// apartBatches is how many copies the second thread saves before the first tries again. So those tries stay out of the 99th percentile.
-	apartBatches = 256
+	// apartBatches is how many copies the second thread saves before the first tries again. A write waits for several hosts, whose tries together must stay out of the 99th percentile.
+	apartBatches = 1024
 	// mostPatience is the delay, beyond worthAThread for each, that copies may add up to before the second thread takes over.
 	mostPatience = 4 * time.Millisecond
 )
