@@ -68,7 +68,7 @@ The log, which is the authority, always gets its own `fdatasync`. So does a way 
 Real power cuts pass on ext4 with a journal, without, with fast commits and with journalled data. Three controls fail as they should: an append that passes for an overwrite, which is a test;
 and, by hand, no write-out (three of the four kinds lose the copy), and XFS treated as ext4 (lost after a reflink). XFS could share a flush where no block is shared, but a backup can change that at any time.
 
-Elsewhere each file is synced in turn, after both writes have begun. Where the second sync then takes over 100 µs, a second thread takes the copy as before, and the first tries again after 256 batches.
+Elsewhere each file is synced in turn, after both writes have begun. Where the second sync then takes over 100 µs, a second thread takes the copy as before, and the first tries again after 1,024 batches. With 256, p99 with syncs of 1 ms was 2.5 ms, for a p50 of 1.6. The likely cause is that a write waits for three hosts, any of which may be trying. The new figure was not timed on a quiet machine.
 That is about the processor time which the thread costs. The limit was first 250 µs, with which one writer on XFS, on a loop device of a busy machine, was slower than before in both of two runs. XFS was not timed on a quiet one.
 
 ## What each gains
@@ -121,6 +121,12 @@ The copy knows that, since it empties its files at each start. A reused or resto
 **One writer** waits 64 µs longer for the disk than the floor does, for the copy's page and the log's inode. The other 260 µs of the gap are in the first table: about half are Go waking threads, since one core does without them, and the rest is the rounds on cold caches.
 
 **p99 at 20,000/s** is twice p50, as the floor's nearly is. The one disk of all five hosts completes about 26,000 operations a second, for the floor as for us. A batch takes a little over three of them where the floor's takes two, so batches are that much longer, and a write waits for about two.
+
+**With syncs of 1 ms** on tmpfs nothing is gained, since a second thread takes the copy: 1,575 to 1,583 on flat, for an aim of 1,400. The sleep that stands for a sync ends late too, and the rest is the first table's 380 µs outside the disk.
+On a busy machine, 7998b790 with the same sleep took 1,871, 1,559 and 1,999, beside 1,751, 1,551 and 1,775.
+
+**The peaks,** in bursts of 1 s, were 764, 1,303 and 1,362 thousand before on flat, and 1,264, 1,244 and 1,237 after. After the switch they were 866, 924 and 899, then 903, 907 and 829; on Pebble 1,340, 1,561 and 1,500, then 1,467, 1,431 and 1,361.
+Each median is lower or level, by up to 5%, and within the earlier range. A large batch makes the same calls as before.
 
 **One read** was not changed. It wakes one thread (0.9 by `perf`), and [what that costs](one-reader.md#what-limits-each-aim) still holds. Nor was the door's loss of 5% with 50 connections traced.
 
