@@ -57,3 +57,9 @@ make build && BIN=bin test/scripts/fleet/large-host.sh /var/tmp/large   # as roo
 ```
 
 It does: [25, 96 and 23 s](../design/one-reading-of-a-large-host.md), in a cell of three.
+
+## What the first question changed in the plan for the second
+
+Thirty machines gave no wrong answer, and nothing hung. Two of them were so starved that one held up the rollout for nine minutes, which 700 cores cannot wait for.
+So the full run takes 5% more machines than it needs, loads them all with the floor, and leaves out those with the least idle time. The zone with the dead hosts has two-core machines, whose memory takes the replicas that move.
+That is 720 cores for 65 minutes, or 780 core-hours.
