@@ -23,7 +23,7 @@ from where import table
 FAULTY = {"power-cuts", "lost-machine", "repair"}
 ROLLING = {"forward", "back", "forward-again", "commit"}
 UNMEASURED = {"set-up", "warm-up", "read-back", "blackout"}
-LONG_PAUSE_MS, WINDOW = 250, 10
+LONG_PAUSE_MS, OUTAGE_MS, WINDOW = 250, 2000, 10
 
 # A high median, which is that of all the generator's writes in that second, means that the generator was slow and not the cell.
 Pause = collections.namedtuple("Pause", "second phase hosts ms generator median_ms generators stalls")
@@ -125,13 +125,15 @@ def stored_bytes(samples_file, until):
     return sum({s["host"]: s["store"] for s in samples if s["at"] <= until}.values())
 
 
-def blackout_seconds(results, steps_file):
-    """Returns the time from the last host's start until every group had a leader, or None if there was no blackout."""
-    for step, _, ended, _ in map(str.split, steps_file.read_text().splitlines()):
-        if step == "serving":
-            starts = (int(at) for file in results.glob("*/host-*.starts") for at in file.read_text().split())
-            return int(ended) - max(at for at in starts if at <= int(ended))
-    return None
+def blackout_seconds(run, seconds):
+    """Returns the time from the last host's start until no group paused any more, or None if there was no blackout.
+
+    Leaders come much sooner, since they are elected before their state machines are loaded.
+    """
+    if not seconds:
+        return None
+    started = max(s.began for m in run.hosts.values() for s in m.stages if s.name == "start")
+    return round(max(s["at"] + 1 for s in seconds if s["longest_pause_ms"] > OUTAGE_MS) - started)
 
 
 def failed_requests(report, phases):
@@ -170,7 +172,7 @@ def main(results, out):
     record = {
         "commit": re.search(r"\b[0-9a-f]{7,}\S*?(?=[\s,)])", afloat("--version")).group(),
         "machines": int(os.environ.get("MACHINES") or sum(machine.is_dir() for machine in results.iterdir())),
-        "hosts": len(directory["hosts"]),
+        "hosts": len({host for group in directory["groups"] for host in group["hosts"]}),
         "groups": len(directory["groups"]),
         "writes_per_s": round(sum(s["writes"] for s in whole) / len(whole)),
         "stored_gb": round(stored_bytes(operator / "samples.jsonl", phases.start_of("forward")) / 1e9, 1),
@@ -182,7 +184,7 @@ def main(results, out):
         "longest_pause_without_faults_ms": max(longest_pause(measured[name]) for name in measured.keys() - FAULTY),
         "longest_pause_ms": longest_pause(whole),
         "slowest_migration_s": max(v.steps[-1].ended - v.steps[0].began for visits in run.rollouts.values() for v in visits),
-        "blackout_s": blackout_seconds(results, operator / "steps.tsv"),
+        "blackout_s": blackout_seconds(run, during.get("blackout")),
     }
     (out / "fleet.json").write_text(json.dumps(record, indent=2) + "\n")
     plot(fleet, phases, out / "fleet.svg")

@@ -93,17 +93,17 @@ def stolen(rows):
 def rollouts(operator):
     """Returns the Visits of forward, back and forward again."""
     began = iter(int(line.split()[1]) for line in operator.lines("steps.tsv"))
-    found, waves = collections.defaultdict(list), itertools.count()
+    found = collections.defaultdict(list)
+    zones = {host["id"]: host["zone"] for host in json.loads((operator.folder / "directory.json").read_text())["hosts"]}
     for text, at in zip(re.split(r"^== ", (operator.folder / "rollout.log").read_text(), flags=re.M)[1:], began):
         name = text.split()[0].removesuffix("-wave")
-        name, steps, wave = "forward again" if name == "forward" and "back" in found else name, collections.defaultdict(list), None
-        for hours, minutes, seconds, host, step in re.findall(r"^(\d\d):(\d\d):(\d\d) (?:wave \d|host (\d+): ([\w-]+))", text, re.M):
+        name, steps = "forward again" if name == "forward" and "back" in found else name, collections.defaultdict(list)
+        for hours, minutes, seconds, host, step in re.findall(r"^(\d\d):(\d\d):(\d\d) host (\d+): ([\w-]+)", text, re.M):
             now = at + (int(hours) * 3600 + int(minutes) * 60 + int(seconds) - at) % DAY
-            if not host:
-                wave = next(waves)
-            elif step != "done":
+            if step != "done":
                 steps[host].append((step, now))
             elif taken := steps.pop(host, None):
+                wave = "canary" if not steps and name not in found else f"zone {zones.get(int(host), 'of a spare')}"
                 found[name].append(Visit(int(host), wave, [Stage(s, start, end) for (s, start), (_, end) in zip(taken, [*taken[1:], ("", now)])]))
     return found
 
@@ -143,7 +143,7 @@ class Run:
         round_trip = (speed["round_trip_ms"] + speed["sync_ms"]) / 1000
 
         def each(began, ended, finished):
-            return began, ended, {m: finished(m) for m in self.hosts.values() if m.during(ended - 2 * PERIOD, ended + PERIOD)}
+            return began, ended, {m: finished(m) for m in self.hosts.values() if any(row["replicas"] for row in m.during(began, ended + 2 * PERIOD))}
 
         def serving(row):
             return row["replicas"] > 0 and row["leaderless"] == 0
@@ -163,8 +163,8 @@ class Run:
         yield Phase("commit", *each(began, ended, lambda m: m.first(began, ended, lambda row: row["replicas"] > 0 and row["mirror_mb"] == 0)), hashed, "hash V")
         if blackout := self.step("blackout"):
             began = min(s.began for m in self.hosts.values() for s in m.stages if s.name == "start" and s.began > blackout.began)
-            ended = self.step("serving").ended
-            yield Phase("blackout", *each(began, ended, lambda m: m.first(began, ended, serving)), read + 2 * round_trip, "read V, and hold an election")
+            _, _, loaded = each(began, self.steps[-1].ended, lambda m: m.moved(began, self.steps[-1].ended, "disk_read"))
+            yield Phase("blackout", began, began + max(loaded.values()), loaded, max(read, hashed), "read and hash V; a host has finished when it has read its store")
         began, ends = self.stage("read-back", self.generators)
         yield Phase("read-back", began, max(ends.values()), {m: at - began for m, at in ends.items()}, sent / ZONES, "V / 5 through each host's network")
 
@@ -205,11 +205,11 @@ def print_rollouts(run):
         for step in dict.fromkeys(s.name for v in visits for s in v.steps):
             taken = [(v, by_name(v).get(step, [])) for v in visits]
             steps.append([f"{name}: {step}", *tail(seconds(s) for _, s in taken), *use([row for v, s in taken for row in rows_of(v, s)])])
-        for number, wave in enumerate(dict.fromkeys(v.wave for v in visits), 1):
+        for wave in dict.fromkeys(v.wave for v in visits):
             members = [v for v in visits if v.wave == wave]
             began, last = min(v.steps[0].began for v in members), max(members, key=lambda v: v.steps[-1].ended)
             longest, spent = max(by_name(last).items(), key=lambda item: seconds(item[1]))
-            waves.append([f"{name}, wave {number}", len(members), *tail(v.steps[-1].ended - began for v in members), str(last.host), f"{longest} {seconds(spent)}",
+            waves.append([f"{name}, {wave}", len(members), *tail(v.steps[-1].ended - began for v in members), str(last.host), f"{longest} {seconds(spent)}",
                           stolen(rows_of(last, last.steps)), stolen([row for v in members for row in rows_of(v, v.steps)])])
     table(["a host's step", "median, s", "90%", "longest", *USE], steps)
     table(["wave", "hosts", "half had finished", "90%", "the last", "which was", "its longest step, s", "% stolen from it", "from all"], waves)
