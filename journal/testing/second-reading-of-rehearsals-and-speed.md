@@ -26,3 +26,13 @@ The simulator has no probation, so only `TestALeaderOnProbationThatCannotCommitR
 | [flakes-123](../bugs/flakes/flakes-123-a-table-that-a-compaction-had-just-begun.md), an empty table is not damaged | Stricter. An empty file has no bit to turn, every other table is hit as before, and the test can no longer pass with none. |
 | The metrics test's `Options.Service`, and `startStormOf` | Stricter: three more series are asserted, and nothing was removed. |
 | [One admission](changed-checks-one-admission.md) | As strict. The three tests that were expected to fail have the same text, and three more cases of overload run. The row of `TestVerdictsOnALeader` states the new rule, with an exact time as before. `TestWritesThatWaitOnlyForTheNextRoundAskForItAtOnce` sets one more field in its set-up. |
+| [The kit's runs](changed-checks-kit-runs.md) | As strict. The smaller cache keeps the test's own guard of ten write-backs, which was not lowered. |
+| [The mutant of the copy](changed-checks-path.md) | It plants the same bug. That its test still catches it was not run by this reader. |
+| [The archive's](changed-checks-archive.md) | As strict. The test waits for its premise, and the stage's judging has only moved. |
+| The test of a migration in a move | Its schedule changed so as to reach one more case, and no assertion changed. `TestOverlappingCuts…`, which is as new, went from 90 cuts to 24, so it tries less. |
+| The anchored blackouts | The stages without anchors demand what they did. |
+
+## The shared flush on ext4
+
+A batch's copy is written out with `sync_file_range`, and relies on the flush of the log's `fdatasync`. The reader looked for a copy that needs metadata, and found none: a write counts as an overwrite only up to a length that this run has written and synced before, so never in blocks that were merely allocated.
+The write-out ends before that sync begins, and its error is reported. `switch-cuts` and the payments' stages ran on it, on the rig's disks, which drop whatever was not flushed. The rule rests on ext4 flushing for every `fdatasync`, which is its behaviour and no documented promise of the call.
