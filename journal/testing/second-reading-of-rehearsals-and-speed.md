@@ -31,6 +31,8 @@ The simulator has no probation, so only `TestALeaderOnProbationThatCannotCommitR
 | [The archive's](changed-checks-archive.md) | As strict. The test waits for its premise, and the stage's judging has only moved. |
 | The test of a migration in a move | Its schedule changed so as to reach one more case, and no assertion changed. `TestOverlappingCuts…`, which is as new, went from 90 cuts to 24, so it tries less. |
 | The anchored blackouts | The stages without anchors demand what they did. |
+| [flakes-124](../bugs/flakes/flakes-124-a-status-of-several-instants.md), the test of rot | As strict. It waits for both of the things that it demanded, and fails if they never come together. |
+| [fleet-120](../bugs/fleet/fleet-120-a-dispute-blocked-its-own-rollback.md), a drain and a leader on probation | Safe: a drain only decides when a host may stop, which any host may do. If a drain ends between two attempts at a transfer, that costs an election. |
 
 ## The shared flush on ext4
 
