@@ -88,6 +88,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [deep-groups](design/deep-groups.md): a window of chunks, and streams of state on disk.
 - [flows](design/flows.md): admission by size, with allowance for distance.
 - [one-admission](design/one-admission.md): flows by size, on the windows that know distance and deadlines.
+- [dead-hosts-and-anchors](results/dead-hosts-and-anchors.md): blackouts with anchors, and a rollout of 50 hosts past dead ones.
 - [slow-leaders-on-real-hosts](design/slow-leaders-on-real-hosts.md): where the seconds go when a slow leader is replaced, and why one came back.
 - [the-cost-of-a-leader](design/the-cost-of-a-leader.md): a leader gives way to a follower that would do twice as well.
 

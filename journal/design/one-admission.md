@@ -35,8 +35,20 @@ On five real processes and four cores, in single runs of `test/promises`:
 
 | stage | 7998b790 | now |
 |---|---|---|
-| `flood-of-writes`, 2,400 payments | 925 refused, p99 2.4 s | none refused, p99 0.81 s |
-| `flood-in-rollout`, 6,000 payments | 180 refused, p99 2.1 s | none refused, p99 0.43 s |
+| `flood-of-writes`, 2,400 payments | 925 refused, p99 2.4 s | none refused, p99 0.62 s; 0.81 and 0.93 s in earlier forms |
+| `flood-in-rollout`, 6,000 payments | 180 refused, p99 2.1 s | none refused, p99 0.63 s; 0.43 s in an earlier form |
+| `overload`, `overload-1500` | not run | passed, with no election. An earlier run of both, beside a compiler, was undecided for stalls of the machine |
+
+## The peak, and latency at rest
+`bench_run` on 32 cores, alternately, with only the admission changed from 7998b790. Runs last 3 s.
+
+| | 7998b790 | now |
+|---|---|---|
+| one group, thousand writes a second | 823, 842, 843, 700 | 903, 823, 861, 879 |
+| 32 groups | 1,118, 1,369, 1,333, 1,328 | 1,408, 1,462, 1,147, 1,364 |
+| one writer, p50 in µs | 855, 915, 743, 875 | 831, 827, 963, 859 |
+
+A first form cost one group 5 to 9%: 730 and 706 thousand, against 768 and 776. It landed each entry in three windows. The leader now keeps one flight for each run of entries, as 259e59f9 did.
 
 ## Several shards
 Real hosts have up to four shards, and every figure above has one. A shard's lone write queues behind the other shards', so the floor made all their windows grow together.
@@ -54,8 +66,9 @@ Once overloaded, a host whose every commit takes over a quarter of a timeout sen
 ## A burst
 The stage `burst` has 524,288 small writes in flight, 128 times what the peak needs, and sends each refusal again at once. Clients and hosts share four cores.
 In its first form 7998b790 did 139,000 writes a second of a peak of 253,000, and this design 142,000 of 250,000. That form had eight times the keys in the burst, which made each write dearer.
-With the same keys in both phases this design did 193,000 of 214,000, beside 4.4 million refusals and no unknown outcome. A profile gave a fifth of the processors to reading and refusing, and an eighth to the clients.
-Both builds have one to four handovers in it, where a leader's state machine falls behind its followers'.
+With the same keys in both phases this design did 193,000 of 214,000, beside 4.4 million refusals and no unknown outcome, and on a busier machine 124,000 of 138,000. 7998b790 was not run in that form. A profile gave a fifth of the processors to reading and refusing, and an eighth to the clients.
+Both builds have one to four handovers in it, where a leader's state machine falls behind its followers'. Four runs of this design also had elections that nobody asked for, three in one of them.
+A client with one write in flight is refused like the crowd, in a quarter of its attempts, and its p99 was 2 to 4 s.
 
 Three Go clients, each at 3,000 requests a second with two bursts of thirty times that, and 5 s for a request: at 7998b790 two of them had 48,991 and 54,081 failures, and now the three had 0, 0 and 22. Those are single runs, in which the generators were late by seconds.
 

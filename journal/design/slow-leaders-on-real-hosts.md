@@ -14,8 +14,11 @@ The stage `narrow-leader` took 4.5 s at 7998b790, where 3 are allowed, and 2.6 s
 | the successor times its paths, and the leader its own once more | 0.6 |
 | what is in flight gets through, and the election | 0.4 |
 
-The second timing guarded against a stall, which the third does too. So it was deleted, and the stage took 2.2 s. The price is a rehearsal, with its padding, after a single slow timing.
+The second timing guarded against a stall, which the third does too. So it was deleted, and ten runs of the stage took 1.7 to 2.6 s, each with one change of leader. The price is a rehearsal, with its padding, after a single slow timing.
 Starting the timings before writes queue, and a shorter queue during the handover, were not built: the limit is met without another rule.
+
+## A slow state machine, and all slow
+A leader whose state machine takes 50 ms for a batch went after 1.3 s (`slow-machine-leader`). With every state machine, link or processor slow for 12 s, no leader changed (`all-slow`).
 
 ## A starved leader that came back
 `starved-leader` had once seen a second change after 6 s. Twelve traced runs, three at a time on four cores, did not repeat that: they took 1.2 to 2.8 s, with one change each.

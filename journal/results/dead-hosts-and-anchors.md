@@ -1,0 +1,20 @@
+# Blackouts with anchors, and a rollout of 50 hosts past dead ones
+
+Single runs of `test/promises`, on a busy machine. None had a wrong answer or a lost write.
+
+## Anchors
+Two hosts are dead throughout, so two groups have four voters of five. No command is given. The anchors are in a folder that keeps its power, so this does not show that they are synced.
+
+| every group served, after a blackout of | 20 hosts | 80 hosts |
+|---|---|---|
+| a cell | 1.3 s | 1.0 s |
+| two zones | 1.3 s | 1.6 s |
+| everything | 1.5 s | 2.1 s |
+
+The stage `blackouts-anchored` has 150 hosts by default, which was not run: 80 took 9.6 GiB, of 15 that were at hand.
+
+## `earlier-dead-hosts` with 50 hosts
+All hosts shared four cores, and took 9.7 GiB. Forward with a death took 100 s, back 25 s, forward again 32 s, and the commit 21 s. Each succeeded at its first run. The dead were in the fleet again 25 s after their return.
+
+**The stage failed,** since group 10 seemed to complete no write for 2.028 s, where 2 are allowed. The group was serving: in that time it answered four pipelines, each within 16 ms, and those do not count as the end of a pause.
+Its two other writers pick a host at random after a failure, and each spent the time on two dials of a second to dead hosts. No write of theirs reached a live host. The stage is unchanged, and was not run again.
