@@ -46,3 +46,16 @@ Decoding a directory of 600 hosts and 4,000 groups took 12.6 ms with `encoding/j
 We took the second: it is the standard library's next version, and it refuses repeated keys, which the cluster file needs. A binary form was not built, since 4e5f285d must read the saved copy after a rollback.
 
 **Wrong guess.** We expected the directory to lead the profile, as the list that is longest. It was the cluster file, whose reader had become careful since [the last measurement](wide-fleets.md).
+
+## The dials that were left
+
+A door's first use still dialled 35 connections among 600 hosts, and 12 among 50. That is not the fleet's size. 80 hosts on four cores are as crowded as 600 on 32, and dialled 33 and 36.
+A host that had never answered counted as silent, so after 62 ms the door sent scouts to the group's other members, and dialled each. Across regions that would happen at every first use, since connecting takes several round trips.
+Such a host now gets the whole patience of 250 ms. The price is that a client which first meets a machine without power takes that long to pass it over.
+
+| dials a host in the step `use`, on a busy machine | before | after |
+|---|---|---|
+| 20 hosts on one core | 17.7, 16.5 | 11.3, 11.3 |
+| 80 hosts on four, at the lowest priority | 33.0, 36.0 | 27.6 |
+
+In the second row answers probably took over 250 ms, and then a scout is right. 600 hosts were not run again, for want of memory, and nothing was done about `init`.

@@ -22,6 +22,8 @@ Its cell has three hosts, since five need more memory than we had. These are sin
 Only the bold row is this change's. The first run began while the host was still behind with the fill, so its logs were long again after its snapshots. The script now waits for that.
 In the second run the full disk had made the host take its snapshots during that wait. So neither shows a first rollout from a long log, which adds the 22 s. Going back has not changed, and differs by the neighbours' noise, which the budget yields to.
 
+A third run, with [the later changes](stragglers.md#with-it), began with 7.2 GB stored, and took 34, 59 and 27 s. Of the first, 15 were snapshots.
+
 **The limit.** One core hashes 2.75 GB in about 2.5 s, and this volume read 200 MB/s when nothing paced it. So one reading takes 14 s, the comparison 2.5, and a rollout without snapshots to write 17. It now takes 23.
 During the restore the core was busy for 70% of the time, over a third of that in the kernel. During the switch it had been idle for half of it, waiting for the budget.
 

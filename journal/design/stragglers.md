@@ -34,3 +34,6 @@ A soak is the operator's wish to see a whole wave at work, so it leaves none beh
 
 - A host compares two large groups at a time. On those machines one comparison after another took 15 s for 2.4 s of hashing, with a fifth of the core idle, since each waits for the slowest of five hosts. On one core all hashing shares the same slices, so a write waits no longer.
 - A chunk of a snapshot that is not cached is read past the page cache (`disk.ForOneReading`). `pread` was 3.2 s of the 7.7 that the restores took in a profile of 20 s there.
+  On the full host of [the other entry](one-reading-of-a-large-host.md), the kernel's time for 100 MB of restore fell from 0.17 s to 0.09, and the restart took 14 and 20 s in place of 17. Comparing took 3 and 5 s there, as before, since its peers are quick.
+
+With only the second reading gone, the thirty machines went forward in 566 s. Half of a wave was done after 55 s, and its last host after 60 to 122. Their waves have six hosts, and so leave none behind.

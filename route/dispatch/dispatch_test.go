@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ type stage struct {
 	*Dispatcher[string, int]
 	owner    *Group[string, int]
 	attempts chan attempt
+	probes   atomic.Int32
 }
 
 type attempt struct {
@@ -48,6 +50,8 @@ func (*stageWire) Ping() {}
 func (w *stageWire) Send(op *string, id afloat.RequestID, waiter Waiter[string, int]) error {
 	if *op == "write" {
 		w.attempts <- attempt{w.host, id, waiter}
+	} else {
+		w.probes.Add(1)
 	}
 	return nil
 }
@@ -190,6 +194,27 @@ func TestALargeWriteIsSeldomSentToAHostThatStaysBusy(t *testing.T) {
 			if refused < want.least || refused > want.most {
 				t.Errorf("a write of %d bytes was sent %d times in a minute, want %+v", bytes, refused, want)
 			}
+		})
+	}
+}
+
+func TestAHostThatIsReachedForTheFirstTimeGetsTheWholePatience(t *testing.T) {
+	for _, heardBefore := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage()
+			hosts := s.newOwner(GroupOptions[string, int]{})
+			if time.Sleep(time.Millisecond); heardBefore {
+				hosts[0].Heard()
+			}
+			first, ended := s.write(t.Context())
+			if time.Sleep(900 * time.Millisecond); (s.probes.Load() > 0) != heardBefore {
+				t.Errorf("%d scouts were sent within the patience; the host had answered before: %v", s.probes.Load(), heardBefore)
+			}
+			if time.Sleep(400 * time.Millisecond); s.probes.Load() == 0 {
+				t.Error("no scout was sent after the patience")
+			}
+			first.answer(nil)
+			<-ended
 		})
 	}
 }

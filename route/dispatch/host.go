@@ -70,6 +70,9 @@ func (h *Host[O, R]) Usable() bool {
 	return false
 }
 
+// untried reports whether the host has neither answered nor failed yet.
+func (h *Host[O, R]) untried() bool { return h.heard.Load() == 0 && !h.suspect.Load() }
+
 // silentSince reports whether the host has said nothing since then, not even for other groups.
 func (h *Host[O, R]) silentSince(then time.Time) bool {
 	return time.Duration(h.heard.Load()) < then.Sub(h.epoch)

@@ -15,9 +15,10 @@ import (
 // Only such news moves a call.
 
 // patienceWith is how long to wait for a host. One that has answered nothing at all for a while gets less.
+// One that is being reached for the first time does not: that takes several round trips, and each scout would need a connection of its own too.
 func (g *Group[O, R]) patienceWith(host *Host[O, R], now time.Time) time.Duration {
 	patience := g.options.Patience
-	if host != nil && host.silentSince(now.Add(-patience/4)) {
+	if host != nil && !host.untried() && host.silentSince(now.Add(-patience/4)) {
 		return patience / 4
 	}
 	return patience
