@@ -57,9 +57,12 @@ One request for many groups was not built. The requests are 40% of the hosts' CP
 A leader raises 512 groups at a time, where it began all at once and woke them all.
 
 A rollout compared a host's groups sixteen at a time, which for 100,000 would take ten minutes a host. It now has one in hand for every 32 groups, up to 256.
+With 8,192 groups on three real hosts, a host's comparison took 3 s in place of 6, in one run on four busy cores. 100,000 were not rolled.
 
 ## An idle fleet
 
 The library idled at 0.02 cores, but package fleet looked at every replica four times a second for leaderships to return. That was 0.025 cores for 20,000 groups. It now keeps a line of the groups that it has come to lead, and looks at 256 of them in a round.
 
 It then still measured 0.052. That was the benchmark's doing: it collected the garbage and then measured at once, while Go swept and gave the memory back. It now measures first.
+Over 125 s, which include one of Go's periodic collections, a host of a fleet then used 0.030 cores on a busy machine. About a quarter of that is the healer's look at every placement.
+Three kills there paused a busy group for 331, 274 and 211 ms, with three hosts on four cores. That was not traced.

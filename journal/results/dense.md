@@ -9,6 +9,8 @@ A pause is the longest that one of those writes took. At the end every group is 
 After a restart, every group now has a read waiting at once, which is retried until it is answered. These are **single runs** of 100,000 groups on a quiet 32-core machine, eight cores to a fleet, with the stores on its disk.
 `-fleet` runs package fleet too. [The design](../design/dense-restarts.md) says what changed.
 
+**Since then** a restart on Pebble has become a third shorter, and the idle figure with `-fleet` has proved to be 0.030: see the design.
+
 | | measured | aim |
 |---|---|---|
 | idle cores a host | 0.024; **0.052** with `-fleet`, most of it the collector | 0.03 |
