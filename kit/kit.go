@@ -22,6 +22,7 @@
 //	[NewInvariant]          what a rehearsal checks before a new level is committed
 //
 // Each host process calls replay.Main with [Service.Scratch], and then [Start]. Commands and queries go through a [Client], which a host has, and any other process gets from [Dial].
+// [Client.Cut] reads all keys at one consistent point, and [WithTraceParent] has a request's trace reach its handlers.
 //
 // # Rules for handlers
 //

@@ -61,4 +61,12 @@ A whole trial balance of 1,000 nearly empty groups takes 0.57 s. A scan is not p
 Smaller steps gain little, so the rest of that p99 is probably write-backs and the collector on shared cores. That was not profiled.
 
 Of six mistakes that were planted by hand, the tests first missed one: a step that runs over a slot which another group had begun. They now find all six.
-The stages `trial-payments` and `migrated-payments` show both under faults.
+
+## Under faults
+
+| stage | seed 1 | seed 2 |
+|---|---|---|
+| `trial-payments` | 101 trial balances, each with money in flight, and each 0. The copy was right after 54,218 events. One denial did not name the certificate, which the stage demands; the message was mended. | 101 again, and the copy was right after 62,283 events and five kills of its consumer |
+| `migrated-payments` | with a row for each slot: a million keys visited once, in 51 s | with one row: the same, in 52 s. All five faults and splits began before its end. |
+
+With seed 2 the older stage `payments` gave up: a host was wiped while a split founded its group, which then waited for `host accept`. That is a known failure of adding groups, and is not mended.
