@@ -69,4 +69,4 @@ Of six mistakes that were planted by hand, the tests first missed one: a step th
 | `trial-payments` | 101 trial balances, each with money in flight, and each 0. The copy was right after 54,218 events. One denial did not name the certificate, which the stage demands; the message was mended. | 101 again, and the copy was right after 62,283 events and five kills of its consumer |
 | `migrated-payments` | with a row for each slot: a million keys visited once, in 51 s | with one row: the same, in 52 s. All five faults and splits began before its end. |
 
-With seed 2 the older stage `payments` gave up: a host was wiped while a split founded its group, which then waited for `host accept`. That is a known failure of adding groups, and is not mended.
+With seed 2 the older stage `payments` gave up: a host was wiped while a split founded its group, which then waited for `host accept`. That is a known failure of adding groups, and is not mended. With its default seed that stage passed, its feed and its backup included.
