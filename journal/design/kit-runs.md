@@ -1,8 +1,21 @@
 # The kit's values and ids lie in sorted runs
 
 Decision: a busy group's values and idempotency keys are written to sorted files of the kit's own. Pebble keeps the list of those, the head, all other rows, and small write-backs.
-It holds. The rate and the tail were met. The CPU and the large book came much closer, and were not.
+It holds. The rate was met, and the tail in one run of three. The CPU and the large book came much closer, and were missed.
 The code is in `kit/internal/sorted` and, in `kit/internal/state`, `shelves.go`, `store_changes.go`, `stored.go` and `merge.go`. [The earlier work](kit-speed.md) put the rows in memory, and [the manual](../../docs/kit.md#speed) has today's figures.
+
+## Where it stands
+
+Three runs of f06625c4, alternately with 7998b790, which ran at its peak for only 10 s. Between those two the engine has changed too. In the first two runs the machine's host withheld 138 and 41 core-seconds, and in the third 6.
+
+| aim | 7998b790 | now | |
+|---|---|---|---|
+| 400,000 a second for a minute | 348,000, 397,000, 450,000 | 579,000, 670,000, 694,000 | Met. |
+| 25 µs each | 62, 55, 52 | 33, 31, 31 | Missed. |
+| half that rate between groups | | 343,000, 334,000, 455,000 | Met twice, and missed by a hair in the second run. |
+| p99 of 20 ms at half the peak | 28, 33, 27 | 27, 34, 17 | Met only on the quiet machine, and after a peak of 12 s: 17 and 16. |
+| half the rate with a book ten times its cache | | 305,000, in the second run | Missed, at 45%. Two earlier builds had 40 and 42%. |
+| p99 through a rollout, as separate processes | | 117 and 48 ms | At rest it was 32, in one run of an earlier build. |
 
 ## Where the CPU goes
 
@@ -77,7 +90,7 @@ With each host and the callers in a process of their own, a transfer took 54 to 
 A stream of frames in place of one HTTP request for each pack is the next step there.
 
 A rollout of three hosts at half of that peak takes 6 s. In fifths of a second, the p99 was 26 to 95 ms while hosts restarted and caught up, against 32 at rest.
-**The worst of it was the commit,** at 194 ms. The host calls `Sync` in every group as its level rises, and each began a write-back. The kit has nothing to convert, so a busy group now declines that one.
+**The worst of it was the commit,** at 194 ms. The host calls `Sync` in every group as its level rises, and each began a write-back. The kit has nothing to convert, so a busy group now declines that one. In one run each on four cores, that removed the spike.
 
 A host that is killed applies its log again while the load goes on. With each of the three killed as soon as the fleet was healthy, the p99 was 451 ms. That was not traced.
 
@@ -85,6 +98,7 @@ A host that is killed applies its log again while the load goes on. With each of
 
 - **25 µs.** No single part is left. A replica applies a transfer in 4.6 µs on 32 busy cores, and in about 2.6 on four. No function in it has more than a tenth of that.
   What an entry costs, from routing to the scheduler, is 10.5 µs for each of its 30 or so commands, and waking a caller for each is most of another 6.5. Only calls that take many commands at once would spread both.
+- **20 ms.** Each collection delays what is under way for 20 to 30 ms, so the p99 depends on whether collections fill more than a hundredth of the time. A transfer allocated about 1,600 bytes when that was last counted, and much of it is copies of its entry.
 - **Half the rate with a large book.** A transfer misses about 1.4 times on each replica, at 6 µs each, and about half of that is the system call. Write-backs are small, so runs are merged more often.
   The hosts then write 1,700 bytes for a transfer in place of 750, and four in ten transfers meet a slow sync of the log. A run need not be synced until the log is cut, and most would be merged away by then. That is the next step.
 - **Ids beyond their filters.** With the default cache the filters hold 80 million ids at 13 bits each, which is two minutes at the peak. With 8 MiB and 6 million ids, or 5 bits each, the rate fell from 282,000 to 226,000 a second.
