@@ -9,6 +9,9 @@ The scripts and the two throwaway tests are not in the tree. No existing test wa
 - **A machine against its twin,** 132 seeds of about 6,000 entries, and 12 more under the race detector. One had 1 to 256 KiB of cache, and the other 256 MiB. Commands put, deleted, scanned and refused, and some came twice.
   Between them came two migrations, cuts, syncs, restores and simulated power losses, with queries beside `Apply`. Results, queries, captures and snapshots were equal, nothing synced was lost, and each early key was visited once by each migration, in order.
 - **The codec against the library,** on 20,000 random types with tags, five values each. The bytes were equal, and so was all that a shape read.
+- **A migration on real processes,** over 100,000 keys and beside transfers, with 34 splits and as many kills. Every fourth kill took all three hosts. Each key was visited once, and no cut on the way showed one visited twice.
+  A restore from the archive at two thirds of the migration finished it, again with one visit for each key.
+  A first run left 2,450 keys unvisited. Its `afloat init` had committed at once, so the migration ran while the keys were being made, and may miss those. The second run used `--no-commit`.
 
 ## The archive, from its page
 
@@ -34,4 +37,4 @@ The page now says each of these. The second and third are also in [the known iss
 
 ## Not tried
 
-S3, a full disk, real power loss, a rollout between two builds, a forced recovery, and states beyond a few MiB. A migration during a move was only read.
+S3, a full disk, real power loss, a rollout between two builds, a forced recovery, and states beyond 100,000 keys.
