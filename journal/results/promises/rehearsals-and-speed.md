@@ -12,10 +12,12 @@ The stages were chosen by what had changed, so this is no whole run. Each ran on
 | 3c2d1cea | 80119 | `payments`, `wrong-payments`, `trial-payments`, `migrated-payments`, `switch-cuts`, `earlier-v1` | 423,000 |
 | 8ebf8610 | 80119 | `burst`, `slow-machine-leader`, `all-slow` | 293,000 |
 | 5126d5ec | 80120 | `payments`, `archived-payments`, `rehearsed-payments`, `switched-payments`, `blackouts-anchored-20` | 375,000 |
+| 766cef26 | 80121 | `rollout` | 1,685,000 |
+| 6a477aaf | 80122 | `switch-cuts`, `wrong-payments`, `earlier-v1`, `earlier-v2` | 224,000 |
 
 `earlier-v1` and `earlier-v2` roll real hosts of 4e5f285d forward, back and forward again under faults, and commit.
 
-**Another's run did break a promise.** At 3ea7d86e with seed 2, `payments` emptied a host while a split founded a group on it. That group waited for `host accept`, so the fleet did not heal by itself (24 and 76). No answer was wrong. It is [a known issue](../../../docs/known-failures.md#traced-without-an-expected-failure).
+**Two runs of others did break promises.** `earlier-dead-hosts` with 50 hosts [broke 9](../dead-hosts-and-anchors.md), a limit of time. At 3ea7d86e with seed 2, `payments` emptied a host while a split founded a group on it. That group waited for `host accept`, so the fleet did not heal by itself (24 and 76). No answer was wrong. It is [a known issue](../../../docs/known-failures.md#traced-without-an-expected-failure).
 
 ## The simulator
 
