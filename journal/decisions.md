@@ -167,6 +167,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [shared-routing](design/shared-routing.md): one routing engine for kv and the kit.
 - [full-size](testing/full-size.md): Tallowfield's fleet at full size.
 - [kit-from-the-manual](testing/kit-from-the-manual.md): a second service, from the manual alone.
+- [migration-from-the-manual](testing/migration-from-the-manual.md): cuts, a rollout and migrations, from the manual alone.
 - [operations-from-the-manual](testing/operations-from-the-manual.md): installation, backup and restore, from the manual alone.
 - [probing-moves-restores-and-the-adapter](testing/probing-moves-restores-and-the-adapter.md): probing moves, restores, self-repair, the anchor and the adapter.
 - [timer-slack](design/timer-slack.md): timer slack.

@@ -26,6 +26,9 @@ type Migration struct {
 // visit runs exactly once at each key that has a value or a row of a table throughout, whatever crashes and moves there are.
 // It runs at most once at a key that is made or emptied meanwhile. Migrations visit a key in the order of their levels, and then of their names.
 // Like the handler of a message, visit cannot refuse, and stops its group if it panics. The commit first rehearses it on some thousands of keys. Test it with [Sandbox.SetLevel] too.
+//
+// A field that visit clears is still stored, unless it has omitzero, so later builds must keep it in the type.
+// To be rid of a field, move the values to a new [Value] or [Table].
 func NewMigration(s *Service, name string, level uint16, visit func(tx *Tx)) *Migration {
 	if level < 2 || level > s.Level {
 		panic(fmt.Sprintf("kit: the migration %q needs a level from 2 to Service.Level", name))
