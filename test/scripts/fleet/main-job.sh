@@ -16,7 +16,7 @@
 #   start ID       each host's; and again whenever that machine has lost power
 #   found          the operator's: founds the cluster, and samples every host from now on
 #   finish         on each machine in DEAD, if there are any
-#   evacuate       the operator's, likewise: replaces their replicas, and leaves them in the fleet
+#   evacuate       the operator's, likewise: replaces their replicas, and leaves them in the fleet. Without a spare for each, some host gets twice its share.
 #   fill NAME      each generator's, under a name of its own
 #   traffic fleet  each generator's
 #   profile ID     any host's, if wanted: profiles its processor time from now on, into a file for each 20 s

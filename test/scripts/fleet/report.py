@@ -23,7 +23,7 @@ from where import table
 FAULTY = {"power-cuts", "lost-machine", "repair"}
 ROLLING = {"forward", "back", "forward-again", "commit"}
 UNMEASURED = {"set-up", "warm-up", "read-back", "blackout"}
-LONG_PAUSE_MS, OUTAGE_MS, WINDOW = 250, 2000, 10
+LONG_PAUSE_MS, OUTAGE_MS, WINDOW, STARVED_PERCENT = 250, 2000, 10, 25
 
 # A high median, which is that of all the generator's writes in that second, means that the generator was slow and not the cell.
 Pause = collections.namedtuple("Pause", "second phase hosts ms generator median_ms generators stalls")
@@ -92,6 +92,18 @@ def median_generators(results, phases):
     return {name: statistics.median_high(values) for name, values in p99s.items()}
 
 
+def unstarved(run, load):
+    """Merges a load's seconds over those generators whose hypervisor took little from them around then. A starved one reports its own delays."""
+    merged_at = {}
+    for generator in run.generators:
+        for s in json.loads("".join(generator.lines(f"{load}.json")) or '{"seconds": []}')["seconds"]:
+            if (rows := generator.during(s["at"] - WINDOW, s["at"] + 2)) and max(where.stolen([row]) for row in rows) < STARVED_PERCENT:
+                into = merged_at.setdefault(s["at"], {"at": s["at"], "generators": 0, "failed": 0, "longest_pause_ms": 0, "latencies_us": collections.Counter()})
+                into.update(generators=into["generators"] + 1, failed=into["failed"] + s["failed"], longest_pause_ms=max(into["longest_pause_ms"], s["longest_pause_ms"]))
+                into["latencies_us"].update(s.get("latencies_us", {}))
+    return [merged_at[at] for at in sorted(merged_at)]
+
+
 def stalls_of(machine):
     """Returns when each of a machine's stalls began, what stalled, and for how many ms."""
     file = machine / "stalls"
@@ -152,13 +164,16 @@ def plot(fleet, phases, file):
 def main(results, out):
     operator = next(results.glob("*/steps.tsv")).parent
     phases, directory = Phases(operator / "steps.tsv"), json.loads((operator / "directory.json").read_text())
-    floor, fleet, ballast = (merged(results.glob(f"*/{name}.json")) for name in ("floor", "fleet", "ballast*"))
+    floor, fleet, ballast = (merged(results.glob(f"*/{name}.json")) for name in ("floor", "fleet", "ballast"))
     during = {"floor": phases.split(floor["seconds"])["floor"]} | phases.split(fleet["seconds"])
     run, medians = where.Run(results), median_generators(results, phases)
 
     table(["phase", "seconds", "writes/s", "p50", "p90", "p99", "p99.9", "median generator's p99", "worst 10 s p99", "longest pause", "failed"], (
         [name, len(seconds), sum(s["writes"] for s in seconds) // len(seconds), *(percentile(seconds, p) for p in (50, 90, 99, 99.9)),
          medians[name], worst_window(seconds), longest_pause(seconds), sum(s["failed"] for s in seconds)] for name, seconds in during.items()))
+    table(["unstarved generators", "how many", "p50", "p99", "worst 10 s p99", "longest pause", "failed"], (
+        [name, statistics.median(s["generators"] for s in seconds), percentile(seconds, 50), percentile(seconds, 99), worst_window(seconds), longest_pause(seconds),
+         sum(s["failed"] for s in seconds)] for name, seconds in phases.split(unstarved(run, "floor") + unstarved(run, "fleet")).items() if name not in ("set-up", "warm-up")))
     table(["load", "generators", "answers", "wrong", "keys read back", "unread"], (
         [name, r["generators"], *(r["checks"][count] for count in ("answers", "wrong", "read_back", "unread"))]
         for name, r in (("floor", floor), ("traffic", fleet), ("ballast", ballast))))

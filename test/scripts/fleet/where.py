@@ -5,6 +5,7 @@ where.py RESULTS   RESULTS has a folder for each machine, as for report.py. VALU
 
 A limit is counted from the median machine, as hardware.py measured it, and from V, the values that a host holds.
 """
+import bisect
 import collections
 import csv
 import datetime
@@ -61,7 +62,8 @@ class Machine:
         return (self.folder / name).read_text().splitlines() if (self.folder / name).exists() else []
 
     def during(self, began, ended):
-        return [row for row in self.rows if began < row["at"] - PERIOD / 2 <= ended]
+        first, last = (bisect.bisect_right(self.rows, at + PERIOD / 2, key=lambda row: row["at"]) for at in (began, ended))
+        return self.rows[first:last]
 
     def first(self, began, ended, holds: typing.Callable[[Row], bool]):
         """Returns the seconds until a sample first shows something, or until the end."""
