@@ -12,8 +12,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A learner is either a replica that a move is copying, or one that the application has added, such as to serve reads far away.
-// The two look alike, so a driver records each learner in the claim before it adds it, and every later driver inherits that record.
+// A learner is either a replica that a move is copying or removing, or one that the application has added, such as to serve reads far away.
+// The two look alike, so a driver records each learner in the claim before it makes one, and every later driver inherits that record.
 // Any other learner that the directory does not place is the application's. The fleet neither removes it nor gives it a vote,
 // unless the operator names its host. A record that is lost can therefore leave a learner behind, but never deletes one.
 // See journal/design/whose-learner.md.
@@ -135,7 +135,7 @@ func (d *driver) added(id replicaID) bool {
 }
 
 // prepareLearners is the step before [driver.grow]. It removes the fleet's learners that a placement has no use for, refuses to
-// take over one of the application's, and records those that are about to be added.
+// take over one of the application's, and records those that are about to be added, and the voters that will be learners on their way out.
 func (d *driver) prepareLearners(ctx context.Context, p Placement, st afloat.GroupStatus) error {
 	if err := d.dropLearnersBut(ctx, &st, p.Hosts); err != nil {
 		return err
@@ -154,6 +154,13 @@ func (d *driver) prepareLearners(ctx context.Context, p Placement, st afloat.Gro
 				ErrRefused, host)
 		}
 	}
+	d.mu.Lock()
+	for _, host := range except(lead.Voters, p.Hosts...) {
+		if id := (replicaID{host, p.Group}); !d.joining[id] {
+			fresh[id] = true
+		}
+	}
+	d.mu.Unlock()
 	if len(fresh) == 0 {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -106,6 +107,29 @@ func TestARebalanceThatIsKilledGoesOnToTheSameAim(t *testing.T) {
 			t.Errorf("the hosts' peers are %v", s.peers)
 		}
 		verify()
+	})
+}
+
+// A voter that is removed alone is a learner for one entry.
+func TestAVoterWhoseRemovalWasCutOffIsNotTakenForTheApplicationsLearner(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 4, 1, 3, "v1")
+		p := f.expectPlaced().Groups[0]
+		f.must(f.AddReplica(f.ctx, 1, except([]afloat.HostID{1, 2, 3, 4}, p.Hosts...)[0]))
+		p = f.expectPlaced().Groups[0]
+		killed := errors.New("killed")
+		f.mustFail(f.drive(f.ctx, "change group 1", Goal{}, nil, func(ctx context.Context, d *driver) error {
+			st, err := d.leaderOf(ctx, 1, p.Hosts)
+			f.must(err)
+			leaver := except(p.Hosts, st.Leader, p.Hosts[0])[0]
+			f.must(d.prepareLearners(ctx, p.without(leaver), st))
+			f.must(d.amend(ctx, command{Op: opPlace, Placements: []Placement{p.without(leaver)}}))
+			f.must(f.agent(st.Leader).Host().Group(1).Change(ctx, afloat.Change{Demote: []afloat.HostID{leaver}}))
+			return killed
+		}), killed)
+		f.must(f.Rebalance(f.ctx, Rebalance{}))
+		f.expectPlaced()
 	})
 }
 

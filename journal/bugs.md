@@ -330,6 +330,7 @@ and the checks that changed: [core](testing/changed-checks-bugs-core.md), [count
 | [fleet-105](bugs/fleet/fleet-105-no-rehearsal-on-loopback.md) | A fleet could not be restored on loopback. |
 | [fleet-110](bugs/fleet/fleet-110-backups-after-a-group-was-given-up.md) | A host's backups stayed partial after one of the application's own groups was given up. |
 | [fleet-120](bugs/fleet/fleet-120-a-dispute-blocked-its-own-rollback.md) | A group in dispute could block the rollback that ends the dispute. |
+| [fleet-121](bugs/fleet/fleet-121-a-leaver-passed-for-the-applications-learner.md) | A voter on its way out passed for the application's learner. |
 | [library-24](bugs/library/library-24-a-snapshot-of-nothing.md) | Group.Snapshot returned nil and took no snapshot. |
 | [library-25](bugs/library/library-25-a-call-in-a-departed-machine.md) | A call was never answered if its replica left while the state machine hung. |
 | [library-26](bugs/library/library-26-a-leader-without-snapshots.md) | A leader that could not write a snapshot kept leading, and an empty member was never refilled. |
