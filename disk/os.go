@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 )
 
@@ -90,6 +91,14 @@ type osFile struct {
 	*os.File
 	writable bool
 	misses   missCounts
+	// closing keeps Close from freeing the descriptor while saveAtOnce uses it.
+	closing sync.RWMutex
+}
+
+func (f *osFile) Close() error {
+	f.closing.Lock()
+	defer f.closing.Unlock()
+	return f.File.Close()
 }
 
 func openOS(path string, flags int) (File, error) {

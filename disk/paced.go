@@ -78,6 +78,16 @@ type pacedFile struct {
 	failed error
 }
 
+// Beneath implements [Layer].
+func (f *pacedFile) Beneath() File {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.fs.active() || f.failed != nil {
+		return nil
+	}
+	return f.File
+}
+
 func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
 	if !f.fs.active() {
 		return f.File.ReadAt(p, offset)

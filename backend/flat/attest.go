@@ -31,10 +31,7 @@ func (in *instance) Attest() error {
 				return err
 			}
 		}
-		if _, err := w.attested.WriteAt(syncguard.AppendStamp(nil, o.Instance, position{w.active.id, w.offset}.ordinal()), 0); err != nil {
-			return err
-		}
-		return w.attested.Sync()
+		return disk.Write{File: w.attested, Bytes: syncguard.AppendStamp(nil, o.Instance, position{w.active.id, w.offset}.ordinal())}.Save()
 	})
 }
 

@@ -82,10 +82,16 @@ func (in *instance) apply(batch backend.Batch) error {
 			return err
 		}
 	}
-	if err := in.writeFrame(next); err != nil {
+	synced, err := in.writeFrame(next, batch.SyncFollows)
+	if err != nil {
 		return err
 	}
 	w.unsynced, w.offset = w.active, end
+	if synced {
+		if err := in.noteSynced(); err != nil {
+			return err
+		}
+	}
 	if next != nil {
 		w.active, w.offset, w.synced = next, 0, 0
 	}
@@ -160,7 +166,8 @@ func (w *writer) finishFrame(next *segment) {
 }
 
 // writeFrame writes the finished frame, which is the last of its segment if next is set.
-func (in *instance) writeFrame(next *segment) error {
+// If it may, it syncs an ordinary frame in the same step.
+func (in *instance) writeFrame(next *segment, maySync bool) (synced bool, err error) {
 	w := &in.writer
 	needed := int64(w.offset) + int64(len(w.frame)) + headerBytes // with the marker
 	grows := needed > w.active.size.Load()
@@ -170,16 +177,19 @@ func (in *instance) writeFrame(next *segment) error {
 		end := min(needed+(-needed&(pageBytes-1)), w.active.size.Load())
 		padded = append(padded, make([]byte, end-int64(w.offset)-int64(len(padded)))...)
 	}
+	if maySync && !grows && next == nil {
+		return true, disk.Write{File: w.active.file, Bytes: padded, Offset: int64(w.offset)}.Save()
+	}
 	if err := in.writeActive(padded, int64(w.offset)); err != nil {
-		return err
+		return false, err
 	}
 	if grows && w.unsynced == nil && next == nil {
 		end := w.active.size.Load()
 		if zeros := disk.ZerosAhead(end, len(w.frame), in.segmentBytes/8); len(zeros) > 0 {
-			return unlessFull(in.writeActive(zeros, end))
+			return false, unlessFull(in.writeActive(zeros, end))
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // unlessFull forgives a full disk for refusing a write that the log can do without.
@@ -204,9 +214,14 @@ func (in *instance) sync() error {
 	if w.unsynced == nil {
 		return nil
 	}
-	if err := w.unsynced.file.Sync(); err != nil {
+	if err := (disk.Write{File: w.unsynced.file}).Save(); err != nil {
 		return err
 	}
+	return in.noteSynced()
+}
+
+func (in *instance) noteSynced() error {
+	w := &in.writer
 	w.unsynced, w.synced = nil, w.offset
 	return in.writeMarker()
 }

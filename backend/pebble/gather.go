@@ -32,15 +32,16 @@ func (f *file) gather(p []byte) {
 		room := gatherBytes - int(f.Offset%gatherBytes)
 		n := min(len(p), room)
 		if g.bytes, f.Offset, p = append(g.bytes, p[:n]...), f.Offset+int64(n), p[n:]; n == room {
-			f.writeGathered()
+			f.writeGathered(false)
 		}
 	}
 }
 
-func (f *file) writeGathered() {
+// writeGathered leaves it to the fuse to report a failure. If it may, it syncs a log in the same step, unless that grows.
+func (f *file) writeGathered(maySync bool) (synced bool) {
 	g := f.gathered
 	if g.memory == nil {
-		return
+		return false
 	}
 	offset := f.Offset - int64(len(g.bytes))
 	written, size := len(g.bytes), max(f.Size, f.grown)
@@ -49,7 +50,11 @@ func (f *file) writeGathered() {
 		// Pebble takes zeros for the end of a log, as it does those of its own preallocation.
 		g.bytes = append(g.bytes, zeros[:min(pageEnd(f.Offset), size)-f.Offset]...)
 	}
-	_, _ = f.WriteAt(g.bytes, offset) // a failure blows the fuse
+	if synced = maySync && f.isLog && f.Offset <= size; synced {
+		f.saveLog(g.bytes, offset)
+	} else {
+		_, _ = f.WriteAt(g.bytes, offset)
+	}
 	gatherBuffers.Put(g.memory)
 	if f.gathered = (gathered{}); f.isLog && f.Offset > size && !f.files.Scarce() {
 		if ahead := disk.ZerosAhead(f.Offset, written, f.files.logGrowthBytes); len(ahead) > 0 {
@@ -57,6 +62,12 @@ func (f *file) writeGathered() {
 			f.grown = f.Offset + int64(len(ahead))
 		}
 	}
+	return synced
+}
+
+// saveLog writes to a log, and syncs it.
+func (f *file) saveLog(b []byte, offset int64) {
+	f.files.Fuse.Change(disk.Write{File: f.Direct, Bytes: b, Offset: offset}.Save)
 }
 
 func pageEnd(offset int64) int64 { return offset + -offset&(disk.PageBytes-1) }

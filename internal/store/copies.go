@@ -152,9 +152,7 @@ type copier struct {
 	files  [2]disk.File
 	sizes  [2]int
 	buffer []byte
-	// jobs and done lead to and from the goroutine that saves copies beside the writer, once there is one.
-	jobs chan batchCopy
-	done chan error
+	beside sideBySide
 }
 
 // open makes the files, or empties them. All that they held must be synced in the authority, and counted in STORE.
@@ -168,6 +166,9 @@ func (c *copier) open() (err error) {
 			c.files[i], err = c.fs.Create(c.paths[i])
 		} else if err == nil {
 			err = cmp.Or(c.files[i].Truncate(0), c.files[i].Sync())
+		}
+		if err == nil && envDuration("X_ALLOC", 1) == 1 {
+			_ = c.files[i].Allocate(mostCopiedBytes)
 		}
 	}
 	if err == nil {
@@ -192,14 +193,23 @@ func (c *copier) takes(batch backend.Batch, limit int, roomIsShort bool) bool {
 	return bytes <= limit && (!roomIsShort || bytes <= c.sizes[batch.Sequence%2])
 }
 
-func (c *copier) save(content batchCopy) error {
+// prepare returns the write for a copy, which is valid until the next call.
+func (c *copier) prepare(content batchCopy) disk.Write {
 	turn := content.Sequence % 2
 	c.buffer = content.encode(c.buffer, c.authority)
-	if _, err := c.files[turn].WriteAt(c.buffer, 0); err != nil {
-		return err
+	return disk.Write{File: c.files[turn], Bytes: c.buffer}
+}
+
+// noteSize follows an attempt to save the copy that was last prepared.
+func (c *copier) noteSize(sequence uint64, err error) error {
+	if err == nil {
+		c.sizes[sequence%2] = max(c.sizes[sequence%2], len(c.buffer))
 	}
-	c.sizes[turn] = max(c.sizes[turn], len(c.buffer))
-	return c.files[turn].Sync()
+	return err
+}
+
+func (c *copier) save(content batchCopy) error {
+	return c.noteSize(content.Sequence, c.prepare(content).Save())
 }
 
 // stamp records that a batch has been synced, by the authority and by any way back that it names.
@@ -215,28 +225,17 @@ func (c *copier) saveBeside(content batchCopy, overlap bool, log func() error) e
 		}
 		return cmp.Or(log(), c.save(content))
 	}
-	if c.jobs == nil {
-		c.jobs, c.done = make(chan batchCopy, 1), make(chan error, 1)
-		go func(jobs <-chan batchCopy) {
-			for job := range jobs {
-				c.done <- c.save(job)
-			}
-		}(c.jobs)
-	}
-	c.jobs <- content
-	return cmp.Or(log(), <-c.done)
+	return c.noteSize(content.Sequence, c.beside.save(c.prepare(content), log))
 }
 
 func (c *copier) close() {
-	if c.jobs != nil {
-		close(c.jobs)
-	}
+	c.beside.close()
 	for _, f := range c.files {
 		if f != nil {
 			_ = f.Close() // each write was synced
 		}
 	}
-	*c = copier{fs: c.fs, paths: c.paths, authority: c.authority}
+	*c = copier{fs: c.fs, paths: c.paths, authority: c.authority, beside: c.beside}
 }
 
 // discard comes before a former authority is written as the mirror, whose sync number can fall below theirs.

@@ -125,23 +125,24 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 		defer i.pace(disk.PaceWrites)
 	}
 	i.synced.isMirror.Store(how == asMirror)
-	view := func(c allowance, pacing func() disk.Pacing) disk.FS {
+	view := func(c allowance, pacing func() disk.Pacing, offer *copyOffer) disk.FS {
 		fsys := s.drawingOn(i.reserve, i, func() allowance { return s.allowanceOf(i, c) })
 		if how == retrying {
 			fsys = retryingFS{fsys, s}
 		}
-		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.synced}
+		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.synced, offer}
 	}
+	offer, logPacing := newCopyOffer(), func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }
 	o := backend.Options{
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly || how == retrying,
-		FS:     view(logAllowance, func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }),
-		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }),
+		FS:     view(logAllowance, logPacing, offer),
+		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }, nil),
 		Scarce: func() bool { return s.Space().Pressure > scarcePressure },
 		Logger: s.log.With("backend", p.backend),
 
 		StoreFormat: func() int { return s.current().format() },
 	}
-	i.copier = copier{fs: o.FS, paths: p.copyPaths(s.options.Dir), authority: p.instance}
+	i.copier = copier{fs: view(logAllowance, logPacing, nil), paths: p.copyPaths(s.options.Dir), authority: p.instance, beside: sideBySide{offer: offer, patience: mostPatience}}
 	if err := i.recover(driver, p, o); err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
 	}

@@ -194,6 +194,9 @@ func (n *names) Rename(from, to string) error {
 	return err
 }
 
+// Beneath implements [disk.Layer].
+func (f *namedFile) Beneath() disk.File { return f.File }
+
 func (f *namedFile) Close() error {
 	n := f.names
 	n.mu.Lock()

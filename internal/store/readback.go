@@ -135,6 +135,7 @@ func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) 
 	for n := range batch.Updates {
 		i.unsyncedBytes += entryBytes(batch.Updates[n].Entries) + 32
 	}
+	batch.SyncFollows = witnessed && previews
 	if err := i.applyCompared(batch, previews); err != nil {
 		return err
 	}

@@ -51,6 +51,8 @@ func (s *syncedFiles) evict() (err error) {
 type uncachedFS struct {
 	disk.FS
 	synced *syncedFiles
+	// offer is nil in the views that are not for the log.
+	offer *copyOffer
 }
 
 func (u uncachedFS) Create(path string) (disk.File, error) { return u.wrap(u.FS.Create, path) }
@@ -61,13 +63,14 @@ func (u uncachedFS) wrap(open func(string) (disk.File, error), path string) (dis
 	if err != nil {
 		return nil, err
 	}
-	return &uncachedFile{File: f, path: path, among: u.synced}, nil
+	return &uncachedFile{File: f, path: path, among: u.synced, offer: u.offer}, nil
 }
 
 type uncachedFile struct {
 	disk.File
 	path  string
 	among *syncedFiles
+	offer *copyOffer
 	// synced says that the mirror has synced the file since it was last evicted.
 	synced atomic.Bool
 	// evicting keeps Close from overtaking an eviction.
@@ -81,8 +84,26 @@ func (f *uncachedFile) ReadAt(b []byte, offset int64) (int, error) {
 	return f.File.ReadAt(b, offset)
 }
 
-func (f *uncachedFile) Sync() error {
-	err := f.File.Sync()
+func (f *uncachedFile) Sync() error { return f.noteSync(f.File.Sync()) }
+
+// Save implements [disk.Saver].
+func (f *uncachedFile) Save(b []byte, offset int64) error {
+	w := disk.Write{File: f.File, Bytes: b, Offset: offset}
+	if f.offer == nil {
+		return f.noteSync(w.Save())
+	}
+	return f.noteSync(f.offer.saveLog(w))
+}
+
+// Beneath implements [disk.Layer].
+func (f *uncachedFile) Beneath() disk.File {
+	if f.among.isMirror.Load() {
+		return nil
+	}
+	return f.File
+}
+
+func (f *uncachedFile) noteSync(err error) error {
 	if err == nil && f.among.isMirror.Load() && !f.synced.Swap(true) {
 		f.among.add(f)
 	}

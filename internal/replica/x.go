@@ -1,0 +1,3 @@
+package replica
+import "os"
+var xOrder = os.Getenv("X_ORDER") != ""

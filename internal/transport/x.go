@@ -1,0 +1,3 @@
+package transport
+import "os"
+var xAck = os.Getenv("X_ACK") != ""
