@@ -53,7 +53,7 @@ With TLS, on one core and at the peak, the two were compared only on an overload
 The last row is a loss of 5%. Its cause is not traced; one goroutine now runs two shards' rounds in turn.
 
 ## What was tried, and left
-Branch `wip/kernel-timers` (74ee916c) has all of these but the last, switched by `$X`, and the script that timed them. Each is measured on top of the one reader, whose figures are above.
+These were built on branches that were not kept, so the commits named here are gone. Each is measured on top of the one reader, whose figures are above.
 
 | | result | why it is not in |
 |---|---|---|

@@ -37,7 +37,7 @@ A block trace at 20,000 a second showed 6.7 operations for a batch, where the fl
 Without a journal, ext4 writes a file's inode in each sync after its time stamp has changed, which is every 4 ms.
 
 ## Ways to sync two files
-Branch `wip/path-ways-to-sync` (dedbbbd7) makes a batch of 330 bytes durable every 1.2 ms. Cells are the medians of three runs. The kernel's workers are counted too, which no figure of `bench` does.
+Commit dedbbbd7 makes a batch of 330 bytes durable every 1.2 ms. Cells are the medians of three runs. The kernel's workers are counted too, which no figure of `bench` does.
 
 | | p50 on one core | CPU + workers | switches, whole machine | CPU + workers, six threads |
 |---|---|---|---|---|
@@ -97,7 +97,7 @@ That is about the processor time which the thread costs. The limit was first 250
 | flat on one core, with `RelaxTimers` | 3,711, 2,991, 3,231 | 2,575, 2,991, 3,023 |
 | p50 at 1,250/s with 500 disk operations a second, ms | 41, 42, 44 | 38, 39, 38 |
 
-The steps were timed alone in a noisier series, on branch `wip/path-one-thread` (e38d4d05), where variables switch them. These are the runs in which the machine's processors were not kept waiting, for flat.
+The steps were timed alone in a noisier series, at commit e38d4d05, where variables switch them. These are the runs in which the machine's processors were not kept waiting, for flat.
 
 | | CPU at 1,250/s | on one core | one writer on one core | kept |
 |---|---|---|---|---|

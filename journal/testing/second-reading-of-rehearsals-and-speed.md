@@ -38,3 +38,7 @@ The simulator has no probation, so only `TestALeaderOnProbationThatCannotCommitR
 
 A batch's copy is written out with `sync_file_range`, and relies on the flush of the log's `fdatasync`. The reader looked for a copy that needs metadata, and found none: a write counts as an overwrite only up to a length that this run has written and synced before, so never in blocks that were merely allocated.
 The write-out ends before that sync begins, and its error is reported. `switch-cuts` and the payments' stages ran on it, on the rig's disks, which drop whatever was not flushed. The rule rests on ext4 flushing for every `fdatasync`, which is its behaviour and no documented promise of the call.
+
+## The rig's stopping of a host
+
+Another reader, who did not write it, read the change to `standStill` in `test/promises/faults.go`. It is as strict: a disk is still copied only while every thread of its host is stopped, and the new wait only ends one that could never have ended.
