@@ -1,7 +1,7 @@
 # What is left of a rollout's p99
 
 **Decision.** The mirror yields the processor within a step, and deletes dead snapshots as fast as they come. The disk's budget, the comparing and the process-wide settings are left as they are.
-**Holds.** Yes. The aim of 1.25 is met at the median going forward, and missed going back.
+**Holds.** Yes. The aim of 1.25 is missed both ways in [the latest runs](#measured-again).
 **Code.** `yield` and `tidy` in `internal/store/pass.go`; the measurement is `bench/mainjob/tail.go`.
 
 ## The measurement
@@ -30,6 +30,19 @@ With three syncs in all against two, that state is itself at 1.2, which leaves t
 
 Copying beside snapshots was expected to be the next bottleneck, and is not: it has fewer slow writes than its share. Nor is comparing, going forward.
 Going back has no long calm copy to dilute its restarts, and that is its miss. A host that catches up reads cold files and syncs its backlog on the disk that all ten share. Nothing was built against that. It should first be measured with a disk for each host.
+
+## Measured again
+
+The same command, in format 2, on a quiet 32-core EPYC VM. The two commits ran in turn, three times. No write failed.
+
+| | p99 at rest, ms | forward, over rest | after the switch | back | forward, ms | back, ms |
+|---|---|---|---|---|---|---|
+| 7998b790 | 3.42, 3.34, 3.36 | 1.46, 1.37, 1.29 | 1.29, 1.27, 1.27 | 1.48, 1.43, 1.55 | 5.0, 4.6, 4.3 | 5.1, 4.8, 5.2 |
+| 7b81f891 | 2.55, 2.58, 2.55 | **1.48, 1.44, 1.49** | 1.44, 1.40, 1.46 | **1.60, 1.69, 1.71** | 3.8, 3.7, 3.8 | 4.1, 4.4, 4.4 |
+
+A rollout is a fifth quicker for a write going forward, and the ratio is worse, since the rest has gained more. That gain is probably the write path's: these hosts are too small for the changes to the rollout to matter.
+**What stands in the way is the state after the switch,** which is at 1.4 by itself, with its second log to sync. The steps forward add under 0.05 to it, and those back 0.16 to 0.29.
+Catching up still has a quarter of the slow writes forward, in a twentieth of all. Nothing was built against that, and format 1 was not measured again.
 
 ## Yielding within a step
 
