@@ -19,6 +19,14 @@ The stages were chosen by what had changed, so this is no whole run. Each ran on
 
 **Two runs of others did break promises.** `earlier-dead-hosts` with 50 hosts [broke 9](../dead-hosts-and-anchors.md), a limit of time. At 3ea7d86e with seed 2, `payments` emptied a host while a split founded a group on it. That group waited for `host accept`, so the fleet did not heal by itself (24 and 76). No answer was wrong. It is [a known issue](../../../docs/known-failures.md#traced-without-an-expected-failure).
 
+## After the last fix
+
+The author of [fleet-121](../../bugs/fleet/fleet-121-a-leaver-passed-for-the-applications-learner.md) ran eight stages at bfd1100c, each once, with seeds 90331 to 90333. None of 2.8 million answers was wrong, and nothing was lost.
+`rollout`, `payments`, `earlier-v1`, `earlier-v2`, `members-mixed`, `members-committed` and `replace-again` passed.
+
+**`earlier-dead-hosts` failed, now with 25 hosts too:** group 2 seemed to complete no write for 3.086 s while the fleet went back. The record shows that it acknowledged pipelined writes at least every 0.4 s of that time, and the judge does not count those.
+One of the two writers that it does count waited 4 s for a reply from the dead host 8, and the other spent a second dialling it. So the measure is wrong, as it was with 50 hosts. It is unchanged, and was not run again; a replacement needs a second reader.
+
 ## The simulator
 
 | commit | seeds | failures |
