@@ -3,13 +3,90 @@
 The main job on rented virtual machines of one core each. Their traffic goes through tunnels that use that core, their processors differ by up to a factor of two, and the hypervisor withholds from none to 70% of one.
 **So compare a figure only with others of its own run.** [`where.py`](../../test/scripts/fleet/where.py) makes the tables from samples that each machine takes every 2 s.
 
+## Full size
+
+**600 hosts with 4,000 groups, 3.0 TB stored and 150,000 writes a second rolled from the real v1 of 4e5f285d to 8ebf8610b, with six more hosts dead. Then a rack lost power, a zone went back and forward, and all lost power.
+Of 471 million answers none was wrong, and no key that was read back was missing. The run did not pass: 39 writes timed out outside the blackout, groups paused for over 2 s, and the commit had not finished when the budget ended.**
+
+It ran once, for 789 core-hours. [The record](../../docs/results/fleet.json), [the plot](../../docs/results/fleet.svg) and [all tables](600-hosts-tables.md) are made from the raw reports. [What was changed by hand](#how-the-run-went) is below.
+
+The limit is counted from what the median machine did with nothing else to do: it read 2,068 MB/s, wrote 1,452, hashed 1,527 and sent 102. V is a host's 2.75 GB of values.
+**The limit gives the whole core to the phase.** Under this load the floor leaves 40% of it idle, so no program could come nearer than about 2.5 times.
+The last five columns are percent of the hosts' cores, until 90% had finished. "Sending" is the tunnels and network interrupts, and "disk" is time that a core waited for it. The rest is the kernel's threads and the probes.
+
+| phase | s | limit | how it is counted | half | 90% | last | Afloat | sending | disk | stolen | idle |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| start | 1.4 | 0.01 | read the program, sync once | 0.5 | 0.7 | 1.4 | | | | | |
+| found | 19 | 0.01 | five round trips with a sync | 7 | 8 | 11 | 7 | 5 | 1 | 7 | 81 |
+| fill | 684 | 54 | 2 V through each host's network | 658 | 659 | 660 | 23 | 20 | 4 | 12 | 39 |
+| forward | 808 | 29 | five zones in turn: copy V, then read and hash both copies | 404 | 600 | 808 | 33 | 31 | 4 | 13 | 17 |
+| a zone back | 548 | 1.8 | read and hash V | 401 | 457 | 548 | 33 | 33 | 5 | 16 | 11 |
+| that zone forward | 493 | 1.8 | likewise | 165 | 229 | 493 | 34 | 32 | 5 | 16 | 10 |
+| commit, **unfinished** | over 377 | 1.8 | hash V | | | | 34 | 32 | 4 | 16 | 11 |
+| blackout, until a host has loaded | over 70 | 1.8 | read and hash V | 43 | 69 or more | not sampled | 46 | 24 | 5 | 14 | 8 |
+| read-back, by generators | 79 | 5.4 | V / 5 through each host's network | 60 | 76 | 79 | 26 | 37 | 1 | 18 | 21 |
+
+Generators were starved too, by turns, and a starved one reports its own delays. So the last four columns count only the seconds in which a generator had lost under 25% of its time for the last 10 s, which were about two thirds.
+
+| writes, ms | p50 | p99 | worst 10 s | longest pause | unstarved: p50 | p99 | worst 10 s | longest pause |
+|---|---|---|---|---|---|---|---|---|
+| the floor | 11.5 | 82 | 94 | 949 | 10.5 | 61 | 86 | 949 |
+| at rest on v1 | 20.5 | 1,966 | 2,425 | 5,473 | 16.9 | 135 | 156 | 1,243 |
+| forward | 21.5 | 393 | 3,867 | 7,513 | 19.5 | 108 | 168 | 2,201 |
+| at rest, mirrored | 30.2 | 1,409 | 1,802 | 5,496 | 24.1 | 115 | 127 | 1,047 |
+| 21 machines' power cut | 27.1 | 2,294 | 2,818 | 10,570 | 23.6 | 108 | 123 | 1,503 |
+| a zone back | 25.6 | 1,114 | 3,539 | 34,199 | 22.0 | 102 | 135 | 2,880 |
+| that zone forward | 25.6 | 184 | 606 | 3,273 | 23.0 | 106 | 172 | 3,109 |
+| commit | 27.1 | 803 | 4,981 | 7,312 | 24.1 | 108 | 262 | 1,915 |
+
+| | aim | measured | |
+|---|---|---|---|
+| wrong or lost | none | none | met |
+| failed writes | none | 39 | **missed** |
+| longest pause | 2 s, and 0.5 s with a fault | 3.1 s, and 1.5 s, even unstarved | **missed** |
+| p99 at rest | 1.5 times the floor's | 24 times; unstarved, 2.2 | **missed** |
+| a rollout's worst 10 s | twice the floor's p99 | 61 times; unstarved, 4.3, and 2.8 without the commit | **missed** |
+| forward | 10 min | 13 min 31 s; 90% were done after 10 min | **missed** |
+| all serve after the blackout | 30 s | 46 s after the last host's start; all had leaders after 37 s | **missed** |
+
+All 39 failures came within 5 s at one generator, which had lost 51 to 64% of its time for the 40 s before, and resent 29,000 packets. No other generator saw a pause of over 1.9 s then.
+The pauses of over 2 s at unstarved generators were five events. In each, a host of that cell was losing over 60% of its time.
+
+### Why the last were last
+
+- **Forward: the canary, and then slower machines.** All waited 192 s for host 1, of which 110 were its snapshots. It also held the directory, and its core was 4% idle at rest.
+  After that the median host took 55 s: 24 to load its state, 15 to compare, and 6 to copy and verify. The slowest tenth had lost 23% of their time to the hypervisor, and the faster half 7%.
+  The very last, host 550, was not starved. It began 161 s after its wave, since it had to wait for a starved host of its cell.
+- **Back: more work, and the canary again.** The median host spent 82 s on a paced reading before its switch, and 44 s loading. The canary was a slow machine that had just lost power, and took 269 s, as long as the other 119.
+- **Forward again: a fault.** A first wave has no wave before it in which to take snapshots, so those took 83 s. Hosts 66 and 271 then could not load their state within `--start-timeout`, so the driver put them back on v1 and halted.
+- **Commit: waiting.** Comparing took 45 s. The rehearsal then printed nothing for 140 s, and was waiting for two calls to hosts when I ended it. Run again with `--no-rehearsal`, the commit compared everything again, and after 3 min still waited for snapshots in one cell.
+- **Fill: waiting.** The load is a closed loop, so the slowest cell paces all, and hosts were 39% idle. Nine times a generator gave up because one write had not got through in 5 min. The two errors that I read named overload. That was the admission of 4e5f285d.
+- **Found: waiting** for host 1.
+
+### What stands in the way
+
+1. **The core is full.** At rest Afloat takes 29 to 32% of it where the floor takes 8, and the tunnels and the hypervisor take half. Disks are not the limit: cores wait 5% of their time for them.
+2. **Loading state,** at 121 MB/s from a disk that reads 2,000, with the core 7% idle. That is the longest step of a rollout, and nearly all of a blackout.
+3. **The driver makes an unwell host its canary,** and the whole fleet waits for that one. It did so in three of the five rollouts here that had a canary.
+4. **Work that is paced by a noisy machine:** the way back reads at 36 MB/s, and on thirty hosts the reading before a mirror is deleted took 160 s of the commit's 234.
+5. **A starved host in a cell still pauses its groups** for 2 to 3 s. Whether it led them was not traced.
+
+### How the run went
+
+- **Only 500 machines could be had.** All were loaded with the floor, and the 22 with the least idle time were left out, as were three generators. 310 had one core and one host. 145 had two cores and two hosts, and the second one's power cuts were only kills and reboots.
+  Nineteen generators carried the load. The floor's figures lack a twentieth, whose p99 was 1.7 s. The driver had `--limit 200 --patience 3m`.
+- **`afloat repair` gave all of each dead host's replicas to one other host,** which then had 66 or 67 and would have run out of memory. So I began the fill again, after six of the machines that were left out had joined as spares and `afloat rebalance` had run.
+- **Seven generators lost their record of the large values** when their fill gave up. So 63% of those were read back, all after the blackout.
+- **I stopped the load for 2 min** so that the last hosts could go forward again, and the commit's first 8 s had none either. The keys of the load until then were read back there, before the blackout. Those of the second load were read back after it.
+- **The blackout came before the commit,** at protocol level 1, where dead hosts hold up recovery. So the six were started with the rest. **A blackout with dead machines is therefore untested at this size.** Requests may fail in a blackout, and 4.9 million did.
+- No budget was left to raise the load until the fleet fell behind.
+
 ## Thirty hosts
 
 They began on the real v1 of 4e5f285d with 148 GB stored, and rolled to cdad8745 under 7,500 writes a second. Of 15.8 million answers none was wrong, every key was read back, and no request failed outside the blackout.
 One machine had two cores and two hosts. Two machines of an [earlier attempt](#the-attempt-before-it) were left out for being starved.
 
-The limit is counted from what the median machine did with nothing else to do: it read 2,089 MB/s, wrote 1,676, hashed 1,518 and sent 80. V is a host's 2.75 GB of values.
-The last five columns are percent of the hosts' cores, until 90% had finished. "Sending" is the tunnels and network interrupts, and "disk" is time that a core waited for it. The rest is the kernel's threads and the probes.
+The median machine read 2,089 MB/s, wrote 1,676, hashed 1,518 and sent 80. The columns are as above.
 
 | phase | s | limit | how it is counted | half | 90% | last | Afloat | sending | disk | stolen | idle |
 |---|---|---|---|---|---|---|---|---|---|---|---|

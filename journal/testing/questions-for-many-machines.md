@@ -1,6 +1,6 @@
 # Two questions for real machines
 
-Neither has been run on this code. The scripts are in `test/scripts/fleet`, and [the earlier run](full-size.md) says what went wrong then.
+Both [have now been run](../results/where-the-time-goes.md), for 36 and 789 core-hours. The scripts are in `test/scripts/fleet`, and [the earlier run](full-size.md) says what went wrong then.
 
 ## First: what is a rollout's p99 beside the floor's, when each host has a disk and a core of its own?
 
