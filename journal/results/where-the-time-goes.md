@@ -60,14 +60,14 @@ The pauses of over 2 s at unstarved generators were five events. In each, a host
 - **Back: more work, and the canary again.** The median host spent 82 s on a paced reading before its switch, and 44 s loading. The canary was a slow machine that had just lost power, and took 269 s, as long as the other 119.
 - **Forward again: a fault.** A first wave has no wave before it in which to take snapshots, so those took 83 s. Hosts 66 and 271 then could not load their state within `--start-timeout`, so the driver put them back on v1 and halted.
 - **Commit: waiting.** Comparing took 45 s. The rehearsal then printed nothing for 140 s, and was waiting for two calls to hosts when I ended it. Run again with `--no-rehearsal`, the commit compared everything again, and after 3 min still waited for snapshots in one cell.
-- **Fill: waiting.** The load is a closed loop, so the slowest cell paces all, and hosts were 39% idle. Nine times a generator gave up because one write had not got through in 5 min. The two errors that I read named overload. That was the admission of 4e5f285d.
+- **Fill: waiting.** The load is a closed loop, so the slowest cell paces all, and hosts were 39% idle. Nine times a generator gave up because one write had not got through in 5 min. Each time the host, of 4e5f285d, had said that it was overloaded.
 - **Found: waiting** for host 1.
 
 ### What stands in the way
 
 1. **The core is full.** At rest Afloat takes 29 to 32% of it where the floor takes 8, and the tunnels and the hypervisor take half. Disks are not the limit: cores wait 5% of their time for them.
 2. **Loading state,** at 121 MB/s from a disk that reads 2,000, with the core 7% idle. That is the longest step of a rollout, and nearly all of a blackout.
-3. **The driver makes an unwell host its canary,** and the whole fleet waits for that one. It did so in three of the five rollouts here that had a canary.
+3. **The canary is often a slow machine,** and the whole fleet waits for it. In three of the five rollouts here that had one, the driver took a slow host in place of the one in its plan. It seems to take first a host that is behind.
 4. **Work that is paced by a noisy machine:** the way back reads at 36 MB/s, and on thirty hosts the reading before a mirror is deleted took 160 s of the commit's 234.
 5. **A starved host in a cell still pauses its groups** for 2 to 3 s. Whether it led them was not traced.
 
