@@ -107,7 +107,7 @@ def unstarved(run, load):
 def stalls_of(machine):
     """Returns when each of a machine's stalls began, what stalled, and for how many ms."""
     file = machine / "stalls"
-    return [(float(at), what, int(ms)) for at, what, ms in map(str.split, file.read_text().splitlines())] if file.exists() else []
+    return sorted((float(at), what, int(ms)) for at, what, ms in map(str.split, file.read_text().splitlines())) if file.exists() else []
 
 
 def long_pauses(results, operator, phases):
@@ -124,7 +124,7 @@ def long_pauses(results, operator, phases):
         pause, generator, median, own = max(seen)
         longest = {}
         for place, stalls in [("", own), *((f" on {host}", hosts.get(host, [])) for host in cell)]:
-            for at, what, ms in stalls:
+            for at, what, ms in stalls[bisect.bisect(stalls, (second - pause / 1000 - WINDOW,)):bisect.bisect(stalls, (second + 1,))]:
                 if at < second + 1 and at + ms / 1000 > second - pause / 1000:
                     longest[what] = max(longest.get(what, (0, "")), (ms, place))
         stalls = ", ".join(f"{what} {ms}{place}" for what, (ms, place) in sorted(longest.items()))
