@@ -3,7 +3,7 @@
 **480 hosts with 3,200 groups of five, 2.0 TB stored and 120,000 writes a second rolled forward, took a zone back and forward again, and committed. Meanwhile 24 machines lost power, and six were lost for good.
 Of 360 million answers none was wrong, no request failed, and every key was read back.**
 
-It was run once, at de075b95. Its record is `docs/results/fleet.json` in commit 7998b790, [a later run](where-the-time-goes.md) was larger, and [the journal](../testing/full-size.md) has the rehearsal and what went wrong on the way.
+It was run once, at de075b95. [fleet.json](../../docs/results/fleet.json) is the record, and [the journal](../testing/full-size.md) has the rehearsal and what went wrong on the way.
 
 Afloat is meant for 600 hosts of 5 GB. No more than 500 machines could be had, so this is four fifths of that fleet, with the full load on each host. Each stored 4.2 GB, not 5, when the rollout began, and 2.8 GB after it.
 
