@@ -42,7 +42,7 @@ The state machine knows of it in one place: an id's hash leaves it out, or a ret
 
 ## The cost for those who use none of this
 
-`bench_run` of `bench/kit -accounts 200000`, 7998b790 against itself with these changes alone, in turn. The sandbox was short of cores, and the spread hides anything under about a fifth.
+Timings of `bench/kit -accounts 200000`, 7998b790 against itself with these changes alone, in turn. The sandbox was short of cores, and the spread hides anything under about a fifth.
 
 | µs of CPU for a transfer | before | after |
 |---|---|---|

@@ -40,7 +40,7 @@ On five real processes and four cores, in single runs of `test/promises`:
 | `overload`, `overload-1500` | not run | passed, with no election. An earlier run of both, beside a compiler, was undecided for stalls of the machine |
 
 ## The peak, and latency at rest
-`bench_run` on 32 cores, alternately, with only the admission changed from 7998b790. Runs last 3 s.
+Timed on 32 quiet cores, alternately, with only the admission changed from 7998b790. Runs last 3 s.
 
 | | 7998b790 | now |
 |---|---|---|
