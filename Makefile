@@ -242,7 +242,7 @@ mutants: ## plant known bugs one at a time, and see each one caught
 	$(MAKE) -C test/mutants
 
 LIMIT ?= 8m
-known-failures: ## the tests of open bugs, which docs/known-failures.md lists; each is expected to fail. ONLY picks some by name, and all end after LIMIT
+known-failures: ## the tests of open bugs, which docs/reference/known-issues.md lists; each is expected to fail. ONLY picks some by name, and all end after LIMIT
 	AFLOAT_NEAR_LIMITS= $(GO) run -C internal/tools ./knownfailures -run '$(ONLY)' -limit $(LIMIT)
 
 SEED ?= 1

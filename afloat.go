@@ -14,7 +14,7 @@
 // A write that returns no error was synced by a majority, and takes effect once.
 // Every group is linearizable, and no guarantee rests on a clock. A host that
 // comes back with an old or empty disk catches up before it votes or answers.
-// The known issues in docs/known-failures.md are the cases in which these are still broken. Most
+// The known issues in docs/reference/known-issues.md are the cases in which these are still broken. Most
 // concern an old disk on a machine that has rebooted, and [Config.AnchorDir] closes those.
 //
 // # Errors

@@ -9,7 +9,7 @@ import (
 )
 
 // V2 is the current release: dialects v1 and v2, and protocol levels up to 3.
-// docs/formats.md says what each level brings. The build tag afloat_v1 leaves it out.
+// docs/internals/formats/README.md says what each level brings. The build tag afloat_v1 leaves it out.
 func V2(backends ...backend.Driver) Release {
 	return Release{Name: "v2", Level: 3, Dialects: []Dialect{v1.Dialect(), v2.Dialect()}, Backends: backends}
 }

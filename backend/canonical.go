@@ -15,7 +15,7 @@ import (
 )
 
 // This file is the canonical form of a whole backend as one stream, which is
-// also the backup format. It is frozen: see docs/formats/canonical.md.
+// also the backup format. It is frozen: see docs/internals/formats/canonical.md.
 
 const (
 	streamMagic = "AFLOATC1"

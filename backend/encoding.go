@@ -9,7 +9,7 @@ import (
 )
 
 // This file is the one byte encoding of the canonical form. It is frozen: see
-// docs/formats/canonical.md. Every number is an unsigned varint.
+// docs/internals/formats/canonical.md. Every number is an unsigned varint.
 
 // AppendLevel appends l's canonical bytes.
 func AppendLevel(b []byte, l Level) []byte {

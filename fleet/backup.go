@@ -341,7 +341,7 @@ func (b *backupRun) agreeingHosts(ctx context.Context, p Placement) ([]afloat.Ho
 		}
 		break
 	}
-	return nil, errors.Join(fmt.Errorf("group %d: %w, and none is known to be right; see docs/comparing.md, and meanwhile save its hosts with `afloat storage backup`",
+	return nil, errors.Join(fmt.Errorf("group %d: %w, and none is known to be right; see docs/operating/comparing.md, and meanwhile save its hosts with `afloat storage backup`",
 		p.Group, ErrDiffers), failure)
 }
 

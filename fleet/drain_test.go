@@ -8,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// These are the steps of docs/rollout.md. They have no `host undrain`.
+// These are the steps of docs/operating/rollout.md. They have no `host undrain`.
 func TestAnUpgradeByHandLeavesNoHostDrained(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

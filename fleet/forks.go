@@ -59,5 +59,5 @@ func (s *survey) checkNotForked() error {
 		}
 	}
 	return fmt.Errorf("two sets of voters run %s, and no replica of those is moved meanwhile. The set on %s is not the directory's: "+
-		"if those were restored from old copies of their disks, stop them, and see docs/host-backups.md", listed("group", groups), listed("host", sortedKeys(strays)))
+		"if those were restored from old copies of their disks, stop them, and see docs/operating/host-backups.md", listed("group", groups), listed("host", sortedKeys(strays)))
 }

@@ -184,7 +184,7 @@ func (r *Recovery) checkNewest(ranked []*candidate, best *candidate) error {
 	case best != nil && dir.compareLogs(newest, best) <= 0:
 	case newest.status.Recovery == status.GivenUp:
 		return fmt.Errorf("%w: host %d has the newest log of %s, but an earlier recovery gave that replica up, and its build cannot recover from such a one. "+
-			"Restart it on this build, or see \"When a group has no quorum\" in docs/recovery.md. If you would give up its writes, stop the host and name it with --dead",
+			"Restart it on this build, or see \"When a group has no quorum\" in docs/operating/recovery.md. If you would give up its writes, stop the host and name it with --dead",
 			ErrRefused, newest.host, name)
 	default:
 		return fmt.Errorf("%w: host %d has the newest log of %s, but its replica has stopped (%s). Restart that host. "+

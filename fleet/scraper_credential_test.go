@@ -15,13 +15,13 @@ import (
 	v1 "github.com/afloat-raft/afloat/internal/wire/v1"
 )
 
-// docs/monitoring.md once told operators to give a host's certificate to the agent that scrapes metrics, because the
+// docs/operating/monitoring.md once told operators to give a host's certificate to the agent that scrapes metrics, because the
 // operator's "can change the fleet". With the certificate of a host that is not even a member, that agent writes to a
 // group. The test passes if that advice is withdrawn, or if the write is refused.
 func TestTheCertificateThatIsAdvisedForScrapersCannotWrite(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		page, err := os.ReadFile("../docs/monitoring.md")
+		page, err := os.ReadFile("../docs/operating/monitoring.md")
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -2,7 +2,7 @@
 //
 // A [Raft] has the methods of that library's *raft.Raft, and takes and returns its types. It is one Afloat host with one group.
 // The program keeps its FSM, its SnapshotStore and its StreamLayer. Afloat replaces the log store, the stable store and the
-// protocol on the wire, so all servers of a cluster move together. docs/hashicorp.md has the steps, and lists every difference.
+// protocol on the wire, so all servers of a cluster move together. docs/building/from-hashicorp.md has the steps, and lists every difference.
 package hashicorp
 
 import (

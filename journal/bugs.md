@@ -1,6 +1,6 @@
 # Bugs
 
-Worst first. Each file says how the bug showed, its cause, the fix, the test and the cost. [The known failures](../docs/known-failures.md) list all that is open,
+Worst first. Each file says how the bug showed, its cause, the fix, the test and the cost. [The known failures](../docs/reference/known-issues.md) list all that is open,
 and what is left of those that are mended in part. The cost of all the fixes in speed is [measured together](results/cost-of-the-fixes.md).
 
 | bug | what happened | state | cost |

@@ -13,7 +13,7 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// gate says what the holders of clients' and consumers' certificates may do. docs/SECURITY.md has the rules.
+// gate says what the holders of clients' and consumers' certificates may do. docs/operating/security.md has the rules.
 type gate struct {
 	// groups is nil until the host has started.
 	groups atomic.Pointer[route.Client]

@@ -1,5 +1,5 @@
 // Package kit builds a sharded, durable service on Afloat from its rules alone. It brings the storage, idempotency keys,
-// time, timers, messages between groups, feeds, routing and backups. docs/kit.md is the tutorial, and examples/payments a whole program.
+// time, timers, messages between groups, feeds, routing and backups. docs/building/kit.md is the tutorial, and examples/payments a whole program.
 //
 // # Keys
 //

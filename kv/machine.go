@@ -3,7 +3,7 @@
 //
 // [Kind] is the state machine, and [Server] serves one host's replicas. [Client] is a Go client that follows
 // leaders and retries a write without ever running it twice. [Door] does that on behalf of stock Redis
-// clients, and serves them every key. docs/kv.md describes the protocol.
+// clients, and serves them every key. docs/reference/redis.md describes the protocol.
 //
 // It assumes that every server is given the same groups in the same order: see [Topology].
 package kv

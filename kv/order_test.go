@@ -89,7 +89,7 @@ func TestATransactionFailsWholeAndRunsNothing(t *testing.T) {
 	s.terminal(1).send("GET b").expect("$-1")
 }
 
-// docs/kv.md says: "Once a command fails, the later ones for its slot are not run." A client that relies on
+// docs/reference/redis.md says: "Once a command fails, the later ones for its slot are not run." A client that relies on
 // that moves a value with one pipeline. So the DEL must be held back.
 func TestAPipelineStopsAtEveryFailure(t *testing.T) {
 	t.Parallel()

@@ -1,4 +1,4 @@
-// Package rehearsal tries an application's next level on live traffic, while a rollout can still go back. docs/rehearsal.md is the manual.
+// Package rehearsal tries an application's next level on live traffic, while a rollout can still go back. docs/operating/comparing.md is the manual.
 //
 // Followers fork the states of some busy groups into processes of their own, and run the live log through each fork twice: at the live level,
 // and at the next. Only a [Report] leaves those processes. A fleet does all this by fleet.Client.Rehearse, and before a commit.

@@ -256,7 +256,7 @@ func TestAGroupFoundedWithASnapshotGivesItToEveryHostNowAndLater(t *testing.T) {
 	}
 }
 
-// These are the steps of docs/upgrading-your-application.md, in a group that takes no write after its level has risen.
+// These are the steps of docs/building/shipping-an-upgrade.md, in a group that takes no write after its level has risen.
 func TestAMachineOnDiskLearnsOfALevelBeforeItsOldCodeIsDeleted(t *testing.T) {
 	t.Parallel()
 	files := shelf(t.TempDir())
@@ -313,7 +313,7 @@ func TestTheLastCopyOfTheStateIsNotDeleted(t *testing.T) {
 	if aside := files.setAside(3, 1); len(aside) > 0 {
 		t.Errorf("files of the right history were set aside as %v", aside)
 	}
-	files.replace(t, c, 1, files.read(t, 3, 1)) // as docs/faq.md advises
+	files.replace(t, c, 1, files.read(t, 3, 1)) // as docs/operating/troubleshooting.md advises
 	mustAgree(t, c, "map[a:5]", 1, 2, 3)
 }
 

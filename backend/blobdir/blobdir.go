@@ -4,7 +4,7 @@
 // before the file is renamed to count it, so a counted chunk is never torn: one
 // that fails its checksum is damaged. A start reads only the list of names. A
 // file that counts no chunks is being created or deleted, and is garbage after
-// a crash. The bytes are described in docs/formats/flat.md.
+// a crash. The bytes are described in docs/internals/formats/flat.md.
 package blobdir
 
 import (

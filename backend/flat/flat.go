@@ -7,7 +7,7 @@
 //
 // The package has no goroutine, clock or randomness: the same calls cause the
 // same I/O. It assumes of the disk only what package disk says. The bytes and
-// the recovery argument are in docs/formats/flat.md.
+// the recovery argument are in docs/internals/formats/flat.md.
 package flat
 
 import (

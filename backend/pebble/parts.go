@@ -11,7 +11,7 @@ import (
 
 // One checksum of the log covers up to 32 KiB of a batch, and nothing behind damage shows where a change begins. So each update
 // of a batch with several is a part, which ends with a record that only the log keeps. A salvage keeps the parts that are sound.
-// That record begins with the instance's id, which no entry's author knows, so no entry can pass for one. Its bytes are in docs/formats/pebble.md.
+// That record begins with the instance's id, which no entry's author knows, so no entry can pass for one. Its bytes are in docs/internals/formats/pebble.md.
 const (
 	// partTagBytes are the record's kind and length, and that id. The commit's number, the part's length and a checksum follow.
 	partTagBytes = 2 + 8

@@ -10,7 +10,7 @@
 //
 // SYNCED is written after each sync, but is not itself synced until the close or [Folder.Attest].
 // It is therefore never ahead of the truth, exact unless power was lost, and
-// costs no wait for the disk. The bytes are described in docs/formats/pebble.md.
+// costs no wait for the disk. The bytes are described in docs/internals/formats/pebble.md.
 package syncguard
 
 import (

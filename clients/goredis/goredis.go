@@ -3,7 +3,7 @@
 //	rdb := goredis.Wrap(redis.NewClient(options)) // or redis.NewClusterClient
 //
 // go-redis encodes a command anew for each attempt, on whatever path it retries. The wrapper lets that succeed once,
-// and writes the command's name with the mark by which a door knows a first attempt. See docs/clients.md.
+// and writes the command's name with the mark by which a door knows a first attempt. See docs/reference/redis.md.
 package goredis
 
 import (

@@ -48,7 +48,7 @@ restart or fail. It keeps nothing on disk. If the cluster has certificates, it
 shows the hosts the one in the folder "client".
 
 It refuses, with UNSAFE, a write that its client might send twice. Wrap a library
-as docs/clients.md shows, and give redis-cli "--user no-resend -a PASSWORD".
+as docs/reference/redis.md shows, and give redis-cli "--user no-resend -a PASSWORD".
 
 On SIGHUP it starts its program afresh, which reads the flags' files again, and
 hands that its port and its unencrypted connections. TLS connections stay with

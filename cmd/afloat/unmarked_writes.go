@@ -53,7 +53,7 @@ func startsDoors(cmd *cobra.Command) *cobra.Command {
 }
 
 const strictDoorsWarning = "warning: unlike those of 4e5f285d, this build's doors refuse with UNSAFE the writes of Redis clients that are not wrapped. " +
-	"A door inside a host changes with it, and any other when it is upgraded. Wrap the clients first (docs/clients.md), " +
+	"A door inside a host changes with it, and any other when it is upgraded. Wrap the clients first (docs/reference/redis.md), " +
 	"or set " + local.UnmarkedWritesEnv + "=allow for hosts and doors; `afloat status` then lists those that are left."
 
 // printUnmarkedWriters adds its lines to the summary of a status.
@@ -62,7 +62,7 @@ func printUnmarkedWriters(w io.Writer, clients []fleet.UnsafeClient) {
 	if len(clients) == 0 {
 		return
 	}
-	fmt.Fprintln(w, "Unmarked\tthese clients' writes get UNSAFE, or would without --unmarked-writes allow; see docs/clients.md")
+	fmt.Fprintln(w, "Unmarked\tthese clients' writes get UNSAFE, or would without --unmarked-writes allow; see docs/reference/redis.md")
 	for _, c := range clients[:min(len(clients), shown)] {
 		fmt.Fprintf(w, "\t    %s with %s, last %v ago\n", c.Machine, cmp.Or(c.Library, "redis-cli or a library that gives no name"), max(0, time.Since(c.Last).Round(time.Second)))
 	}

@@ -17,7 +17,7 @@ import (
 // The books stay on the hosts, with transfers that the backups lack. A host that believed
 // its book would keep those, and skip as many of the later ones.
 func TestRestoreLedgerFromBackups(t *testing.T) {
-	const page = "../../docs/host-backups.md"
+	const page = "../../docs/operating/host-backups.md"
 	c, backups := startCluster(t, 3), t.TempDir()
 	client, err := fleet.NewClient(c.Cluster, fleet.ClientOptions{})
 	check(t, err)

@@ -23,7 +23,7 @@ import (
 // The first cut that is restored is from the midst of payments and a split. The old fleet still runs when the standby is promoted.
 func TestAStandbyFollowsThePageAndTheMoneyAddsUp(t *testing.T) {
 	testenv.NeedsRealClock(t)
-	const page = "../../docs/archive.md"
+	const page = "../../docs/operating/archive.md"
 	live, drill, standby := newCluster(t, 3, 4, 3), newCluster(t, 1, 4, 1), newCluster(t, 1, 4, 1)
 	tool := live.buildTool()
 	for _, c := range []*cluster{live, drill, standby} {

@@ -1,4 +1,4 @@
-// Package archive keeps the backups of a fleet in a folder, and checks them. docs/formats/backup.md gives the format.
+// Package archive keeps the backups of a fleet in a folder, and checks them. docs/internals/formats/backup.md gives the format.
 //
 // Each backup is a folder of its own, which gets its name only once all of it is durable. A backup that has its name is never changed or deleted.
 package archive

@@ -153,7 +153,7 @@ func TestTheMetricsFollowWhatHappens(t *testing.T) {
 const (
 	alertsFile    = "../../deploy/alerts.yml"
 	dashboardFile = "../../deploy/dashboard.json"
-	guideFile     = "../../docs/monitoring.md"
+	guideFile     = "../../docs/operating/monitoring.md"
 )
 
 func read(t *testing.T, file string) string {

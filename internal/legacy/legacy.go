@@ -1,7 +1,7 @@
 // Package legacy reads the two storage formats that came before the current one: those of the builds a6566c3 and 65a2d14.
 //
 // A store in such a format is only recognised, so that a start can name it. Its export is converted as it is imported.
-// docs/formats/earlier.md lists the differences.
+// docs/internals/formats/earlier.md lists the differences.
 package legacy
 
 import (

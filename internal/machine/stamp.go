@@ -53,7 +53,7 @@ const tentativeBit = 1 << 63
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Encode follows docs/formats/store.md.
+// Encode follows docs/internals/formats/store.md.
 func (s Stamp) Encode() (encoded statemachine.Stamp) {
 	b := encoded[:0]
 	if s.Tentative {

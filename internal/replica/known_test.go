@@ -4,7 +4,7 @@ package replica
 
 import "testing"
 
-// Some cases of these tests fail, and docs/known-failures.md says why.
+// Some cases of these tests fail, and docs/reference/known-issues.md says why.
 
 func TestOverloadOfFiveHostsCausesNoElectionAndFinishesWhatItAdmits(t *testing.T) {
 	overloadFiveHosts(t, nil)

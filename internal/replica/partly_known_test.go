@@ -31,7 +31,7 @@ func TestOverloadOfFiveHostsIsOrderlyUnlessOneWriteTakesMuchOfATimeout(t *testin
 func skipCases(t testing.TB, parts []string) {
 	for _, part := range parts {
 		if strings.Contains(t.Name(), strings.ReplaceAll(part, " ", "_")) {
-			t.Skip("it is expected to fail: see docs/known-failures.md")
+			t.Skip("it is expected to fail: see docs/reference/known-issues.md")
 		}
 	}
 }

@@ -108,7 +108,7 @@ func (s *Store) writeAside(fsys disk.FS, path string, write func(io.Writer) erro
 }
 
 // writeRemains writes a stopped replica's state, and each chunk and entry that can be read.
-// That is no backup, since a replica with gaps must never run. See docs/formats/store.md.
+// That is no backup, since a replica with gaps must never run. See docs/internals/formats/store.md.
 func (s *Store) writeRemains(w io.Writer, g backend.GroupID) error {
 	s.mu.Lock()
 	held := s.ledger.extentOf(g)

@@ -23,7 +23,7 @@ import (
 // So the writer syncs a copy beside the log, and a write waits for one sync. A large batch is cheaper to stamp, in the same place.
 // Two files take turns, so that a torn copy leaves the one before. Each also shows that all earlier batches were synced, which is how
 // wider damage is noticed. They serve the way back too, and lie beside the authority's folder so that they outlast its loss.
-// test/spec/switch.pml is a model, and docs/formats/store.md has the bytes.
+// test/spec/switch.pml is a model, and docs/internals/formats/store.md has the bytes.
 
 const (
 	copyMagic = "AFLOATQ1"

@@ -32,7 +32,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // record is the content of STORE, which alone says what the folder's files mean.
-// Its bytes are frozen: see docs/formats/store.md. A record that the store has
+// Its bytes are frozen: see docs/internals/formats/store.md. A record that the store has
 // published is never changed: amend makes the next one.
 type record struct {
 	cluster string

@@ -4,7 +4,7 @@
 // It does no I/O, and assumes a stream that keeps bytes in order. It guarantees
 // that damaged or hostile bytes give an error: never a panic, and never an
 // allocation sized by a length that was not checked. The bytes are described in
-// docs/formats/wire.md.
+// docs/internals/formats/wire.md.
 package wire
 
 import (

@@ -2,7 +2,7 @@
 
 Decision: a door's process holds the client port. It peeks at each connection, and passes the Go client's to the host as descriptors. The host and the supervisor find the door by calling a Unix socket.
 Holds: yes.
-Code: `internal/cli/clientport`, `internal/cli/handoff`, `cmd/afloat/door.go` and `door_supervised.go`. The manual is [docs/door.md](../../docs/door.md).
+Code: `internal/cli/clientport`, `internal/cli/handoff`, `cmd/afloat/door.go` and `door_supervised.go`. The manual is [docs/door.md](../../docs/reference/redis.md).
 
 ## The problem
 

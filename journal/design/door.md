@@ -2,7 +2,7 @@
 
 Decision: one piece of code holds stock clients' connections, serves every key through a `kv.Client`, and never redirects. The code that steered each library round redirects and stops is deleted.
 Holds: yes. It replaces [stock-clients.md](stock-clients.md). [door-processes.md](door-processes.md) is about where it runs, and has the runs beside real Redis.
-Code: `kv/door*.go`, and `kv/internal/front`, which holds connections for the door and for a host's own server alike. The manual is [docs/kv.md](../../docs/kv.md).
+Code: `kv/door*.go`, and `kv/internal/front`, which holds connections for the door and for a host's own server alike. The manual is [docs/kv.md](../../docs/reference/redis.md).
 
 ## The problem
 

@@ -4,7 +4,7 @@ The problem: a copy should use most of a disk of unknown speed, perhaps shared, 
 
 "Model" figures are from `go test -v -run 'Budget|Floor' ./disk`, on a virtual clock. The others are from `BenchmarkMigration` in
 `internal/store`, one run each, on a shared 32-core Xeon VM at a load average of 25 to 80, so small differences mean nothing. Its
-*quota* and *queue* disks are 100 MiB/s models; see [docs/storage.md](../../docs/storage.md).
+*quota* and *queue* disks are 100 MiB/s models; see [docs/storage.md](../../docs/operating/disks.md).
 
 ## The signal
 

@@ -47,7 +47,7 @@ The next thing to try is a window for each peer, sized by that peer's acknowledg
 
 ## What is not mended
 A leader whose own links or processor are slow looks exactly like overload: bytes arrive, and nobody is ahead of it. To tell them apart, two followers would have to measure the path between them, under that load.
-Handing over on trial would make overload cause elections. [That measurement came later](../bugs/check/check-6-a-leader-on-a-slow-link.md), for links that carry little. [The known failures](../../docs/known-failures.md) have the tests.
+Handing over on trial would make overload cause elections. [That measurement came later](../bugs/check/check-6-a-leader-on-a-slow-link.md), for links that carry little. [The known failures](../../docs/reference/known-issues.md) have the tests.
 
 ## Is it simpler?
 In the core, yes. In all, hardly: the rules of complaint went, and [the windows](windows.md) brought as much as they took away.

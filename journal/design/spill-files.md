@@ -2,7 +2,7 @@
 
 **Decision.** In a store of format 2, the entries of a batch of 256 KiB or more go to a spill file, and Pebble gets pointers. Runs of several entries begin with that format too, and no longer wait for protocol level 3.
 **Holds.** Yes.
-**Code.** `backend/pebble/spill.go` and `spill_sweep.go`. [The format](../../docs/formats/pebble.md#spill-files) is in the manual.
+**Code.** `backend/pebble/spill.go` and `spill_sweep.go`. [The format](../../docs/internals/formats/pebble.md#spill-files) is in the manual.
 
 ## The roofline
 

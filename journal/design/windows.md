@@ -29,5 +29,5 @@ The least shared window was first 256 KiB, which a link of 50 KB a second takes 
 
 ## Result
 At three times the capacity, nine tenths of it is done and reads are served, with no election and no unknown outcome, whether the disks, the links, the processor or the state machines are the limit.
-That holds for three hosts and one shard, on links that [lose nothing](judging-the-path.md#real-links-drop-packets), with 1 to 100 groups and writes of 4 to 256 KiB. An attack found 18 faults beyond that. [The known failures](../../docs/known-failures.md) have those that are left.
+That holds for three hosts and one shard, on links that [lose nothing](judging-the-path.md#real-links-drop-packets), with 1 to 100 groups and writes of 4 to 256 KiB. An attack found 18 faults beyond that. [The known failures](../../docs/reference/known-issues.md) have those that are left.
 Most have one cause: each leader and each shard may always send one write, and they cannot see each other's. Receivers would have to grant credit for that.

@@ -9,7 +9,7 @@ The five are put back and rebooted while the newer hosts are down. They serve th
 2. *The bad run.* The fleet grows, and saves the write. At time 2 all hosts lose their power, and the five disks are put back. At time 3 those five boot.
 
 At time 3 the five have the bytes of time 1, no memory, and no message from anybody else, in both runs. So they do the same in both.
-Status asks the hosts of the directory that it finds, which is that of time 1, so it says the same too. This is the second row of [the fault model](../../docs/fault-model.md#what-no-host-can-tell), with a whole fleet in place of one group.
+Status asks the hosts of the directory that it finds, which is that of time 1, so it says the same too. This is the second row of [the fault model](../../docs/concepts/fault-model.md#what-no-host-can-tell), with a whole fleet in place of one group.
 
 **What was tried against it.**
 - *A fence in small fleets, or at level 1.* A fence is a note on other hosts' disks. Every host that these disks know is put back with them, and the notes too.

@@ -21,7 +21,7 @@ A second host is added to a group whose state is on disk, under 1,250 writes a s
 | the longest write meanwhile, ms | 73, 71, 71 | 66, 68, 63 |
 
 One connection carries a host's snapshots to a peer, so Linux's default send buffer of 4 MiB bounds them to about 70 MB/s at this distance. For a faster link, raise `net.ipv4.tcp_wmem`.
-Beyond that, a pull keeps at most 12 MiB on its way, and the [disk's budget](../../docs/storage.md) applies at both ends.
+Beyond that, a pull keeps at most 12 MiB on its way, and the [disk's budget](../../docs/operating/disks.md) applies at both ends.
 
 ## A group of 10 GB
 
@@ -35,7 +35,7 @@ Beyond that, a pull keeps at most 12 MiB on its way, and the [disk's budget](../
 | p99 of writes at rest, and meanwhile | 5.7 and 5.9 ms |
 | the longest write meanwhile | 66 ms |
 
-Only [a new replica](../../docs/guide.md) is refilled without a copy in the stores.
+Only [a new replica](../../docs/building/state-machines.md) is refilled without a copy in the stores.
 
 ## A host of 5 GB on a small machine
 

@@ -1,6 +1,6 @@
 # The independent check
 
-An independent test recorded what clients sent and got while five or ten machines failed under load, and held the record against [the promises](../../docs/promises.md).
+An independent test recorded what clients sent and got while five or ten machines failed under load, and held the record against [the promises](../../docs/concepts/promises.md).
 Its recorder and checker, [internal/lab/witness](../../internal/lab/witness), were written from the documents alone. They speak the Redis protocol themselves, and import nothing of Afloat's.
 These runs are of earlier commits. [The rig's](promises/README.md) are of today's code.
 

@@ -47,7 +47,7 @@ Latencies are of writes, in ms.
 | phase | what happened |
 |---|---|
 | power-cuts | Four machines lost power one at a time, and then a rack of twenty. One of the four and the rack were cut off first, so that they fell silent. Two of the directory's hosts were among them. |
-| lost-machine | Three machines were lost, unplanned. [Automatic repair](../../docs/self-healing.md) began on the first after seven minutes, and replaced its replicas. The others were replaced by empty machines, and refilled. |
+| lost-machine | Three machines were lost, unplanned. [Automatic repair](../../docs/operating/hosts.md) began on the first after seven minutes, and replaced its replicas. The others were replaced by empty machines, and refilled. |
 | forward-again | Three more were lost. The driver halted for the first two, and went on after their repair. The commit was refused until the third was repaired. |
 | repair | `afloat repair --dead` took 20 s to retire the first host, 157 s for two more, and 106 s for the last. |
 
@@ -70,7 +70,7 @@ Processors differ by up to a factor of two. Traffic goes through tunnels that us
 Hosts ran under supervisors, with doors, in cells of five, without TLS, and with default settings. The driver had `--limit 200`. The generators use the Go client, which goes past the doors.
 
 Each host held 2.75 GB of values of 64 KiB. The timed load was `afloat bench`'s default mix on 3.2 million other keys, chosen by Zipf's law within each generator: three additions to an account for each write of 256 bytes, and one read for four writes.
-[`afloat bench`](../../docs/kv.md#afloat-bench) says what is checked, and what a pause is. Each generator measures pauses by itself, so its own stalls count too. Percentiles are of all generators' writes together, rounded up by a 32nd at most.
+[`afloat bench`](../../docs/reference/redis.md#afloat-bench) says what is checked, and what a pause is. Each generator measures pauses by itself, so its own stalls count too. Percentiles are of all generators' writes together, rounded up by a 32nd at most.
 A zone holds a replica of every group, so after the canary's wave all groups are touched. A host's time runs from its first check to the end of its comparison, and leaves out the snapshots that it took during the wave before.
 
 The **floor** is [bench/cellfloor](../../bench/cellfloor), which does the least that five replicas must, with a tick of 5 ms. It ran on the same machines under the same load, 14 minutes before the fleet was measured at rest.

@@ -48,6 +48,6 @@ means you have. Cutting power, splitting the network and capping disks are left 
 | `STORES` | a folder on the disk under test |
 | `RESULTS` | a folder for logs and reports |
 
-Latency tables are those of [`afloat bench`](../../docs/kv.md#afloat-bench), which also says what is checked. Its "elections" are campaigns other than
+Latency tables are those of [`afloat bench`](../../docs/reference/redis.md#afloat-bench), which also says what is checked. Its "elections" are campaigns other than
 handovers. Tables of usage come from `usage.py table`: the median over hosts and time, and after the slash the highest. Disk is each host's peak
 within the step, mirror included. They rest on a sample every 3 to 10 s, so a short peak can be missed.

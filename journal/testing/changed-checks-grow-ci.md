@@ -2,7 +2,7 @@
 
 ## Now expected failures, unchanged
 
-They need the admission of 259e59f9, and that of 4e5f285d stayed. Each has a row in [the known failures](../../docs/known-failures.md#overload).
+They need the admission of 259e59f9, and that of 4e5f285d stayed. Each has a row in [the known failures](../../docs/reference/known-issues.md#overload).
 
 | test | how it fails |
 |---|---|

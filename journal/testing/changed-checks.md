@@ -212,7 +212,7 @@ Of every change to a test from 65a2d14 to **9c310e4**, and of the review's tests
 
 | the change | now |
 |---|---|
-| After a seed paused for 2.02 timeouts, ordeals kept the session table's real size. | They draw small tables again. That had hidden failures: see [the known ones](../../docs/known-failures.md). I could not replay the seed. |
+| After a seed paused for 2.02 timeouts, ordeals kept the session table's real size. | They draw small tables again. That had hidden failures: see [the known ones](../../docs/reference/known-issues.md). I could not replay the seed. |
 | The simulator no longer called `Create` again once a founder had left. | It does, unless the group is dissolved. |
 | Torture accepted new disks before they had caught up, so nothing showed that they do so by themselves. So did the ledger's upgrade, `TestTwoUpgradesInARow` and `statemachine`'s refill. | They accept afterwards. Torture does so sooner only if status or a command asks. |
 | Torture's missing volumes always took a majority, after a run had not reached the limit. | `few-missing-volumes` has the other cases. |
@@ -276,7 +276,7 @@ Comparing the functions that each test of the store reaches, before and after, s
 | `TestABitThatRotsAfterVerificationIsFound` passed even if nobody looked, since the former authority is read after a switch. | It waits for that reading first. |
 | The read-back caught `TestADifferenceInTheLastWriteBeforeTheSwitchBlocksIt` and the simulator's garbling before verification could. So did the model's, whose `NO_VERIFY` failed only because it had been given a second bug. | In all three a wrong entry can pass the read-back. `NO_VERIFY` is one bug again, and `switch-without-last-writes` has its old check too. Its first form is `switch-without-copying`. |
 | Five more tests of the store no longer reached a stale take-up, a spoiled mirror, the copy or an eviction, since the mirror does not trail and a brief shortage costs nothing. | They detach the mirror, or let the shortage last. All pass. |
-| `no-inodes.sh` no longer started a host, or took it back, without inodes. | It tries both, and demands that the host comes back afterwards. Going back without any **still fails**, as [storage.md](../../docs/storage.md) says. |
+| `no-inodes.sh` no longer started a host, or took it back, without inodes. | It tries both, and demands that the host comes back afterwards. Going back without any **still fails**, as [storage.md](../../docs/operating/disks.md) says. |
 | `TestMountingTheVolumeThatStatusAsksForStopsNoGroup` recovered groups after a mount that came too soon. | Status no longer asks for that mount, and it takes away a majority of seats, so the first form no longer applies. But undoing it should be enough. **The recovery hid a bug:** without it 3 runs of 3 failed. f1ca3fe mends that, and the test no longer recovers. |
 
 **Weaker, and left.**
@@ -285,7 +285,7 @@ Comparing the functions that each test of the store reaches, before and after, s
 |---|---|
 | `switch.pml` is searched for 3 and 4 writes, not 4 and 6. | Six no longer fit in memory. Four hold, and a partial search of six, of over 100 million states, found nothing. |
 | `switch-readers-do-not-compare` has lost its simulator check. | The simulator catches it again, but first at seed 11,259. Its own test catches it. |
-| `TestDamageThatWasRepairedDoesNotStopTheNextStart` flushes Pebble first. | Follows from entries being Pebble's values. Damage in its log used to be repaired, and now costs the store at the next start: [a limit](../../docs/limits.md#storage). |
+| `TestDamageThatWasRepairedDoesNotStopTheNextStart` flushes Pebble first. | Follows from entries being Pebble's values. Damage in its log used to be repaired, and now costs the store at the next start: [a limit](../../docs/reference/limits.md#storage). |
 | Decay after verification does not block a switch to flat; no switch reads a shared snapshot; Pebble may write three bytes for one. | Deliberate. `Verify`, the scrub and an offline take-up of a small store still read it all. |
 | The benchmark ages at 51 MB/s, after full speed filled the disk. | Not a fault test, and harder than its old form, which paused. `crowded` failed with it, until [the system was mended](../design/lasting-shortage.md). |
 
@@ -314,7 +314,7 @@ By someone who wrote none of them. The two tightenings of tests here are this re
 | `TestEntriesThatTheWriterHasCutAndPutBackAreReadFromTheDeviceAgain` lets a pass end first. | Yes. In its first form a pass was due, and did read the new copies before they were lost. A sector lost before that pass is found, and the take-up refused. | Yes. It fails 10 runs of 10 without the fix, and passes 10 of 10 with it. |
 | `TestACommitDeletesTheMirrorOfAHostThatHoldsNothing` accepts the host. | Deliberate: a rollout now leaves an unaccepted store alone, which has its own tests. | Yes. The assertions are the same. |
 | The model's `probes`. | Yes. Replayed: the Rejoin follows a late reply of an ended boot, and the engine appends none while it probes. Its test fails without that condition. | Yes. The same schedules hold with one vouching, and `KEEPS_RECORDS` and `VOUCHING_LASTS` still fail with it. |
-| The model's `strict` for `exact`, around a change of members. | In part. In the schedule that now fails `exact`, both refusals are documented: one survivor hears a newer log, and the other a majority of its voters. | **Weaker, and left.** It does not demand that some survivor may recover, nor count a membership that the survivor lacks. Both are [limits](../../docs/limits.md), and `exact` still runs without changes of members. It is stricter than plain `recover`, and catches `RECOVER_BY_OWN_LOG`. |
+| The model's `strict` for `exact`, around a change of members. | In part. In the schedule that now fails `exact`, both refusals are documented: one survivor hears a newer log, and the other a majority of its voters. | **Weaker, and left.** It does not demand that some survivor may recover, nor count a membership that the survivor lacks. Both are [limits](../../docs/reference/limits.md), and `exact` still runs without changes of members. It is stricter than plain `recover`, and catches `RECOVER_BY_OWN_LOG`. |
 | Two founders change to unaccepted disks, not to any. | Yes. Replayed: both disks that hold the commit are destroyed, which P1 does not cover. | Narrower by just that, and wider in that the old disks return. It holds in 17,918,120 states, and both old rules fail it. Only `long.txt` has it. |
 
 ## The new vouching, and two rounds of founding
@@ -356,7 +356,7 @@ The promise is that `Recover` *refuses* while a majority that may vote answers, 
 though the survivor's own log has replaced both. Every failure comes from that count by an older log: without it, the same seeds hold. A change of members needs that count, and a refusal loses nothing.
 
 So the same seeds now run with `stop`. A survivor with the newest log must be let through once the stores that this log has replaced are stopped, and that excuse exists only after a byte copy.
-Every refusal that `exact` demands is still demanded, plain `exact` runs without copies, and `RECOVER_UNJUDGED` and `RECOVER_COUNTS_PROVEN` still fail. The case is now [a limit](../../docs/limits.md#replaced-disks-founding-and-recovery).
+Every refusal that `exact` demands is still demanded, plain `exact` runs without copies, and `RECOVER_UNJUDGED` and `RECOVER_COUNTS_PROVEN` still fail. The case is now [a limit](../../docs/reference/limits.md#replaced-disks-founding-and-recovery).
 
 ## Short pauses and orderly overload
 
@@ -389,7 +389,7 @@ By someone else again, who wrote none of them, from 200e580 to 33e1ab7.
 
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
-| "Forwards to it are lost" has a second writer. | **No.** With one writer, the whole ten timeouts pass without a write. The promise assumes writes to each healthy voter, but the engine used to do better. | **No. Restored** as a [known failure](../../docs/known-failures.md). |
+| "Forwards to it are lost" has a second writer. | **No.** With one writer, the whole ten timeouts pass without a write. The promise assumes writes to each healthy voter, but the engine used to do better. | **No. Restored** as a [known failure](../../docs/reference/known-issues.md). |
 | The case of lost acknowledgements loses the whole lane. | Its fault is one that TCP does not produce, but it used to pass. | **No:** a deaf leader is found by another rule. **Restored** in the same known failure. |
 | A host that is cut off only from its leader need only disturb no other. | No. The limit is accepted, and the README states it. | **No. Restored** as a known failure, beside the new test. |
 | `TestABlockedDataLaneIsFoundWithinAnElectionTimeout` is given the peer's report. | In part: its peer never reported, and a real one does. | **No:** the report takes no time. With a detector at each end, the verdict takes up to 1.3 timeouts if those are 200 ms or less. **Added** as a known failure. |
@@ -402,7 +402,7 @@ By someone else again, who wrote none of them, from 200e580 to 33e1ab7.
 | The copies that shake hands. | Yes. | Yes. The leader lasts as long in the old cases as it did. Contrary to the test's comment, the seat that I watched gets no Rejoin during the drill, in either form. |
 | A refused pull needs no level, and a vote or a founder may quote an unsent Rejoin. | Yes, or deliberate. | Yes. The quote is still excused only for the one process that stood in that term or led it. |
 
-**Two EIOs on an entry that has moved** (seed 4105296 at dc3328d). The observer was wrong. The store [calls it damage](../../docs/storage.md) if an entry gives EIO twice, a second apart, and cannot know which file holds it.
+**Two EIOs on an entry that has moved** (seed 4105296 at dc3328d). The observer was wrong. The store [calls it damage](../../docs/operating/disks.md) if an entry gives EIO twice, a second apart, and cannot know which file holds it.
 The observer now also excuses an error from a read of one entry, if a read that covered that entry had failed in the same backend and process at least a second before. That seed then passes,
 and a store that believes a single EIO on an entry is still caught, by 3 of 1,000 seeds.
 A second reader, who did not write it, agrees by reading the code. The old check asked more than the documents do. The new excuse needs the same entry and the second's gap, which the one for files does not, and it ends with the process.
@@ -414,9 +414,9 @@ In 18406 a blob is never deleted, and in 22369 a group pauses for 2.03 election 
 
 At 33e1ab7, two seeds failed because the operator did not do what the documents and status ask.
 
-- **5233812.** Two changes of members crossed and left two voters, of which one rebooted, so the group [needs a vouching](../../docs/limits.md#by-design). The operator never vouched for a disk with flipped bits,
+- **5233812.** Two changes of members crossed and left two voters, of which one rebooted, so the group [needs a vouching](../../docs/reference/limits.md#by-design). The operator never vouched for a disk with flipped bits,
   though this one had lost nothing. Once the faults have ended it now does, if nothing else has happened to the disk and every start has found all that was synced. When and how often it may vouch is unchanged.
-- **5119194.** A byte copy of a founder had the others give up an attempt whose first entry the original holds, which is [a limit](../../docs/limits.md#replaced-disks-founding-and-recovery). The operator did not count it as an old copy,
+- **5119194.** A byte copy of a founder had the others give up an attempt whose first entry the original holds, which is [a limit](../../docs/reference/limits.md#replaced-disks-founding-and-recovery). The operator did not count it as an old copy,
   since it had no replica. But it was accepted, and that is all it takes. Such a copy now counts. A founding must still outlast a lost disk, or an empty folder on a second machine, with no store emptied.
 
 Both allow help in a case that had none. No check, limit or draw has changed, and seeds 1 to 3,000 have the same hashes as before.
@@ -424,7 +424,7 @@ Seed 5001225 looked alike, but was the engine's fault: nothing reported that the
 
 A second reader, who did not write these, agrees with both by reading the code, and did not replay the seeds.
 
-- The [runbook](../../docs/recovery.md#when-a-group-has-no-quorum) has the operator vouch for any disk that was not restored or copied, so the old operator did too little. A disk that was also wiped, restored, copied or
+- The [runbook](../../docs/operating/recovery.md#when-a-group-has-no-quorum) has the operator vouch for any disk that was not restored or copied, so the old operator did too little. A disk that was also wiped, restored, copied or
   rolled back, or that came up short at any start, is still not vouched for. No check of safety is relaxed.
 - An accepted byte copy is an old copy in the words that the limit had before, so the clause that was added there only spells it out. The excuse is as coarse as it was: it lasts for the whole run,
   and does not ask whether the copy ran during the founding. So in runs with such a copy, a founding that sticks for another reason may now be helped too.
@@ -437,7 +437,7 @@ Read at 81b92f4 by someone who wrote none of them.
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
 | The observer also sees the batch that a store saves while closing. | Yes. It held the next start to a record that lacked a synced and acknowledged batch. Seed 6183496 fails at ac99da4 and passes there with the change, and the new test fails without it. | Stricter. That batch gets every check, and the next start must find it. The empty write that tells the outcome causes no sync. |
-| The calm lasts until the abort of a garbled mirror has taken effect. | Yes. In seed 6188270 the calm ended at the instant of the abort, so the deletion had 3 s, where [the document](../../docs/simulator.md) gives a migration 40 s. It takes 4.9 s, and a served snapshot is held for 5. | As strict as the document, though this one case has longer than it had. The 40 s are not begun again, and a failed mirror that stays is no longer excused. |
+| The calm lasts until the abort of a garbled mirror has taken effect. | Yes. In seed 6188270 the calm ended at the instant of the abort, so the deletion had 3 s, where [the document](../../docs/internals/simulator.md) gives a migration 40 s. It takes 4.9 s, and a served snapshot is held for 5. | As strict as the document, though this one case has longer than it had. The 40 s are not begun again, and a failed mirror that stays is no longer excused. |
 | `TestSilencesAddUpUnlessTheyAreShortOrRare` is a known failure, and two tests are new. | **No.** It passed until e0730ac, which gave up finding a data lane that flaps alone. | The old test has the same fault, cases and limits, and its three flapping cases fail. **The new ones do not replace it:** one stalls all lanes, which is easier to find, and the other demands the new behaviour. So the engine does less than it did, and `make test` does not show that. |
 
 ## Tests that failed now and then
@@ -600,7 +600,7 @@ The runs are of `TestLargeWritesThatOverloadTheNetworkLeaveTheGroupUseful`.
 
 At 120 ms the failure was the one that had been seen: one or two of 75 writes timed out. Whether that one run had this cause cannot be known. But the old link was not the one that the test names, and that alone is enough for the failure.
 Neither meter was ever more than 20 ms ahead of its rate, for any size from 1 to 900 KiB. The new one may pass what it owes in a burst, and keeps that debt while it is lightly used, but only as much as one sleep overran.
-That writes time out on a link which really is that slow is [a known limit](../../docs/limits.md#pauses-and-overload), and not this test's subject.
+That writes time out on a link which really is that slow is [a known limit](../../docs/reference/limits.md#pauses-and-overload), and not this test's subject.
 
 **flakes-9: the old test was wrong, and the new one is as strict, with its twin.** With the process stopped for 350 ms in every 750, the old one failed in 1 run of 30, and the new one in none.
 The failure was the `ErrDiskFull` that had only been inferred: the leader hears no follower with room, and refuses by its rule.
@@ -873,7 +873,7 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 |---|---|---|
 | The simulator's observer also learns of a commit from a sole voter's removal. | Seeds 120101627, 120106728 and 120127437 at f331ca7 said that a replica was deleted "without cause", and 121151275 at 4d969217 that an entry was applied uncommitted. In each a sole voter had synced its dissolve, and committed it and removed itself in one round, so no status or message showed the commit. | The replica must have led in that term, its synced log must hold the dissolve, it must be a quorum by itself, and the commit gets the checks of any other. No draw has changed. **Second reader:** as strict. A leader that was made to remove its replica before its dissolve is committed is still caught, by seed 16. |
 | The simulated operator empties a founder's store only if a founder has run on an old copy since that group was asked for. | The excuse had lasted for the whole run, and for every group. | Stricter. It still does not ask whether the copy caused the founding to stick. It was used 4 times in 30,000 seeds before this change, and a founding that sticks for another reason would show in the seeds without a copy. **Second reader:** stricter, since the new condition implies the old one. |
-| The simulated operator's second vouching waits for a pause or a stall to end. This stays. | A frozen candidate cannot speak, and a vouching suits only those that are heard. So the old operator spent both while a fault went on. [The runbook](../../docs/recovery.md#when-a-group-has-no-quorum) now names those cases. | It is still two vouchings. The second is needed in about one seed of 800. **Second reader:** it matches the runbook, and demands less than the first form, which no operator could have met. The count is two for each calm spell: a start, a pause or a stall allows the second once more. |
+| The simulated operator's second vouching waits for a pause or a stall to end. This stays. | A frozen candidate cannot speak, and a vouching suits only those that are heard. So the old operator spent both while a fault went on. [The runbook](../../docs/operating/recovery.md#when-a-group-has-no-quorum) now names those cases. | It is still two vouchings. The second is needed in about one seed of 800. **Second reader:** it matches the runbook, and demands less than the first form, which no operator could have met. The count is two for each calm spell: a start, a pause or a stall allows the second once more. |
 | `TestEntriesOfOneGroupThatVanishAreSentAgain` loses one group's entries alone, which no test had done since lanes were modelled as TCP. | The first form of `TestASlowGroupDoesNotShield…` lost them for ever, unreported, and demanded another leader. It was run again, and fails. But nothing can do that: a connection loses all that follows, and a full queue drops any group's messages of any size, and reports it. | The new test has the loss that a full queue can cause, and demands that the other group goes on, and that the write is done a timeout after the report. **Second reader:** agreed. `lane.enqueue` drops by the queue's size alone, and reports it. The case of forwards fails if `Shard.Lost` does nothing. |
 | `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. **Second reader:** stricter. It now also fails if `Close` never begins. |
 | The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. **Second reader:** as strict. The busy group is still there, and a hang must still be reached. `TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen` demands that the others are closed. |

@@ -149,4 +149,4 @@ Of 2,407,051 answers none was wrong, and no write was lost. 52 promises held, tw
 | `foundings` | passed, so (1) is mended |
 | `stock-pipelines` | **93, 114**: six pipelines of go-redis outlasted its 5 s, and all of their commands were unknown. Those of redis-py all ended, the slowest in 91 s. |
 
-The simulator ran 20,000 fresh seeds on the same product code. [Two failed](../../docs/known-failures.md#seen-and-not-traced), and neither lost a write.
+The simulator ran 20,000 fresh seeds on the same product code. [Two failed](../../docs/reference/known-issues.md#seen-and-not-traced), and neither lost a write.

@@ -47,7 +47,7 @@ An independent reading of 93481c62 listed its flaky tests, eased checks and lost
 | The simulator's operator may vouch a second time. | **Left.** That a vouching must be repeated is a known issue, with `TestASecondVouchingIsEnoughThoughItComesJustAfterACut`. |
 | Its time to heal grows while snapshots get further. | **The old check was wrong:** a seed could draw more chunks than its disk can read in 40 s. The new one is not as strict, since other lateness is excused while chunks flow. Nothing that is stuck passes. |
 | Three searches of the model of founding became samples. | **Nothing was eased.** None had ever finished. Those bounds are not known to hold. |
-| The model of `Recover` demands less around a change of members. | The strict form, `exact`, is an **expected failure** beside it in `test/spec/checks.txt`. The product can refuse every survivor there, which is in [the limits](../../docs/limits.md). |
+| The model of `Recover` demands less around a change of members. | The strict form, `exact`, is an **expected failure** beside it in `test/spec/checks.txt`. The product can refuse every survivor there, which is in [the limits](../../docs/reference/limits.md). |
 | `way-back` misses the planted bug `rollback-not-stale`. | **Covered elsewhere.** The stage `stale-mirrors` has caught it (`journal/testing/rig-runs/later-stages-with-planted-bugs.txt` in commit ba9a1e0c), and the patch names a test of the store. |
 
 ## Lost seeds (known-54) and the observer (core-64)
@@ -69,6 +69,6 @@ Four regression seeds of the observer have lost their cases too, and **have no s
 |---|---|
 | known-53, a limit for 5,000 round trips | **Mended:** [flakes-53](../bugs/flakes/flakes-53-one-limit-for-thousands-of-round-trips.md). |
 | known-60, kv's two tests of memory | **Mended** [in the same way](changed-checks-bugs-ground.md). Run: those and the test of known-53 passed 24 times each, eight at once under the race detector. |
-| known-60, the rest | **Open.** The tests of overload and full disks still miss their limits on starved cores, and are among [the sightings](../../docs/known-failures.md#seen-and-not-traced). They were not run again, nor were the demo and the fleet of cells. |
+| known-60, the rest | **Open.** The tests of overload and full disks still miss their limits on starved cores, and are among [the sightings](../../docs/reference/known-issues.md#seen-and-not-traced). They were not run again, nor were the demo and the fleet of cells. |
 | known-84, a flood that missed its host | **Mended.** That test always has real sockets. |
 | known-61 | **Still untested:** a real reverted machine or `/dev/vmclock0`, real NFS, a physical power cut, and bolt in the crash tests of a switch. The documents say so, and that the check on real machines is of old code. |

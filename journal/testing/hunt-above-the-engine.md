@@ -23,7 +23,7 @@ All ran on real processes, with groups of three and small stores, under clients 
 ## Refusals that were left as they are
 
 A backup from before a group was moved cannot be recovered from while hosts that the group has left, and that were not restored, answer. Nor can one that is imported under a host id that was never in the group.
-Both are refused, and [the page](../../docs/backup.md) says to take new backups after a move.
+Both are refused, and [the page](../../docs/operating/backup.md) says to take new backups after a move.
 
 ## What earlier reviews had only read, or left
 

@@ -88,6 +88,6 @@ What `make test-full` runs was run in pieces, three to eight at a time on five c
 They passed in 23 to 38 s, with never more than 2 s between two of some 200 events. Their threads ran for about 30 s, and waited 130 to 260 s for a core. So it is starvation as far as was seen, though the failed run itself was not traced.
 
 **The root package under the race detector** had passed two runs of three at 26769dee. The third failure was [flakes-15](../bugs/flakes/flakes-15-keepalives-for-heartbeats.md), and one of the five above was [flakes-16](../bugs/flakes/flakes-16-damage-on-a-former-leader.md).
-The other four are under [Seen, and not traced](../../docs/known-failures.md#seen-and-not-traced).
+The other four are under [Seen, and not traced](../../docs/reference/known-issues.md#seen-and-not-traced).
 
 **Choice.** Nothing joins `.ci/run`. The root package under the detector has not had ten clean runs in a row, and takes 10 GB. The scripts that need root have had one or two each, and the longest took 12 minutes. Both stay in `make test-full`.

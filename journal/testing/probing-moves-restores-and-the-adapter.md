@@ -26,7 +26,7 @@ Each writer sent pipelines of `INCR`, `MSET` and `DEL` of several keys under `ON
 | The anchor | Each of etcd's three members in turn was frozen during a stop, and killed during the start after a reboot. A bare majority served. Copies of a store from a stop in good order, and from before and after an offline `store rollback`, formed no quorum with a lagging voter. The last of those tries had `--trust-disk`. |
 | Imports | An import of 30 MB from raft-boltdb was killed three times at random, in each of 14 rounds. One server then lost its new folder, with `Import` still set. Each round went on from the last payment. |
 
-A host that had changed its address was out of reach after the way back to f88932a2, as [the manual](../../docs/rollout.md) says.
+A host that had changed its address was out of reach after the way back to f88932a2, as [the manual](../../docs/operating/rollout.md) says.
 
 ## Only read
 

@@ -19,7 +19,7 @@ Run with 33 hosts in one process, under writes, where one start in eleven takes 
 In ten runs no host restarted while a peer was away, each restarted once, and every count was right.
 
 A driver of 4e5f285d resumes the begun waves in reverse order. Seven more runs had that one line of `plan.go` put back; the old program itself was not run. They passed too, since each host checks for itself that it can be spared.
-But the straggler's peer then goes first, so two replicas of a group can be on the new build before either has been compared. That is in [the known failures](../../docs/known-failures.md).
+But the straggler's peer then goes first, so two replicas of a group can be on the new build before either has been compared. That is in [the known failures](../../docs/reference/known-issues.md).
 
 ## Saving the log and its copy
 

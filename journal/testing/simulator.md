@@ -1,6 +1,6 @@
 # The simulator: an observer outside the code, and what it found
 
-**Problem.** The core and the replica layer had never run under faults. [docs/simulator.md](../../docs/simulator.md) says what
+**Problem.** The core and the replica layer had never run under faults. [docs/simulator.md](../../docs/internals/simulator.md) says what
 was built; this is why, and what happened. The machine was a 32-core Xeon VM with Go 1.26, shared and overloaded, so times are rough.
 
 ## Decisions
@@ -183,7 +183,7 @@ acknowledged writes were lost when volumes missed a reboot, and when a replaced 
 | A mirror was taken up stale only in the storm. | The dead host counts as a lost one, so it may happen at any time. |
 
 At e280ded, seeds 2,000,001 to 2,020,000 and 3,000,001 to 3,060,000 all pass.
-In earlier sweeps, pauses over the bound under two impairments turned out to be older than the seats, and are [known failures](../../docs/known-failures.md).
+In earlier sweeps, pauses over the bound under two impairments turned out to be older than the seats, and are [known failures](../../docs/reference/known-issues.md).
 
 ## Connections that behave as TCP does
 

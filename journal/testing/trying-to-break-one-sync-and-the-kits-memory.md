@@ -3,7 +3,7 @@
 A model that wrote none of the code read the second store format, Pebble's spill files, the kit's rows in memory, disputes, and the doors' bulk question. Then it tried to make them lose data or answer wrongly.
 It ran a689f41e, 890422f0 and 8c411af5, on a machine with about ten runnable threads for each core, so only answers count.
 
-**It found no loss and no wrong answer.** It found one outage, which is [a known issue](../../docs/known-failures.md).
+**It found no loss and no wrong answer.** It found one outage, which is [a known issue](../../docs/reference/known-issues.md).
 
 ## The small build
 

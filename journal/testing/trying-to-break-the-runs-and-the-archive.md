@@ -28,7 +28,7 @@ After each restore, every balance had to fit one instant of that record, two old
 
 ## Where the page was not enough
 
-The page now says each of these. The second and third are also in [the known issues](../../docs/known-failures.md).
+The page now says each of these. The second and third are also in [the known issues](../../docs/reference/known-issues.md).
 
 1. What to do when the check finds damage. The archiver goes on adding cuts that need the lost object.
 2. A promotion needs the archive and a sound last cut, even if the standby has everything. The page did not say where the archive should lie.

@@ -20,7 +20,7 @@ import (
 // lose nothing, though those that had their majority among the restored hosts must be recovered too.
 // examples/ledger restores a whole fleet.
 func TestTheReferenceServiceIsRestoredAsDocumented(t *testing.T) {
-	const page, keys = "../../docs/host-backups.md", 64
+	const page, keys = "../../docs/operating/host-backups.md", 64
 	r, backups := newRig(t, local.Options{Groups: 6, Replicas: 3}), t.TempDir()
 	st, err := r.Fleet().Status(r.ctx)
 	r.check(err)
@@ -88,7 +88,7 @@ func TestTheReferenceServiceIsRestoredAsDocumented(t *testing.T) {
 func TestTheDocumentedBackupFailsIfAnyHostsDoes(t *testing.T) {
 	r, backups := newRig(t, local.Options{Hosts: 3, Groups: 1}), t.TempDir()
 	r.check(r.Kill(r.ctx, 1))
-	out, err := runbook.Steps(t, "../../docs/host-backups.md", "Taking backups", 1)[0].Try(r.ctx, newProgram,
+	out, err := runbook.Steps(t, "../../docs/operating/host-backups.md", "Taking backups", 1)[0].Try(r.ctx, newProgram,
 		"AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOSTS=1 2 3")
 	if err == nil || !strings.Contains(string(out), "no whole backup: 1\n") {
 		t.Errorf("the loop does not fail for host 1 alone: %v\n%s", err, out)
@@ -106,7 +106,7 @@ func TestTheDocumentedRestoreLeavesTheStoreOnItsVolume(t *testing.T) {
 		volume, store := t.TempDir(), filepath.Join(t.TempDir(), "store")
 		r.check(os.Symlink(volume, store))
 		r.check(os.WriteFile(filepath.Join(volume, "STORE"), []byte("old"), 0o600))
-		runbook.Steps(t, "../../docs/host-backups.md", heading, count)[0].Run(r.ctx, t, newProgram,
+		runbook.Steps(t, "../../docs/operating/host-backups.md", heading, count)[0].Run(r.ctx, t, newProgram,
 			"AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOST=1", "CLUSTER_ID="+r.clusterOf(filepath.Join(backups, "host-1.backup")), "STORE="+store, "RUNTIME=/dev/shm")
 		if imported, err := os.ReadFile(filepath.Join(volume, "STORE")); err != nil || string(imported) == "old" {
 			t.Errorf("%s: the volume does not have the imported store (%v)", heading, err)

@@ -19,7 +19,7 @@ import (
 // The drill has the live fleet's name, host ids, certificates and runtime folder, and both run at once.
 // Each key has one writer, which demands that every answer is the last plus one.
 func TestADrillFromALiveBackupFollowsThePageAndLeavesTheLiveFleetAlone(t *testing.T) {
-	const page, keys = "../../docs/backup.md", 16
+	const page, keys = "../../docs/operating/backup.md", 16
 	s := newShell(t)
 	backups, credentials, runtimeDir := t.TempDir(), filepath.Join(t.TempDir(), "certs"), afloattest.RuntimeDir(t)
 	start := func(hosts int, backend string) (file string, cluster fleet.Cluster, running []process) {

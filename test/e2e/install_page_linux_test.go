@@ -27,7 +27,7 @@ systemctl() { [ "$*" = "enable --now afloat" ] && touch enabled; }
 chown() { :; }
 `
 
-// installPage follows docs/install.md, with loopback addresses, free ports and relative paths in place of the page's.
+// installPage follows docs/start/install.md, with loopback addresses, free ports and relative paths in place of the page's.
 type installPage struct {
 	shell
 	root  string
@@ -103,7 +103,7 @@ func (p *installPage) startTraffic() *traffic {
 func TestTheInstallationPagesOwnCommandsWork(t *testing.T) {
 	p := newInstallPage(newShell(t))
 	var load *traffic
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(p.textOf("../../docs/install.md"), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(p.textOf("../../docs/start/install.md"), -1) {
 		out := p.run(block[1])
 		for _, promised := range regexp.MustCompile(`# prints (.*)`).FindAllStringSubmatch(block[1], -1) {
 			if !strings.Contains(out, promised[1]) {
@@ -147,11 +147,11 @@ func TestTheInstallationPagesOwnCommandsWork(t *testing.T) {
 }
 
 func TestTheInstallationPageHasEveryKeyOfTheClusterFile(t *testing.T) {
-	page := newShell(t).textOf("../../docs/install.md")
+	page := newShell(t).textOf("../../docs/start/install.md")
 	for _, part := range []reflect.Type{reflect.TypeFor[fleet.Cluster](), reflect.TypeFor[fleet.Host](), reflect.TypeFor[fleet.InitialPlacement]()} {
 		for _, field := range reflect.VisibleFields(part) {
 			if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "" && !strings.Contains(page, fmt.Sprintf("%q:", key)) {
-				t.Errorf("docs/install.md lacks the key %q", key)
+				t.Errorf("docs/start/install.md lacks the key %q", key)
 			}
 		}
 	}

@@ -30,9 +30,9 @@ const (
 	withoutAKey scraping = "with TLS and no key"
 )
 
-// startPrometheus uses the configuration of docs/monitoring.md, with two other hosts to ask, and shorter intervals. It saves that in the folder of certificates.
+// startPrometheus uses the configuration of docs/operating/monitoring.md, with two other hosts to ask, and shorter intervals. It saves that in the folder of certificates.
 func (s shell) startPrometheus(how scraping, folder, first, second string) prometheusServer {
-	guide, err := os.ReadFile("../../docs/monitoring.md")
+	guide, err := os.ReadFile("../../docs/operating/monitoring.md")
 	s.check(err)
 	config := regexp.MustCompile("(?s)```yaml\n(scrape_configs:.*?)```").FindStringSubmatch(string(guide))[1]
 	config = strings.NewReplacer("10.0.0.1:7201", first, "10.0.0.2:7201", second, "30s", "1s").Replace(config)

@@ -88,7 +88,7 @@ func (f fixture) emptyFleet() rig {
 	return r
 }
 
-// restore follows docs/host-backups.md with the fixture's files of one suffix, which are backups or exports.
+// restore follows docs/operating/host-backups.md with the fixture's files of one suffix, which are backups or exports.
 func (f fixture) restore(suffix string) rig {
 	f.Helper()
 	r, backups := f.emptyFleet(), f.TempDir()
@@ -98,7 +98,7 @@ func (f fixture) restore(suffix string) rig {
 		r.check(os.Rename(f.store(h.ID)+suffix, filepath.Join(backups, fmt.Sprintf("host-%d.backup", h.ID))))
 	}
 	cluster := strings.TrimSpace(r.succeeds(newProgram, "store", "new-cluster", "--in", filepath.Join(backups, "host-1.backup")))
-	steps := runbook.Steps(f.T, "../../docs/host-backups.md", "Restoring a group, or the whole fleet", 3)
+	steps := runbook.Steps(f.T, "../../docs/operating/host-backups.md", "Restoring a group, or the whole fleet", 3)
 	run := func(step runbook.Step, host afloat.HostID) {
 		f.Helper()
 		step.Run(r.ctx, f.T, newProgram, "AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOSTS="+strings.Join(hosts, " "),

@@ -22,7 +22,7 @@ import (
 // Each wrapped library runs in a process of its own, with its default options, and only relays. It is given a batch in each line
 // of its input, and prints a line with the replies. A reply begins with "=" and has the value, or with "-" if the command has not run, or with "?".
 
-// oldestGoRedis is the first version that docs/clients.md names. testdata/clients has those of the other libraries.
+// oldestGoRedis is the first version that docs/reference/redis.md names. testdata/clients has those of the other libraries.
 const oldestGoRedis = "v9.7.3"
 
 // batch is what one caller sends without waiting for a reply.

@@ -82,7 +82,7 @@ func (r *run) stallClients(door bool) {
 		return append(conns, stall(1, "READONLY\r\n"+strings.Repeat("GET "+small+"\r\n", 20000))...)
 	})
 
-	// docs/kv.md allows 256 MiB and 160 KiB a connection, and a sender 30 s of silence. The collector may keep as much again.
+	// docs/reference/redis.md allows 256 MiB and 160 KiB a connection, and a sender 30 s of silence. The collector may keep as much again.
 	const senders, mostKiB = 1500, 2 * (256<<10 + 1500*160)
 	r.mark("many clients stall near the end of a value", pImpaired)
 	conns := stall(senders, header(1<<20)+strings.Repeat("x", 1000<<10))
@@ -160,7 +160,7 @@ func plannedClients(r *run) {
 	r.expectInTime(pGoClient, interval{from, now()}, err == nil, "under faults, `afloat bench` said: %v", err)
 }
 
-// commands holds single commands against docs/kv.md, on both sides of a blackout. The fleet commits on flat, which the old release could read.
+// commands holds single commands against docs/reference/redis.md, on both sides of a blackout. The fleet commits on flat, which the old release could read.
 func commands(r *run) {
 	r.found(shape{groups: 1, size: 3, voters: 3, start: "v1"})
 	r.insist(pRunAgain, "rollout forward --to-release v2 --to-backend flat")

@@ -1,6 +1,6 @@
 package main
 
-// These stages read what the hosts have stored, in the canonical form of docs/formats/canonical.md.
+// These stages read what the hosts have stored, in the canonical form of docs/internals/formats/canonical.md.
 
 import (
 	"bytes"

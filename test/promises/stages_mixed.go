@@ -48,7 +48,7 @@ func recoveryInRollout(r *run) {
 	behind.get("groups/1", &its) // without an answer it has no members
 	r.expect(pCarefulRecovery, err != nil && len(its.Members) == founders, "group 1 was recovered from host %v, though host %v answered with a newer log", behind, best)
 
-	driver.interrupt() // as docs/rollout.md asks
+	driver.interrupt() // as docs/operating/rollout.md asks
 	needy := r.groupIDs()
 	// That command begins with the directory, and rightly goes ahead there if the two survivors have the same log of it.
 	if behind.get(fmt.Sprint("groups/", directoryGroup), &its) == nil && len(its.Members) == 1 {

@@ -54,7 +54,7 @@ func givenUpHosts(r *run) {
 	r.insist(pRecovery, "repair --yes --dead %s", ids(lost))
 }
 
-// drill rehearses docs/host-backups.md on a spare machine that cannot reach the fleet. Later it can,
+// drill rehearses docs/operating/host-backups.md on a spare machine that cannot reach the fleet. Later it can,
 // while the real host of its id is up, and then while that is down. The live fleet must not even pause.
 func drill(r *run) {
 	r.found(shape{groups: 4, spares: 1, start: pick(r, "v2", "committed")})

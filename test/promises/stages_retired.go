@@ -163,7 +163,7 @@ func (r *run) retireOne(moreGroups int) (retired, taker *host) {
 	return retired, taker
 }
 
-// What follows is written from docs/formats/wire.md.
+// What follows is written from docs/internals/formats/wire.md.
 
 func frame(body []byte) []byte {
 	rest := append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...)

@@ -96,7 +96,7 @@ func strangers(r *run) {
 
 	h := pick(r, r.hosts...)
 	r.mark(fmt.Sprint("strangers leave handshakes unfinished at host ", h), pImpaired)
-	const handshakes, mostKiB = 2500, 160 // what docs/kv.md allows a connection
+	const handshakes, mostKiB = 2500, 160 // what docs/reference/redis.md allows a connection
 	huge := &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &tls.Certificate{Certificate: [][]byte{make([]byte, 255<<10)}, PrivateKey: operatorTLS.Certificates[0].PrivateKey}, nil
 	}}

@@ -16,7 +16,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// Somebody rehearses docs/host-backups.md on a spare machine that cannot reach the cluster: import, accept, recover one group.
+// Somebody rehearses docs/operating/host-backups.md on a spare machine that cannot reach the cluster: import, accept, recover one group.
 // That machine later has a route to the cluster for five seconds, while the real host 5 is being restarted.
 // The other four have served throughout, and were given no order.
 func TestARecoveryOfABackupElsewhereDoesNotDeleteAGroupThatServes(t *testing.T) {

@@ -871,7 +871,7 @@ func TestTheWholeAPIGivesRightAnswersUnderRandomFaults(t *testing.T) {
 	t.Log(w.counts)
 }
 
-// Each round takes backups under load, and then either restores them as docs/host-backups.md says, or loses three stores.
+// Each round takes backups under load, and then either restores them as docs/operating/host-backups.md says, or loses three stores.
 // The state machines' files stay where they are. Hosts restart in the middle of the recoveries.
 func TestGroupsThatAreRestoredAgainAndAgainKeepWhatTheirBackupsHold(t *testing.T) {
 	w, choose, length := startChainWorld(t, true)

@@ -3,7 +3,7 @@
     r = afloat_redis.wrap(redis.Redis(...))  # or RedisCluster, or either from redis.asyncio
 
 redis-py encodes a command anew for each attempt, on whatever path it retries. The wrapper lets that succeed once,
-and writes the command's name with the mark by which a door knows a first attempt. See docs/clients.md.
+and writes the command's name with the mark by which a door knows a first attempt. See docs/reference/redis.md.
 """
 from __future__ import annotations
 

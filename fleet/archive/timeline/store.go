@@ -1,6 +1,6 @@
 // Package timeline keeps the continuous archive of a fleet in a folder or a bucket: a chain of consistent cuts, with the
 // snapshots and the log that lead to each. It writes, checks, prunes and fences one, and brings a local copy up to any cut.
-// docs/formats/archive.md gives the format.
+// docs/internals/formats/archive.md gives the format.
 //
 // It assumes of a [Store] only that creating an object is atomic, durable and exclusive. No object is ever changed. A cut is written
 // after all that it names, and under the next number, so the chain has one writer at a time and never refers to what is not there.

@@ -4,7 +4,7 @@ package sim
 
 import "testing"
 
-// docs/known-failures.md says why this fails. About one run in 200 does, so it does not depend on one seed.
+// docs/reference/known-issues.md says why this fails. About one run in 200 does, so it does not depend on one seed.
 func TestGroupsHealAfterMovesAmidRejoins(t *testing.T) {
 	for seed := uint64(1); seed <= 3000; seed++ {
 		w := newWorld(seed, options)

@@ -8,7 +8,7 @@
 // and every applied command checks the promises at each step.
 //
 // It assumes that the code under test has no clock or randomness of its own. It
-// guarantees that a seed replays exactly. docs/simulator.md has the faults, the
+// guarantees that a seed replays exactly. docs/internals/simulator.md has the faults, the
 // checks, and what is left out.
 package sim
 

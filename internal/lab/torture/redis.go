@@ -84,7 +84,7 @@ func (c *plainClient) close() {
 	}
 }
 
-// outcomeOf goes by the table of errors in docs/kv.md. It fails for any that should not come.
+// outcomeOf goes by the table of errors in docs/reference/redis.md. It fails for any that should not come.
 func outcomeOf(reply redcon.RESP, err error) (outcome, error) {
 	switch {
 	case errors.Is(err, errNotSent):

@@ -8,7 +8,7 @@
 // failure likely to come again, and not certain.
 //
 // The faults stay within what Afloat assumes: one host at a time has a restored disk.
-// docs/torture.md says how each promise is checked.
+// docs/internals/torture.md says how each promise is checked.
 package torture
 
 import (

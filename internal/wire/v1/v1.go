@@ -1,6 +1,6 @@
 // Package v1 is the first dialect: one frame for each message, with every field
 // at a fixed width. No frame depends on another. Its bytes are frozen, and are
-// described in docs/formats/wire.md.
+// described in docs/internals/formats/wire.md.
 package v1
 
 import (

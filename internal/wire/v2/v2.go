@@ -5,7 +5,7 @@
 //
 // Encoder and decoder each keep a [history], and change it by the same steps, so
 // they agree as long as every frame arrives, in order. Its size is bounded whatever
-// a peer sends. The bytes are frozen, and are described in docs/formats/wire.md.
+// a peer sends. The bytes are frozen, and are described in docs/internals/formats/wire.md.
 package v2
 
 import (

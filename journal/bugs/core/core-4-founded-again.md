@@ -25,7 +25,7 @@ The messages are the old ones. A group's id can no longer be used again while a 
 `afloat init` makes its own check that every host is empty, and a host of ea7e7c7 answers the question as a new one does (both read, not run).
 
 `TestCreateDoesNotFoundAgainAGroupWhoseHostsAreAllSilent` founded the group again while silence counted as consent, and now passes. `TestAFoundingNamesTheSilentPeerThatItWaitsForAndCanBeToldToDoWithout` has the ways round a dead host.
-Where the group's hosts are unknown to the proposer, all that it can see is as for a new group: [a limit](../../../docs/limits.md).
+Where the group's hosts are unknown to the proposer, all that it can see is as for a new group: [a limit](../../../docs/reference/limits.md).
 
 **A second attack.** The exception for mistyped founders was too wide. It passed over every silent host whose address had come with any other call of `CreateGroup`, even one that had succeeded, and so founded a group again beside its known host
 (`TestAHostThatAnotherFoundingHasNamedMustAnswerToo`, which failed first). `TestAFounderThatWasMistypedAndCorrectedHoldsUpNoLaterFounding` guards the narrower rule.

@@ -12,4 +12,4 @@ It needs only a disk that is slow enough for the wait to reach 5 s, so it could 
 Three of ten such pauses left holes. With `commandOptions: { timeout: undefined }` it sent all.
 
 **The fix.** The test takes that one error, by its whole text, for a command that never left. Such a command must not be counted by its key, and the additions around it must still be answered
-with consecutive sums. Every other error closes its slot as before. The client keeps its default options, and the pipelines are unchanged. [docs/kv.md](../../../docs/kv.md) names the client's behaviour.
+with consecutive sums. Every other error closes its slot as before. The client keeps its default options, and the pipelines are unchanged. [docs/kv.md](../../../docs/reference/redis.md) names the client's behaviour.

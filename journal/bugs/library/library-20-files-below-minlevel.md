@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the core, on real processes.
 
-**How it showed.** An application with its own files skipped a step of [deleting old code](../../../docs/upgrading-your-application.md#deleting-old-code). Its new build answered 500 cents for 50,000, and in another run one replica differed from its peers for good. The same machine in memory stopped, as is promised.
+**How it showed.** An application with its own files skipped a step of [deleting old code](../../../docs/building/shipping-an-upgrade.md#deleting-old-code). Its new build answered 500 cents for 50,000, and in another run one replica differed from its peers for good. The same machine in memory stopped, as is promised.
 
 **The cause.** `Kind.MinLevel` was checked only for the snapshots and commands that a machine is given. One that has its own files is given none.
 

@@ -9,7 +9,7 @@ since redis-py's records hold whole commands. A client that always fills its pac
 A new leader opens a redirected slot only behind a pause.
 
 That cannot be done to ioredis and node-redis, whose other callers never fall silent. For them a wait behind a full packet counts a thirtieth, or a busy connection's slot would never open.
-No rule can tell an endless slow pipeline from callers that have seen the failure and gone on; [the document](../../../docs/kv.md#order-holds-within-a-slot) lists what is left.
+No rule can tell an endless slow pipeline from callers that have seen the failure and gone on; [the document](../../../docs/reference/redis.md#order-holds-within-a-slot) lists what is left.
 
 **The test.** `kv/slow_pipeline_test.go` fails without the fix, and passes with it.
 

@@ -24,7 +24,7 @@ It judges 126 of the 249. The others have tests of their own at most.
 
 | promise | what broke it | state |
 |---|---|---|
-| 114: stock clients see no error | Pipelines that need longer than their client waits, or more memory than a connection may have, were refused in part. | [Open](../../../docs/known-failures.md#stock-clients). |
+| 114: stock clients see no error | Pipelines that need longer than their client waits, or more memory than a connection may have, were refused in part. | [Open](../../../docs/reference/known-issues.md#stock-clients). |
 
 [The journal](../../testing/rig-runs/README.md) has every earlier run, the bad ones too, and [an independent check](../../testing/last-record.md) of the same code with stock clients.
 - (v) With one host unpowered, `status` with a timeout under 8 s said that no host answered (76). A leader that froze soon after its start cost 0.84 s, in two cases of four (17), which a2c5ad19 mended.

@@ -1,7 +1,7 @@
 # Every run of the independent check
 
 Someone who wrote none of Afloat recorded what clients sent and got while five or ten machines failed under load, and held the record
-against [the promises](../../../docs/promises.md). The recorder and checker, [internal/witness](../../../internal/lab/witness), were written from the
+against [the promises](../../../docs/concepts/promises.md). The recorder and checker, [internal/witness](../../../internal/lab/witness), were written from the
 documents alone. They speak the Redis protocol themselves, and import nothing of Afloat's.
 
 ## Results
@@ -43,13 +43,13 @@ documents alone. They speak the Redis protocol themselves, and import nothing of
 
 - **Run 6** was the first with `afloat init`, cells, shared snapshots and [the newer faults](#the-stages-of-runs-6-to-8), by another person who had written none of Afloat. It found two bugs, and neither cost data.
   - *The directory stopped for good.* Eight hosts were restarted without their volumes within half a second. The directory is so small that each empty host rejoined it before the next went,
-    so it came to live on the disks beneath, and with the volumes back four of its five replicas were stale. The other groups served. [Storage](../../../docs/storage.md#limits) named that limit, but nobody had thought that
+    so it came to live on the disks beneath, and with the volumes back four of its five replicas were stale. The other groups served. [Storage](../../../docs/operating/disks.md#limits) named that limit, but nobody had thought that
     one mass restart could reach it, and `status` gave no remedy. After six minutes two volumes were taken away and returned by hand, which healed it, and the run went on. Since 42b15ec such a host waits before it is refilled.
   - *One lone `SET` got `ERR`* from a stopping host, where `CLUSTERDOWN` was due. A read that ended with no input made the connection count as pipelining. The history keeps only an error's first word,
     so that cause is inferred; a test shows the bug. The person who ran the check wrote the fix, 131a6ca.
   - *Seen, and left.* In `back`, a host that had just been restored to a Pebble disk obeyed an order to restart on v1, which refused the store; the supervisor returned to v2. After an offline rollback on a full disk,
     `status` said that going back needs a copy, of hosts that were back already.
-  - *The checker changed* before this run: it takes `DISKFULL` for a refusal, as [the errors](../../../docs/kv.md#commands) now say. Nobody else has reviewed that change.
+  - *The checker changed* before this run: it takes `DISKFULL` for a refusal, as [the errors](../../../docs/reference/redis.md#commands) now say. Nobody else has reviewed that change.
 - **Run 7** had only faults that run 6 lacked. One stage lasted 470 s in place of 25, probably because the script that fills a disk went on writing single bytes; it is now bounded. Its 20 s pause is the time without room on a quorum.
 - **Run 8** repeated run 6 once, after the last fixes, with the same seed, load, limits and faults. For lack of time it left out the stage `v1`. It had 90 power losses of a host.
   Run 6's stop depended on a race, so one pass is slight evidence for the fix. A freeze of 1.1 s still cost some groups 1.1 s, so on these busy machines the quick suspicion of silent peers did not always act.
@@ -190,7 +190,7 @@ it was rolled back offline by hand, and the run went on. No data was lost. Run 1
 | P5, one election | held | 1.04 s at most with one replica hit, and 1.08 s with two frozen. |
 | P6, the way back | held, with one offline rollback | The fleet reached v1 and flat. Going back was refused after the commit. |
 | P7, old and empty disks catch up before they count | held | Ten missing volumes, a wiped disk and a restored one gave no wrong answer. |
-| P7, by themselves | **broken** | Host 1, as above. Both rolling reboots also ended in `host vouch`, as [the runbook](../../../docs/fleet.md#accepting-stores) says they may. |
+| P7, by themselves | **broken** | Host 1, as above. Both rolling reboots also ended in `host vouch`, as [the runbook](../../../docs/operating/hosts.md#accepting-stores) says they may. |
 | P8, retries count once | held | 591,736 writes with an id, and 151,135 deliberate repeats. |
 | Beyond a minority of new stores, a host waits and status names the command | held | The third host waited in both rolling reboots, and status listed the stores that were not accepted. In run 11, accepting those that it named healed the fleet. |
 | A second process under one id does no harm | held | It filled its store from its peers, and no answer was wrong. Status was unhealthy, but did not name the cause. |
@@ -237,7 +237,7 @@ In run 12 one host's first kill came 4 s before the others', by a mistake in the
 - **The checker can fail.** At 9eb669c the control with `--trust-disk` gave 3,627 findings, among them 2,986 objects that no order explains. The new stages had no control.
 - **Advice that misleads.** Once in run 12, a second after the fleet had come back healthy, status said that one group's leader did not answer, and to mend the route to its admin port. No route was cut. Leadership was probably moving.
 - **The operator's script was reviewed** (e663655). For wrong answers it is as strict as before, and stricter than the promises, since it vouches for whichever host status names. Stages that replace a minority of the stores must still heal with no command.
-  It is as strict as [the runbook](../../../docs/fleet.md#mounting-a-volume-that-was-missing), but it allows `host vouch`, which the README's seventh promise does not mention. It would also let a needless `vouch` pass in a `-volumes` stage, and takes any failure of `group recover` for a refusal.
+  It is as strict as [the runbook](../../../docs/operating/hosts.md#mounting-a-volume-that-was-missing), but it allows `host vouch`, which the README's seventh promise does not mention. It would also let a needless `vouch` pass in a `-volumes` stage, and takes any failure of `group recover` for a refusal.
   So the logs were read too: run 13 needed no `vouch`, and every recovery said `refused`.
 - **Not checked.** All that runs 10 and 11 left out. A kill while a mirror is detached, or during a start; `--allow-stale` and undoing it; a slow or failing mirror; a power loss just after a rollback. The old program was built from the same commit as the new. One change to the engine came after run 14: with 11d61d6, a founder reports which store it waits for.
 
@@ -275,7 +275,7 @@ Run 20 is new. Its fleet is on v2 and Pebble, with the mirror. Each fault hits a
 
 In `overload` there must also be no election, not even a handover. Every command must be done, redirected, or refused with the `TRYAGAIN` that names overload, within the client's 4 s, and some must be refused.
 **That stage failed.** There were two `no_progress` elections and two handovers, and 94 commands got no reply, 24 of them in groups that were not flooded. No answer was wrong. Of the flood's 6,400 writes, 1,057 were done and the rest refused.
-Overload was [known to cause elections](../../../docs/known-failures.md#overload) at that commit. A group's pace is shown but not judged, and a flapping host may stop leading after its first long fault.
+Overload was [known to cause elections](../../../docs/reference/known-issues.md#overload) at that commit. A group's pace is shown but not judged, and a flapping host may stop leading after its first long fault.
 
 ## From run 21: the new failure detector and admission windows
 

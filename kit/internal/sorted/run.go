@@ -1,4 +1,4 @@
-// Package sorted keeps rows in runs, which are files that are sorted by key and never change. docs/formats/kit.md has their bytes.
+// Package sorted keeps rows in runs, which are files that are sorted by key and never change. docs/internals/formats/kit.md has their bytes.
 //
 // Pebble spends microseconds on each row that it stores, and tens of them on each that it reads back. A run is written in one pass, and a
 // row is found in it by one read of a small page. The caller records which runs exist, and in which order they hide each other's rows.

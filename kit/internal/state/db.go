@@ -1,5 +1,5 @@
 // Package state is the kit's state machine, without the application's types. It owns all that the kit stores or puts
-// in the log, as docs/formats/kit.md describes it.
+// in the log, as docs/internals/formats/kit.md describes it.
 //
 // A group's state is a head and a set of rows, in a database that all groups of a host share, and in memory above it. That database is Pebble,
 // and the runs that its rows name (shelves.go). The package assumes that the application's [Rules] are deterministic. It guarantees that the rows depend only on the log, and that

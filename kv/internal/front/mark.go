@@ -20,7 +20,7 @@ const noResendUser = "no-resend"
 
 var replyUnsafe = resp.Error("UNSAFE not run: this client might send a write twice. " +
 	"With redis-cli or redis-benchmark, add: --user no-resend -a PASSWORD (any word, if there is none). " +
-	"With a library, wrap the client: goredis.Wrap(client) in Go, wrap(client) of afloat-redis in Python and Node. See docs/clients.md")
+	"With a library, wrap the client: goredis.Wrap(client) in Go, wrap(client) of afloat-redis in Python and Node. See docs/reference/redis.md")
 
 func markOf(name []byte) (m mark) {
 	for i, letter := range name {

@@ -53,7 +53,7 @@ func (c *conn) noteUnmarkedWrite() {
 	c.noted = c.arrived
 	machine, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
 	if c.front.unmarked.note(UnmarkedWriter{Machine: machine, Library: c.Library}, c.arrived) {
-		c.front.Logger.Warn("a client sends writes that might count twice; see docs/clients.md",
+		c.front.Logger.Warn("a client sends writes that might count twice; see docs/reference/redis.md",
 			"machine", machine, "library", c.Library, "refused", !c.front.AllowUnmarkedWrites)
 	}
 }

@@ -1,4 +1,4 @@
-// Witness records clients' histories, and checks them. See docs/promises.md.
+// Witness records clients' histories, and checks them. See docs/concepts/promises.md.
 //
 //	witness record ADDRESS SEED >history    until SIGTERM, then reads everything back; SIGHUP turns the flood on or off
 //	witness check MARKS <history
