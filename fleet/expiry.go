@@ -9,7 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/certs"
-	"github.com/afloat-raft/afloat/lobby"
+	"github.com/afloat-raft/afloat/internal/lobby"
 )
 
 // renewalTime is how long before a certificate's end status asks for a new one. All of a fleet's end together, and it then stops.

@@ -5,7 +5,7 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/afloat-raft/afloat/lobby"
+	"github.com/afloat-raft/afloat/internal/lobby"
 )
 
 type guestKey struct{}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/fleet/jsonfile"
+	"github.com/afloat-raft/afloat/internal/jsonfile"
 	"github.com/afloat-raft/afloat/kv"
 	"github.com/afloat-raft/afloat/kv/password"
 )

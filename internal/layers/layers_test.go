@@ -33,7 +33,7 @@ var tiers = [][]string{
 	{"internal/clock", "internal/leadership", "internal/runs"},
 	{"internal/legacy", "internal/pebbledb", "internal/tombstones", "backend", "statemachine", "status"},
 	{"disk"},
-	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/starvation", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks", "internal/timerslack"},
+	{"internal/background", "internal/batching", "internal/jsonfile", "internal/lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/starvation", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks", "internal/timerslack"},
 }
 
 // tier returns a package's depth, or -1 if it has none.
@@ -100,13 +100,20 @@ func TestImportsPointDown(t *testing.T) {
 	}
 }
 
+// plumbing lists the internal packages that kv and fleet may use. They handle sockets and JSON files, and
+// import nothing of ours, so they give no access to the engine.
+var plumbing = []string{"internal/jsonfile", "internal/lobby", "internal/rawtcp"}
+
 func TestApplicationsNeedOnlyThePublicAPI(t *testing.T) {
 	for from, all := range imports(t) {
+		if slices.Contains(plumbing, from) && len(all) > 0 {
+			t.Errorf("%s imports %v, so it is more than plumbing", from, all)
+		}
 		if !under(from, "kv") && !under(from, "fleet") && !under(from, "examples") {
 			continue
 		}
 		for _, to := range all {
-			if under(to, "internal") && to != "internal/rawtcp" { // that only makes a socket faster
+			if under(to, "internal") && (!slices.Contains(plumbing, to) || under(from, "examples")) {
 				t.Errorf("%s imports %s, which no application could", from, to)
 			}
 		}

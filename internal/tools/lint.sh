@@ -30,5 +30,5 @@ check . linux afloat_lag ./backend/pebble || status=1
 check . linux kubernetes ./test/e2e || status=1
 checkWithoutTests . linux afloat_v1,ledger_v1 . ./examples/ledger/... || status=1
 check . darwin known_failures ./... || status=1
-checkWithoutTests . windows '' . ./afloattest ./backend/... ./certs ./disk ./fleet/... ./kv ./lobby ./internal/{cli/load,rawtcp,store,transport} || status=1
+checkWithoutTests . windows '' . ./afloattest ./backend/... ./certs ./disk ./fleet/... ./kv ./internal/{cli/load,lobby,rawtcp,store,transport} || status=1
 exit $status

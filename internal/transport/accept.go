@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/afloat-raft/afloat/lobby"
+	"github.com/afloat-raft/afloat/internal/lobby"
 )
 
 // descriptorShare gives handshakes an eighth of the process's file descriptors at most.

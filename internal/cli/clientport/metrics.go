@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/afloat-raft/afloat/internal/lobby"
 	"github.com/afloat-raft/afloat/kv"
-	"github.com/afloat-raft/afloat/lobby"
 )
 
 // guardMetrics has a door's metrics ask for what its clients must show, under the same TLS. A door that admits anyone shows them to anyone.

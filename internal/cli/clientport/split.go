@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/lobby"
 	"github.com/afloat-raft/afloat/kv"
-	"github.com/afloat-raft/afloat/lobby"
 )
 
 const (

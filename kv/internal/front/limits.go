@@ -3,8 +3,8 @@ package front
 import (
 	"sync/atomic"
 
+	"github.com/afloat-raft/afloat/internal/lobby"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
-	"github.com/afloat-raft/afloat/lobby"
 )
 
 // descriptorShare gives clients half of the process's file descriptors at most. The store and the other ports need the rest.

@@ -68,7 +68,7 @@ func TestAGreetingThatCannotTakeATurnIsRefused(t *testing.T) {
 
 func TestEveryPortOfAHostIsPaced(t *testing.T) {
 	serves := regexp.MustCompile(`tls\.(Server|NewListener|Listen)\(.*`)
-	for _, dir := range []string{"../kv/internal/front", "../fleet", "../internal/transport"} {
+	for _, dir := range []string{"../../kv/internal/front", "../../fleet", "../transport"} {
 		var source []byte
 		names, _ := fs.Glob(os.DirFS(dir), "*.go")
 		for _, name := range names {
