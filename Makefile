@@ -51,7 +51,8 @@ TWO_PACKAGES = -p 2 -parallel $$((($(AT_ONCE) + 1) / 2))
 # Without cgo, tests share their compiled packages with the programs.
 QUICKLY := GOFLAGS="$$GOFLAGS -vet=off -ldflags=-w" GORACE="$$GORACE atexit_sleep_ms=0"
 PLAIN_FLAGS := -gcflags=github.com/redis/go-redis/...=-l
-RACE_FLAGS := -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
+DETECTOR := -race -overlay='$(CURDIR)/bin/race/overlay.json'
+RACE_FLAGS := $(DETECTOR) -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
 TEST := $(QUICKLY) CGO_ENABLED=0 $(GO) test -count=1 -timeout 20m $(PLAIN_FLAGS)
 RACE := $(QUICKLY) $(GO) test -count=1 -timeout 20m $(RACE_FLAGS)
 # This compiles packages with their tests into Go's cache, and links nothing.
@@ -90,6 +91,11 @@ ci-compile: bin/fleet.test
 	$(COMPILE) $(RACE_FLAGS) ./... >/dev/null
 	for module in bench hashicorp; do (cd $$module && CGO_ENABLED=0 $(COMPILE) $(PLAIN_FLAGS) ./... >/dev/null) || exit; done
 	cd test/interop && CGO_ENABLED=0 $(COMPILE) ./... >/dev/null
+
+# Without this overlay, Go's race detector now and then crashes on the fake clock.
+bin/fleet.test ci-store-race ci-store-damage ci-kv ci-kit ci-examples ci-others-0 ci-others-1 ci-scenarios-race test-full: bin/race/overlay.json
+bin/race/overlay.json: .ci/race-overlay
+	GO=$(GO) .ci/race-overlay $(@D)
 
 bin/fleet.test: $(wildcard $(shell git ls-files '*.go' 2>/dev/null))
 	$(RACE) -c -o $@ ./fleet
@@ -183,8 +189,8 @@ test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools promtool:prometheus spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	test/e2e/testdata/clients/install.sh
-	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./internal/store ./test/e2e
-	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
+	$(GO) test $(DETECTOR) -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./internal/store ./test/e2e
+	$(GO) test $(DETECTOR) -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
 	AFLOAT_LONG=1 AFLOAT_STRESS=60s $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C test/interop -count=1 ./...
 	AFLOAT_LONG=1 $(GO) test -C test/powercut -count=1 -timeout 40m -v .
