@@ -1,6 +1,10 @@
 package store
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/afloat-raft/afloat/internal/store/record"
+)
 
 // reserveBytes is the free space that a mirror must leave, so that the
 // authority can go on taking snapshots and starting files.
@@ -8,15 +12,15 @@ func reserveBytes(authorityBytes int64) int64 { return max(128<<20, authorityByt
 
 // expectsToShare reports whether two instances should be able to link each other's
 // snapshots. Two folders on one file system can too, but only trying shows that.
-func (s *Store) expectsToShare(a, b place) bool {
-	first, _ := s.options.driver(a.backend)
-	second, _ := s.options.driver(b.backend)
-	return first.SharesBlobs && second.SharesBlobs && a.parent == b.parent
+func (s *Store) expectsToShare(a, b record.Place) bool {
+	first, _ := s.options.driver(a.Backend)
+	second, _ := s.options.driver(b.Backend)
+	return first.SharesBlobs && second.SharesBlobs && a.Parent == b.Parent
 }
 
 // mirrorBytes estimates the free space that a new mirror needs: what it takes by the time of the switch, and what it must leave.
-func (s *Store) mirrorBytes(p place) int64 {
-	shares := s.expectsToShare(s.current().authority, p)
+func (s *Store) mirrorBytes(p record.Place) int64 {
+	shares := s.expectsToShare(s.current().Authority, p)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var snapshots int64
@@ -39,11 +43,11 @@ func (s *Store) mirrorBytes(p place) int64 {
 
 // checkSpace refuses to make a mirror that would leave its disk too full.
 // It needs room for what it will copy, less what is about to be freed.
-func (s *Store) checkSpace(p place, freedBytes int64) error {
-	if p.created {
+func (s *Store) checkSpace(p record.Place, freedBytes int64) error {
+	if p.Created {
 		return nil // watchSpace drops it, should its disk run short
 	}
-	dir := p.parent
+	dir := p.Parent
 	if dir == "" {
 		dir = s.options.Dir
 	}
@@ -60,17 +64,17 @@ func (s *Store) checkSpace(p place, freedBytes int64) error {
 }
 
 // admitMirror refuses a new mirror that would not fit, counting the one that it replaces as free.
-func (s *Store) admitMirror(r *record, p place) error {
-	if p.parent != "" {
-		for _, other := range r.places() {
-			if dir := other.dir(s.options.Dir); s.liesIn(p.parent, dir) {
-				return fmt.Errorf("%s lies in %s, which belongs to a backend and is deleted with it; choose a folder outside that", p.parent, dir)
+func (s *Store) admitMirror(r *record.Record, p record.Place) error {
+	if p.Parent != "" {
+		for _, other := range r.Places() {
+			if dir := other.Dir(s.options.Dir); s.liesIn(p.Parent, dir) {
+				return fmt.Errorf("%s lies in %s, which belongs to a backend and is deleted with it; choose a folder outside that", p.Parent, dir)
 			}
 		}
-		if err := s.fs.MkdirAll(p.parent); err != nil {
+		if err := s.fs.MkdirAll(p.Parent); err != nil {
 			return err
 		}
-		if err := s.checkApart(r.anchorDir, p.parent); err != nil {
+		if err := s.checkApart(r.AnchorDir, p.Parent); err != nil {
 			return err
 		}
 	}
@@ -81,7 +85,7 @@ func (s *Store) admitMirror(r *record, p place) error {
 	s.measureSpace(authority)
 	s.giveBack(authority)
 	var freed int64
-	if r.mirror.exists() && r.mirror.parent == p.parent {
+	if r.Mirror.Exists() && r.Mirror.Parent == p.Parent {
 		freed = s.Status().MirrorBytes
 	}
 	return s.checkSpace(p, freed)

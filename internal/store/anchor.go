@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // The anchor is a synced copy of the mark, in a folder that is never put back with the store or with the machine. It is written before
@@ -41,18 +42,18 @@ type anchor struct {
 
 	// turn is held for a whole write, and guards at.
 	turn sync.Mutex
-	at   mark
+	at   record.Mark
 
 	// mu keeps a look from seeing half of a write. It is not held during a sync. seen has what each path should hold.
 	mu   sync.RWMutex
 	seen map[string][]byte
 }
 
-func anchorPaths(dir string, r *record) []string {
+func anchorPaths(dir string, r *record.Record) []string {
 	if dir == "" {
 		return nil
 	}
-	stem := filepath.Join(dir, strings.TrimSuffix(markName(r.host, r.id), markSuffix))
+	stem := filepath.Join(dir, strings.TrimSuffix(markName(r.Host, r.ID), markSuffix))
 	return []string{stem + ".0.anchor", stem + ".1.anchor"}
 }
 
@@ -70,7 +71,7 @@ func (s *Store) admitAnchorDir() (err error) {
 	if err != nil {
 		return fmt.Errorf("the anchor's folder: %w; mount it, or make it", err)
 	}
-	return s.checkApart(o.AnchorDir, o.Dir, s.current().authority.parent, s.current().mirror.parent)
+	return s.checkApart(o.AnchorDir, o.Dir, s.current().Authority.Parent, s.current().Mirror.Parent)
 }
 
 // checkApart refuses folders of the store that share a real file system with the anchor. "" names no folder.
@@ -86,11 +87,11 @@ func (s *Store) checkApart(anchorDir string, folders ...string) error {
 
 // withAnchor returns the mark to judge the disk by, given the one in the runtime folder or nil. It reads the anchor that STORE names,
 // and also the one in the options, of which an old disk may not know.
-func (s *Store) withAnchor(found *mark) (*mark, error) {
+func (s *Store) withAnchor(found *record.Mark) (*record.Mark, error) {
 	r := s.current()
-	named := anchorPaths(r.anchorDir, r)
+	named := anchorPaths(r.AnchorDir, r)
 	s.anchor.seen = map[string][]byte{}
-	var marks []mark
+	var marks []record.Mark
 	for _, path := range slices.Concat(named, anchorPaths(s.options.AnchorDir, r)) {
 		if _, again := s.anchor.seen[path]; again {
 			continue
@@ -103,16 +104,16 @@ func (s *Store) withAnchor(found *mark) (*mark, error) {
 			return nil, fmt.Errorf("read the anchor: %v", err) // an EIO here must not pass for damage to the authority
 		}
 		s.anchor.seen[path] = b
-		if m := decodeAnchor(b); m != (mark{}) {
+		if m := decodeAnchor(b); m != (record.Mark{}) {
 			marks = append(marks, m)
 		}
 	}
 	if len(marks) == 0 {
 		return found, nil
 	}
-	newest := slices.MaxFunc(marks, mark.compare)
+	newest := slices.MaxFunc(marks, record.Mark.Compare)
 	// One file alone may be the older of the two. It can show that a disk is old, and never that it is not.
-	if len(marks) == 1 && newest.generation <= r.generation || found != nil && found.covers(newest) {
+	if len(marks) == 1 && newest.Generation <= r.Generation || found != nil && found.Covers(newest) {
 		return found, nil
 	}
 	return &newest, nil
@@ -132,18 +133,18 @@ func readSynced(fsys disk.FS, path string) ([]byte, error) {
 }
 
 // placeAnchor makes the record that a start is about to write name the folder in the options. The standings are durably lowered by now.
-func (s *Store) placeAnchor(r *record) error {
+func (s *Store) placeAnchor(r *record.Record) error {
 	fsys, dir := s.anchorFS(), s.options.AnchorDir
-	if r.anchorDir != "" && r.anchorDir != dir && r.id == s.current().id { // an old copy leaves the anchor to the newer disk
-		s.log.Warn("giving up the anchor, since the host was not started with its folder", "folder", r.anchorDir)
+	if r.AnchorDir != "" && r.AnchorDir != dir && r.ID == s.current().ID { // an old copy leaves the anchor to the newer disk
+		s.log.Warn("giving up the anchor, since the host was not started with its folder", "folder", r.AnchorDir)
 		clear(s.anchor.seen)
 		if err := cmp.Or(s.forgetLastStore(r), s.emptyAnchor(r)); err != nil {
 			return err
 		}
 	}
-	r.anchorDir = dir
+	r.AnchorDir = dir
 	for _, path := range anchorPaths(dir, r) {
-		if decodeAnchor(s.anchor.seen[path]) == (mark{}) {
+		if decodeAnchor(s.anchor.seen[path]) == (record.Mark{}) {
 			delete(s.anchor.seen, path)
 			if err := disk.ReplaceFile(fsys, path, nil); err != nil {
 				return fmt.Errorf("make the anchor: %w", err)
@@ -151,7 +152,7 @@ func (s *Store) placeAnchor(r *record) error {
 		}
 	}
 	err := s.nameLastStore(r)
-	if disk.OutOfSpace(err) && s.current().anchorDir == dir { // An earlier build has anchored the store, and a full disk must not hinder the upgrade.
+	if disk.OutOfSpace(err) && s.current().AnchorDir == dir { // An earlier build has anchored the store, and a full disk must not hinder the upgrade.
 		s.log.Warn("the anchor will not tell this store from an earlier one of the host, until a start finds room in its folder", "err", err)
 		return nil
 	}
@@ -159,8 +160,8 @@ func (s *Store) placeAnchor(r *record) error {
 }
 
 // emptyAnchor durably makes the files that a record names empty.
-func (s *Store) emptyAnchor(r *record) error {
-	for _, path := range anchorPaths(r.anchorDir, r) {
+func (s *Store) emptyAnchor(r *record.Record) error {
+	for _, path := range anchorPaths(r.AnchorDir, r) {
 		if err := disk.ReplaceFile(s.anchorFS(), path, nil); err != nil {
 			return fmt.Errorf("empty the anchor: %w", err)
 		}
@@ -175,7 +176,7 @@ func (s *Store) renameAnchor() error {
 	defer a.turn.Unlock()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for i, path := range anchorPaths(r.anchorDir, r) {
+	for i, path := range anchorPaths(r.AnchorDir, r) {
 		file, err := s.anchorFS().Edit(path)
 		if err != nil {
 			return fmt.Errorf("open the anchor: %w", err)
@@ -186,28 +187,23 @@ func (s *Store) renameAnchor() error {
 	return nil
 }
 
-// anchored leaves out what the mark says of the mirror, which need not have synced what it was given.
-func (m mark) anchored() []byte {
-	return appendNumbers(nil, anchorMagic, m.boot, m.sequence, m.generation)
+// encodeAnchor leaves out what the mark says of the mirror, which need not have synced what it was given.
+func encodeAnchor(m record.Mark) []byte {
+	return record.AppendNumbers(nil, anchorMagic, m.Boot, m.Sequence, m.Generation)
 }
 
 // decodeAnchor returns the zero mark for a file that is empty or damaged.
-func decodeAnchor(b []byte) mark {
-	if n, ok := decodeNumbers(b, anchorMagic, 3); ok {
-		return mark{boot: n[0], sequence: n[1], generation: n[2]}
+func decodeAnchor(b []byte) record.Mark {
+	if n, ok := record.DecodeNumbers(b, anchorMagic, 3); ok {
+		return record.Mark{Boot: n[0], Sequence: n[1], Generation: n[2]}
 	}
-	return mark{}
-}
-
-// compare orders the marks of one store by age.
-func (m mark) compare(other mark) int {
-	return cmp.Or(cmp.Compare(m.generation, other.generation), cmp.Compare(m.sequence, other.sequence))
+	return record.Mark{}
 }
 
 // keepAnchor starts to keep the anchor that STORE names, at m.
-func (s *Store) keepAnchor(m mark) error {
+func (s *Store) keepAnchor(m record.Mark) error {
 	a, r := &s.anchor, s.current()
-	for _, path := range anchorPaths(r.anchorDir, r) {
+	for _, path := range anchorPaths(r.AnchorDir, r) {
 		file, err := s.anchorFS().Edit(path)
 		if err != nil {
 			return fmt.Errorf("open the anchor: %w", err)
@@ -218,14 +214,14 @@ func (s *Store) keepAnchor(m mark) error {
 }
 
 // advanceMarks raises the counters of the mark, and then those of the anchor.
-func (s *Store) advanceMarks(to mark) error {
+func (s *Store) advanceMarks(to record.Mark) error {
 	if err := s.mark.advance(to); err != nil {
 		return err
 	}
 	return s.advanceAnchor(to)
 }
 
-func (s *Store) advanceAnchor(to mark) error {
+func (s *Store) advanceAnchor(to record.Mark) error {
 	a := &s.anchor
 	if a.files == nil {
 		return nil
@@ -235,15 +231,15 @@ func (s *Store) advanceAnchor(to mark) error {
 	if err := s.checkAnchor(); err != nil {
 		return err
 	}
-	a.at.sequence, a.at.generation = max(a.at.sequence, to.sequence), max(a.at.generation, to.generation)
-	held, older := [...]mark{decodeAnchor(a.seen[a.paths[0]]), decodeAnchor(a.seen[a.paths[1]])}, 0
-	if held[1].compare(held[0]) < 0 {
+	a.at.Sequence, a.at.Generation = max(a.at.Sequence, to.Sequence), max(a.at.Generation, to.Generation)
+	held, older := [...]record.Mark{decodeAnchor(a.seen[a.paths[0]]), decodeAnchor(a.seen[a.paths[1]])}, 0
+	if held[1].Compare(held[0]) < 0 {
 		older = 1
 	}
-	if a.at.compare(held[1-older]) == 0 {
+	if a.at.Compare(held[1-older]) == 0 {
 		return nil
 	}
-	file, content := a.files[older], a.at.anchored()
+	file, content := a.files[older], encodeAnchor(a.at)
 	a.mu.Lock()
 	_, err := file.WriteAt(content, 0)
 	if err == nil {

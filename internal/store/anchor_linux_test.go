@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 func TestNoBackendIsOnTheFileSystemOfTheAnchor(t *testing.T) {
@@ -20,8 +22,8 @@ func TestNoBackendIsOnTheFileSystemOfTheAnchor(t *testing.T) {
 	r.open()
 	wantRefusal("the migration", r.Migrate("twin", other))
 
-	r.must(r.amend(func(next *record) error { // as by a migration from before the store had its anchor
-		next.mirror = place{backend: "twin", instance: 1, parent: other}
+	r.must(r.amend(func(next *record.Record) error { // as by a migration from before the store had its anchor
+		next.Mirror = record.Place{Backend: "twin", Instance: 1, Parent: other}
 		return nil
 	}))
 	r.stopCleanly()

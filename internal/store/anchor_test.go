@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // anchoredRig is a rig with a device for the anchor.
@@ -120,11 +121,11 @@ func TestAnAnchorThatARunHasDoneWithoutProvesNothing(t *testing.T) {
 
 func TestOnlyTheRecordOfAnAnchoredStoreIsTooNewForABuildWithoutAnchors(t *testing.T) {
 	r := anchored(t)
-	_, err := unseal(r.current().encode(), recordMagic)
+	_, err := record.Unseal(r.current().Encode(), record.FirstMagic)
 	r.wantErr(err, ErrFloor)
 	r.stopCleanly()
 	r.openAs(r.withoutAnchor())
-	_, err = unseal(r.current().encode(), recordMagic)
+	_, err = record.Unseal(r.current().Encode(), record.FirstMagic)
 	r.must(err)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 const (
@@ -139,7 +140,7 @@ type remains struct{ *bufio.Writer }
 
 func (s *Store) beginRemains(w io.Writer) remains {
 	out := remains{bufio.NewWriter(w)}
-	_, _ = out.Write(appendNumbers(nil, remainsMagic, s.ClusterID()))
+	_, _ = out.Write(record.AppendNumbers(nil, remainsMagic, s.ClusterID()))
 	return out
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 	"github.com/afloat-raft/afloat/status"
 )
 
@@ -22,8 +23,8 @@ func VerifyOffline(o Options) (v Verification, err error) {
 		}
 		var a audit
 		r := s.current()
-		if _, linked := o.driver(r.mirror.backend); linked && r.mirror.created {
-			s.mirror.place = r.mirror
+		if _, linked := o.driver(r.Mirror.Backend); linked && r.Mirror.Created {
+			s.mirror.place = r.Mirror
 			if a.records, a.blobs, err = s.mirror.open(readOnly); err != nil {
 				return err
 			}
@@ -54,9 +55,9 @@ func (s *Store) checkLaggingMirror() error {
 	}
 	found, r, sequence := s.peekAtMark(), s.current(), s.follower.Sequence()
 	switch {
-	case sequence == 0 || !r.inStep && !s.witnessStands():
-	case judge(found, r, s.authority.Sequence()) == reached && found.mirrored == r.pair() && sequence < found.sequence:
-		return mismatch(fmt.Sprintf("it was given the batches up to %d, and has lost those after %d", found.sequence, sequence))
+	case sequence == 0 || !r.InStep && !s.witnessStands():
+	case judge(found, r, s.authority.Sequence()) == reached && found.Mirrored == r.Pair() && sequence < found.Sequence:
+		return mismatch(fmt.Sprintf("it was given the batches up to %d, and has lost those after %d", found.Sequence, sequence))
 	case s.lacksCopied(s.follower):
 		return mismatch(fmt.Sprintf("it was synced for each batch, and has lost those after %d", sequence))
 	}
@@ -66,12 +67,12 @@ func (s *Store) checkLaggingMirror() error {
 // audit reads all of the authority from the device, and compares it with a.mirror if that is set.
 func (s *Store) audit(a audit) (Verification, error) {
 	r := s.current()
-	v, places := Verification{Authority: r.authority.backend, Groups: len(s.opened)}, []place{r.authority}
+	v, places := Verification{Authority: r.Authority.Backend, Groups: len(s.opened)}, []record.Place{r.Authority}
 	if a.mirror != nil {
-		v.Mirror, places = r.mirror.backend, append(places, r.mirror)
+		v.Mirror, places = r.Mirror.Backend, append(places, r.Mirror)
 	}
 	for _, p := range places {
-		if err := disk.EvictAll(s.fs, p.dir(s.options.Dir)); err != nil {
+		if err := disk.EvictAll(s.fs, p.Dir(s.options.Dir)); err != nil {
 			return v, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // Both backends had every write, and the mirror had long been synced and verified.
@@ -73,10 +74,10 @@ func TestTheFlagOfASwitchEndsBeforeTheWayBackIsGivenABatchThatItMustReadBack(t *
 	r := newRig(t, 1)
 	mirror := r.spyOn("flat")
 	r.beginDualWriting()
-	r.must(r.setInStep(r.current().mirror)) // as it is until the witness has come
+	r.must(r.setInStep(r.current().Mirror)) // as it is until the witness has come
 	given := false
 	mirror.apply = func(*backend.Batch) {
-		if given = true; r.storedRecord().inStep {
+		if given = true; r.storedRecord().InStep {
 			t.Error("the flag is still set")
 		}
 	}
@@ -214,7 +215,7 @@ func TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder(t *testing.T) {
 // The operator goes by status. It is asked after each step, from when the mirror is attached until its witness stands.
 func TestTheOldProgramGoesBackAfterAPowerLossWheneverStatusSaysThatItCan(t *testing.T) {
 	t.Run("in STORE", func(t *testing.T) {
-		goBackByStatus(t, flaggedWayBackSpied, func(*rig) string { return "/data/" + stagedName })
+		goBackByStatus(t, flaggedWayBackSpied, func(*rig) string { return "/data/" + record.StagedName })
 	})
 	t.Run("with notes", func(t *testing.T) {
 		goBackByStatus(t, wayBackSpied, func(r *rig) string { return r.notePathOf(0) })

@@ -126,7 +126,7 @@ func (r *rig) rollBackSomehow() {
 		r.crash(r.rng.IntN(2) == 0)
 	}
 	err := Rollback(tool, "flat")
-	if before := r.current(); err != nil && before.mirror.created {
+	if before := r.current(); err != nil && before.Mirror.Created {
 		r.t.Fatalf("the way back is closed: %v", err)
 	} else if err != nil && !errors.Is(err, ErrUnknownBackend) && !outOfReach(err) && !errors.Is(err, ErrNoMirror) {
 		r.t.Fatal(err)

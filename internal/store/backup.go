@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // captureTries bounds the attempts to read a group's log between two changes to it.
@@ -27,7 +28,7 @@ const headlessMagic = "AFLOATC1"
 // beginBackup returns a writer that sends the header ahead of its first bytes, so
 // that a backup which fails at once has written nothing.
 func (s *Store) beginBackup(w io.Writer) io.Writer {
-	return &backupWriter{w: w, header: appendNumbers(nil, backupMagic, s.ClusterID())}
+	return &backupWriter{w: w, header: record.AppendNumbers(nil, backupMagic, s.ClusterID())}
 }
 
 type backupWriter struct {
@@ -48,7 +49,7 @@ func (b *backupWriter) Write(p []byte) (int, error) {
 // ReadBackupHeader returns a backup's cluster id, and leaves r at the canonical form.
 // An export of a6566c3 has no header and no cluster id, so for one it returns 0, and has read into the canonical form.
 func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
-	header := appendNumbers(nil, backupMagic, 0)
+	header := record.AppendNumbers(nil, backupMagic, 0)
 	n, err := io.ReadFull(r, header)
 	if err != nil && err != io.EOF && err != io.ErrUnexpectedEOF {
 		return 0, err
@@ -56,7 +57,7 @@ func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 	if bytes.HasPrefix(header[:n], []byte(headlessMagic)) {
 		return 0, nil
 	}
-	numbers, ok := decodeNumbers(header[:n], backupMagic, 1)
+	numbers, ok := record.DecodeNumbers(header[:n], backupMagic, 1)
 	if !ok {
 		return 0, fmt.Errorf("%w: this does not begin as a backup does", backend.ErrDamaged)
 	}

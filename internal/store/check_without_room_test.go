@@ -30,7 +30,7 @@ func TestAQuotaThatIsUsedUpCostsTheMirrorAndNotTheWrites(t *testing.T) {
 				before = r.disk.Used()
 			}
 			r.disk.SetCapacity(r.disk.Used())
-			mirror := r.current().mirror
+			mirror := r.current().Mirror
 			r.run()
 			var saved atomic.Bool
 			entries := r.extend(1, 100, 3000).Entries
@@ -46,12 +46,12 @@ func TestAQuotaThatIsUsedUpCostsTheMirrorAndNotTheWrites(t *testing.T) {
 			r.workUntil("the last write", func() bool {
 				r.Store.mu.Lock()
 				defer r.Store.mu.Unlock()
-				if r.reserve.left(logAllowance) <= 0 && r.current().mirror.exists() { // The writer waits, and the shortage is taken to have lasted.
+				if r.reserve.left(logAllowance) <= 0 && r.current().Mirror.Exists() { // The writer waits, and the shortage is taken to have lasted.
 					r.space.lasted = lasting
 				}
 				return saved.Load()
 			})
-			if r.current().mirror == mirror {
+			if r.current().Mirror == mirror {
 				t.Fatalf("%+v", r.Status())
 			}
 		})
@@ -60,7 +60,7 @@ func TestAQuotaThatIsUsedUpCostsTheMirrorAndNotTheWrites(t *testing.T) {
 
 func TestAFullDiskCostsNoWriteThoughPebblesLogIsDamaged(t *testing.T) {
 	r := onBoth(t, "pebble", "flat")
-	r.garble(r.current().authority, ".log")
+	r.garble(r.current().Authority, ".log")
 	r.leave(0)
 	r.workFor(3 * lasting)
 	if r.disk.SetCapacity(1 << 40); r.Status().Mirror != "" {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // onBoth returns a store that serves from one backend, and has been on the other. Both have a snapshot, and entries in all kinds of file.
@@ -35,9 +36,9 @@ func onBoth(t *testing.T, authority, mirror string) *rig {
 }
 
 // fileOf returns the last of an instance's files whose path, from its folder on, has a word in it.
-func (r *rig) fileOf(p place, word string) string {
+func (r *rig) fileOf(p record.Place, word string) string {
 	r.t.Helper()
-	dir := p.dir(r.options.Dir)
+	dir := p.Dir(r.options.Dir)
 	all := files(r.t, r.Store.options.FS, dir)
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(all))) {
 		if strings.Contains(path[len(dir):], word) && (all[path] != "" || strings.Contains(word, "marker")) {
@@ -48,7 +49,7 @@ func (r *rig) fileOf(p place, word string) string {
 	return ""
 }
 
-func (r *rig) lose(p place, word string) {
+func (r *rig) lose(p record.Place, word string) {
 	r.t.Helper()
 	r.must(r.Store.options.FS.Remove(r.fileOf(p, word)))
 }
@@ -56,7 +57,7 @@ func (r *rig) lose(p place, word string) {
 var goroutineAtRest = regexp.MustCompile(`^goroutine \d+ \[(select|chan |sleep|sync\.Cond|sync\.WaitGroup)`)
 
 // loseTable removes the oldest table, once Pebble's own goroutines rest. The newest may be one that a compaction is writing, or will soon replace.
-func (r *rig) loseTable(p place, word string) {
+func (r *rig) loseTable(p record.Place, word string) {
 	r.t.Helper()
 	busy := func(stack string) bool {
 		return strings.Contains(stack, "pebble") && !strings.Contains(stack, "testing.tRunner") && !goroutineAtRest.MatchString(stack)
@@ -70,12 +71,12 @@ func (r *rig) loseTable(p place, word string) {
 			r.t.Fatalf("Pebble never came to rest: %s", &stacks)
 		}
 	}
-	paths := slices.Sorted(maps.Keys(files(r.t, r.disk, p.dir("/data"))))
+	paths := slices.Sorted(maps.Keys(files(r.t, r.disk, p.Dir("/data"))))
 	r.must(r.disk.Remove(paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, word) })]))
 }
 
 // garble inverts the bytes in the middle of a file. No start can put so many right.
-func (r *rig) garble(p place, word string) {
+func (r *rig) garble(p record.Place, word string) {
 	r.t.Helper()
 	fsys, path := r.Store.options.FS, r.fileOf(p, word)
 	content, err := disk.ReadFile(fsys, path)
@@ -106,7 +107,7 @@ func (r *rig) restart() {
 
 type harm struct {
 	backend, file string
-	do            func(*rig, place, string)
+	do            func(*rig, record.Place, string)
 }
 
 func (h harm) other() string {
@@ -139,8 +140,8 @@ var (
 	allHarms = slices.Concat(lostOpenFiles, renewableHarms, lostData)
 )
 
-func (r *rig) loseValues(p place, _ string) {
-	for path := range files(r.t, r.disk, filepath.Join(p.dir("/data"), "db")) {
+func (r *rig) loseValues(p record.Place, _ string) {
+	for path := range files(r.t, r.disk, filepath.Join(p.Dir("/data"), "db")) {
 		if strings.HasSuffix(path, ".blob") {
 			r.must(r.disk.Remove(path))
 		}
@@ -151,7 +152,7 @@ func TestNoSwitchIsMadeToAMirrorThatAStartCouldNotOpen(t *testing.T) {
 	eachHarm(t, allHarms, func(t *testing.T, h harm) {
 		r := onBoth(t, h.other(), h.backend)
 		r.drain()
-		h.do(r, r.current().mirror, h.file)
+		h.do(r, r.current().Mirror, h.file)
 		r.must(r.Migrate(h.backend, ""))
 		if r.drain(); r.Status().Authority == h.backend || r.Status().Mismatch == "" {
 			t.Fatalf("%+v", r.Status())
@@ -172,8 +173,8 @@ func TestNoSwitchPassesOverDamageInASnapshotThatBothBackendsShare(t *testing.T) 
 			r.open()
 			r.write(r.create(1, 10, 100))
 			prepare(r)
-			r.must(r.disk.LoseSector(r.fileOf(r.current().authority, "blobs/"), 1024))
-			wayBack := r.current().wayBack // which never waits for a repair
+			r.must(r.disk.LoseSector(r.fileOf(r.current().Authority, "blobs/"), 1024))
+			wayBack := r.current().WayBack // which never waits for a repair
 			r.must(r.Migrate("twin", ""))
 			for range 100 {
 				r.pass(tick)
@@ -208,9 +209,9 @@ func TestAStaleTakeUpBelievesNoEntryThatHasReplacedAVerifiedOneWrongly(t *testin
 }
 
 func TestAnOfflineVerificationAfterAKillFindsAMirrorThatIsNotComplete(t *testing.T) {
-	for name, harm := range map[string]func(*rig, place){
-		"a snapshot": func(r *rig, p place) { r.lose(p, "blobs/") },
-		"half of its log": func(r *rig, p place) {
+	for name, harm := range map[string]func(*rig, record.Place){
+		"a snapshot": func(r *rig, p record.Place) { r.lose(p, "blobs/") },
+		"half of its log": func(r *rig, p record.Place) {
 			path := r.fileOf(p, ".log")
 			f, err := r.disk.Edit(path)
 			r.must(err)
@@ -222,7 +223,7 @@ func TestAnOfflineVerificationAfterAKillFindsAMirrorThatIsNotComplete(t *testing
 			r.crash(false)
 			_, err := VerifyOffline(r.options)
 			r.must(err)
-			harm(r, r.current().mirror)
+			harm(r, r.current().Mirror)
 			_, err = VerifyOffline(r.options)
 			r.wantErr(err, ErrMismatch)
 		})
@@ -249,7 +250,7 @@ func TestAValueFileThatPebbleCouldNotOpenAgainIsDamage(t *testing.T) {
 			r.write(r.create(3, 10, 100)) // The newest file has only these.
 			r.scrubFully()
 			r.scrubFully()
-			p := map[string]place{authority: r.current().authority, mirror: r.current().mirror}["pebble"]
+			p := map[string]record.Place{authority: r.current().Authority, mirror: r.current().Mirror}["pebble"]
 			path := r.fileOf(p, ".blob")
 			harm(r, path, []byte(files(t, r.disk, "/data")[path]))
 			return r
@@ -336,12 +337,12 @@ func TestACommandThatWaitsForItsCheckDoesNotUndoALaterOne(t *testing.T) {
 	r.run()
 	outcome := make(chan error)
 	go func() {
-		outcome <- r.checkAndAmend(&order{to: "flat"}, r.commands, func(r *record) error { r.paused = false; return nil })
+		outcome <- r.checkAndAmend(&order{to: "flat"}, r.commands, func(r *record.Record) error { r.Paused = false; return nil })
 	}()
 	<-reading
 	r.must(r.Pause())
 	close(resumed)
-	if err := <-outcome; err == nil || !r.current().paused {
+	if err := <-outcome; err == nil || !r.current().Paused {
 		t.Fatalf("the earlier command gave %v, and left %+v", err, r.Status())
 	}
 }
@@ -368,7 +369,7 @@ func TestTheScrubFindsAWayBackThatAStartCouldNotOpen(t *testing.T) {
 	eachHarm(t, allHarms, func(t *testing.T, h harm) {
 		r := onBoth(t, h.other(), h.backend)
 		r.drain()
-		h.do(r, r.current().mirror, h.file)
+		h.do(r, r.current().Mirror, h.file)
 		if r.scrubFully(); r.Status().Mismatch == "" || r.Status().MirrorAttached {
 			t.Fatalf("%+v", r.Status())
 		}
@@ -383,7 +384,7 @@ func TestAVerificationOrADropLeavesAnAuthorityThatAStartCanOpen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eachHarm(t, append(slices.Clip(renewableHarms), harm{"pebble", ".log", (*rig).garble}), func(t *testing.T, h harm) {
 				r := onBoth(t, h.backend, h.other())
-				h.do(r, r.current().authority, h.file)
+				h.do(r, r.current().Authority, h.file)
 				command(r)
 				if st := r.Status(); st.Damaged > 0 {
 					t.Fatalf("%+v", st)
@@ -397,7 +398,7 @@ func TestAVerificationOrADropLeavesAnAuthorityThatAStartCanOpen(t *testing.T) {
 func TestAMirrorIsNotDroppedWhileTheAuthorityLacksAFile(t *testing.T) {
 	eachHarm(t, slices.Concat(lostOpenFiles, lostData), func(t *testing.T, h harm) {
 		r := onBoth(t, h.backend, h.other())
-		h.do(r, r.current().authority, h.file)
+		h.do(r, r.current().Authority, h.file)
 		r.wantErr(r.DropMirror(), backend.ErrDamaged)
 		if r.drain(); r.Status().Mirror == "" || r.Status().Damaged == 0 {
 			t.Fatalf("%+v", r.Status())
@@ -412,7 +413,7 @@ func TestNothingDeletesTheMirrorWhileTheAuthorityHasDamageThatNobodyHasRead(t *t
 		"shortage": func(r *rig) { r.leave(10_000); r.workFor(3 * lasting) },
 		"abort":    func(r *rig) { r.must(r.mirror.leaveToOperator("it differs")); r.wantErr(r.Abort(), backend.ErrDamaged) },
 		"a failure": func(r *rig) {
-			r.failWritesUnder(r.current().mirror)
+			r.failWritesUnder(r.current().Mirror)
 			r.write(r.extend(1, 1, 100))
 			r.workFor(lastRetry)
 		},
@@ -421,9 +422,9 @@ func TestNothingDeletesTheMirrorWhileTheAuthorityHasDamageThatNobodyHasRead(t *t
 			r := withWayBack(t)
 			entries, err := r.Entries(1, 50, 50, 1)
 			r.must(err)
-			mirror := r.current().mirror
-			r.rot(r.current().authority, entries[0].Data)
-			if deletion(r); r.current().mirror != mirror {
+			mirror := r.current().Mirror
+			r.rot(r.current().Authority, entries[0].Data)
+			if deletion(r); r.current().Mirror != mirror {
 				t.Fatalf("the only sound copy is given up: %+v", r.Status())
 			}
 		})
@@ -436,18 +437,18 @@ func TestARollbackToAThirdBackendKeepsTheMirrorOfADamagedAuthority(t *testing.T)
 	r.must(err)
 	r.scrubFully() // After its checkpoint no start reads the entry.
 	before := r.current()
-	r.rot(before.authority, entries[0].Data)
+	r.rot(before.Authority, entries[0].Data)
 	r.stopCleanly()
 	r.options.Drivers = append(r.options.Drivers, drivers("third")...)
 	r.wantErr(Rollback(r.options, "third"), backend.ErrDamaged)
-	if r.open(); r.current().mirror != before.mirror {
+	if r.open(); r.current().Mirror != before.Mirror {
 		t.Fatalf("the only sound copy is given up: %+v", r.Status())
 	}
 }
 
-func (r *rig) failWritesUnder(p place) {
+func (r *rig) failWritesUnder(p record.Place) {
 	r.disk.SetFault(func(op disk.Op) error {
-		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, p.dir("/data")) {
+		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, p.Dir("/data")) {
 			return syscall.EIO
 		}
 		return nil
@@ -459,7 +460,7 @@ func TestAStoreStopsOnceAFileThatItWritesHasLostItsNameAndPutsTheFileBack(t *tes
 		r := onBoth(t, h.backend, h.other())
 		r.must(r.DropMirror())
 		r.write(r.extend(2, 1, 100))
-		h.do(r, r.current().authority, h.file)
+		h.do(r, r.current().Authority, h.file)
 		r.pass(namesInterval)
 		r.Work()
 		r.wantErr(r.try(Write{Updates: []backend.Update{r.extend(2, 1, 100)}}), backend.ErrDamaged)
@@ -481,12 +482,12 @@ func TestAStoreStopsOnceItsAuthoritysFolderOnAnotherDiskIsGone(t *testing.T) {
 
 func TestAFileThatOnlyAStartReadsIsWrittenAgainSoonAfterItIsLost(t *testing.T) {
 	harms := slices.DeleteFunc(slices.Clone(renewableHarms), func(h harm) bool { return h.file[0] == '/' || h.backend == "bolt" })
-	harms = append(harms, harm{"flat", "STORE", func(r *rig, _ place, _ string) { r.must(r.disk.Remove("/data/STORE")) }})
+	harms = append(harms, harm{"flat", "STORE", func(r *rig, _ record.Place, _ string) { r.must(r.disk.Remove("/data/STORE")) }})
 	eachHarm(t, harms, func(t *testing.T, h harm) {
 		r := onBoth(t, h.backend, h.other())
 		r.stopCleanly() // The files that a start has found are watched too.
 		r.open()
-		h.do(r, r.current().authority, h.file)
+		h.do(r, r.current().Authority, h.file)
 		r.workFor(time.Second)
 		r.restart()
 	})
@@ -495,7 +496,7 @@ func TestAFileThatOnlyAStartReadsIsWrittenAgainSoonAfterItIsLost(t *testing.T) {
 func TestAMirrorThatLosesAFileIsNoLongerCalledAttached(t *testing.T) {
 	eachHarm(t, slices.Concat(lostOpenFiles, lostData), func(t *testing.T, h harm) {
 		r := onBoth(t, h.other(), h.backend)
-		h.do(r, r.current().mirror, h.file)
+		h.do(r, r.current().Mirror, h.file)
 		if r.workFor(time.Second); r.Status().Mismatch == "" || r.Status().MirrorAttached || r.Err() != nil {
 			t.Fatalf("%+v", r.Status())
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // After a power loss, a last batch that is damaged looks like one that was never synced. A stamp can tell the two apart, but it must wait for
@@ -105,8 +106,8 @@ func readUpdate(in *field.Reader) backend.Update {
 // copyPaths names the files of an instance. The first is for even sync numbers.
 type copyPaths [2]string
 
-func (p place) copyPaths(storeDir string) copyPaths {
-	stem := filepath.Join(cmp.Or(p.parent, storeDir), fmt.Sprintf("COPY-%016x", p.instance))
+func copyPathsOf(p record.Place, storeDir string) copyPaths {
+	stem := filepath.Join(cmp.Or(p.Parent, storeDir), fmt.Sprintf("COPY-%016x", p.Instance))
 	return copyPaths{stem + ".0", stem + ".1"}
 }
 
@@ -120,21 +121,21 @@ func (paths copyPaths) remove(fsys disk.FS) error {
 }
 
 // removeCopies follows the deletion of an instance.
-func (s *Store) removeCopies(p place) error {
-	if !s.current().keepsCopies() {
+func (s *Store) removeCopies(p record.Place) error {
+	if !s.current().KeepsCopies() {
 		return nil
 	}
-	return p.copyPaths(s.options.Dir).remove(s.fs)
+	return copyPathsOf(p, s.options.Dir).remove(s.fs)
 }
 
 // readCopies returns those that an authority has left, oldest first. A file that cannot be read proves nothing.
-func (s *Store) readCopies(authority place) (copies lastCopies) {
-	if !s.current().keepsCopies() {
+func (s *Store) readCopies(authority record.Place) (copies lastCopies) {
+	if !s.current().KeepsCopies() {
 		return nil
 	}
-	for _, path := range authority.copyPaths(s.options.Dir) {
+	for _, path := range copyPathsOf(authority, s.options.Dir) {
 		b, _ := disk.ReadFile(s.fs, path)
-		if c, whole := decodeCopy(b, authority.instance); whole {
+		if c, whole := decodeCopy(b, authority.Instance); whole {
 			copies = append(copies, c)
 		}
 	}

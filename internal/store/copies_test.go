@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // loss is the end of a log that is about to be zeroed.
@@ -46,15 +47,15 @@ func (r *rig) writeLast(l loss) (first []byte) {
 }
 
 // zeroFrom clears an instance's log from some data to its end, and undoes any stamp that was not synced for the last batch.
-func (r *rig) zeroFrom(p place, data []byte) {
+func (r *rig) zeroFrom(p record.Place, data []byte) {
 	r.t.Helper()
 	found := false
-	for path, content := range files(r.t, r.disk, p.dir("/data")) {
+	for path, content := range files(r.t, r.disk, p.Dir("/data")) {
 		if b, at := []byte(content), strings.Index(content, string(data)); at >= 0 && filepath.Ext(path) == ".log" {
 			clear(b[at:])
 			r.must(disk.ReplaceFile(r.disk, path, b))
 			found = true
-		} else if filepath.Base(path) == "SYNCED" && p.backend == "pebble" {
+		} else if filepath.Base(path) == "SYNCED" && p.Backend == "pebble" {
 			r.must(disk.ReplaceFile(r.disk, path, nil))
 		}
 	}
@@ -71,7 +72,7 @@ func TestAZeroedEndOfTheLogIsPutBackFromItsCopiesOrNoticed(t *testing.T) {
 				r.options.TrustDisk = true
 				r.open()
 				r.write(r.create(1, 5, 10))
-				r.zeroFrom(r.current().authority, r.writeLast(l))
+				r.zeroFrom(r.current().Authority, r.writeLast(l))
 
 				var backup bytes.Buffer
 				switch err := Export(r.options, &backup); {
@@ -105,7 +106,7 @@ func TestTheStoreItselfRefusesABackendThatEndsBeforeTheCopies(t *testing.T) {
 	}
 	r.open()
 	r.write(r.create(1, 5, 10))
-	r.zeroFrom(r.current().authority, r.writeLast(loss{batches: 3}))
+	r.zeroFrom(r.current().Authority, r.writeLast(loss{batches: 3}))
 	_, err := Open(r.options)
 	r.wantErr(err, backend.ErrDamaged)
 }
@@ -115,7 +116,7 @@ func TestAReaderSeesTheBatchesThatOnlyTheCopiesHave(t *testing.T) {
 	r := newRig(t, 1, "flat").upgraded()
 	r.options.CopiedBytes, r.groups = 0, 3
 	r.open()
-	dir := r.current().authority.dir("/data")
+	dir := r.current().Authority.Dir("/data")
 	for n := range 150 {
 		old := r.copyOf()
 		r.writeSomething()
@@ -146,7 +147,7 @@ func TestAKeptAuthorityKeepsItsCopiesForAnUndo(t *testing.T) {
 	r.beginDualWriting().write(r.create(1, 5, 10))
 	r.must(r.Pause())
 	r.drain()
-	r.zeroFrom(r.current().authority, r.writeLast(loss{batches: 1}))
+	r.zeroFrom(r.current().Authority, r.writeLast(loss{batches: 1}))
 	r.must(Rollback(r.oldRelease(), "flat"))
 	r.openAs(r.oldRelease())
 	r.wantStanding(backend.Stale)
@@ -210,7 +211,7 @@ func (r *rig) syncsInSeries(u backend.Update, rounds ...int) (synced [][]string)
 		name, _, _ := strings.Cut(strings.TrimPrefix(op.Path, "/data/"), "-")
 		if filepath.Base(op.Path) == "SYNCED" {
 			name += " stamp"
-		} else if strings.HasPrefix(name, witnessName) {
+		} else if strings.HasPrefix(name, record.WitnessName) {
 			name = "note"
 		} else if filepath.Ext(op.Path) != ".log" && name != "COPY" && !strings.HasSuffix(op.Path, ".anchor") {
 			return nil
@@ -352,7 +353,7 @@ func TestTheCopiesGoWithTheirInstancesRole(t *testing.T) {
 				found = append(found, path)
 			}
 		}
-		want := r.current().authority.copyPaths("/data")
+		want := copyPathsOf(r.current().Authority, "/data")
 		if slices.Sort(found); !slices.Equal(found, want[:]) {
 			t.Fatalf("the store has the copies %v, want %v", found, want)
 		}
@@ -370,7 +371,9 @@ func TestAStoreIsUpgradedOnlyOnceNoRolloutCanLeadItToTheEarlierBuild(t *testing.
 		return func(r *rig) error { return r.try(Write{Pins: []Pin{{"kv", backend.Level{Protocol: level, App: 1}}}}) }
 	}
 	join := func(upgraded bool) func(*rig) error {
-		return func(r *rig) error { return r.SetClusterID(NewClusterID(upgradedClusterBits, upgraded), false) }
+		return func(r *rig) error {
+			return r.SetClusterID(record.NewClusterID(record.UpgradedClusterBits, upgraded), false)
+		}
 	}
 	for name, c := range map[string]struct {
 		step   func(*rig) error
@@ -389,7 +392,7 @@ func TestAStoreIsUpgradedOnlyOnceNoRolloutCanLeadItToTheEarlierBuild(t *testing.
 		r.write(r.create(1, 5, 10))
 		r.reboot()
 		r.open()
-		_, refusal := unseal(r.storedRecord().encode(), recordMagic)
+		_, refusal := record.Unseal(r.storedRecord().Encode(), record.FirstMagic)
 		if got := r.Status().Format; got != c.format || errors.Is(refusal, ErrFloor) != (c.format == 2) {
 			t.Errorf("%s: the store has format %d, and the earlier build says %v", name, got, refusal)
 		}
@@ -412,7 +415,7 @@ func keepTheWayBackThroughAnUpgrade(t *testing.T, previews bool) {
 			r.idle()
 		}
 	}
-	if r.current().inStep != previews {
+	if r.current().InStep != previews {
 		t.Error("the witness has the wrong form")
 	}
 	for n, w := range w.stop() {

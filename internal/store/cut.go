@@ -60,8 +60,8 @@ func (s *Store) writeCuts(w io.Writer, cuts []cut) error {
 // authorityHolds reads the authority from the device. It returns nil if that is no old copy, and all
 // that it has of the groups that are cut is sound. The mirror then has nothing which was saved and is not there.
 func (s *Store) authorityHolds(cuts []cut) error {
-	p := s.current().authority
-	if err := disk.EvictAll(s.fs, p.dir(s.options.Dir)); err != nil {
+	p := s.current().Authority
+	if err := disk.EvictAll(s.fs, p.Dir(s.options.Dir)); err != nil {
 		return err
 	}
 	authority, _, err := s.openInstance(p, readOnly)
@@ -69,7 +69,7 @@ func (s *Store) authorityHolds(cuts []cut) error {
 		return err
 	}
 	defer authority.Close()
-	if authority.Sequence() < s.current().sequence || authority.Sequence()+1 < s.follower.Sequence() {
+	if authority.Sequence() < s.current().Sequence || authority.Sequence()+1 < s.follower.Sequence() {
 		return fmt.Errorf("it is an old copy, at the sync number %d", authority.Sequence())
 	}
 	a := audit{authority: authority, result: new(Verification), checksum: newChecksummer()}

@@ -17,7 +17,7 @@ func TestAStaleTakeUpDoesNotDestroyEntriesThatOnlyTheMirrorCanStillRead(t *testi
 	r.migrate("pebble")
 	r.reboot()
 	r.loseWitness()
-	for path := range files(t, r.disk, r.current().authority.dir("/data")) {
+	for path := range files(t, r.disk, r.current().Authority.Dir("/data")) {
 		if strings.Contains(path, "/MANIFEST-") {
 			r.must(r.disk.FlipBit(path, 20))
 			r.must(r.disk.FlipBit(path, 21)) // since a start repairs a single bit
@@ -47,7 +47,7 @@ func onlyInTheMirror(t *testing.T, entryBytes int) (*rig, backend.Entry) {
 	r.migrate("twin")
 	r.reboot()
 	r.loseWitness()
-	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+	r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 	return r, u.Entries[49]
 }
 

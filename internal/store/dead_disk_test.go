@@ -63,7 +63,7 @@ func TestAMirrorThatKeepsFailingDoesNotMakeTheRecordGrow(t *testing.T) {
 		r.drain()
 		r.pass(lastRetry)
 	}
-	if n := len(r.current().dropping); n > 2 {
+	if n := len(r.current().Dropping); n > 2 {
 		t.Fatalf("STORE lists %d former mirrors", n)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // Once a mirror has caught up it is attached. The writer then gives each batch to both
@@ -110,7 +111,7 @@ func (s *Store) carry(d *delivery) {
 // prepareDelivery needs mu.
 func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 	a, r := s.attached, s.current()
-	if a == nil || r.paused || r.pair() != a.pair { // the mirror's own goroutine may be slow to see a command
+	if a == nil || r.Paused || r.Pair() != a.pair { // the mirror's own goroutine may be slow to see a command
 		s.attached = nil
 		return nil
 	}
@@ -164,7 +165,7 @@ func (d *delivery) outcome(syncTime time.Duration) error {
 		return err
 	default:
 	}
-	if d.to.mirror.store.current().needsWayBack() {
+	if needsWayBack(d.to.mirror.store.current()) {
 		return d.awaitWayBack(syncTime)
 	}
 	a, began, unfelt := d.to, time.Now(), unfeltWait+d.to.witnessSyncs()*syncTime
@@ -229,7 +230,7 @@ func (m *mirror) shouldAttach() bool {
 // tryAttach holds the writer while the mirror is given the little that it lacks.
 // If the writes keep outrunning a way back, they wait until it has caught up.
 func (m *mirror) tryAttach() error {
-	m.s.setOutrun(m.attachTries >= patientTries && m.s.current().needsWayBack())
+	m.s.setOutrun(m.attachTries >= patientTries && needsWayBack(m.s.current()))
 	defer m.s.setOutrun(false)
 	err := m.whileHeld(doubled(firstPatience, lastPatience, m.attachTries), func(h *hold) error {
 		if !m.shouldAttach() { // a snapshot came just before the hold
@@ -282,14 +283,14 @@ func (m *mirror) attach(h *hold) error {
 
 // pair names the authority and the open mirror, which STORE may have replaced meanwhile.
 func (m *mirror) pair() uint64 {
-	return (&record{authority: m.s.current().authority, mirror: m.place}).pair()
+	return (&record.Record{Authority: m.s.current().Authority, Mirror: m.place}).Pair()
 }
 
 // beginDualWriting needs mu.
 func (m *mirror) beginDualWriting() {
 	s, r := m.s, m.s.current()
 	a := &attachment{mirror: m.instance, pair: m.pair(), mayHaveWitness: m.mayHaveWitness(), patience: firstPatience}
-	if r.wayBack || !r.pending {
+	if r.WayBack || !r.Pending {
 		a.patience = mirrorPatience
 	}
 	m.attachment, s.attached, s.ledger.attachment = a, a, a
@@ -311,7 +312,7 @@ func (m *mirror) noteDetached(why error) {
 	if why == nil {
 		return
 	}
-	m.s.log.Warn("the mirror is detached, and is incomplete until it has caught up", "backend", m.place.backend, "because", why)
+	m.s.log.Warn("the mirror is detached, and is incomplete until it has caught up", "backend", m.place.Backend, "because", why)
 	if m.s.options.Now()-m.attachedAt > lastSwitchRetry {
 		m.attachTries = 0
 	}
@@ -334,15 +335,15 @@ func (m *mirror) putOffAttaching() {
 // not acknowledged, but would be once the host served, and the way back would then never have it.
 func (m *mirror) resume(sequence, boot uint64) error {
 	s, r := m.s, m.s.current()
-	if !s.isOlder(r.mirror, r.authority) || r.paused || r.mismatch != "" || r.mirror.parent != "" && r.mirror.parent != r.authority.parent {
-		s.completePair, m.completeUpTo = r.pair(), sequence // the writer waits for the mirror's own goroutine instead
+	if !s.isOlder(r.Mirror, r.Authority) || r.Paused || r.Mismatch != "" || r.Mirror.Parent != "" && r.Mirror.Parent != r.Authority.Parent {
+		s.completePair, m.completeUpTo = r.Pair(), sequence // the writer waits for the mirror's own goroutine instead
 		return nil
 	}
-	err := m.beginSession(r.mirror, sequence)
+	err := m.beginSession(r.Mirror, sequence)
 	if err == nil && m.complete {
 		if err = m.attach(nil); m.passesOver(err) {
 			return fmt.Errorf("%w; the mirror has every write that was acknowledged, so go back to it: afloat store rollback --data %s --to %s",
-				err, s.options.Dir, r.mirror.backend)
+				err, s.options.Dir, r.Mirror.Backend)
 		}
 	}
 	if err == nil && m.needsWitness() {

@@ -92,7 +92,7 @@ func TestASwitchBackReadsTheVotesFromTheDevice(t *testing.T) {
 		}
 	}
 	r.idle()
-	r.loseSector(r.current().mirror, lost)
+	r.loseSector(r.current().Mirror, lost)
 	r.must(r.Migrate("flat", ""))
 	r.workUntil("a verdict", func() bool { return r.Status().Authority == "flat" || r.Status().Stage == Failed })
 	r.wantRecordsAfterAReboot()
@@ -115,7 +115,7 @@ func TestASwitchThatWasPausedReadsPebbleFromTheDevice(t *testing.T) {
 	r.must(r.mirror.sync())
 	r.write(r.extend(1, 1, 1))
 	r.must(r.mirror.sync())
-	r.loseSector(r.current().mirror, u.Entries[250].Data)
+	r.loseSector(r.current().Mirror, u.Entries[250].Data)
 	r.workUntil("a verdict", func() bool { return r.Status().Authority == "pebble" || r.Status().Stage == Failed })
 	r.wantRecordsAfterAReboot()
 }
@@ -141,7 +141,7 @@ func TestEntriesThatTheWriterHasCutAndPutBackAreReadFromTheDeviceAgain(t *testin
 	}
 	r.crash(false)
 	lost := 0
-	for path, content := range files(t, r.disk, r.current().mirror.dir("/data")) {
+	for path, content := range files(t, r.disk, r.current().Mirror.Dir("/data")) {
 		if at := bytes.LastIndex([]byte(content), first.Entries[50].Data); at >= 0 {
 			r.must(r.disk.LoseSector(path, int64(at)))
 			lost++
@@ -235,7 +235,7 @@ func TestAMirrorThatHangsDoesNotCollectDeadSnapshots(t *testing.T) {
 	r.idle()
 	release := make(chan struct{})
 	defer close(release)
-	mirror, dir := r.follower, r.current().mirror.dir("/data")
+	mirror, dir := r.follower, r.current().Mirror.Dir("/data")
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, dir) && strings.HasSuffix(op.Path, ".log") {
 			<-release
@@ -265,7 +265,7 @@ func TestAMirrorThatHangsDoesNotCollectDeadSnapshots(t *testing.T) {
 func TestAProcessThatIsOutOfFilesForAMomentFindsNoMismatch(t *testing.T) {
 	r := switched(t)
 	r.idle()
-	dir, failed := r.current().mirror.dir("/data"), false
+	dir, failed := r.current().Mirror.Dir("/data"), false
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpOpen && strings.HasPrefix(op.Path, dir) && strings.HasSuffix(op.Path, "-1.blob") && !failed {
 			failed = true
@@ -391,7 +391,7 @@ func TestASwitchBackReadsEntriesThatTheMirrorHasMoved(t *testing.T) {
 	r.migrate("twin")
 	r.idle()
 	where := func() (path string) {
-		for name, content := range files(t, r.disk, r.current().mirror.dir("/data")) {
+		for name, content := range files(t, r.disk, r.current().Mirror.Dir("/data")) {
 			if strings.Contains(content, string(first.Entries[0].Data)) {
 				path += name
 			}
@@ -405,7 +405,7 @@ func TestASwitchBackReadsEntriesThatTheMirrorHasMoved(t *testing.T) {
 		r.drain()
 	}
 	r.idle()
-	r.loseSector(r.current().mirror, first.Entries[0].Data)
+	r.loseSector(r.current().Mirror, first.Entries[0].Data)
 	r.must(r.Migrate("flat", ""))
 	r.workUntil("a verdict", func() bool { return r.Status().Authority == "flat" || r.Status().Stage == Failed })
 	r.reboot()

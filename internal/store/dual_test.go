@@ -14,6 +14,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // detach has the mirror miss the writes that follow, until the next background work.
@@ -144,7 +145,7 @@ func TestAfterAKillAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *testing
 // mirrorsLead returns by how many batches a stopped store's mirror is ahead of its authority.
 func (r *rig) mirrorsLead() (lead int64) {
 	r.must(view(r.tool(), func(s *Store) (err error) {
-		if s.follower, _, err = s.openInstance(s.current().mirror, readOnly); err == nil {
+		if s.follower, _, err = s.openInstance(s.current().Mirror, readOnly); err == nil {
 			lead = int64(s.follower.Sequence() - s.authority.Sequence())
 		}
 		return err
@@ -224,7 +225,7 @@ func TestAMirrorThatLacksASavedWriteIsNeverTakenUpAsComplete(t *testing.T) {
 						again.options.RuntimeFS = disk.NewSim(0)
 					}
 					_, unwitnessed := disk.ReadFile(again.disk, r.witnessPath())
-					flagged := again.storedRecord().inStep
+					flagged := again.storedRecord().InStep
 					err := again.takeUpAlone(w.step+", by "+end, i)
 					if refused[err != nil]++; err == nil && end == "a reboot" && unwitnessed != nil && !flagged {
 						t.Fatalf("before %s: it was taken up with no mark, witness or clean stop", w.step)
@@ -245,8 +246,8 @@ func TestABatchThatOnlyTheMirrorGotIsNotMistakenForTheNext(t *testing.T) {
 		r := dualWriting(t, 7, true)
 		r.write(r.create(1, 5, 10))
 		r.crash(false)
-		p := r.current().mirror
-		b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.dir("/data"), Instance: p.instance, FS: r.disk})
+		p := r.current().Mirror
+		b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.Dir("/data"), Instance: p.Instance, FS: r.disk})
 		r.must(err)
 		r.must(b.Apply(backend.Batch{Sequence: r.sequence + 1, Updates: []backend.Update{r.extend(1, 1, 10)}}))
 		r.must(b.Sync())
@@ -331,12 +332,12 @@ func TestAMirrorThatFailsIsDetachedWhileWritesGoOnAndIsMadeAfresh(t *testing.T) 
 			return nil
 		})
 		start(r)
-		spoiled := r.current().mirror.instance
+		spoiled := r.current().Mirror.Instance
 		failing.Store(true)
 		r.write(r.extend(1, 1, 10))
 		r.wantAttached(false)
 		r.churn(20)
-		if r.wantCompleteWayBack(); r.current().authority.instance == spoiled {
+		if r.wantCompleteWayBack(); r.current().Authority.Instance == spoiled {
 			t.Fatal("the instance that failed a write is in use again")
 		}
 	})
@@ -372,13 +373,13 @@ func TestABatchThatTheMirrorStoresWronglyIsCaughtBeforeItIsAcknowledged(t *testi
 			r, mirror := wayBackSpied(t, nil)
 			plant(mirror)
 			start(r)
-			var found *mark
+			var found *record.Mark
 			var attached bool
 			r.Submit(Write{Updates: []backend.Update{r.replace(1, 5, 2, 10)}, Done: func(error) {
 				found, _ = r.readMark()
 				attached = r.Status().MirrorAttached
 			}})
-			if r.Flush(); attached || found.mirrored != 0 {
+			if r.Flush(); attached || found.Mirrored != 0 {
 				t.Fatalf("%s: at the acknowledgement, attached is %v and the mark %+v", want, attached, found)
 			}
 			if r.reach(Failed); !strings.Contains(r.Status().Mismatch, want) {
@@ -506,7 +507,7 @@ func TestATakeUpReadsFromTheDeviceWhatWasNotVerified(t *testing.T) {
 		r.churnOthers()
 		r.migrate("twin")
 		r.crash(false)
-		r.loseSector(r.current().mirror, lost)
+		r.loseSector(r.current().Mirror, lost)
 		if err := Rollback(r.oldRelease(), "flat"); err == nil {
 			t.Errorf("the device has lost %s, and the mirror was taken up as complete", name)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A salvage must not join the entries behind a lost batch to a state from before it, if that batch gave the group another history.
@@ -42,11 +43,11 @@ func (s *Store) noteEpochs() {
 }
 
 func (s *Store) writeEpochs() error {
-	b := field.AppendUint(field.AppendUint([]byte(epochsMagic), s.current().boot), len(s.epochs))
+	b := field.AppendUint(field.AppendUint([]byte(epochsMagic), s.current().Boot), len(s.epochs))
 	for _, g := range slices.Sorted(maps.Keys(s.epochs)) {
 		b = field.AppendUint(field.AppendUint(b, g), s.epochs[g])
 	}
-	return disk.ReplaceFile(s.options.FS, s.epochsPath(), seal(b))
+	return disk.ReplaceFile(s.options.FS, s.epochsPath(), record.Seal(b))
 }
 
 // changingHistory returns the states by which a batch makes EPOCHS untrue, in order.
@@ -112,7 +113,7 @@ func (s *Store) recallEpochs() func(backend.GroupID, backend.Incarnation) bool {
 			epochs[g] = in.Uint()
 		}
 	})
-	if err != nil || boot == 0 || boot != s.current().boot {
+	if err != nil || boot == 0 || boot != s.current().Boot {
 		return nil
 	}
 	return func(g backend.GroupID, i backend.Incarnation) bool { return epochs[g] == uint64(i.Epoch()) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // Reasons for refusing to open a store. Each comes wrapped with its remedy, and
@@ -14,8 +15,8 @@ var (
 	ErrNotStore       = errors.New("the folder has no STORE record")
 	ErrWrongStore     = errors.New("the store belongs to another host")
 	ErrUnknownBackend = errors.New("this release lacks the backend")
-	ErrFloor          = errors.New("the store needs a newer release")
-	ErrEarlierFormat  = errors.New("the store is in an earlier format")
+	ErrFloor          = record.ErrFloor
+	ErrEarlierFormat  = record.ErrEarlierFormat
 	ErrLocked         = disk.ErrLocked
 )
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // failEachStep runs act once for each I/O step that it takes, on copies of the stopped
@@ -60,14 +61,14 @@ func TestARollbackInWhichAnyStepFailsLetsNoIncompleteReplicaCount(t *testing.T) 
 				}
 				r.write(r.extend(1, 5, 10))
 				end(r)
-				sequence := r.current().sequence
+				sequence := r.current().Sequence
 				r.failEachStep(func() error { return Rollback(tool(r), "flat") }, func(err error) {
 					r.disk.PowerLoss()
 					report, inspectErr := Inspect(r.tool())
 					if r.must(inspectErr); err == nil && report.Authority != "flat" {
 						t.Fatal("the rollback says that it succeeded, and did not switch")
 					}
-					if stored, _ := decodeRecord([]byte(files(t, r.disk, "/data")["/data/STORE"])); stored.sequence < sequence {
+					if stored, _ := record.Decode([]byte(files(t, r.disk, "/data")["/data/STORE"])); stored.Sequence < sequence {
 						t.Fatal("STORE has forgotten how far the authority had come")
 					}
 					// No mark is there to notice a lost write, as after the reboot that follows a power cut.

@@ -7,19 +7,20 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 var (
-	sampleRecord = &record{
-		cluster: "pay", host: 3, release: "v2", id: 8, clusterID: 9, accepted: true,
-		generation: 7, sequence: 300, boot: 11, priorBoot: 10, leftMarks: []mark{{boot: 3, sequence: 2, generation: 1}},
-		authority: place{backend: "pebble", instance: 5, parent: "/mnt", created: true},
-		mirror:    place{backend: "flat", instance: 4, created: true},
-		dropping:  []place{{backend: "bolt", instance: 6}},
-		kept:      []kept{{place{backend: "bolt", instance: 2, created: true}, backend.Unproven, 9, 3}},
-		pending:   true, wayBack: true, mismatch: "x", checksum: "c", protocolFloor: 2, appFloors: map[string]uint16{"kv": 2, "dir": 1},
+	sampleRecord = &record.Record{
+		Cluster: "pay", Host: 3, Release: "v2", ID: 8, ClusterID: 9, Accepted: true,
+		Generation: 7, Sequence: 300, Boot: 11, PriorBoot: 10, LeftMarks: []record.Mark{{Boot: 3, Sequence: 2, Generation: 1}},
+		Authority: record.Place{Backend: "pebble", Instance: 5, Parent: "/mnt", Created: true},
+		Mirror:    record.Place{Backend: "flat", Instance: 4, Created: true},
+		Dropping:  []record.Place{{Backend: "bolt", Instance: 6}},
+		Kept:      []record.Kept{{record.Place{Backend: "bolt", Instance: 2, Created: true}, backend.Unproven, 9, 3}},
+		Pending:   true, WayBack: true, Mismatch: "x", Checksum: "c", ProtocolFloor: 2, AppFloors: map[string]uint16{"kv": 2, "dir": 1},
 	}
-	sampleMark = mark{boot: 11, sequence: 300, generation: 7, mirrored: 9}
+	sampleMark = record.Mark{Boot: 11, Sequence: 300, Generation: 7, Mirrored: 9}
 )
 
 const (
@@ -32,59 +33,59 @@ const (
 )
 
 func TestTheRecordAndTheMarkKeepTheirBytes(t *testing.T) {
-	if got := hex.EncodeToString(sampleRecord.encode()); got != goldenRecord {
+	if got := hex.EncodeToString(sampleRecord.Encode()); got != goldenRecord {
 		t.Errorf("the record is %s", got)
 	}
-	if got := hex.EncodeToString(sampleMark.append(nil)); got != goldenMark {
+	if got := hex.EncodeToString(appendMark(nil, sampleMark)); got != goldenMark {
 		t.Errorf("the mark is %s", got)
 	}
-	if got, err := decodeRecord(sampleRecord.encode()); err != nil || !reflect.DeepEqual(got, sampleRecord) {
+	if got, err := record.Decode(sampleRecord.Encode()); err != nil || !reflect.DeepEqual(got, sampleRecord) {
 		t.Errorf("read back %+v, %v", got, err)
 	}
-	if got, _ := decodeMark(sampleMark.append(nil)); got != sampleMark {
+	if got, _ := decodeMark(appendMark(nil, sampleMark)); got != sampleMark {
 		t.Errorf("read back %+v", got)
 	}
 }
 
 func TestAnyChangedOrMissingByteOfTheRecordIsDamage(t *testing.T) {
-	for i := range sampleRecord.encode() {
-		b := sampleRecord.encode()
-		_, short := decodeRecord(b[:i])
+	for i := range sampleRecord.Encode() {
+		b := sampleRecord.Encode()
+		_, short := record.Decode(b[:i])
 		b[i] ^= 1
-		if _, changed := decodeRecord(b); !errors.Is(short, backend.ErrDamaged) || !errors.Is(changed, backend.ErrDamaged) {
+		if _, changed := record.Decode(b); !errors.Is(short, backend.ErrDamaged) || !errors.Is(changed, backend.ErrDamaged) {
 			t.Fatalf("byte %d: %v, %v", i, short, changed)
 		}
 	}
 }
 
 func TestARecordInALaterFormatIsTooNewRatherThanDamaged(t *testing.T) {
-	if _, err := decodeRecord(seal([]byte("AFLOATS2 anything"))); !errors.Is(err, ErrFloor) {
+	if _, err := record.Decode(record.Seal([]byte("AFLOATS2 anything"))); !errors.Is(err, ErrFloor) {
 		t.Fatal(err)
 	}
 }
 
 // The fuzz targets seal their input, or the checksum would turn nearly all of it away.
 func FuzzRecord(f *testing.F) {
-	b := sampleRecord.encode()
+	b := sampleRecord.Encode()
 	f.Add(b[:len(b)-4])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = decodeRecord(body)
-		r, err := decodeRecord(seal(body[:len(body):len(body)]))
+		_, _ = record.Decode(body)
+		r, err := record.Decode(record.Seal(body[:len(body):len(body)]))
 		if err != nil {
 			return
 		}
-		if again, err := decodeRecord(r.encode()); err != nil || !reflect.DeepEqual(again, r) {
+		if again, err := record.Decode(r.Encode()); err != nil || !reflect.DeepEqual(again, r) {
 			t.Fatalf("%+v became %+v, %v", r, again, err)
 		}
 	})
 }
 
 func FuzzMark(f *testing.F) {
-	f.Add(sampleMark.append(nil)[:40])
+	f.Add(appendMark(nil, sampleMark)[:40])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = decodeMark(body)
-		b := seal(body[:len(body):len(body)])
-		if m, ok := decodeMark(b); ok && string(m.append(nil)) != string(b) {
+		b := record.Seal(body[:len(body):len(body)])
+		if m, ok := decodeMark(b); ok && string(appendMark(nil, m)) != string(b) {
 			t.Fatalf("%x became %+v", b, m)
 		}
 	})

@@ -28,8 +28,8 @@ type foundingsFolder struct {
 
 func (s *Store) foundingsFolders(cluster uint64) []foundingsFolder {
 	folders, r := []foundingsFolder{{s.options.FS, filepath.Join(s.options.Dir, "founded")}}, s.current()
-	if r.anchorDir != "" {
-		folders = append(folders, foundingsFolder{s.anchorFS(), filepath.Join(r.anchorDir, fmt.Sprintf("host-%d-%016x.founded", r.host, cluster))})
+	if r.AnchorDir != "" {
+		folders = append(folders, foundingsFolder{s.anchorFS(), filepath.Join(r.AnchorDir, fmt.Sprintf("host-%d-%016x.founded", r.Host, cluster))})
 	}
 	return folders
 }
@@ -133,4 +133,4 @@ func (f foundingsFolder) note(name string) error {
 }
 
 // Anchored reports whether the store has an anchor. It never blocks.
-func (s *Store) Anchored() bool { return s.current().anchorDir != "" }
+func (s *Store) Anchored() bool { return s.current().AnchorDir != "" }

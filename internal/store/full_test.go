@@ -396,7 +396,7 @@ func TestTheWayBackNeedsNoQuota(t *testing.T) {
 	r.detach()
 	r.write(r.extend(1, 10, 10_000))
 	r.crash(false)
-	flat := r.current().mirror.dir("/data")
+	flat := r.current().Mirror.Dir("/data")
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, flat) && op.Bytes > 50_000 {
 			return syscall.EDQUOT

@@ -9,6 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A mirror may answer a read-back from its memory, and store something else. A pass finds that within seconds, by comparing the device
@@ -193,7 +194,7 @@ func (g *given) append(note []byte, instance, sequence uint64) []byte {
 		t := g.tails[group]
 		b, entrySum = field.AppendUint(field.AppendUint(b, group), len(t.entries)), entrySum+t.sum
 	}
-	g.buffer = seal(field.AppendUint(b, entrySum))
+	g.buffer = record.Seal(field.AppendUint(b, entrySum))
 	return field.AppendBytes(note, g.buffer)
 }
 
@@ -201,12 +202,12 @@ func (g *given) append(note []byte, instance, sequence uint64) []byte {
 // given. It returns nil if there are no such sums, and an error that matches [ErrMismatch] if the mirror differs from them.
 func (s *Store) recallGiven(mirror *instance) (*given, error) {
 	sequence := mirror.Sequence()
-	beside, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().id, sequence))
+	beside, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().ID, sequence))
 	synced, _ := disk.ReadFile(s.fs, s.notePathOf(sequence))
 	for _, note := range [...][]byte{beside, synced} {
 		file := field.NewReader(note)
 		file.Bytes()
-		body, err := unseal(file.Bytes(), givenMagic)
+		body, err := record.Unseal(file.Bytes(), givenMagic)
 		if in := field.NewReader(body); err == nil && in.Uint() == mirror.id && in.Uint() == sequence && sequence != 0 && !mirror.previews() {
 			return readGiven(mirror.Backend, &in)
 		}

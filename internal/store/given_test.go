@@ -15,7 +15,7 @@ func TestAnOlderBackendIsNotTakenUpWithAnEntryThatItHasStoredWrongly(t *testing.
 	r, _ := withGarbledWayBack(t, "flat")
 	r.write(r.extend(1, 1, 64))
 	r.crash(false)
-	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+	r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 	if Rollback(r.toolWithClock(), "flat") == nil {
 		t.Error("it has switched to the wrong entry")
 	}
@@ -36,7 +36,7 @@ func TestAHostGoesBackOfflineToANewerBackendThoughItsAuthorityCannotBeRead(t *te
 			r.migrate("flat")
 			r.write(r.extend(1, 1, 64))
 			r.crash(false)
-			authority := r.current().authority.dir("/data")
+			authority := r.current().Authority.Dir("/data")
 			r.disk.SetFault(func(op disk.Op) error {
 				if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, authority) {
 					return c.refusal
@@ -88,9 +88,9 @@ func holdTheWayBackToWhatItWasGiven(t *testing.T, noted bool) {
 				mirror.read, mirror.apply = nil, nil
 				r.write(r.extend(2, 3, 64), r.extend(3, 1, 64))
 				r.write(r.replace(2, 7, 1, 64), backend.Update{Group: 3, Erase: true})
-				authority := r.current().authority
+				authority := r.current().Authority
 				end(r)
-				r.must(disk.RemoveAll(r.disk, authority.dir("/data")))
+				r.must(disk.RemoveAll(r.disk, authority.Dir("/data")))
 				if err := Rollback(r.toolWithClock(), "flat"); garbled {
 					r.wantErr(err, ErrStale)
 				} else {
@@ -139,7 +139,7 @@ func TestEntriesBeyondTheSumsNeedAnotherProof(t *testing.T) {
 			t.Errorf("the note has %d bytes", size)
 		}
 		r.crash(false)
-		r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+		r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 		if r.wantErr(Rollback(r.toolWithClock(), c.back), c.want); c.want == nil {
 			r.open()
 			r.check()
@@ -153,7 +153,7 @@ func TestAStaleRollbackGoesPastAnAuthorityThatItMayNotRead(t *testing.T) {
 	r.detach()
 	r.churn(1)
 	r.crash(false)
-	authority := r.current().authority.dir("/data")
+	authority := r.current().Authority.Dir("/data")
 	r.disk.SetFault(func(op disk.Op) error {
 		if strings.HasPrefix(op.Path, authority) {
 			return syscall.EACCES

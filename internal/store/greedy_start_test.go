@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A rival disk has another program take what the reserve gives up, before the store can use it, so many times.
@@ -17,7 +18,7 @@ type rival struct {
 
 func (f rival) Edit(path string) (disk.File, error) {
 	file, err := f.FS.Edit(path)
-	if err != nil || filepath.Base(path) != reserveName {
+	if err != nil || filepath.Base(path) != record.ReserveName {
 		return file, err
 	}
 	return contested{file, f}, nil

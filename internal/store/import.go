@@ -9,6 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/legacy"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // Import makes a store in an empty folder from a backup, on the named
@@ -29,7 +30,7 @@ func Import(o Options, to string, r io.Reader) error {
 		return fmt.Errorf("import: %w", err)
 	}
 	s, err := begin(o, true, func(s *Store) error {
-		if s.current().authority.created {
+		if s.current().Authority.Created {
 			return errors.New("it holds data already; import into an empty folder")
 		}
 		if err := s.planAuthority(to, true); err != nil {
@@ -45,15 +46,15 @@ func Import(o Options, to string, r io.Reader) error {
 		err = disk.ReplaceFile(s.fs, s.inMemoryPath(), encodeInMemory(dst.inMemory))
 	}
 	if err == nil {
-		err = s.amend(func(r *record) error {
+		err = s.amend(func(r *record.Record) error {
 			for kind, level := range dst.levels {
 				if !backend.FirstLevel.Covers(level) {
-					r.appFloors[kind] = max(level.App, 1)
-					r.raiseProtocolFloor(level.Protocol)
+					r.AppFloors[kind] = max(level.App, 1)
+					r.RaiseProtocolFloor(level.Protocol)
 				}
 			}
-			r.join(clusterID)
-			r.authority.created, r.importing = true, false
+			r.Join(clusterID)
+			r.Authority.Created, r.Importing = true, false
 			return nil
 		})
 	}

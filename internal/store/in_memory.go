@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A build that keeps a kind's state in memory needs all of it in the store. If the next build keeps it in files of its
@@ -126,11 +127,11 @@ func encodeInMemory(levels map[string]backend.Level) []byte {
 	for _, kind := range slices.Sorted(maps.Keys(levels)) {
 		b = field.AppendUint(field.AppendUint(field.AppendBytes(b, kind), levels[kind].Protocol), levels[kind].App)
 	}
-	return seal(b)
+	return record.Seal(b)
 }
 
 func decodeInMemory(b []byte) (levels map[string]backend.Level, ok bool) {
-	body, err := unseal(b, inMemoryMagic)
+	body, err := record.Unseal(b, inMemoryMagic)
 	r, levels := field.NewReader(body), map[string]backend.Level{}
 	for range r.Count(3) {
 		kind := string(r.Bytes())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // STORE's flag inStep says that the mirror has synced every batch that was acknowledged. Every build takes such a mirror up
@@ -19,24 +20,24 @@ import (
 //   - They show a mirror whose volume alone was put back. The copy of the last batch shows that too (mend.go), so only a store that keeps copies uses the flag.
 
 // witnessFitsRecord reports whether a record's mirror is a way back for the old release, whose witness can be the flag.
-func (s *Store) witnessFitsRecord(r *record) bool {
+func (s *Store) witnessFitsRecord(r *record.Record) bool {
 	first := s.options.Drivers[0]
-	return r.keepsCopies() && r.wayBack && r.mirror.backend == first.Name && first.Previews && r.mirror.parent == "" && r.authority.parent == ""
+	return r.KeepsCopies() && r.WayBack && r.Mirror.Backend == first.Name && first.Previews && r.Mirror.Parent == "" && r.Authority.Parent == ""
 }
 
 // recordVouchesFor reports whether the flag shows a mirror to hold all that was acknowledged, and nothing that was not compared.
 func (s *Store) recordVouchesFor(mirror backend.Backend) bool {
 	r := s.current()
-	return r.inStep && s.witnessFitsRecord(r) && mirror.Sequence() >= r.sequence
+	return r.InStep && s.witnessFitsRecord(r) && mirror.Sequence() >= r.Sequence
 }
 
 // setInStep sets the flag, unless STORE has given the mirror up meanwhile.
-func (s *Store) setInStep(mirror place) error {
-	return s.amend(func(r *record) error {
-		if r.inStep || r.mirror != mirror {
+func (s *Store) setInStep(mirror record.Place) error {
+	return s.amend(func(r *record.Record) error {
+		if r.InStep || r.Mirror != mirror {
 			return errUnchanged
 		}
-		r.inStep = true
+		r.InStep = true
 		return nil
 	})
 }
@@ -44,7 +45,7 @@ func (s *Store) setInStep(mirror place) error {
 // endFlagOfSwitch comes before a batch. A switch sets the flag even where the witness is to be a file, so that the way back is open from its first
 // instant. As a rule the writer has waited for that file (way_back.go), and the flag has gone with its coming. Otherwise it must go now, since it would vouch for a batch that nobody has read back.
 func (s *Store) endFlagOfSwitch() error {
-	if r := s.current(); !r.inStep || s.witnessFitsRecord(r) || !s.isServing() {
+	if r := s.current(); !r.InStep || s.witnessFitsRecord(r) || !s.isServing() {
 		return nil
 	}
 	return s.withRoom(s.clearInStep)
@@ -52,11 +53,11 @@ func (s *Store) endFlagOfSwitch() error {
 
 // clearInStep durably clears the flag.
 func (s *Store) clearInStep() error {
-	if !s.current().inStep {
+	if !s.current().InStep {
 		return nil
 	}
-	err := s.amend(func(r *record) error {
-		r.inStep = false
+	err := s.amend(func(r *record.Record) error {
+		r.InStep = false
 		return nil
 	})
 	if err != nil {
@@ -67,17 +68,17 @@ func (s *Store) clearInStep() error {
 
 // ForgetWitness leaves a stopped store, whose backends are both in its own folder, as if it had never had room for a witness. It is for tests.
 func ForgetWitness(fsys disk.FS, dir string) error {
-	b, err := disk.ReadFile(fsys, filepath.Join(dir, recordName))
+	b, err := disk.ReadFile(fsys, filepath.Join(dir, record.Name))
 	if err != nil {
 		return err
 	}
-	r, err := decodeRecord(b)
-	if err != nil || !r.inStep {
-		return cmp.Or(err, fsys.Remove(filepath.Join(dir, witnessName)))
+	r, err := record.Decode(b)
+	if err != nil || !r.InStep {
+		return cmp.Or(err, fsys.Remove(filepath.Join(dir, record.WitnessName)))
 	}
-	if err := ignoreAbsent(fsys.Remove(filepath.Join(dir, witnessName))); err != nil {
+	if err := ignoreAbsent(fsys.Remove(filepath.Join(dir, record.WitnessName))); err != nil {
 		return err
 	}
-	r.inStep = false
-	return disk.ReplaceFile(fsys, filepath.Join(dir, recordName), r.encode())
+	r.InStep = false
+	return disk.ReplaceFile(fsys, filepath.Join(dir, record.Name), r.Encode())
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // withFlag upgrades the store, and makes the way back a backend that previews, so that its witness is the flag in STORE.
@@ -37,11 +38,11 @@ func withEachForm(t *testing.T, test func(*testing.T, *rig)) {
 }
 
 // storedRecord reads the STORE of a stopped store.
-func (r *rig) storedRecord() *record {
+func (r *rig) storedRecord() *record.Record {
 	r.t.Helper()
-	b, err := disk.ReadFile(r.disk, filepath.Join(r.options.Dir, recordName))
+	b, err := disk.ReadFile(r.disk, filepath.Join(r.options.Dir, record.Name))
 	r.must(err)
-	stored, err := decodeRecord(b)
+	stored, err := record.Decode(b)
 	r.must(err)
 	return stored
 }
@@ -83,7 +84,7 @@ func TestAWayBackThatPreviewsWritesNoWrongBatch(t *testing.T) {
 		"the mirror lacks":    func(h *hooks) { h.apply = func(b *backend.Batch) { b.Updates = nil } },
 	} {
 		r, mirror := flaggedWayBackSpied(t, nil)
-		dir := r.current().mirror.dir("/data")
+		dir := r.current().Mirror.Dir("/data")
 		before := files(t, r.disk, dir)
 		plant(mirror)
 		r.write(r.replace(1, 5, 2, 10))
@@ -132,7 +133,7 @@ func TestNoWriteIsAcknowledgedWithoutTheMirrorWhileTheFlagCannotBeCleared(t *tes
 		r := newRig(t, 1).shareBlobs(true).withFlag().beginDualWriting()
 		r.detach()
 		r.disk.SetFault(func(op disk.Op) error {
-			if op.Kind == kind && (op.Path == "/data" || strings.HasPrefix(op.Path, "/data/"+recordName)) {
+			if op.Kind == kind && (op.Path == "/data" || strings.HasPrefix(op.Path, "/data/"+record.Name)) {
 				return failure
 			}
 			return nil
@@ -148,13 +149,13 @@ func TestNoWriteIsAcknowledgedWithoutTheMirrorWhileTheFlagCannotBeCleared(t *tes
 
 func TestTheFlagOutlastsNeitherASwitchBackNorAStartThatLeavesTheMirrorDetached(t *testing.T) {
 	r := switchedWithFlag(t)
-	if r.migrate("flat"); r.storedRecord().inStep {
+	if r.migrate("flat"); r.storedRecord().InStep {
 		t.Error("the flag vouches for the new backend, which is not synced for each batch")
 	}
 	r.migrate("twin")
 	r.must(r.Pause())
 	r.crash(false)
-	if r.open(); r.storedRecord().inStep {
+	if r.open(); r.storedRecord().InStep {
 		t.Error("the flag vouches for a paused mirror")
 	}
 }
@@ -196,8 +197,8 @@ func TestAWayBackThatIsABatchAheadOfTheFlagIsNoMismatchAndOutlastsASecondPowerLo
 // The copies put two batches back, and show the loss of more.
 func TestAWayBackThatHasLostItsLastBatchesIsMendedOrNotTakenUp(t *testing.T) {
 	for name, lose := range map[string]func(r *rig, old *disk.Sim, data []byte){
-		"its folder is put back":           func(r *rig, old *disk.Sim, _ []byte) { r.putVolumeBack(old, r.current().mirror.dir("/data")) },
-		"the end of its log reads as torn": func(r *rig, _ *disk.Sim, data []byte) { r.zeroFrom(r.current().mirror, data) },
+		"its folder is put back":           func(r *rig, old *disk.Sim, _ []byte) { r.putVolumeBack(old, r.current().Mirror.Dir("/data")) },
+		"the end of its log reads as torn": func(r *rig, _ *disk.Sim, data []byte) { r.zeroFrom(r.current().Mirror, data) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachLoss(t, func(t *testing.T, l loss) {

@@ -41,7 +41,7 @@ func TestAStoreThatIsUpgradedWithNoFreeInodeSavesItsFirstBatch(t *testing.T) {
 	r.write(r.create(1, 1, 10))
 	r.workFor(spaceInterval)
 	r.stopCleanly()
-	r.must(r.disk.Remove(r.current().authority.dir("/data") + "/SYNCED"))
+	r.must(r.disk.Remove(r.current().Authority.Dir("/data") + "/SYNCED"))
 	r.takeInodes()
 	r.open()
 	r.takeInodes()

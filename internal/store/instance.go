@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // instance is an open backend, in either role. A switch swaps the roles without
@@ -61,7 +62,7 @@ type instance struct {
 func (i *instance) pace(p disk.Pacing) { i.pacing.Store(int32(p)) }
 
 // previews reports whether it writes no batch that has not been compared, so that its entries need neither a read-back nor sums. That never ends.
-func (i *instance) previews() bool { return i.canPreview && i.store.current().keepsCopies() }
+func (i *instance) previews() bool { return i.canPreview && i.store.current().KeepsCopies() }
 
 func (i *instance) inUse() bool { return i != nil && i.users > 0 }
 
@@ -90,19 +91,19 @@ const (
 
 // openInstance opens a place, or makes it afresh if it was never completely
 // created. It returns the blobs in order besides.
-func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob, err error) {
-	driver, ok := s.options.driver(p.backend)
+func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backend.Blob, err error) {
+	driver, ok := s.options.driver(p.Backend)
 	if !ok {
-		return nil, nil, fmt.Errorf("%w %q", ErrUnknownBackend, p.backend)
+		return nil, nil, fmt.Errorf("%w %q", ErrUnknownBackend, p.Backend)
 	}
-	dir := p.dir(s.options.Dir)
-	if !p.created {
+	dir := p.Dir(s.options.Dir)
+	if !p.Created {
 		if err := s.removeInstance(s.fs, p); err != nil {
 			return nil, nil, err
 		}
-		s.expendable.Store(p.instance, true)
+		s.expendable.Store(p.Instance, true)
 	}
-	i := &instance{id: p.instance, store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}, arrivals: map[backend.BlobID]arrival{}}
+	i := &instance{id: p.Instance, store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}, arrivals: map[backend.BlobID]arrival{}}
 	defer func() {
 		if err != nil {
 			i.outside.release()
@@ -116,8 +117,8 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 	if i.names = newNames(s.options.FS); i.outside.pinned != nil {
 		i.names.FS = i.outside.pinned
 	}
-	if p.parent != "" {
-		i.reserve = &reserve{fs: s.options.FS, path: p.reservePath()}
+	if p.Parent != "" {
+		i.reserve = &reserve{fs: s.options.FS, path: p.ReservePath()}
 		i.reserve.measure()
 	}
 	if how == asMirror {
@@ -134,17 +135,17 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 	}
 	offer, logPacing := newCopyOffer(), func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }
 	o := backend.Options{
-		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly || how == retrying,
+		Dir: dir, Instance: p.Instance, Create: !p.Created, ReadOnly: how == readOnly || how == retrying,
 		FS:     view(logAllowance, logPacing, offer),
 		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }, nil),
 		Scarce: func() bool { return s.Space().Pressure > scarcePressure },
-		Logger: s.log.With("backend", p.backend),
+		Logger: s.log.With("backend", p.Backend),
 
-		StoreFormat: func() int { return s.current().format() },
+		StoreFormat: func() int { return s.current().Format() },
 	}
-	i.copier = copier{fs: view(logAllowance, logPacing, nil), paths: p.copyPaths(s.options.Dir), authority: p.instance, beside: sideBySide{offer: offer, patience: mostPatience}}
+	i.copier = copier{fs: view(logAllowance, logPacing, nil), paths: copyPathsOf(p, s.options.Dir), authority: p.Instance, beside: sideBySide{offer: offer, patience: mostPatience}}
 	if err := i.recover(driver, p, o); err != nil {
-		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
+		return nil, nil, fmt.Errorf("open %s in %s: %w", p.Backend, dir, err)
 	}
 	blobs, err := i.Blobs()
 	if err != nil {
@@ -161,20 +162,20 @@ func (s *Store) openInstance(p place, how access) (_ *instance, _ []backend.Blob
 }
 
 // recover opens the backend, with any last batch that only its copy has.
-func (i *instance) recover(driver backend.Driver, p place, o backend.Options) (err error) {
+func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Options) (err error) {
 	s, r := i.store, i.store.current()
 	var copies lastCopies
-	isMirror := p.instance == r.mirror.instance
+	isMirror := p.Instance == r.Mirror.Instance
 	if !isMirror {
 		copies = s.readCopies(p)
-	} else if !o.ReadOnly && r.keepsCopies() {
+	} else if !o.ReadOnly && r.KeepsCopies() {
 		if err := i.copier.discard(); err != nil {
 			return err
 		}
 	}
 	o.MinSequence = copies.leastSequence()
 	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
-	if i.Backend, err = openReaching(driver, o); errors.Is(err, backend.ErrDamaged) && p.created && p.instance == r.authority.instance {
+	if i.Backend, err = openReaching(driver, o); errors.Is(err, backend.ErrDamaged) && p.Created && p.Instance == r.Authority.Instance {
 		o.Mend = true
 		s.mended.Store(true)
 		i.Backend, err = openReaching(driver, o)

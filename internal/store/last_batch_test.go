@@ -142,7 +142,7 @@ func TestADroppedMirrorLeavesNoNotesInTheRuntimeFolder(t *testing.T) {
 	r.must(r.DropMirror())
 	r.idle()
 	for sequence := range uint64(2) {
-		if _, left := files(t, r.runtime, "/run")["/run/"+lastBatchName(1, r.current().id, sequence)]; left {
+		if _, left := files(t, r.runtime, "/run")["/run/"+lastBatchName(1, r.current().ID, sequence)]; left {
 			t.Fatalf("note %d is left", sequence)
 		}
 	}

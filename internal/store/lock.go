@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A store on a real disk holds two locks. The lock on its folder needs no file, so it also covers a folder that is empty or
@@ -53,11 +54,11 @@ func (s *Store) makeLockFile() error {
 		return explainLocked(err)
 	}
 	// STORE was read without this lock, so another machine may have had the store open since.
-	b, err := disk.ReadFile(s.fs, filepath.Join(s.options.Dir, recordName))
+	b, err := disk.ReadFile(s.fs, filepath.Join(s.options.Dir, record.Name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if r, err := decodeRecord(b); err == nil && (r.id != s.current().id || r.generation != s.current().generation) {
+	if r, err := record.Decode(b); err == nil && (r.ID != s.current().ID || r.Generation != s.current().Generation) {
 		return explainLocked(ErrLocked)
 	}
 	s.fileLock.provisional = true

@@ -54,7 +54,7 @@ func TestOnlyAStartThatIsAdmittedAddsALockFileToAStoreThatLacksIt(t *testing.T) 
 	wrong.Host = 2
 	_, err := Open(wrong)
 	r.wantErr(err, ErrWrongStore)
-	authority := r.current().authority.dir(r.options.Dir)
+	authority := r.current().Authority.Dir(r.options.Dir)
 	r.must(os.Rename(authority, authority+".away"))
 	_, err = Open(r.options)
 	r.wantErr(err, backend.ErrDamaged)

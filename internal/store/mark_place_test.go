@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // memoryDir returns a private folder on tmpfs.
@@ -72,7 +73,7 @@ func TestAMarkOnTheStoresOwnDiskVouchesForNothing(t *testing.T) {
 // A volume moves to another machine and back, or a host is run without its --runtime-dir.
 // Stale cannot be vouched for, so on a majority of hosts this would end their groups.
 func TestADiskThatIsNewerThanItsMarkIsNotStale(t *testing.T) {
-	for _, starts := range []int{1, 3 * maxLeftMarks} {
+	for _, starts := range []int{1, 3 * record.MaxLeftMarks} {
 		r := newRig(t, 1)
 		r.open()
 		r.write(r.create(1, 1, 10))
@@ -223,16 +224,16 @@ func TestAMarkServesOneCopyOfAStoreAtATime(t *testing.T) {
 }
 
 func TestADiskThatHasOftenRunWithoutItsMarkExcusesOnlyAnOlderMark(t *testing.T) {
-	r := &record{}
-	for n := range uint64(2 * maxLeftMarks) {
-		r.boot, r.generation = n+1, n+1
-		r.leaveMark(n + 1)
+	r := &record.Record{}
+	for n := range uint64(2 * record.MaxLeftMarks) {
+		r.Boot, r.Generation = n+1, n+1
+		r.LeaveMark(n + 1)
 	}
-	const last, oldest = 2 * maxLeftMarks, maxLeftMarks + 1
-	for found, want := range map[mark]verdict{
-		{boot: 1, sequence: oldest, generation: oldest - 1}:      unmarked,
-		{boot: 99, sequence: oldest, generation: oldest}:         behind,
-		{boot: 99, sequence: oldest + 1, generation: oldest - 1}: behind,
+	const last, oldest = 2 * record.MaxLeftMarks, record.MaxLeftMarks + 1
+	for found, want := range map[record.Mark]verdict{
+		{Boot: 1, Sequence: oldest, Generation: oldest - 1}:      unmarked,
+		{Boot: 99, Sequence: oldest, Generation: oldest}:         behind,
+		{Boot: 99, Sequence: oldest + 1, Generation: oldest - 1}: behind,
 	} {
 		if got := judge(&found, r, last); got != want {
 			t.Errorf("the mark %+v gives the verdict %d, want %d", found, got, want)

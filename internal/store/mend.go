@@ -40,8 +40,8 @@ func (copies lastCopies) after(sequence uint64) (batches []backend.Batch) {
 // batches. Where that has notes, a batch whose note is not synced was not acknowledged, and would leave the mirror with nothing to be held to.
 func (s *Store) copiesFor(mirror *instance) lastCopies {
 	r := s.current()
-	return slices.DeleteFunc(s.readCopies(r.authority), func(c batchCopy) bool {
-		if c.wayBack != mirror.id || r.inStep {
+	return slices.DeleteFunc(s.readCopies(r.Authority), func(c batchCopy) bool {
+		if c.wayBack != mirror.id || r.InStep {
 			return c.wayBack != mirror.id
 		}
 		replicas, err := mirror.Replicas()
@@ -52,7 +52,7 @@ func (s *Store) copiesFor(mirror *instance) lastCopies {
 // lacksCopied reports whether a mirror that has been opened lacks a batch which, by the copies, its witness had promised.
 func (s *Store) lacksCopied(mirror *instance) bool {
 	sequence := mirror.Sequence()
-	return slices.ContainsFunc(s.readCopies(s.current().authority), func(c batchCopy) bool { return sequence < c.Sequence-1 }) ||
+	return slices.ContainsFunc(s.readCopies(s.current().Authority), func(c batchCopy) bool { return sequence < c.Sequence-1 }) ||
 		slices.ContainsFunc(s.copiesFor(mirror), func(c batchCopy) bool { return sequence < c.Sequence })
 }
 

@@ -224,7 +224,7 @@ func TestPauseLastsAcrossARestartAndWritesNothingToTheMirror(t *testing.T) {
 	r.must(r.Migrate("twin", ""))
 	r.Work()
 	r.must(r.Pause())
-	dir := r.current().mirror.dir("/data")
+	dir := r.current().Mirror.Dir("/data")
 	before := files(t, r.disk, dir)
 	r.churn(10)
 	r.crash(false)
@@ -375,13 +375,13 @@ func TestAMirrorWhoseSyncFailedIsNeverUsedAgain(t *testing.T) {
 	r.open()
 	r.churn(10)
 	r.must(r.Migrate("twin", ""))
-	spoiled := r.current().mirror.instance
+	spoiled := r.current().Mirror.Instance
 	mirror.before = func(call string) error { return map[string]error{"Sync": syscall.EIO}[call] }
 	r.reach(Failed)
 	mirror.before = nil
 	r.crash(false)
 	r.open()
-	if r.reach(Following); r.current().authority.instance == spoiled {
+	if r.reach(Following); r.current().Authority.Instance == spoiled {
 		t.Fatal("it reads back well, but nobody knows what is on the disk")
 	}
 	r.wantFolders("flat", "twin")
@@ -418,12 +418,12 @@ func TestAMigrationIntoAFolderSucceedsOnlyIfTheAuthorityEndsUpThere(t *testing.T
 	r.reach(Following)
 	r.must(r.Migrate("twin", "/first/"))
 	if err := r.Migrate("twin", "/second"); err == nil {
-		t.Fatalf("the move has succeeded, and the authority is in %s", r.current().authority.parent)
+		t.Fatalf("the move has succeeded, and the authority is in %s", r.current().Authority.Parent)
 	}
 	r.migrate("flat") // as the refusal advises
 	r.must(r.Migrate("twin", "/second"))
 	r.reach(Following)
-	if got := r.current().authority.parent; got != "/second" {
+	if got := r.current().Authority.Parent; got != "/second" {
 		t.Fatalf("the authority is in %q", got)
 	}
 	r.check()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A file that is open can be written, synced and read after someone has deleted it, moved it or mounted over it, but no start would find it.
@@ -330,7 +331,7 @@ func (s *Store) watchNames() {
 		s.log.Error("a file of the authority is gone, so all of it is checked", "path", lost)
 		s.askForCheck(wholeCopy)
 	}
-	path := filepath.Join(s.options.Dir, recordName)
+	path := filepath.Join(s.options.Dir, record.Name)
 	if gone := disk.Lost(s.options.FS, path, nil); s.recordGone.Swap(gone) != gone && gone {
 		s.askForCheck(startOnly) // which writes it again
 	}

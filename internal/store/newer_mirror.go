@@ -3,10 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // The authority and the mirror may be on two volumes, and one of those may be put back alone: the authority's, or that of STORE,
@@ -23,43 +22,43 @@ const (
 var errNewerMirror = errors.New("the mirror is newer than the authority, which must have been restored")
 
 // judgeWithMirror is judge for a store whose authority is open, before it serves. Unless the mark vouches for the authority, it looks at the mirror too.
-func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
+func (s *Store) judgeWithMirror(found *record.Mark) (verdict, error) {
 	r, sequence := s.current(), s.authority.Sequence()
 	v := judge(found, r, sequence)
-	if s.recallUnseen(); v == reached || !r.mirror.exists() {
+	if s.recallUnseen(); v == reached || !r.Mirror.Exists() {
 		return v, nil
 	}
 	mirrored, err := s.lookAt(r, sequence)
 	switch {
-	case err != nil && r.mirror.created:
+	case err != nil && r.Mirror.Created:
 		s.log.Warn("could not see whether the mirror is newer than the authority; will look again when it is opened", "err", err)
-		if s.mirror.unseen.instance != r.mirror.instance {
-			s.mirror.unseen = unseenMirror{r.mirror.instance, sequence}
+		if s.mirror.unseen.instance != r.Mirror.Instance {
+			s.mirror.unseen = unseenMirror{r.Mirror.Instance, sequence}
 		}
 	case mirrored == sequence+2 && v != behind && s.takenUpOnAWitness():
 		// A start that could not attach the mirror has lowered standings in the authority alone, and died. It acknowledged nothing.
 	case mirrored > sequence+1, mirrored > sequence && v == behind: // then even its last batch may have been acknowledged
-		err = s.keepNewerMirror(r.mirror, mirrored, sequence)
-		s.sequence, s.mirror.expected, s.mirror.unseen = s.current().sequence, nil, unseenMirror{}
+		err = s.keepNewerMirror(r.Mirror, mirrored, sequence)
+		s.sequence, s.mirror.expected, s.mirror.unseen = s.current().Sequence, nil, unseenMirror{}
 		return behind, err
 	}
 	return v, nil
 }
 
 // lookAt returns the highest sync number that a record's mirror may have been given, and changes nothing.
-func (s *Store) lookAt(r *record, authority uint64) (uint64, error) {
+func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	type sight struct {
 		sequence uint64
 		err      error
 	}
 	seen := make(chan sight, 1)
-	p := r.mirror
-	p.created = true // a STORE that was put back may not know that it was
+	p := r.Mirror
+	p.Created = true // a STORE that was put back may not know that it was
 	look := func() {
 		if noted := s.readReached(r); noted > authority {
 			seen <- sight{sequence: noted + 1}
 			return
-		} else if _, linked := s.options.driver(p.backend); !linked {
+		} else if _, linked := s.options.driver(p.Backend); !linked {
 			seen <- sight{}
 			return
 		}
@@ -92,23 +91,13 @@ func (s *Store) lookAt(r *record, authority uint64) (uint64, error) {
 
 // keepNewerMirror keeps a mirror that may hold the last copy of acknowledged writes. It may lack some too, so no undo can make its
 // replicas count. The same write gives STORE a sync number that the authority lacks, so any start from here on finds the disk behind.
-func (s *Store) keepNewerMirror(p place, sequence, authority uint64) error {
-	s.log.Error(errNewerMirror.Error()+"; it is kept, and the replicas are stale", "mirror", p.dir(s.options.Dir))
-	return s.amend(func(r *record) error {
-		r.keepAsStale(p, sequence)
-		r.sequence = max(sequence, authority) + unreachable
+func (s *Store) keepNewerMirror(p record.Place, sequence, authority uint64) error {
+	s.log.Error(errNewerMirror.Error()+"; it is kept, and the replicas are stale", "mirror", p.Dir(s.options.Dir))
+	return s.amend(func(r *record.Record) error {
+		r.KeepAsStale(p, sequence)
+		r.Sequence = max(sequence, authority) + unreachable
 		return nil
 	})
-}
-
-// keepAsStale keeps an instance that is the mirror, or was. Its replicas can never count again.
-func (r *record) keepAsStale(p place, sequence uint64) {
-	if r.mirror.instance == p.instance {
-		r.dropMirror()
-	}
-	r.dropping = slices.DeleteFunc(r.dropping, func(other place) bool { return other.instance == p.instance })
-	p.created = true
-	r.kept = append(r.kept, kept{place: p, limit: backend.Stale, sequence: sequence})
 }
 
 // checkNotNewer stops the store if the mirror that has just been opened is newer than the authority, or than that was at a start which could not see it.
@@ -117,7 +106,7 @@ func (m *mirror) checkNotNewer() error {
 	s.mu.Lock()
 	authority := s.sequence
 	s.mu.Unlock()
-	if m.unseen.instance == m.place.instance {
+	if m.unseen.instance == m.place.Instance {
 		authority = m.unseen.authority
 	}
 	mirrored := max(m.Sequence(), s.readReached(s.current())+1)
@@ -128,12 +117,12 @@ func (m *mirror) checkNotNewer() error {
 }
 
 // checkUnseen does the same before the deletion of a mirror that could not be opened since the start. Its volume may have come meanwhile.
-func (m *mirror) checkUnseen(dropped place) error {
-	if m.unseen.instance != dropped.instance {
+func (m *mirror) checkUnseen(dropped record.Place) error {
+	if m.unseen.instance != dropped.Instance {
 		return nil
 	}
-	s, r, authority := m.s, m.s.current().clone(), m.unseen.authority
-	r.mirror = dropped
+	s, r, authority := m.s, m.s.current().Clone(), m.unseen.authority
+	r.Mirror = dropped
 	if mirrored, err := s.lookAt(r, authority); err == nil && mirrored > authority+1 {
 		return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(dropped, mirrored, authority)))
 	}

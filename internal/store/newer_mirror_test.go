@@ -47,7 +47,7 @@ func withOneVolumeRestored(t *testing.T, volume string) (*rig, backend.Entry) {
 	r.open()
 	r.write(r.create(1, 5, 10))
 	r.must(r.Migrate("pebble", "/second"))
-	r.workUntil("a mirror", func() bool { return r.current().mirror.created })
+	r.workUntil("a mirror", func() bool { return r.current().Mirror.Created })
 	old := r.copyOf() // STORE says that flat is the authority
 	if r.migrate("pebble"); volume == "/second" {
 		old = r.copyOf()

@@ -49,11 +49,11 @@ func TestAMomentWithoutFileDescriptorsCostsNeitherTheHostNorTheWayBack(t *testin
 		r.write(r.create(1, 1, 10))
 		r.migrate("twin")
 		r.idle()
-		wayBack := r.current().mirror
+		wayBack := r.current().Mirror
 		r.run()
 		r.must(r.writeThroughALackOfDescriptors())
 		r.awaitAttached()
-		if r.current().mirror != wayBack {
+		if r.current().Mirror != wayBack {
 			t.Fatal("the flat files were deleted, and until the new copy ended only the new release could go back")
 		}
 	})
@@ -73,9 +73,9 @@ func TestAMirrorThatCannotWaitForADescriptorIsNotDeleted(t *testing.T) {
 	r.write(r.create(1, 1, 10))
 	r.migrate("twin")
 	r.idle()
-	wayBack := r.current().mirror
+	wayBack := r.current().Mirror
 	r.disk.SetFault(func(op disk.Op) error {
-		if op.Kind == disk.OpCreate && strings.HasPrefix(op.Path, wayBack.dir("/data")) {
+		if op.Kind == disk.OpCreate && strings.HasPrefix(op.Path, wayBack.Dir("/data")) {
 			return syscall.ENFILE
 		}
 		return nil
@@ -87,7 +87,7 @@ func TestAMirrorThatCannotWaitForADescriptorIsNotDeleted(t *testing.T) {
 	r.disk.SetFault(nil)
 	r.pass(lastRetry)
 	r.idle()
-	if r.checkMirror(); r.current().mirror != wayBack {
+	if r.checkMirror(); r.current().Mirror != wayBack {
 		t.Fatal("the flat files were deleted")
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 const (
@@ -28,7 +29,7 @@ func (s *Store) notePath(name string) (string, error) {
 
 // noteOwner begins a note's body, and ties it to its name, a store's id and the cluster.
 func (s *Store) noteOwner(name string, id uint64) []byte {
-	return field.AppendBytes(field.AppendUint(field.AppendUint(nil, id), s.current().clusterID), name)
+	return field.AppendBytes(field.AppendUint(field.AppendUint(nil, id), s.current().ClusterID), name)
 }
 
 // SaveNote durably replaces a small file that the application keeps in the store.
@@ -44,7 +45,7 @@ func (s *Store) saveNote(name string, data []byte) error {
 		err = s.fs.MkdirAll(filepath.Dir(path))
 	}
 	if err == nil {
-		err = disk.ReplaceFile(s.fs, path, seal(bytes.Join([][]byte{[]byte(noteMagic), s.noteOwner(name, s.current().id), data}, nil)))
+		err = disk.ReplaceFile(s.fs, path, record.Seal(bytes.Join([][]byte{[]byte(noteMagic), s.noteOwner(name, s.current().ID), data}, nil)))
 	}
 	if err != nil {
 		return fmt.Errorf("save a note: %w", err)
@@ -58,14 +59,14 @@ func (s *Store) saveNote(name string, data []byte) error {
 func (s *Store) Note(name string) ([]byte, error) {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
-	return s.note(name, s.current().id)
+	return s.note(name, s.current().ID)
 }
 
 // LastingNote is [Store.Note] for a note that must outlast [Store.Renew] being cut off, which leaves it under the store's former id.
 func (s *Store) LastingNote(name string) ([]byte, error) {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
-	data, err := s.note(name, s.current().id)
+	data, err := s.note(name, s.current().ID)
 	if former := s.past.Load().oldID; former != 0 && errors.Is(err, fs.ErrNotExist) {
 		return s.note(name, former)
 	}
@@ -82,7 +83,7 @@ func (s *Store) keepingNotes(changeID func() error) error {
 	}
 	notes := map[string][]byte{}
 	for _, f := range files {
-		if data, err := s.note(f.Name, s.current().id); err == nil {
+		if data, err := s.note(f.Name, s.current().ID); err == nil {
 			notes[f.Name] = data
 		}
 	}
@@ -102,7 +103,7 @@ func (s *Store) note(name string, id uint64) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read a note: %w", err)
 	}
-	body, _ := unseal(b, noteMagic)
+	body, _ := record.Unseal(b, noteMagic)
 	data, ours := bytes.CutPrefix(body, s.noteOwner(name, id))
 	if !ours {
 		return nil, fmt.Errorf("%s is damaged, or is not this store's, so it counts as none: %w", path, fs.ErrNotExist)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/machine"
+	"github.com/afloat-raft/afloat/internal/store/record"
 	"github.com/afloat-raft/afloat/status"
 )
 
@@ -34,14 +35,14 @@ func view(o Options, do func(*Store) error) error {
 
 func (s *Store) admitOffline() error {
 	r := s.current()
-	if err := s.admitAuthority(r); err != nil || r.authority.created {
+	if err := s.admitAuthority(r); err != nil || r.Authority.Created {
 		return err
 	}
 	return fmt.Errorf("%w that is complete: the host has never finished starting", ErrNotStore)
 }
 
 // peekAtMark returns nil if the tool cannot see the mark, and so has only less evidence.
-func (s *Store) peekAtMark() (found *mark) {
+func (s *Store) peekAtMark() (found *record.Mark) {
 	if s.runtime != nil || s.openRuntime(false) == nil {
 		found, _ = s.readMark()
 	}
@@ -53,15 +54,15 @@ var errLostEnd = errors.New("its log has lost its end, or this is an old copy of
 // checkLogEnd fails if the authority has opened without batches that STORE, or the mark of its last run, shows to have been saved.
 func (s *Store) checkLogEnd(sequence uint64) error {
 	r := s.current()
-	saved := r.sequence
-	if found := s.peekAtMark(); found != nil && found.boot == r.boot {
-		saved = max(saved, found.sequence)
+	saved := r.Sequence
+	if found := s.peekAtMark(); found != nil && found.Boot == r.Boot {
+		saved = max(saved, found.Sequence)
 	}
-	if sequence >= saved || r.justTakenUp() { // a stale take-up is known to lack some
+	if sequence >= saved || r.JustTakenUp() { // a stale take-up is known to lack some
 		return nil
 	}
 	return fmt.Errorf("%w: %d batches were saved, and %s has only %d; %w",
-		backend.ErrDamaged, saved, r.authority.backend, sequence, errLostEnd)
+		backend.ErrDamaged, saved, r.Authority.Backend, sequence, errLostEnd)
 }
 
 // Inspect describes a stopped store and the replicas in its authority.
@@ -69,12 +70,12 @@ func Inspect(o Options) (report Report, err error) {
 	err = view(o, func(s *Store) error {
 		r := s.current()
 		report = Report{
-			Cluster: r.cluster, ClusterID: r.clusterID, Host: r.host, Release: r.release,
-			Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch,
-			Format: r.format(), Sequence: s.authority.Sequence(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
+			Cluster: r.Cluster, ClusterID: r.ClusterID, Host: r.Host, Release: r.Release,
+			Authority: r.Authority.Backend, Mirror: r.Mirror.Backend, Target: r.Target(), Mismatch: r.Mismatch,
+			Format: r.Format(), Sequence: s.authority.Sequence(), ProtocolFloor: r.Floor("").Protocol, Floors: r.Floors(),
 			DiskBytes: s.space.usedBytes, Replicas: s.opened,
 		}
-		for _, k := range r.kept {
+		for _, k := range r.Kept {
 			s.surveyKept(k)
 		}
 		report.Kept = s.Status().Kept
@@ -119,16 +120,16 @@ func Export(o Options, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.export(s.current().authority, w), s.release())
+	return errors.Join(s.export(s.current().Authority, w), s.release())
 }
 
-func (s *Store) export(p place, w io.Writer) error {
+func (s *Store) export(p record.Place, w io.Writer) error {
 	var from interface {
 		backend.Source
 		io.Closer
 	}
 	opened, _, refusal := s.openInstance(p, readOnly)
-	if from = opened; refusal == nil && p == s.current().authority {
+	if from = opened; refusal == nil && p == s.current().Authority {
 		refusal = s.checkLogEnd(opened.Sequence())
 	} else if refusal != nil {
 		var err error

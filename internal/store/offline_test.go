@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // tool returns what an offline command knows: neither the cluster nor the host.
@@ -49,9 +50,9 @@ func TestToolsReadTheAuthorityThatTheRecordNamesAndChangeNothing(t *testing.T) {
 }
 
 func TestOfflineVerificationSaysWhichSideHasRotted(t *testing.T) {
-	for want, side := range map[error]func(*record) place{
-		backend.ErrDamaged: func(r *record) place { return r.authority },
-		ErrMismatch:        func(r *record) place { return r.mirror },
+	for want, side := range map[error]func(*record.Record) record.Place{
+		backend.ErrDamaged: func(r *record.Record) record.Place { return r.Authority },
+		ErrMismatch:        func(r *record.Record) record.Place { return r.Mirror },
 	} {
 		r := started(t)
 		r.write(r.create(1, 1, 1))
@@ -90,7 +91,7 @@ func TestOfflineRollbackReportsAMismatchOnceAndThenCopiesAfresh(t *testing.T) {
 	chunk, _ := r.model.Chunk(backend.BlobID{Group: 1, Number: r.snapshot(1, 100).Blob}, 0)
 	r.migrate("twin")
 	r.stopCleanly()
-	r.rot(r.current().mirror, chunk)
+	r.rot(r.current().Mirror, chunk)
 	r.wantErr(Rollback(r.tool(), "flat"), ErrMismatch)
 	r.must(Rollback(r.tool(), "flat"))
 	r.openAs(r.oldRelease())

@@ -42,7 +42,7 @@ func withRottenMirror(t *testing.T) *rig {
 	r.migrate("pebble")
 	r.idle()
 	r.pass(time.Hour)
-	r.rot(r.current().mirror, u.Entries[9].Data)
+	r.rot(r.current().Mirror, u.Entries[9].Data)
 	return r
 }
 
@@ -110,7 +110,7 @@ func TestASwitchReadsAllThatWasVerifiedBeforeItWasAskedFor(t *testing.T) {
 				r.idle()
 				_, _, err := r.follower.Backend.(backend.Renewer).Renew() // so that no start of flat reads those entries
 				r.must(err)
-				goBack(r, func() { r.loseSector(r.current().mirror, piece(r)) })
+				goBack(r, func() { r.loseSector(r.current().Mirror, piece(r)) })
 				r.wantSoundAuthority()
 			})
 		}
@@ -148,7 +148,7 @@ func TestEntriesThatWereCutAndPutBackJustBeforeAKillAreVerifiedAgain(t *testing.
 		}
 	}
 	r.must(r.follower.Sync())
-	for path, content := range files(t, r.disk, r.current().mirror.dir("/data")) {
+	for path, content := range files(t, r.disk, r.current().Mirror.Dir("/data")) {
 		if at := strings.LastIndex(content, string(first.Entries[20].Data)); at >= 0 {
 			r.must(r.disk.LoseSector(path, int64(at)))
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/pebble"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -38,7 +39,7 @@ func startAfterRot(t *testing.T, stop func(*rig)) {
 			u := r.create(1, 3, 64)
 			r.write(u)
 			r.churnOthers()
-			authority := r.current().authority
+			authority := r.current().Authority
 			stop(r)
 			r.rot(authority, u.Entries[1].Data)
 			r.open()
@@ -59,12 +60,12 @@ func TestOneBitThatTurnsInTheLogAfterACleanStopDoesNotCostEveryReplica(t *testin
 func TestAnyBitOfSTOREIsMended(t *testing.T) {
 	r := started(t)
 	r.migrate("twin")
-	sound := r.current().encode()
+	sound := r.current().Encode()
 	sum := sha256.Sum256(sound)
 	for bit := range 8 * len(sound) {
 		b := bytes.Clone(sound)
 		b[bit/8] ^= 1 << (bit % 8)
-		if mended, ok := mendRecord(b, sum[:]); !ok || !bytes.Equal(mended.encode(), sound) {
+		if mended, ok := record.Mend(b, sum[:]); !ok || !bytes.Equal(mended.Encode(), sound) {
 			t.Fatalf("bit %d was not mended", bit)
 		}
 	}
@@ -79,7 +80,7 @@ func withVotesInItsLog(t *testing.T, name string, entryBytes int) (r *rig, path 
 	r.write(r.create(1, 2, entryBytes), r.create(2, 1, entryBytes))
 	r.write(r.replace(1, 2, 1, entryBytes))
 	r.write(r.replace(2, 2, 0, 0))
-	path = r.newestFile(filepath.Join(r.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[name]))
+	path = r.newestFile(filepath.Join(r.current().Authority.Dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[name]))
 	r.crash(false)
 	return r, path, len(strings.TrimRight(files(t, r.disk, "/data")[path], "\x00"))
 }
@@ -119,7 +120,7 @@ func TestABitInAnEntryCostsAtMostThatEntry(t *testing.T) {
 			u := r.create(1, 3, size)
 			r.write(u)
 			r.write(r.replace(1, 4, 0, 0))
-			dir := r.current().authority.dir(r.options.Dir)
+			dir := r.current().Authority.Dir(r.options.Dir)
 			r.stopCleanly()
 			for path, content := range files(t, disk.OS(), dir) {
 				if some := u.Entries[1].Data[50:70]; strings.Contains(content, string(some)) {
@@ -160,14 +161,14 @@ func (c *chronicle) wantNoMending(path string) {
 		subtle.XORBytes(wrong, content[at:], likeOneBit)
 		_, err = f.WriteAt(wrong, int64(at))
 		c.must(errors.Join(err, f.Sync(), f.Close()))
-		before := c.current().id
+		before := c.current().ID
 		s, err := Open(c.options)
 		if err != nil {
 			c.wantErr(err, backend.ErrDamaged)
 			noticed++
 			continue
 		}
-		if s.current().id != before { // It has been salvaged, or the mark has shown that a tail which seemed torn is lost.
+		if s.current().ID != before { // It has been salvaged, or the mark has shown that a tail which seemed torn is lost.
 			noticed++
 			c.judge(fmt.Sprint("byte ", at), s.authority)
 			if slices.ContainsFunc(s.Replicas(), func(r backend.Replica) bool { return r.Standing != backend.Stale }) {
@@ -197,7 +198,7 @@ func TestWorseDamageDoesNotPassForOneBit(t *testing.T) {
 			c.stopCleanly()
 			path := "/data/STORE"
 			if place[1] != "" {
-				path = c.newestFile(filepath.Join(c.current().authority.dir("/data"), place[1]))
+				path = c.newestFile(filepath.Join(c.current().Authority.Dir("/data"), place[1]))
 			}
 			c.wantNoMending(path)
 		})
@@ -210,7 +211,7 @@ func TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica(t *test
 			r := started(t, name)
 			r.scrubFully()
 			r.stopCleanly()
-			r.must(r.disk.FlipBit(r.newestFile(r.current().authority.dir("/data")+"/"+pattern), 50))
+			r.must(r.disk.FlipBit(r.newestFile(r.current().Authority.Dir("/data")+"/"+pattern), 50))
 			r.open()
 		})
 	}
@@ -224,7 +225,7 @@ func withAnIndex(t *testing.T, name string) (r *rig, path string) {
 	r.write(r.replace(1, 2, 1, 20))
 	r.scrubFully()
 	r.stopCleanly()
-	return r, r.newestFile(filepath.Join(r.current().authority.dir("/data"), map[string]string{"flat": "index", "pebble": "db/MANIFEST-*"}[name]))
+	return r, r.newestFile(filepath.Join(r.current().Authority.Dir("/data"), map[string]string{"flat": "index", "pebble": "db/MANIFEST-*"}[name]))
 }
 
 func TestABitAnywhereInFlatsIndexCostsNothing(t *testing.T) {
@@ -252,7 +253,7 @@ func TestABitAnywhereInPebblesManifestCostsNoEntry(t *testing.T) {
 	}
 	c.scrubFully()
 	c.stopCleanly()
-	path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), "db/MANIFEST-*"))
+	path := c.newestFile(filepath.Join(c.current().Authority.Dir("/data"), "db/MANIFEST-*"))
 	stopped, runtime := c.copyOf(), c.runtime
 	for at := range int64(len(files(t, stopped, "/data")[path])) {
 		if whole, _ := c.startAfter(stopped, runtime, "a bit", func(d *disk.Sim) error { return d.FlipBit(path, at) }); len(whole) != 2 {
@@ -269,7 +270,7 @@ func TestAVerificationReportsABitThatAStartWillPutRight(t *testing.T) {
 			if inSTORE {
 				path = "/data/STORE"
 			} else if name == "pebble" { // A bit of its manifest is not put right.
-				path = filepath.Join(r.current().authority.dir("/data"), "INSTANCE")
+				path = filepath.Join(r.current().Authority.Dir("/data"), "INSTANCE")
 			}
 			r.must(r.disk.FlipBit(path, 26))
 			before := files(t, r.disk, "/data")
@@ -307,7 +308,7 @@ func TestOneBitThatTurnsInATableOfStatesWhileAHostIsDownDoesNotCostEveryReplica(
 
 func TestOneBitThatTurnsInPebblesINSTANCEWhileAHostIsDownDoesNotCostEveryReplica(t *testing.T) {
 	r := started(t, "pebble")
-	path := filepath.Join(r.current().authority.dir("/data"), "INSTANCE")
+	path := filepath.Join(r.current().Authority.Dir("/data"), "INSTANCE")
 	sound := files(t, r.disk, "/data")[path]
 	for at := range len(sound) {
 		r.stopCleanly()
@@ -320,15 +321,15 @@ func TestOneBitThatTurnsInPebblesINSTANCEWhileAHostIsDownDoesNotCostEveryReplica
 }
 
 func TestAnyByteOfSTOREIsMendedButOnlyToWhatItsSumConfirms(t *testing.T) {
-	sound := started(t).current().encode()
+	sound := started(t).current().Encode()
 	sum, otherSum := sha256.Sum256(sound), sha256.Sum256(nil)
 	for at := range sound {
 		b := bytes.Clone(sound)
 		b[at] ^= byte(1 + 37*at%255)
-		if _, ok := mendRecord(b, otherSum[:]); ok {
+		if _, ok := record.Mend(b, otherSum[:]); ok {
 			t.Fatalf("byte %d was mended without its sum", at)
 		}
-		if mended, ok := mendRecord(b, sum[:]); !ok || !bytes.Equal(mended.encode(), sound) {
+		if mended, ok := record.Mend(b, sum[:]); !ok || !bytes.Equal(mended.Encode(), sound) {
 			t.Fatalf("byte %d was not mended", at)
 		}
 	}

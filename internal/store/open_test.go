@@ -50,7 +50,7 @@ func TestARefusalTouchesNothingAndStatesTheRemedy(t *testing.T) {
 		{"a missing authority beside a whole mirror", backend.ErrDamaged, "no fallback", func(r *rig) Options {
 			r.migrate("twin")
 			r.stopCleanly()
-			r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+			r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 			return r.options
 		}},
 	} {
@@ -120,7 +120,7 @@ var fates = []struct {
 	{"a reboot", backend.Unproven, (*rig).reboot},
 	{"a reboot and then a kill", backend.Unproven, func(r *rig) { r.reboot(); r.open(); r.crash(false) }},
 	{"a reboot with TrustDisk", backend.Proven, func(r *rig) { r.reboot(); r.options.TrustDisk = true }},
-	{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit("/run/"+markName(1, r.current().id), 9)) }},
+	{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit("/run/"+markName(1, r.current().ID), 9)) }},
 	{"a forgotten mark", backend.Unproven, func(r *rig) { r.stopCleanly(); r.must(ForgetMark(r.options)) }},
 	{"a void mark with TrustDisk", backend.Unproven, (*rig).disown},
 	{"a void mark with TrustDisk, and then a kill", backend.Unproven, func(r *rig) { r.disown(); r.open(); r.crash(false) }},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A command that gives up the mirror goes into STORE only once the authority has been found complete. Until then the file ORDERED
@@ -27,7 +28,7 @@ func (s *Store) saveOrder(o *order, commands uint64) error {
 		return err
 	}
 	s.ordered.Store(o)
-	return s.carryOrder(s.current().boot)
+	return s.carryOrder(s.current().Boot)
 }
 
 // carryOrder writes the order, if there is one, for STORE's boot and for another. A start calls it before STORE names its own.
@@ -36,8 +37,8 @@ func (s *Store) carryOrder(nextBoot uint64) error {
 	if o == nil {
 		return nil
 	}
-	b := field.AppendUint(field.AppendUint(field.AppendUint([]byte(orderedMagic), r.boot), nextBoot), r.mirror.instance)
-	return disk.ReplaceFile(s.fs, s.orderedPath(), seal(field.AppendBytes(field.AppendBytes(b, o.to), o.dir)))
+	b := field.AppendUint(field.AppendUint(field.AppendUint([]byte(orderedMagic), r.Boot), nextBoot), r.Mirror.Instance)
+	return disk.ReplaceFile(s.fs, s.orderedPath(), record.Seal(field.AppendBytes(field.AppendBytes(b, o.to), o.dir)))
 }
 
 // forgetOrder durably withdraws an order, unless another has taken its place or the store has stopped.
@@ -53,8 +54,8 @@ func (s *Store) forgetOrder(o *order) error {
 // recallOrder comes before a start changes STORE. A file that cannot be read orders nothing.
 func (s *Store) recallOrder() {
 	b, _ := disk.ReadFile(s.fs, s.orderedPath())
-	body, err := unseal(b, orderedMagic)
-	if in, r := field.NewReader(body), s.current(); err == nil && slices.Contains([]uint64{in.Uint(), in.Uint()}, r.boot) && in.Uint() == r.mirror.instance {
+	body, err := record.Unseal(b, orderedMagic)
+	if in, r := field.NewReader(body), s.current(); err == nil && slices.Contains([]uint64{in.Uint(), in.Uint()}, r.Boot) && in.Uint() == r.Mirror.Instance {
 		s.ordered.Store(&order{to: string(in.Bytes()), dir: string(in.Bytes())})
 	}
 }

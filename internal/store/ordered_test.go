@@ -2,6 +2,8 @@ package store
 
 import (
 	"testing"
+
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // orderedThird returns a killed store that was checking its authority, in order to migrate to a third backend.
@@ -62,7 +64,7 @@ func TestACheckThatEndsAmidALaterCommandDoesNotUndoThat(t *testing.T) {
 	reading := r.stallReads(twin, resumed)
 	r.run()
 	<-reading
-	r.must(r.amendByCommand(func(r *record) error { r.paused = false; return nil }, place{}))
+	r.must(r.amendByCommand(func(r *record.Record) error { r.Paused = false; return nil }, record.Place{}))
 	close(resumed)
 	r.workUntil("the end of the order", func() bool { return r.ordered.Load() == nil })
 	r.wantMirror("flat")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // An instance in another folder than its store's is covered neither by the store's lock nor by the pin on its folder, and every
@@ -17,10 +18,6 @@ import (
 // from that folder. A host takes the instance over by opening it, since its store may have been moved, unless another still runs there.
 
 const ownerMagic = "AFLOATO1"
-
-func (p place) ownerPath() string {
-	return filepath.Join(p.parent, fmt.Sprintf("OWNER-%016x", p.instance))
-}
 
 // outside is what a store holds of such an instance. The zero value holds nothing.
 type outside struct {
@@ -46,7 +43,7 @@ func (o *outside) release() {
 func (o *outside) isReplaced() bool { return o.pinned != nil && o.pinned.Check() != nil }
 
 // isOutside is false on a simulated disk, whose folders have no identity.
-func (s *Store) isOutside(p place) bool { return p.parent != "" && s.pinned != nil }
+func (s *Store) isOutside(p record.Place) bool { return p.Parent != "" && s.pinned != nil }
 
 func (s *Store) isHost() bool {
 	s.mu.Lock()
@@ -55,12 +52,12 @@ func (s *Store) isHost() bool {
 }
 
 // holdOutside comes before an instance is opened for writing. It holds nothing if the folder is missing, which is for the backend to report.
-func (s *Store) holdOutside(o *outside, p place) error {
+func (s *Store) holdOutside(o *outside, p record.Place) error {
 	if !s.isOutside(p) {
 		return nil
 	}
-	fsys, dir := s.options.FS, p.dir(s.options.Dir)
-	if !p.created {
+	fsys, dir := s.options.FS, p.Dir(s.options.Dir)
+	if !p.Created {
 		if err := s.fs.MkdirAll(dir); err != nil {
 			return err
 		}
@@ -70,8 +67,8 @@ func (s *Store) holdOutside(o *outside, p place) error {
 		return ignoreAbsent(err)
 	}
 	o.pinned = pinned
-	if disk.Lost(fsys, p.ownerPath(), nil) {
-		if f, err := fsys.Create(p.ownerPath()); err == nil { // A full disk must not hinder a start, and recordOwner warns.
+	if disk.Lost(fsys, p.OwnerPath(), nil) {
+		if f, err := fsys.Create(p.OwnerPath()); err == nil { // A full disk must not hinder a start, and recordOwner warns.
 			_ = f.Close()
 		}
 	}
@@ -79,9 +76,9 @@ func (s *Store) holdOutside(o *outside, p place) error {
 }
 
 // lockAsOwner locks the file beside an instance, if there is one, and fails unless this store may change the instance.
-func (s *Store) lockAsOwner(o *outside, p place) error {
-	fsys, dir := s.options.FS, p.dir(s.options.Dir)
-	if err := o.keep(fsys.Lock(p.ownerPath())); err != nil {
+func (s *Store) lockAsOwner(o *outside, p record.Place) error {
+	fsys, dir := s.options.FS, p.Dir(s.options.Dir)
+	if err := o.keep(fsys.Lock(p.OwnerPath())); err != nil {
 		return inUseElsewhere(dir, ignoreAbsent(err))
 	}
 	folder, path, err := s.readOwner(p)
@@ -93,7 +90,7 @@ func (s *Store) lockAsOwner(o *outside, p place) error {
 		return nil
 	case !s.isHost():
 		return fmt.Errorf("%w: %s is not its own, but that of the store in %q, of which this is a copy. "+
-			"If the host has moved here for good, start it once, or remove %s", ErrWrongStore, dir, path, p.ownerPath())
+			"If the host has moved here for good, start it once, or remove %s", ErrWrongStore, dir, path, p.OwnerPath())
 	case !remains:
 		return nil
 	}
@@ -107,25 +104,25 @@ func (s *Store) lockAsOwner(o *outside, p place) error {
 
 // hasCopyIn reports whether a path leads to another folder than the store's own, with a STORE that may be this host's.
 func (s *Store) hasCopyIn(dir string) bool {
-	fsys, path := disk.OS(), filepath.Join(dir, recordName)
+	fsys, path := disk.OS(), filepath.Join(dir, record.Name)
 	if disk.SameFile(fsys, dir, s.options.Dir) || disk.Lost(fsys, path, nil) {
 		return false
 	}
 	b, _ := disk.ReadFile(fsys, path)
-	theirs, err := decodeRecord(b)
-	return err != nil || theirs.host == s.current().host && theirs.cluster == s.current().cluster
+	theirs, err := record.Decode(b)
+	return err != nil || theirs.Host == s.current().Host && theirs.Cluster == s.current().Cluster
 }
 
 // lockForDeletion refuses a host too, if that has not taken the instance over and the owner's store is still there.
 // It also takes the lock on the instance's folder. That is the backend's own, and the only one that a host of 93481c62 holds.
-func (s *Store) lockForDeletion(o *outside, p place) error {
+func (s *Store) lockForDeletion(o *outside, p record.Place) error {
 	if !s.isOutside(p) {
 		return nil
 	}
 	if err := s.lockAsOwner(o, p); err != nil {
 		return err
 	}
-	fsys, dir := s.options.FS, p.dir(s.options.Dir)
+	fsys, dir := s.options.FS, p.Dir(s.options.Dir)
 	folder, path, _ := s.readOwner(p)
 	if folder != 0 && s.hasCopyIn(path) {
 		return fmt.Errorf("%w: %s was last used by the store in %q, of which this is a copy. If the host has moved here for good, empty that folder", ErrWrongStore, dir, path)
@@ -134,17 +131,17 @@ func (s *Store) lockForDeletion(o *outside, p place) error {
 }
 
 // mayDelete fails if removeInstance would be refused now.
-func (s *Store) mayDelete(p place) error {
+func (s *Store) mayDelete(p record.Place) error {
 	var o outside
 	defer o.release()
 	return s.lockForDeletion(&o, p)
 }
 
 // removeInstance is the only way in which an instance's folder is deleted.
-func (s *Store) removeInstance(fsys disk.FS, p place) error {
-	for _, other := range s.current().places() { // An earlier build has admitted such a folder.
-		if dir := p.dir(s.options.Dir); other.parent != "" && s.liesIn(other.parent, dir) {
-			return fmt.Errorf("%s is not deleted, since %s lies in it", dir, other.dir(s.options.Dir))
+func (s *Store) removeInstance(fsys disk.FS, p record.Place) error {
+	for _, other := range s.current().Places() { // An earlier build has admitted such a folder.
+		if dir := p.Dir(s.options.Dir); other.Parent != "" && s.liesIn(other.Parent, dir) {
+			return fmt.Errorf("%s is not deleted, since %s lies in it", dir, other.Dir(s.options.Dir))
 		}
 	}
 	var o outside
@@ -153,12 +150,12 @@ func (s *Store) removeInstance(fsys disk.FS, p place) error {
 		err = s.setAsideIfUnknown(p)
 	}
 	if err == nil {
-		err = disk.RemoveAll(fsys, p.dir(s.options.Dir))
+		err = disk.RemoveAll(fsys, p.Dir(s.options.Dir))
 	}
 	if o.release(); err != nil || !s.isOutside(p) {
 		return err
 	}
-	return ignoreAbsent(s.fs.Remove(p.ownerPath()))
+	return ignoreAbsent(s.fs.Remove(p.OwnerPath()))
 }
 
 // liesIn reports whether a path, which need not exist yet, leads to a folder or below it.
@@ -186,8 +183,8 @@ func (s *Store) isOwnFolder(dir string) bool {
 // storeAround returns the folder of this store, or of a copy of it, that a path leads to or into. It returns "" if there is none.
 func (s *Store) storeAround(path string) (folder string) {
 	s.findAbove(path, func(dir string) bool {
-		b, _ := disk.ReadFile(disk.OS(), filepath.Join(dir, recordName))
-		if r, err := decodeRecord(b); err == nil && r.host == s.options.Host && r.cluster == s.options.Cluster {
+		b, _ := disk.ReadFile(disk.OS(), filepath.Join(dir, record.Name))
+		if r, err := record.Decode(b); err == nil && r.Host == s.options.Host && r.Cluster == s.options.Cluster {
 			folder = dir
 		}
 		return folder != ""
@@ -197,22 +194,22 @@ func (s *Store) storeAround(path string) (folder string) {
 
 // admitPlace keeps a copy of a store from serving from a backend that an earlier build has named by a path inside the original.
 // Whoever has moved a store empties the original. A start does not ask this of its mirror, whose volume may hang.
-func (s *Store) admitPlace(p place) error {
-	if store := s.storeAround(p.parent); store != "" && !s.isOwnFolder(store) {
+func (s *Store) admitPlace(p record.Place) error {
+	if store := s.storeAround(p.Parent); store != "" && !s.isOwnFolder(store) {
 		return fmt.Errorf("%w: its backend %s lies in another copy of this store; nothing was changed. If the host has moved here for good, remove only %s, "+
 			"and do not empty that folder until you have migrated out of that backend and dropped it",
-			ErrWrongStore, p.dir(s.options.Dir), filepath.Join(store, recordName))
+			ErrWrongStore, p.Dir(s.options.Dir), filepath.Join(store, record.Name))
 	}
 	return nil
 }
 
 // readOwner returns the identity and the path of the owner's folder. The identity is 0 if none is recorded, or none can be compared with it.
-func (s *Store) readOwner(p place) (folder uint64, path string, err error) {
+func (s *Store) readOwner(p record.Place) (folder uint64, path string, err error) {
 	if s.Folder() == 0 {
 		return 0, "", nil
 	}
-	b, err := disk.ReadFile(s.fs, p.ownerPath())
-	if body, torn := unseal(b, ownerMagic); torn == nil {
+	b, err := disk.ReadFile(s.fs, p.OwnerPath())
+	if body, torn := record.Unseal(b, ownerMagic); torn == nil {
 		in := field.NewReader(body)
 		folder, path = in.Uint(), string(in.Bytes())
 	}
@@ -220,19 +217,19 @@ func (s *Store) readOwner(p place) (folder uint64, path string, err error) {
 }
 
 // recordOwner makes this store the owner of an instance that it has opened. It writes in place, since the file is locked.
-func (s *Store) recordOwner(p place) {
+func (s *Store) recordOwner(p record.Place) {
 	here, err := filepath.Abs(s.options.Dir)
 	if folder, path, _ := s.readOwner(p); s.Folder() == 0 || folder == s.Folder() && path == here {
 		return
 	}
 	var f disk.File
 	if err == nil {
-		f, err = s.options.FS.Edit(p.ownerPath())
+		f, err = s.options.FS.Edit(p.OwnerPath())
 	}
 	if err == nil {
-		b := seal(field.AppendBytes(field.AppendUint([]byte(ownerMagic), s.Folder()), here))
+		b := record.Seal(field.AppendBytes(field.AppendUint([]byte(ownerMagic), s.Folder()), here))
 		_, err = f.WriteAt(b, 0)
-		err = errors.Join(err, f.Truncate(int64(len(b))), f.Sync(), f.Close(), s.options.FS.SyncDir(p.parent))
+		err = errors.Join(err, f.Truncate(int64(len(b))), f.Sync(), f.Close(), s.options.FS.SyncDir(p.Parent))
 	}
 	if err != nil {
 		s.log.Warn("could not record which store the backend in another folder belongs to", "err", err)

@@ -10,6 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // onASecondDisk returns a store on real files that has switched to a backend in another folder.
@@ -100,7 +101,7 @@ func TestAStoreWritesNothingIntoAVolumeThatTakesThePlaceOfItsSecondDisk(t *testi
 	r, second := onASecondDisk(t, "twin")
 	r.must(os.Rename(second, second+".hidden"))
 	r.must(os.CopyFS(second, os.DirFS(second+".hidden")))
-	dir := r.current().authority.dir(r.options.Dir)
+	dir := r.current().Authority.Dir(r.options.Dir)
 	before := files(t, disk.OS(), dir)
 	for range 4 { // These need new segments, and the store has had no time to look.
 		_ = r.try(Write{Updates: []backend.Update{r.extend(1, 10, 1000)}})
@@ -119,8 +120,8 @@ func TestACopyOfAWholeVolumeIsNotTheOwnerThoughItsFolderHasTheSameIdentity(t *te
 	copied, err := begin(r.copyFolder(), false, func(*Store) error { return nil })
 	r.must(err)
 	r.must(copied.release())
-	owner := seal(field.AppendBytes(field.AppendUint([]byte(ownerMagic), copied.Folder()), r.options.Dir))
-	r.must(os.WriteFile(r.current().authority.ownerPath(), owner, 0o600))
+	owner := record.Seal(field.AppendBytes(field.AppendUint([]byte(ownerMagic), copied.Folder()), r.options.Dir))
+	r.must(os.WriteFile(r.current().Authority.OwnerPath(), owner, 0o600))
 	o := r.options
 	o.Dir = copied.options.Dir
 	r.wantErr(Rollback(o, "flat"), ErrWrongStore)
@@ -174,7 +175,7 @@ func withoutItsNewerVolume(t *testing.T, earlierBuild bool, lacking ...string) (
 	r.write(r.extend(2, 1, 10))
 	r.stopCleanly()
 	if earlierBuild {
-		r.must(os.Remove(r.current().authority.servedPath()))
+		r.must(os.Remove(r.current().Authority.ServedPath()))
 	}
 	r.must(os.RemoveAll(r.options.Dir))
 	r.must(os.Rename(second, second+".late"))
@@ -205,7 +206,7 @@ func TestABackendThatHasServedALaterRunIsKeptWheneverItsVolumeComes(t *testing.T
 			if r.stopCleanly(); !maps.Equal(before, files(t, disk.OS(), second)) {
 				t.Fatal("the volume's files have changed")
 			}
-			r.must(os.Remove(r.current().kept[0].ownerPath())) // as the command asks of a copy
+			r.must(os.Remove(r.current().Kept[0].OwnerPath())) // as the command asks of a copy
 			if r.must(DiscardKept(old)); len(files(t, disk.OS(), second)) > 0 {
 				t.Fatal("the operator cannot discard it")
 			}
@@ -215,8 +216,8 @@ func TestABackendThatHasServedALaterRunIsKeptWheneverItsVolumeComes(t *testing.T
 
 func TestNoBackendIsPutIntoAnothersFolderOrDeletedWithIt(t *testing.T) {
 	r, second := onASecondDisk(t, "twin")
-	flat, link := r.current().mirror.dir(r.options.Dir), second+".link"
-	r.must(os.Symlink(filepath.Join(r.current().authority.dir(r.options.Dir), "blobs"), link))
+	flat, link := r.current().Mirror.Dir(r.options.Dir), second+".link"
+	r.must(os.Symlink(filepath.Join(r.current().Authority.Dir(r.options.Dir), "blobs"), link))
 	for _, dir := range []string{flat, flat + "/a/b", link + "/new"} {
 		if r.Migrate("flat", dir) == nil {
 			t.Fatalf("a mirror is admitted in %s", dir)
@@ -337,14 +338,14 @@ func TestABackendThatIsPutIntoItsOwnStoreMovesWithIt(t *testing.T) {
 func TestACopyDoesNotStartOnABackendInsideItsOriginal(t *testing.T) {
 	r, _ := onASecondDisk(t, "twin")
 	r.migrate("flat")
-	r.must(r.amend(func(next *record) error { next.authority.parent = r.options.Dir; return nil }))
+	r.must(r.amend(func(next *record.Record) error { next.Authority.Parent = r.options.Dir; return nil }))
 	r.stopCleanly()
 	r.open()
 	r.stopCleanly()
 	moved := r.copyFolder()
 	_, err := Open(moved)
 	r.wantErr(err, ErrWrongStore)
-	r.must(os.Remove(filepath.Join(r.options.Dir, recordName))) // as the error advises
+	r.must(os.Remove(filepath.Join(r.options.Dir, record.Name))) // as the error advises
 	r.openAs(moved)
 	r.write(r.extend(1, 1, 10))
 }
@@ -383,7 +384,7 @@ func TestACopyDoesNotSwitchToAMirrorInsideItsOriginal(t *testing.T) {
 	r, _ := onASecondDisk(t, "twin")
 	r.must(r.DropMirror())
 	r.must(r.Migrate("flat", ""))
-	r.must(r.amend(func(next *record) error { next.mirror.parent = r.options.Dir; return nil })) // as an earlier build has left it
+	r.must(r.amend(func(next *record.Record) error { next.Mirror.Parent = r.options.Dir; return nil })) // as an earlier build has left it
 	r.stopCleanly()
 	r.openAs(r.copyFolder())
 	r.workUntil("a failure", func() bool { return r.Status().Err != nil })

@@ -368,7 +368,7 @@ func (m *mirror) readsShared() bool { return m.requested || m.approach.pending }
 
 // evict empties the page cache of the mirror. Files that it shares stay, unless they are to be read.
 func (m *mirror) evict() error {
-	dir := m.place.dir(m.s.options.Dir)
+	dir := m.place.Dir(m.s.options.Dir)
 	if m.cached = false; m.readsShared() {
 		return disk.EvictAll(m.s.fs, dir)
 	}
@@ -406,7 +406,7 @@ func (m *mirror) endPass(pending bool) (bool, error) {
 		m.full, m.requested, m.backoff = false, false, 0
 		m.tally.passes++
 		m.measureAt = 0 // judgeSpace counts on its size
-		m.s.log.Info("the mirror is verified", "backend", m.place.backend)
+		m.s.log.Info("the mirror is verified", "backend", m.place.Backend)
 	}
 	m.verifyAt = m.s.options.Now() + verifyInterval
 	m.enter(resting)

@@ -10,6 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 const peersName, peersMagic = "PEERS", "AFLOATP1"
@@ -69,7 +70,7 @@ func (s *Store) SavePeerNotes() error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	if err := disk.ReplaceFile(s.options.FS, filepath.Join(s.options.Dir, peersName), seal(content)); err != nil {
+	if err := disk.ReplaceFile(s.options.FS, filepath.Join(s.options.Dir, peersName), record.Seal(content)); err != nil {
 		return fmt.Errorf("write %s: %w", peersName, err)
 	}
 	n.saved = changes

@@ -18,7 +18,7 @@ func TestABackendThatIsPutBackToBeforeItsStaleTakeUpIsStale(t *testing.T) {
 			r.write(r.create(1, 5, 10))
 			r.migrate("twin")
 			r.idle()
-			dir := r.current().mirror.dir("/data")
+			dir := r.current().Mirror.Dir("/data")
 			old := files(t, r.disk, dir)
 			r.write(r.extend(1, 1, 10))
 			if detached {

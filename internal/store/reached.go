@@ -1,14 +1,13 @@
 package store
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A mirror's own sync number does not always show that it is newer than its authority (newer_mirror.go): it has none while it
@@ -27,30 +26,26 @@ type reachedNote struct {
 	dueAt                      time.Duration
 }
 
-func (p place) reachedPath(storeDir string) string {
-	return filepath.Join(cmp.Or(p.parent, storeDir), fmt.Sprintf("REACHED-%016x", p.instance))
-}
-
 // noteReached brings the files up to date. That beside the mirror is left alone until checkNotNewer has read it.
-func (m *mirror) noteReached(r *record) {
+func (m *mirror) noteReached(r *record.Record) {
 	s := m.s
-	if !r.mirror.created || r.mirror.parent == r.authority.parent {
+	if !r.Mirror.Created || r.Mirror.Parent == r.Authority.Parent {
 		return
 	}
 	s.mu.Lock()
-	note := reachedNote{r.pair(), s.sequence, r.generation, s.options.Now() + reachedInterval}
+	note := reachedNote{r.Pair(), s.sequence, r.Generation, s.options.Now() + reachedInterval}
 	s.mu.Unlock()
-	open := m.session != nil && m.place.instance == r.mirror.instance && !r.paused
+	open := m.session != nil && m.place.Instance == r.Mirror.Instance && !r.Paused
 	catchingUp := open && (m.attachment == nil || m.Sequence() == 0)
 	if note.pair == m.reached.pair && note.sequence == m.reached.sequence || !catchingUp && s.options.Now() < m.reached.dueAt {
 		return
 	}
 	var err error
 	if open && !m.outside.isReplaced() {
-		err = s.writeReached(r.mirror, note)
+		err = s.writeReached(r.Mirror, note)
 	}
 	if s.options.Now() >= m.reached.dueAt { // the authority's disk gets no more syncs than that
-		err = errors.Join(err, s.writeReached(r.authority, note))
+		err = errors.Join(err, s.writeReached(r.Authority, note))
 	} else {
 		note.dueAt = m.reached.dueAt
 	}
@@ -59,8 +54,8 @@ func (m *mirror) noteReached(r *record) {
 	}
 }
 
-func (s *Store) writeReached(beside place, note reachedNote) error {
-	return overwrite(s.options.FS, beside.reachedPath(s.options.Dir), appendNumbers(nil, reachedMagic, note.pair, note.sequence, note.generation))
+func (s *Store) writeReached(beside record.Place, note reachedNote) error {
+	return overwrite(s.options.FS, beside.ReachedPath(s.options.Dir), record.AppendNumbers(nil, reachedMagic, note.pair, note.sequence, note.generation))
 }
 
 // overwrite writes a file of a fixed size in place, which needs no room. One that is torn counts as none.
@@ -83,14 +78,14 @@ func overwrite(fsys disk.FS, path string, content []byte) error {
 // readReached returns a sync number that the authority is known to have made durable, going by the file beside its mirror, or 0.
 // A stale take-up lowers the number, and an earlier build may then form the same pair again and leave the file as it was.
 // That shows in STORE, which otherwise has at least the file's number if it was written later.
-func (s *Store) readReached(r *record) uint64 { return s.reachedBeside(r.mirror, r) }
+func (s *Store) readReached(r *record.Record) uint64 { return s.reachedBeside(r.Mirror, r) }
 
-func (s *Store) reachedBeside(p place, r *record) uint64 {
-	if r.mirror.parent == r.authority.parent {
+func (s *Store) reachedBeside(p record.Place, r *record.Record) uint64 {
+	if r.Mirror.Parent == r.Authority.Parent {
 		return 0
 	}
-	b, _ := disk.ReadFile(s.fs, p.reachedPath(s.options.Dir))
-	if n, ok := decodeNumbers(b, reachedMagic, 3); ok && n[0] == r.pair() && (s.found.generation <= n[2] || s.found.sequence >= n[1]) {
+	b, _ := disk.ReadFile(s.fs, p.ReachedPath(s.options.Dir))
+	if n, ok := record.DecodeNumbers(b, reachedMagic, 3); ok && n[0] == r.Pair() && (s.found.Generation <= n[2] || s.found.Sequence >= n[1]) {
 		return n[1]
 	}
 	return 0

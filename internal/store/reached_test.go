@@ -125,8 +125,8 @@ func TestAStaleTakeUpByAnEarlierBuildDoesNotMakeTheStoreAnOldCopy(t *testing.T) 
 	writeMany(r)
 	r.mirror.reached.dueAt = 0
 	r.mirror.noteReached(r.current())
-	former := r.current().authority
-	noted, err := disk.ReadFile(r.disk, former.reachedPath("/data"))
+	former := r.current().Authority
+	noted, err := disk.ReadFile(r.disk, former.ReachedPath("/data"))
 	r.must(err)
 	r.reboot()
 	r.must(Rollback(r.oldRelease(), "flat"))
@@ -136,16 +136,16 @@ func TestAStaleTakeUpByAnEarlierBuildDoesNotMakeTheStoreAnOldCopy(t *testing.T) 
 
 	// That build's mirror soon has the lower number too.
 	driver, _ := r.options.driver("pebble")
-	b, err := driver.Open(backend.Options{Dir: former.dir("/data"), Instance: former.instance, FS: r.disk})
+	b, err := driver.Open(backend.Options{Dir: former.Dir("/data"), Instance: former.Instance, FS: r.disk})
 	r.must(err)
-	r.must(errors.Join(b.Apply(backend.Batch{}), b.Sync(), b.Close(), r.disk.Remove(former.reachedPath("/data"))))
+	r.must(errors.Join(b.Apply(backend.Batch{}), b.Sync(), b.Close(), r.disk.Remove(former.ReachedPath("/data"))))
 	r.open()
 	r.awaitAttached()
 	r.stopCleanly()
-	if r.current().mirror != former {
-		t.Fatalf("the mirror is %+v", r.current().mirror)
+	if r.current().Mirror != former {
+		t.Fatalf("the mirror is %+v", r.current().Mirror)
 	}
-	r.must(disk.ReplaceFile(r.disk, former.reachedPath("/data"), noted))
+	r.must(disk.ReplaceFile(r.disk, former.ReachedPath("/data"), noted))
 
 	r.open()
 	r.drain()

@@ -18,7 +18,7 @@ func TestALongLogThatIsReadAheadIsStillReadFromTheDevice(t *testing.T) {
 			r.write(r.extend(1, 8, 64<<10), r.extend(2, 8, 64<<10))
 		}
 		if r.idle(); rots {
-			r.rot(r.current().mirror, r.entry(2, 100))
+			r.rot(r.current().Mirror, r.entry(2, 100))
 		}
 		r.must(r.Migrate("flat", ""))
 		readAhead := false

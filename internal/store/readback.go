@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // Each batch that a mirror is given is read back, and compared in its canonical form. A kill can
@@ -112,7 +113,7 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) error {
 	s := i.store
 	r, witnessed := s.current(), s.witness.syncing.Load() == i
-	needsNote := batch.Sequence != 0 && batch.Sequence != i.Sequence() && !(witnessed && r.inStep && s.witnessFitsRecord(r))
+	needsNote := batch.Sequence != 0 && batch.Sequence != i.Sequence() && !(witnessed && r.InStep && s.witnessFitsRecord(r))
 	previews := i.previews() // once, since the store may be upgraded meanwhile
 	if previews {
 		i.given = nil
@@ -228,7 +229,7 @@ func encodeNote(to []byte, sequence uint64, portions []portion, scratch *[]byte)
 		*scratch = portions[i].append((*scratch)[:0])
 		sum = crc32.Update(sum, castagnoli, *scratch)
 	}
-	return field.AppendBytes(to, seal(field.AppendUint(b, sum)))
+	return field.AppendBytes(to, record.Seal(field.AppendUint(b, sum)))
 }
 
 // noteLastBatch writes a note beside the mark. Without one, only a kill during
@@ -239,7 +240,7 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	defer f.mu.Unlock()
 	if s.runtime == nil {
 		return
-	} else if id := s.current().id; f.store != id {
+	} else if id := s.current().ID; f.store != id {
 		f.store, _ = id, f.close()
 	}
 	var err error
@@ -266,7 +267,7 @@ func (s *Store) removeLastBatchNotes() {
 	defer f.mu.Unlock()
 	if _ = f.close(); s.runtime != nil {
 		for sequence := range uint64(len(f.files)) {
-			_ = s.runtime.remove(lastBatchName(s.options.Host, s.current().id, sequence))
+			_ = s.runtime.remove(lastBatchName(s.options.Host, s.current().ID, sequence))
 		}
 	}
 }
@@ -284,7 +285,7 @@ func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	case sequence < marked:
 		return false
 	}
-	b, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().id, sequence))
+	b, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().ID, sequence))
 	noted, same := matchesNote(mirror, b)
 	return same || !noted && sequence == marked // then that was compared before it was acknowledged
 }
@@ -292,7 +293,7 @@ func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 // openNote reports whether a note is whole and has a sync number, and returns what follows that.
 func openNote(note []byte, sequence uint64) (field.Reader, bool) {
 	file := field.NewReader(note)
-	body, err := unseal(file.Bytes(), lastBatchMagic)
+	body, err := record.Unseal(file.Bytes(), lastBatchMagic)
 	in := field.NewReader(body)
 	matches := err == nil && in.Uint() == sequence
 	return in, matches

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // The simulated disk has no files with holes, so this is on a real one.
@@ -13,7 +15,7 @@ func TestAReserveThatWasCopiedWithoutItsBlocksGetsThemAgain(t *testing.T) {
 	r := newRig(t, 1)
 	r.options.Dir, r.options.FS, r.options.ReserveBytes = t.TempDir(), nil, 2<<20
 	r.open()
-	size, path := r.Status().ReserveBytes, filepath.Join(r.options.Dir, reserveName)
+	size, path := r.Status().ReserveBytes, filepath.Join(r.options.Dir, record.ReserveName)
 	r.stopCleanly()
 	r.must(errors.Join(os.Truncate(path, 0), os.Truncate(path, size)))
 	r.open()

@@ -10,6 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A machine that is put back together with its memory has a mark that matches its disk. Two files beside the mark give it away,
@@ -87,7 +88,7 @@ func (s *Store) LoadTallies() []byte {
 	defer s.mark.mu.Unlock()
 	b, _ := readRuntimeFile(s.runtime, s.companionName(talliesSuffix)) // without them, the transport begins a new lineage
 	in := field.NewReader(b)
-	content, _ := unseal(in.Bytes(), talliesMagic)
+	content, _ := record.Unseal(in.Bytes(), talliesMagic)
 	return content
 }
 
@@ -101,7 +102,7 @@ func (s *Store) SaveTallies(content []byte) error {
 	} else if f.voided || f.closed {
 		return ErrClosed
 	}
-	f.sealed = seal(append(append(f.sealed[:0], talliesMagic...), content...))
+	f.sealed = record.Seal(append(append(f.sealed[:0], talliesMagic...), content...))
 	f.tallies.content = field.AppendBytes(f.tallies.content[:0], f.sealed)
 	return s.writeCompanion(&f.tallies)
 }
@@ -141,7 +142,7 @@ func (s *Store) checkGeneration() error {
 	if err != nil {
 		return fmt.Errorf("read the machine's last generation: %w", err)
 	}
-	if last, ok := decodeNumbers(b, vmMagic, 1); ok && last[0] != s.vmGeneration {
+	if last, ok := record.DecodeNumbers(b, vmMagic, 1); ok && last[0] != s.vmGeneration {
 		s.disowned = true
 	}
 	return nil
@@ -161,7 +162,7 @@ func (s *Store) keepCompanions() error {
 	if s.runtime == nil || s.options.VMGeneration == nil {
 		return nil
 	}
-	s.mark.vm.content = appendNumbers(nil, vmMagic, s.vmGeneration)
+	s.mark.vm.content = record.AppendNumbers(nil, vmMagic, s.vmGeneration)
 	if err := s.writeCompanion(&s.mark.vm); err != nil {
 		return fmt.Errorf("write the machine's generation: %w; the runtime folder must be writable", err)
 	}

@@ -50,7 +50,7 @@ func TestTalliesLastUntilARebootOrARestore(t *testing.T) {
 		// An earlier build replaces a void mark, and does not know the tallies.
 		"a void mark that is gone": {"", func(r *rig) {
 			r.disown()
-			r.must(r.runtime.Remove("/run/" + markName(1, r.current().id)))
+			r.must(r.runtime.Remove("/run/" + markName(1, r.current().ID)))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -79,16 +79,16 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 			r.detach()
 			r.write(r.extend(1, 1, 1))
 			r.crash(false)
-			p := r.current().mirror
-			b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.dir("/data"), Instance: p.instance, FS: r.disk})
+			p := r.current().Mirror
+			b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.Dir("/data"), Instance: p.Instance, FS: r.disk})
 			r.must(err)
 			r.must(b.Apply(backend.Batch{Sequence: r.sequence}))
 			r.must(b.Sync())
 		}},
 		{"a vote changed in the mirror", false, func(r *rig) {
 			r.stopCleanly()
-			p := r.current().mirror
-			b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.dir("/data"), Instance: p.instance, FS: r.disk})
+			p := r.current().Mirror
+			b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.Dir("/data"), Instance: p.Instance, FS: r.disk})
 			r.must(err)
 			r.must(b.Apply(backend.Batch{Sequence: b.Sequence(), Updates: []backend.Update{r.replace(1, 11, 0, 0)}}))
 			r.must(b.Sync())
@@ -97,7 +97,7 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 		t.Run(tc.name, func(t *testing.T) {
 			r := switched(t)
 			tc.end(r)
-			twin := r.current().authority.dir("/data")
+			twin := r.current().Authority.Dir("/data")
 			before := files(t, r.disk, twin)
 			if r.goBackAlone(); tc.complete {
 				r.check()
@@ -164,7 +164,7 @@ func TestAStaleTakeUpKeepsNoEntryThatWasNotVerified(t *testing.T) {
 func TestTheNewReleaseFallsBackOnTheMirrorWhenItsBackendIsLost(t *testing.T) {
 	r := lagging(t)
 	r.crash(false)
-	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+	r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 	r.must(Rollback(r.tool(), ""))
 	r.openAs(r.oldRelease())
 	r.wantStanding(backend.Stale)
@@ -178,14 +178,14 @@ func TestAMirrorThatDiffersIsNotDeletedForAnAuthorityThatCannotReplaceIt(t *test
 	r.churnOthers()
 	r.drain()
 	r.must(r.mirror.sync())
-	r.rot(r.current().mirror, u.Entries[0].Data)
+	r.rot(r.current().Mirror, u.Entries[0].Data)
 	r.pass(verifyInterval)
 	r.wantMismatch("twin", "group 1")
-	r.rot(r.current().authority, u.Entries[0].Data)
+	r.rot(r.current().Authority, u.Entries[0].Data)
 	r.stopCleanly()
-	mirror := r.current().mirror
+	mirror := r.current().Mirror
 	_ = Rollback(r.tool(), "flat") // which may find flat damaged too
-	if len(files(t, r.disk, mirror.dir("/data"))) == 0 {
+	if len(files(t, r.disk, mirror.Dir("/data"))) == 0 {
 		t.Fatal("the mirror is gone")
 	}
 }
@@ -312,8 +312,8 @@ func TestAMirrorThatIsKnownToDifferIsNeverTakenUpAsComplete(t *testing.T) {
 	r := switched(t)
 	r.stopCleanly()
 	stored := *r.current()
-	stored.mismatch = "group 1"
-	r.must(disk.ReplaceFile(r.disk, "/data/STORE", stored.encode()))
+	stored.Mismatch = "group 1"
+	r.must(disk.ReplaceFile(r.disk, "/data/STORE", stored.Encode()))
 	r.goBackAlone()
 	r.wantStanding(backend.Stale)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 const rostersName, rostersMagic = "ROSTERS", "AFLOATL1"
@@ -25,7 +26,7 @@ func (s *Store) SaveRosters(rosters runs.Rosters) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	if err := disk.ReplaceFile(s.options.FS, filepath.Join(s.options.Dir, rostersName), seal(rosters.Append([]byte(rostersMagic)))); err != nil {
+	if err := disk.ReplaceFile(s.options.FS, filepath.Join(s.options.Dir, rostersName), record.Seal(rosters.Append([]byte(rostersMagic)))); err != nil {
 		return fmt.Errorf("write %s: %w", rostersName, err)
 	}
 	return nil

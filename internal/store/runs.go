@@ -11,6 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A store that a peer shows to be old (see package runs) becomes what a start makes of one that is behind its mark, but while it serves:
@@ -36,7 +37,7 @@ func (s *Store) readSealed(name, magic string, decode func(*field.Reader)) error
 	if err != nil {
 		return ignoreAbsent(err)
 	}
-	body, err := unseal(b, magic)
+	body, err := record.Unseal(b, magic)
 	if err != nil {
 		return err
 	}
@@ -51,21 +52,21 @@ func (s *Store) beginRun(boot uint64) error {
 	err := s.readSealed(runsName, runsMagic, func(in *field.Reader) { past = pastRuns{runs.ReadHistory(in), in.Uint()} })
 	if err != nil {
 		s.log.Error("the history of this store's runs is lost, so its peers cannot tell whether it was an old copy before this start; check the disk", "file", runsName, "err", err)
-		past = pastRuns{History: runs.Forgotten(runs.Point{Generation: s.found.generation, Sequence: s.sequence})}
+		past = pastRuns{History: runs.Forgotten(runs.Point{Generation: s.found.Generation, Sequence: s.sequence})}
 	}
-	if r := s.current(); r.accepted && past.oldID != r.id { // a build that does not know RUNS has accepted it
+	if r := s.current(); r.Accepted && past.oldID != r.ID { // a build that does not know RUNS has accepted it
 		past.oldID = 0
 	}
 	// A build that keeps no notes has run here. A peer may have been restored meanwhile, and have caught up long ago.
 	s.loadPeerNotes()
-	if s.cameForward = !past.Has(s.current().boot); s.cameForward {
+	if s.cameForward = !past.Has(s.current().Boot); s.cameForward {
 		clear(s.peers.notes)
 		if err := ignoreAbsent(s.fs.Remove(filepath.Join(s.options.Dir, peersName))); err != nil {
 			return err
 		}
 	}
 	s.peers.catchUps = s.peers.catchUps.begin(boot, s.opened)
-	past.History = past.Begin(boot, s.found.generation, s.sequence)
+	past.History = past.Begin(boot, s.found.Generation, s.sequence)
 	if past.IsNew() {
 		s.forgetServedEarlier()
 	}
@@ -74,7 +75,7 @@ func (s *Store) beginRun(boot uint64) error {
 
 // saveRuns needs recordMu, unless the store is starting.
 func (s *Store) saveRuns(past pastRuns) error {
-	content := seal(field.AppendUint(past.Append([]byte(runsMagic)), past.oldID))
+	content := record.Seal(field.AppendUint(past.Append([]byte(runsMagic)), past.oldID))
 	if err := disk.ReplaceFile(s.fs, filepath.Join(s.options.Dir, runsName), content); err != nil {
 		return fmt.Errorf("write %s: %w", runsName, err)
 	}
@@ -108,7 +109,7 @@ func (s *Store) Point() runs.Point {
 	r := s.current()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return runs.Point{Store: r.id, Run: r.boot, Generation: r.generation, Sequence: s.sequence}
+	return runs.Point{Store: r.ID, Run: r.Boot, Generation: r.Generation, Sequence: s.sequence}
 }
 
 // Ancestry returns that of this run's points, which Reached leaves out.
@@ -148,10 +149,10 @@ func (s *Store) FoundOld() bool { return s.past.Load().oldID != 0 }
 
 // RecordOld is the first step for a store that IsBehind. The store stops if that fails.
 func (s *Store) RecordOld() error {
-	err := s.amend(func(r *record) error {
-		r.accepted, s.acceptedAfresh = false, false
-		r.lowerKept(backend.Stale)
-		return s.setOldID(r.id)
+	err := s.amend(func(r *record.Record) error {
+		r.Accepted, s.acceptedAfresh = false, false
+		r.LowerKept(backend.Stale)
+		return s.setOldID(r.ID)
 	})
 	if err != nil {
 		return s.stop(fmt.Errorf("the store is an old copy, and cannot record that: %w", err))
@@ -163,8 +164,8 @@ func (s *Store) RecordOld() error {
 func (s *Store) Renew() error {
 	former := s.ID()
 	err := s.keepingNotes(func() error {
-		return s.amend(func(r *record) error {
-			r.id = s.newID()
+		return s.amend(func(r *record.Record) error {
+			r.ID = s.newID()
 			return s.emptyAnchor(r)
 		})
 	})
@@ -193,7 +194,7 @@ func (s *Store) renameMark(former uint64) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(f.at.append(nil), 0)
+	_, err = file.WriteAt(appendMark(nil, f.at), 0)
 	err = errors.Join(err, f.file.Close(), ignoreAbsent(s.runtime.remove(f.name)))
 	f.name, f.file = name, file
 	for _, c := range f.companions() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // told returns what a peer would note of the store now.
@@ -142,8 +143,8 @@ func TestNotesDoNotOutlastARunOfABuildThatKeepsNone(t *testing.T) {
 	if r.open(); len(r.NotesOf(2)) != 1 {
 		t.Fatal("a reboot has lost the note")
 	}
-	r.must(r.amend(func(next *record) error { // as that build's start does
-		next.boot++
+	r.must(r.amend(func(next *record.Record) error { // as that build's start does
+		next.Boot++
 		return nil
 	}))
 	for range 2 {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // runtimeFolder holds the marks (mark.go), which outlive the process but not the machine's
@@ -104,7 +105,7 @@ func (s *Store) replaceRuntime() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.options.RuntimeDir, err)
 	}
-	content := s.mark.at.append(nil)
+	content := appendMark(nil, s.mark.at)
 	file, err := folder.open(s.mark.name, true)
 	if err != nil { // a copy of the store may hold it
 		return errors.Join(err, folder.Close())
@@ -137,7 +138,7 @@ const (
 // recallRuntimeDir returns "" if the file is missing or damaged.
 func (s *Store) recallRuntimeDir() string {
 	b, _ := disk.ReadFile(s.fs, filepath.Join(s.options.Dir, runtimeName))
-	dir, _ := unseal(b, runtimeMagic)
+	dir, _ := record.Unseal(b, runtimeMagic)
 	return string(dir)
 }
 
@@ -148,7 +149,7 @@ func (s *Store) rememberRuntimeDir() {
 	}
 	dir, err := filepath.Abs(s.options.RuntimeDir)
 	if err == nil && dir != s.recallRuntimeDir() {
-		err = disk.ReplaceFile(s.fs, filepath.Join(s.options.Dir, runtimeName), seal([]byte(runtimeMagic+dir)))
+		err = disk.ReplaceFile(s.fs, filepath.Join(s.options.Dir, runtimeName), record.Seal([]byte(runtimeMagic+dir)))
 	}
 	if err != nil {
 		s.log.Warn("could not record the runtime folder, so the offline commands will need --runtime-dir", "err", err)

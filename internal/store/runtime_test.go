@@ -12,7 +12,7 @@ import (
 )
 
 func (r *rig) markPath() string {
-	return filepath.Join(r.options.RuntimeDir, markName(r.options.Host, r.current().id))
+	return filepath.Join(r.options.RuntimeDir, markName(r.options.Host, r.current().ID))
 }
 
 func TestADeletedMarkIsMadeAgainWithAWarning(t *testing.T) {

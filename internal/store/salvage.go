@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A start whose authority is too damaged to open salvages it. It copies what can be read into a new instance of the same backend,
@@ -20,12 +21,12 @@ import (
 // salvage replaces an authority that was refused for the given cause. If it does not, it returns that cause, and the authority is as it was.
 func (s *Store) salvage(cause error) error {
 	r := s.current()
-	driver, _ := s.options.driver(r.authority.backend)
-	if driver.Salvage == nil || !r.authority.created || s.hasWayBack() || !s.staysDamaged(cause) {
+	driver, _ := s.options.driver(r.Authority.Backend)
+	if driver.Salvage == nil || !r.Authority.Created || s.hasWayBack() || !s.staysDamaged(cause) {
 		return cause
 	}
 	s.log.Warn("the store is damaged, and is read for a salvage; that takes as long as reading it, and copying its log")
-	remains, err := s.openRemains(r.authority)
+	remains, err := s.openRemains(r.Authority)
 	if err != nil {
 		return fmt.Errorf("%w. It cannot be salvaged: %v", cause, err)
 	}
@@ -36,19 +37,19 @@ func (s *Store) salvage(cause error) error {
 	} else if errors.Is(cause, syscall.EIO) && len(parts.replicas) == 0 || !s.staysDamaged(cause) {
 		return cause
 	}
-	fresh := place{backend: r.authority.backend, instance: s.newID(), parent: r.authority.parent}
+	fresh := record.Place{Backend: r.Authority.Backend, Instance: s.newID(), Parent: r.Authority.Parent}
 	if err := s.copyRemains(remains, parts.replicas, fresh); err != nil {
 		_ = s.deleteDropped(fresh) // Failing that, the next start does.
 		return fmt.Errorf("%w. What can be read of it could not be copied, which needs room for its log: %v", cause, err)
 	}
-	err = s.amend(func(r *record) error {
-		r.dropping = slices.DeleteFunc(r.dropping, func(p place) bool { return p == fresh })
-		r.authority, r.checksum, r.inStep = fresh, "", false
-		r.authority.created = true
-		if r.mirror.created { // It may have what the authority has lost.
-			r.keepAsStale(r.mirror, 0)
+	err = s.amend(func(r *record.Record) error {
+		r.Dropping = slices.DeleteFunc(r.Dropping, func(p record.Place) bool { return p == fresh })
+		r.Authority, r.Checksum, r.InStep = fresh, "", false
+		r.Authority.Created = true
+		if r.Mirror.Created { // It may have what the authority has lost.
+			r.KeepAsStale(r.Mirror, 0)
 		}
-		r.sequence += unreachable // So every start finds the disk behind, until one has dealt with that.
+		r.Sequence += unreachable // So every start finds the disk behind, until one has dealt with that.
 		return nil
 	})
 	if err != nil {
@@ -56,14 +57,14 @@ func (s *Store) salvage(cause error) error {
 	}
 	s.log.Error("the store was damaged, and what could be read of it is salvaged. Beyond the known losses, any group may lack its last writes, or be missing. "+
 		"Its replicas are stale until they have caught up with their peers; check the disk, and accept the store",
-		"replicas", len(parts.replicas), "known_losses", parts.describeLosses(), "damaged_files", s.setDamagedAside(r.authority), "cause", errors.Unwrap(cause)) // without its remedy
+		"replicas", len(parts.replicas), "known_losses", parts.describeLosses(), "damaged_files", s.setDamagedAside(r.Authority), "cause", errors.Unwrap(cause)) // without its remedy
 	return nil
 }
 
 // hasWayBack reports whether the mirror is one that a rollback can take up. If that is complete, a rollback loses no write and no standing, unlike a salvage.
 func (s *Store) hasWayBack() bool {
 	r := s.current()
-	return r.wayBack && r.mirror.created && r.mismatch == "" && s.tryOpening(r.mirror, readOnly) == nil
+	return r.WayBack && r.Mirror.Created && r.Mismatch == "" && s.tryOpening(r.Mirror, readOnly) == nil
 }
 
 // staysDamaged reports whether the authority, opened once more, is refused for its content or for a read that fails at every try.
@@ -73,11 +74,11 @@ func (s *Store) staysDamaged(cause error) bool {
 	if errors.Is(cause, syscall.EIO) {
 		how = retrying
 	}
-	err := s.tryOpening(s.current().authority, how)
+	err := s.tryOpening(s.current().Authority, how)
 	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, errLasting)
 }
 
-func (s *Store) tryOpening(p place, how access) error {
+func (s *Store) tryOpening(p record.Place, how access) error {
 	i, _, err := s.openInstance(p, how)
 	if err == nil {
 		_ = i.Close() // It was given nothing to store.
@@ -85,21 +86,21 @@ func (s *Store) tryOpening(p place, how access) error {
 	return err
 }
 
-func (s *Store) openRemains(p place) (backend.Remains, error) {
-	driver, _ := s.options.driver(p.backend)
+func (s *Store) openRemains(p record.Place) (backend.Remains, error) {
+	driver, _ := s.options.driver(p.Backend)
 	if driver.Salvage == nil {
-		return nil, fmt.Errorf("the backend %s has no way to", p.backend)
+		return nil, fmt.Errorf("the backend %s has no way to", p.Backend)
 	}
-	return driver.Salvage(backend.Options{Dir: p.dir(s.options.Dir), Instance: p.instance, FS: s.fs, IsLastHistory: s.recallEpochs(), Logger: s.log.With("backend", p.backend)})
+	return driver.Salvage(backend.Options{Dir: p.Dir(s.options.Dir), Instance: p.Instance, FS: s.fs, IsLastHistory: s.recallEpochs(), Logger: s.log.With("backend", p.Backend)})
 }
 
 // copyRemains fills a new instance with stale replicas. STORE lists that as one to delete meanwhile, so a crash leaves nothing behind for good.
-func (s *Store) copyRemains(remains backend.Remains, replicas []backend.Replica, fresh place) error {
-	for _, wreck := range s.current().dropping {
+func (s *Store) copyRemains(remains backend.Remains, replicas []backend.Replica, fresh record.Place) error {
+	for _, wreck := range s.current().Dropping {
 		_ = s.deleteDropped(wreck) // This only makes room.
 	}
-	err := s.amend(func(r *record) error {
-		r.dropping = append(r.dropping, fresh)
+	err := s.amend(func(r *record.Record) error {
+		r.Dropping = append(r.Dropping, fresh)
 		return nil
 	})
 	if err != nil {
@@ -164,14 +165,14 @@ func copyBlob(from backend.Source, to backend.Backend, id backend.BlobID, chunks
 }
 
 // setDamagedAside moves a former authority's folder to set-aside/ on its own disk, and returns where it is. STORE no longer names it, so it is safe either way.
-func (s *Store) setDamagedAside(p place) string {
-	dir := p.dir(s.options.Dir)
+func (s *Store) setDamagedAside(p record.Place) string {
+	dir := p.Dir(s.options.Dir)
 	aside := filepath.Join(filepath.Dir(dir), asideFolder, filepath.Base(dir)+remainsSuffix)
 	if s.fs.MkdirAll(filepath.Dir(aside)) != nil || s.fs.Rename(dir, aside) != nil {
 		return dir
 	}
-	if s.current().keepsCopies() {
-		for _, path := range p.copyPaths(s.options.Dir) {
+	if s.current().KeepsCopies() {
+		for _, path := range copyPathsOf(p, s.options.Dir) {
 			_ = s.fs.Rename(path, filepath.Join(aside, filepath.Base(path))) // They may be all that is left of the last batches.
 		}
 	}

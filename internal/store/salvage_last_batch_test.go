@@ -15,11 +15,12 @@ import (
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/backend/pebble"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // garbleAround spoils the sector of the authority's log in which some bytes begin.
 func (c *chronicle) garbleAround(data []byte) {
-	path := c.fileOf(c.current().authority, ".log")
+	path := c.fileOf(c.current().Authority, ".log")
 	log, err := disk.ReadFile(c.disk, path)
 	c.must(err)
 	c.must(garbleSector(c.disk, path, int64(bytes.Index(log, data))&^511))
@@ -42,7 +43,7 @@ func TestBoltIsExportedThoughItHasLostAFileWithoutData(t *testing.T) {
 	r := onBoth(t, "bolt", "flat")
 	r.must(r.DropMirror())
 	r.stopCleanly()
-	r.must(os.Remove(filepath.Join(r.current().authority.dir(r.options.Dir), "INSTANCE")))
+	r.must(os.Remove(filepath.Join(r.current().Authority.Dir(r.options.Dir), "INSTANCE")))
 	if err := Export(r.options, io.Discard); !errors.Is(err, ErrPartialBackup) {
 		r.must(err)
 	}
@@ -54,7 +55,7 @@ func TestALogThatHasLostItsEndIsNoticedAfterAPowerLoss(t *testing.T) {
 	c.write(c.extend(1, 1, 2000))
 	c.crash(true)
 	c.options.RuntimeFS = disk.NewSim(1)
-	f, err := c.disk.Edit(c.fileOf(c.current().authority, ".log"))
+	f, err := c.disk.Edit(c.fileOf(c.current().Authority, ".log"))
 	c.must(err)
 	c.must(f.Truncate(1024))
 	c.open()
@@ -69,7 +70,7 @@ func TestASoleVotersLastBatchDoesNotPassForATornOneAfterAPowerLoss(t *testing.T)
 			c.write(c.create(1, 1, 100))
 			last := c.extend(1, 1, 2000)
 			c.write(last)
-			path := c.fileOf(c.current().authority, ".log")
+			path := c.fileOf(c.current().Authority, ".log")
 			c.reboot()
 			if seed%2 == 0 {
 				c.garbleAround(last.Entries[0].Data[1000:])
@@ -128,7 +129,7 @@ func TestADamagedSectorOfALargeBatchDoesNotCostAllOfItsGroups(t *testing.T) {
 			}
 		}
 		c.step(groups + 1)
-		path := c.fileOf(c.current().authority, ".log")
+		path := c.fileOf(c.current().Authority, ".log")
 		c.crash(false)
 		log, err := disk.ReadFile(c.disk, path)
 		c.must(err)
@@ -183,8 +184,8 @@ func TestASalvageOfBoltKeepsWhatTheOtherPagesHold(t *testing.T) {
 		c.step(backend.GroupID(1 + n%groups))
 	}
 	c.stopCleanly()
-	p := c.current().authority
-	path := filepath.Join(p.dir(c.options.Dir), "log.db")
+	p := c.current().Authority
+	path := filepath.Join(p.Dir(c.options.Dir), "log.db")
 	sound, err := os.ReadFile(path)
 	c.must(err)
 	ruinous, partial := 0, []byte(nil)
@@ -192,7 +193,7 @@ func TestASalvageOfBoltKeepsWhatTheOtherPagesHold(t *testing.T) {
 		harmed := bytes.Clone(sound)
 		copy(harmed[at:], c.bytes(512))
 		c.must(os.WriteFile(path, harmed, 0o600))
-		remains, err := bolt.Driver().Salvage(backend.Options{Dir: filepath.Dir(path), Instance: p.instance, FS: disk.OS()})
+		remains, err := bolt.Driver().Salvage(backend.Options{Dir: filepath.Dir(path), Instance: p.Instance, FS: disk.OS()})
 		if err != nil {
 			c.wantErr(err, backend.ErrDamaged)
 			ruinous++
@@ -224,7 +225,7 @@ func TestTheOfflineToolsNoticeALogThatHasLostItsEnd(t *testing.T) {
 				c.step(1)
 			}
 			end(c.rig)
-			f, err := c.disk.Edit(c.fileOf(c.current().authority, ".log"))
+			f, err := c.disk.Edit(c.fileOf(c.current().Authority, ".log"))
 			c.must(err)
 			c.must(f.Truncate(1024))
 			_, err = VerifyOffline(c.options)
@@ -271,7 +272,7 @@ func TestEPOCHSVouchesOnlyForTheLastHistory(t *testing.T) {
 	if isLast := c.recallEpochs(); isLast(1, old.Incarnation) || !isLast(1, recovered.Incarnation) {
 		t.Fatal("a start has recorded the wrong history")
 	}
-	c.must(c.amend(func(r *record) error { r.boot++; return nil }))
+	c.must(c.amend(func(r *record.Record) error { r.Boot++; return nil }))
 	if c.recallEpochs() != nil {
 		t.Fatal("the file has outlasted a start of an earlier build")
 	}

@@ -73,7 +73,7 @@ func TestALostSectorCostsOnlyTheUpdatesThatItOverlaps(t *testing.T) {
 				if c.write(batch...); !isLast {
 					c.write(c.create(groups+1, 0, 0))
 				}
-				path := c.fileOf(c.current().authority, ".log")
+				path := c.fileOf(c.current().Authority, ".log")
 				c.crash(false)
 				log, err := disk.ReadFile(c.disk, path)
 				c.must(err)
@@ -89,8 +89,8 @@ func TestALostSectorCostsOnlyTheUpdatesThatItOverlaps(t *testing.T) {
 				for at := starts[0] &^ 511; at < ends[groups-1]; at += 512 {
 					harmed := c.disk.Clone()
 					c.must(garbleSector(harmed, path, int64(at)))
-					p := c.current().authority
-					remains, err := driver.Salvage(backend.Options{Dir: p.dir("/data"), Instance: p.instance, FS: harmed})
+					p := c.current().Authority
+					remains, err := driver.Salvage(backend.Options{Dir: p.Dir("/data"), Instance: p.Instance, FS: harmed})
 					c.must(err)
 					kept, err := remains.Replicas()
 					c.must(err)

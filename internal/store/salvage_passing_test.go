@@ -28,7 +28,7 @@ func onSoundStores(t *testing.T, test func(startWith func(name string, fault fun
 					c.must(flusher.Flush())
 				}
 			}
-			before := c.current().authority
+			before := c.current().Authority
 			c.crash(false)
 			sound, runtime := c.copyOf(), c.runtime
 			test(func(name string, fault func(disk.Op) error) {
@@ -37,7 +37,7 @@ func onSoundStores(t *testing.T, test func(startWith func(name string, fault fun
 				c.options.RuntimeFS = c.runtime
 				var mu sync.Mutex
 				c.disk.SetFault(func(op disk.Op) error {
-					if !strings.HasPrefix(op.Path, before.dir("/data")) {
+					if !strings.HasPrefix(op.Path, before.Dir("/data")) {
 						return nil
 					}
 					mu.Lock()
@@ -52,7 +52,7 @@ func onSoundStores(t *testing.T, test func(startWith func(name string, fault fun
 				s, err = Open(c.options)
 				c.must(err)
 				lowered := slices.ContainsFunc(s.Replicas(), func(r backend.Replica) bool { return r.Standing != backend.Proven })
-				if whole := c.judge(name, s.authority); lowered || s.current().authority != before || len(whole) != 3 {
+				if whole := c.judge(name, s.authority); lowered || s.current().Authority != before || len(whole) != 3 {
 					t.Errorf("%s: the sound store was salvaged, or has lost its standing; %d of 3 groups are whole", name, len(whole))
 				}
 				c.must(s.Close())

@@ -21,7 +21,7 @@ func TestALostManifestCostsNoGroupItsEntries(t *testing.T) {
 		c.step(backend.GroupID(1 + n%groups))
 	}
 	c.must(c.authority.Backend.(backend.Flusher).Flush())
-	db := filepath.Join(c.current().authority.dir("/data"), "db")
+	db := filepath.Join(c.current().Authority.Dir("/data"), "db")
 	c.stopCleanly()
 	newestLog := c.newestFile(db + "/*.log")
 	for path := range files(t, c.disk, db) {
@@ -46,7 +46,7 @@ func TestADamagedManifestOrALostMarkerCostsNoGroupItsEntries(t *testing.T) {
 			c.must(c.authority.Backend.(backend.Flusher).Flush())
 		}
 		c.stopCleanly()
-		h.do(c.rig, c.current().authority, h.file)
+		h.do(c.rig, c.current().Authority, h.file)
 		c.open()
 		if whole := c.judge(h.file, c.authority); len(whole) != groups {
 			t.Errorf("%d of %d groups are whole", len(whole), groups)
@@ -59,13 +59,13 @@ func TestReadsThatFailByChanceCostASalvageNothing(t *testing.T) {
 	for n := range 200 {
 		c.step(backend.GroupID(1 + n/10))
 	}
-	path := c.fileOf(c.current().authority, ".log")
+	path := c.fileOf(c.current().Authority, ".log")
 	c.crash(false)
 	c.must(garbleSector(c.disk, path, 512))
 	salvaged := func() map[backend.GroupID]bool {
 		s := newStore(c.options)
 		s.record.Store(c.current())
-		remains, err := s.openRemains(c.current().authority)
+		remains, err := s.openRemains(c.current().Authority)
 		c.must(err)
 		defer remains.Close()
 		readable, err := readableParts(remains)

@@ -146,8 +146,8 @@ func (c *chronicle) startAfter(sound, runtime *disk.Sim, harm string, do func(*d
 		c.t.Fatalf("%s: %v", harm, err)
 	}
 	defer s.Close()
-	if salvaged = s.current().authority != before.authority; salvaged {
-		if !maps.Equal(whole, c.judge(harm, s.authority)) || lacking == nil || s.current().id == before.id {
+	if salvaged = s.current().Authority != before.Authority; salvaged {
+		if !maps.Equal(whole, c.judge(harm, s.authority)) || lacking == nil || s.current().ID == before.ID {
 			c.t.Fatalf("%s: the salvage differs from the export (%v), or the store has kept its id", harm, lacking)
 		}
 		if slices.ContainsFunc(s.Replicas(), func(r backend.Replica) bool { return r.Standing != backend.Stale }) {
@@ -177,7 +177,7 @@ func TestADamagedSectorOfTheLogCostsOnlyTheGroupsThatItHeld(t *testing.T) {
 			t.Run(driver.Name+"/"+how, func(t *testing.T) {
 				t.Parallel()
 				c := newChronicle(t, uint64(len(how)), driver)
-				path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[driver.Name]))
+				path := c.newestFile(filepath.Join(c.current().Authority.Dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[driver.Name]))
 				type batch struct {
 					group      backend.GroupID
 					start, end int64
@@ -233,7 +233,7 @@ func TestNoDamageToAnyFileGivesAGroupALogThatItNeverHad(t *testing.T) {
 					}
 				}
 				c.crash(false)
-				all := files(t, c.disk, c.current().authority.dir("/data"))
+				all := files(t, c.disk, c.current().Authority.Dir("/data"))
 				for path := range all {
 					if strings.HasSuffix(path, ".dbtmp") {
 						c.must(errors.Join(c.disk.Remove(path), c.disk.SyncDir(filepath.Dir(path))))
@@ -283,7 +283,7 @@ func TestASalvageNamesEveryGroupThatItLeavesOut(t *testing.T) {
 			for g := range backend.GroupID(groups) {
 				c.write(c.extend(1+g, 1, 60))
 			}
-			path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[tc.driver.Name]))
+			path := c.newestFile(filepath.Join(c.current().Authority.Dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[tc.driver.Name]))
 			c.crash(false)
 			c.must(garbleSector(c.disk, path, 512))
 			exported := fmt.Sprint(Export(c.options, io.Discard))
@@ -311,7 +311,7 @@ func withALostSector(t *testing.T, name string) (c *chronicle, damaged string) {
 	for n := range 20 {
 		c.step(backend.GroupID(1 + n/10))
 	}
-	damaged = c.current().authority.dir("/data")
+	damaged = c.current().Authority.Dir("/data")
 	c.crash(false)
 	c.must(c.disk.LoseSector(c.newestFile(filepath.Join(damaged, map[string]string{"flat": "*.log", "pebble": "db/*.log"}[name])), 0))
 	c.disk.PowerLoss()
@@ -388,7 +388,7 @@ func TestAReadErrorThatPassesOrADiskThatIsAwayIsNotSalvaged(t *testing.T) {
 			var left atomic.Int64
 			left.Store(failures)
 			r.disk.SetFault(func(op disk.Op) error {
-				if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, r.current().authority.dir("/data")) && left.Add(-1) >= 0 {
+				if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, r.current().Authority.Dir("/data")) && left.Add(-1) >= 0 {
 					return syscall.EIO
 				}
 				return nil
@@ -417,7 +417,7 @@ func TestASalvageGivesUpNoMirror(t *testing.T) {
 		r.write(r.extend(1, 1, 100))
 		before := r.current()
 		r.stopCleanly()
-		r.must(r.disk.Remove(filepath.Join(before.authority.dir("/data"), "index")))
+		r.must(r.disk.Remove(filepath.Join(before.Authority.Dir("/data"), "index")))
 		if wayBack {
 			_, err := Open(r.options)
 			r.wantErr(err, backend.ErrDamaged)
@@ -455,7 +455,7 @@ func TestALostSectorOfTheLogDoesNotCostEveryReplica(t *testing.T) {
 // It has the first entries of group 1 alone. Group 2 is in another table, and group 3 in the log.
 func TestALostTableThatHasNoDuplicateDoesNotCostTheInstance(t *testing.T) {
 	c := newChronicle(t, 1, pebble.Driver())
-	db := filepath.Join(c.current().authority.dir("/data"), "db")
+	db := filepath.Join(c.current().Authority.Dir("/data"), "db")
 	var lost string
 	for g := range backend.GroupID(3) {
 		c.step(g + 1)
@@ -507,7 +507,7 @@ func TestASalvageJoinsNoTwoHistories(t *testing.T) {
 					write(backend.Update{Group: 1, State: &recovered})
 				}
 				c.step(2)
-				path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[driver.Name]))
+				path := c.newestFile(filepath.Join(c.current().Authority.Dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[driver.Name]))
 				c.crash(false)
 				at := strings.Index(files(t, c.disk, "/data")[path], string(lost.Entries[0].Data[1000:1020]))
 				whole, salvaged := c.startAfter(c.disk, c.runtime, "the recovery", func(d *disk.Sim) error { return d.LoseSector(path, int64(at)) })
@@ -528,7 +528,7 @@ func TestADamagedTableThatHasNoDuplicateCostsOnlyTheGroupsInItsBlock(t *testing.
 		c.write(c.extend(g+1, 3000, 40))
 	}
 	c.must(c.authority.Backend.(backend.Flusher).Flush())
-	table := c.newestFile(filepath.Join(c.current().authority.dir("/data"), "db/*.sst"))
+	table := c.newestFile(filepath.Join(c.current().Authority.Dir("/data"), "db/*.sst"))
 	c.stopCleanly()
 	c.must(c.disk.Remove(filepath.Join(filepath.Dir(table), "CURRENT."+strings.TrimSuffix(filepath.Base(table), ".sst")+".dbtmp")))
 	c.must(garbleSector(c.disk, table, 1024))

@@ -78,7 +78,7 @@ func (s *Store) mirrorKeepsUp() bool {
 			dead++
 		}
 	}
-	return s.ledger.watched && !s.current().paused && !m.closing && !m.slow && m.stalled == 0 && dead <= len(s.ledger.groups)+spareSnapshots
+	return s.ledger.watched && !s.current().Paused && !m.closing && !m.slow && m.stalled == 0 && dead <= len(s.ledger.groups)+spareSnapshots
 }
 
 // sendSnapshot returns once the snapshot has arrived, has failed to, or has stalled. It needs mu, and lets go of it meanwhile.
@@ -128,7 +128,7 @@ func (s *Store) sendSnapshot(blob backend.Blob, from, to *instance) {
 func transferBlob(blob backend.Blob, from, to *instance, progressed func()) (arrival, error) {
 	if ok, err := linkBlob(blob, from, to); err != nil {
 		return 0, err
-	} else if ok && to.store.current().pending {
+	} else if ok && to.store.current().Pending {
 		return to.readLinked(blob, progressed), nil
 	} else if ok {
 		return linked, nil

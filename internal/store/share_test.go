@@ -62,7 +62,7 @@ func TestVerifyReadsASharedSnapshotFromTheDeviceAndItsDamageIsTheAuthoritys(t *t
 	r := sharing(t)
 	r.migrate("pebble")
 	chunk, _ := r.model.Chunk(backend.BlobID{Group: 1, Number: r.snapshot(1, 5000).Blob}, 0)
-	r.loseSector(r.current().authority, chunk[1000:1100])
+	r.loseSector(r.current().Authority, chunk[1000:1100])
 	r.must(r.Verify())
 	r.must(r.Migrate("flat", ""))
 	r.workAWhile()
@@ -80,7 +80,7 @@ func TestLosingTheNewBackendsFolderDoesNotCloseTheWayBackWhenSnapshotsAreShared(
 	r.migrate("pebble")
 	r.churn(10)
 	r.stopCleanly()
-	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+	r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 	r.goBackAlone()
 	r.check()
 }
@@ -141,7 +141,7 @@ func TestAMirrorThatHasFailedToTakeASnapshotIsNotShownAsFollowing(t *testing.T) 
 	t.Parallel()
 	r := dualWriting(t, 1, false)
 	r.reach(Following)
-	dir := r.current().mirror.dir(r.options.Dir)
+	dir := r.current().Mirror.Dir(r.options.Dir)
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind.Changes() && strings.HasPrefix(op.Path, dir) {
 			return syscall.EIO
@@ -192,7 +192,7 @@ func TestARestoreStandsForASwitchsReadingOnlyIfThatWasAskedForSinceTheStart(t *t
 			r.options.ExpectsSwitch = c.expected
 			r.restart()
 			if c.damaged {
-				r.must(r.disk.LoseSector(r.fileOf(r.current().authority, "blobs/"), 1024))
+				r.must(r.disk.LoseSector(r.fileOf(r.current().Authority, "blobs/"), 1024))
 			}
 			restore, err := r.OpenSnapshot(1, r.replica(1).Snapshot)
 			r.must(err)

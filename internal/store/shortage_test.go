@@ -46,7 +46,7 @@ func (r *rig) wantMirror(name string) {
 
 func TestBriefShortagesCostKeptLogAndNotTheMirror(t *testing.T) {
 	r := withWayBack(t)
-	mirror := r.current().mirror
+	mirror := r.current().Mirror
 	for range 3 {
 		r.leave(10_000)
 		if r.workFor(lasting - 2*spaceInterval); r.Space().Pressure < 1 || r.Space().Full {
@@ -55,7 +55,7 @@ func TestBriefShortagesCostKeptLogAndNotTheMirror(t *testing.T) {
 		r.makeRoom()
 		r.workFor(spaceInterval)
 	}
-	if r.current().mirror != mirror {
+	if r.current().Mirror != mirror {
 		t.Fatalf("the mirror was given up: %+v", r.Status())
 	}
 }
@@ -90,7 +90,7 @@ func TestWritesAreRefusedWhenTheMirrorsRoomWouldNotDoAndThenNoSnapshotPutsOffIts
 
 // refuseMirror has the mirror's writes find no space, for as long as the result is true.
 func (r *rig) refuseMirror() *atomic.Bool {
-	full, dir := &atomic.Bool{}, r.current().mirror.dir("/data")
+	full, dir := &atomic.Bool{}, r.current().Mirror.Dir("/data")
 	full.Store(true)
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, dir) && full.Load() {
@@ -108,10 +108,10 @@ func (r *rig) refuseMirror() *atomic.Bool {
 
 func TestAMirrorThatFindsNoSpaceWaitsAndIsAttachedAgain(t *testing.T) {
 	r := withWayBack(t)
-	mirror := r.current().mirror
+	mirror := r.current().Mirror
 	r.refuseMirror().Store(false)
 	r.workUntil("the mirror's return", func() bool { r.pass(tick); return r.Status().MirrorAttached })
-	if r.current().mirror != mirror {
+	if r.current().Mirror != mirror {
 		t.Fatalf("the mirror was made afresh: %+v", r.Status())
 	}
 	r.crash(false)
@@ -124,7 +124,7 @@ func TestAMirrorThatFindsNoSpaceWaitsAndIsAttachedAgain(t *testing.T) {
 func TestAMirrorThatKeepsFindingNoSpaceIsDeleted(t *testing.T) {
 	t.Parallel()
 	r := withWayBack(t)
-	mirror := r.current().mirror
+	mirror := r.current().Mirror
 	r.refuseMirror()
 	r.workUntil("its eviction", func() bool {
 		r.Store.mu.Lock()
@@ -136,18 +136,18 @@ func TestAMirrorThatKeepsFindingNoSpaceIsDeleted(t *testing.T) {
 	})
 	r.workUntil("its deletion", func() bool {
 		r.pass(tick) // deletion is paced
-		_, err := r.disk.List(mirror.dir("/data"))
-		return errors.Is(err, fs.ErrNotExist) && (r.Status().Stage == Idle || r.current().mirror.exists()) // or it is made afresh already
+		_, err := r.disk.List(mirror.Dir("/data"))
+		return errors.Is(err, fs.ErrNotExist) && (r.Status().Stage == Idle || r.current().Mirror.Exists()) // or it is made afresh already
 	})
 }
 
 func TestAStopDuringAShortageKeepsTheMirror(t *testing.T) {
 	r := withWayBack(t)
-	mirror := r.current().mirror
+	mirror := r.current().Mirror
 	full := r.refuseMirror()
 	r.stopCleanly()
 	full.Store(false)
-	if r.open(); r.current().mirror != mirror {
+	if r.open(); r.current().Mirror != mirror {
 		t.Fatalf("the mirror was given up: %+v", r.Status())
 	}
 	r.checkMirror()
@@ -353,7 +353,7 @@ func soundOnlyInTheMirror(t *testing.T) (*rig, []byte) {
 	r := withWayBack(t)
 	entries, err := r.Entries(1, 50, 50, 1)
 	r.must(err)
-	r.rot(r.current().authority, entries[0].Data)
+	r.rot(r.current().Authority, entries[0].Data)
 	r.scrubFully()
 	if len(r.Damage()) == 0 {
 		t.Fatal("the damage was not found")
@@ -363,7 +363,7 @@ func soundOnlyInTheMirror(t *testing.T) (*rig, []byte) {
 
 func TestAFailedWriteDoesNotCostTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry(t *testing.T) {
 	r, data := soundOnlyInTheMirror(t)
-	dir := r.current().mirror.dir("/data")
+	dir := r.current().Mirror.Dir("/data")
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, dir) {
 			return syscall.EIO
@@ -413,10 +413,10 @@ func TestNoCommandDeletesTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry(t *testing
 		t.Run(name, func(t *testing.T) {
 			r, _ := soundOnlyInTheMirror(t)
 			r.must(r.disk.MkdirAll("/elsewhere"))
-			mirror := r.current().mirror
+			mirror := r.current().Mirror
 			r.wantErr(command(r), backend.ErrDamaged)
-			if r.workFor(lastRetry); r.current().mirror != mirror {
-				t.Fatalf("the mirror is %+v", r.current().mirror)
+			if r.workFor(lastRetry); r.current().Mirror != mirror {
+				t.Fatalf("the mirror is %+v", r.current().Mirror)
 			}
 
 			r.snapshot(1, 100)
@@ -431,10 +431,10 @@ func TestNoCommandDeletesTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry(t *testing
 // A mirror that has failed a write is never used again, so a verification would begin with a new one.
 func TestAVerificationDoesNotCostASpoiledMirrorThatHasTheOnlySoundCopyOfAnEntry(t *testing.T) {
 	r, _ := soundOnlyInTheMirror(t)
-	mirror := r.current().mirror
+	mirror := r.current().Mirror
 	r.mirror.fail(writeFailure{syscall.EIO})
 	r.must(r.Verify())
-	if r.workFor(lastRetry); r.current().mirror != mirror || r.Status().Err == nil {
+	if r.workFor(lastRetry); r.current().Mirror != mirror || r.Status().Err == nil {
 		t.Fatalf("the mirror is gone, or nobody is told: %+v", r.Status())
 	}
 }

@@ -14,7 +14,7 @@ import (
 // passesOver reports whether err is of damage in the authority, and the mirror is a way back.
 func (m *mirror) passesOver(err error) bool {
 	_, damage := errors.AsType[suspected](err)
-	if damage = damage && m.s.current().wayBack; damage {
+	if damage = damage && m.s.current().WayBack; damage {
 		m.passedOver = true
 	}
 	return damage
@@ -52,8 +52,8 @@ func (m *mirror) readStandIn(g backend.GroupID, first, last uint64, maxBytes int
 // a sync number. All that it had was compared before it was attached, and so was each batch before it was given the next. The note shows it of the last,
 // which needs none if it was previewed.
 func (s *Store) wasReadBack(mirror *instance) bool {
-	noted, same := s.compareWithNoteBeside(s.current().authority, mirror)
-	return s.current().wayBack && mirror.Sequence() != 0 && (same || !noted && mirror.previews())
+	noted, same := s.compareWithNoteBeside(s.current().Authority, mirror)
+	return s.current().WayBack && mirror.Sequence() != 0 && (same || !noted && mirror.previews())
 }
 
 // termAt returns the term that a state gives to an entry of its log.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A disk that is filling costs, in this order: kept log, the mirror, and new writes.
@@ -62,7 +63,7 @@ type space struct {
 	// next is the claim of the group with the oldest log, among those that were refused a snapshot.
 	next claim
 	// undeletable has the former mirrors whose deletion has ever failed, and when each is tried again.
-	undeletable map[place]time.Duration
+	undeletable map[record.Place]time.Duration
 }
 
 // Space never waits.
@@ -131,7 +132,7 @@ func (s *Store) makingRoom() bool {
 // its last name, so a mirror that is at work on the same disk may be the one to count. It needs mu.
 func (s *Store) deadSnapshots() int {
 	r, mirrored := s.current(), 0
-	if s.follower != nil && s.ledger.watched && r.mirror.exists() && !r.paused && r.mirror.parent == r.authority.parent {
+	if s.follower != nil && s.ledger.watched && r.Mirror.Exists() && !r.Paused && r.Mirror.Parent == r.Authority.Parent {
 		mirrored = len(s.follower.garbage)
 		for id := range s.follower.blobs { // Unlike the other set, it has nothing for a group without a snapshot.
 			if s.follower.blobs[id] && s.blobs.mirrored[id] && !s.blobLives(id) {
@@ -235,16 +236,16 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	logRate := s.budget.LogRate()
 	// Free space beyond a whole reserve. It is negative once the reserve is in use.
 	room := freeBytes + reserve.left(mirrorAllowance)
-	mirrorRoom, beside := room, r.mirror.parent == r.authority.parent
-	_, awaited := s.options.driver(r.evicted)
-	if awaited = awaited && r.wayBack; !beside && (r.mirror.exists() || awaited) {
+	mirrorRoom, beside := room, r.Mirror.Parent == r.Authority.Parent
+	_, awaited := s.options.driver(r.Evicted)
+	if awaited = awaited && r.WayBack; !beside && (r.Mirror.Exists() || awaited) {
 		var err error
-		if mirrorRoom, err = s.fs.Free(cmp.Or(r.mirror.parent, s.options.Dir)); err != nil {
+		if mirrorRoom, err = s.fs.Free(cmp.Or(r.Mirror.Parent, s.options.Dir)); err != nil {
 			mirrorRoom = 1 << 62 // the mirror's own I/O will say what is wrong
 		}
 	}
-	if beside = beside && r.mirror.exists(); awaited {
-		mirrorRoom -= s.mirrorBytes(place{backend: r.evicted})
+	if beside = beside && r.Mirror.Exists(); awaited {
+		mirrorRoom -= s.mirrorBytes(record.Place{Backend: r.Evicted})
 	}
 
 	s.mu.Lock()
@@ -262,8 +263,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	}
 	comfort := max(s.space.usedBytes/4, s.space.largestSnapshot(), min(growth, stored), 2*reserve.pieces(reservePieces), 1)
 	dead := s.deadSnapshots() > 0
-	dropping := slices.ContainsFunc(r.dropping, func(p place) bool {
-		return p.parent == r.authority.parent && s.space.undeletable[p] == 0
+	dropping := slices.ContainsFunc(r.Dropping, func(p record.Place) bool {
+		return p.Parent == r.Authority.Parent && s.space.undeletable[p] == 0
 	})
 	forEntries := freeBytes + reserve.leftForEntries()
 
@@ -277,7 +278,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	// No more writes are refused while what was given up is still being deleted.
 	relief := dropping || dead && room > 0 && !first
 	switch {
-	case beside && r.needsWayBack() && (s.blobs.writers > 0 || dead): // writes that outrun the snapshots must not cost the way back
+	case beside && needsWayBack(r) && (s.blobs.writers > 0 || dead): // writes that outrun the snapshots must not cost the way back
 		writesNeed, relief = writesNeed+growth/int64(foresight/brakingTime), dropping
 	case beside && expendable: // its room is there to be had, and will be before the reserve runs out
 		writesNeed -= s.progress.mirrorBytes
@@ -291,7 +292,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 
 	// A compaction takes room before it gives more back, so the clock stands still for it, unless writes are refused, or the mirror's.
 	compacting := (s.blobs.writers > 0 || dead) && !next.Full && now >= s.space.refusedUntil
-	short := r.mirror.exists() && (mirrorRoom < mirrorNeeds || now < s.space.refusedUntil)
+	short := r.Mirror.Exists() && (mirrorRoom < mirrorNeeds || now < s.space.refusedUntil)
 	roomy := awaited && !dropping && mirrorRoom >= mirrorNeeds
 	switch {
 	case !short && !roomy && !(awaited && compacting):
@@ -306,11 +307,11 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	half := reserve.pieces(appendAllowance / 2)
 	switch {
 	case short && expendable && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
-		if r.mirror.created {
+		if r.Mirror.Created {
 			s.prepareDeletion().urgent = true
 		}
 		return s.evictMirror
-	case short && expendable && s.space.lasted >= lasting/2 && r.mirror.created:
+	case short && expendable && s.space.lasted >= lasting/2 && r.Mirror.Created:
 		s.prepareDeletion()
 	case roomy && s.space.lasted >= doubled(lasting, time.Hour, s.space.returns):
 		s.space.lasted = 0
@@ -322,8 +323,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 
 // evictMirror drops the mirror to make room, once the authority has been found complete, and records why there is none.
 func (s *Store) evictMirror() {
-	doomed, err := s.current().mirror, error(nil)
-	if doomed.created {
+	doomed, err := s.current().Mirror, error(nil)
+	if doomed.Created {
 		err = s.clearDeletion()
 	}
 	if errors.Is(err, errChecking) {
@@ -336,21 +337,21 @@ func (s *Store) evictMirror() {
 		s.log.Warn("the disk is nearly full, but the mirror is kept, since the authority may not be complete", "err", err)
 		return
 	}
-	err = s.amend(func(r *record) error {
-		if r.mirror.instance != doomed.instance || !doomed.exists() {
+	err = s.amend(func(r *record.Record) error {
+		if r.Mirror.Instance != doomed.Instance || !doomed.Exists() {
 			return errUnchanged
 		}
 		// STORE cannot remember another folder, a pause or a mismatch, so such a mirror waits for the operator.
-		pending, returns := r.pending, r.wayBack && doomed.parent == "" && !r.paused && r.mismatch == ""
-		r.dropMirror()
-		r.evicted, r.abandoned, r.wayBack = doomed.backend, pending, returns
+		pending, returns := r.Pending, r.WayBack && doomed.Parent == "" && !r.Paused && r.Mismatch == ""
+		r.DropMirror()
+		r.Evicted, r.Abandoned, r.WayBack = doomed.Backend, pending, returns
 		return nil
 	})
 	if err != nil {
 		s.log.Warn("could not drop the mirror to make room; will try again", "err", err)
 		return
 	}
-	s.log.Error("the disk is nearly full, so the mirror is deleted; to switch to it now needs a new copy", "backend", doomed.backend)
+	s.log.Error("the disk is nearly full, so the mirror is deleted; to switch to it now needs a new copy", "backend", doomed.Backend)
 }
 
 // evictIfShort is for a mirror that has failed for want of space, and so is lost anyway. A disk that is still
@@ -368,13 +369,13 @@ func (s *Store) evictIfShort() bool {
 
 // remakeMirror begins a new copy of the way back that evictMirror has dropped.
 func (s *Store) remakeMirror() {
-	err := s.amend(func(r *record) error {
-		if r.evicted == "" || !r.wayBack {
+	err := s.amend(func(r *record.Record) error {
+		if r.Evicted == "" || !r.WayBack {
 			return errUnchanged
 		}
-		s.log.Info("the disk has had room for a while, so the mirror is made again", "backend", r.evicted)
-		r.mirror = place{backend: r.evicted, instance: s.newID()}
-		r.evicted, r.abandoned = "", false
+		s.log.Info("the disk has had room for a while, so the mirror is made again", "backend", r.Evicted)
+		r.Mirror = record.Place{Backend: r.Evicted, Instance: s.newID()}
+		r.Evicted, r.Abandoned = "", false
 		return nil
 	})
 	if err != nil {
@@ -392,5 +393,5 @@ func (s *Store) mirrorMayWait(i *instance) bool {
 	defer s.mu.Unlock()
 	s.space.refusedUntil = s.options.Now() + spaceInterval
 	r := s.current()
-	return r.mirror.dir(s.options.Dir) == i.dir || r.authority.dir(s.options.Dir) == i.dir // it may have been switched to meanwhile
+	return r.Mirror.Dir(s.options.Dir) == i.dir || r.Authority.Dir(s.options.Dir) == i.dir // it may have been switched to meanwhile
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/store/record"
 	"github.com/afloat-raft/afloat/status"
 )
 
@@ -54,18 +55,16 @@ type progress struct {
 	ratedAt          time.Duration
 }
 
-func (r *record) pair() uint64 { return r.authority.instance + r.mirror.instance }
-
 func (m *mirror) report() {
 	s, r := m.s, m.s.current()
 	p := progress{tally: m.tally, asked: m.asked, stage: Copying, trouble: m.trouble, heldUp: m.heldUp}
-	s.budget.SetMirrored(m.session != nil && !r.paused || s.Space().Pressure > 0) // more snapshots need the higher floor too
+	s.budget.SetMirrored(m.session != nil && !r.Paused || s.Space().Pressure > 0) // more snapshots need the higher floor too
 	bulk := false
-	if m.session != nil && m.place.instance == r.mirror.instance {
+	if m.session != nil && m.place.Instance == r.Mirror.Instance {
 		if now := s.options.Now(); now >= m.measureAt {
 			m.diskBytes, m.measureAt = m.ownBytes(r), now+max(spaceInterval, idleSurveyFactor*m.surveyGap())
 		}
-		p.pair, p.left, p.mirrorBytes = r.pair(), m.estimate(), m.diskBytes
+		p.pair, p.left, p.mirrorBytes = r.Pair(), m.estimate(), m.diskBytes
 		switch {
 		case !m.full:
 			p.stage = Following
@@ -73,16 +72,16 @@ func (m *mirror) report() {
 			p.stage = Verifying
 		}
 		// Once begun it lasts to the end, so that leadership moves only once.
-		bulk = (r.pending || m.requested) && !r.paused && (s.copying.Load() || p.left.leftBytes > bulkBytes || m.approach.patience() > lastPatience)
+		bulk = (r.Pending || m.requested) && !r.Paused && (s.copying.Load() || p.left.leftBytes > bulkBytes || m.approach.patience() > lastPatience)
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, now, done := &s.progress, s.options.Now(), p.copiedBytes+p.verifiedBytes
-	free := p.pair == r.pair() && !r.paused && len(s.knownDamage()) == 0
-	if free && r.pending {
+	free := p.pair == r.Pair() && !r.Paused && len(s.knownDamage()) == 0
+	if free && r.Pending {
 		m.considerSprint(now, p.left.leftBytes, done)
-	} else if s.sprint = (sprint{}); free && r.wayBack && m.attachment == nil && m.entries > 0 {
+	} else if s.sprint = (sprint{}); free && r.WayBack && m.attachment == nil && m.entries > 0 {
 		m.considerShortcut(now, p.left)
 	}
 	s.copying.Store((bulk || s.sprint.credit(now) > 0) && s.err == nil) // credit does not slow what this host leads
@@ -127,8 +126,8 @@ func (m *mirror) estimate() backlog {
 }
 
 // ownBytes estimates the space that deleting the mirror would free.
-func (m *mirror) ownBytes(r *record) int64 {
-	bytes, shares := m.DiskBytes(), m.s.expectsToShare(r.authority, r.mirror)
+func (m *mirror) ownBytes(r *record.Record) int64 {
+	bytes, shares := m.DiskBytes(), m.s.expectsToShare(r.Authority, r.Mirror)
 	for _, c := range m.shadows {
 		if c.current() && (shares || c.blob.linked) {
 			bytes -= c.have.state.Snapshot.Size
@@ -151,13 +150,13 @@ func (s *Store) Status() Status {
 		r = s.hold.replacing
 	}
 	status := Status{
-		Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch, Checksum: r.checksum,
+		Authority: r.Authority.Backend, Mirror: r.Mirror.Backend, Target: r.Target(), Mismatch: r.Mismatch, Checksum: r.Checksum,
 		BytesPerSecond: p.rate, CopiedBytes: p.copiedBytes, VerifiedBytes: p.verifiedBytes, LinkedBytes: p.linkedBytes,
 		BudgetBytesPerSecond: rate,
 		MirrorAttached:       s.attached != nil && s.attached.pair == s.newestPair, MirrorDetaches: s.detaches, VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
-		Format: r.format(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
+		Format: r.Format(), ProtocolFloor: r.Floor("").Protocol, Floors: r.Floors(),
 		DiskBytes: s.space.usedBytes, FreeBytes: s.space.freeBytes,
-		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted, Kept: s.keptStatus(r),
+		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.Evicted, Kept: s.keptStatus(r),
 		DamageFound: s.damage.found, ScrubbedBytes: s.scrubbed.bytes, ScrubPasses: s.scrubbed.passes, CheckedBytes: s.checks.bytes,
 	}
 	status.MirrorUnsynced = status.MirrorAttached && s.lacksWitness()
@@ -171,7 +170,7 @@ func (s *Store) Status() Status {
 	if s.authority != nil {
 		status.ReserveBytes = s.authority.reserve.heldBytes.Load()
 	}
-	if p.pair == r.pair() {
+	if p.pair == r.Pair() {
 		status.TotalBytes, status.DoneBytes = p.left.totalBytes, p.left.totalBytes-p.left.leftBytes
 		status.DirtyGroups, status.MirrorLagBytes, status.MirrorBytes = p.left.dirty, p.left.lagBytes, p.mirrorBytes
 	}
@@ -199,38 +198,31 @@ func (s *Store) heldUp() string {
 	return s.progress.heldUp
 }
 
-func (r *record) target() string {
-	if r.pending {
-		return r.mirror.backend
-	}
-	return ""
-}
-
 // stageOf goes by the record first, so that it shows a command as soon as that has returned.
-func (s *Store) stageOf(r *record) (Stage, error) {
+func (s *Store) stageOf(r *record.Record) (Stage, error) {
 	p := &s.progress
-	_, linked := s.options.driver(r.mirror.backend)
+	_, linked := s.options.driver(r.Mirror.Backend)
 	switch {
 	case s.err != nil:
 		return Failed, s.err
-	case r.abandoned:
+	case r.Abandoned:
 		return Failed, fmt.Errorf("%w: the disk ran short, so the copy on %s was deleted; free some space and migrate again, or abort",
-			ErrNoSpace, r.evicted)
-	case !linked && len(r.dropping) > 0:
+			ErrNoSpace, r.Evicted)
+	case !linked && len(r.Dropping) > 0:
 		return Dropping, nil
 	case !linked:
 		return Idle, nil
-	case r.mismatch != "":
-		return Failed, mismatch(r.mismatch)
-	case r.paused:
+	case r.Mismatch != "":
+		return Failed, mismatch(r.Mismatch)
+	case r.Paused:
 		return Paused, nil
 	case p.trouble != nil && p.asked.retries == s.asked.retries:
 		return Failed, p.trouble
-	case p.pair != r.pair(), s.follower != nil && s.follower.fault != nil: // the report is out of date
+	case p.pair != r.Pair(), s.follower != nil && s.follower.fault != nil: // the report is out of date
 		return Copying, nil
 	case p.asked.verifies != s.asked.verifies:
 		return Verifying, nil
-	case p.stage == Following && r.pending:
+	case p.stage == Following && r.Pending:
 		return Switching, nil
 	}
 	return p.stage, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 const (
@@ -61,7 +62,7 @@ type hold struct {
 	patience, began time.Duration
 	// replacing is the old record, from the moment that the switch is decided.
 	// After that there is no giving up.
-	replacing *record
+	replacing *record.Record
 	ended     chan struct{}
 	// steps counts the mirror's steps under it.
 	steps int
@@ -105,7 +106,7 @@ func (m *mirror) intend(pending bool) {
 	if m.cached = true; m.phase == verifying {
 		m.enter(copying) // so that the cache is emptied first
 	}
-	if driver, _ := m.s.options.driver(m.place.backend); !driver.ReadsFromFiles && !m.mustReopen {
+	if driver, _ := m.s.options.driver(m.place.Backend); !driver.ReadsFromFiles && !m.mustReopen {
 		m.startOver(m.requested)
 	}
 }
@@ -143,7 +144,7 @@ func (m *mirror) nearSwitch() (bool, error) {
 	err := m.trySwitch()
 	if m.tally.switches > switches { // not under the hold, since a log can block
 		r := m.s.current()
-		m.s.log.Info("switched backends", "authority", r.authority.backend, "checksum", r.checksum, "held", m.tally.hold)
+		m.s.log.Info("switched backends", "authority", r.Authority.Backend, "checksum", r.Checksum, "held", m.tally.hold)
 	}
 	if errors.Is(err, errGaveUp) {
 		m.s.log.Info("the switch gave way to writes, and will be tried again", "tries", a.tries+1)
@@ -174,7 +175,7 @@ func (m *mirror) trySwitch() error {
 		m.swap(m.s.options.Now() - h.began)
 		return nil
 	})
-	if m.instance != candidate && m.s.current().keepsCopies() {
+	if m.instance != candidate && m.s.current().KeepsCopies() {
 		return cmp.Or(m.copier.discard(), err)
 	}
 	return err
@@ -182,7 +183,7 @@ func (m *mirror) trySwitch() error {
 
 // stampForSwitch has the next authority stamp its last batch, since the copies stay with the former one.
 func (m *mirror) stampForSwitch() error {
-	if !m.s.current().keepsCopies() {
+	if !m.s.current().KeepsCopies() {
 		return nil
 	}
 	m.writing.Lock()
@@ -308,12 +309,12 @@ func (m *mirror) decide(h *hold) (bool, error) {
 	s, checksum := m.s, m.checksum()
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
-	next, err := s.stage(func(r *record) error {
-		if !r.pending || r.paused || r.mirror != m.place {
+	next, err := s.stage(func(r *record.Record) error {
+		if !r.Pending || r.Paused || r.Mirror != m.place {
 			return errUnchanged
 		}
-		r.swapRoles(checksum)
-		r.inStep = (s.witnessFitsRecord(r) || r.needsWayBack()) && s.isServing() // the former authority has synced every batch
+		r.SwapRoles(checksum)
+		r.InStep = (s.witnessFitsRecord(r) || needsWayBack(r)) && s.isServing() // the former authority has synced every batch
 		return nil
 	})
 	if errors.Is(err, errUnchanged) {
@@ -333,7 +334,7 @@ func (m *mirror) decide(h *hold) (bool, error) {
 	if err := s.install(next); err != nil {
 		return false, err
 	}
-	m.place = h.replacing.authority
+	m.place = h.replacing.Authority
 	return true, nil
 }
 
@@ -349,7 +350,7 @@ func (m *mirror) swap(held time.Duration) {
 	}
 	m.rereading, m.cached = true, true
 	m.rereadDue, m.rereadBegun = true, false
-	if s.current().authority.backend == s.options.Drivers[0].Name {
+	if s.current().Authority.Backend == s.options.Drivers[0].Name {
 		m.restUntil = s.options.Now() + restAfterGoingBack
 	}
 	m.tally.switches++
@@ -357,7 +358,7 @@ func (m *mirror) swap(held time.Duration) {
 	m.writing.Lock()
 	m.given = nil // As the authority it is written without sums.
 	m.writing.Unlock()
-	if r := s.current(); r.inStep && s.witnessFitsRecord(r) {
+	if r := s.current(); r.InStep && s.witnessFitsRecord(r) {
 		s.witness.syncing.Store(s.authority)
 		s.witness.written.Store(true)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 func TestAMirrorThatHangsUnderTheHoldLetsWritesGoOn(t *testing.T) {
@@ -90,7 +91,7 @@ func TestASwitchIsNotDecidedAfterTheWriterHasStoppedWaiting(t *testing.T) {
 	r := started(t)
 	r.must(r.Migrate("twin", ""))
 	r.disk.SetFault(func(op disk.Op) error {
-		if r.hold != nil && op.Kind == disk.OpSync && op.Path == "/data/"+stagedName { // the last step before
+		if r.hold != nil && op.Kind == disk.OpSync && op.Path == "/data/"+record.StagedName { // the last step before
 			r.disk.SetFault(nil)
 			r.write(r.create(1, 1, 1))
 		}
@@ -248,7 +249,7 @@ func TestTheWriterOutwaitsASwitchThatIsDecided(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStore(Options{FS: disk.NewSim(1)})
 		h := s.beginHold(firstPatience)
-		h.replacing = &record{}
+		h.replacing = &record.Record{}
 		var released atomic.Bool
 		go func() {
 			s.mu.Lock()

@@ -37,7 +37,7 @@ func (s *Store) orderSyncs(authority *instance, batch backend.Batch, bytes int) 
 	switch {
 	case !s.serving:
 		order.proof = unproved
-	case !s.current().keepsCopies():
+	case !s.current().KeepsCopies():
 		order.proof = byBackendsStamp
 	case authority.copier.takes(batch, cmp.Or(s.options.CopiedBytes, mostCopiedBytes), s.Space().Pressure > scarcePressure):
 		order.proof = byCopy

@@ -349,7 +349,7 @@ func keepingTwo(t *testing.T) (r *rig, dirs []string, writes [][]byte) {
 		r.catchUp(1)
 		u := r.extend(1, 1, 64)
 		r.write(u)
-		dirs, writes = append(dirs, r.current().authority.dir("/data")), append(writes, u.Entries[0].Data)
+		dirs, writes = append(dirs, r.current().Authority.Dir("/data")), append(writes, u.Entries[0].Data)
 		r.crash(false)
 		r.must(Rollback(r.oldRelease(), "flat"))
 		r.open()
@@ -426,7 +426,7 @@ func TestTheWayBackReadsTheFirstAuthorityFromTheDevice(t *testing.T) {
 	u := r.extend(1, 50, 64)
 	r.write(u)
 	r.churnOthers()
-	r.loseSector(r.current().authority, u.Entries[9].Data) // before anything is verified, so it is not later decay
+	r.loseSector(r.current().Authority, u.Entries[9].Data) // before anything is verified, so it is not later decay
 	r.migrate("twin")
 	r.idle()
 	r.wantErr(r.Migrate("flat", ""), ErrMismatch) // it was read straight after the switch
@@ -448,7 +448,7 @@ func TestOneRottenSharedSnapshotDoesNotMakeEveryReplicaStale(t *testing.T) {
 	r.migrate("twin")
 	r.write(r.extend(1, 5, 10))
 	r.stopCleanly()
-	for path := range files(t, r.disk, r.current().authority.dir("/data")) {
+	for path := range files(t, r.disk, r.current().Authority.Dir("/data")) {
 		if strings.HasSuffix(path, ".blob") {
 			r.must(r.disk.FlipBit(path, 100))
 		}

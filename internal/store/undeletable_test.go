@@ -74,7 +74,7 @@ func TestCopiesOfAMirrorThatCannotBeDeletedDoNotPileUp(t *testing.T) {
 		r.pass(lastRetry)
 		r.drain()
 	}
-	if copies := len(r.current().dropping); copies > undeletedCopies || !strings.Contains(r.Status().Error, "cannot be deleted") {
+	if copies := len(r.current().Dropping); copies > undeletedCopies || !strings.Contains(r.Status().Error, "cannot be deleted") {
 		t.Fatalf("there are %d old copies, and the status is %+v", copies, r.Status())
 	}
 	r.disk.SetFault(nil)

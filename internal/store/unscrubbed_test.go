@@ -25,7 +25,7 @@ func TestRotInWhatAStartReadsIsMendedByTheScrub(t *testing.T) {
 		u := r.create(1, 3, 64)
 		r.write(u)
 		r.churnOthers()
-		r.rot(r.current().authority, u.Entries[1].Data)
+		r.rot(r.current().Authority, u.Entries[1].Data)
 		r.scrubFully()
 		r.crash(false)
 		r.open()
@@ -58,7 +58,7 @@ func TestRotAnywhereInTheRecordsOfABackendIsMendedByTheScrub(t *testing.T) {
 					r.open() // Pebble now has a table
 					r.write(r.replace(1, 1, 0, 0))
 					r.write(r.create(3, 0, 0))
-					path := r.newestFile(filepath.Join(r.current().authority.dir("/data"), pattern))
+					path := r.newestFile(filepath.Join(r.current().Authority.Dir("/data"), pattern))
 					content, err := disk.ReadFile(r.disk, path)
 					r.must(err)
 					r.must(r.disk.FlipBit(path, int64(len(strings.TrimRight(string(content), "\x00"))*place/places)))

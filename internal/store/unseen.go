@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
-	"slices"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A start that could not see its mirror leaves the comparison of their sync numbers (newer_mirror.go) for later. The mirror's volume may come
@@ -21,34 +21,25 @@ type unseenMirror struct{ instance, authority uint64 }
 
 func (s *Store) unseenPath() string { return filepath.Join(s.options.Dir, unseenName) }
 
-// mirrorsOutside returns the instances in other folders that a record has as its mirror, or is about to delete.
-func (r *record) mirrorsOutside() []place {
-	return slices.DeleteFunc(append([]place{r.mirror}, r.dropping...), func(p place) bool { return p.parent == "" })
-}
-
-func (r *record) hasMirrorOutside(instance uint64) bool {
-	return slices.ContainsFunc(r.mirrorsOutside(), func(p place) bool { return p.instance == instance })
-}
-
 // recallUnseen comes before STORE is changed.
 func (s *Store) recallUnseen() {
 	r := s.current()
-	if len(r.mirrorsOutside()) == 0 {
+	if len(r.MirrorsOutside()) == 0 {
 		return
 	}
 	b, _ := disk.ReadFile(retryingFS{s.fs, s}, s.unseenPath())
-	if n, ok := decodeNumbers(b, unseenMagic, 3); ok && (r.generation == n[0] || r.generation+1 == n[0]) && r.hasMirrorOutside(n[1]) {
+	if n, ok := record.DecodeNumbers(b, unseenMagic, 3); ok && (r.Generation == n[0] || r.Generation+1 == n[0]) && r.HasMirrorOutside(n[1]) {
 		s.mirror.unseen = unseenMirror{n[1], n[2]}
 	}
 }
 
 // carryUnseen comes just before a record is installed, and needs recordMu. A full disk must not hinder a start, so a failure costs only evidence.
-func (s *Store) carryUnseen(next *record) {
+func (s *Store) carryUnseen(next *record.Record) {
 	u := s.mirror.unseen
-	if u.instance == 0 || !next.hasMirrorOutside(u.instance) {
+	if u.instance == 0 || !next.HasMirrorOutside(u.instance) {
 		return
 	}
-	if err := disk.ReplaceFile(s.fs, s.unseenPath(), appendNumbers(nil, unseenMagic, next.generation, u.instance, u.authority)); err != nil {
+	if err := disk.ReplaceFile(s.fs, s.unseenPath(), record.AppendNumbers(nil, unseenMagic, next.Generation, u.instance, u.authority)); err != nil {
 		s.log.Warn("could not note that the mirror has yet to be seen; mount its volume before the next restart", "err", err)
 	}
 }
@@ -56,12 +47,12 @@ func (s *Store) carryUnseen(next *record) {
 // forgetUnseen comes before the first write to a mirror that has been found no newer, which would make it look so.
 func (m *mirror) forgetUnseen() error {
 	s := m.s
-	if m.unseen.instance != m.place.instance {
+	if m.unseen.instance != m.place.Instance {
 		return nil
 	}
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
-	if m.place.parent != "" {
+	if m.place.Parent != "" {
 		if err := cmp.Or(ignoreAbsent(s.fs.Remove(s.unseenPath())), s.fs.SyncDir(s.options.Dir)); err != nil {
 			return fmt.Errorf("remove %s: %w", unseenName, err)
 		}

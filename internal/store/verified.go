@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // The file VERIFIED says what has been read back from the mirror and found equal
@@ -59,11 +60,11 @@ func (v *verified) encode() []byte {
 			b = append(b, d.sum[:]...)
 		}
 	}
-	return seal(b)
+	return record.Seal(b)
 }
 
 func decodeVerified(b []byte) (v verified, ok bool) {
-	body, err := unseal(b, verifiedMagic)
+	body, err := record.Unseal(b, verifiedMagic)
 	if err != nil {
 		return verified{}, false
 	}
@@ -87,7 +88,7 @@ func (s *Store) verifiedPath() string { return filepath.Join(s.options.Dir, veri
 // readVerified returns the zero value for a file that is missing, unreadable or of another mirror.
 func (s *Store) readVerified() verified {
 	b, _ := disk.ReadFile(s.fs, s.verifiedPath())
-	if v, ok := decodeVerified(b); ok && v.mirror == s.current().mirror.instance {
+	if v, ok := decodeVerified(b); ok && v.mirror == s.current().Mirror.Instance {
 		return v
 	}
 	return verified{}
@@ -125,7 +126,7 @@ func (v *verified) recall(c *shadow, mirror backend.Source) {
 
 // saveVerified rewrites the file. If that fails it removes it, so that it never says too much.
 func (m *mirror) saveVerified() error {
-	v := verified{mirror: m.place.instance, sequence: m.sequence, groups: map[backend.GroupID]verifiedGroup{}}
+	v := verified{mirror: m.place.Instance, sequence: m.sequence, groups: map[backend.GroupID]verifiedGroup{}}
 	records := newChecksummer()
 	for _, g := range slices.Sorted(maps.Keys(m.shadows)) {
 		c := m.shadows[g]

@@ -11,12 +11,13 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // loseSector zeroes, on the device but not in the cache, the sector of a backend's files that holds some bytes.
-func (r *rig) loseSector(p place, data []byte) {
+func (r *rig) loseSector(p record.Place, data []byte) {
 	r.t.Helper()
-	for path, content := range files(r.t, r.disk, p.dir("/data")) {
+	for path, content := range files(r.t, r.disk, p.Dir("/data")) {
 		if at := strings.Index(content, string(data)); at >= 0 {
 			r.must(r.disk.LoseSector(path, int64(at)))
 			return
@@ -34,7 +35,7 @@ func TestVerificationReadsFromTheDevice(t *testing.T) {
 			r.write(u)
 			r.churnOthers()
 			r.idle()
-			if r.loseSector(r.current().mirror, u.Entries[9].Data); readsFromFiles {
+			if r.loseSector(r.current().Mirror, u.Entries[9].Data); readsFromFiles {
 				r.must(r.Verify())
 			}
 			r.must(r.Migrate("flat", ""))
@@ -74,7 +75,7 @@ func (r *rig) loseSectorAtNextSync(data []byte) {
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpSync && strings.Contains(op.Path, "flat-") {
 			r.disk.SetFault(nil)
-			r.loseSector(r.current().mirror, data)
+			r.loseSector(r.current().Mirror, data)
 		}
 		return nil
 	})
@@ -174,7 +175,7 @@ func TestAMismatchIsNotHiddenByWhatWasVerifiedBeforeIt(t *testing.T) {
 	r.write(r.create(1, 1, 1))
 	chunk, _ := r.model.Chunk(backend.BlobID{Group: 1, Number: r.snapshot(1, 100).Blob}, 0)
 	r.migrate("twin")
-	r.rot(r.current().mirror, chunk)
+	r.rot(r.current().Mirror, chunk)
 	r.must(r.Verify())
 	r.wantMismatch("twin", "snapshot")
 	r.must(r.Verify())
@@ -255,7 +256,7 @@ func TestPebblesNewestEntriesAreReadFromItsFilesBeforeASwitch(t *testing.T) {
 		r.Work()
 	}
 	r.disk.SetFault(nil)
-	for path, content := range files(t, r.disk, r.current().authority.dir("/data")) {
+	for path, content := range files(t, r.disk, r.current().Authority.Dir("/data")) {
 		if _, wasRead := read.Load(path); wasRead && strings.Contains(content, string(last)) {
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 func changeState(g backend.GroupID, change func(*backend.State)) func(*hooks) {
@@ -209,10 +210,10 @@ func TestAMirrorThatMayAnswerFromMemoryIsReopenedAndReadAgainBeforeEachSwitch(t 
 }
 
 // rot flips a bit of the bytes wherever they lie in a backend's files.
-func (r *rig) rot(p place, data []byte) {
+func (r *rig) rot(p record.Place, data []byte) {
 	r.t.Helper()
 	found := false
-	for path, content := range files(r.t, r.disk, p.dir("/data")) {
+	for path, content := range files(r.t, r.disk, p.Dir("/data")) {
 		if at := strings.Index(content, string(data)); at >= 0 {
 			if err := r.disk.FlipBit(path, int64(at)); !errors.Is(err, fs.ErrNotExist) { // a running Pebble deletes files in the background
 				r.must(err)
@@ -245,7 +246,7 @@ func TestABitThatRotsAfterVerificationIsFound(t *testing.T) {
 			r.churnOthers()
 			r.migrate("twin")
 			r.idle() // or the reading that follows a switch would find it
-			r.rot(r.current().mirror, u.Entries[9].Data)
+			r.rot(r.current().Mirror, u.Entries[9].Data)
 			tc.look(r)
 			r.wantMismatch("twin", "")
 		})
@@ -264,8 +265,8 @@ func TestAVoteChangedWhileTheStoreWasStoppedBlocksTheSwitch(t *testing.T) {
 	r.write(r.create(1, 1, 1))
 	r.migrate("twin")
 	r.stopCleanly()
-	p := r.current().mirror
-	b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.dir("/data"), Instance: p.instance, FS: r.disk, Bulk: r.disk})
+	p := r.current().Mirror
+	b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.Dir("/data"), Instance: p.Instance, FS: r.disk, Bulk: r.disk})
 	r.must(err)
 	state := r.replica(1).State
 	state.Vote++

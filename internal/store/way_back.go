@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // The old release cannot read a write that only the new backend has. So while the way back has all that was
@@ -26,19 +27,16 @@ const (
 
 func (s *Store) hangPatience() time.Duration { return cmp.Or(s.options.hangPatience, hangPatience) }
 
-// liesApart reports whether the two backends may be on different disks.
-func (r *record) liesApart() bool { return r.mirror.parent != r.authority.parent }
-
 // needsWayBack reports whether an earlier release may be able to read the mirror, and not the authority.
-func (r *record) needsWayBack() bool {
-	return r.wayBack && r.mirror.exists() && r.authority.backend != oldestBackend
+func needsWayBack(r *record.Record) bool {
+	return r.WayBack && r.Mirror.Exists() && r.Authority.Backend != oldestBackend
 }
 
 // keepsWayBack reports whether the next batch must reach the way back before it is acknowledged.
 // Without Run nothing could happen while the writer waited. It needs mu.
 func (s *Store) keepsWayBack() bool {
 	r := s.current()
-	return s.running && s.err == nil && s.completePair == r.pair() && r.needsWayBack() && !r.paused && r.mismatch == ""
+	return s.running && s.err == nil && s.completePair == r.Pair() && needsWayBack(r) && !r.Paused && r.Mismatch == ""
 }
 
 // wayBackIsAway reports whether such a way back cannot take a batch just now. It needs mu.
@@ -109,7 +107,7 @@ func (s *Store) setOutrun(outrun bool) {
 
 // awaitCatchingUp is the writer's side of a hold that lasts for as long as the mirror gets on. It needs mu, and lets go of it meanwhile.
 func (s *Store) awaitCatchingUp(h *hold) {
-	for wait, steps := newWatch(s.hangPatience()), h.steps; s.hold == h && wait.left > 0 && !s.closing && !s.mirrorLacksRoom() && !s.current().paused; {
+	for wait, steps := newWatch(s.hangPatience()), h.steps; s.hold == h && wait.left > 0 && !s.closing && !s.mirrorLacksRoom() && !s.current().Paused; {
 		s.mu.Unlock()
 		select {
 		case <-h.ended:
@@ -125,7 +123,7 @@ func (s *Store) awaitCatchingUp(h *hold) {
 // supplyWayBack gives the way back the snapshots that a batch names, if it was not there to take them as they were finished.
 // A copy to another disk would take too long. It needs mu, and lets go of it meanwhile.
 func (s *Store) supplyWayBack(updates []backend.Update) {
-	if s.current().liesApart() {
+	if s.current().LiesApart() {
 		return
 	}
 	for i := range updates {

@@ -20,7 +20,7 @@ func withUnreadableEntryInPebble(t *testing.T) *rig {
 	r.write(idle, r.create(2, 3, 20_000))
 	r.migrate("pebble")
 	r.idle()
-	for path, content := range files(t, r.disk, r.current().authority.dir("/data")) {
+	for path, content := range files(t, r.disk, r.current().Authority.Dir("/data")) {
 		if at := strings.Index(content, string(idle.Entries[2].Data)); at >= 0 && strings.HasSuffix(path, ".blob") {
 			r.must(r.disk.FlipBit(path, int64(at)))
 		}
@@ -85,7 +85,7 @@ func TestDamageInTheAuthorityDoesNotDetachASoundWayBack(t *testing.T) {
 func (r *rig) rotInAuthority(data []byte) {
 	_, _, err := r.authority.Backend.(backend.Renewer).Renew()
 	r.must(err)
-	r.rot(r.current().authority, data)
+	r.rot(r.current().Authority, data)
 }
 
 func TestAHostGoesBackPastDamageInTheAuthorityWithEverything(t *testing.T) {
@@ -249,7 +249,7 @@ func TestOneFailedReadOfTheAuthorityDoesNotSpareTheWayBackItsComparison(t *testi
 	for _, name := range []string{"flat", "twin"} {
 		t.Run(name, func(t *testing.T) {
 			r, _ := withGarbledWayBack(t, name)
-			failing := r.current().authority.dir("/data")
+			failing := r.current().Authority.Dir("/data")
 			r.disk.SetFault(func(op disk.Op) error {
 				if op.Kind != disk.OpRead || failing == "" || !strings.HasPrefix(op.Path, failing) {
 					return nil
@@ -270,7 +270,7 @@ func TestOneFailedReadOfTheAuthorityDoesNotSpareTheWayBackItsComparison(t *testi
 // Every read of the authority fails, but for less than lastingTime.
 func TestAMomentOfFailedReadsDoesNotSpareTheWayBackItsComparison(t *testing.T) {
 	r, _ := withGarbledWayBack(t, "flat")
-	failing := r.current().authority.dir("/data")
+	failing := r.current().Authority.Dir("/data")
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, failing) {
 			return syscall.EIO
@@ -325,7 +325,7 @@ func TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison(t *
 	for failing, reads := 1, 1; failing <= reads; failing++ {
 		r, _ := withGarbledWayBack(t, "twin")
 		r.write(r.extend(1, 1, 64))
-		authority := r.current().authority.dir("/data")
+		authority := r.current().Authority.Dir("/data")
 		r.crash(false)
 		reads = 0
 		r.disk.SetFault(func(op disk.Op) error {
@@ -345,7 +345,7 @@ func TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison(t *
 func TestAnOfflineSwitchToANewBackendTakesUpNoGarbledEntryThoughTheAuthorityCannotBeRead(t *testing.T) {
 	r, _ := withGarbledWayBack(t, "twin")
 	r.write(r.extend(1, 1, 64))
-	authority := r.current().authority.dir("/data")
+	authority := r.current().Authority.Dir("/data")
 	r.crash(false)
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, authority) {
@@ -364,7 +364,7 @@ func TestWhatANewBackendIsRefusedForIsNeitherLostNorTakenUpWithTheFlag(t *testin
 		"an entry has rotted": func(r *rig, e backend.Entry) { r.rotInAuthority(e.Data); r.crash(false) },
 		"the folder is gone": func(r *rig, _ backend.Entry) {
 			r.stopCleanly()
-			r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+			r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -436,7 +436,7 @@ func TestAHostLeavesAnAuthorityThatIsGoneForAnOlderBackendOrOneThatAPassHasCompa
 				r.idle()
 			}
 			r.crash(false)
-			r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+			r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 			r.must(Rollback(r.toolWithClock(), c.to))
 			r.open()
 			r.check()
@@ -458,7 +458,7 @@ func TestAWayBackWaitsOnlyOnceForAFailingDiskHoweverManyGroupsItHas(t *testing.T
 	for g := range backend.GroupID(groups) {
 		r.write(r.extend(g+1, 1, 64))
 	}
-	failing := r.current().authority.dir("/data")
+	failing := r.current().Authority.Dir("/data")
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, failing) {
 			return syscall.EIO
@@ -487,7 +487,7 @@ func TestAnotherGroupsDamageDoesNotLetOneFailedReadSpareTheWayBackItsComparison(
 	r.write(r.create(1, 5, 64), r.create(2, 3, 64))
 	r.migrate("twin")
 	r.idle()
-	r.rot(r.current().authority, r.entry(2, 2))
+	r.rot(r.current().Authority, r.entry(2, 2))
 	if _, err := r.authority.Entries(2, 2, 2, 1); err == nil {
 		t.Fatal("the entry can be read")
 	}
@@ -523,7 +523,7 @@ func TestFlatFilesAreTheOldestBackendWhereverAReleaseListsThem(t *testing.T) {
 		r.options.AllowStale = false
 		r.write(r.extend(1, 1, 64))
 		r.crash(false)
-		r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+		r.must(disk.RemoveAll(r.disk, r.current().Authority.Dir("/data")))
 		r.must(Rollback(flatLast(r), "flat"))
 		r.open()
 		r.check()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A power loss takes the mark, and whatever the mirror had not synced. So an attached way back is synced for each batch,
@@ -27,7 +28,6 @@ import (
 // roles have changed since. What the notes cannot show, the authority's other file does within a second (reached.go).
 
 const (
-	witnessName  = "WITNESS"
 	witnessMagic = "AFLOATW1"
 	// witnessRetry is how long a mirror goes without a witness after one could not be written.
 	witnessRetry = 5 * time.Second
@@ -52,15 +52,7 @@ type witness struct {
 	lapsed *attachment
 }
 
-func (s *Store) witnessPath() string { return s.current().authority.witnessPath(s.options.Dir) }
-
-// witnessPath names the witness of an authority. Another folder than the store's may hold those of several stores.
-func (p place) witnessPath(storeDir string) string {
-	if p.parent == "" {
-		return filepath.Join(storeDir, witnessName)
-	}
-	return filepath.Join(p.parent, fmt.Sprintf("%s-%016x", witnessName, p.instance))
-}
+func (s *Store) witnessPath() string { return s.current().Authority.WitnessPath(s.options.Dir) }
 
 func (s *Store) notePathOf(sequence uint64) string { return noteBeside(s.witnessPath(), sequence) }
 
@@ -71,13 +63,13 @@ func noteBeside(witnessPath string, sequence uint64) string {
 // mayHaveWitness reports whether the open mirror has been the authority. The store cannot know which backends an earlier release has, so any may be its way back.
 func (m *mirror) mayHaveWitness() bool {
 	r := m.s.current()
-	return r.wayBack && r.mirror == m.place
+	return r.WayBack && r.Mirror == m.place
 }
 
 // isOlder reports whether the release lists a mirror's backend first, or before the authority's.
-func (s *Store) isOlder(mirror, authority place) bool {
-	rank := func(p place) int {
-		return slices.IndexFunc(s.options.Drivers, func(d backend.Driver) bool { return d.Name == p.backend })
+func (s *Store) isOlder(mirror, authority record.Place) bool {
+	rank := func(p record.Place) int {
+		return slices.IndexFunc(s.options.Drivers, func(d backend.Driver) bool { return d.Name == p.Backend })
 	}
 	return rank(mirror) >= 0 && rank(mirror) < max(rank(authority), 1)
 }
@@ -85,7 +77,7 @@ func (s *Store) isOlder(mirror, authority place) bool {
 // needsWitness reports whether such a mirror is attached, and is not yet synced for each batch, or still has notes though the store has been upgraded.
 func (m *mirror) needsWitness() bool {
 	s, r := m.s, m.s.current()
-	lacks := s.witness.syncing.Load() != m.instance || !r.inStep && s.witnessFitsRecord(r)
+	lacks := s.witness.syncing.Load() != m.instance || !r.InStep && s.witnessFitsRecord(r)
 	return m.attachment != nil && m.mayHaveWitness() && lacks && s.options.Now() >= m.witnessAt
 }
 
@@ -125,7 +117,7 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	if failure == nil {
 		failure = cmp.Or(m.syncLazily(), m.beginGiven())
 	}
-	if failure == nil && r.keepsCopies() { // No copy of its last batch names it.
+	if failure == nil && r.KeepsCopies() { // No copy of its last batch names it.
 		failure = spoiling(m.Attest())
 	}
 	err, inRecord := failure, s.witnessFitsRecord(r)
@@ -164,16 +156,16 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 }
 
 // writeWitness needs the witness's lock, unless the store is starting.
-func (s *Store) writeWitness(r *record, mirror place, nextBoot uint64) error {
+func (s *Store) writeWitness(r *record.Record, mirror record.Place, nextBoot uint64) error {
 	s.witness.stands[s.witnessPath()] = true
-	return disk.ReplaceFile(s.options.FS, s.witnessPath(), appendNumbers(nil, witnessMagic, r.authority.instance, mirror.instance, r.boot, cmp.Or(nextBoot, r.boot)))
+	return disk.ReplaceFile(s.options.FS, s.witnessPath(), record.AppendNumbers(nil, witnessMagic, r.Authority.Instance, mirror.Instance, r.Boot, cmp.Or(nextBoot, r.Boot)))
 }
 
 // carryWitness keeps the last run's witness in force through a start that does not open the mirror. That start must know that the mirror has
 // the authority's very last batch, since a host that serves can acknowledge what it has found without another write.
 func (s *Store) carryWitness(nextBoot uint64) {
 	if s.witnessStands() {
-		_ = s.writeWitness(s.current(), s.current().mirror, nextBoot) // bearWitness tries again once the mirror is attached, and warns
+		_ = s.writeWitness(s.current(), s.current().Mirror, nextBoot) // bearWitness tries again once the mirror is attached, and warns
 	}
 }
 
@@ -218,7 +210,7 @@ func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 		err = s.fs.SyncDir(filepath.Dir(s.witnessPath()))
 	}
 	if err != nil {
-		return fmt.Errorf("remove %s: %w", witnessName, err)
+		return fmt.Errorf("remove %s: %w", record.WitnessName, err)
 	}
 	delete(w.stands, s.witnessPath())
 	return nil
@@ -226,29 +218,29 @@ func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 
 // witnessStands reports whether the last run has left a witness for the present mirror.
 func (s *Store) witnessStands() bool {
-	return s.witnessNames(s.current().authority, s.current().mirror)
+	return s.witnessNames(s.current().Authority, s.current().Mirror)
 }
 
 // takenUpOnAWitness reports whether the last run's witness vouches for what is now the authority. No start has followed its take-up then.
 func (s *Store) takenUpOnAWitness() bool {
 	r := s.current()
-	if before := (record{authority: r.mirror, mirror: r.authority, wayBack: r.wayBack, extensions: r.extensions}); s.witnessFitsRecord(&before) {
-		return r.sequence == s.authority.Sequence() // the take-up has cleared the flag, and left only this
+	if before := (record.Record{Authority: r.Mirror, Mirror: r.Authority, WayBack: r.WayBack, Extensions: r.Extensions}); s.witnessFitsRecord(&before) {
+		return r.Sequence == s.authority.Sequence() // the take-up has cleared the flag, and left only this
 	}
-	_, same := s.compareWithNoteBeside(r.mirror, s.authority)
-	return s.witnessNames(r.mirror, r.authority) && same
+	_, same := s.compareWithNoteBeside(r.Mirror, s.authority)
+	return s.witnessNames(r.Mirror, r.Authority) && same
 }
 
-func (s *Store) witnessNames(authority, mirror place) bool {
-	boot := s.current().boot
-	b, _ := disk.ReadFile(s.fs, authority.witnessPath(s.options.Dir))
-	n, ok := decodeNumbers(b, witnessMagic, 4)
-	return ok && n[0] == authority.instance && n[1] == mirror.instance && boot != 0 && slices.Contains(n[2:], boot)
+func (s *Store) witnessNames(authority, mirror record.Place) bool {
+	boot := s.current().Boot
+	b, _ := disk.ReadFile(s.fs, authority.WitnessPath(s.options.Dir))
+	n, ok := record.DecodeNumbers(b, witnessMagic, 4)
+	return ok && n[0] == authority.Instance && n[1] == mirror.Instance && boot != 0 && slices.Contains(n[2:], boot)
 }
 
 // matchesSyncedNote reports whether a mirror has one of the last two batches that it was to be given, and has stored that rightly.
 func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
-	_, same := s.compareWithNoteBeside(s.current().authority, mirror)
+	_, same := s.compareWithNoteBeside(s.current().Authority, mirror)
 	return same
 }
 
@@ -258,18 +250,18 @@ func (s *Store) hasSyncedNote(sequence uint64) bool {
 	return whole
 }
 
-func (s *Store) compareWithNoteBeside(authority place, mirror backend.Backend) (noted, same bool) {
-	b, _ := disk.ReadFile(s.fs, noteBeside(authority.witnessPath(s.options.Dir), mirror.Sequence()))
+func (s *Store) compareWithNoteBeside(authority record.Place, mirror backend.Backend) (noted, same bool) {
+	b, _ := disk.ReadFile(s.fs, noteBeside(authority.WitnessPath(s.options.Dir), mirror.Sequence()))
 	return matchesNote(mirror, b)
 }
 
 // removeWitnessOf deletes the files beside a backend that has been dropped. Those in the store's folder are used again.
-func (s *Store) removeWitnessOf(dropped place) error {
-	if dropped.parent == "" {
+func (s *Store) removeWitnessOf(dropped record.Place) error {
+	if dropped.Parent == "" {
 		return nil
 	}
 	for _, suffix := range [...]string{"", ".tmp", ".0", ".1"} {
-		if err := s.fs.Remove(dropped.witnessPath(s.options.Dir) + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.fs.Remove(dropped.WitnessPath(s.options.Dir) + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

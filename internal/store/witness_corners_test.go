@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // An earlier build knows of no witness, so after a power loss it can only take the mirror up stale. It leaves the file as it is.
@@ -116,7 +117,7 @@ func beginAWitnessOnASlowDisk(t *testing.T, r *rig) {
 	})
 	r.run()
 	for n, witnessed := 0, 0; witnessed < 3; n++ {
-		if r.write(r.extend(1, 1, 10)); r.Status().MirrorAttached && (r.witnessStands() || r.current().inStep) {
+		if r.write(r.extend(1, 1, 10)); r.Status().MirrorAttached && (r.witnessStands() || r.current().InStep) {
 			witnessed++
 		} else if n == 100 {
 			t.Fatalf("the mirror never stays attached: %+v", r.Status())
@@ -172,7 +173,7 @@ func losePowerInAStartWithoutAWitness(t *testing.T, r *rig) {
 	r.disk.SetFault(func(op disk.Op) error {
 		if !op.Kind.Changes() {
 			return nil
-		} else if op.Path == r.options.Dir+"/"+witnessName+".0" {
+		} else if op.Path == r.options.Dir+"/"+record.WitnessName+".0" {
 			return syscall.ENOSPC
 		}
 		wrecks = append(wrecks, wreck{disk: r.disk.Clone(), runtime: r.runtime, step: op.Path})
@@ -183,8 +184,8 @@ func losePowerInAStartWithoutAWitness(t *testing.T, r *rig) {
 	for _, w := range wrecks {
 		for seed := range 8 {
 			again := r.withoutPower(w, seed)
-			if again.open(); again.current().mismatch != "" {
-				t.Fatalf("before a change to %s: the mirror is given up for %q", w.step, again.current().mismatch)
+			if again.open(); again.current().Mismatch != "" {
+				t.Fatalf("before a change to %s: the mirror is given up for %q", w.step, again.current().Mismatch)
 			}
 			again.crash(false)
 		}

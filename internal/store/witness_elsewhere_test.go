@@ -7,12 +7,13 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // refuseNotes leaves the store without a witness.
 func (r *rig) refuseNotes() {
 	r.disk.SetFault(func(op disk.Op) error {
-		if op.Kind.Changes() && strings.Contains(op.Path, witnessName+"-") {
+		if op.Kind.Changes() && strings.Contains(op.Path, record.WitnessName+"-") {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -209,13 +210,13 @@ func TestAMirrorIsNotMadeAfreshInWhatHasTakenItsVolumesPlace(t *testing.T) {
 	r.idle()
 	r.migrate("flat")
 	r.idle()
-	lost := r.current().mirror
-	r.must(r.disk.Rename(lost.dir("/data"), "/elsewhere"))
+	lost := r.current().Mirror
+	r.must(r.disk.Rename(lost.Dir("/data"), "/elsewhere"))
 	mirror.before = func(string) error { return disk.ErrReplaced }
 	r.write(r.extend(1, 1, 10))
 	mirror.before = nil
-	if r.workFor(2 * lasting); r.current().mirror != lost || r.Status().Stage != Failed {
-		t.Fatalf("the mirror is %+v, and was %+v: %+v", r.current().mirror, lost, r.Status())
+	if r.workFor(2 * lasting); r.current().Mirror != lost || r.Status().Stage != Failed {
+		t.Fatalf("the mirror is %+v, and was %+v: %+v", r.current().Mirror, lost, r.Status())
 	}
 }
 

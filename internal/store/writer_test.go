@@ -48,7 +48,7 @@ func TestQueuedWritesShareOneSyncAndCompleteInOrderAfterTheMark(t *testing.T) {
 	if want := slices.Concat([]string{"Apply", "Sync", "note", "mirror Apply"}, readBack, []string{"mark", "a", "b", "c"}); !slices.Equal(events, want) {
 		t.Fatalf("got %v, want %v", events, want)
 	}
-	if found, err := r.readMark(); err != nil || found.sequence != r.authority.Sequence() {
+	if found, err := r.readMark(); err != nil || found.Sequence != r.authority.Sequence() {
 		t.Fatalf("the mark is %+v, and does not cover the batch: %v", found, err)
 	}
 }
@@ -104,9 +104,9 @@ func TestAFloorIsDurableBeforeTheUpdatesThatNeedIt(t *testing.T) {
 	w := wreckAt(r, 1, 0)
 	r.must(r.try(Write{Pins: []Pin{{"kv", level}}, Updates: []backend.Update{r.create(1, 1, 1)}}))
 	wrecks := w.stop()
-	generation := r.current().generation
+	generation := r.current().Generation
 	r.must(r.try(Write{Pins: []Pin{{"kv", level}, {"directory", backend.FirstLevel}}}))
-	if r.current().generation != generation || r.Floor("directory") != (backend.Level{Protocol: 2, App: 1}) {
+	if r.current().Generation != generation || r.Floor("directory") != (backend.Level{Protocol: 2, App: 1}) {
 		t.Fatalf("a pin that raises nothing must write nothing: %+v", r.Status())
 	}
 	for _, w := range wrecks {

@@ -1,0 +1,43 @@
+package record
+
+import (
+	"fmt"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// extendedMagic begins a record that ends with the anchor's folder, which may be empty, and with extensions.
+// 4e5f285d refuses it, so only a store of the second format (format.go) may have extensions.
+const extendedMagic = "AFLOATSX"
+
+// Extension is a field that a later build has added to the record. A build keeps those that it does not know, unless one is required.
+// This one knows only copiesTag.
+type Extension struct {
+	Tag      string
+	Required bool
+	Value    string
+}
+
+func appendExtensions(b []byte, extensions []Extension) []byte {
+	b = field.AppendUint(b, len(extensions))
+	for _, e := range extensions {
+		b = field.AppendBytes(field.AppendBool(field.AppendBytes(b, e.Tag), e.Required), e.Value)
+	}
+	return b
+}
+
+func readExtensions(in *field.Reader) (extensions []Extension) {
+	for range in.Count(3) {
+		extensions = append(extensions, Extension{string(in.Bytes()), in.Bool(), string(in.Bytes())})
+	}
+	return extensions
+}
+
+func (r *Record) checkExtensions() error {
+	for _, e := range r.Extensions {
+		if e.Required && e.Tag != copiesTag {
+			return fmt.Errorf("%w: it needs a build that knows the extension %q", ErrFloor, e.Tag)
+		}
+	}
+	return nil
+}

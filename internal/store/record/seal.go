@@ -1,0 +1,46 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Seal appends the checksum of b, and unseal checks and removes it and the magic.
+func Seal(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
+
+func Unseal(b []byte, magic string) ([]byte, error) {
+	end := len(b) - crc32.Size
+	switch {
+	case end < len(magic) || crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]):
+		return nil, fmt.Errorf("%w: it fails its checksum", backend.ErrDamaged)
+	case string(b[:len(magic)]) != magic:
+		return nil, fmt.Errorf("%w: its format is %q, not %q", ErrFloor, b[:len(magic)], magic)
+	}
+	return b[len(magic):end], nil
+}
+
+// AppendNumbers encodes a record of fixed size into the empty buffer b.
+func AppendNumbers(b []byte, magic string, numbers ...uint64) []byte {
+	b = append(b, magic...)
+	for _, n := range numbers {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	return Seal(b)
+}
+
+func DecodeNumbers(b []byte, magic string, count int) (numbers []uint64, ok bool) {
+	body, err := Unseal(b, magic)
+	if err != nil || len(body) != 8*count {
+		return nil, false
+	}
+	for number := range slices.Chunk(body, 8) {
+		numbers = append(numbers, binary.BigEndian.Uint64(number))
+	}
+	return numbers, true
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
