@@ -12,7 +12,7 @@ import (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// noteRecordSum writes the second checksum that mendRecord needs. Without it nothing is mended, so it is not synced, and may fail.
+// noteRecordSum writes the second checksum that [record.Mend] needs. Without it nothing is mended, so it is not synced, and may fail.
 func (s *Store) noteRecordSum(r *record.Record) {
 	if f, err := s.options.FS.Create(filepath.Join(s.options.Dir, record.SumName)); err == nil {
 		sum := sha256.Sum256(r.Encode())

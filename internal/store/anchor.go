@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -53,7 +54,7 @@ func anchorPaths(dir string, r *record.Record) []string {
 	if dir == "" {
 		return nil
 	}
-	stem := filepath.Join(dir, strings.TrimSuffix(markName(r.Host, r.ID), markSuffix))
+	stem := filepath.Join(dir, strings.TrimSuffix(markName(r.Host, r.ID), folder.MarkSuffix))
 	return []string{stem + ".0.anchor", stem + ".1.anchor"}
 }
 
@@ -76,10 +77,10 @@ func (s *Store) admitAnchorDir() (err error) {
 
 // checkApart refuses folders of the store that share a real file system with the anchor. "" names no folder.
 func (s *Store) checkApart(anchorDir string, folders ...string) error {
-	for _, folder := range folders {
-		if s.options.AnchorFS == nil && anchorDir != "" && folder != "" && sameFileSystem(anchorDir, folder) {
+	for _, dir := range folders {
+		if s.options.AnchorFS == nil && anchorDir != "" && dir != "" && folder.SameFileSystem(anchorDir, dir) {
 			return fmt.Errorf("the anchor's folder %s would be on the store's own file system, that of %s, so one restore would put both back; "+
-				"check that both volumes are mounted, or choose a folder on another device", anchorDir, folder)
+				"check that both volumes are mounted, or choose a folder on another device", anchorDir, dir)
 		}
 	}
 	return nil
@@ -266,7 +267,7 @@ func (s *Store) checkAnchor() error {
 	defer a.mu.RUnlock()
 	for i, path := range a.paths {
 		b, err := disk.ReadFile(s.anchorFS(), path)
-		if outOfDescriptors(err) { // clients can cause that, and must not stop the host by it
+		if folder.OutOfDescriptors(err) { // clients can cause that, and must not stop the host by it
 			b, err = io.ReadAll(io.NewSectionReader(a.files[i], 0, math.MaxInt32))
 		}
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
 // underQuota is a disk whose free space says nothing of what may be written.
@@ -46,7 +47,7 @@ func TestAQuotaThatIsUsedUpCostsTheMirrorAndNotTheWrites(t *testing.T) {
 			r.workUntil("the last write", func() bool {
 				r.Store.mu.Lock()
 				defer r.Store.mu.Unlock()
-				if r.reserve.left(logAllowance) <= 0 && r.current().Mirror.Exists() { // The writer waits, and the shortage is taken to have lasted.
+				if r.reserve.Left(folder.LogAllowance) <= 0 && r.current().Mirror.Exists() { // The writer waits, and the shortage is taken to have lasted.
 					r.space.lasted = lasting
 				}
 				return saved.Load()

@@ -100,7 +100,7 @@ func (i *instance) rereadSome(next *rereading, maxBytes int) (bytes int, done bo
 			return bytes, false, err
 		}
 	}
-	err = i.names.checkOpen()
+	err = i.names.CheckOpen()
 	return bytes, err == nil, err
 }
 
@@ -316,7 +316,7 @@ func (s *Store) checkPiece(c *checking) (bytes int, done bool, err error) {
 	sequence := s.sequence
 	s.mu.Unlock()
 	if !more {
-		return 0, true, cmp.Or(c.damage, c.of.names.checkOpen())
+		return 0, true, cmp.Or(c.damage, c.of.names.CheckOpen())
 	}
 	before := c.walk.turn
 	if bytes, err = s.readPiece(&c.walk.turn, c.of, p); err != nil { // one error may be a device's passing fault

@@ -14,6 +14,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -461,7 +462,7 @@ func TestAStoreStopsOnceAFileThatItWritesHasLostItsNameAndPutsTheFileBack(t *tes
 		r.must(r.DropMirror())
 		r.write(r.extend(2, 1, 100))
 		h.do(r, r.current().Authority, h.file)
-		r.pass(namesInterval)
+		r.pass(folder.NamesInterval)
 		r.Work()
 		r.wantErr(r.try(Write{Updates: []backend.Update{r.extend(2, 1, 100)}}), backend.ErrDamaged)
 		r.stopCleanly()
@@ -533,10 +534,10 @@ func TestNoCompactionPassesForALossOrForDamage(t *testing.T) {
 			go repeat(func() error { return r.awaitCheck(r.askForCheck(wholeCopy)) })
 			go repeat(func() error {
 				time.Sleep(50 * time.Microsecond)
-				if lost := authority.names.forgetLost(); lost != "" {
+				if lost := authority.names.ForgetLost(); lost != "" {
 					return errors.New(lost + " passes for lost")
 				}
-				return authority.names.checkOpen()
+				return authority.names.CheckOpen()
 			})
 			r.churn(map[bool]int{false: 400, true: 20_000}[long])
 			close(stop)

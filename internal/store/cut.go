@@ -6,6 +6,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
 // cut is the end of a mirror's log that a stale take-up is about to drop, from the index first on.
@@ -30,7 +31,7 @@ func (s *Store) setCutsAside(cuts []cut) error {
 		return err
 	}
 	// The file stays until an operator deletes it, so it may take no more of the reserve than entries may.
-	if room := free + max(0, s.reserve.left(appendAllowance)); int64(size) > room {
+	if room := free + max(0, s.reserve.Left(folder.AppendAllowance)); int64(size) > room {
 		if err := s.authorityHolds(cuts); err != nil {
 			return fmt.Errorf("%w: free %d bytes on its disk, and run this again. The authority cannot be shown to have them: %v", ErrNoSpace, int64(size)-room, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
 // All damage in the authority takes one path. Whoever was reading (a replica, a
@@ -20,7 +21,7 @@ import (
 
 const (
 	// lastingTime is how long after an EIO the read is tried again. If it fails then too, it is damage.
-	lastingTime = time.Second
+	lastingTime = folder.LastingTime
 	// recheckInterval is how often known damage is read again, in case the disk has recovered.
 	recheckInterval = 5 * time.Second
 	// repairPatience is how long a migration waits for a repair before it reports the damage as its own failure.

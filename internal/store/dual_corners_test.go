@@ -14,6 +14,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
@@ -487,7 +488,7 @@ func TestAMirrorsWriteThatWaitsForSpaceIsTriedAgainAfterASwitch(t *testing.T) {
 		}
 		return nil
 	})
-	f, err := r.drawingOn(i.reserve, i, func() allowance { return mirrorAllowance }).Create(path)
+	f, err := r.drawingOn(i.reserve, i, func() folder.Allowance { return folder.MirrorAllowance }).Create(path)
 	r.must(err)
 	r.must(f.Close())
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
 // fill does what another program might: it leaves the disk not one byte.
@@ -239,7 +240,7 @@ func TestAWriteThatIsRefusedInsideTheBackendIsRepeated(t *testing.T) {
 		r.Run()
 		var refusals atomic.Int32
 		r.disk.SetFault(func(op disk.Op) error {
-			if op.Kind == disk.OpWrite && refusals.Add(1) <= int32(logAllowance)+3 { // so it must wait too
+			if op.Kind == disk.OpWrite && refusals.Add(1) <= int32(folder.LogAllowance)+3 { // so it must wait too
 				return syscall.ENOSPC
 			}
 			return nil
@@ -317,7 +318,7 @@ func TestOnAShortDiskSnapshotsWaitForTheMirror(t *testing.T) {
 		r.snapshot(g, 20_000)
 		for r.upkeep() {
 		}
-		if r.watchSpace(); r.Space().Full || r.reserve.left(mirrorAllowance) < 0 {
+		if r.watchSpace(); r.Space().Full || r.reserve.Left(folder.MirrorAllowance) < 0 {
 			t.Fatalf("snapshots have outrun the mirror: %+v", r.Status())
 		}
 	}
@@ -333,10 +334,10 @@ func TestAReplicaThatIsSetAsideTakesNothingFromTheReserve(t *testing.T) {
 	r.open()
 	r.write(r.create(1, 100, 10_000))
 	r.drain()
-	reserve := r.reserve.heldBytes.Load()
+	reserve := r.reserve.HeldBytes()
 	r.disk.SetCapacity(r.disk.Used() + 500_000)
 	_, err := r.SetAside(1)
-	if left := r.reserve.heldBytes.Load(); left < reserve {
+	if left := r.reserve.HeldBytes(); left < reserve {
 		t.Fatalf("the reserve has shrunk from %d bytes to %d (%v)", reserve, left, err)
 	}
 	r.wantErr(err, syscall.ENOSPC)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -97,7 +98,7 @@ func TestRoomThatASnapshotLosesToAnotherProgramDoesNotComeOutOfTheEntriesShare(t
 	r.open()
 	r.write(r.create(1, 100, 5000))
 	r.drain()
-	for r.fill(); r.reserve.release(bulkAllowance, 1); {
+	for r.fill(); r.reserve.Release(folder.BulkAllowance, 1); {
 		r.fill()
 	}
 	if r.watchSpace(); !r.Space().Full || r.Space().Exhausted {

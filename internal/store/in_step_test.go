@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -56,7 +57,7 @@ func TestFromTheSwitchOnABatchSyncsEachLogAndItsCopyAndTakesNoReadOrNote(t *test
 	watch := func(op disk.Op) error {
 		if op.Kind == disk.OpSync {
 			synced = append(synced, strings.TrimPrefix(op.Path, "/data/")[:4])
-		} else if op.Kind != disk.OpWrite || !strings.HasSuffix(op.Path, ".log") && !strings.HasSuffix(op.Path, markSuffix) && !strings.HasPrefix(op.Path, "/data/COPY") {
+		} else if op.Kind != disk.OpWrite || !strings.HasSuffix(op.Path, ".log") && !strings.HasSuffix(op.Path, folder.MarkSuffix) && !strings.HasPrefix(op.Path, "/data/COPY") {
 			t.Errorf("the batch takes a %v of %s", op.Kind, op.Path)
 		}
 		return nil

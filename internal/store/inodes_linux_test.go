@@ -26,9 +26,9 @@ func TestAFileThatFindsNoInodeDoesNotUseUpTheReserve(t *testing.T) {
 	for n := range 200 {
 		_ = os.WriteFile(fmt.Sprint(volume, "/", n), nil, 0o600)
 	}
-	held := r.reserve.heldBytes.Load()
+	held := r.reserve.HeldBytes()
 	r.wantErr(r.SaveNote("new", nil), syscall.ENOSPC)
-	if left := r.reserve.heldBytes.Load(); held == 0 || left != held {
+	if left := r.reserve.HeldBytes(); held == 0 || left != held {
 		t.Fatalf("the reserve had %d bytes, and has %d", held, left)
 	}
 }

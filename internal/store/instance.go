@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -20,16 +21,16 @@ type instance struct {
 	// sharer is the same backend, or nil if it does not share its blobs.
 	sharer  backend.Sharer
 	dir     string
-	names   *names
+	names   *folder.Names
 	outside outside
-	reserve *reserve // that of its disk
+	reserve *folder.Reserve // that of its disk
 	// readsBackFromFiles says that it has no memory to answer a read-back from. Where no sum covers its entries (given.go), that read-back is their proof.
 	readsBackFromFiles bool
 	canPreview         bool
 	copier             copier
 	// pacing applies to the I/O that would be the log's if this were the authority.
 	pacing atomic.Int32
-	synced syncedFiles
+	synced folder.SyncedFiles
 	// tidying is held to reclaim space, delete blobs or reread.
 	tidying sync.Mutex
 	// renewing is set during a call of Renew.
@@ -89,6 +90,11 @@ const (
 	retrying
 )
 
+// retryingReads returns a view of the disk that repeats each read which fails with EIO.
+func (s *Store) retryingReads(fsys disk.FS) disk.FS {
+	return folder.RetryingFS{FS: fsys, Now: s.options.Now, RealTime: s.realTime}
+}
+
 // openInstance opens a place, or makes it afresh if it was never completely
 // created. It returns the blobs in order besides.
 func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backend.Blob, err error) {
@@ -114,36 +120,36 @@ func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backe
 			return nil, nil, err
 		}
 	}
-	if i.names = newNames(s.options.FS); i.outside.pinned != nil {
+	if i.names = folder.NewNames(s.options.FS); i.outside.pinned != nil {
 		i.names.FS = i.outside.pinned
 	}
 	if p.Parent != "" {
-		i.reserve = &reserve{fs: s.options.FS, path: p.ReservePath()}
-		i.reserve.measure()
+		i.reserve = &folder.Reserve{FS: s.options.FS, Path: p.ReservePath()}
+		i.reserve.Measure()
 	}
 	if how == asMirror {
 		i.pace(disk.PaceAll) // a recovery may read a lot, and nobody else pays for it
 		defer i.pace(disk.PaceWrites)
 	}
-	i.synced.isMirror.Store(how == asMirror)
-	view := func(c allowance, pacing func() disk.Pacing, offer *copyOffer) disk.FS {
-		fsys := s.drawingOn(i.reserve, i, func() allowance { return s.allowanceOf(i, c) })
+	i.synced.IsMirror.Store(how == asMirror)
+	view := func(c folder.Allowance, pacing func() disk.Pacing, saveLog func(disk.Write) error) disk.FS {
+		fsys := s.drawingOn(i.reserve, i, func() folder.Allowance { return s.allowanceOf(i, c) })
 		if how == retrying {
-			fsys = retryingFS{fsys, s}
+			fsys = s.retryingReads(fsys)
 		}
-		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.synced, offer}
+		return folder.UncachedFS{FS: disk.Paced(fsys, s.budget, pacing), Synced: &i.synced, SaveLog: saveLog}
 	}
 	offer, logPacing := newCopyOffer(), func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }
 	o := backend.Options{
 		Dir: dir, Instance: p.Instance, Create: !p.Created, ReadOnly: how == readOnly || how == retrying,
-		FS:     view(logAllowance, logPacing, offer),
-		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }, nil),
+		FS:     view(folder.LogAllowance, logPacing, offer.saveLog),
+		Bulk:   view(folder.BulkAllowance, func() disk.Pacing { return disk.PaceWrites }, nil),
 		Scarce: func() bool { return s.Space().Pressure > scarcePressure },
 		Logger: s.log.With("backend", p.Backend),
 
 		StoreFormat: func() int { return s.current().Format() },
 	}
-	i.copier = copier{fs: view(logAllowance, logPacing, nil), paths: copyPathsOf(p, s.options.Dir), authority: p.Instance, beside: sideBySide{offer: offer, patience: mostPatience}}
+	i.copier = copier{fs: view(folder.LogAllowance, logPacing, nil), paths: copyPathsOf(p, s.options.Dir), authority: p.Instance, beside: sideBySide{offer: offer, patience: mostPatience}}
 	if err := i.recover(driver, p, o); err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.Backend, dir, err)
 	}
@@ -183,7 +189,7 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 	if err != nil {
 		return err
 	}
-	i.names.locked(func() { i.names.learning = false })
+	i.names.StopLearning()
 	_, holdsEntries := i.Backend.(backend.Flusher)
 	i.canPreview = driver.Previews
 	i.readsBackFromFiles = i.previews() || driver.ReadsFromFiles && !holdsEntries

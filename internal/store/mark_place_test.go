@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -31,13 +32,13 @@ func memoryDir(t *testing.T) string {
 func realRig(t *testing.T) *rig {
 	t.Helper()
 	dir, runtime := t.TempDir(), memoryDir(t)
-	folder, err := openPrivate(runtime, dir, false)
-	if errors.Is(err, errTogether) {
+	private, err := folder.OpenPrivate(runtime, dir, false)
+	if errors.Is(err, folder.ErrTogether) {
 		t.Skip("TMPDIR is on the same file system as /dev/shm")
 	}
 	r := newRig(t, 1)
 	r.must(err)
-	r.must(folder.Close())
+	r.must(private.Close())
 	r.options.FS, r.options.RuntimeFS = nil, nil
 	r.options.Dir, r.options.RuntimeDir = filepath.Join(dir, "store"), runtime
 	return r
@@ -147,13 +148,13 @@ func TestOnlyAPrivateFolderInMemoryHoldsAMark(t *testing.T) {
 		{name: "where another user has taken our name", needRoot: true, prepare: func(r *rig) {
 			r.must(errors.Join(os.Mkdir(shared(r), 0o700), os.Chown(shared(r), stranger, stranger)))
 		}},
-		{name: "another user's", needRoot: true, unfit: errNotOurs, prepare: func(r *rig) { r.must(os.Chown(r.options.RuntimeDir, stranger, stranger)) }},
-		{name: "one that all may change", unfit: errExposed, prepare: func(r *rig) { r.must(os.Chmod(r.options.RuntimeDir, 0o777)) }},
-		{name: "a link", unfit: errLink, prepare: func(r *rig) {
+		{name: "another user's", needRoot: true, unfit: folder.ErrNotOurs, prepare: func(r *rig) { r.must(os.Chown(r.options.RuntimeDir, stranger, stranger)) }},
+		{name: "one that all may change", unfit: folder.ErrExposed, prepare: func(r *rig) { r.must(os.Chmod(r.options.RuntimeDir, 0o777)) }},
+		{name: "a link", unfit: folder.ErrLink, prepare: func(r *rig) {
 			r.must(os.Symlink(r.options.RuntimeDir, r.options.RuntimeDir+"/link"))
 			r.options.RuntimeDir += "/link/"
 		}},
-		{name: "a disk", unfit: errOnDisk, prepare: func(r *rig) { r.options.RuntimeDir = "/" }},
+		{name: "a disk", unfit: folder.ErrOnDisk, prepare: func(r *rig) { r.options.RuntimeDir = "/" }},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			if tc.needRoot && os.Geteuid() != 0 {

@@ -120,7 +120,7 @@ func (m *mirror) startOver(requested bool) {
 // enter begins a phase, with the groups that have need of it. Before verifying, the mirror must be synced.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
-	m.synced.ahead.Store(nil)
+	m.synced.Ahead.Store(nil)
 	if p == resting {
 		return
 	}
@@ -205,7 +205,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 	}
 	// The last rounds before a switch read only what was just written. To slow
 	// them would let more be written meanwhile, and save the disk nothing.
-	if unpaid := m.synced.ahead.Load().unpaid(m.spent); unpaid > 0 && !m.approach.close {
+	if unpaid := m.synced.Ahead.Load().Unpaid(m.spent); unpaid > 0 && !m.approach.close {
 		m.s.budget.Spend(unpaid)
 	}
 	return did, spoiling(err)
@@ -359,7 +359,7 @@ func (m *mirror) leaveMemory() error {
 	if m.cached && err == nil {
 		err = m.evict()
 	}
-	return cmp.Or(err, m.synced.evict())
+	return cmp.Or(err, m.synced.Evict())
 }
 
 // readsShared reports whether a snapshot that both backends name is to be read. It is equal to itself, but

@@ -23,10 +23,10 @@ func TestALongLogThatIsReadAheadIsStillReadFromTheDevice(t *testing.T) {
 		r.must(r.Migrate("flat", ""))
 		readAhead := false
 		r.workUntil("the switch, or a refusal", func() bool {
-			readAhead = readAhead || r.follower != nil && r.follower.synced.ahead.Load() != nil
+			readAhead = readAhead || r.follower != nil && r.follower.synced.Ahead.Load() != nil
 			return r.Status().Authority == "flat" || r.Status().Mismatch != ""
 		})
-		if status := r.Status(); !readAhead || rots != (status.Mismatch != "") || r.authority.synced.ahead.Load() != nil {
+		if status := r.Status(); !readAhead || rots != (status.Mismatch != "") || r.authority.synced.Ahead.Load() != nil {
 			t.Errorf("with rot %v and reading ahead %v: %+v", rots, readAhead, status)
 		}
 	}

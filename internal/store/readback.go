@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -246,7 +247,7 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	var err error
 	file := &f.files[sequence%2]
 	if *file == nil {
-		*file, err = s.runtime.open(lastBatchName(s.options.Host, f.store, sequence), true)
+		*file, err = s.runtime.Open(lastBatchName(s.options.Host, f.store, sequence), true)
 	}
 	if err == nil {
 		_, err = (*file).WriteAt(note, 0)
@@ -254,7 +255,7 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 		*file = nil
 	}
 	if err != nil {
-		_, _ = f.close(), s.runtime.remove(lastBatchName(s.options.Host, f.store, sequence))
+		_, _ = f.close(), s.runtime.Remove(lastBatchName(s.options.Host, f.store, sequence))
 	} else if s.witness.syncing.Load() != nil {
 		_ = f.close() // the witness keeps its own notes open, and beside its syncs an opening costs nothing
 	}
@@ -267,7 +268,7 @@ func (s *Store) removeLastBatchNotes() {
 	defer f.mu.Unlock()
 	if _ = f.close(); s.runtime != nil {
 		for sequence := range uint64(len(f.files)) {
-			_ = s.runtime.remove(lastBatchName(s.options.Host, s.current().ID, sequence))
+			_ = s.runtime.Remove(lastBatchName(s.options.Host, s.current().ID, sequence))
 		}
 	}
 }
@@ -285,7 +286,7 @@ func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	case sequence < marked:
 		return false
 	}
-	b, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().ID, sequence))
+	b, _ := folder.ReadFile(s.runtime, lastBatchName(s.options.Host, s.current().ID, sequence))
 	noted, same := matchesNote(mirror, b)
 	return same || !noted && sequence == marked // then that was compared before it was acknowledged
 }

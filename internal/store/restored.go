@@ -10,6 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -37,13 +38,13 @@ func (s *Store) companionName(suffix string) string {
 }
 
 func companionName(host backend.HostID, store uint64, suffix string) string {
-	return strings.TrimSuffix(markName(host, store), markSuffix) + suffix
+	return strings.TrimSuffix(markName(host, store), folder.MarkSuffix) + suffix
 }
 
 // writeCompanion overwrites the file in place. Its checksum exposes a write that a kill has torn.
 func (s *Store) writeCompanion(c *companion) error {
 	if c.file == nil {
-		file, err := s.runtime.open(s.companionName(c.suffix), true)
+		file, err := s.runtime.Open(s.companionName(c.suffix), true)
 		if err != nil {
 			return err
 		}
@@ -76,7 +77,7 @@ func (s *Store) renewCompanions() {
 }
 
 func (s *Store) removeCompanion(suffix string) error {
-	if err := s.runtime.remove(s.companionName(suffix)); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.runtime.Remove(s.companionName(suffix)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -86,7 +87,7 @@ func (s *Store) removeCompanion(suffix string) error {
 func (s *Store) LoadTallies() []byte {
 	s.mark.mu.Lock()
 	defer s.mark.mu.Unlock()
-	b, _ := readRuntimeFile(s.runtime, s.companionName(talliesSuffix)) // without them, the transport begins a new lineage
+	b, _ := folder.ReadFile(s.runtime, s.companionName(talliesSuffix)) // without them, the transport begins a new lineage
 	in := field.NewReader(b)
 	content, _ := record.Unseal(in.Bytes(), talliesMagic)
 	return content
@@ -138,7 +139,7 @@ func (s *Store) checkGeneration() error {
 		return nil
 	}
 	s.vmGeneration = s.options.VMGeneration()
-	b, err := readRuntimeFile(s.runtime, s.companionName(vmSuffix))
+	b, err := folder.ReadFile(s.runtime, s.companionName(vmSuffix))
 	if err != nil {
 		return fmt.Errorf("read the machine's last generation: %w", err)
 	}

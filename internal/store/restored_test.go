@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
 // inGeneration kills the store, and has the hypervisor report a generation to its next start.
@@ -120,7 +121,7 @@ func TestAStartWithoutItsMarkDoesNotTakeOverTheTallies(t *testing.T) {
 
 func wantNoTalliesWithoutTheMark(t *testing.T, r *rig) {
 	r.must(r.SaveTallies([]byte("counts")))
-	mark := r.companionName(markSuffix)
+	mark := r.companionName(folder.MarkSuffix)
 	r.crash(false)
 	r.must(r.options.RuntimeFS.Remove(r.options.RuntimeDir + "/" + mark))
 	if r.open(); len(r.LoadTallies()) > 0 {

@@ -33,7 +33,7 @@ type pastRuns struct {
 
 // readSealed decodes a small file in the store's folder. If there is no such file, it does not call decode.
 func (s *Store) readSealed(name, magic string, decode func(*field.Reader)) error {
-	b, err := disk.ReadFile(retryingFS{s.fs, s}, filepath.Join(s.options.Dir, name))
+	b, err := disk.ReadFile(s.retryingReads(s.fs), filepath.Join(s.options.Dir, name))
 	if err != nil {
 		return ignoreAbsent(err)
 	}
@@ -187,7 +187,7 @@ func (s *Store) renameMark(former uint64) error {
 		return nil
 	}
 	name := markName(s.options.Host, s.ID())
-	file, err := s.runtime.open(name, true)
+	file, err := s.runtime.Open(name, true)
 	if errors.Is(err, fs.ErrNotExist) { // the folder was deleted, and renewRuntime makes it again
 		f.name = name
 		return nil
@@ -195,11 +195,11 @@ func (s *Store) renameMark(former uint64) error {
 		return err
 	}
 	_, err = file.WriteAt(appendMark(nil, f.at), 0)
-	err = errors.Join(err, f.file.Close(), ignoreAbsent(s.runtime.remove(f.name)))
+	err = errors.Join(err, f.file.Close(), ignoreAbsent(s.runtime.Remove(f.name)))
 	f.name, f.file = name, file
 	for _, c := range f.companions() {
 		c.abandon()
-		_ = s.runtime.remove(companionName(s.options.Host, former, c.suffix)) // it is empty, or was never written
+		_ = s.runtime.Remove(companionName(s.options.Host, former, c.suffix)) // it is empty, or was never written
 	}
 	s.renewCompanions()
 	return err

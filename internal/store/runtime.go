@@ -3,69 +3,28 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// runtimeFolder holds the marks (mark.go), which outlive the process but not the machine's
-// boot. Nothing in it is synced. Each mark is replaced by one small write, which a kill cannot tear.
-type runtimeFolder interface {
-	// open opens a file for reading and writing, and never empties it.
-	open(name string, create bool) (disk.File, error)
-	remove(name string) error
-	// lost reports whether the path of a mark that was opened here no longer leads to that file.
-	lost(mark string) bool
-	io.Closer
-}
-
-// readRuntimeFile returns nil if there is no such file, or no folder.
-func readRuntimeFile(folder runtimeFolder, name string) ([]byte, error) {
-	if folder == nil {
-		return nil, nil
-	}
-	f, err := folder.open(name, false)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return nil, err
-	}
-	return io.ReadAll(io.NewSectionReader(f, 0, size))
-}
-
-// Reasons for which a real folder can hold no mark.
-var (
-	errUnfit    = errors.New("the runtime folder is unfit for a mark")
-	errNotOurs  = fmt.Errorf("%w: it is another user's", errUnfit)
-	errLink     = fmt.Errorf("%w: it is a symbolic link or a file", errUnfit)
-	errExposed  = fmt.Errorf("%w: other users may replace what it holds", errUnfit)
-	errOnDisk   = fmt.Errorf("%w: it is not on tmpfs, so a restore could bring an old mark back", errUnfit)
-	errTogether = fmt.Errorf("%w: it is on the store's own file system, so one copy could bring both back", errUnfit)
-)
-
-// openRuntime sets s.runtime. If the error matches errUnfit, no mark can be kept.
+// openRuntime sets s.runtime. If the error matches folder.ErrUnfit, no mark can be kept.
 // Without create, a folder that does not exist is left so, and s.runtime nil.
 func (s *Store) openRuntime(create bool) error {
 	o := &s.options
 	switch {
 	case o.RuntimeDir == "":
-		return fmt.Errorf("%w: none is set", errUnfit)
+		return fmt.Errorf("%w: none is set", folder.ErrUnfit)
 	case o.RuntimeFS != nil:
-		s.runtime = givenFolder{o.RuntimeFS, o.RuntimeDir}
+		s.runtime = folder.Given(o.RuntimeFS, o.RuntimeDir)
 		return nil
 	}
-	switch folder, err := openPrivate(o.RuntimeDir, o.Dir, create); {
+	switch private, err := folder.OpenPrivate(o.RuntimeDir, o.Dir, create); {
 	case err == nil:
-		s.runtime = folder
+		s.runtime = private
 	case create || !errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%s: %w", o.RuntimeDir, err)
 	}
@@ -85,7 +44,7 @@ func (s *Store) renewRuntime() {
 		return
 	}
 	defer s.renewCompanions()
-	if !s.runtime.lost(s.mark.name) {
+	if !s.runtime.Lost(s.mark.name) {
 		return
 	}
 	err := s.replaceRuntime()
@@ -101,14 +60,14 @@ func (s *Store) renewRuntime() {
 
 // replaceRuntime opens the runtime folder anew, and moves the mark there. The caller holds the locks of all files in that folder.
 func (s *Store) replaceRuntime() error {
-	folder, err := openPrivate(s.options.RuntimeDir, s.options.Dir, true)
+	private, err := folder.OpenPrivate(s.options.RuntimeDir, s.options.Dir, true)
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.options.RuntimeDir, err)
 	}
 	content := appendMark(nil, s.mark.at)
-	file, err := folder.open(s.mark.name, true)
+	file, err := private.Open(s.mark.name, true)
 	if err != nil { // a copy of the store may hold it
-		return errors.Join(err, folder.Close())
+		return errors.Join(err, private.Close())
 	}
 	if _, err = file.WriteAt(content, 0); err == nil {
 		err = file.Truncate(int64(len(content)))
@@ -118,13 +77,13 @@ func (s *Store) replaceRuntime() error {
 		err = s.mark.file.Truncate(0)
 	}
 	if err != nil {
-		return errors.Join(err, folder.remove(s.mark.name), folder.Close())
+		return errors.Join(err, private.Remove(s.mark.name), private.Close())
 	}
 	_ = errors.Join(s.lastBatch.close(), s.mark.file.Close(), s.runtime.Close()) // nothing reads them again
 	for _, c := range s.mark.companions() {
 		c.abandon()
 	}
-	s.runtime, s.mark.file = folder, file
+	s.runtime, s.mark.file = private, file
 	return nil
 }
 
@@ -155,26 +114,3 @@ func (s *Store) rememberRuntimeDir() {
 		s.log.Warn("could not record the runtime folder, so the offline commands will need --runtime-dir", "err", err)
 	}
 }
-
-// givenFolder is a runtime folder on a file system that the caller answers for.
-type givenFolder struct {
-	fs  disk.FS
-	dir string
-}
-
-func (g givenFolder) open(name string, create bool) (disk.File, error) {
-	f, err := g.fs.Edit(filepath.Join(g.dir, name))
-	if !create || !errors.Is(err, fs.ErrNotExist) {
-		return f, err
-	}
-	if err := g.fs.MkdirAll(g.dir); err != nil {
-		return nil, err
-	}
-	return g.fs.Create(filepath.Join(g.dir, name))
-}
-
-func (g givenFolder) remove(name string) error { return g.fs.Remove(filepath.Join(g.dir, name)) }
-
-func (givenFolder) lost(string) bool { return false }
-
-func (givenFolder) Close() error { return nil }

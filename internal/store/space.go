@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -159,7 +160,7 @@ func (s *Store) noteLogged(bytes int) {
 	s.space.loggedBytes += int64(bytes)
 	s.space.shortBytes += int64(bytes)
 	s.checks.loggedBytes += bytes
-	if s.space.unwatchedBytes += int64(bytes); s.space.unwatchedBytes > s.authority.reserve.pieces(4) {
+	if s.space.unwatchedBytes += int64(bytes); s.space.unwatchedBytes > s.authority.reserve.Pieces(4) {
 		signal(s.spaceWake)
 	}
 }
@@ -212,22 +213,22 @@ func (s *Store) watchSpace() {
 
 // refill keeps a reserve at eight to sixteen times the bytes that it protects, within its
 // bounds, so that a small store holds little. It returns the free space that is left.
-func (s *Store) refill(r *reserve, dir string, storedBytes int64) (freeBytes int64, err error) {
+func (s *Store) refill(r *folder.Reserve, dir string, storedBytes int64) (freeBytes int64, err error) {
 	if freeBytes, err = s.fs.Free(dir); err != nil {
 		return 0, err
 	}
 	most := s.options.ReserveBytes
 	wanted := min(max(1<<bits.Len64(uint64(8*storedBytes)), most/32), most)
-	if before := r.wantedBytes.Load(); before == 2*wanted && before <= most && storedBytes > wanted/12 {
+	if before := r.WantedBytes(); before == 2*wanted && before <= most && storedBytes > wanted/12 {
 		wanted = before // or a store near a power of two would resize it again and again
 	}
-	held := r.heldBytes.Load()
-	if err := r.refill(wanted, freeBytes); disk.OutOfSpace(err) {
+	held := r.HeldBytes()
+	if err := r.Refill(wanted, freeBytes); disk.OutOfSpace(err) {
 		return 0, nil // whatever the file system says, since that does not show a quota
 	} else if err != nil {
 		s.log.Debug("could not refill the reserve; will try again", "err", err)
 	}
-	return max(0, freeBytes+held-r.heldBytes.Load()), nil
+	return max(0, freeBytes+held-r.HeldBytes()), nil
 }
 
 // judgeSpace publishes a verdict, and returns what must be done about the mirror, if anything.
@@ -235,7 +236,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	r, reserve, last, now := s.current(), authority.reserve, s.Space(), s.options.Now()
 	logRate := s.budget.LogRate()
 	// Free space beyond a whole reserve. It is negative once the reserve is in use.
-	room := freeBytes + reserve.left(mirrorAllowance)
+	room := freeBytes + reserve.Left(folder.MirrorAllowance)
 	mirrorRoom, beside := room, r.Mirror.Parent == r.Authority.Parent
 	_, awaited := s.options.driver(r.Evicted)
 	if awaited = awaited && r.WayBack; !beside && (r.Mirror.Exists() || awaited) {
@@ -261,14 +262,14 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if beside {
 		growth, stored = 2*growth, stored+s.progress.mirrorBytes
 	}
-	comfort := max(s.space.usedBytes/4, s.space.largestSnapshot(), min(growth, stored), 2*reserve.pieces(reservePieces), 1)
+	comfort := max(s.space.usedBytes/4, s.space.largestSnapshot(), min(growth, stored), 2*reserve.Pieces(folder.ReservePieces), 1)
 	dead := s.deadSnapshots() > 0
 	dropping := slices.ContainsFunc(r.Dropping, func(p record.Place) bool {
 		return p.Parent == r.Authority.Parent && s.space.undeletable[p] == 0
 	})
-	forEntries := freeBytes + reserve.leftForEntries()
+	forEntries := freeBytes + reserve.LeftForEntries()
 
-	margin := reserve.pieces(reservePieces / 8)
+	margin := reserve.Pieces(folder.ReservePieces / 8)
 	mirrorNeeds, writesNeed := headroom+2*margin, headroom+margin
 	if last.Full {
 		writesNeed = mirrorNeeds // so that the verdict does not flap
@@ -287,7 +288,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	next := Space{Pressure: min(max(1-float64(room-mirrorNeeds)/float64(comfort), 0), 1)}
 	next.Exhausted = forEntries <= 0 || s.starved.Load()
 	next.Full = next.Exhausted || room < writesNeed && (last.Full || !relief)
-	next.SnapshotBytes = max(0, freeBytes+reserve.left(bulkAllowance))
+	next.SnapshotBytes = max(0, freeBytes+reserve.Left(folder.BulkAllowance))
 	s.verdict.Store(&next)
 
 	// A compaction takes room before it gives more back, so the clock stands still for it, unless writes are refused, or the mirror's.
@@ -304,7 +305,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 		s.space.shortBytes = 0
 	}
 	// A shortage has also lasted long enough once new entries are about to use up their share of the reserve.
-	half := reserve.pieces(appendAllowance / 2)
+	half := reserve.Pieces(folder.AppendAllowance / 2)
 	switch {
 	case short && expendable && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
 		if r.Mirror.Created {

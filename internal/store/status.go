@@ -168,7 +168,7 @@ func (s *Store) Status() Status {
 		status.Damaged, status.Damage = status.Damaged+1, fault.Error()
 	}
 	if s.authority != nil {
-		status.ReserveBytes = s.authority.reserve.heldBytes.Load()
+		status.ReserveBytes = s.authority.reserve.HeldBytes()
 	}
 	if p.pair == r.Pair() {
 		status.TotalBytes, status.DoneBytes = p.left.totalBytes, p.left.totalBytes-p.left.leftBytes

@@ -134,7 +134,7 @@ func (m *mirror) nearSwitch() (bool, error) {
 	if left.blobBytes > 0 || max(int64(m.passBytes), left.leftBytes) > nearBytes && a.rounds < nearRounds {
 		return true, nil
 	}
-	if m.verifyIfLost(m.names.forgetLost()) { // Under the hold there is time only for the open files.
+	if m.verifyIfLost(m.names.ForgetLost()) { // Under the hold there is time only for the open files.
 		return true, nil
 	}
 	if err := m.s.admitPlace(m.place); err != nil { // The switch may have been ordered before the store was moved.
@@ -366,8 +366,8 @@ func (m *mirror) swap(held time.Duration) {
 	s.mu.Lock()
 	s.authority, s.follower = s.follower, s.authority
 	m.instance = s.follower
-	s.authority.synced.isMirror.Store(false)
-	s.follower.synced.isMirror.Store(true)
+	s.authority.synced.IsMirror.Store(false)
+	s.follower.synced.IsMirror.Store(true)
 	for id, h := range s.blobs.held {
 		if s.authority.blobs[id] && (h.unsaved || s.ledger.names(id)) {
 			h.home = s.authority

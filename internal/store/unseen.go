@@ -27,7 +27,7 @@ func (s *Store) recallUnseen() {
 	if len(r.MirrorsOutside()) == 0 {
 		return
 	}
-	b, _ := disk.ReadFile(retryingFS{s.fs, s}, s.unseenPath())
+	b, _ := disk.ReadFile(s.retryingReads(s.fs), s.unseenPath())
 	if n, ok := record.DecodeNumbers(b, unseenMagic, 3); ok && (r.Generation == n[0] || r.Generation+1 == n[0]) && r.HasMirrorOutside(n[1]) {
 		s.mirror.unseen = unseenMirror{n[1], n[2]}
 	}

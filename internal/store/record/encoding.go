@@ -15,10 +15,27 @@ import (
 	"github.com/afloat-raft/afloat/internal/legacy"
 )
 
+const (
+	// FirstMagic begins a record that has neither an anchor nor extensions.
+	FirstMagic = "AFLOATS1"
+	// anchoredMagic begins a record that ends with the anchor's folder. A build that would not keep the anchor up to date refuses it.
+	anchoredMagic = "AFLOATSA"
+	// maxMendedBytes bounds the search for a wrong byte, whose time grows with the square of the size. A record has a few hundred bytes.
+	maxMendedBytes = 4 << 10
+)
+
+// Errors of [Decode], besides [backend.ErrDamaged].
+var (
+	ErrFloor         = errors.New("the store needs a newer release")
+	ErrEarlierFormat = errors.New("the store is in an earlier format")
+)
+
+// flags returns the boolean fields in the order in which they are encoded.
 func (r *Record) flags() []*bool {
 	return []*bool{&r.Pending, &r.Paused, &r.WayBack, &r.InStep, &r.Importing, &r.Abandoned, &r.Accepted}
 }
 
+// Encode returns the bytes of STORE, in the oldest layout that can hold the record, so that earlier builds can read it where possible.
 func (r *Record) Encode() []byte {
 	b := field.AppendBytes([]byte(FirstMagic), r.Cluster)
 	b = field.AppendBytes(field.AppendUint(b, r.Host), r.Release)
@@ -63,6 +80,8 @@ func appendPlace(b []byte, p Place) []byte {
 	return field.AppendBool(field.AppendBytes(b, p.Parent), p.Created)
 }
 
+// Decode reads the bytes of STORE. It fails with [backend.ErrDamaged], with [ErrFloor] if only a later build
+// can open the store, or with [ErrEarlierFormat] if the store must first be exported by the build that wrote it.
 func Decode(b []byte) (*Record, error) {
 	magic := FirstMagic
 	for _, other := range []string{anchoredMagic, extendedMagic} {
@@ -125,19 +144,20 @@ func readMarks(in *field.Reader) (marks []Mark) {
 
 func readPlace(in *field.Reader) Place {
 	p := Place{Backend: string(in.Bytes()), Instance: in.Uint(), Parent: string(in.Bytes()), Created: in.Bool()}
-	if strings.ContainsAny(p.Backend, `/\`) { // it becomes part of a path that may be deleted
+	if strings.ContainsAny(p.Backend, `/\`) { // The name becomes part of a path that may be deleted.
 		in.Fail()
 	}
 	return p
 }
 
-// Mend decodes a record in which one byte is wrong, if it then has the SHA-256 that was noted beside it. Each start writes the record again.
+// Mend decodes a record in which one byte is wrong. It tries every value of every byte, in place, until b has the SHA-256
+// that was noted in [SumName]. The file need not be repaired, since each start writes the record again.
 func Mend(b, noted []byte) (*Record, bool) {
 	if len(b) > maxMendedBytes {
 		return nil, false
 	}
 	for i := range b {
-		for range 256 { // which leaves the byte as it was
+		for range 256 { // After 256 steps the byte is as it was.
 			b[i]++
 			if sum := sha256.Sum256(b); bytes.Equal(sum[:], noted) {
 				r, err := Decode(b)
@@ -147,9 +167,3 @@ func Mend(b, noted []byte) (*Record, bool) {
 	}
 	return nil, false
 }
-
-// Errors of [Decode], besides [backend.ErrDamaged].
-var (
-	ErrFloor         = errors.New("the store needs a newer release")
-	ErrEarlierFormat = errors.New("the store is in an earlier format")
-)

@@ -7,11 +7,11 @@ import (
 )
 
 // extendedMagic begins a record that ends with the anchor's folder, which may be empty, and with extensions.
-// 4e5f285d refuses it, so only a store of the second format (format.go) may have extensions.
+// A build that knows only the first format refuses it, so only a store of the second format may have extensions.
 const extendedMagic = "AFLOATSX"
 
-// Extension is a field that a later build has added to the record. A build keeps those that it does not know, unless one is required.
-// This one knows only copiesTag.
+// Extension is a field that a later build has added to the record. A build keeps the extensions that it does not know,
+// and refuses the store if one of those is required. This build knows only copiesTag.
 type Extension struct {
 	Tag      string
 	Required bool

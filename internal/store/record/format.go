@@ -3,16 +3,18 @@ package record
 import "slices"
 
 const (
+	// copiesTag is the required extension that gives a store the second format.
 	copiesTag = "copies"
-	// upgradedFloor is the first protocol level that 4e5f285d lacks.
+	// upgradedFloor is the lowest protocol level that only builds with the second format support.
 	upgradedFloor = 3
 
-	// As a UUID names its version, a cluster's id says in its low bits that no host of 4e5f285d took part in the founding. So a new store learns that with the id,
-	// from whoever tells it. One id in 2²⁴ of that build's has those bits by chance. That build then refuses the stores which this one has added to the cluster.
+	// UpgradedClusterBits, as the low bits of a cluster's id, say that every initial member knew the second format, much as a UUID names its version.
+	// So a new store learns that with the id, from whoever tells it. A build that knows only the first format draws such an id by chance
+	// once in 2²⁴ times, and then refuses the stores that this build has added to the cluster.
 	upgradedClusterMask, UpgradedClusterBits = 1<<24 - 1, 0x5ec0d2
 )
 
-// NewClusterID makes an id of a random number. With upgraded, every store that joins the cluster takes the second format.
+// NewClusterID makes a cluster's id from a random number. With upgraded, every store that joins the cluster takes the second format.
 func NewClusterID(random uint64, upgraded bool) uint64 {
 	if upgraded {
 		return random&^upgradedClusterMask | UpgradedClusterBits
@@ -22,10 +24,19 @@ func NewClusterID(random uint64, upgraded bool) uint64 {
 	return max(random, 1)
 }
 
+// KeepsCopies reports whether the store has the second format.
 func (r *Record) KeepsCopies() bool {
 	return slices.ContainsFunc(r.Extensions, func(e Extension) bool { return e.Tag == copiesTag })
 }
 
+// Format returns the store's format, 1 or 2, which never falls.
+//
+// In the first, a batch is synced and then stamped as complete, and the previous release can take the store over at any moment.
+// In the second, a copy of the batch is synced beside the log instead. The previous release would overlook that copy, and so
+// mistake a damaged last batch for a torn one. So the second format is a required extension, which that release refuses.
+//
+// A store is upgraded once no rollout can lead it back to that release: when it joins a cluster that was bootstrapped
+// without that release, when its protocol floor passes what that release supports, or on the owner's request.
 func (r *Record) Format() int {
 	if r.KeepsCopies() {
 		return 2
@@ -33,20 +44,21 @@ func (r *Record) Format() int {
 	return 1
 }
 
+// Upgrade gives the store the second format.
 func (r *Record) Upgrade() {
 	if !r.KeepsCopies() {
 		r.Extensions = append(slices.Clip(r.Extensions), Extension{Tag: copiesTag, Required: true})
 	}
 }
 
-// Join makes the store part of a cluster.
+// Join makes the store part of a cluster, and upgrades it if the cluster's id says so.
 func (r *Record) Join(cluster uint64) {
 	if r.ClusterID = cluster; cluster&upgradedClusterMask == UpgradedClusterBits {
 		r.Upgrade()
 	}
 }
 
-// RaiseProtocolFloor never lowers it.
+// RaiseProtocolFloor raises the floor to at least level, and upgrades the store if that shuts out every build without the second format.
 func (r *Record) RaiseProtocolFloor(level uint16) {
 	if r.ProtocolFloor = max(r.ProtocolFloor, level); r.ProtocolFloor >= upgradedFloor {
 		r.Upgrade()

@@ -6,28 +6,29 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Kept is a former authority whose mirror was taken up stale, or a mirror that was newer than its authority (newer_mirror.go). If the same was done on
-// other hosts, it may hold the last copy of an acknowledged write. So it is only ever
-// opened for reading, and nothing but releaseKept and DiscardKept takes it out of STORE.
+// Kept is a backend that is out of use but must not be deleted. It is a former authority that an offline rollback has replaced with
+// an incomplete mirror, or a mirror that turned out to be newer than its authority. If the same has happened on other hosts, it may
+// hold the last copy of an acknowledged write. So it is opened only for reading, and stays in the record until
+// all its replicas have caught up in the authority, or until an operator discards it.
 type Kept struct {
 	Place
-	// Limit is the highest standing that its replicas may have again. Whatever lowers
-	// the authority's replicas lowers this too, since they may have made promises meanwhile.
+	// Limit is the highest standing that its replicas may have if it becomes the authority again. Whatever lowers the
+	// authority's replicas lowers this too, since they may have voted or acknowledged entries meanwhile.
 	Limit backend.Standing
-	// Sequence is a sync number that it is known to have reached. If it has less, it is an old copy.
+	// Sequence is a sync number that the backend is known to have reached. If its files show less, they are an old copy.
 	Sequence uint64
-	// Boot is its last run, or 0 once the authority has come level with it. See inheritMark.
+	// Boot is the last start at which the backend was the authority, or 0 if that no longer matters.
 	Boot uint64
 }
 
-// KeepAuthority makes the mirror the authority, and keeps the former one.
+// KeepAuthority makes the mirror the authority, and moves the former authority, which had reached sequence, to Kept.
 func (r *Record) KeepAuthority(sequence uint64) {
 	r.Kept = append(r.Kept, Kept{r.Authority, backend.Proven, sequence, r.Boot})
 	r.Authority, r.Mirror, r.Checksum = r.Mirror, Place{}, ""
 	r.DropMirror()
 }
 
-// KeepAsStale keeps an instance that is the mirror, or was. Its replicas can never count again.
+// KeepAsStale moves the mirror, or a former one, to Kept. Its replicas can only ever come back as stale ones.
 func (r *Record) KeepAsStale(p Place, sequence uint64) {
 	if r.Mirror.Instance == p.Instance {
 		r.DropMirror()
@@ -37,6 +38,7 @@ func (r *Record) KeepAsStale(p Place, sequence uint64) {
 	r.Kept = append(r.Kept, Kept{Place: p, Limit: backend.Stale, Sequence: sequence})
 }
 
+// LowerKept lowers the Limit of every kept backend to at most limit.
 func (r *Record) LowerKept(limit backend.Standing) (changed bool) {
 	for i := range r.Kept {
 		if r.Kept[i].Limit > limit {
@@ -46,7 +48,7 @@ func (r *Record) LowerKept(limit backend.Standing) (changed bool) {
 	return changed
 }
 
-// LastKept returns the index of the newest former authority on a backend, or with "" on any. It returns -1 if there is none.
+// LastKept returns the index in Kept of the newest instance of the named backend, or of any backend if name is "". It returns -1 if there is none.
 func (r *Record) LastKept(name string) int {
 	i := len(r.Kept) - 1
 	for i >= 0 && name != "" && r.Kept[i].Backend != name {
@@ -55,7 +57,7 @@ func (r *Record) LastKept(name string) int {
 	return i
 }
 
-// JustTakenUp reports whether the host has not run since a stale take-up.
+// JustTakenUp reports whether an offline rollback has made an incomplete mirror the authority, and the host has not started since.
 func (r *Record) JustTakenUp() bool {
 	return len(r.Kept) > 0 && r.Kept[len(r.Kept)-1].Boot == r.Boot
 }

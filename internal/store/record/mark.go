@@ -2,18 +2,16 @@ package record
 
 import "cmp"
 
-// MaxLeftMarks bounds record.leftMarks.
+// MaxLeftMarks bounds [Record.LeftMarks].
 const MaxLeftMarks = 16
 
-// Mark says how far the disk had got when it last acknowledged anything. It is
-// kept in memory-backed files, which outlive the process but are not restored
-// with the disk, so it is the one witness that a disk is not an older copy.
-//
-// STORE and the authority each have their own counter, since either could be
-// put back without the other.
+// Mark is a watermark: it says how far the disk had got when the store last acknowledged anything. The store keeps it in
+// a memory-backed file, which outlives the process but is not restored with the disk, and so shows whether the disk is an older copy.
 type Mark struct {
+	// Boot names the start that wrote the mark. Sequence is the authority's sync number, and Generation is that of STORE.
+	// Both counters are needed, since either the backend or STORE could be restored without the other.
 	Boot, Sequence, Generation uint64
-	// Mirrored, unless 0, names a pair of instances that have both been given all up to sequence: see dual.go.
+	// Mirrored, unless 0, is the [Record.Pair] of an authority and a mirror that have both been given every batch up to Sequence.
 	Mirrored uint64
 }
 
@@ -27,11 +25,10 @@ func (m Mark) Compare(other Mark) int {
 	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Sequence, other.Sequence))
 }
 
-// LastMarks returns the furthest marks that the disk's last run can have left.
+// LastMarks returns the highest marks that the disk's last run can have left, given the authority's sync number.
 //
-// A start writes STORE before the mark, so the mark may name the prior boot. An
-// older copy cannot pass that way: it names only boots that came before it, and
-// the mark never returns to one of those.
+// A start writes STORE before the mark, so the mark may still name the prior boot. An older copy of the disk cannot
+// pass that way: it names only boots that came before the copy was made, and the mark never returns to one of those.
 func (r *Record) LastMarks(sequence uint64) (marks []Mark) {
 	for _, boot := range []uint64{r.PriorBoot, r.Boot} {
 		if boot != 0 {

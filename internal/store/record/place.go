@@ -6,20 +6,28 @@ import (
 	"path/filepath"
 )
 
-// Place names one instance of a backend. The zero place is none.
+// The names of an instance's witness and reserve. Outside the store's folder, the instance's number follows them.
+const (
+	WitnessName = "WITNESS"
+	ReserveName = "RESERVE"
+)
+
+// Place names one instance of a backend, and says where its files are. The zero Place is no instance.
 type Place struct {
-	Backend  string
+	Backend string
+	// Instance is a random number, drawn when the instance is planned.
 	Instance uint64
-	// Parent holds the instance's folder. "" is the store's own folder.
+	// Parent is the folder that holds the instance's folder. "" stands for the store's own folder.
 	Parent string
-	// Created is false until the instance is known to be complete on disk. What
-	// its folder holds before that is the wreck of an attempt, and may be wiped.
+	// Created is false until the instance is known to be complete on disk. Until then,
+	// whatever its folder holds is left from a failed attempt, and may be deleted.
 	Created bool
 }
 
+// Exists reports whether p names an instance. It does not look at the disk.
 func (p Place) Exists() bool { return p.Backend != "" }
 
-// Dir is unique to the instance, so a new one never meets an old one's files.
+// Dir returns the instance's folder. The name is unique, so a new instance never meets an old one's files.
 func (p Place) Dir(storeDir string) string {
 	if p.Parent != "" {
 		storeDir = p.Parent
@@ -27,19 +35,23 @@ func (p Place) Dir(storeDir string) string {
 	return filepath.Join(storeDir, fmt.Sprintf("%s-%016x", p.Backend, p.Instance))
 }
 
+// OwnerPath names the file that says which copy of the store owns an instance outside the store's folder.
 func (p Place) OwnerPath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("OWNER-%016x", p.Instance))
 }
 
+// ServedPath names the file that says in which start an instance outside the store's folder was last the authority.
 func (p Place) ServedPath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("SERVED-%016x", p.Instance))
 }
 
+// ReachedPath names the file, beside an instance, that says which sync number its pair of backends has reached.
 func (p Place) ReachedPath(storeDir string) string {
 	return filepath.Join(cmp.Or(p.Parent, storeDir), fmt.Sprintf("REACHED-%016x", p.Instance))
 }
 
-// WitnessPath names the witness of an authority. Another folder than the store's may hold those of several stores.
+// WitnessPath names the file, beside an authority, that says that the mirror is synced for every batch.
+// Outside the store's folder its name has the instance's number, since several stores may share that folder.
 func (p Place) WitnessPath(storeDir string) string {
 	if p.Parent == "" {
 		return filepath.Join(storeDir, WitnessName)
@@ -47,11 +59,7 @@ func (p Place) WitnessPath(storeDir string) string {
 	return filepath.Join(p.Parent, fmt.Sprintf("%s-%016x", WitnessName, p.Instance))
 }
 
-// ReservePath names the reserve of an instance that is not in the store's own folder.
+// ReservePath names the reserve file of an instance outside the store's folder.
 func (p Place) ReservePath() string {
 	return filepath.Join(p.Parent, fmt.Sprintf("%s-%016x", ReserveName, p.Instance))
 }
-
-const WitnessName = "WITNESS"
-
-const ReserveName = "RESERVE"

@@ -1,3 +1,11 @@
+// Package record defines STORE, the small file that says whose a store is and what its other files mean.
+//
+// A [Record] names the backend that holds the data (the authority), the one that follows it (the mirror), and how far the
+// disk had got at the last start. The package encodes and decodes it, and has the changes that keep its fields consistent.
+// It does no I/O: package store replaces the file, atomically and durably.
+//
+// It also has the checksummed framing of the store's other small files, [Seal] and [AppendNumbers].
+// docs/internals/formats/store.md gives the bytes, which later builds must always be able to read.
 package record
 
 import (
@@ -8,68 +16,78 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
+// The files of the record, in the store's folder.
 const (
-	Name       = "STORE"
-	SumName    = "STORE.sum"
+	Name = "STORE"
+	// SumName holds the SHA-256 of STORE, for [Mend].
+	SumName = "STORE.sum"
+	// StagedName holds the next record until it is renamed to STORE.
 	StagedName = "STORE.tmp"
-	FirstMagic = "AFLOATS1"
-	// anchoredMagic begins a record that ends with the anchor's folder. A build that would not keep the anchor refuses it.
-	anchoredMagic = "AFLOATSA"
-	// maxMendedBytes bounds the search for a wrong byte, whose time grows with the square of the size. A record has a few hundred bytes.
-	maxMendedBytes = 4 << 10
 )
 
-// Record is the content of STORE, which alone says what the folder's files mean.
-// Its bytes are frozen: see docs/internals/formats/store.md. A record that the store has
-// published is never changed: amend makes the next one.
+// Record is the content of STORE. A record that the store has published is never changed: the next one is made from a [Record.Clone].
 type Record struct {
 	Cluster string
 	Host    backend.HostID
-	Release string // the last to write
-	// ID is random, and names the store's mark. Copies of the store share it, until
-	// one is found to be behind. clusterID is 0 until it is set, and never changes after.
-	ID, ClusterID uint64
+	// Release is the last release to have written the record.
+	Release string
+	// ID is random, and names the store's mark. Copies of the store share it, until one of them is found to be old.
+	ID uint64
+	// ClusterID is 0 until the store joins a cluster, and never changes after that.
+	ClusterID uint64
 	// Accepted means that an operator has said that this store is the host's real one.
 	Accepted bool
 
-	// Generation counts the writes of the record. sequence is a sync number that
-	// the authority had reached before this one.
-	Generation, Sequence uint64
-	// Boot names the last start. priorBoot is that of the mark which the start
-	// found and matched, or 0: a crash may have come before the mark was replaced.
-	Boot, PriorBoot uint64
-	// LeftMarks, oldest first, say where the store stood at each start that did not
-	// find its mark. They tell a mark that the disk has outrun from one that it has missed.
+	// Generation counts the writes of the record.
+	Generation uint64
+	// Sequence is a sync number that the authority had reached before this record was written. Each synced batch takes the next number.
+	Sequence uint64
+	// Boot is the random number of the store's last start.
+	Boot uint64
+	// PriorBoot is the boot of the mark that the last start found and matched, or 0.
+	// That mark still counts, since a crash may have come before the start replaced it.
+	PriorBoot uint64
+	// LeftMarks, oldest first, say where the store stood at each start that found no mark.
+	// If such a mark turns up later, they show whether the disk has run past it or has never reached it.
 	LeftMarks []Mark
-	// AnchorDir, unless "", holds the store's anchor: see anchor.go.
+	// AnchorDir, unless "", is the folder of the store's anchor, a synced copy of the mark on another volume.
 	AnchorDir string
 
+	// Authority is the backend that serves reads and writes. Mirror, if it exists, is being kept equal to it.
 	Authority, Mirror Place
 	// Dropping lists former mirrors whose files are not yet all deleted.
 	Dropping []Place
 	// Kept lists the former authorities that may hold the last copy of a write, oldest first.
 	Kept []Kept
 
-	Pending   bool // the mirror is to become the authority
-	Paused    bool
-	WayBack   bool // the mirror has been the authority; or the evicted one had, and is to be made again
-	InStep    bool // the mirror has synced every batch that was acknowledged: see in_step.go
+	// Pending means that the mirror is to become the authority.
+	Pending bool
+	// Paused means that an operator has paused the work on the mirror.
+	Paused bool
+	// WayBack means that the mirror has been the authority, and is kept for a rollback. It stays set while such a mirror is evicted.
+	WayBack bool
+	// InStep means that the mirror has synced every batch that was acknowledged.
+	InStep bool
+	// Importing means that the authority is being filled from a backup, and is not yet complete.
 	Importing bool
-	Mismatch  string
-	// Evicted is the backend of a mirror that was dropped to make room, until there is
-	// another. abandoned means that a switch to it was pending, until the next command.
-	Evicted   string
+	// Mismatch, unless "", says where the mirror was found to differ from the authority.
+	Mismatch string
+	// Evicted is the backend of a mirror that was deleted to make room, until there is another mirror.
+	Evicted string
+	// Abandoned means that a switch to the evicted mirror was pending. The operator's next command clears it.
 	Abandoned bool
-	// Checksum is the one that matched when the authority became so, or "".
+	// Checksum is the checksum on which both backends agreed when the authority took over, or "".
 	Checksum string
 
+	// ProtocolFloor, and AppFloors for each kind of state machine, are the least levels that a release must support to open the store.
 	ProtocolFloor uint16
 	AppFloors     map[string]uint16
 
-	// Extensions is never changed in place.
+	// Extensions is shared between clones, and so is never changed in place.
 	Extensions []Extension
 }
 
+// Clone returns a copy that may be changed.
 func (r *Record) Clone() *Record {
 	next := *r
 	next.Dropping = slices.Clone(r.Dropping)
@@ -89,8 +107,10 @@ func (r *Record) Places() []Place {
 	return slices.DeleteFunc(all, func(p Place) bool { return !p.Exists() })
 }
 
+// Pair returns a number that identifies the authority and the mirror together. It stays the same when they swap roles.
 func (r *Record) Pair() uint64 { return r.Authority.Instance + r.Mirror.Instance }
 
+// Target returns the backend to which a switch is pending, or "".
 func (r *Record) Target() string {
 	if r.Pending {
 		return r.Mirror.Backend
@@ -98,7 +118,7 @@ func (r *Record) Target() string {
 	return ""
 }
 
-// DropMirror gives the mirror up, leaving its files to be deleted.
+// DropMirror gives the mirror up, and lists it in Dropping so that its files are deleted.
 func (r *Record) DropMirror() {
 	if r.Mirror.Exists() {
 		r.Dropping = append(r.Dropping, r.Mirror)
@@ -108,26 +128,28 @@ func (r *Record) DropMirror() {
 	r.Evicted, r.Abandoned = "", false
 }
 
-// SwapRoles makes the mirror the authority, and keeps the authority as the way back.
+// SwapRoles makes the mirror the authority, and keeps the former authority as the mirror, for a rollback.
 func (r *Record) SwapRoles(checksum string) {
 	r.Authority, r.Mirror = r.Mirror, r.Authority
 	r.Pending, r.WayBack, r.InStep = false, true, false
 	r.Checksum = checksum
 }
 
-// LiesApart reports whether the two backends may be on different disks.
+// LiesApart reports whether the authority and the mirror are in different parent folders, and so may be on different disks.
 func (r *Record) LiesApart() bool { return r.Mirror.Parent != r.Authority.Parent }
 
-// MirrorsOutside returns the instances in other folders that a record has as its mirror, or is about to delete.
+// MirrorsOutside returns the mirror and the former mirrors in Dropping, but only those that are outside the store's folder.
 func (r *Record) MirrorsOutside() []Place {
 	return slices.DeleteFunc(append([]Place{r.Mirror}, r.Dropping...), func(p Place) bool { return p.Parent == "" })
 }
 
+// HasMirrorOutside reports whether an instance is among the MirrorsOutside.
 func (r *Record) HasMirrorOutside(instance uint64) bool {
 	return slices.ContainsFunc(r.MirrorsOutside(), func(p Place) bool { return p.Instance == instance })
 }
 
-// RollbackTarget resolves the backend that Rollback was given.
+// RollbackTarget returns the backend that an offline rollback goes to. That is to, unless it is "". The default is
+// the mirror if that has been the authority, else the newest kept backend, else the authority itself.
 func (r *Record) RollbackTarget(to string) string {
 	if r.WayBack && r.Mirror.Exists() {
 		return cmp.Or(to, r.Mirror.Backend)
@@ -138,10 +160,12 @@ func (r *Record) RollbackTarget(to string) string {
 	return cmp.Or(to, r.Authority.Backend)
 }
 
+// Floor returns the least level of a kind of state machine that a release must support to open the store.
 func (r *Record) Floor(kind string) backend.Level {
 	return backend.FirstLevel.Join(backend.Level{Protocol: r.ProtocolFloor, App: r.AppFloors[kind]})
 }
 
+// Floors returns the Floor of each kind that has been pinned.
 func (r *Record) Floors() map[string]backend.Level {
 	floors := make(map[string]backend.Level, len(r.AppFloors))
 	for kind := range r.AppFloors {
@@ -150,6 +174,7 @@ func (r *Record) Floors() map[string]backend.Level {
 	return floors
 }
 
+// Pin raises the floor of a kind to at least level.
 func (r *Record) Pin(kind string, level backend.Level) {
 	if !r.Floor(kind).Covers(level) {
 		level = r.Floor(kind).Join(level)

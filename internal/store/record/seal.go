@@ -9,9 +9,13 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Seal appends the checksum of b, and unseal checks and removes it and the magic.
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Seal appends the CRC-32C of b, which begins with the magic string of its format.
 func Seal(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
 
+// Unseal checks what Seal has returned, and returns the bytes between the magic and the checksum.
+// It fails with [backend.ErrDamaged] for a wrong checksum, and with [ErrFloor] for another magic.
 func Unseal(b []byte, magic string) ([]byte, error) {
 	end := len(b) - crc32.Size
 	switch {
@@ -23,7 +27,7 @@ func Unseal(b []byte, magic string) ([]byte, error) {
 	return b[len(magic):end], nil
 }
 
-// AppendNumbers encodes a record of fixed size into the empty buffer b.
+// AppendNumbers encodes a sealed file of fixed size, which holds only numbers, into the empty buffer b.
 func AppendNumbers(b []byte, magic string, numbers ...uint64) []byte {
 	b = append(b, magic...)
 	for _, n := range numbers {
@@ -32,6 +36,7 @@ func AppendNumbers(b []byte, magic string, numbers ...uint64) []byte {
 	return Seal(b)
 }
 
+// DecodeNumbers reverses AppendNumbers. It reports false if b is damaged, or has another magic or count.
 func DecodeNumbers(b []byte, magic string, count int) (numbers []uint64, ok bool) {
 	body, err := Unseal(b, magic)
 	if err != nil || len(body) != 8*count {
@@ -42,5 +47,3 @@ func DecodeNumbers(b []byte, magic string, count int) (numbers []uint64, ok bool
 	}
 	return numbers, true
 }
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)

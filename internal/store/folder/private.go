@@ -1,6 +1,6 @@
 //go:build unix
 
-package store
+package folder
 
 import (
 	"errors"
@@ -16,19 +16,19 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// privateFolder is a real runtime folder that is fit for marks: it is in memory,
-// apart from the store, and only this user can change it. It is held open, and
-// was judged by its descriptor, so nothing can be put in its place afterwards.
+// privateFolder is a real runtime folder that is fit for marks: it is in memory, on another file system than
+// the store, and only this user can change it. Those checks are made on its descriptor, which is then
+// held open, so no other folder can be put in its place afterwards.
 type privateFolder struct {
 	*os.File
 	stat unix.Stat_t
-	// held has each mark that has been opened, locked.
+	// held has, by name, each mark that has been opened. Those files stay open and locked until Close.
 	held map[string]*os.File
 }
 
-// openPrivate opens dir, or this user's folder inside it if all users share it, as
-// they do /dev/shm. With create it makes what is missing.
-func openPrivate(dir, storeDir string, create bool) (*privateFolder, error) {
+// OpenPrivate opens dir as the runtime folder of the store in storeDir, or fails with [ErrUnfit]. If all users share dir,
+// as they do /dev/shm, it opens this user's own folder inside it. With create, it makes the folders that are missing.
+func OpenPrivate(dir, storeDir string, create bool) (Runtime, error) {
 	dir = filepath.Clean(dir)
 	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) && create {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -42,19 +42,23 @@ func openPrivate(dir, storeDir string, create bool) (*privateFolder, error) {
 	var store unix.Stat_t
 	switch {
 	case !inMemory(folder.File):
-		err = errOnDisk
+		err = ErrOnDisk
 	case unix.Stat(storeDir, &store) == nil && store.Dev == folder.stat.Dev:
-		err = errTogether
+		err = ErrTogether
 	case folder.private():
 		return folder, nil
 	case folder.stat.Mode&unix.S_ISVTX != 0 && (folder.stat.Uid == 0 || ours(&folder.stat)):
 		// The sticky bit keeps the others from moving a folder of ours.
 		defer folder.Close()
-		return folder.inner(create)
+		inner, err := folder.inner(create)
+		if err != nil {
+			return nil, err
+		}
+		return inner, nil
 	case ours(&folder.stat):
-		err = errExposed
+		err = ErrExposed
 	default:
-		err = errNotOurs
+		err = ErrNotOurs
 	}
 	return nil, errors.Join(err, folder.Close())
 }
@@ -63,9 +67,9 @@ func openFolder(parent int, name, path string) (*privateFolder, error) {
 	fd, err := unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	switch {
 	case errors.Is(err, unix.ELOOP), errors.Is(err, unix.ENOTDIR):
-		return nil, errLink
+		return nil, ErrLink
 	case errors.Is(err, fs.ErrPermission):
-		return nil, errNotOurs
+		return nil, ErrNotOurs
 	case err != nil:
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
@@ -76,7 +80,8 @@ func openFolder(parent int, name, path string) (*privateFolder, error) {
 	return folder, nil
 }
 
-func sameFileSystem(a, b string) bool {
+// SameFileSystem reports whether two paths exist and are on one device.
+func SameFileSystem(a, b string) bool {
 	var first, second unix.Stat_t
 	return unix.Stat(a, &first) == nil && unix.Stat(b, &second) == nil && first.Dev == second.Dev
 }
@@ -85,8 +90,8 @@ func ours(stat *unix.Stat_t) bool { return int(stat.Uid) == os.Geteuid() }
 
 func (p *privateFolder) private() bool { return ours(&p.stat) && p.stat.Mode&0o022 == 0 }
 
-// inner opens this user's folder in a shared one. Anybody can take a name there
-// first, so it is afloat-UID or else afloat-UID.N, whichever is ours or is free.
+// inner opens this user's folder inside a shared one. Another user may have taken the name afloat-UID first,
+// so it uses the first of afloat-UID and afloat-UID.N that is ours, or else makes one that is free.
 func (p *privateFolder) inner(create bool) (*privateFolder, error) {
 	first := fmt.Sprintf("afloat-%d", os.Geteuid())
 	taken, err := p.Readdirnames(0)
@@ -113,11 +118,11 @@ func (p *privateFolder) inner(create bool) (*privateFolder, error) {
 	return nil, fs.ErrNotExist
 }
 
-// openIfPrivate returns nil for anything but a private folder.
+// openIfPrivate opens a subfolder. It returns nil, and no error, if that is absent or is not a folder that only this user can change.
 func (p *privateFolder) openIfPrivate(name string) (*privateFolder, error) {
 	folder, err := openFolder(int(p.Fd()), name, filepath.Join(p.Name(), name))
 	switch {
-	case errors.Is(err, errUnfit), errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, ErrUnfit), errors.Is(err, fs.ErrNotExist):
 		return nil, nil
 	case err == nil && !folder.private():
 		return nil, folder.Close()
@@ -125,9 +130,9 @@ func (p *privateFolder) openIfPrivate(name string) (*privateFolder, error) {
 	return folder, err
 }
 
-// open takes a link, or another user's file, for no file. It may date from when
-// the folder was not private. With create, it is replaced.
-func (p *privateFolder) open(name string, create bool) (disk.File, error) {
+// Open treats a link, or a file that another user owns or may write, as absent, since that may date from
+// when the folder was not private. With create, such a file is replaced.
+func (p *privateFolder) Open(name string, create bool) (disk.File, error) {
 	path, flags := filepath.Join(p.Name(), name), unix.O_RDWR|unix.O_NOFOLLOW|unix.O_CLOEXEC
 	var stat unix.Stat_t
 	err := unix.Fstatat(int(p.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW)
@@ -135,7 +140,7 @@ func (p *privateFolder) open(name string, create bool) (disk.File, error) {
 		if !create {
 			return nil, fs.ErrNotExist
 		}
-		if err := p.remove(name); err != nil {
+		if err := p.Remove(name); err != nil {
 			return nil, err
 		}
 	}
@@ -147,14 +152,14 @@ func (p *privateFolder) open(name string, create bool) (disk.File, error) {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
 	f := os.NewFile(uintptr(fd), path)
-	if strings.HasSuffix(name, markSuffix) {
+	if strings.HasSuffix(name, MarkSuffix) {
 		return p.holdMark(name, f)
 	}
 	return disk.FileOf(f), nil
 }
 
-// holdMark locks a mark, from its first opening until the folder is closed. A store and its copies share
-// one mark, and it must not vouch for two at once: each would be proven without what the other has promised.
+// holdMark locks a mark from its first opening until the folder is closed. A store and its copies share one mark,
+// which must not vouch for two of them at once: each would vote and count without knowing what the other has promised.
 func (p *privateFolder) holdMark(name string, f *os.File) (disk.File, error) {
 	held := p.held[name]
 	if held != nil && sameFile(held, f) {
@@ -164,7 +169,7 @@ func (p *privateFolder) holdMark(name string, f *os.File) (disk.File, error) {
 	}
 	switch err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
 	case errors.Is(err, unix.EWOULDBLOCK):
-		return nil, errors.Join(fmt.Errorf("%w: another process has a copy of this store open, and holds its mark; stop that one first", ErrLocked), f.Close())
+		return nil, errors.Join(fmt.Errorf("%w: another process has a copy of this store open, and holds its mark; stop that one first", disk.ErrLocked), f.Close())
 	case err != nil:
 		return nil, errors.Join(fmt.Errorf("lock the mark: %w", err), f.Close())
 	}
@@ -172,7 +177,7 @@ func (p *privateFolder) holdMark(name string, f *os.File) (disk.File, error) {
 	return heldMark{disk.FileOf(f)}, nil
 }
 
-func (p *privateFolder) lost(mark string) bool {
+func (p *privateFolder) Lost(mark string) bool {
 	held, err := p.held[mark].Stat()
 	if err != nil {
 		return false
@@ -181,7 +186,7 @@ func (p *privateFolder) lost(mark string) bool {
 	return errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(held, named)
 }
 
-// heldMark is closed with its folder.
+// heldMark is a locked mark. Closing it does nothing, since the lock must last until the folder is closed.
 type heldMark struct{ disk.File }
 
 func (heldMark) Close() error { return nil }
@@ -192,7 +197,7 @@ func sameFile(a, b *os.File) bool {
 	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
-// Close unlocks first: a child process that is just being started shares the descriptors.
+// Close unlocks the marks before it closes them. A child process that is just being started shares their descriptors, and would keep the locks.
 func (p *privateFolder) Close() (err error) {
 	for _, f := range p.held {
 		err = errors.Join(err, unix.Flock(int(f.Fd()), unix.LOCK_UN), f.Close())
@@ -201,7 +206,7 @@ func (p *privateFolder) Close() (err error) {
 	return errors.Join(err, p.File.Close())
 }
 
-func (p *privateFolder) remove(name string) error {
+func (p *privateFolder) Remove(name string) error {
 	if err := unix.Unlinkat(int(p.Fd()), name, 0); err != nil {
 		return &fs.PathError{Op: "remove", Path: filepath.Join(p.Name(), name), Err: err}
 	}

@@ -1,0 +1,56 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// LastingTime is how long a read must keep failing with EIO before that counts as damage.
+const LastingTime = time.Second
+
+// readTries is how often a read that fails with EIO is tried within LastingTime.
+const readTries = 64
+
+// ErrLasting marks an EIO that one read has returned at every try. That tells a lost sector from a disk that fails reads at random.
+var ErrLasting = errors.New("at every try")
+
+// RetryingFS is a view of the disk whose read-only files repeat each read that fails with EIO.
+type RetryingFS struct {
+	disk.FS
+	// Now is the store's clock. RealTime says that it is the real one, so that it is worth sleeping between tries.
+	Now      func() time.Duration
+	RealTime bool
+}
+
+func (p RetryingFS) Open(path string) (disk.File, error) {
+	f, err := p.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return retryingFile{f, p}, nil
+}
+
+type retryingFile struct {
+	disk.File
+	fs RetryingFS
+}
+
+// ReadAt tries readTries times, or until LastingTime has passed if the disk is slow to fail, but at least twice.
+func (f retryingFile) ReadAt(b []byte, offset int64) (int, error) {
+	now := f.fs.Now
+	for try, end := 1, now()+LastingTime; ; try++ {
+		n, err := f.File.ReadAt(b, offset)
+		if !errors.Is(err, syscall.EIO) {
+			return n, err
+		} else if try == readTries || try > 1 && now() >= end {
+			return n, fmt.Errorf("%w %w", err, ErrLasting)
+		}
+		if f.fs.RealTime {
+			time.Sleep(LastingTime / readTries)
+		}
+	}
+}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package store
-
-func lacksInodes(string) bool { return false }
