@@ -17,7 +17,7 @@ var (
 		Authority: record.Place{Backend: "pebble", Instance: 5, Parent: "/mnt", Created: true},
 		Mirror:    record.Place{Backend: "flat", Instance: 4, Created: true},
 		Dropping:  []record.Place{{Backend: "bolt", Instance: 6}},
-		Kept:      []record.Kept{{record.Place{Backend: "bolt", Instance: 2, Created: true}, backend.Unproven, 9, 3}},
+		Kept:      []record.Kept{{Place: record.Place{Backend: "bolt", Instance: 2, Created: true}, Limit: backend.Unproven, Sequence: 9, Boot: 3}},
 		Pending:   true, WayBack: true, Mismatch: "x", Checksum: "c", ProtocolFloor: 2, AppFloors: map[string]uint16{"kv": 2, "dir": 1},
 	}
 	sampleMark = record.Mark{Boot: 11, Sequence: 300, Generation: 7, Mirrored: 9}
