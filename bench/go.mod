@@ -6,7 +6,7 @@ replace github.com/afloat-raft/afloat => ../
 
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
-	github.com/afloat-raft/afloat v0.0.0
+	github.com/afloat-raft/afloat v0.1.0
 	github.com/hashicorp/raft v1.7.2
 	github.com/hashicorp/raft-wal v0.4.0
 	github.com/lni/dragonboat/v4 v4.0.0-20221229082114-168790480b9e

@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of Afloat that this source is. The Makefile reads it from this line.
-const Version = "0.1.0-dev"
+const Version = "0.1.0"
 
 // stamp is the output of `git describe --always --dirty`, set with the linker's -X flag.
 // It is used where Go records no commit, as in a linked git worktree.

@@ -3,7 +3,7 @@ module github.com/afloat-raft/afloat/test/interop
 go 1.26.0
 
 require (
-	github.com/afloat-raft/afloat v0.0.0
+	github.com/afloat-raft/afloat v0.1.0
 	go.etcd.io/raft/v3 v3.7.0
 )
 

@@ -5,7 +5,7 @@ go 1.26.0
 replace github.com/afloat-raft/afloat => ../..
 
 require (
-	github.com/afloat-raft/afloat v0.0.0-00010101000000-000000000000
+	github.com/afloat-raft/afloat v0.1.0
 	github.com/hanwen/go-fuse/v2 v2.9.0
 )
 

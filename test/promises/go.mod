@@ -17,7 +17,7 @@ require (
 
 require (
 	filippo.io/age v1.4.0
-	github.com/afloat-raft/afloat v0.0.0
+	github.com/afloat-raft/afloat v0.1.0
 	github.com/klauspost/compress v1.20.5
 )
 
