@@ -40,15 +40,7 @@ fetch() (
 	user examples/counter "$module"
 	user examples/payments "$module/kit"
 	timeout 60 ./examples-counter
-	# The adapter's example imports a package that is internal to the adapter's module, so a smaller program stands in for it.
-	mkdir -p "$work/clone/adapter"
-	cat >"$work/clone/adapter/main.go" <<-END
-		package main
-		import ("$module/hashicorp"; "$module/hashicorp/oldstore")
-		func main() { _, _ = hashicorp.NewRaft, oldstore.Bolt }
-	END
-	user adapter "$module/hashicorp"
-	rm -r "$work/clone/adapter"
+	user hashicorp/example "$module/hashicorp"
 )
 
 modules() {
