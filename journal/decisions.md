@@ -215,3 +215,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [The kit's values and ids lie in sorted runs](design/kit-runs.md), and [the checks that changed with that](testing/changed-checks-kit-runs.md).
 - [Reading all keys at a cut, and migrating them](design/kit-cuts-and-migrations.md); [seeing a service, idle consumers, callers' certificates and traces](design/kit-monitoring-and-callers.md).
 - [The race detector crashes on the fake clock](testing/the-detector-and-the-fake-clock.md): a bug of Go 1.26, which refused a delivery.
+- [What is public in 0.1.0](design/public-api.md), and [the checks that changed for the release](testing/changed-checks-release.md).

@@ -6,7 +6,7 @@ Dragonboat here is v4 of **December 2022**, the newest that builds; a later one 
 
 One `make bench` on 2027-01-04, which took 45 min 1 s: three alternating rounds of 20 s loads, on a 32-core Xeon virtual machine with one disk that ran nothing else but
 one brief build. The comparison ran at 5a3c729, and the main job after it at 471c1da, which differs only in package `fleet` and the main job's harness. [The method](../../bench/README.md).
-Figures are medians, with the range of all runs. No run gave a wrong answer. The raw lines (`docs/results/peers/lines.txt` in commit ba9a1e0c), [every run](peers/table.md), summary.json (`docs/results/peers/summary.json` in commit ba9a1e0c),
+Figures are medians, with the range of all runs. No run gave a wrong answer. The raw lines (`docs/results/peers/lines.txt` in commit ba9a1e0c), every run (`journal/results/peers/table.md` in commit f61102df7), summary.json (`docs/results/peers/summary.json` in commit ba9a1e0c),
 and the main job's lines (`docs/results/peers/main-job.txt` in commit ba9a1e0c), whose 24 targets were all met in this run ([more runs, some with misses](main-job.md)).
 
 ## Corrections

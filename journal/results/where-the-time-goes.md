@@ -8,7 +8,8 @@ The main job on rented virtual machines of one core each. Their traffic goes thr
 **600 hosts with 4,000 groups, 3.0 TB stored and 150,000 writes a second rolled from the real v1 of 4e5f285d to 8ebf8610b, with six more hosts dead. Then a rack lost power, a zone went back and forward, and all lost power.
 Of 471 million answers none was wrong, and no key that was read back was missing. The run did not pass: 39 writes timed out outside the blackout, groups paused for over 2 s, and the commit had not finished when the budget ended.**
 
-It ran once, for 789 core-hours. [The record](../../docs/results/fleet-600.json), [the plot](../../docs/results/fleet.svg) and [all tables](600-hosts-tables.md) are made from the raw reports, by the `report.py` of b3baaf994, which only searches faster. [What was changed by hand](#how-the-run-went) is below.
+It ran once, for 789 core-hours. [The record](../../docs/results/fleet-600.json), [the plot](../../docs/results/fleet.svg) and all tables (`journal/results/600-hosts-tables.md` in commit f61102df7) are made from the raw reports, by the `report.py` of b3baaf994, which only searches faster. [What was changed by hand](#how-the-run-went) is below.
+Those tables are as `report.py` printed them, and this page explains them. The commit did not finish, so its row is only the time spent. The 38 generators are 19, started twice.
 
 The limit is counted from what the median machine did with nothing else to do: it read 2,068 MB/s, wrote 1,452, hashed 1,527 and sent 102. V is a host's 2.75 GB of values.
 **The limit gives the whole core to the phase.** Under this load the floor leaves 40% of it idle, so no program could come nearer than about 2.5 times.

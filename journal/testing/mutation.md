@@ -26,7 +26,7 @@ Seed 1. Before, the core was measured at c898f3d and the rest at 99f98c7. After 
 | all | 540 | 369, 68% | 392 of 525, 75% | 29 | 100 | 37 | 5 |
 
 *Wrong answer* includes lost data, and a lost guard behind which only one other stands. *Slow* costs speed, memory, liveness or
-the wording of an error. *Malformed* needs input that no correct host produces. [The list](mutation-survivors.txt) has each. The classes
+the wording of an error. *Malformed* needs input that no correct host produces. The list (`journal/testing/mutation-survivors.txt` in commit f61102df7) has each, with line numbers of the commits that this page names. The classes
 are one reader's judgement, not proofs. A rewrite removed 15 of the mutations between the two runs.
 
 **So one random change in nineteen could give a wrong answer and passed these checks.** At that rate more lay outside
