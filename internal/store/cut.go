@@ -6,6 +6,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
 // cut is the end of a mirror's log that a stale take-up is about to drop, from the index first on.
@@ -30,7 +31,7 @@ func (s *Store) setCutsAside(cuts []cut) error {
 		return err
 	}
 	// The file stays until an operator deletes it, so it may take no more of the reserve than entries may.
-	if room := free + max(0, s.reserve.left(appendAllowance)); int64(size) > room {
+	if room := free + max(0, s.reserve.Left(folder.AppendAllowance)); int64(size) > room {
 		if err := s.authorityHolds(cuts); err != nil {
 			return fmt.Errorf("%w: free %d bytes on its disk, and run this again. The authority cannot be shown to have them: %v", ErrNoSpace, int64(size)-room, err)
 		}
@@ -60,8 +61,8 @@ func (s *Store) writeCuts(w io.Writer, cuts []cut) error {
 // authorityHolds reads the authority from the device. It returns nil if that is no old copy, and all
 // that it has of the groups that are cut is sound. The mirror then has nothing which was saved and is not there.
 func (s *Store) authorityHolds(cuts []cut) error {
-	p := s.current().authority
-	if err := disk.EvictAll(s.fs, p.dir(s.options.Dir)); err != nil {
+	p := s.current().Authority
+	if err := disk.EvictAll(s.fs, p.Dir(s.options.Dir)); err != nil {
 		return err
 	}
 	authority, _, err := s.openInstance(p, readOnly)
@@ -69,7 +70,7 @@ func (s *Store) authorityHolds(cuts []cut) error {
 		return err
 	}
 	defer authority.Close()
-	if authority.Sequence() < s.current().sequence || authority.Sequence()+1 < s.follower.Sequence() {
+	if authority.Sequence() < s.current().Sequence || authority.Sequence()+1 < s.follower.Sequence() {
 		return fmt.Errorf("it is an old copy, at the sync number %d", authority.Sequence())
 	}
 	a := audit{authority: authority, result: new(Verification), checksum: newChecksummer()}

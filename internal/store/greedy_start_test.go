@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A rival disk has another program take what the reserve gives up, before the store can use it, so many times.
@@ -17,7 +19,7 @@ type rival struct {
 
 func (f rival) Edit(path string) (disk.File, error) {
 	file, err := f.FS.Edit(path)
-	if err != nil || filepath.Base(path) != reserveName {
+	if err != nil || filepath.Base(path) != record.ReserveName {
 		return file, err
 	}
 	return contested{file, f}, nil
@@ -96,7 +98,7 @@ func TestRoomThatASnapshotLosesToAnotherProgramDoesNotComeOutOfTheEntriesShare(t
 	r.open()
 	r.write(r.create(1, 100, 5000))
 	r.drain()
-	for r.fill(); r.reserve.release(bulkAllowance, 1); {
+	for r.fill(); r.reserve.Release(folder.BulkAllowance, 1); {
 		r.fill()
 	}
 	if r.watchSpace(); !r.Space().Full || r.Space().Exhausted {

@@ -26,9 +26,9 @@ func TestAFileThatFindsNoInodeDoesNotUseUpTheReserve(t *testing.T) {
 	for n := range 200 {
 		_ = os.WriteFile(fmt.Sprint(volume, "/", n), nil, 0o600)
 	}
-	held := r.reserve.heldBytes.Load()
+	held := r.reserve.HeldBytes()
 	r.wantErr(r.SaveNote("new", nil), syscall.ENOSPC)
-	if left := r.reserve.heldBytes.Load(); held == 0 || left != held {
+	if left := r.reserve.HeldBytes(); held == 0 || left != held {
 		t.Fatalf("the reserve had %d bytes, and has %d", held, left)
 	}
 }
@@ -41,7 +41,7 @@ func TestAStoreThatIsUpgradedWithNoFreeInodeSavesItsFirstBatch(t *testing.T) {
 	r.write(r.create(1, 1, 10))
 	r.workFor(spaceInterval)
 	r.stopCleanly()
-	r.must(r.disk.Remove(r.current().authority.dir("/data") + "/SYNCED"))
+	r.must(r.disk.Remove(r.current().Authority.Dir("/data") + "/SYNCED"))
 	r.takeInodes()
 	r.open()
 	r.takeInodes()

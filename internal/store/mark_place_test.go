@@ -13,6 +13,8 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // memoryDir returns a private folder on tmpfs.
@@ -30,13 +32,13 @@ func memoryDir(t *testing.T) string {
 func realRig(t *testing.T) *rig {
 	t.Helper()
 	dir, runtime := t.TempDir(), memoryDir(t)
-	folder, err := openPrivate(runtime, dir, false)
-	if errors.Is(err, errTogether) {
+	private, err := folder.OpenPrivate(runtime, dir, false)
+	if errors.Is(err, folder.ErrTogether) {
 		t.Skip("TMPDIR is on the same file system as /dev/shm")
 	}
 	r := newRig(t, 1)
 	r.must(err)
-	r.must(folder.Close())
+	r.must(private.Close())
 	r.options.FS, r.options.RuntimeFS = nil, nil
 	r.options.Dir, r.options.RuntimeDir = filepath.Join(dir, "store"), runtime
 	return r
@@ -72,7 +74,7 @@ func TestAMarkOnTheStoresOwnDiskVouchesForNothing(t *testing.T) {
 // A volume moves to another machine and back, or a host is run without its --runtime-dir.
 // Stale cannot be vouched for, so on a majority of hosts this would end their groups.
 func TestADiskThatIsNewerThanItsMarkIsNotStale(t *testing.T) {
-	for _, starts := range []int{1, 3 * maxLeftMarks} {
+	for _, starts := range []int{1, 3 * record.MaxLeftMarks} {
 		r := newRig(t, 1)
 		r.open()
 		r.write(r.create(1, 1, 10))
@@ -146,13 +148,13 @@ func TestOnlyAPrivateFolderInMemoryHoldsAMark(t *testing.T) {
 		{name: "where another user has taken our name", needRoot: true, prepare: func(r *rig) {
 			r.must(errors.Join(os.Mkdir(shared(r), 0o700), os.Chown(shared(r), stranger, stranger)))
 		}},
-		{name: "another user's", needRoot: true, unfit: errNotOurs, prepare: func(r *rig) { r.must(os.Chown(r.options.RuntimeDir, stranger, stranger)) }},
-		{name: "one that all may change", unfit: errExposed, prepare: func(r *rig) { r.must(os.Chmod(r.options.RuntimeDir, 0o777)) }},
-		{name: "a link", unfit: errLink, prepare: func(r *rig) {
+		{name: "another user's", needRoot: true, unfit: folder.ErrNotOurs, prepare: func(r *rig) { r.must(os.Chown(r.options.RuntimeDir, stranger, stranger)) }},
+		{name: "one that all may change", unfit: folder.ErrExposed, prepare: func(r *rig) { r.must(os.Chmod(r.options.RuntimeDir, 0o777)) }},
+		{name: "a link", unfit: folder.ErrLink, prepare: func(r *rig) {
 			r.must(os.Symlink(r.options.RuntimeDir, r.options.RuntimeDir+"/link"))
 			r.options.RuntimeDir += "/link/"
 		}},
-		{name: "a disk", unfit: errOnDisk, prepare: func(r *rig) { r.options.RuntimeDir = "/" }},
+		{name: "a disk", unfit: folder.ErrOnDisk, prepare: func(r *rig) { r.options.RuntimeDir = "/" }},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			if tc.needRoot && os.Geteuid() != 0 {
@@ -223,16 +225,16 @@ func TestAMarkServesOneCopyOfAStoreAtATime(t *testing.T) {
 }
 
 func TestADiskThatHasOftenRunWithoutItsMarkExcusesOnlyAnOlderMark(t *testing.T) {
-	r := &record{}
-	for n := range uint64(2 * maxLeftMarks) {
-		r.boot, r.generation = n+1, n+1
-		r.leaveMark(n + 1)
+	r := &record.Record{}
+	for n := range uint64(2 * record.MaxLeftMarks) {
+		r.Boot, r.Generation = n+1, n+1
+		r.LeaveMark(n + 1)
 	}
-	const last, oldest = 2 * maxLeftMarks, maxLeftMarks + 1
-	for found, want := range map[mark]verdict{
-		{boot: 1, sequence: oldest, generation: oldest - 1}:      unmarked,
-		{boot: 99, sequence: oldest, generation: oldest}:         behind,
-		{boot: 99, sequence: oldest + 1, generation: oldest - 1}: behind,
+	const last, oldest = 2 * record.MaxLeftMarks, record.MaxLeftMarks + 1
+	for found, want := range map[record.Mark]verdict{
+		{Boot: 1, Sequence: oldest, Generation: oldest - 1}:      unmarked,
+		{Boot: 99, Sequence: oldest, Generation: oldest}:         behind,
+		{Boot: 99, Sequence: oldest + 1, Generation: oldest - 1}: behind,
 	} {
 		if got := judge(&found, r, last); got != want {
 			t.Errorf("the mark %+v gives the verdict %d, want %d", found, got, want)

@@ -120,7 +120,7 @@ func (m *mirror) startOver(requested bool) {
 // enter begins a phase, with the groups that have need of it. Before verifying, the mirror must be synced.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
-	m.synced.ahead.Store(nil)
+	m.synced.Ahead.Store(nil)
 	if p == resting {
 		return
 	}
@@ -205,7 +205,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 	}
 	// The last rounds before a switch read only what was just written. To slow
 	// them would let more be written meanwhile, and save the disk nothing.
-	if unpaid := m.synced.ahead.Load().unpaid(m.spent); unpaid > 0 && !m.approach.close {
+	if unpaid := m.synced.Ahead.Load().Unpaid(m.spent); unpaid > 0 && !m.approach.close {
 		m.s.budget.Spend(unpaid)
 	}
 	return did, spoiling(err)
@@ -359,7 +359,7 @@ func (m *mirror) leaveMemory() error {
 	if m.cached && err == nil {
 		err = m.evict()
 	}
-	return cmp.Or(err, m.synced.evict())
+	return cmp.Or(err, m.synced.Evict())
 }
 
 // readsShared reports whether a snapshot that both backends name is to be read. It is equal to itself, but
@@ -368,7 +368,7 @@ func (m *mirror) readsShared() bool { return m.requested || m.approach.pending }
 
 // evict empties the page cache of the mirror. Files that it shares stay, unless they are to be read.
 func (m *mirror) evict() error {
-	dir := m.place.dir(m.s.options.Dir)
+	dir := m.place.Dir(m.s.options.Dir)
 	if m.cached = false; m.readsShared() {
 		return disk.EvictAll(m.s.fs, dir)
 	}
@@ -406,7 +406,7 @@ func (m *mirror) endPass(pending bool) (bool, error) {
 		m.full, m.requested, m.backoff = false, false, 0
 		m.tally.passes++
 		m.measureAt = 0 // judgeSpace counts on its size
-		m.s.log.Info("the mirror is verified", "backend", m.place.backend)
+		m.s.log.Info("the mirror is verified", "backend", m.place.Backend)
 	}
 	m.verifyAt = m.s.options.Now() + verifyInterval
 	m.enter(resting)

@@ -10,6 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/folder"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // A machine that is put back together with its memory has a mark that matches its disk. Two files beside the mark give it away,
@@ -36,13 +38,13 @@ func (s *Store) companionName(suffix string) string {
 }
 
 func companionName(host backend.HostID, store uint64, suffix string) string {
-	return strings.TrimSuffix(markName(host, store), markSuffix) + suffix
+	return strings.TrimSuffix(markName(host, store), folder.MarkSuffix) + suffix
 }
 
 // writeCompanion overwrites the file in place. Its checksum exposes a write that a kill has torn.
 func (s *Store) writeCompanion(c *companion) error {
 	if c.file == nil {
-		file, err := s.runtime.open(s.companionName(c.suffix), true)
+		file, err := s.runtime.Open(s.companionName(c.suffix), true)
 		if err != nil {
 			return err
 		}
@@ -75,7 +77,7 @@ func (s *Store) renewCompanions() {
 }
 
 func (s *Store) removeCompanion(suffix string) error {
-	if err := s.runtime.remove(s.companionName(suffix)); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.runtime.Remove(s.companionName(suffix)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -85,9 +87,9 @@ func (s *Store) removeCompanion(suffix string) error {
 func (s *Store) LoadTallies() []byte {
 	s.mark.mu.Lock()
 	defer s.mark.mu.Unlock()
-	b, _ := readRuntimeFile(s.runtime, s.companionName(talliesSuffix)) // without them, the transport begins a new lineage
+	b, _ := folder.ReadFile(s.runtime, s.companionName(talliesSuffix)) // without them, the transport begins a new lineage
 	in := field.NewReader(b)
-	content, _ := unseal(in.Bytes(), talliesMagic)
+	content, _ := record.Unseal(in.Bytes(), talliesMagic)
 	return content
 }
 
@@ -101,7 +103,7 @@ func (s *Store) SaveTallies(content []byte) error {
 	} else if f.voided || f.closed {
 		return ErrClosed
 	}
-	f.sealed = seal(append(append(f.sealed[:0], talliesMagic...), content...))
+	f.sealed = record.Seal(append(append(f.sealed[:0], talliesMagic...), content...))
 	f.tallies.content = field.AppendBytes(f.tallies.content[:0], f.sealed)
 	return s.writeCompanion(&f.tallies)
 }
@@ -137,11 +139,11 @@ func (s *Store) checkGeneration() error {
 		return nil
 	}
 	s.vmGeneration = s.options.VMGeneration()
-	b, err := readRuntimeFile(s.runtime, s.companionName(vmSuffix))
+	b, err := folder.ReadFile(s.runtime, s.companionName(vmSuffix))
 	if err != nil {
 		return fmt.Errorf("read the machine's last generation: %w", err)
 	}
-	if last, ok := decodeNumbers(b, vmMagic, 1); ok && last[0] != s.vmGeneration {
+	if last, ok := record.DecodeNumbers(b, vmMagic, 1); ok && last[0] != s.vmGeneration {
 		s.disowned = true
 	}
 	return nil
@@ -161,7 +163,7 @@ func (s *Store) keepCompanions() error {
 	if s.runtime == nil || s.options.VMGeneration == nil {
 		return nil
 	}
-	s.mark.vm.content = appendNumbers(nil, vmMagic, s.vmGeneration)
+	s.mark.vm.content = record.AppendNumbers(nil, vmMagic, s.vmGeneration)
 	if err := s.writeCompanion(&s.mark.vm); err != nil {
 		return fmt.Errorf("write the machine's generation: %w; the runtime folder must be writable", err)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
 // inGeneration kills the store, and has the hypervisor report a generation to its next start.
@@ -50,7 +51,7 @@ func TestTalliesLastUntilARebootOrARestore(t *testing.T) {
 		// An earlier build replaces a void mark, and does not know the tallies.
 		"a void mark that is gone": {"", func(r *rig) {
 			r.disown()
-			r.must(r.runtime.Remove("/run/" + markName(1, r.current().id)))
+			r.must(r.runtime.Remove("/run/" + markName(1, r.current().ID)))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -120,7 +121,7 @@ func TestAStartWithoutItsMarkDoesNotTakeOverTheTallies(t *testing.T) {
 
 func wantNoTalliesWithoutTheMark(t *testing.T, r *rig) {
 	r.must(r.SaveTallies([]byte("counts")))
-	mark := r.companionName(markSuffix)
+	mark := r.companionName(folder.MarkSuffix)
 	r.crash(false)
 	r.must(r.options.RuntimeFS.Remove(r.options.RuntimeDir + "/" + mark))
 	if r.open(); len(r.LoadTallies()) > 0 {

@@ -1,0 +1,45 @@
+package record
+
+import "cmp"
+
+// MaxLeftMarks bounds [Record.LeftMarks].
+const MaxLeftMarks = 16
+
+// Mark is a watermark: it says how far the disk had got when the store last acknowledged anything. The store keeps it in
+// a memory-backed file, which outlives the process but is not restored with the disk, and so shows whether the disk is an older copy.
+type Mark struct {
+	// Boot names the start that wrote the mark. Sequence is the authority's sync number, and Generation is that of STORE.
+	// Both counters are needed, since either the backend or STORE could be restored without the other.
+	Boot, Sequence, Generation uint64
+	// Mirrored, unless 0, is the [Record.Pair] of an authority and a mirror that have both been given every batch up to Sequence.
+	Mirrored uint64
+}
+
+// Covers reports whether a disk that got as far as m holds all that was acknowledged under other.
+func (m Mark) Covers(other Mark) bool {
+	return m.Boot == other.Boot && m.Sequence >= other.Sequence && m.Generation >= other.Generation
+}
+
+// Compare orders the marks of one store by age.
+func (m Mark) Compare(other Mark) int {
+	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Sequence, other.Sequence))
+}
+
+// LastMarks returns the highest marks that the disk's last run can have left, given the authority's sync number.
+//
+// A start writes STORE before the mark, so the mark may still name the prior boot. An older copy of the disk cannot
+// pass that way: it names only boots that came before the copy was made, and the mark never returns to one of those.
+func (r *Record) LastMarks(sequence uint64) (marks []Mark) {
+	for _, boot := range []uint64{r.PriorBoot, r.Boot} {
+		if boot != 0 {
+			marks = append(marks, Mark{Boot: boot, Sequence: sequence, Generation: r.Generation})
+		}
+	}
+	return marks
+}
+
+// LeaveMark notes that a start has not found the last run's mark, which may yet turn up.
+func (r *Record) LeaveMark(sequence uint64) {
+	r.LeftMarks = append(r.LeftMarks, r.LastMarks(sequence)...)
+	r.LeftMarks = r.LeftMarks[max(len(r.LeftMarks)-MaxLeftMarks, 0):]
+}
