@@ -15,7 +15,7 @@ import (
 )
 
 // A host logs each order that it is given, when it has answered it. An order is any request to a route that is for operators alone, and
-// any whose body is [audited]. A request that is denied is logged whatever its route. docs/operating/security.md describes the lines.
+// any whose body is [audited]. A request that is denied is logged whatever its route. docs/internals/connections-and-audit.md has the rules.
 
 const (
 	// auditQuietTime is the longest that a line keeps its repeats out of the log.

@@ -13,7 +13,7 @@ import (
 // This file decides, from one checksum of each replica, which of them have the right value. It asks no host anything.
 //
 // The reference is the value that at least two replicas of the old build have, if they are most of that build's. Failing that, it is the value of a
-// majority of the voters, as long as that majority does not go against the old build. One replica alone is never a reference. See docs/operating/comparing.md.
+// majority of the voters, as long as that majority does not go against the old build. One replica alone is never a reference. See docs/internals/comparing.md.
 //
 // The build that a host runs does not say which build has computed its state. So no replica that may have the last of the old build's states is
 // set aside, unless the reference has a replica that is known to have one too. lineage.go is how a host knows that.

@@ -15,7 +15,7 @@ import (
 
 // A disk that is filling costs, in this order: kept log, the mirror, and new writes.
 // This file measures the disk, drops the mirror and makes it again. The replicas give up
-// the other two, by what [Store.Space] tells them. docs/operating/disks.md has the thresholds.
+// the other two, by what [Store.Space] tells them. docs/internals/damage.md has the thresholds.
 
 const (
 	// spaceInterval is how often a backend is asked for its size, and failed upkeep tried again.

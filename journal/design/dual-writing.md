@@ -4,7 +4,7 @@
 the one case that the way back exists for. And the week of dual-writing had the worst p99, because verification reread five seconds of entries in one pass.
 
 **What was built.** A mirror that has caught up is attached. The writer hands each batch to it on another goroutine while the authority syncs, waits for both, and writes
-the mark. The mark names the pair of instances that have the batch. [docs/storage.md](../../docs/operating/disks.md#why-it-is-safe) has the rest, and [the results](../results/migration.md) the figures.
+the mark. The mark names the pair of instances that have the batch. [docs/storage.md](../../docs/concepts/upgrades.md#switching-the-backend) has the rest, and [the results](../results/migration.md) the figures.
 
 ## Choices
 None of the alternatives below was built. They were rejected on the arguments given, so they have no figures.

@@ -52,7 +52,7 @@ What remains is a snapshot that depends on a replica's history in a stable way, 
 - One run had a p99 of 171 ms and a longest pause of 190 ms while hashing. That fits the 200 ms for which a marker waits for a snapshot to be given up, which on a leader holds up answers; it was not traced.
   A leader now lets its own snapshot end before it appends a marker.
 
-On a quiet machine ([the figures](../../docs/operating/comparing.md#what-it-costs)), a rollout of five hosts with 300 MB took 5 s longer at the median, though the ranges overlap. Hashing accounts for about 2 s of that. The rest was not traced:
+On a quiet machine ([the figures](../../docs/results/README.md#comparing-replicas)), a rollout of five hosts with 300 MB took 5 s longer at the median, though the ranges overlap. Hashing accounts for about 2 s of that. The rest was not traced:
 it may be noise, the canary's 2 s, or waits for the next wave's snapshots. At 0.12 s for 100 MB, 5 GB would add about 6 s to each of six waves; that was not run.
 The p99 doubles while all five replicas hash at once, and nothing paces a single hash beyond the yield of all background work. Slowing it would trade the rollout's length for its p99, and was not tried.
 

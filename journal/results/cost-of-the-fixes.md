@@ -18,7 +18,7 @@ redis-benchmark -p 7001 -t set -r 100000 FLAGS
 | A door, `-n 2000 -c 1`: p50, ms | 1.10 (1.05 to 1.13) | 1.44 (1.42 to 1.53) | 3 |
 | The same with `-k 0`, a connection for each write | 1.23 (1.22 to 1.32) | 2.14 (1.97 to 2.23) | 3 |
 
-So one group's peak is a seventh lower, and a write's median time is 1.3 to 1.8 times as long. The likely main cause is [each batch's second sync](../../docs/operating/disks.md#what-it-costs).
+So one group's peak is a seventh lower, and a write's median time is 1.3 to 1.8 times as long. The likely main cause is [each batch's second sync](../../docs/results/README.md#a-migration).
 Doors claim a pipeline of go-redis before they run it. On four shared cores, that cost 32 callers about 35% of their small writes, and 55% for one key through two doors.
 
 ## Operators' commands

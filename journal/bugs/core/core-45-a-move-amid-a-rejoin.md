@@ -8,7 +8,7 @@ This is the cost that [storage-1](../storage/storage-1-originals-beneath-volumes
 It is not enough that the replica is proven when it is copied. One run in some 5,000 showed that. A replica had been vouched for, and had taken a record that it had only heard of as its proof.
 It was moved, and vouched for again before any candidate had spoken, which took the proof back to what its own log had. After a reboot it was taken for an original. That group needed one more voter to be vouched for.
 
-**Fix.** None, and none was tried. To let a vouching undo a move would give the seat to an original beneath a volume, which loses writes. [The limits](../../../docs/operating/disks.md#limits) now say to let the groups be healthy between a vouching and a move.
+**Fix.** None, and none was tried. To let a vouching undo a move would give the seat to an original beneath a volume, which loses writes. [The limits](../../../docs/internals/damage.md#limits) now say to let the groups be healthy between a vouching and a move.
 
 **Test.** `TestGroupsHealAfterMovesAmidRejoins` is expected to fail. `TestMovesAmidRejoinsLoseNoWrite` makes the same moves, and demands all but healing.
 

@@ -13,7 +13,7 @@ The supervisor starts the release that a host has asked for, however the host th
 
 **Cost.** The peers of a host that has crashed twice may be restarted with none to spare, as for a dead host. Speed was not measured.
 
-**What is left.** A host must be up for long enough to take its orders, and a supervisor of ea7e7c7 still revives the former release. Such a host is passed over, and goes back [by hand](../../../docs/operating/disks.md#going-back-without-the-new-release).
+**What is left.** A host must be up for long enough to take its orders, and a supervisor of ea7e7c7 still revives the former release. Such a host is passed over, and goes back [by hand](../../../docs/operating/disks.md#offline-rollback).
 `TestAnEarlierSupervisorStartsTheReleaseThatAHostAskedForBeforeItCrashed` shows that, and is expected to fail. A host could note its request, and repeat it when it is revived. That was not built: the old release would not delete the note,
 which would then undo the next rollout's restart. To restart the supervisor on this build mends it.
 Status keeps no history, so it may call the way back open in a moment in which such a host is up.

@@ -22,7 +22,7 @@ a quarter. So it copied 4 MB/s, as much as was logged, and never came to verify.
 **Cost.** The host's replicas lag during a sprint, and have taken up to 30 s to catch up under that load. Their groups have a spare less meanwhile, and a rollout may halt for that. Requests that wait for those replicas may be refused.
 A group that needs the host is slowed: with two voters and a forced sprint, the slowest pipeline took 2.3 s, and none failed. In the run back without compaction, five pipelines were cut short with `not run`; that was not traced.
 
-**Left.** Credit cannot slow a group that has no other voter, or thousands of groups that each send one entry at a time. Nor is one sprint enough for a large state on a full host. Then lessen the load, or [go back offline](../../../docs/operating/disks.md#going-back-without-the-new-release).
+**Left.** Credit cannot slow a group that has no other voter, or thousands of groups that each send one entry at a time. Nor is one sprint enough for a large state on a full host. Then lessen the load, or [go back offline](../../../docs/operating/disks.md#offline-rollback).
 
 **Attack.** Someone else found that a host sprinted under next to no load, since what is left is an estimate, which grows as the mirror comes to longer entries. Its replicas then lagged for nothing.
 A sprint now also needs writes of a sixteenth of the mirror's work (`TestASwitchThatTheWritesDoNotHoldUpLeavesTheCreditAlone`, which failed before).

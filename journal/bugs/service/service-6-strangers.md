@@ -4,7 +4,7 @@
 
 **The cause.** Those two ports counted strangers with everyone else, turned away the newest, and had limits that ignored the process's.
 
-**The fix.** All three ports share the package `lobby`. [SECURITY.md](../../../docs/operating/security.md#strangers) has its rules. It is public because `kv` and `fleet` use only the public API.
+**The fix.** All three ports share the package `lobby`. [SECURITY.md](../../../docs/internals/connections-and-audit.md#unauthenticated-connections) has its rules. It is public because `kv` and `fleet` use only the public API.
 
 - To close the oldest stranger at once would have a crowd of true clients push one another out. To give each a time of grace would let strangers keep the kernel's queue full. So a full lobby waits for a place,
   but only as long as admissions have paid for: 5 ms each, and 1 s at most.

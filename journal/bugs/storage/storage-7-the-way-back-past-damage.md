@@ -13,7 +13,7 @@
 **A mirror that was detached, and then lost its power,** was not believed until a pass had compared it again (`TestAHostGoesBackPastADamagedEntryThatItsMirrorHasNotVerified` was refused). But each of its batches was read back before the next,
 and the witness leaves a note of the last. If the mirror matches that, it stands in for a damaged entry. `TestAnEntryThatWasNeverReadBackDoesNotStandInForADamagedOne` fails without the note.
 
-**What is left.** An entry that the mirror lacks, or that it was found with in the midst of catching up, cannot be vouched for. If that very entry is damaged in the authority, only `--allow-stale` or a peer helps ([the test](../../../docs/reference/known-issues.md#the-way-back-and-the-switch)).
+**What is left.** An entry that the mirror lacks, or that it was found with in the midst of catching up, cannot be vouched for. If that very entry is damaged in the authority, only `--allow-stale` or a peer helps ([the test](../../../docs/reference/known-issues.md#rollouts-and-rollbacks)).
 To make only that replica stale was built and run: the rollback cut its log before the damage, and went on. That test passed, but the sound, acknowledged entry behind the damage was then in neither backend, with no undo, and three other tests failed.
 To keep the authority for an undo does not help, since ea7e7c7 makes every replica stale after any such take-up. So it was not kept.
 

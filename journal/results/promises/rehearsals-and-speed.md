@@ -17,7 +17,7 @@ The stages were chosen by what had changed, so this is no whole run. Each ran on
 
 `earlier-v1` and `earlier-v2` roll real hosts of 4e5f285d forward, back and forward again under faults, and commit.
 
-**Two runs of others did break promises.** `earlier-dead-hosts` with 50 hosts [broke 9](../dead-hosts-and-anchors.md), a limit of time. At 3ea7d86e with seed 2, `payments` emptied a host while a split founded a group on it. That group waited for `host accept`, so the fleet did not heal by itself (24 and 76). No answer was wrong. It is [a known issue](../../../docs/reference/known-issues.md#traced-without-an-expected-failure).
+**Two runs of others did break promises.** `earlier-dead-hosts` with 50 hosts [broke 9](../dead-hosts-and-anchors.md), a limit of time. At 3ea7d86e with seed 2, `payments` emptied a host while a split founded a group on it. That group waited for `host accept`, so the fleet did not heal by itself (24 and 76). No answer was wrong. It is [a known issue](../../../docs/reference/known-issues.md).
 
 ## After the last fix
 

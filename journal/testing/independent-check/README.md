@@ -43,7 +43,7 @@ documents alone. They speak the Redis protocol themselves, and import nothing of
 
 - **Run 6** was the first with `afloat init`, cells, shared snapshots and [the newer faults](#the-stages-of-runs-6-to-8), by another person who had written none of Afloat. It found two bugs, and neither cost data.
   - *The directory stopped for good.* Eight hosts were restarted without their volumes within half a second. The directory is so small that each empty host rejoined it before the next went,
-    so it came to live on the disks beneath, and with the volumes back four of its five replicas were stale. The other groups served. [Storage](../../../docs/operating/disks.md#limits) named that limit, but nobody had thought that
+    so it came to live on the disks beneath, and with the volumes back four of its five replicas were stale. The other groups served. [Storage](../../../docs/internals/damage.md#limits) named that limit, but nobody had thought that
     one mass restart could reach it, and `status` gave no remedy. After six minutes two volumes were taken away and returned by hand, which healed it, and the run went on. Since 42b15ec such a host waits before it is refilled.
   - *One lone `SET` got `ERR`* from a stopping host, where `CLUSTERDOWN` was due. A read that ended with no input made the connection count as pipelining. The history keeps only an error's first word,
     so that cause is inferred; a test shows the bug. The person who ran the check wrote the fix, 131a6ca.
