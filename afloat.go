@@ -1,27 +1,42 @@
-// Package afloat is a multi-group Raft library that can be rebuilt while it
-// carries traffic: a new binary, a new wire dialect and a new storage backend,
-// host by host, and back again until the operator commits.
+// Package afloat is a multi-group Raft library that can be upgraded while it serves. A cluster moves to a new
+// program, wire format and storage engine one host at a time, and can roll back until the operator commits.
 //
-// A process runs one [Host]. It holds one replica each of any number of groups,
-// and each replica drives a [StateMachine]. Write to a group with
-// [Group.Propose], and read it with [Group.Read], on any host that holds it.
+// A process runs one [Host], which holds replicas of any number of Raft groups. Each replica drives a [StateMachine].
+// Write to a group with [Group.Propose] and read it with [Group.Read], on any host that has a replica of it.
 //
-// Nothing is founded by starting. A cluster is founded once, with [Host.Init], and
-// each group once, with [Host.Create]. After that, hosts are only ever started.
+// [Start] never bootstraps anything, because a host whose volume failed to mount looks like a new one. Bootstrap the
+// cluster once with [Host.Init], and each group once with [Host.Create].
+//
+// Package fleet adds placement, repair and rolling upgrades to a cluster. Package kit builds a whole sharded service
+// from business rules, and is the quickest way to start.
 //
 // # Guarantees
 //
-// A write that returns no error was synced by a majority, and takes effect once.
-// Every group is linearizable, and no guarantee rests on a clock. A host that
-// comes back with an old or empty disk catches up before it votes or answers.
-// The known issues in docs/reference/known-issues.md are the cases in which these are still broken. Most
-// concern an old disk on a machine that has rebooted, and [Config.AnchorDir] closes those.
+// A write that returns no error was synced by a majority, and takes effect once. Every group is linearizable, without
+// relying on clocks. A host that comes back with an old or empty disk catches up before it votes or answers.
+//
+// docs/reference/known-issues.md lists the cases in which these guarantees can still break. Most need an old disk on
+// a machine that has rebooted, and [Config.AnchorDir] prevents those.
 //
 // # Errors
 //
-// A failed write matches [ErrNotApplied] or [ErrUnknown]. After the first, the
-// same write may simply be sent again. After the second, it may be sent again
-// only if it carries a [RequestID]. A [Session] takes care of both.
+// A failed write matches [ErrNotApplied] or [ErrUnknown]. After ErrNotApplied, it is safe to send the write again.
+// After ErrUnknown, that is safe only if the write carries a [RequestID]. A [Session] adds ids and retries for you.
+//
+// # Terms
+//
+// These go beyond the Raft paper. docs/concepts/glossary.md has the rest.
+//
+//   - A store is a host's data folder. A backend is the storage engine in it.
+//   - During a migration a store has two backends. The host reads from the authority, and also writes to the mirror.
+//   - A group's [Level] says which features it may use. It is recorded in the log, and only rises.
+//   - Raft assumes that a disk never forgets, and Afloat checks that. A replica is proven if its disk is known to
+//     have all that it acknowledged, unproven if the disk may be an old copy, as after a reboot, and stale if the
+//     disk is known to be old or empty. Only a proven replica counts fully in a quorum: see [Standing].
+//   - An operator accepts a new store ([Host.Accept]) to say that it is on the right volume, and vouches for an
+//     unproven one ([Host.Vouch]) to say that it is current.
+//   - A replica is on probation while its new build has yet to be compared with the other replicas: see
+//     [Config.Probation].
 package afloat
 
 import (
@@ -37,12 +52,12 @@ import (
 )
 
 type (
-	// HostID names a host within its cluster. 0 is nobody.
+	// HostID names a host within its cluster. 0 means no host.
 	HostID = backend.HostID
 	// GroupID names a group. It must never be used for a second group.
 	GroupID = backend.GroupID
-	// Incarnation names one history of a group. It is drawn at random when the group is
-	// founded, and changes when it is recovered by force.
+	// Incarnation names one history of a group. It is drawn at random when the group is created, and changes with
+	// each forced recovery ([Group.Recover]).
 	Incarnation = backend.Incarnation
 	// Level is a pair of feature levels, Afloat's own and the application's: see [backend.Level].
 	Level = backend.Level
@@ -69,7 +84,7 @@ type (
 	Role = status.Role
 	// Standing is how far a replica's disk is trusted: see [status.Standing].
 	Standing = status.Standing
-	// Fitness is how well placed a replica is to lead: see [status.Fitness].
+	// Fitness says how good a leader a replica would be: see [status.Fitness].
 	Fitness = status.Fitness
 )
 
@@ -81,36 +96,38 @@ type Request struct {
 	ID RequestID
 	// Level is the application level that the command needs. 0 means the lowest that the kind supports.
 	Level uint16
-	// Compress stores and sends the command compressed. It needs protocol level 2.
+	// Compress stores and sends the command compressed, which saves disk and network. It needs protocol level 2.
 	//
-	// It saves disk and network; how much was not measured. It is off because a group refuses it until its rollout is
-	// committed, and small commands gain nothing. Set it after that for large ones, as package kv does from 512 bytes.
-	// No journal entry is about it; journal/design/dialect-v2.md has what the same compressor costs on snapshots.
+	// It is off by default because a group refuses it until its rollout is committed, and small commands gain
+	// nothing. After the commit, set it for large commands, as package kv does from 512 bytes. The gain for commands
+	// was not measured; journal/design/dialect-v2.md has the same compressor's cost on snapshots.
 	Compress bool
-	// Frees says that the command deletes data and adds none. A full disk takes it, and soon gets the room back.
+	// Frees marks a command that deletes data and adds none. Such a command is accepted even when the disk is full,
+	// so that an application can make room.
 	//
-	// So a full group can be relieved; that is no matter of speed, and was not measured. It is off because the command uses the disk's
-	// reserve, and only the caller knows what it does. Set it for deletes alone. See journal/design/space.md.
+	// It is off by default because the command uses the disk's reserve, and only the caller knows what a command
+	// does. Set it only for deletes. See journal/design/space.md.
 	Frees bool
-	// Timed moves the group's time up to [Group.Now] before the command runs, and the state machine reads it from [Command].Time.
-	// It needs protocol level 3.
+	// Timed advances the group's replicated time to [Group.Now] before the command runs. The state machine reads that
+	// time from [Command].Time. It needs protocol level 3.
 	//
-	// It gives a time that one wrong clock cannot move far. It is off because it adds 8 bytes to the entry, and a round trip to the first write
-	// after a quiet second. Set it for commands that start or check a deadline. See journal/design/replicated-time.md.
+	// One wrong clock cannot move this time far. It is off by default because it adds 8 bytes to the entry, and a
+	// round trip to the first write after an idle second. Set it for commands that set or check a deadline. See
+	// journal/design/replicated-time.md.
 	Timed bool
 }
 
-// RequestID makes a write take effect once, however often it is sent. A [Session]
-// fills it in; only a client library that has no [Group] needs to know its fields.
+// RequestID makes a write take effect once, however often it is sent. A [Session] fills it in, so only the author of
+// a remote client library needs to know its fields.
 //
-// A retry must repeat Client, Seq, After and the command. If a first attempt gets
-// ErrTooOld, After was not recent enough: use a new Seq, and that answer's Index.
+// A retry must repeat Client, Seq, After and the command. If a first attempt gets [ErrTooOld], After was not recent
+// enough. Send the write again with a new Seq, and with After set to the Index of that answer.
 type RequestID struct {
-	// Client is random, and not 0.
+	// Client identifies the sender. It is random, and not 0.
 	Client uint64
-	// Seq numbers that client's requests from 1.
+	// Seq numbers the client's requests, starting from 1.
 	Seq uint64
-	// Done says that no lower Seq will be sent again, which frees their results.
+	// Done promises that no request with a Seq below it will be sent again, so the group can drop their results.
 	Done uint64
 	// After is a recent Result.Index of the group, seen before the request was first sent.
 	After uint64
@@ -135,9 +152,9 @@ type Change struct {
 	Addresses map[HostID]string
 }
 
-// NotLeaderError refuses what only the leader can do. It matches [ErrNotApplied].
+// NotLeaderError is returned by a follower for a call that only the leader can serve. It matches [ErrNotApplied].
 type NotLeaderError struct {
-	// Leader is 0 if none is known.
+	// Leader is the current leader, or 0 if none is known.
 	Leader HostID
 }
 
@@ -157,20 +174,20 @@ var (
 	ErrResultLost = replica.ErrResultLost
 )
 
-// ErrRefused means that this one call had no effect. Without a RequestID that is the same as
-// ErrNotApplied. With one, the error matches ErrUnknown instead, since the host cannot
-// know what became of earlier calls, unless those must have been refused too.
+// ErrRefused means that this one call had no effect. For a write without a [RequestID], the error also matches
+// [ErrNotApplied]. For a write with one it matches [ErrUnknown] instead, because an earlier call with the same id may
+// have succeeded, unless every such call must have been refused too.
 var ErrRefused = replica.ErrRefused
 
-// These are the reasons for ErrRefused, as is a NotLeaderError.
+// These errors, and [NotLeaderError], are the reasons for [ErrRefused].
 var (
 	// ErrBusy means overload: try again shortly.
 	ErrBusy = replica.ErrBusy
 	// ErrUnavailable means that no leader, or no quorum, answered in time.
 	ErrUnavailable = replica.ErrUnavailable
-	// ErrDiskFull means that too few of the group's hosts have room for more data. Reads
-	// go on, as do writes with Request.Frees, and the rest resume once there is room. From
-	// a read, it means that this host's replica has fallen behind for want of room: ask the leader.
+	// ErrDiskFull means that too few of the group's hosts have room for more data. Reads and writes with
+	// [Request.Frees] still work, and other writes resume once there is room. From a read, it means that this host's
+	// replica has fallen behind because its disk is full, so read from the leader.
 	ErrDiskFull = replica.ErrDiskFull
 	// ErrNoReplica means that this host does not hold the group.
 	ErrNoReplica = replica.ErrNoReplica
@@ -183,22 +200,23 @@ var (
 	ErrIDReused = replica.ErrIDReused
 	// ErrInvalid means that the request could never succeed as it is.
 	ErrInvalid = replica.ErrInvalid
-	// ErrExists means that the cluster or the group was founded before.
+	// ErrExists means that the cluster or the group has already been bootstrapped, or may have been.
 	ErrExists = replica.ErrExists
-	// ErrTooManyGroups means that a founder of a new group holds as many replicas as [Config].MaxReplicas allows.
+	// ErrTooManyGroups means that an initial member of a new group already holds [Config].MaxReplicas replicas.
 	ErrTooManyGroups = replica.ErrTooManyGroups
-	// ErrNoCluster means that this host has neither founded a cluster nor joined one.
+	// ErrNoCluster means that this host has neither bootstrapped a cluster nor joined one.
 	ErrNoCluster = replica.ErrNoCluster
-	// ErrStopped means that this replica, or the whole host, has stopped. It also matches
-	// the cause. After a failure of the state machine, or ErrStoreDamaged, the replica mends itself.
+	// ErrStopped means that this replica, or the whole host, has stopped. The error also matches the cause. If that
+	// is a failure of the state machine or [ErrStoreDamaged], the replica repairs itself.
 	ErrStopped = replica.ErrStopped
 )
 
-// ErrNotAccepted refuses a founding or a change of voters that would leave no majority of
-// them on accepted stores. The error names the hosts. See [Host.Accept].
+// ErrNotAccepted refuses a new group, or a change of voters, in which no majority of the voters would be on accepted
+// stores. The error names the hosts. See [Host.Accept].
 var ErrNotAccepted = raft.ErrNotAccepted
 
-// ErrUnconfirmed means that [Host.Accept] has accepted the store, but hears no leader of some group that counts on it. That group learns of it once they meet.
+// ErrUnconfirmed means that [Host.Accept] has accepted the store, but could not tell one of the host's groups,
+// because it hears no leader of that group. The group finds out once the host reaches its leader.
 var ErrUnconfirmed = errors.New("the store is accepted, but a group that has no leader here may not know of that yet")
 
 // ErrStateDamaged is how a state machine says that its own files cannot be used: see [statemachine.ErrDamaged].

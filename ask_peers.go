@@ -25,22 +25,28 @@ const (
 	relayPatience = 3
 )
 
-// Answers counts the hosts that have said, since a host started, whether its store is an old copy.
+// Answers counts the replies to a question that a starting host asks its peers: whether they have seen a later state
+// of its store, which would show the store to be an old copy.
 type Answers struct {
-	// Answered is how many of the Asked have done so.
+	// Answered is the number of hosts that have replied, out of Asked.
 	Answered int `json:"answered"`
 	Asked    int `json:"asked"`
-	// Keepers are those of the Asked that the host tells how far it has come, every second.
+	// KeepersAnswered is the number of keepers that have replied, out of Keepers. A host's keepers are the peers to
+	// which it reports its store's progress every second.
 	KeepersAnswered int `json:"keepers_answered"`
 	Keepers         int `json:"keepers"`
 }
 
-// LargeFleet is the fewest hosts among which a group may do without several answers after a blackout of all.
+// LargeFleet is the smallest number of hosts at which groups can resume after a reboot of all hosts although several
+// hosts stay silent. See [EnoughWouldAnswer].
 const LargeFleet = runs.LargeFleet
 
-// EnoughWouldAnswer reports whether a host would get enough answers after a blackout of its whole fleet, if some of the others that it
-// knows stayed silent. Its peers are the members of its groups. With two or more silent, that holds only for its groups at protocol
-// level 3, and only if none of their learners is silent that is not on standby.
+// EnoughWouldAnswer reports whether host would get enough [Answers] to resume after a reboot of the whole fleet.
+// others are all the hosts that it knows, peers are the members of its groups, and silent are the hosts that would
+// not reply.
+//
+// With two or more silent hosts, a true result holds only for groups at protocol level 3 whose silent learners, if
+// any, are all on standby.
 func EnoughWouldAnswer(host HostID, others, peers, silent []HostID) bool {
 	return !raft.Unanswered(silent).TooMany() || runs.WouldMeetFences(host, others, peers, silent)
 }

@@ -21,12 +21,11 @@ const (
 	minGCPercent, maxGCPercent          = 2, 800
 )
 
-// TuneCollector sets how often Go collects garbage, following the heap's size, until ctx ends. It suits
-// a process whose heap is mostly state machines. The setting is the whole process's, so a host
-// never changes it unasked: run this in a goroutine of its own. Setting GOGC turns it off.
+// TuneCollector keeps adjusting Go's garbage collector to the size of the heap, until ctx ends. Run it in a goroutine
+// of its own. It does nothing if GOGC is set. A host never calls it, because the setting affects the whole process.
 //
-// With it, a host with 2.4 GB of values peaked at 3,416 MiB, where Go's default lets the heap double. On a small heap it
-// gained nothing. So turn it on if the state machines fill much of the machine's memory. See journal/design/collector.md.
+// Use it if the state machines fill much of the machine's memory. A host with 2.4 GB of values then peaked at 3,416
+// MiB, whereas Go's default lets the heap double. A small heap gains nothing. See journal/design/collector.md.
 func TuneCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -57,9 +56,11 @@ func gcPercent(liveBytes, scannedBytes uint64) int {
 	return int(min(max(100*garbage/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }
 
-// RelaxTimers lets the kernel fire every timer of the process up to a millisecond late, so that Go's runtime wakes far fewer threads.
-// No request waits for a timer while all is well. It needs Linux and a program built without cgo, and otherwise returns [errors.ErrUnsupported].
+// RelaxTimers lets the kernel fire the process's timers up to a millisecond late, so that Go's runtime wakes far
+// fewer threads. Requests in a healthy cluster wait for no timer. It needs Linux and a program built without cgo, and
+// otherwise returns [errors.ErrUnsupported].
 //
-// Under a light load it saves about a quarter of a host's processor time, and shortens writes and reads. The setting is the whole process's, and its
-// children's, so a host never makes it unasked. Call it unless the program needs timers that are more exact. See journal/design/timer-slack.md.
+// Under a light load it saves about a quarter of a host's CPU time, and shortens writes and reads. A host never calls
+// it, because the setting affects the whole process and its children. Call it unless the program needs more exact
+// timers. See journal/design/timer-slack.md.
 func RelaxTimers() error { return timerslack.Relax() }

@@ -9,25 +9,26 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// These are causes of [ErrStopped], so another host may well serve the request.
+// These errors are causes of [ErrStopped]. They concern one replica, so try the request on another host.
 var (
-	// ErrProbation refuses a read on a replica that is on probation, if its leader's build cannot run the read in its place. See [Config.Probation].
+	// ErrProbation refuses a read on a replica that is on probation, when the leader's build is too old to run the
+	// read in its place. See [Config.Probation].
 	ErrProbation = replica.ErrProbation
-	// ErrDiverged refuses every request from [Group.SetStateAside] on, until the replica has been refilled.
+	// ErrDiverged refuses every request after [Group.SetStateAside], until the replica has a peer's state.
 	ErrDiverged = replica.ErrDiverged
 )
 
-// StartChecksum has every replica compute a checksum of its state at one index, which it returns. Writes
-// go on meanwhile. Ask each replica for its own with [Group.Checksum]. Only the leader can do it.
+// StartChecksum makes every replica compute a checksum of its state at one log index, and returns that index. Writes
+// go on meanwhile. Call it on the leader, and then call [Group.Checksum] on each host.
 func (g *Group) StartChecksum(ctx context.Context) (index uint64, err error) {
 	var marker atomic.Uint64
 	err = g.run(ctx, replica.StartChecksum(&marker))
 	return marker.Load(), err
 }
 
-// Checksum waits for the SHA-256 of this replica's state, at the index that [Group.StartChecksum] returned. What is hashed is the
-// state machine's snapshot, unless the kind has a Checksum of its own.
-// It fails with [ErrBusy] if the replica was busy with a snapshot that it could not give up at that index: start again.
+// Checksum waits for the SHA-256 of this replica's state, at the index that [Group.StartChecksum] returned. It hashes
+// the state machine's snapshot, unless the kind has its own Checksum. It fails with [ErrBusy] if the replica was
+// taking a snapshot at that index which it could not abandon. Call StartChecksum again in that case.
 func (g *Group) Checksum(ctx context.Context, index uint64) ([]byte, error) {
 	sum, err := g.ChecksumWithResults(ctx, index)
 	if err != nil {
@@ -45,24 +46,27 @@ func (g *Group) ChecksumWithResults(ctx context.Context, index uint64) (status.C
 	return *result.Load(), nil
 }
 
-// SetStateAside is for a replica whose state differs from the other replicas'. From then on it refuses requests with [ErrDiverged] and the
-// reason, and gives its state to no peer, also after a restart. It still votes. Its snapshot and log are copied to set-aside/ in the store's
-// folder, and a state machine's own files go to [Kind].SetAside. The work goes on even if ctx ends.
+// SetStateAside quarantines the state of a replica that differs from the other replicas. The replica still votes. But
+// it refuses requests with [ErrDiverged] and the reason, and sends its state to no peer, even after a restart. Its
+// snapshot and log are copied to set-aside/ in the store's folder, and [Kind].SetAside is called for a state
+// machine's own files. The work goes on even if ctx ends.
 //
-// The replica waits for [Group.Refill] while its host runs this build. Any other build refills it from a peer as soon as it starts.
-// Call this only once other replicas are known to have the right state: a group whose replicas are all set aside must be restored by hand.
+// While the host runs this build, the replica waits for [Group.Refill]. Any other build fetches a peer's state as
+// soon as it starts. Call SetStateAside only once other replicas are known to have the right state: a group whose
+// replicas are all quarantined must be restored by hand.
 func (g *Group) SetStateAside(ctx context.Context, reason string) error {
 	return g.run(ctx, replica.SetStateAside(reason))
 }
 
-// Refill gives a replica whose state was set aside the state of one of some other members, or of any if none is named. It returns once
-// the replica serves again, and at once if nothing was set aside. A member that is on probation or has diverged gives no state.
+// Refill replaces a state that [Group.SetStateAside] has quarantined with that of one of the members in from, or of
+// any member if from is empty. Members that are on probation or have diverged are not used. It returns once the
+// replica serves again, and at once if nothing was quarantined.
 func (g *Group) Refill(ctx context.Context, from ...HostID) error {
 	return g.run(ctx, replica.Refill(slices.Clone(from)))
 }
 
-// BeginProbation replaces [Config.Probation] on a host that runs, for an application that learns only then that its build is not trusted.
-// Requests that are under way may still be answered from this host's state.
+// BeginProbation replaces [Config.Probation] on a running host, for an application that learns only after [Start]
+// that its build is not trusted. Requests that are already in progress may still be answered from this host's state.
 func (h *Host) BeginProbation(ctx context.Context, kinds ...string) error {
 	kinds = slices.Clone(kinds)
 	return h.eachShard(ctx, func(s *replica.Shard) { s.BeginProbation(kinds) })
@@ -73,7 +77,8 @@ func (h *Host) EndProbation(ctx context.Context) error {
 	return h.eachShard(ctx, (*replica.Shard).EndProbation)
 }
 
-// SetProbation puts this one replica on probation, or ends that. It changes [Config.ProbationGroups], and leaves the probation of its kind as it is.
+// SetProbation begins or ends probation for this one replica, as [Config.ProbationGroups] does at the start. A
+// replica whose whole kind is on probation stays on it.
 func (g *Group) SetProbation(ctx context.Context, on bool) error {
 	return g.run(ctx, replica.SetProbation(on))
 }

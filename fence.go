@@ -38,12 +38,13 @@ func (f *fence) outcome() error {
 	}
 }
 
-// CountAsDead names the hosts that are gone for good, and are yet to be banned, in place of any that it has named before.
-// It lasts until this host restarts.
+// CountAsDead declares hosts that are gone for good but not yet banned, so that promotions do not wait for them. Each
+// call replaces the previous list, which lasts until this host restarts.
 //
-// Among 15 hosts or more, and from protocol level 3, a leader promotes a learner only once a little over half of the known hosts have
-// noted how far its store has come, and as many of those that it has known since its last such promotion. These are counted among them,
-// as banned hosts are. If they return, they are as good as restored from old copies.
+// Among 15 hosts or more, and from protocol level 3, a leader promotes a learner only after a little over half of the
+// known hosts have recorded the progress of the leader's store. The same share is needed of the hosts that it has
+// known since its last such promotion. Dead and banned hosts count as having recorded it. So if one of them returns,
+// the risk is that of a host restored from an old copy.
 func (h *Host) CountAsDead(hosts ...HostID) {
 	h.fences.Lock()
 	defer h.fences.Unlock()

@@ -18,12 +18,13 @@ type GroupBackup struct {
 	Group GroupID `json:"group"`
 	Kind  string  `json:"kind"`
 	Level Level   `json:"level"`
-	// InMemoryUpTo, unless zero, is the highest level of a build that keeps the kind in memory, and that the group could still go back to.
+	// InMemoryUpTo, unless zero, says that the group could still roll back to a build that keeps this kind's state in
+	// memory. It is the highest level of such a build.
 	InMemoryUpTo Level `json:"in_memory_up_to,omitzero"`
 	// Index and Term name the last entry that the replica had applied.
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`
-	// Bytes and SHA256, in hexadecimal, are those of what was written.
+	// Bytes is the length of the backup, and SHA256 is its hash in hexadecimal.
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
 }
@@ -44,11 +45,13 @@ func copySummed(w io.Writer, r io.Reader) (size int64, sum string, err error) {
 	return size, hex.EncodeToString(hash.Sum(nil)), err
 }
 
-// Backup writes the group's state and its request ids, with every write that was acknowledged before the call. The group serves meanwhile.
-// It needs a quorum, as a read does, and fails on a replica that is stale, has diverged or is on probation. The bytes come straight from
-// [StateMachine.Snapshot], at the pace of the host's other bulk work. The replica cuts no log until they are written, so do not let w stall.
+// Backup writes the group's state and its request ids, with every write that was acknowledged before the call. The
+// group serves meanwhile. It needs a quorum, as a read does, and fails on a replica that is stale, has diverged or is
+// on probation. The bytes come straight from [StateMachine.Snapshot], paced like the host's other bulk I/O. The
+// replica cannot truncate its log until they are written, so do not let w stall.
 //
-// cut is 0, or else the state is that of [Kind.SnapshotAtCut]. That backup has no request ids, and the restored group answers earlier ones with [ErrTooOld].
+// Pass 0 for cut to back up the current state. Any other value is passed to [Kind.SnapshotAtCut], which supplies the
+// state. Such a backup has no request ids, and the restored group answers earlier ones with [ErrTooOld].
 func (g *Group) Backup(ctx context.Context, w io.Writer, cut uint64) (GroupBackup, error) {
 	saved, task := GroupBackup{Group: g.id}, &replica.Backup{Cut: cut}
 	from, to := io.Pipe()
@@ -67,12 +70,13 @@ func (g *Group) Backup(ctx context.Context, w io.Writer, cut uint64) (GroupBacku
 	return saved, nil
 }
 
-// RestoreGroup founds a group of a new cluster on a backup, with this host as its only voter, and returns once it leads. Then add the other
-// voters with [Group.Change]. The group's indexes and terms go on from the backup's, and it remembers the backup's request ids.
-// Bytes that are damaged or cut short found nothing.
+// RestoreGroup creates a group in a new cluster from a backup, with this host as its only voter, and returns once it
+// leads. Then add the other voters with [Group.Change]. The group's indexes and terms continue from the backup's, and
+// it remembers the backup's request ids. If the backup is damaged or truncated, no group is created. The store must
+// be accepted.
 //
-// others are the hosts that will be added. They must answer, and if this host or any of them has the group, the error matches [ErrExists].
-// No other host is asked, so never call it in a cluster in which the group has served. The store must be accepted.
+// others are the hosts that will be added. They must answer, and if this host or any of them has the group, the error
+// matches [ErrExists]. No other host is asked, so never call RestoreGroup in a cluster in which the group has served.
 func (h *Host) RestoreGroup(ctx context.Context, saved GroupBackup, r io.Reader, others ...HostID) (*Group, error) {
 	if h.ClusterID() == 0 {
 		return nil, fmt.Errorf("afloat: restore group %d: %w", saved.Group, ErrNoCluster)

@@ -12,19 +12,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
-// ImportStore makes a store for host c.ID in the empty folder c.Dir, from a backup, on the named backend or with "" the
-// release's first. The store belongs to a new cluster of its own, so its host exchanges no message with the cluster that
-// the backup is of. To put a host back into that cluster, or to restore several hosts into one, use [ImportStoreInto].
+// ImportStore makes a store for host c.ID from a backup, in the empty folder c.Dir. to names the backend, and ""
+// means the release's first. The store belongs to a new cluster of its own, so its host exchanges no message with the
+// cluster that the backup came from. To put a host back into that cluster, or to restore several hosts into one, use
+// [ImportStoreInto].
 //
-// The store is not accepted, and its replicas are stale: none votes or answers until it has caught up, or [Group.Recover] is called.
+// The store is not accepted, and its replicas are stale: none votes or answers until it has caught up, or until
+// [Group.Recover] is called.
 func ImportStore(c Config, to string, r io.Reader) error {
 	return c.importStore(to, r, func(source ClusterID) (ClusterID, error) { return source.Fork(), nil })
 }
 
-// ImportStoreInto is [ImportStore] for a store that belongs to the given cluster. That is either the live cluster that
-// the backup is of ([Host.ClusterID]), or a [ClusterID.Fork] of it. Any other is refused with [ErrInvalid].
+// ImportStoreInto is [ImportStore] for a store that belongs to the given cluster. That must be the cluster that the
+// backup came from ([Host.ClusterID]), or a [ClusterID.Fork] of it. Any other is refused with [ErrInvalid].
 //
-// Never name the live cluster in a rehearsal: its replicas stop when they meet a recovery of their group.
+// Never name the live cluster in a restore drill: its replicas stop when they meet a recovered replica of their
+// group.
 func ImportStoreInto(cluster ClusterID, c Config, to string, r io.Reader) error {
 	return c.importStore(to, r, func(source ClusterID) (ClusterID, error) {
 		if cluster == 0 || cluster != source && !cluster.IsForkOf(source) {
@@ -50,7 +53,8 @@ func (c *Config) importStore(to string, r io.Reader, choose func(source ClusterI
 	return store.Import(o, to, r)
 }
 
-// BackupCluster reads the beginning of a backup, and returns the cluster that it is of. That is 0 for an export of a6566c3, which had no ids.
+// BackupCluster reads the beginning of a backup, and returns the cluster that it came from. That is 0 for an export
+// of version 0.0.1, which had no cluster ids.
 func BackupCluster(r io.Reader) (ClusterID, error) {
 	id, err := store.ReadBackupHeader(r)
 	return ClusterID(id), err
@@ -66,8 +70,8 @@ func StoreCluster(c Config) (ClusterID, error) {
 // a mistyped id, an invented one that two restores might share, and the backup of an unrelated cluster.
 const forkCheckBits = 20
 
-// Fork draws the id of a new cluster into which the backups of cluster id can be imported, with [ImportStoreInto].
-// Draw one for each restore of a whole cluster, and for each rehearsal, and give it to the import of every host.
+// Fork returns a random id for a new cluster, into which [ImportStoreInto] can import this cluster's backups. Call it
+// once for each restore of a whole cluster, or each drill, and use the result for every host.
 func (id ClusterID) Fork() ClusterID {
 	for {
 		if fork := id.fork(rand.Uint64()); fork != 0 && fork != id {
@@ -82,5 +86,5 @@ func (id ClusterID) fork(random uint64) ClusterID {
 	return ClusterID(drawn | binary.BigEndian.Uint64(sum[:])>>(64-forkCheckBits))
 }
 
-// IsForkOf reports whether [ClusterID.Fork] has drawn the id from source. One in a million other ids passes too.
+// IsForkOf reports whether the id came from source.Fork. About one in a million unrelated ids also passes.
 func (id ClusterID) IsForkOf(source ClusterID) bool { return id == source.fork(uint64(id)) }

@@ -19,16 +19,19 @@ import (
 type LogEnd = status.LogEnd
 
 var (
-	// ErrNotInLog means that a replica's log has been cut behind the given position, or has another entry there.
+	// ErrNotInLog means that a replica has already discarded its log at the given position, or has another entry
+	// there.
 	ErrNotInLog = replica.ErrNotInLog
 
 	errPauseLapsed = errors.New("afloat: the pause has ended by itself")
 )
 
-// Pause is a short time in which a host's replicas append and acknowledge nothing new.
+// Pause is a short period in which a host's replicas append and acknowledge nothing new. It is the means of taking a
+// consistent cut across groups, as for a continuous archive.
 //
-// If some hosts are paused at one instant, take for each group an end that [LogEnd.HasAllCommitted]. Those logs have all that was committed before
-// that instant, and nothing that was proposed after it. So once their last entries are committed too, they are a consistent cut for any application.
+// Pause enough hosts so that their pauses overlap at some instant. For each group, choose a [LogEnd] for which
+// HasAllCommitted is true. Those logs have all that was committed before that instant, and nothing that was proposed
+// after it. Once their last entries are committed too, they form a consistent cut for any application.
 type Pause struct {
 	host    *Host
 	limit   *time.Timer
@@ -37,7 +40,8 @@ type Pause struct {
 	ends    [][]LogEnd
 }
 
-// Pause returns once the host is paused. It goes on at [Pause.Resume], or by itself after limit, or after half an election timeout if that is less.
+// Pause returns once the host is paused. The host resumes at [Pause.Resume], or by itself after limit or half an
+// election timeout, whichever is less.
 func (h *Host) Pause(limit time.Duration) (*Pause, error) {
 	p := &Pause{host: h, resumed: make(chan struct{}), ends: make([][]LogEnd, len(h.loops))}
 	p.limit = time.AfterFunc(min(limit, h.config.ElectionTimeout/2), func() { close(p.resumed) })
@@ -61,7 +65,8 @@ func (h *Host) Pause(limit time.Duration) (*Pause, error) {
 	return p, nil
 }
 
-// Resume ends the pause, and returns where each replica's log has ended throughout. It fails if the pause had ended before.
+// Resume ends the pause, and returns where each replica's log ended during it. It fails if the pause has already
+// ended.
 func (p *Pause) Resume() ([]LogEnd, error) {
 	if !p.limit.Stop() {
 		return nil, errPauseLapsed
@@ -71,14 +76,16 @@ func (p *Pause) Resume() ([]LogEnd, error) {
 	return slices.Concat(p.ends...), nil
 }
 
-// Archived says that an archive has all that was committed during this pause, which must be the host's last. Until then replicas keep that log,
-// beyond what they usually keep: up to 256 MiB each, less on a disk that is filling, and none once this has not been called for five minutes.
+// Archived tells the host that an archive has all that was committed up to this pause, which must be the host's
+// latest. Replicas keep the log that is not yet archived, in addition to what they usually keep. Each keeps up to 256
+// MiB of it, less if the disk is filling, and none once Archived has not been called for five minutes.
 func (p *Pause) Archived(ctx context.Context) error {
 	return p.host.eachShard(ctx, (*replica.Shard).Archived)
 }
 
-// ReadLog waits until the entry at last is committed, and then gives take all entries from after up to there, in order and about a MiB at a time.
-// It fails if last is overwritten, and on a replica that is stale, has diverged or is on probation. After a failure, what take was given still holds.
+// ReadLog waits until the entry at last is committed. It then passes to take the entries that follow after, up to and
+// including last, in order and about a MiB at a time. It fails if last is overwritten, and on a replica that is
+// stale, has diverged or is on probation. Entries that were passed before a failure are still valid.
 func (g *Group) ReadLog(ctx context.Context, history Incarnation, after, last backend.Position, take func([]backend.Entry) error) error {
 	const pageBytes = 1 << 20
 	for {

@@ -16,9 +16,12 @@ func (h *Host) RecoverEmpty(ctx context.Context, id GroupID, kind string, next I
 	return h.propose(ctx, h.Group(id), replica.Founding{Group: id, Kind: kind, Founders: []HostID{h.ID()}, NeverServed: true, RecoversAs: next})
 }
 
-// StrikeOf returns the mark that strikes an incarnation out, once it is listed under the group id 0. That incarnation then gives up no other.
-// There is a mark only for the last epochs, which no clock gives out, and after which a false record could leave none for a recovery.
+// StrikeOf returns a marker that cancels a falsely recorded recovery. Once the marker is listed under group id 0, the
+// incarnation i replaces no other.
+//
+// ok is true only if i has one of the highest epochs. No clock produces those, and a false record with one could
+// leave no epoch for a later recovery.
 func (Recoveries) StrikeOf(i Incarnation) (mark Incarnation, ok bool) { return replica.StrikeOf(i) }
 
-// IsStruck reports whether the record has the mark of [Recoveries.StrikeOf] for an incarnation.
+// IsStruck reports whether the record cancels an incarnation with the marker of [Recoveries.StrikeOf].
 func (rs Recoveries) IsStruck(i Incarnation) bool { return replica.Recoveries(rs).IsStruck(i) }

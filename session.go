@@ -22,13 +22,12 @@ const (
 	minRetryPause, maxRetryPause = time.Millisecond, 100 * time.Millisecond
 )
 
-// Session makes writes take effect exactly once: it gives each a [RequestID], and
-// retries it under that id. It is safe for concurrent use, costs nothing to make, and
-// need not be closed.
+// Session makes writes take effect exactly once: it gives each a [RequestID], and retries it under that id. It is
+// safe for concurrent use, is cheap to create, and need not be closed.
 //
-// A group remembers the 4,096 sessions that wrote last; see Kind.ReserveLevel. Any number may exist, and
-// one that was forgotten simply carries on. But a retry that comes after its session was
-// forgotten gets [ErrTooOld] in place of its answer, so share a session where that is easy.
+// A group remembers the 4,096 sessions that wrote last; see [Kind].ReserveLevel. Any number may exist, and one that
+// was forgotten can still send new writes. But a retry that arrives after its session was forgotten gets [ErrTooOld]
+// instead of its result, so share a session where that is easy.
 type Session struct {
 	group  *Group
 	client uint64
@@ -53,10 +52,9 @@ func (s *Session) Propose(ctx context.Context, command []byte) ([]byte, error) {
 	return res.Data, err
 }
 
-// Do sends a write until it has an answer, or ctx ends. It rides out elections and
-// overload, so give ctx a deadline. An error that matches [ErrNotApplied] is then final.
-// After [ErrUnknown] the write may have taken effect, and sending it again is safe
-// only if it came from [Session.Prepare].
+// Do retries a write until it has an answer or ctx ends. It retries through elections and overload, so give ctx a
+// deadline. An error that matches [ErrNotApplied] is final. After [ErrUnknown] the write may have taken effect, and
+// sending it again is safe only if it came from [Session.Prepare].
 func (s *Session) Do(ctx context.Context, req Request) (Result, error) {
 	if req.ID != (RequestID{}) {
 		res, _, err := s.retry(ctx, req)

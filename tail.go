@@ -7,9 +7,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
-// Tail holds copies of the committed entries that one replica applies, until they are taken. Begun before a [Group.Backup], it has the log
-// that follows that backup. The replica never waits for it: it ends when it is full, or when a snapshot replaces a part of the log.
-// It is safe for concurrent use.
+// Tail buffers copies of the committed entries that one replica applies, until the caller takes them. A tail that is
+// started before a [Group.Backup] has the log that follows that backup. It never blocks the replica: it ends when it
+// is full, or when a snapshot replaces a part of the log. It is safe for concurrent use.
 type Tail struct{ tail *replica.Tail }
 
 // Tail begins a tail that holds up to maxBytes at a time. Close it when you are done.
@@ -22,7 +22,7 @@ func (g *Group) Tail(ctx context.Context, maxBytes int) (*Tail, error) {
 	return &Tail{t}, nil
 }
 
-// Last returns the index of the last entry that the tail has been given, and whether it will be given no more.
+// Last returns the index of the last entry that the tail has received, and whether the tail has ended.
 func (t *Tail) Last() (index uint64, ended bool) { return t.tail.Last() }
 
 // Take removes and returns the entries up to an index.

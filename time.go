@@ -15,12 +15,13 @@ import (
 // waitingBytes is about what a write takes, besides its command, while it waits for the time.
 const waitingBytes = 256
 
-// Now returns the time that a write with [Request.Timed] would be given: the median of the wall clocks of a majority of the
-// group's voters. One host's wrong clock puts it ahead by two election timeouts at most. Now writes nothing to the log.
-// It takes one round trip if this host has not asked lately, and otherwise next to nothing.
+// Now returns the time that a write with [Request.Timed] would be given: the median of the wall clocks of a majority
+// of the group's voters. One wrong clock can put it ahead by at most two election timeouts. Now writes nothing to the
+// log. It takes one round trip, unless this host has asked recently. Its results may go backwards; only
+// [Command].Time never does.
 //
-// It fails with [ErrLevel] below protocol level 3. It fails with [ErrUnavailable] if no majority answers, or if just two voters
-// do and their clocks are more than an election timeout apart. Only [Command].Time is sure never to go back.
+// It fails with [ErrLevel] below protocol level 3. It fails with [ErrUnavailable] if no majority answers, or if only
+// two voters answer and their clocks are more than an election timeout apart.
 func (g *Group) Now(ctx context.Context) (time.Time, error) {
 	if now, known := g.time().Now(voterClocks{g}); known {
 		return now, nil

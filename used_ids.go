@@ -6,8 +6,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
-// FirstUsed returns the lowest id from first to last of which this host keeps a trace, or 0. That is the tombstone of a group
-// which it has left or which was dissolved, or the note of another host's founding.
+// FirstUsed returns the lowest group id from first to last that this host knows to have been used, or 0. It counts
+// the tombstones of groups that the host has left or that were dissolved, and its records of groups that other hosts
+// have created.
 func (h *Host) FirstUsed(ctx context.Context, first, last GroupID) (GroupID, error) {
 	for id := first; id <= last && id != 0; id++ {
 		removed, err := h.HasLeft(ctx, id)

@@ -9,17 +9,17 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// Vouch declares that this host's disk is the one it last ran on, so that its
-// unproven replicas count fully. It revives a group that lacks a quorum after a
-// reboot. If the disk is in fact older, acknowledged writes may be lost.
+// Vouch records an operator's statement that this host's disk is the one it last ran on, so that its unproven
+// replicas count fully. Use it to revive a group that lacks a quorum after reboots. If the disk is in fact an older
+// copy, acknowledged writes may be lost.
 //
-// It suits the candidates that the host hears at that moment. It may have to be repeated if the
-// group's hosts have not yet run for two election timeouts, or if one stops or starts afterwards.
+// The statement applies to the candidates that the host hears at that moment. It may have to be repeated if the
+// group's hosts have run for less than two election timeouts, or if one of them stops or starts afterwards.
 //
-// It cannot help a replica that is stale, which is known to lack something or to have been
-// replaced. If there are any it returns an error, having vouched for the rest.
-// It first asks every known host that it can reach. If one knows the disk to be old, the error is [ErrOldDisk].
-// It fails with [ErrInvalid] if a host that it cannot reach has shown a newer log since this one started. A restart gives that log up.
+// Vouch first asks every reachable host, and fails with [ErrOldDisk] if one knows the disk to be old. It fails with
+// [ErrInvalid] if a host that is now unreachable has shown a newer log since this host started; restarting this host
+// gives that log up. Stale replicas cannot be vouched for. If there are any, Vouch covers the others and returns an
+// error.
 func (h *Host) Vouch(ctx context.Context) error {
 	return h.vouch(ctx, func(GroupID) bool { return true })
 }

@@ -43,16 +43,15 @@ type Source interface {
 	Chunk(blob BlobID, n int) ([]byte, error)
 }
 
-// Export writes the canonical form of src: every group's state, tombstones
-// included, the snapshot that the state names, and the entries. Sources that
-// hold the same replicas give the same bytes, whatever their kind or history.
-// The source must not change meanwhile.
+// Export writes the canonical form of src: every group's state, tombstones included, the snapshot that the state
+// refers to, and the entries. Sources that hold the same replicas give the same bytes, whatever their engine or
+// history. The source must not change meanwhile.
 func Export(w io.Writer, src Source) error {
 	return ExportParts(w, func(yield func(Source) bool) { yield(src) })
 }
 
-// ExportParts is [Export] for a source that comes in parts, each with higher
-// groups than the one before. A part need hold still only until the next is asked for.
+// ExportParts is [Export] for a source that comes in parts, each with higher group ids than the one before. A part
+// must stay unchanged only until the next is requested.
 func ExportParts(w io.Writer, parts iter.Seq[Source]) error {
 	out := recordWriter{w: bufio.NewWriterSize(w, 64<<10)}
 	_, _ = out.w.WriteString(streamMagic) // a bufio.Writer repeats its first error

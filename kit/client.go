@@ -22,7 +22,7 @@ import (
 // groupsAtOnce is how many groups a client works on at a time, when it needs them all.
 const groupsAtOnce = 16
 
-// Client reaches every key of a service. It is safe for concurrent use, and need not be closed.
+// Client sends commands and queries to any key of a service. It is safe for concurrent use, and need not be closed.
 type Client struct {
 	groups groups
 	admin  *fleet.Client // nil in a sandbox
@@ -43,9 +43,10 @@ type groups interface {
 	SetZone(string)
 }
 
-// Dial returns a client for a process that is no host. It needs only some of the cluster's hosts, and calls their admin ports,
-// with the certificate in the folder cluster.Certs: a client's, a consumer's or an operator's. A call that this does not allow fails with [fleet.ErrDenied].
-// A host has a faster one: see [Host.Client].
+// Dial returns a client for a process that is not a host. cluster needs to list only some of the hosts. The client
+// calls their admin ports with the certificate in the folder cluster.Certs, which may be a client's, a consumer's or
+// an operator's. A call that the certificate does not allow fails with [fleet.ErrDenied]. Inside a host,
+// [Host.Client] is faster.
 func Dial(ctx context.Context, cluster fleet.Cluster) (*Client, error) {
 	admin, err := fleet.NewClient(cluster, fleet.ClientOptions{})
 	if err != nil {

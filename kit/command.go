@@ -17,9 +17,10 @@ const MaxCallBytes = 1 << 20
 
 const errResultTooLarge = Refusal("the result would take more than 1 MiB")
 
-// Refusal is a handler's no, such as "insufficient funds". Refusals with the same text are equal, so a constant
-// that a handler returns or wraps matches by [errors.Is] in any client. A handler's other errors become refusals with their text.
-// Use [errors.As] to tell refusals, which are final, from failures to get an answer.
+// Refusal is a handler's rejection of a command or query, such as "insufficient funds". Refusals with the same text
+// are equal, so a constant that a handler returns or wraps matches by [errors.Is] in any client. A handler's other
+// errors become refusals with their text. Use [errors.As] to tell a refusal, which is final, from a failure to get an
+// answer.
 type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
@@ -109,19 +110,23 @@ func NewCommand[C, R any](s *Service, name string, handle func(*Tx, C) (R, error
 	return &Command[C, R]{service: s, name: name, commands: commands, results: results}
 }
 
-// Since says that the command came with an application level, and returns c. Call it where the command is declared.
-// Until a rollout's commit has raised the group to that level, [Command.Do] fails with [afloat.ErrLevel].
+// Since declares that the command was introduced at an application level, and returns c. Call it where the command is
+// declared. Until a rollout's commit has raised the group to that level, [Command.Do] fails with [afloat.ErrLevel].
 func (c *Command[C, R]) Since(level uint16) *Command[C, R] {
 	c.level = level
 	return c
 }
 
-// Do runs the command at a key, and returns once its effect is durable. It rides out elections, restarts, moves and overload, so give ctx a deadline.
+// Do runs the command at a key, and returns once its effect is durable. It retries through elections, restarts, moves
+// of slots and overload, so give ctx a deadline.
 //
-// The id is the caller's idempotency key, and must not be empty. For [Service.KeepIDs], any call with the same key and id, from
-// any process, gets the first one's result or refusal, and does nothing more. With another command it gets [afloat.ErrIDReused].
-// So after any error but a [Refusal], call Do again with the same id, and never with a new one: the command may have run.
-// An attempt that is held up on its way, as by a frozen host, is refused after half a minute, and so never outlasts its id.
+// id is the caller's idempotency key, and must not be empty. For the duration of [Service.KeepIDs], any call with the
+// same key and id, from any process, returns the first call's result or refusal, and has no further effect. If its
+// command differs, it gets [afloat.ErrIDReused].
+//
+// After any error other than a [Refusal], the command may have run. So call Do again with the same id, and never with
+// a new one. An attempt that is delayed on its way, as by a frozen host, is refused after 30 seconds, so it cannot
+// run after its id has been forgotten.
 func (c *Command[C, R]) Do(ctx context.Context, client *Client, key, id string, command C) (result R, err error) {
 	return c.do(ctx, client, key, id, command, nil)
 }
@@ -207,8 +212,8 @@ func NewQuery[Q, R any](s *Service, name string, handle func(View, Q) (R, error)
 	return &Query[Q, R]{name, queries, results}
 }
 
-// Ask runs the query at a key. It is linearizable: it sees every command at that key that was answered before the call.
-// It rides out elections and restarts, so give ctx a deadline.
+// Ask runs the query at a key. It is linearizable: it sees every command at that key that was answered before the
+// call. It retries through elections and restarts, so give ctx a deadline.
 func (q *Query[Q, R]) Ask(ctx context.Context, client *Client, key string, query Q) (result R, err error) {
 	return q.ask(ctx, client, key, query, client.groups.Read)
 }

@@ -22,9 +22,9 @@ var ErrCutLost = errors.New("the cut is lost")
 // releaseTime is how long [Cut.Close] tries for.
 const releaseTime = 5 * time.Second
 
-// Cut is the state of all keys at one consistent point: each message that was sent in it has either arrived in it, or is in flight,
-// and no other has arrived. Read it with [Value.Scan], [Table.Scan] and [Message.InFlight], and go on from it with [Feed.Seek].
-// It is safe for concurrent use.
+// Cut is a consistent snapshot of all keys, across groups. Every message that was sent before the cut has either
+// arrived before it or is in flight, and no message that was sent after it has arrived. Read it with [Value.Scan],
+// [Table.Scan] and [Message.InFlight], and follow later events with [Feed.Seek]. It is safe for concurrent use.
 type Cut struct {
 	client *Client
 	slots  route.Map
@@ -34,10 +34,13 @@ type Cut struct {
 	holders [route.Slots]afloat.GroupID
 }
 
-// Cut takes a cut, which has every command that was answered before the call. Writes and moves go on meanwhile, and cuts may overlap each other and backups.
-// It needs every group, and waits for one that is down, so give ctx a deadline. It fails with [move.ErrClosed] while a forced recovery keeps slots closed.
+// Cut takes a cut that includes every command that was answered before the call. Writes and moves of slots go on
+// meanwhile, and cuts may overlap each other and backups. It needs every group, and waits for one that is down, so
+// give ctx a deadline. It fails with [move.ErrClosed] while some slots await `afloat group reopen` after a forced
+// recovery.
 //
-// Close the cut when you have read it. Until then, and for a day at most, the hosts keep each row's old value on disk as well.
+// Close the cut when you have read it. Until then, for at most a day, the hosts also keep the old value of each
+// changed row on disk.
 func (c *Client) Cut(ctx context.Context) (*Cut, error) {
 	slots, err := c.groups.Map(ctx)
 	if err != nil {
@@ -98,7 +101,7 @@ func (c *Cut) findHolders() error {
 	return nil
 }
 
-// Close has the hosts drop the cut. If that fails, they drop it after a day.
+// Close releases the cut on the hosts. If that fails, they release it after a day.
 func (c *Cut) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTime)
 	defer cancel()
@@ -168,8 +171,9 @@ func (c *codec[T]) decodeItem(item state.Item) (T, error) {
 	return value, err
 }
 
-// Scan calls visit with every value that the table has at a cut, under any key, until visit fails. The calls come one at a time, on the caller's goroutine.
-// The keys come in no order, and each key's ids in theirs. It rides out elections and restarts, and fails with [ErrCutLost] if no replica of some group has the cut.
+// Scan calls visit with every value that the table has at a cut, under any key, until visit fails. The calls come one
+// at a time, on the caller's goroutine. Keys come in no particular order, and each key's ids in ascending order. Scan
+// retries through elections and restarts, and fails with [ErrCutLost] if no replica of some group has the cut.
 func (t *Table[V]) Scan(ctx context.Context, cut *Cut, visit func(key, id string, value V) error) error {
 	query := func(cursor []byte) []byte { return state.ValuesAt(cut.slots, cut.number, t.name, cursor) }
 	return cut.pages(ctx, query, func(page []state.Item) error {
@@ -194,7 +198,8 @@ func (x *Value[V]) Scan(ctx context.Context, cut *Cut, visit func(key string, va
 // The messages of many outboxes are gathered up to these bounds, so that each receiver is asked about them all at once.
 const gatheredMessages, gatheredBytes = 64 << 10, 16 << 20
 
-// InFlight calls visit with every message of this kind that is sent and has not arrived at a cut, in no order, as [Table.Scan] does.
+// InFlight calls visit with every message of this kind that was sent but had not arrived at a cut, in no particular
+// order. It otherwise behaves like [Table.Scan].
 func (m *Message[M]) InFlight(ctx context.Context, cut *Cut, visit func(to string, message M) error) error {
 	var gathered []state.Item
 	bytes := 0
@@ -251,10 +256,12 @@ func (c *Cut) notArrived(ctx context.Context, messages []state.Item) (inFlight [
 	return inFlight, err
 }
 
-// Seek puts a consumer at a cut, whether it is new, behind or ahead. [Feed.Follow] then gives it just the events that came after the cut.
-// So a copy that is loaded from the cut, and then kept up from the feed, misses nothing and counts nothing twice.
+// Seek moves a consumer's cursor to a cut, whether the consumer is new, behind the cut or ahead of it. [Feed.Follow]
+// then delivers exactly the events that came after the cut. So a copy of the data that is loaded from the cut, and
+// then updated from the feed, misses nothing and counts nothing twice.
 //
-// No process may follow under that name meanwhile. Seek first and then load, and if either fails, begin again with a new cut.
+// No process may follow the feed under that name meanwhile. Seek first and then load. If either fails, begin again
+// with a new cut.
 func (f *Feed[E]) Seek(ctx context.Context, cut *Cut, consumer string) error {
 	_, present, err := cut.client.survey(ctx)
 	if err != nil {

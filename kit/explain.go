@@ -23,7 +23,8 @@ import (
 // scratchCacheBytes is small, since a host's forks share its memory.
 const scratchCacheBytes = 16 << 20
 
-// Scratch opens the service in an empty folder, for rehearsals and `afloat replay`. Pass the method itself to replay.Main.
+// Scratch opens a throwaway copy of the service in an empty folder, for rehearsals and `afloat replay`. Pass the
+// method itself to replay.Main.
 func (s *Service) Scratch(dir string) (afloat.Kind, io.Closer, error) {
 	return s.Kind(Storage{Dir: dir, CacheBytes: scratchCacheBytes})
 }

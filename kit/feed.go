@@ -22,8 +22,8 @@ var ErrFellBehind = errors.New("the consumer has fallen off the feed")
 // What has failed or is not ready is tried again after a pause, which doubles from minPoll to maxPoll.
 const minPoll, maxPoll = 10 * time.Millisecond, time.Second
 
-// Feed is a record of events, which handlers publish and consumers outside the service follow.
-// Each group keeps the newest 64 MiB of a feed, whether or not anybody has read them. [Feed.Retain] changes that.
+// Feed is a log of events that handlers publish, and that consumers outside the service follow. Each group keeps the
+// newest 64 MiB of a feed, whether or not anybody has read them. [Feed.Retain] changes that.
 type Feed[E any] struct {
 	name   string
 	events *codec[E]
@@ -31,14 +31,15 @@ type Feed[E any] struct {
 
 // Event is what a handler has published.
 type Event[E any] struct {
-	// Name is the event's own, and is the same whenever the event comes again. No other event of the feed has it,
-	// even after a restore or a forced recovery. It has at most 58 letters, digits and hyphens.
+	// Name identifies the event, and is the same whenever the event is delivered again, so use it to drop duplicates.
+	// No other event of the feed has it, even after a restore or a forced recovery. It has at most 58 letters, digits
+	// and hyphens.
 	Name string `json:"name"`
-	// Group and Number are the event's place. Each group numbers its events from 1, without gaps.
-	// A group that a restore or a forced recovery has taken back gives the numbers of the events that it has lost to new ones.
+	// Group and Number are the event's position. Each group numbers its events from 1, without gaps. If a restore or
+	// a forced recovery loses events, new events reuse their numbers.
 	Group  afloat.GroupID `json:"group"`
 	Number uint64         `json:"number"`
-	// Time, Key, ID and TraceParent are what the handler's [Tx] had.
+	// Time, Key, ID and TraceParent are those of the [Tx] in which the event was published.
 	Time        time.Time `json:"time"`
 	Key         string    `json:"key"`
 	ID          string    `json:"id,omitempty"`
@@ -58,13 +59,17 @@ func (f *Feed[E]) Publish(tx *Tx, event E) {
 	tx.tx.Publish(f.name, f.events.encode(tx.tracedBuffer(), event))
 }
 
-// Follow calls handle with the events that a consumer has not handled yet, until ctx ends, handle fails, or the consumer has fallen behind
-// ([ErrFellBehind]). The calls come one at a time. Each has events of one group, in order. Each key's events are in order too, even if its slot has moved.
+// Follow calls handle with the events that a consumer has not handled yet. It returns when ctx ends, when handle
+// fails, or with [ErrFellBehind]. The calls come one at a time, and each has events of one group, in order. Each
+// key's events are in order too, even if the key has moved to another group.
 //
-// The groups keep a cursor under the consumer's name, and move it after handle has returned nil. A new consumer begins with the oldest
-// events that are kept, once every group has answered. After a crash or a restore, or while two processes follow under one name,
-// some events come again: recognise them by [Event.Name]. A field that this build's E lacks is left out.
-// The hosts tell Follow which groups have news, so a quiet group costs next to nothing.
+// Delivery is at least once. The groups keep a cursor under the consumer's name, and advance it after handle has
+// returned nil. After a crash or a restore, or while two processes follow under one name, some events come again:
+// recognise them by [Event.Name].
+//
+// A new consumer begins with the oldest events that are kept, once every group has answered. A field that this
+// build's E lacks is left out. The hosts tell Follow which groups have new events, so an idle group costs almost
+// nothing.
 func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, handle func([]Event[E]) error) error {
 	slots, err := client.groups.Map(ctx)
 	if err == nil {
@@ -253,7 +258,8 @@ func (f *Feed[E]) Skip(ctx context.Context, client *Client, consumer string) err
 	})
 }
 
-// Drop deletes the cursors of a consumer that has stopped for good, so that status and the metrics no longer show it. Its name is then new again.
+// Drop deletes the cursors of a consumer that has stopped for good, so that status and the metrics no longer show it.
+// A later consumer of the same name starts as a new one.
 func (f *Feed[E]) Drop(ctx context.Context, client *Client, consumer string) error {
 	slots, layout, err := client.survey(ctx)
 	if err != nil {

@@ -21,9 +21,11 @@ import (
 
 // Storage says where a host keeps the state of its groups.
 type Storage struct {
-	// Dir is the folder of the database that they share. It is made private to the user if it does not exist. It is required, and must not be in the store's folder.
+	// Dir is the folder of the database that all of the host's groups share. It is required, and must not be inside
+	// the store's folder, afloat.Config.Dir. If it does not exist, it is created private to the user.
 	Dir string
-	// CacheBytes is the memory for rows that are read again. The default is 256 MiB. With indexes, filters of idempotency keys and writes, the kit takes less than four times as much.
+	// CacheBytes is the size of the cache of rows. The default is 256 MiB. Together with indexes, filters of
+	// idempotency keys and write buffers, the kit uses less than four times as much memory.
 	CacheBytes int64
 	// FS replaces the real disk, for tests.
 	FS disk.FS
@@ -55,8 +57,9 @@ func (s *Service) open(storage Storage, log *slog.Logger, report func(afloat.Gro
 	}, db, nil
 }
 
-// Kind opens the service's database by itself, and returns its state machine, and the database to close afterwards.
-// It is for package machinetest. Only [Start] delivers messages between groups, and fires timers while no command comes.
+// Kind opens the service's database without starting a host, for package machinetest. It returns the service's state
+// machine, and the database, which the caller must close. Without [Start], no messages are delivered between groups,
+// and timers fire only when a command comes.
 func (s *Service) Kind(storage Storage) (afloat.Kind, io.Closer, error) {
 	kind, db, err := s.open(storage, slog.Default(), nil)
 	if err != nil {
@@ -75,7 +78,8 @@ type Host struct {
 }
 
 // Start starts a host of a service, as [fleet.Start] does. It adds the service to config.Kinds, which may be empty.
-// The fleet is then founded, watched, repaired and rolled out like any other. Its keys are spread over the groups that it is founded with, until [Client.Split] adds more.
+// The fleet is then bootstrapped, monitored, repaired and upgraded like any other. Keys are spread over the groups
+// that it is bootstrapped with, until [Client.Split] adds more.
 func Start(s *Service, storage Storage, config afloat.Config, options fleet.Options) (*Host, error) {
 	log := cmp.Or(config.Logger, slog.Default()).With("host", config.ID)
 	duties, news := newDuties(log), newNewsDesk(s)
@@ -159,14 +163,15 @@ func (f hostFleet) Now(ctx context.Context, group afloat.GroupID) (time.Time, er
 // Client returns a client that reaches every key through this host.
 func (h *Host) Client() *Client { return h.client }
 
-// Agent returns the fleet's part of the host, for the console, metrics and [afloat.Host.Drain].
+// Agent returns the host's [fleet.Agent], which the console and the metrics need, and through which
+// [afloat.Host.Drain] is reached.
 func (h *Host) Agent() *fleet.Agent { return h.agent }
 
 // Done is closed once the host has stopped: by [Host.Close], or by itself.
 func (h *Host) Done() <-chan struct{} { return h.done }
 
-// Err says why the host has stopped by itself, if it has. End the process then, and start it again.
-// If the database was damaged, that start sets it aside, and the host's groups are refilled from their peers.
+// Err returns the failure that has stopped the host, if any. End the process then, and start it again. If the
+// database was damaged, that start quarantines it, and the host's groups fetch their state from their peers.
 func (h *Host) Err() error { return cmp.Or(h.db.Err(), h.agent.Err()) }
 
 // Close stops the host. Drain it first, so that no group has to elect a leader.

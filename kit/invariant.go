@@ -6,20 +6,23 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/state"
 )
 
-// Invariant is something that must hold of every run of a handler.
+// Invariant is a condition that every run of a handler must satisfy.
 type Invariant struct{ check func(*Trace) error }
 
-// NewInvariant declares an invariant, such as that no handler makes or loses money. check is called after each handler that is not refused,
-// and returns an error that says what is wrong. It runs only in the forks of a rehearsal, which a broken invariant fails.
-// So it costs a serving replica nothing, and any build may add or change one.
+// NewInvariant declares an invariant, such as that no handler creates or loses money. check is called after each
+// handler that is not refused, and returns an error that says what is wrong.
+//
+// Invariants are checked only in a rehearsal, which tries the next application level on copies of live groups, and
+// fails if one is broken. So they cost a serving replica nothing, and any build may add or change one.
 func NewInvariant(s *Service, name string, check func(*Trace) error) *Invariant {
 	invariant := &Invariant{check}
 	declare(s, &s.invariants, "invariant", name, invariant)
 	return invariant
 }
 
-// Trace is what one handler has done. Ask the service's parts about it: [Command.Called], [Message.Received], [Timer.Fired], [Migration.Visited], [Value.Change],
-// [Table.Changes], [Message.Sent] and [Feed.Published]. It is also a [View] of its key's state afterwards, and is valid only during the check.
+// Trace records what one run of a handler did, for an invariant to check. Read it with [Command.Called],
+// [Message.Received], [Timer.Fired], [Migration.Visited], [Value.Change], [Table.Changes], [Message.Sent] and
+// [Feed.Published]. It is also a [View] of the key's state after the run. It is valid only during the check.
 type Trace struct {
 	tx *state.Tx
 	// sort and name are the handler's, and payload is what it was given.
@@ -65,30 +68,30 @@ func given[T any](trace *Trace, sort, name string) (value T, ran bool) {
 	return valueOrZero[T](trace.payload), true
 }
 
-// Called reports whether a run is a run of this command, and with what.
+// Called reports whether the traced handler was this command's, and returns its argument.
 func (c *Command[C, R]) Called(trace *Trace) (command C, called bool) {
 	return given[C](trace, commandSort, c.name)
 }
 
-// Received reports whether a run is the arrival of a message of this kind, and of which.
+// Received reports whether the traced handler was that of this kind of message, and returns the message.
 func (m *Message[M]) Received(trace *Trace) (message M, received bool) {
 	return given[M](trace, messageSort, m.name)
 }
 
-// Fired reports whether a run is the firing of a timer of this kind, and of which.
+// Fired reports whether the traced handler was that of this kind of timer, and returns the timer's id.
 func (t *Timer) Fired(trace *Trace) (id string, fired bool) {
 	return given[string](trace, timerSort, t.name)
 }
 
-// Visited reports whether a run is this migration's visit to a key.
+// Visited reports whether the traced handler was this migration's visit to a key.
 func (m *Migration) Visited(trace *Trace) bool {
 	return trace.sort == migrationSort && trace.name == m.name
 }
 
-// Change is a value before a run and after it. One that is absent is the zero V.
+// Change is a value before and after a handler ran. An absent value is the zero V.
 type Change[V any] struct{ Before, After V }
 
-// Changes yields the ids whose values a run has changed, in order.
+// Changes yields the ids whose values the traced handler changed, in order.
 func (t *Table[V]) Changes(trace *Trace) iter.Seq2[string, Change[V]] {
 	return func(yield func(string, Change[V]) bool) {
 		for e := range trace.each(state.Stores, t.name) {
@@ -99,7 +102,7 @@ func (t *Table[V]) Changes(trace *Trace) iter.Seq2[string, Change[V]] {
 	}
 }
 
-// Change returns the value before a run and after it, which are equal if the run has left it alone.
+// Change returns the value before and after the traced handler ran. They are equal if it made no change.
 func (x *Value[V]) Change(trace *Trace) (before, after V) {
 	for _, change := range x.table.Changes(trace) {
 		return change.Before, change.After
@@ -109,7 +112,7 @@ func (x *Value[V]) Change(trace *Trace) (before, after V) {
 	return before, after
 }
 
-// Sent yields the messages of this kind that a run has sent, each with the key that it is for.
+// Sent yields the messages of this kind that the traced handler sent, each with its destination key.
 func (m *Message[M]) Sent(trace *Trace) iter.Seq2[string, M] {
 	return func(yield func(string, M) bool) {
 		for e := range trace.each(state.Sends, m.name) {
@@ -120,7 +123,7 @@ func (m *Message[M]) Sent(trace *Trace) iter.Seq2[string, M] {
 	}
 }
 
-// Published yields the events that a run has added to the feed.
+// Published yields the events that the traced handler added to the feed.
 func (f *Feed[E]) Published(trace *Trace) iter.Seq[E] {
 	return func(yield func(E) bool) {
 		for e := range trace.each(state.Publishes, f.name) {

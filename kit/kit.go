@@ -1,4 +1,4 @@
-// Package kit builds a sharded, durable service on Afloat from its rules alone. It brings the storage, idempotency keys,
+// Package kit builds a sharded, durable service on Afloat from its rules alone. It provides the storage, idempotency keys,
 // time, timers, messages between groups, feeds, routing and backups. docs/building/kit.md is the tutorial, and examples/payments a whole program.
 //
 // # Keys
@@ -27,7 +27,7 @@
 // # Rules for handlers
 //
 // Every replica runs every handler, so a handler must be deterministic. It may use only its arguments and its [Tx]: no [time.Now],
-// no random numbers, no order of a Go map, and no variable that changes. A handler that panics stops its group until a mended build runs.
+// no random numbers, no order of a Go map, and no variable that changes. A handler that panics stops its group until a fixed build runs.
 //
 // Values, commands and messages are stored as CBOR, by the names of their fields. Their types may hold booleans, numbers, strings,
 // [time.Time], slices, arrays, maps, pointers, structs whose fields are all exported, and types that implement [encoding.BinaryMarshaler].
@@ -47,14 +47,16 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/state"
 )
 
-// Service is an application's rules. Its fields must not change once a part is declared.
+// Service is an application: the set of values, commands, messages and other parts that are declared on it. Its
+// fields must not change once a part is declared.
 type Service struct {
-	// Name is that of the groups' kind. It is stored, so it must never change.
+	// Name is the name of the service's kind of state machine. It is stored, so it must never change.
 	Name string
 	// Level and MinLevel are the highest and lowest application levels that this build supports, as in [statemachine.Kind]. 0 means 1.
 	Level, MinLevel uint16
-	// KeepIDs is how long a command's idempotency key and result are remembered, at least. They may stay for twice as long. The default is 24 hours, and the least is a minute.
-	// It travels with each command, so any build may change it.
+	// KeepIDs is the minimum time for which a command's idempotency key and result are remembered. They may stay for
+	// twice as long. The default is 24 hours, and the lowest allowed value is a minute. The value is sent with each
+	// command, so any build may change it.
 	KeepIDs time.Duration
 
 	tables, feeds map[string]struct{}

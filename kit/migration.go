@@ -13,22 +13,24 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Migration changes what every key has stored.
+// Migration rewrites the stored data of every key, once.
 type Migration struct {
 	name  string
 	level uint16
 	visit func(*Tx)
 }
 
-// NewMigration declares a migration. Once a rollout's commit has raised the groups to level, the hosts call visit at every key, in paced steps.
-// `afloat status` shows how far they are. Commands go on meanwhile, so until then every handler must cope with keys of both forms.
+// NewMigration declares a migration. Once a rollout's commit has raised the groups to level, the hosts call visit at
+// every key, at a limited rate. `afloat status` shows their progress. Commands go on meanwhile, so until the
+// migration ends every handler must cope with both the old and the new form.
 //
-// visit runs exactly once at each key that has a value or a row of a table throughout, whatever crashes and moves there are.
-// It runs at most once at a key that is made or emptied meanwhile. Migrations visit a key in the order of their levels, and then of their names.
-// Like the handler of a message, visit cannot refuse, and stops its group if it panics. The commit first rehearses it on some thousands of keys. Test it with [Sandbox.SetLevel] too.
+// visit runs exactly once at each key that has a value or a table row for the whole migration, despite crashes and
+// moves. It runs at most once at a key that is created or emptied meanwhile. Migrations visit a key in the order of
+// their levels, and then of their names. Like the handler of a message, visit cannot refuse, and stops its group if
+// it panics. The commit first rehearses it on a few thousand keys. Test it with [Sandbox.SetLevel] too.
 //
-// A field that visit clears is still stored, unless it has omitzero, so later builds must keep it in the type.
-// To be rid of a field, move the values to a new [Value] or [Table].
+// A field that visit clears is still stored, unless it is tagged omitzero, so later builds must keep it in the type.
+// To remove a field, move the values to a new [Value] or [Table].
 func NewMigration(s *Service, name string, level uint16, visit func(tx *Tx)) *Migration {
 	if level < 2 || level > s.Level {
 		panic(fmt.Sprintf("kit: the migration %q needs a level from 2 to Service.Level", name))

@@ -8,8 +8,8 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Position is a point in the history of a key. It may be stored, or passed to another process.
-// It does not hold across a restore or a forced recovery.
+// Position is a point in the history of a key, with which [Query.Peek] reads your own writes. It may be stored, or
+// passed to another process. It is not valid across a restore or a forced recovery.
 type Position struct {
 	Group afloat.GroupID `json:"group"`
 	Index uint64         `json:"index"`
@@ -21,10 +21,12 @@ func (c *Command[C, R]) DoWithPosition(ctx context.Context, client *Client, key,
 	return result, at, err
 }
 
-// Peek runs the query on the nearest replica, which may be a read-only one: see [route.Client.Peek]. It sees all that a position
-// of the same key covers, and may miss anything later. With the zero position its answer may be arbitrarily old.
+// Peek is a stale read on the nearest replica, which may be a read-only one: see [route.Client.Peek]. It sees
+// everything up to atLeast, which must be a position of the same key, and may miss anything later. With the zero
+// position, its answer may be arbitrarily old.
 //
-// It returns a position that covers what it saw. Give that to the next call, and the key's state never seems to go back.
+// It returns a position that covers what it saw. Pass that to the next call, and the key's state never seems to go
+// back.
 func (q *Query[Q, R]) Peek(ctx context.Context, client *Client, key string, atLeast Position, query Q) (result R, at Position, err error) {
 	at, refused := atLeast, false
 	result, err = q.ask(ctx, client, key, query, func(ctx context.Context, group afloat.GroupID, query []byte) ([]byte, error) {

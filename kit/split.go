@@ -13,8 +13,8 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Slots says which group has which slots. It asks every group, and waits for the moves that are under way.
-// A key's group is then GroupOf([route.SlotOf](key)).
+// Slots returns which group has which slots. Every key hashes to one of [route.Slots] slots, so its group is the
+// map's GroupOf([route.SlotOf](key)). Slots asks every group, and waits for moves that are in progress.
 func (c *Client) Slots(ctx context.Context) (route.Map, error) {
 	slots, err := c.groups.Map(ctx)
 	if err != nil {
@@ -27,10 +27,12 @@ func (c *Client) Slots(ctx context.Context) (route.Map, error) {
 	return slots, err
 }
 
-// Move moves slots from one group to another, with their values, idempotency keys, timers and undelivered messages. The giver serves them while they
-// are copied. They are then frozen for a few commits, during which their calls wait. Move returns how long that was, or 0 if a fault has hidden it.
+// Move moves slots from one group to another, with their values, idempotency keys, timers and undelivered messages.
+// The source group serves the slots while they are copied. They are then frozen for a few commits, during which their
+// requests wait. Move returns how long they were frozen, or 0 if a fault kept that from being measured.
 //
-// The hosts carry the move out, so it goes on if ctx ends or the caller dies. If it keeps failing it is undone, with [move.ErrUndone].
+// The hosts carry the move out, so it goes on if ctx ends or the caller dies. If it keeps failing it is undone, and
+// the error matches [move.ErrUndone].
 func (c *Client) Move(ctx context.Context, m move.Move) (frozen time.Duration, err error) {
 	slots, err := c.groups.Map(ctx)
 	if err != nil {
@@ -47,8 +49,9 @@ func (c *Client) Move(ctx context.Context, m move.Move) (frozen time.Duration, e
 	return c.operator(slots).Do(ctx, m)
 }
 
-// Split moves the upper half of a group's slots to a group that has none, as [Client.Move] does, and returns that group. It adds one to the fleet
-// if it must, which takes the operator's certificate. If the call fails or is cut off, see with [Client.Slots] whether the group is split before you call again.
+// Split moves the upper half of a group's slots to a group that has none, as [Client.Move] does, and returns that
+// group. If there is no such group it adds one, which needs an operator's certificate. If the call fails or is
+// interrupted, check with [Client.Slots] whether the group was split before you call again.
 func (c *Client) Split(ctx context.Context, group afloat.GroupID) (afloat.GroupID, error) {
 	slots, err := c.groups.Map(ctx)
 	if err != nil {
@@ -64,7 +67,8 @@ func (c *Client) Split(ctx context.Context, group afloat.GroupID) (afloat.GroupI
 	return plan.Moves[0].To, growth.Run(ctx, plan, nil)
 }
 
-// NewGrowth returns the means to spread a service's slots over more groups, as `afloat grow` does. It takes the operator's certificate.
+// NewGrowth returns a [move.Growth], which spreads a service's slots over more groups, as `afloat grow` does. It
+// needs an operator's certificate.
 func NewGrowth(ctx context.Context, admin *fleet.Client) (move.Growth, error) {
 	groups, err := route.Dial(ctx, admin)
 	if err != nil {

@@ -19,7 +19,8 @@ import (
 	"github.com/afloat-raft/afloat/switches"
 )
 
-// Switch guards a rule that an operator turns on for a share of the slots, and can turn off again, with `afloat switch`. It begins off.
+// Switch is a feature flag. An operator turns it on for a share of the keys, and can turn it off again, with `afloat
+// switch`. It is off at first.
 type Switch struct {
 	name  string
 	level uint16
@@ -46,7 +47,8 @@ func (w *Switch) On(v View) bool {
 	return v.view().IsOn(w.name)
 }
 
-// Set turns the switch on in a sandbox for the first so many of the [route.Slots] slots, and off for the rest.
+// Set turns a switch on in a sandbox for the given number of slots, counted from the first of [route.Slots], and off
+// for the rest.
 func (b *Sandbox) Set(w *Switch, slots int) {
 	f := b.fleet
 	f.mu.Lock()

@@ -18,8 +18,9 @@ func (tx *Tx) Key() string { return tx.tx.Key() }
 // It is "" in the handler of a message or a timer.
 func (tx *Tx) ID() string { return tx.tx.ID() }
 
-// Now returns the time, in UTC. It is the same on every replica, never goes back, and is no earlier than when a message that has
-// arrived was sent. One host's wrong clock puts it ahead by two election timeouts at most: see [afloat.Group.Now].
+// Now returns the replicated time, in UTC. It is the same on every replica, never goes back, and is no earlier than
+// the sending time of any message that has arrived. One wrong clock can put it ahead by at most two election
+// timeouts: see [afloat.Group.Now].
 func (tx *Tx) Now() time.Time { return tx.tx.Now() }
 
 // Level returns the group's application level, which rises when an operator commits a rollout.
@@ -113,9 +114,10 @@ func NewMessage[M any](s *Service, name string, handle func(*Tx, M)) *Message[M]
 	return &Message[M]{name, messages}
 }
 
-// Send sends a message of up to 4 MiB to a key. It arrives exactly once, after the sending handler has returned, and after all
-// earlier messages of any kind from the same key to the same key. Within a group that is as a rule before the command is answered.
-// Between groups it takes one more commit, or as long as the other group is down.
+// Send sends a message of up to 4 MiB to a key. It arrives exactly once, after the sending handler has returned.
+// Messages from one key to another arrive in order, whatever their kinds. Within a group, a message usually arrives
+// before the command is answered. Between groups it takes one more commit, and waits as long as the other group is
+// down.
 func (m *Message[M]) Send(tx *Tx, to string, message M) {
 	tx.tx.Send(to, m.name, m.messages.encode(tx.tracedBuffer(), message))
 }
@@ -133,9 +135,9 @@ func NewTimer(s *Service, name string, handle func(tx *Tx, id string)) *Timer {
 	return &Timer{name}
 }
 
-// Set starts a timer, in place of any with the same id. It fires exactly once, when [Tx.Now] has reached the deadline.
-// It fires before any later command or message, unless more than 256 of the group's timers are due at once.
-// So a command that must not succeed after a deadline should also compare that with [Tx.Now].
+// Set starts a timer, and replaces any with the same id. The timer fires exactly once, when [Tx.Now] has reached the
+// deadline. It fires before any later command or message, unless more than 256 of the group's timers are due at once.
+// So a command that must not succeed after a deadline should also compare the deadline with [Tx.Now].
 func (t *Timer) Set(tx *Tx, id string, deadline time.Time) { tx.tx.SetTimer(t.name, id, deadline) }
 
 // Stop stops the timer with an id, if it is running.

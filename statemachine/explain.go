@@ -1,23 +1,28 @@
 package statemachine
 
-// Narrator is told by [Kind.Explain] what a command does. A command is any number of steps, each of which is one run of one of the application's rules.
-// The texts are for an operator to read, and are compared between levels. So they must depend only on the state and the command.
+// Narrator receives a description of what a command does, from [Kind.Explain]. A rehearsal runs each command on
+// copies of the state at two application levels, compares the descriptions, and shows them to the operator. So the
+// texts must depend only on the state and the command.
+//
+// A command consists of any number of steps. Each step is one run of one of the application's rules.
 type Narrator interface {
-	// LiveLevel returns the application level of the real group. A command's own is higher in a fork that tries the next.
+	// LiveLevel returns the application level of the real group. [Command.Level] is higher in the copy that tries the
+	// next level.
 	LiveLevel() uint16
-	// Begin comes before a step, so that a panic or a hang can be put down to it. rule is one of [Kind.Rules], such as "command capture".
-	// key is what the step works on, or "". Steps at two levels are paired by their rule and key. input says what else the step is given.
+	// Begin must be called before each step, so that a panic or a hang can be attributed to that step. rule is one of
+	// [Kind.Rules], such as "command capture". key is what the step works on, or "". input describes the step's other
+	// arguments. Steps at the two levels are paired by their rule and key.
 	Begin(rule, key, input string)
-	// End comes after that step.
+	// End must be called after each step, with what it did.
 	End(Outcome)
 }
 
 // Outcome is what one step has done.
 type Outcome struct {
-	// Result is what the step has answered, or "" if it answers nobody.
+	// Result is the step's answer to the client, or "" if it has none.
 	Result string
-	// Effects has a line for each thing that it has stored, sent or published.
+	// Effects has a line for each thing that the step stored, sent or published.
 	Effects []string
-	// Broken has a line for each of the application's invariants that it has broken. Any fails a rehearsal.
+	// Broken has a line for each of the application's invariants that the step broke. Any line fails the rehearsal.
 	Broken []string
 }

@@ -16,7 +16,7 @@ type OnDisk interface {
 	Close(removed bool)
 }
 
-// Replica says whose state machine is being opened.
+// Replica identifies the replica whose state machine [Kind.OpenDisk] is to open.
 type Replica struct {
 	// Cluster is the cluster's random id.
 	Cluster uint64
@@ -24,9 +24,9 @@ type Replica struct {
 	Group   backend.GroupID
 }
 
-// ErrLags is for a Sync that has made less durable than it was given, as a database does whose checkpoints run in the background
-// or are refused for now. Return it together with the stamp that is durable, which may be zero. The replica serves on,
-// keeps the log that the files may lack, and calls Sync again an election timeout later.
+// ErrLags may be returned by [Kind.Sync] when some applied commands are not yet durable, as in a database that
+// checkpoints in the background. Return it together with the stamp that is durable, which may be zero. The replica
+// keeps serving, keeps the log that the files may lack, and calls Sync again an election timeout later.
 var ErrLags = errors.New("the state machine has not yet made all of its state durable")
 
 // Bind returns the kind with Open, Sync and Close in place of OpenDisk. A kind without OpenDisk is returned as it is.
