@@ -16,8 +16,9 @@ import (
 // The driver has the first of them found each group, and raises it to the committed level. Only then do the groups
 // move to Directory.Groups, by which clients are routed. So a group that is lost before that held no write.
 
-// AddGroups founds groups in a running fleet until it has total of them, and returns once they are in the directory. They take the next
-// numbers, and go to the cells that hold least. No group that exists is touched. They have the kind that the fleet was founded with.
+// AddGroups creates groups in a running fleet until it has total of them, and returns once they are in the directory.
+// The new groups take the next ids, have the fleet's initial kind, and go to the cells with the fewest groups. No
+// existing group is touched.
 func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) error {
 	return c.addGroups(ctx, "", total, onEvent, func(dir *Directory) int { return len(dir.Groups) + len(dir.Pending) })
 }

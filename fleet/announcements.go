@@ -24,11 +24,14 @@ type Announcement struct {
 	Stamp int64 `json:"stamp"`
 	// From is the host's entry before its first announcement.
 	From Host `json:"from"`
-	// Zone is "" unless the host has ever changed its zone. A host of 4e5f285d drops it, and keeps the zone that the log has.
+	// Zone is "" unless the host has ever changed its zone. A host of version 0.0.6 drops it, and keeps the zone that
+	// the log has.
 	Zone string `json:"zone,omitempty"`
-	// HoldsUnlisted means that it holds a group which the directory does not list.
+	// HoldsUnlisted means that the host holds a group which the directory does not list, such as one that the
+	// application created itself.
 	HoldsUnlisted bool `json:"holds_unlisted,omitempty"`
-	// Unlisted has those groups, any in which the host is about to vote, and any that it has lost with a store. A host of 4e5f285d names only the lowest 64.
+	// Unlisted has those groups, any in which the host is about to vote, and any that it has lost with a store. A
+	// host of version 0.0.6 names only the lowest 64.
 	Unlisted []afloat.GroupID `json:"unlisted,omitempty"`
 }
 

@@ -33,7 +33,8 @@ type ArchiveOptions struct {
 	Every, Keep time.Duration
 	// EncryptTo has the public keys. If they differ from those of the archive's last snapshots, new ones are taken at once.
 	EncryptTo archive.Sealer
-	// OnCut is told of each cut that is stored, and OnTrouble of each attempt that has failed and will be made again. Calls may overlap.
+	// OnCut is called for each cut that is stored, and OnTrouble for each failed attempt that will be retried. Calls
+	// may overlap.
 	OnCut     func(ArchivedCut)
 	OnTrouble func(error)
 }
@@ -66,9 +67,12 @@ type archiver struct {
 	working           sync.WaitGroup
 }
 
-// Archive copies the fleet's snapshots and committed log to a store, with a consistent cut of all groups every few seconds, until ctx ends.
-// It goes on from the store's last cut, waits out every fault, and deletes what has aged. No write waits for it, except for a few milliseconds at each cut.
-// It fails only if the store cannot be used at the start, has another cluster's archive, or is fenced ([timeline.ErrFenced]).
+// Archive continuously copies the fleet's snapshots and committed log to store, until ctx ends. Every few seconds it
+// records a consistent cut of all groups, to which the fleet can be restored. It resumes from the store's last cut,
+// retries after every fault, and deletes what has expired. It delays writes only for a few milliseconds at each cut.
+//
+// It fails only if the store cannot be used at the start, holds another cluster's archive, or is fenced
+// ([timeline.ErrFenced]).
 func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOptions) error {
 	if o.Every, o.Keep = cmp.Or(o.Every, DefaultCutEvery), cmp.Or(o.Keep, DefaultArchiveKeep); o.Every < 0 || o.Every > time.Minute || o.Keep < 0 {
 		return fmt.Errorf("%w: cuts must be at most a minute apart, and be kept for some time", ErrRefused)
@@ -309,7 +313,8 @@ func (a *archiver) keepPruning(ctx context.Context) {
 	}
 }
 
-// ForgetArchive has every host stop reporting the archive's lag, once the archiver has been ended for good.
+// ForgetArchive makes every host stop reporting the archive's lag. Call it once the archiver has been stopped for
+// good.
 func (c *Client) ForgetArchive(ctx context.Context) error {
 	dir, err := c.Directory(ctx)
 	if err != nil {

@@ -15,16 +15,19 @@ import (
 type AutoRepair struct {
 	// After is how long a host must have been down, or a group short of replicas. The default is ten minutes.
 	After time.Duration
-	// MaxHosts is how many hosts with replicas may be down at once. With more, the cause is probably one that they share, such as a
-	// switch, and copying their replicas would overload the rest. Nothing is then repaired. The default is 2.
+	// MaxHosts is how many hosts with replicas may be down at once. If more are down, nothing is repaired: they
+	// probably share a cause, such as a network switch, and copying their replicas would overload the rest. The
+	// default is 2.
 	MaxHosts int
-	// OnEvent is told of each step, and of each reason to wait, one call at a time.
+	// OnEvent is called for each step, and for each reason to wait, one call at a time.
 	OnEvent func(Event)
 }
 
-// KeepRepaired watches the fleet and repairs it, until ctx ends. It retires no host, and waits while another driver is at work. Several
-// can run at once. It belongs in a process of the operator's. Hosts replace the dead by themselves ([Options.RepairAfter]). This also serves
-// hosts of 4e5f285d, and mends groups that are short of replicas, or half moved, for any other reason.
+// KeepRepaired watches the fleet and repairs it, until ctx ends. Run it in a process with the operator's certificate;
+// several can run at once. It retires no host, and waits while another controller is at work.
+//
+// The fleet replaces dead hosts' replicas without it ([Options.RepairAfter]). KeepRepaired also works with hosts of
+// version 0.0.6, and repairs groups that lack replicas, or are half moved, for any other reason.
 func (c *Client) KeepRepaired(ctx context.Context, o AutoRepair) error {
 	o.After, o.MaxHosts = cmp.Or(o.After, 10*time.Minute), cmp.Or(o.MaxHosts, 2)
 	if o.After < 0 || o.MaxHosts < 0 {

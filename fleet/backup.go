@@ -21,9 +21,9 @@ import (
 // A backup reads so many groups at once, and so many of those that one host leads. Each host paces its own.
 const backupsAtOnce, backupsPerHost = 64, 2
 
-// BackupFleet saves one copy of every group, and the directory, as a new backup in a folder of backups. The fleet serves meanwhile.
-// If it succeeds, the backup has every write that was acknowledged before the call. That takes a quorum of each group, and no other host.
-// If it fails, it leaves the folder as it was. progress may be nil.
+// BackupFleet adds a new backup to folder, with one copy of every group and of the directory. The fleet serves
+// meanwhile. If it succeeds, the backup has every write that was acknowledged before the call. It needs only a quorum
+// of each group. If it fails, it leaves the folder as it was. progress may be nil.
 func (c *Client) BackupFleet(ctx context.Context, folder string, progress func(CopyProgress)) (*archive.Backup, error) {
 	return c.BackupFleetWith(ctx, folder, BackupOptions{Progress: progress})
 }

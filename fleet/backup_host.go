@@ -12,19 +12,21 @@ import (
 
 // This file is a host's part in [Client.BackupFleet].
 
-// Cuts is for a kind whose groups exchange messages, so that a backup must have them all at one consistent cut. Package kit has one.
-// The kind also sets [afloat.Kind.SnapshotAtCut]. Each method may be called on any host, and more than once.
+// Cuts lets a backup capture all groups of a kind at one consistent cut, which is needed if they exchange messages.
+// Package kit implements it. The kind must also set [afloat.Kind.SnapshotAtCut]. Each method may be called on any
+// host, and more than once.
 type Cuts interface {
 	// Begin returns the number of a cut that no group has passed before the call. It is not 0.
 	Begin(ctx context.Context) (cut uint64, err error)
-	// Pass commits a command with which a group's replicas keep their state as that of the cut, unless they have passed it already.
+	// Pass commits a command that makes a group's replicas retain their current state as that of the cut, unless they
+	// have passed the cut already.
 	Pass(ctx context.Context, group afloat.GroupID, cut uint64) error
 	// Release lets the group's replicas drop that state. It is not called if the backup's process is killed.
 	Release(ctx context.Context, group afloat.GroupID, cut uint64) error
 }
 
-// Version linearizably reads a number that rises with each step by which a group gives data to another, or takes some.
-// A backup saves a group again until it has seen no version change since the saves. All of them are then as they were at one moment.
+// Version linearizably reads a counter that rises whenever a group gives data to another group, or takes some. A
+// backup saves groups again until no counter has changed since their saves, so that no data is missed or saved twice.
 type Version func(context.Context, *afloat.Group) (uint64, error)
 
 // backupRequest is the body of each request of a backup.

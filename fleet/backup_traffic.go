@@ -14,7 +14,7 @@ import (
 // A backup has states, and no log. For `afloat replay` it can also take a sample of the commands that follow. No restore reads that.
 
 const (
-	// MaxTraffic is the longest sample that a backup takes.
+	// MaxTraffic is the limit of [BackupOptions.Traffic].
 	MaxTraffic = time.Minute
 	// A sample is of the busiest so many groups, and has up to so many bytes of each.
 	sampledGroups, sampleBytes = 64, 4 << 20

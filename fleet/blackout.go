@@ -14,9 +14,12 @@ import (
 // protocolOfFences is the level from which a group may do without the answers of several hosts.
 const protocolOfFences = 3
 
-// CommitFounding commits a fleet that [Client.Init] has just founded to the release that it runs, if that has protocol level 3.
-// Its groups then return from a blackout though some other hosts stay dead, and no host can go back to a release without that level.
-// It reports false, and changes nothing, on an earlier release, or if the cluster file plans a first rollout.
+// CommitFounding commits a fleet that [Client.Init] has just bootstrapped to the release that it runs. Its groups can
+// then resume after a reboot of all hosts even if some other hosts stay dead, and no host can roll back to a release
+// without protocol level 3.
+//
+// It reports false, and changes nothing, if the release lacks protocol level 3, or if the cluster file sets
+// [Cluster.FirstRollout].
 func (c *Client) CommitFounding(ctx context.Context) (committed bool, err error) {
 	s, err := c.surveyPatiently(ctx)
 	if err != nil || c.cluster.FirstRollout != nil || s.dir.Rollout != nil || s.commonLevels()[directoryKind].Protocol < protocolOfFences {

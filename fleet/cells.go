@@ -22,8 +22,9 @@ const (
 
 // Policy says how groups are placed. The directory keeps it, and later changes to the fleet follow it.
 type Policy struct {
-	// CellSize is how many hosts make a cell. The default is the number of replicas. Hosts that are left over,
-	// or whose zone has more hosts than the others, widen some cells. With as many as there are hosts, groups are scattered.
+	// CellSize is the number of hosts in a cell, which is a set of hosts that hold their groups together. The default
+	// is the number of replicas. Some cells are larger if hosts are left over, or if one zone has more hosts than the
+	// others. If it equals the number of hosts, groups are scattered over all of them.
 	CellSize int `json:"cell_size,omitempty"`
 	// Leaders is [LeadersSpread], which is the default, or [LeadersConcentrated].
 	Leaders string `json:"leaders,omitempty"`
@@ -40,12 +41,13 @@ func (p Policy) Validate(replicas int) error {
 	return nil
 }
 
-// InitialPlacement is the cluster file's say in where a new fleet's groups go.
+// InitialPlacement is the part of the cluster file that says where a new fleet's groups go.
 type InitialPlacement struct {
 	Policy
 	// Groups, if it is given, lists the hosts of each group from 1 on, the preferred leader first.
 	Groups [][]afloat.HostID `json:"groups,omitempty"`
-	// Directory, if it is given, lists the directory's hosts. The first founds the cluster, and must have the lowest id of all.
+	// Directory, if it is given, lists the directory's hosts. The first bootstraps the cluster, and must have the
+	// lowest id of all.
 	Directory []afloat.HostID `json:"directory,omitempty"`
 }
 

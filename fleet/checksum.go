@@ -31,21 +31,26 @@ type ReplicaChecksum struct {
 	Index    uint64        `json:"index"`
 	Checksum string        `json:"checksum,omitempty"`
 	Error    string        `json:"error,omitempty"`
-	// ByKind means that the kind's own Checksum was hashed, and not a snapshot. Build is the host's release and build, or "" on 4e5f285d.
+	// ByKind means that the kind's own Checksum was hashed, and not a snapshot. Build is the host's release and
+	// build, or "" on version 0.0.6.
 	ByKind bool   `json:"by_kind,omitempty"`
 	Build  string `json:"build,omitempty"`
 	// OnProbation is [Report.OnProbation].
 	OnProbation bool `json:"on_probation,omitempty"`
-	// Returned means that the host has come back from another build, and may have a state which that build has computed.
+	// Returned means that the host was rolled back from another build, and may hold a state which that build
+	// computed.
 	Returned bool `json:"returned,omitempty"`
-	// Inherited means that the other build never passed on this host, and that the host has not compared all of its replicas since.
+	// Inherited means that the build from which the host returned never passed a comparison there, and that not all
+	// of the host's replicas have been compared since.
 	Inherited bool `json:"inherited,omitempty"`
-	// Original means that the replica is known to have taken no peer's snapshot in the open rollout. Teacher is a peer from which it has.
+	// Original means that the replica is known to have received no snapshot from a peer during the open rollout.
+	// Teacher is a peer from which it has received one.
 	Original bool          `json:"original,omitempty"`
 	Teacher  afloat.HostID `json:"teacher,omitempty"`
 	// Waived means that the host was rolled with [Rollout.NoCompare], so that it is compared only with others that were.
 	Waived bool `json:"waived,omitempty"`
-	// Varies means that the group's kind has [afloat.Kind.SnapshotsVary], so that the checksum shows nothing.
+	// Varies means that the group's kind has [afloat.Kind.SnapshotsVary], so a difference in the checksum proves
+	// nothing.
 	Varies bool `json:"varies,omitempty"`
 }
 

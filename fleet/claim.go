@@ -15,35 +15,37 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Claim is the right to change the fleet, and what its holder is doing. The
-// directory has one. It stays there after its driver has ended.
+// Claim is the fencing lock that a controller must hold to change the fleet, together with a record of what the
+// holder is doing. The directory has one claim, which stays there after its controller has ended.
 type Claim struct {
-	// Epoch grows whenever the claim changes hands, and with each pause. Every order names it, and Driver too:
-	// a directory that was recovered from a lagging survivor gives the same epochs out again.
+	// Epoch is the fencing token. It grows whenever the claim changes hands, and with each pause. Every order names
+	// both Epoch and Driver, because a directory that was recovered from a lagging replica gives out the same epochs
+	// again.
 	Epoch  uint64 `json:"epoch"`
 	Driver string `json:"driver"`
-	// Held is false once the driver has let go. A driver that was killed never does.
+	// Held is false once the controller has released the claim. It stays true if the controller was killed.
 	Held bool `json:"held"`
-	// Beat grows while the driver lives. Seen is its clock at the last beat, or the operator's at a later pause.
+	// Beat counts the controller's heartbeats. Seen is the controller's clock at the last one, or the operator's
+	// clock at a later pause.
 	Beat uint64    `json:"beat"`
 	Seen time.Time `json:"seen"`
 
 	// Action is "forward", "back", "commit", "restart", "automatic repair", or a change of membership.
 	Action string `json:"action"`
 	Goal   Goal   `json:"goal,omitzero"`
-	// Wave counts from 1 to Waves. Hosts are in it, and no other may be restarted.
+	// Wave is the current wave, from 1 to Waves. Hosts lists its hosts, and no other host may be restarted.
 	Wave  int             `json:"wave,omitempty"`
 	Waves int             `json:"waves,omitempty"`
 	Hosts []afloat.HostID `json:"hosts,omitempty"`
-	// Working has the hosts that are being worked on, and those with learners that a move has added and not yet placed.
-	// Once the driver has let go, the hosts whose failure halted it have [PhaseHalted].
+	// Working has the hosts that are being worked on, and those with learners that an unfinished move has added.
+	// After the controller has released the claim, the hosts whose failure halted it have [PhaseHalted].
 	Working map[afloat.HostID]Phase `json:"working,omitempty"`
-	// Commands are the restart commands, of this driver or earlier ones, that may still stop a host.
+	// Commands are the restart commands, of this controller or earlier ones, that may still stop a host.
 	Commands []OpenCommand `json:"commands,omitempty"`
 	Paused   bool          `json:"paused,omitempty"`
-	// Halted says why the driver stopped short.
+	// Halted says why the controller stopped before it had finished.
 	Halted string `json:"halted,omitempty"`
-	// Extensions has what later drivers have added. A driver that does not name a tag leaves it as it is.
+	// Extensions has what later controllers have added. A controller that does not name a tag leaves it as it is.
 	Extensions Extensions `json:"extensions,omitempty"`
 }
 
@@ -382,10 +384,12 @@ func (d *driver) emit(e Event) {
 	}
 }
 
-// PauseRollout asks the driver to stop, and waits until it has. A host that is
-// restarting is seen through, and copies are paused. Any later run goes on.
-// It stops a repair, or any other change of hosts, too. If the driver is still at work after ten times the patience, it fails, and the request stands.
-// A command that has been planned or begun, and holds no claim yet, ends with [ErrPaused].
+// PauseRollout asks the controller to stop, and waits until it has. A host that is restarting finishes its restart,
+// and copies are paused. Running the command again resumes the work. PauseRollout also stops a repair, or any other
+// change of hosts. A command that has been planned or begun, but holds no claim yet, ends with [ErrPaused].
+//
+// If the controller is still at work after ten times [ClientOptions.Patience], PauseRollout fails, but the request
+// stays in force.
 func (c *Client) PauseRollout(ctx context.Context) error {
 	before, err := c.head(ctx)
 	if err != nil {

@@ -9,14 +9,16 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Closures is for a service whose groups hand slots or messages to each other. After a forced recovery, such a group keeps closed whatever may
-// lack data that other groups have handed it, until an operator reopens it. A closure is a clause that says what is closed. Package move has one.
+// Closures is for a service whose groups send slots or messages to each other. A forced recovery of such a group may
+// lose data that other groups had already sent it. The group then keeps the affected slots and messages closed until
+// an operator reopens them. A closure is a short text that says what is closed. Package move implements this
+// interface.
 type Closures interface {
 	// Closed returns the closure of each group that this host leads, and that has one. It must not block.
 	Closed() map[afloat.GroupID]string
-	// Closure reads any group's linearizably. It is "" if nothing is closed.
+	// Closure reads any group's closure linearizably. It is "" if nothing is closed.
 	Closure(ctx context.Context, group afloat.GroupID) (string, error)
-	// Reopen ends a closure. It fails with [ErrRefused] if the group has another one.
+	// Reopen ends a closure. It fails with [ErrRefused] if the group's closure is no longer the given one.
 	Reopen(ctx context.Context, group afloat.GroupID, closure string) error
 }
 

@@ -16,17 +16,16 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// OpenCommand is a restart command that may still stop its host.
+// OpenCommand records a run of [Rollout.RestartCommand] that may still stop its host.
 //
-// No host can refuse such a command, and it may stall for any time. So the
-// fence is turned around: a driver records the command in the claim before it
-// runs it, which a superseded driver cannot, and every later driver inherits the
-// record and restarts neither that host nor its peers.
+// Such a command cannot be fenced, since the host cannot refuse it, and it may stall for any time. So a controller
+// records the command in the [Claim] before running it, which a superseded controller cannot do. Every later
+// controller inherits the record, and restarts neither that host nor its peers.
 type OpenCommand struct {
 	Driver  string        `json:"driver"`
 	Host    afloat.HostID `json:"host"`
 	Release string        `json:"release"`
-	// Boot is the start of the host that it is to end, or 0 if the host was down.
+	// Boot identifies the run of the host that the command is to stop, or is 0 if the host was down.
 	Boot uint64 `json:"boot,string"`
 }
 

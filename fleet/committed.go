@@ -10,15 +10,16 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Commit records the operator's decision to keep what a rollout brought.
+// Commit records the operator's decision to make a rollout final.
 //
-// It shuts out a release only by raising a level that the release cannot read. A backend
-// that it leaves behind is deleted, and is not used again unless a later rollout goes there.
+// It excludes an old release only by raising a level that the release cannot read. The old backend's files are
+// deleted, and that backend is not used again unless a later rollout goes there.
 type Commit struct {
 	Goal Goal `json:"goal"`
 	// Levels are what the groups of each kind are raised to. No later commit lowers them.
 	Levels map[string]afloat.Level `json:"levels"`
-	// LeftBackends are those that this commit and earlier ones left behind. Goal's is never among them.
+	// LeftBackends are the backends that this commit and earlier ones moved away from. Goal's backend is never among
+	// them.
 	LeftBackends []string `json:"left_backends,omitempty"`
 }
 

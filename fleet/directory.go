@@ -17,9 +17,11 @@ import (
 // DirectoryGroup is the group that holds the directory. The application's are numbered from 1.
 const DirectoryGroup afloat.GroupID = 1_000_000
 
-// Directory is what the fleet has agreed on. A value is never changed once it is published.
+// Directory is the fleet's replicated metadata: its hosts, the placement of its groups, and the state of its rollout.
+// A value is never modified once it is published.
 type Directory struct {
-	// Version grows with every change. It is 0 for the cluster file's draft, which gives the hosts' addresses and nothing more.
+	// Version grows with every change. It is 0 for the draft that is made from the cluster file before the bootstrap,
+	// which has only the hosts' addresses.
 	Version uint64 `json:"version"`
 	// Cluster is the cluster's name. ClusterID and Incarnation, which is that of
 	// the directory's own group, name the log that this directory came from.
@@ -33,11 +35,13 @@ type Directory struct {
 	Hosts []Host `json:"hosts"`
 	// Retired hosts are refused by all, and their ids are never used again.
 	Retired []afloat.HostID `json:"retired,omitempty"`
-	// Recoveries are the forced ones. A host that learns of one stops the replica that it gave up.
+	// Recoveries lists the forced recoveries. A host that learns of one stops its replica of the replaced history.
 	Recoveries afloat.Recoveries `json:"recoveries,omitempty"`
-	// Ancestries say what each recovery knew of, in order. Only copies have them, and the directory's log does not.
+	// Ancestries record, in order, which earlier recoveries each recovery knew of. They spread between the hosts'
+	// copies of the directory, and are not in its log.
 	Ancestries []Ancestry `json:"ancestries,omitempty"`
-	// Announced has what hosts have said of themselves. Only copies have it, and the directory's log does not.
+	// Announced has what each host last said of itself. It spreads between the hosts' copies of the directory, and is
+	// not in its log.
 	Announced map[afloat.HostID]Announcement `json:"announced,omitempty"`
 	// Policy is how groups are placed, and Replicas is how many a new group gets.
 	Policy   Policy `json:"policy,omitzero"`
@@ -45,12 +49,13 @@ type Directory struct {
 	// Own is where the directory itself is held, and Groups[i] is where group i+1 is.
 	Own    Placement   `json:"own"`
 	Groups []Placement `json:"groups"`
-	// Added counts the last of Groups, which the fleet was not founded with. Pending are being added, and are not in service.
+	// Added is the number of groups at the end of Groups that were added after the bootstrap. Pending are groups that
+	// are still being added, and are not in service.
 	Added   int         `json:"added,omitempty"`
 	Pending []Placement `json:"pending,omitempty"`
 	// ReadOnly has, for each host with read-only replicas, their groups in order. No [Placement] names them.
 	ReadOnly map[afloat.HostID][]afloat.GroupID `json:"read_only,omitempty"`
-	// Rollout is the one that is open. It is nil before the first, and from a commit until the next.
+	// Rollout is the open rollout. It is nil before the first, and from each commit until the next rollout.
 	Rollout *Ends `json:"rollout,omitempty"`
 	// Restart is nil unless a rolling restart is unfinished.
 	Restart *RollingRestart `json:"restart,omitempty"`
@@ -74,7 +79,8 @@ func (d *Directory) hostIndex(id afloat.HostID) (int, bool) {
 	return sort.Find(len(d.Hosts), func(i int) int { return cmp.Compare(id, d.Hosts[i].ID) })
 }
 
-// InitialGroups returns those that the fleet was founded with. An application that divides its keys by the number of groups must use these.
+// InitialGroups returns the groups that the fleet was bootstrapped with. An application that divides its keys by the
+// number of groups must use only these, since that number never changes.
 func (d *Directory) InitialGroups() []Placement { return d.Groups[:len(d.Groups)-d.Added] }
 
 // replicas returns how many a new group gets. A directory that was converted from a6566c3 does not say.
@@ -107,10 +113,12 @@ func (d *Directory) hasNewGroups() bool {
 	return slices.ContainsFunc(d.Groups, func(p Placement) bool { return !p.Founded })
 }
 
-// Restoring reports whether [Client.Restore] has founded the cluster, and has not yet put its groups into service.
+// Restoring reports whether [Client.Restore] has bootstrapped the cluster, and has not yet put its groups into
+// service.
 //
-// Until then the directory's own placement is not marked as founded, and those of the groups are. So a host
-// of 4e5f285d, which knows nothing of restores, founds no group empty, and keeps the mark in its copies and snapshots.
+// That state is encoded by leaving [Placement.Founded] false for the directory itself, and true for the groups. So a
+// host of version 0.0.6, which knows nothing of restores, creates no empty group, and preserves the state in its
+// copies and snapshots.
 func (d *Directory) Restoring() bool { return d.Version > 0 && !d.Own.Founded && !d.hasNewGroups() }
 
 // beingFounded reports whether the directory is written, and the hosts have yet to found some group in it. It may be called on a nil directory.

@@ -125,8 +125,9 @@ func partialForDivergence(groups []afloat.GroupID) error {
 		afloat.ErrPartialBackup, listed("group", groups))
 }
 
-// CheckExport says what [afloat.ExportStore] cannot know of a fleet's stopped store. Its error matches
-// [afloat.ErrPartialBackup] if the store holds a group whose replicas differed when they were last compared, or if its host was on probation.
+// CheckExport checks a fleet's stopped store for problems that [afloat.ExportStore] cannot know of. Its error matches
+// [afloat.ErrPartialBackup] if the store holds a group whose replicas differed when they were last compared, or if
+// its host was on probation.
 func CheckExport(c afloat.Config) error {
 	if err := checkPassed(c); err != nil {
 		return err

@@ -14,13 +14,14 @@ import (
 // drainNote is the name of the store's note, which is empty unless the host has a lasting drain.
 const drainNote = "drained"
 
-// Drain has a host give away its leaderships, until it restarts, or until [Client.Undrain].
-// Meanwhile the host is not ready, no rollout restarts its peers, and the fleet gives it no replicas by itself.
+// Drain makes a host transfer its leaderships away, and take no new ones until it restarts or [Client.Undrain] is
+// called. Meanwhile the host reports that it is not ready, no rollout restarts its peers, and the fleet gives it no
+// replicas automatically.
 func (c *Client) Drain(ctx context.Context, host afloat.HostID) error {
 	return c.order(ctx, host, "drain", order{})
 }
 
-// DrainLastingly is like [Client.Drain], but no restart ends the drain. A host of 4e5f285d refuses the order.
+// DrainLastingly is like [Client.Drain], but no restart ends the drain. A host of version 0.0.6 refuses the order.
 func (c *Client) DrainLastingly(ctx context.Context, host afloat.HostID) error {
 	return c.order(ctx, host, "drain", order{Lasting: true})
 }

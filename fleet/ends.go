@@ -33,17 +33,17 @@ func (g Goal) or(other Goal) Goal {
 // mostHosts is the key in [Ends.Except] that stands for every host without an entry. No host has that id.
 const mostHosts afloat.HostID = 0
 
-// Ends records both ends of the open rollout. It is written to the directory before the first
-// host is touched, and stays there until a commit closes the rollout or another replaces it.
-// Going back, committing and running again all read it, so none of them needs to be told.
+// Ends records where the open rollout started and where it is going. It is written to the directory before the first
+// host is touched, and stays there until a commit closes the rollout or another rollout replaces it. A rollback, a
+// commit and a rerun all read it, so they need no arguments.
 type Ends struct {
 	// From is where most hosts started. A host that joins during the rollout goes back there too.
 	From Goal `json:"from"`
-	// Except has the starts with their builds: under 0 that of most hosts, and under its own id that of each other host.
-	// From names no build, so that the commands of 4e5f285d can take the rollout back too.
+	// Except has the hosts' starting points, including their builds. Key 0 has that of most hosts, and any host that
+	// differs has its own entry. From names no build, so that the commands of version 0.0.6 can roll back too.
 	Except map[afloat.HostID]Goal `json:"except,omitempty"`
-	// Unseen are the hosts that have not answered since the rollout was opened.
-	// The start of each is recorded before it is touched.
+	// Unseen are the hosts that have not answered since the rollout was opened. Each one's starting point is recorded
+	// before it is touched.
 	Unseen []afloat.HostID `json:"unseen,omitempty"`
 	To     Goal            `json:"to"`
 	Stage  Stage           `json:"stage,omitempty"`

@@ -11,7 +11,7 @@ import (
 // Phase is what is being done to a host, or to the fleet.
 type Phase string
 
-// The phases of a host. Going back, it is migrated before it is restarted.
+// These are the phases of a host. In a rollback, the host is migrated before it is restarted.
 const (
 	PhaseChecking     Phase = "checking" // waiting until its groups can spare it
 	PhaseSnapshotting Phase = "snapshotting"
@@ -41,7 +41,7 @@ const (
 	PhaseHalted     Phase = "halted"
 )
 
-// Event is a step of a driver's work.
+// Event is a step of a controller's work.
 type Event struct {
 	Time  time.Time `json:"time"`
 	Phase Phase     `json:"phase"`

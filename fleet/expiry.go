@@ -17,11 +17,12 @@ const renewalTime = 30 * 24 * time.Hour
 
 const renewalAdvice = "run `afloat certs` again, and give every host and client its new folder"
 
-// Certificate describes the one that a party is using.
+// Certificate describes the TLS certificate that a process is using.
 type Certificate struct {
-	// Ends is when its peers will begin to refuse it.
+	// Ends is when the certificate expires, and peers begin to refuse it.
 	Ends time.Time `json:"ends"`
-	// Error says why the files in its folder cannot be used. It then goes on with earlier ones, but could not start again.
+	// Error says why the files in the certificate's folder cannot be used. The process keeps using those that it
+	// loaded earlier, but could not start again.
 	Error string `json:"error,omitempty"`
 }
 

@@ -5,8 +5,9 @@ import (
 	"maps"
 )
 
-// Extensions has the fields of later builds, by their tags. A build drops any other field that it does not know, but keeps these as they are.
-// 4e5f285d drops them too, so none may be set until the directory is at protocol level 3. One that a build must not ignore needs a level of its own.
+// Extensions holds fields that later builds add, by name. A build preserves these unchanged, whereas it drops any
+// other field that it does not know. Version 0.0.6 drops these too, so none may be set until the directory is at
+// protocol level 3. A field that a build must not ignore needs a level of its own.
 type Extensions map[string]json.RawMessage
 
 // with returns a copy with some tags set, or deleted if their value is null. It is nil if none is left.

@@ -20,7 +20,8 @@ var ErrDiffers = errors.New("replicas differ")
 
 // Findings are what comparisons have found in a host's groups.
 type Findings struct {
-	// Differences describes each group in which the host's replica has diverged, or in which replicas differ and none was set aside.
+	// Differences describes each group in which the host's replica has diverged, or in which replicas differ and none
+	// was quarantined.
 	Differences map[afloat.GroupID]string `json:"differences,omitempty"`
 	// Uncompared are the groups whose states or results could not be compared. It has the first hundred.
 	Uncompared []afloat.GroupID `json:"uncompared,omitempty"`

@@ -1,30 +1,39 @@
-// Package fleet turns hosts into a cluster that one operator can run: it places
-// groups, keeps a directory of them, serves an admin API, and rolls every host
-// to a new release and backend, or back. It works for any state machine.
+// Package fleet turns hosts into a cluster that one operator can run. It places groups on hosts, repairs them, serves
+// an admin API, takes backups, and rolls every host forward to a new release and backend, or back. It works for any
+// state machine.
 //
-// Each host process calls [Start], and gets an [Agent]. Operators use a [Client],
-// first of all to found the cluster with [Client.Init].
+// Each host process calls [Start], and gets an [Agent]. Operators use a [Client], first of all to bootstrap the
+// cluster with [Client.Init]. The afloat command is built on that client.
 //
-// # What it guarantees
+// # Terms
 //
-// Nothing here is on the data path. The directory is one ordinary group, and
-// every host keeps a copy of it in its store. While it is down, hosts restart and
-// serve, and only changes to the fleet wait.
+//   - The [Directory] records the fleet's hosts, the placement of its groups, and the open rollout. It is the state
+//     of one ordinary Raft group, and every host keeps a copy in its store.
+//   - A cell is a copyset: a few hosts, from different zones, that hold their groups together.
+//   - A controller is the process that runs a rollout, a repair or another change, by sending orders to hosts.
+//     Identifiers and messages call it the driver. Its fencing lock is the [Claim].
+//   - A supervisor is the process that starts a host, and restarts it on another release.
+//   - A rollout is open until it is committed ([Client.Commit]), and can be rolled back until then.
 //
-// Whoever changes the fleet first takes the directory's one [Claim], by
-// compare-and-swap. Hosts check each order against it, so a driver that was
-// superseded cannot act, whatever the clocks do. A driver keeps no state of its
-// own: it reads the fleet and does what is missing, so it can be killed anywhere
-// and run again.
+// Package afloat defines authority, mirror, level, probation, and accepted and unproven stores.
 //
-// No store is accepted but by [Client.Accept], or by [Client.Init] in a new cluster.
+// # Guarantees
 //
-// A host is restarted only while every other voter of each of its groups is
-// healthy. There are two exceptions, and in both a group that serves keeps a majority:
-// a rollback does without dead hosts, and any run restarts a host whose replica
-// was broken already, beside others that are too.
-// No host accepts a command line or a binary: an order can only name a
-// release that was installed beforehand.
+// Nothing here is on the data path. While the directory is down, hosts restart and serve, and only changes to the
+// fleet wait.
+//
+// A controller first takes the directory's one [Claim], by compare-and-swap. Hosts check each order against the
+// claim, so a superseded controller cannot act, whatever the clocks do. A controller keeps no state of its own: it
+// reads the fleet and does what is missing, so it can be killed at any point and run again.
+//
+// A store is accepted only by an operator's call: [Client.Accept], or [Client.Init] or [Client.Restore] in a new
+// cluster.
+//
+// A host is restarted only while every other voter of each of its groups is healthy. There are two exceptions, and in
+// both a serving group keeps its majority. A rollback goes on without dead hosts. And a host whose replica is already
+// broken may be restarted while others are broken too.
+//
+// No host accepts a command line or a binary. An order can only name a release that was installed beforehand.
 package fleet
 
 import (
@@ -41,19 +50,19 @@ import (
 
 // Reasons for which an operation is refused. Each comes wrapped with its remedy.
 var (
-	// ErrClaimed means that another driver is at work.
+	// ErrClaimed means that another controller is at work.
 	ErrClaimed = errors.New("another driver is changing the fleet")
-	// ErrSuperseded means that another driver has taken over from this one.
+	// ErrSuperseded means that another controller has taken over from this one.
 	ErrSuperseded = errors.New("another driver has taken over")
 	// ErrPaused means that the operator paused the rollout.
 	ErrPaused = errors.New("the rollout is paused")
-	// ErrCommitted means that the way back was closed by a commit.
+	// ErrCommitted means that the rollout is committed, and can no longer be rolled back.
 	ErrCommitted = errors.New("the fleet is committed")
 	// ErrRetired means that the host was removed from the fleet.
 	ErrRetired = errors.New("the host is retired")
 	// ErrDenied means that the credential is missing, or does not allow the request.
 	ErrDenied = errors.New("access denied")
-	// ErrRefused means that the request makes no sense as things stand.
+	// ErrRefused means that the request is not valid in the fleet's current state.
 	ErrRefused = errors.New("refused")
 )
 

@@ -22,12 +22,14 @@ const DefaultRepairAfter = 5 * time.Minute
 // probably one that they share, such as a switch, and they will be back sooner than the rest could copy them.
 func mostRepaired(hosts int) int { return max(2, hosts/20) }
 
-// Healing is what the host that leads the directory says of automatic repair. It is zero while no host with replicas is out of reach.
+// Healing is the state of automatic repair, as the directory's leader reports it. It is zero while every host with
+// replicas is reachable.
 type Healing struct {
-	// HeldBack means that too many hosts are out of reach. Blocked means that a repair is due, and cannot be made in full.
+	// HeldBack means that too many hosts are unreachable for a repair to be safe. Blocked means that a repair is due,
+	// and cannot be completed.
 	HeldBack bool `json:"held_back,omitempty"`
 	Blocked  bool `json:"blocked,omitempty"`
-	// Detail says what it is doing, or waiting for.
+	// Detail says what the repair is doing, or waiting for.
 	Detail string `json:"detail,omitempty"`
 }
 

@@ -18,12 +18,13 @@ import (
 // An empty host also learns the id of a peer that connects to it. So an id alone may be that of a cluster whose volumes
 // are missing, and Init goes on under it only if some host remembers that it was proposed, or has accepted its store under it.
 
-// Init founds a cluster on hosts that were started empty, accepts their stores, and returns once every group has a
-// leader. Nothing else founds one. If the cluster exists it reports false, changes nothing, and accepts no store.
+// Init bootstraps a cluster on hosts that were started empty, accepts their stores, and returns once every group has
+// a leader. Starting hosts never does this. If the cluster already exists, Init reports false, changes nothing, and
+// needs no token.
 //
-// Every host of the cluster file must answer. Init refuses if one of them holds anything but what an interrupted Init left
-// behind. Hosts whose volumes are all missing are just like new ones, so it also refuses unless it is given the token that
-// [Client.PlanInit] has made for these very stores. On a cluster that exists it needs none.
+// Every host in the cluster file must answer, and must hold nothing but what an interrupted Init left behind. Hosts
+// whose volumes all failed to mount look just like new ones. So Init also demands the token that [Client.PlanInit]
+// made for exactly these stores.
 func (c *Client) Init(ctx context.Context, token ...string) (founded bool, err error) {
 	var drawn afloat.ClusterID
 	err = c.insist(ctx, c.patience, func() error {

@@ -12,15 +12,16 @@ import (
 // the folder beneath a volume holds another store than the volume does. A token is a hash of the ids of the stores that an operator has
 // looked at. So a command that was saved, as in a start script, founds nothing on any other stores. See journal/design/init-token.md.
 
-// InitPlan describes what [Client.Init] would found a cluster on.
+// InitPlan describes the hosts and stores on which [Client.Init] would bootstrap a cluster.
 type InitPlan struct {
-	// Exists means that the cluster has been founded. The other fields are then empty.
+	// Exists means that the cluster has been bootstrapped. The other fields are then empty.
 	Exists bool
-	// Token lets Init found a cluster on these very stores. It stays valid while hosts restart on them, and while an Init is unfinished.
+	// Token lets Init bootstrap a cluster on exactly these stores. It stays valid when hosts restart on them, and
+	// while an Init is unfinished.
 	Token string
 	// Hosts are the reports of the cluster's hosts, in the order of their ids. Store says where each folder is.
 	Hosts []Report
-	// Groups is how many groups the hosts' cluster file has them found.
+	// Groups is the number of groups that the hosts' cluster file asks for.
 	Groups int
 }
 

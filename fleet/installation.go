@@ -23,8 +23,8 @@ type Installation struct {
 // ValidProgramName reports whether a name can pass through the supervisor's protocol and the directory.
 func ValidProgramName(name string) bool { return name != "" && !strings.ContainsAny(name, ", \t\r\n") }
 
-// Programs returns those that are listed, whether or not their files exist, and then the folder's in the order of their names.
-// It passes over a file that is hidden or not executable, such as one that is still being copied.
+// Programs returns the listed programs, whether or not their files exist, and then those in Folder, sorted by name.
+// It skips files that are hidden or not executable, such as one that is still being copied.
 func (in Installation) Programs() []Program {
 	programs := slices.Clone(in.Listed)
 	files, _ := os.ReadDir(in.Folder) // A folder that cannot be read has no programs.

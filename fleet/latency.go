@@ -51,7 +51,7 @@ func (h Histogram) Count() (n uint64) {
 	return n
 }
 
-// Plus returns the durations of both.
+// Plus returns the sum of two histograms.
 func (h Histogram) Plus(other Histogram) Histogram {
 	for i, count := range other.Counts {
 		h.Counts[i] += count

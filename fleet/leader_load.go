@@ -25,7 +25,8 @@ const (
 	measuredSeconds, chanceDeviations = 5, 4
 )
 
-// LeaderLoads is what a rebalance does to the load that hosts lead. A load is a number of writes and reads a second.
+// LeaderLoads describes how a rebalance changes the load of the groups that each host leads. A load is a number of
+// writes and reads a second.
 type LeaderLoads struct {
 	// Cells are those in which leaders move for the sake of load, the busiest first.
 	Cells []CellGain `json:"cells,omitempty"`

@@ -14,11 +14,11 @@ import (
 // pollTimeout is how long a poll waits for a silent host.
 const pollTimeout = 200 * time.Millisecond
 
-// Leaders finds out who leads each group. Those of a host that does not answer are left out.
+// Leaders returns each group's leader. Groups whose leader does not answer are left out.
 //
-// It asks the hosts that hold the directory, which poll the fleet on behalf of all:
-// if every host did so itself, the cost would grow with the square of the fleet.
-// They need no quorum for that, and if none of them is running, it does poll by itself.
+// It asks the directory's hosts, which poll the fleet on behalf of everyone, since the cost would grow with the
+// square of the fleet's size if every host polled. They need no quorum for that. If none of them is running, Leaders
+// polls the fleet itself.
 func (c *Client) Leaders(ctx context.Context) map[afloat.GroupID]afloat.HostID {
 	dir := cmp.Or(c.known.Load(), &Directory{})
 	polls := make([]map[afloat.GroupID]afloat.HostID, len(dir.Own.Hosts))

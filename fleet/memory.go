@@ -8,13 +8,13 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// Memory is what a host's process holds on its heap, and could hold.
+// Memory describes the heap of a host's process, and its limit.
 type Memory struct {
 	// LiveBytes were in use at the last garbage collection.
 	LiveBytes int64 `json:"live_bytes"`
 	// MostBytes may be in use before the process risks being ended for want of memory.
 	MostBytes int64 `json:"most_bytes"`
-	// Kinds are those whose states it keeps in memory.
+	// Kinds are the kinds of state machine whose states the host keeps in memory.
 	Kinds []string `json:"kinds,omitempty"`
 }
 

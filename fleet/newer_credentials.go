@@ -9,7 +9,7 @@ import (
 // 4e5f285d starts beside a viewer's certificate or a second password, and then refuses whoever shows one.
 // That narrows the way back to it. It holds up no rollback, which may be urgent.
 
-// NewerCredentials are those in use on a host that 4e5f285d does not know.
+// NewerCredentials lists the credentials in use on a host that would stop working after a rollback to version 0.0.6.
 type NewerCredentials struct {
 	// Viewer means that a viewer has called since the host started. SecondPassword is [Options.SecondPassword].
 	Viewer         bool `json:"viewer,omitempty"`

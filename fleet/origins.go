@@ -16,7 +16,7 @@ import (
 // A recovery keeps the replica with the newest log. A rebuilt survivor has a later incarnation than its old peers, but until that is on
 // record it has acknowledged nothing, and they may have. So its host notes what it was rebuilt from, and it is ranked by that.
 
-// Origin is the log that a survivor was rebuilt from.
+// Origin describes the log from which a forced recovery rebuilt a group.
 type Origin struct {
 	// From is the log's history, and Last is where it ended. From is 0 if the host has no note, as after an import or on an earlier build.
 	// Last is then only a bound, and the members are unknown.
@@ -24,7 +24,8 @@ type Origin struct {
 	Last     backend.Position   `json:"last"`
 	Voters   []afloat.HostID    `json:"voters,omitempty"`
 	Learners []afloat.HostID    `json:"learners,omitempty"`
-	// Runs has each incarnation that the host was told to make of this log, with the replica's last index at that moment.
+	// Runs has each incarnation that a recovery told the host to make from this log, with the replica's last index at
+	// that moment.
 	Runs map[afloat.Incarnation]uint64 `json:"runs,omitempty"`
 }
 

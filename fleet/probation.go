@@ -138,8 +138,9 @@ func (a *Agent) isWaived() bool {
 	return a.probation.record.Waived && a.newest().Rollout.isNewBuild(a.self.ID, a.identity)
 }
 
-// EndProbation lets a host lead and answer, although no comparison has passed it. It needs no other host. It is for a group that waits for a
-// state which only this host has. If the host's build is faulty, its wrong states spread.
+// EndProbation lets a host lead and answer, although it has passed no comparison. It needs no other host. Use it for
+// a group that waits for a state which only this host has. If the host's build is faulty, its wrong states will
+// spread.
 func (c *Client) EndProbation(ctx context.Context, host afloat.HostID) error {
 	r := c.surveyOf(ctx, []afloat.HostID{host}).reports[host]
 	switch {

@@ -21,7 +21,7 @@ type ProgramFile struct {
 	Modified int64 `json:"modified_ns,omitempty"`
 }
 
-// Now looks at the file again.
+// Now returns the file's current state.
 func (f ProgramFile) Now() ProgramFile {
 	now := ProgramFile{Path: f.Path}
 	if found, err := exec.LookPath(f.Path); err == nil {

@@ -19,7 +19,7 @@ type Rebalance struct {
 	Replicas int
 	// Planned, unless nil, is the plan that the operator has agreed to. The rebalance refuses to make any other change.
 	Planned *Relocation
-	// OnEvent is told of each step, one call at a time.
+	// OnEvent is called for each step, one call at a time.
 	OnEvent func(Event)
 }
 
@@ -47,9 +47,10 @@ func (c *Client) planRebalance(ctx context.Context, r Rebalance) (Relocation, er
 	return plan, nil
 }
 
-// Rebalance gives the fleet the shape that a new one on the same hosts would have: cells, in which replicas and leaders are even.
-// Within each cell it also spreads the leaders by their present load, if that clearly relieves the busiest host.
-// It keeps the cells, and the replicas, that it can, and leaves the application's learners as they are. Groups serve throughout. If it is cut off, run it again.
+// Rebalance gives the fleet the layout that a new fleet on the same hosts would have: cells, within which replicas
+// and leaders are spread evenly. It also moves leaders within a cell according to their current load, if that clearly
+// relieves the busiest host. It keeps existing cells and replicas where it can, and leaves the application's learners
+// alone. Groups serve throughout. If it is interrupted, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 	outset := c.outset(ctx, &Plan{outset: cmp.Or(r.Planned, &Relocation{}).outset})
 	if plan, err := c.planRebalance(ctx, r); err != nil || plan.Blocked() != nil { // a refusal should not replace the claim

@@ -12,12 +12,14 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// PlanRecovery is the dry run of [Client.Recover]. dead are the hosts that the operator knows to be gone for good.
-// Silence on an admin port does not show that, so it refuses unless each of the group's hosts, its learners' too, either answers or is named.
-// It also refuses if any of them hears a leader, or if the group could do without a recovery. It sees only
-// one moment, so the survivor checks both again, for a whole election timeout, before it changes anything.
+// PlanRecovery is the dry run of [Client.Recover]. dead are the hosts that the operator knows to be gone for good. A
+// silent admin port does not prove that, so PlanRecovery refuses unless each of the group's hosts, learners included,
+// either answers or is in dead. It also refuses if any of them hears a leader, or if the group could resume without a
+// recovery. It sees only one moment, so the survivor checks both again, for a whole election timeout, before it
+// changes anything.
 //
-// A run that follows one which was cut off makes the same checks. The earlier survivor counts for the log that it was rebuilt from, and for no more.
+// After an interrupted recovery it makes the same checks. It ranks the earlier survivor only by the log from which
+// that was rebuilt.
 func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []afloat.HostID) (Recovery, error) {
 	var outset *Claim
 	if group != DirectoryGroup {

@@ -11,9 +11,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Refill replaces the state of a host's replica with the reference's, and returns once the replica serves again. The former state is set aside.
-// The replica keeps its log, and votes throughout. If from is 0, at least two other replicas must agree on the state. Otherwise from is the
-// host whose replica the operator takes to be right.
+// Refill replaces the state of one host's replica with a correct state from another replica, and returns once the
+// replica serves again. The former state is quarantined. The replica keeps its log, and votes throughout. from is the
+// host whose state the operator takes to be right. If from is 0, at least two other replicas must agree on the state.
 func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from afloat.HostID) error {
 	s, p, err := c.surveyGroup(ctx, group)
 	if err == nil && s.leaderOf(group) == nil { // The refill before this one may have made the leader hand over.

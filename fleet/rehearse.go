@@ -34,9 +34,9 @@ func (a *Agent) mountRehearsal() {
 	}))
 }
 
-// Rehearse tries the application levels that a commit would raise, on forks of some groups and with their live commands. It changes nothing.
-// It uses the hosts that run the new build and have passed their probation, so it works as soon as the canary has.
-// If the next level fails, the error matches [rehearsal.ErrFailed], and the report says how.
+// Rehearse tries the application levels that a commit would raise, by running live commands on copies of some groups'
+// states. It changes nothing. It uses hosts that run the new build and have passed probation, so it works as soon as
+// the first host has. If the next level fails, the error matches [rehearsal.ErrFailed], and the report says how.
 func (c *Client) Rehearse(ctx context.Context, o rehearsal.Options) (rehearsal.Report, error) {
 	s, err := c.surveyAll(ctx)
 	if err != nil {

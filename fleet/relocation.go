@@ -22,7 +22,8 @@ type Relocation struct {
 	Loads []LoadChange `json:"loads"`
 	// Leaders is nil unless this is a rebalance, and leaders are to be spread.
 	Leaders *LeaderLoads `json:"leaders,omitempty"`
-	// Lost hosts do not answer, and their replicas go to others. Those in Dead are then retired.
+	// Lost are the hosts that do not answer, and whose replicas go to other hosts. Those that are also in Dead are
+	// then retired.
 	Lost []afloat.HostID `json:"lost,omitempty"`
 	Dead []afloat.HostID `json:"dead,omitempty"`
 	// DeadInUse were declared dead too, but would still hold replicas. They are retired only if a place for those is found by the time of the repair.
@@ -126,7 +127,7 @@ func (r Relocation) Blocked() error {
 	return errors.Join(errs...)
 }
 
-// String lists the hosts that gain most first.
+// String describes the plan, beginning with the hosts that gain the most replicas.
 func (r Relocation) String() string {
 	const mostListed = 20
 	var b strings.Builder

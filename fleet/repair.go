@@ -13,8 +13,9 @@ import (
 // A repair is an ordinary change of membership, which each group's own quorum makes. So it loses nothing, even if a host
 // that it takes for lost is not. Groups without a quorum are left to [Client.Recover].
 
-// PlanRepair says how every group would get its full number of replicas again, and changes nothing. The replicas of all hosts that
-// neither answer nor are heard by their leaders go to others. dead are hosts that are gone for good, and are to be retired too.
+// PlanRepair says how every group would get its full number of replicas again, and changes nothing. It moves the
+// replicas of all hosts that neither answer nor are heard by their leaders. dead are hosts that are gone for good,
+// and are also to be retired.
 func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocation, error) {
 	outset := c.datedOutset(ctx, nil, 0)
 	s, err := c.surveySettled(ctx)
@@ -37,10 +38,13 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 	return plan, nil
 }
 
-// Repair carries out a plan, but spares the hosts that have returned since it was made. It changes no other group, gives replicas to
-// no other host, and leaves the application's learners alone, except on a host that it retires. If some groups
-// cannot be repaired it repairs the others, and then returns an error that says why. It retires no host while a group of which anything is left lacks a leader.
-// It fails unless every host that was declared dead is retired, and if another host with replicas was lost meanwhile, or cannot read the committed levels.
+// Repair carries out a plan, but leaves alone the hosts that have returned since it was made. It touches only the
+// groups and hosts in the plan. It keeps the application's learners, except on a host that it retires, and retires no
+// host while any group that still has a replica lacks a leader.
+//
+// If some groups cannot be repaired, it repairs the others, and then returns an error that says why. It also fails if
+// a host that was declared dead could not be retired, or if another host with replicas was lost meanwhile or cannot
+// read the committed levels.
 func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
 	err := c.driveSince(ctx, plan.outset, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)

@@ -34,7 +34,8 @@ const (
 
 // RestorePlan describes what [Client.Restore] would do.
 type RestorePlan struct {
-	// Begun means that an earlier run has founded the cluster from this backup. Done means that it has also put the groups into service.
+	// Begun means that an earlier run has bootstrapped the cluster from this backup. Done means that it has also put
+	// the groups into service.
 	Begun, Done bool
 	// Hosts are the reports of the hosts that answer, in the order of their ids. Store says where each folder is.
 	Hosts []Report
@@ -62,7 +63,8 @@ func (c *Client) PlanRestore(ctx context.Context, saved *archive.Backup) (plan R
 	return plan, err
 }
 
-// EmptyHosts returns the reports of all hosts, if each answers and none belongs to a founded cluster. It changes nothing.
+// EmptyHosts returns the reports of all hosts, if each answers and none belongs to a bootstrapped cluster. It changes
+// nothing.
 func (c *Client) EmptyHosts(ctx context.Context) (hosts []Report, _ error) {
 	s, err := c.surveyPatiently(ctx)
 	if err != nil {
@@ -174,11 +176,13 @@ func restoredDirectory(saved *archive.Backup, draft *Directory, replicas int) (*
 	return d, d.validate()
 }
 
-// Restore founds a new cluster from a backup, on hosts that were started empty, and returns once every group serves. The hosts' cluster file gives
-// their number and addresses, and the backup gives the groups, the backend and the levels. No client is routed until every group is whole.
+// Restore bootstraps a new cluster from a backup, on hosts that were started empty, and returns once every group
+// serves. The hosts' cluster file gives their number and addresses, and the backup gives the groups, the backend and
+// the levels. No client is served until every group is complete. progress may be nil.
 //
-// Restore first checks the whole backup. It refuses hosts that hold anything but its own earlier work, so after any failure it can be
-// called again. It accepts the hosts' stores, so somebody should have checked the folders that [Client.PlanRestore] shows. progress may be nil.
+// Restore first verifies the whole backup. It refuses hosts that hold anything but its own earlier work, so it can be
+// called again after any failure. It accepts the hosts' stores, so first check the folders that [Client.PlanRestore]
+// shows.
 func (c *Client) Restore(ctx context.Context, saved *archive.Backup, progress func(CopyProgress)) error {
 	plan, err := c.PlanRestore(ctx, saved)
 	if err == nil && !plan.Begun {

@@ -18,12 +18,13 @@ import (
 //
 // A rival that is only remembered stops nothing, since no host has shown a write of it.
 
-// Ancestry says what one recovery knew of. It passes from copy to copy of the directory, with the record.
+// Ancestry records which earlier recoveries a forced recovery knew of, so that two recoveries that knew nothing of
+// each other can be detected. It spreads between the hosts' copies of the directory.
 type Ancestry struct {
 	Made afloat.Incarnation `json:"made,string"`
 	// Name is drawn at random, so an incarnation that has two ancestries was given out twice.
 	Name uint64 `json:"name,string"`
-	// Knew has the epochs of the recovered histories that it knew of, but for those that one of these knew of in turn.
+	// Knew has the epochs of the recoveries that this one knew of, leaving out any that one of those knew of in turn.
 	Knew []uint32 `json:"knew,omitempty"`
 }
 

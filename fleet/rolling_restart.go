@@ -9,18 +9,18 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// RollingRestart records a restart that has not finished. A restart changes nothing that a host reports but its boot
-// id, so those are written down first, and a later run knows by them which hosts are done.
+// RollingRestart records an unfinished [Client.Restart]. A restart changes nothing that a host reports but its boot
+// id. So the ids are recorded first, and a later run tells from them which hosts are done.
 type RollingRestart struct {
 	// Only are the hosts that the operator chose, or empty for all.
 	Only []afloat.HostID `json:"only,omitempty"`
-	// Boots has the start of each host that is to be ended.
+	// Boots has each host's boot id from before the restart.
 	Boots map[afloat.HostID]uint64 `json:"boots"`
 }
 
-// Restart restarts every host on the release that it runs, such as to change a flag, with the same waves and checks as [Client.Forward].
-// It goes on with a restart of the same hosts that was cut off, unless r.Afresh is set, no host is left, or a rollout has run since.
-// An open rollout stays as it is.
+// Restart restarts every host on its current release, such as to change a flag, with the same waves and checks as
+// [Client.Forward]. It resumes an interrupted restart of the same hosts, unless r.Afresh is set, no host is left to
+// restart, or a rollout has run since. An open rollout stays as it is.
 func (c *Client) Restart(ctx context.Context, r Rollout) error { return c.roll(ctx, actionRestart, r) }
 
 // PlanRestart says what [Client.Restart] would do, and changes nothing.

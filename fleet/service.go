@@ -13,8 +13,9 @@ const ServiceSlots = 1 << 14
 // lateAfter is the wait of a message or a timer that status remarks on.
 const lateAfter = time.Minute
 
-// ServiceReport describes a service that is built with package kit. A host's covers the groups that it leads, and is up to a second old.
-// That of [Status] adds up the hosts', and so leaves out any group without a leader.
+// ServiceReport describes a service that is built with package kit. A host's report covers the groups that the host
+// leads, and is up to a second old. The one in [Status] is the sum of the hosts' reports, and so leaves out any group
+// without a leader.
 type ServiceReport struct {
 	// CommandsPerSecond and RefusalsPerSecond are means over the last five seconds. The former includes the latter.
 	CommandsPerSecond float64 `json:"commands_per_s"`
@@ -33,7 +34,7 @@ type ServiceReport struct {
 
 // HandlerRuns counts the runs of one handler in the groups that a host has led since it started. A retry that gets the first answer is no run.
 type HandlerRuns struct {
-	// Sort is command, message or timer.
+	// Sort is "command", "message" or "timer".
 	Sort string `json:"sort"`
 	Name string `json:"name"`
 	// Runs includes Refusals.
@@ -49,7 +50,7 @@ type Outbox struct {
 	Age time.Duration `json:"age_ns"`
 }
 
-// Add takes another outbox in.
+// Add merges another outbox into this one.
 func (o *Outbox) Add(other Outbox) {
 	o.Messages, o.Bytes, o.Age = o.Messages+other.Messages, o.Bytes+other.Bytes, max(o.Age, other.Age)
 }
@@ -58,14 +59,15 @@ func (o *Outbox) Add(other Outbox) {
 type ConsumerLag struct {
 	Feed     string `json:"feed"`
 	Consumer string `json:"consumer"`
-	// Events counts those that it has not handled, and Lost those of them that the feed has dropped.
+	// Events counts the events that the consumer has not handled. Lost counts those of them that the feed has
+	// dropped.
 	Events uint64 `json:"events"`
 	Lost   uint64 `json:"lost"`
 	// Age is how long the oldest has waited, at least.
 	Age time.Duration `json:"age_ns"`
 }
 
-// Add takes in the same consumer's lag in other groups.
+// Add merges in the same consumer's lag in other groups.
 func (l *ConsumerLag) Add(other ConsumerLag) {
 	l.Events, l.Lost, l.Age = l.Events+other.Events, l.Lost+other.Lost, max(l.Age, other.Age)
 }
@@ -80,7 +82,8 @@ type Migration struct {
 	Name string `json:"name"`
 	// Level is the application level at which it begins.
 	Level uint16 `json:"level"`
-	// Keys counts those that it has visited. Just after a group has changed its leader, some count twice or not at all.
+	// Keys counts the keys that the migration has visited. Just after a group has changed its leader, some count
+	// twice or not at all.
 	Keys uint64 `json:"keys"`
 	// Finished has, in a host's report, the first and last of each range of slots whose keys are all visited.
 	Finished [][2]int `json:"finished,omitempty"`

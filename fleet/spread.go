@@ -59,7 +59,7 @@ func (z zoning) isNarrow(voters []afloat.HostID) bool {
 	return slices.Compare(z.spreadOf(voters), z.best[n]) < 0
 }
 
-// SpreadOf judges the groups that some leaders report.
+// SpreadOf computes the [Spread] of the groups that their leaders have reported in leads.
 func (d *Directory) SpreadOf(leads []Replica) Spread {
 	z, spread := newZoning(d.Hosts), Spread{Zones: len(countZones(d.Hosts))}
 	for i := range leads {

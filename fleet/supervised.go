@@ -13,20 +13,26 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// The protocol between a host and `afloat supervise`. The supervisor sets
-// SupervisorEnv to the names of the installed releases, separated by commas, and
-// gives the host a pipe as file descriptor 3. On it the host writes lines:
-// SupervisorUp once it serves, and SupervisorNext followed by a name to have that
-// release started after it has ended, unless it was killed. If that release fails, the
-// supervisor starts the last one again, and names the failed one in SupervisorFailedEnv.
-// It names there too a release that has crashed later, until the host asks for a restart.
-// After SupervisorAgain and status 0, it chooses a release as it did when it began.
-// After SupervisorUnfit and a failure, it revives the host on the next release of its list.
-// After SupervisorRetired and a failure, it closes the host's client port.
-// SupervisorError, followed by a text, says why the host could not start. The next start finds that, or else how the failed release ended, in SupervisorFailureEnv.
-// SupervisorRunningEnv has the name under which the host was started. SupervisorGuessedEnv is "true" if nobody
-// chose that release, and no other has come up. SupervisorInstallationEnv has an [Installation], as JSON.
-// A supervisor of 4e5f285d sets neither of the last two.
+// These constants are the protocol between a host and `afloat supervise`. [Supervisor] implements the host's side.
+//
+// The supervisor sets these environment variables. One of version 0.0.6 sets neither of the last two.
+//
+//   - SupervisorEnv has the names of the installed releases, separated by commas.
+//   - SupervisorRunningEnv has the name under which the host was started.
+//   - SupervisorFailedEnv names a release that failed to start, after which the supervisor started the previous one
+//     again. It also names a release that crashed later, until the host asks for a restart.
+//   - SupervisorFailureEnv has the failed release's error, or else how it ended.
+//   - SupervisorGuessedEnv is "true" if nobody chose the running release, and no other has come up.
+//   - SupervisorInstallationEnv has an [Installation], as JSON.
+//
+// The host writes these lines to a pipe, which is file descriptor 3.
+//
+//   - SupervisorUp says that the host serves.
+//   - SupervisorNext, followed by a name, has that release started after the host has ended, unless it was killed.
+//   - SupervisorAgain, before an exit with status 0, has the supervisor choose a release as it did when it began.
+//   - SupervisorUnfit, before a failure, has the host restarted on the next release in the list.
+//   - SupervisorRetired, before a failure, has the host's client port closed.
+//   - SupervisorError, followed by a text, says why the host could not start.
 const (
 	SupervisorInstallationEnv = "AFLOAT_INSTALLATION"
 	SupervisorGuessedEnv      = "AFLOAT_RELEASE_GUESSED"
@@ -44,8 +50,8 @@ const (
 	supervisorFD         = 3
 )
 
-// Supervisor is a host's line to the `afloat supervise` that started it. A nil
-// Supervisor stands for none.
+// Supervisor is a host's connection to the `afloat supervise` process that started it. A nil Supervisor means that
+// there is none.
 type Supervisor struct {
 	releases     []string     // as they were when this process started
 	installation Installation // zero if the supervisor has not said
@@ -67,7 +73,8 @@ var supervisor = sync.OnceValue(func() *Supervisor {
 	return s
 })
 
-// Releases names those that were installed when this process started. A host that is given them as [Options.Releases] sees later changes too.
+// Releases names the releases that were installed when this process started. A host that is given them as
+// [Options.Releases] also sees later changes.
 func (s *Supervisor) Releases() []string {
 	if s == nil {
 		return nil
@@ -132,8 +139,8 @@ func (s *Supervisor) Up() error {
 	return s.say(SupervisorUp)
 }
 
-// Again asks for a fresh start once this process has exited with status 0. It is for
-// [afloat.ErrFolderReplaced]: the volume that has come back may remember another release.
+// Again asks for a fresh start once this process has exited with status 0. Use it after [afloat.ErrFolderReplaced],
+// since the volume that has come back may need another release.
 func (s *Supervisor) Again() error {
 	if s == nil {
 		return errors.New("this host has no supervisor to start it again")
@@ -144,9 +151,11 @@ func (s *Supervisor) Again() error {
 // maxFailureBytes bounds the text of [SupervisorError].
 const maxFailureBytes = 1 << 10
 
-// NotStarted takes the error of [Start], and returns it. If it means that only another release can open the store, the supervisor
-// is told so. That happens when a volume or a disk returns from before the host's last change of release.
-// It is also told if the host is retired. Any error is passed on to the release that starts next, and so reaches status and a rollout's driver.
+// NotStarted reports an error from [Start] to the supervisor, and returns that error. The supervisor passes it to the
+// release that starts next, through which it reaches status and a rollout's controller.
+//
+// NotStarted also tells the supervisor if the host is retired, or if only another release can open the store. The
+// latter happens when a volume returns from before the host's last change of release.
 func (s *Supervisor) NotStarted(err error) error {
 	if s != nil && err != nil {
 		text := strings.Join(strings.Fields(strings.ReplaceAll(err.Error(), "\x00", " ")), " ")

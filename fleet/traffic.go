@@ -21,7 +21,7 @@ type Traffic struct {
 	Connections *int `json:"connections"`
 }
 
-// TotalTraffic sums up that of the hosts that report theirs.
+// TotalTraffic is the sum of the [Traffic] of the hosts that report theirs.
 type TotalTraffic struct {
 	Traffic
 	// Unknown are the hosts that the sums leave out, because they are down, or run a build that measures no traffic.

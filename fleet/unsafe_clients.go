@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// UnsafeClient is a client of the application that has lately sent a write which it might send twice.
+// UnsafeClient is a client of the application that has recently sent a write which it might send twice.
 type UnsafeClient struct {
 	// Machine is where it runs, and Library what it has called itself, if anything.
 	Machine string `json:"machine"`

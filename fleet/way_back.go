@@ -12,17 +12,18 @@ import (
 // firstBackend is the one that every release has. A host that no rollout has moved goes back to it.
 const firstBackend = "flat"
 
-// WayBack says whether the hosts can return to the old release on their own data, and what that would take.
+// WayBack describes the rollback path: whether the hosts can return to the old release on their own data, and what
+// that would take.
 type WayBack struct {
 	State WayBackState `json:"state"`
 	// Needs say what going back would take, and on which hosts, the worst first.
 	Needs []string `json:"needs,omitempty"`
 }
 
-// WayBackState is that of the host for which going back is hardest.
+// WayBackState is the state of the rollback path, for the host that is hardest to roll back.
 type WayBackState string
 
-// The states of the way back. [Status.Reversible] is true in the first three.
+// The states of the rollback path. [Status.Reversible] is true in the first three.
 const (
 	WayBackOpen     WayBackState = "open"     // every host is on its old backend, or writes to an attached mirror on it, and can be restarted
 	WayBackUnknown  WayBackState = "unknown"  // nothing is known to be in the way, but going back needs a link that has not lately been shown to work
