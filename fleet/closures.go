@@ -28,7 +28,7 @@ type reopenRequest struct {
 	Closure string         `json:"closure,omitzero"`
 }
 
-// Closure says what a forced recovery has closed in a group, or returns "" if nothing is closed. See docs/building/kit.md.
+// Closure says what a forced recovery has closed in a group, or returns "" if nothing is closed. See docs/building/kit-operations.md.
 func (c *Client) Closure(ctx context.Context, group afloat.GroupID) (string, error) {
 	return c.reopen(ctx, reopenRequest{Group: group})
 }

@@ -1,5 +1,5 @@
 // Package switches turns a service's rules on for a share of its slots, and off again, while the fleet serves. It is what `afloat switch` runs.
-// A service declares a switch with kit.NewSwitch. docs/building/shipping-an-upgrade.md is the manual.
+// A service declares a switch with kit.NewSwitch. docs/building/kit-operations.md is the manual.
 //
 // Each group keeps a [Setting] of each switch in its state, so its replicas agree on it. The package assumes that a group keeps the
 // newest that it is given. It guarantees that every group has a setting once [Set] has returned nil, and that no earlier call can undo that.

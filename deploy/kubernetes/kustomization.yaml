@@ -1,4 +1,4 @@
-# Five Afloat hosts. docs/start/install.md has the steps.
+# Five Afloat hosts. docs/start/kubernetes.md has the steps.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: afloat

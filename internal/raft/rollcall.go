@@ -16,7 +16,7 @@ import (
 //
 // Such a quorum needs every voter. So if one of them has stayed, on a disk that is not old, the candidate knows whom to ask. A majority
 // of proven voters needs no roll call, since the first change after any membership is known to half of that membership's voters, and
-// an old disk is not proven. test/spec/growth.pml is a model of these rules, and docs/concepts/fault-model.md has the case that they miss.
+// an old disk is not proven. test/spec/growth.pml is a model of these rules, and docs/internals/undetectable-faults.md has the case that they miss.
 //
 // The candidate calls the roll after each voter's present boot has granted its pre-vote, so the answers are younger than every restore.
 // An unproven replica also withholds its pre-vote until it has called the roll itself, since a candidate of an earlier build calls none.

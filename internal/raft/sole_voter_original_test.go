@@ -7,7 +7,7 @@ import (
 )
 
 // Host 1 moves to a copy, which is vouched for, and is for a while the only voter. The group grows back, and is healthy on all
-// three hosts, after which docs/reference/limits.md calls the original harmless. That starts, and its catch-up is cut off in the middle.
+// three hosts, after which docs/internals/edge-cases.md calls the original harmless. That starts, and its catch-up is cut off in the middle.
 func TestAnOriginalThatIsCatchingUpDoesNotElectItselfByAnEarlierMembership(t *testing.T) {
 	w := founded(t, 3)
 	original := w.at(1).disk.clone()

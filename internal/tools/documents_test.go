@@ -104,7 +104,7 @@ func TestTheFilesAndTestsThatADocumentNamesExist(t *testing.T) {
 
 func TestThePageOfKnownFailuresNamesEveryTestThatIsExpectedToFailAndNoOther(t *testing.T) {
 	documents := files(t, ".md")
-	named := found(testName, documents["docs/reference/known-issues.md"]+documents["docs/concepts/fault-model.md"])
+	named := found(testName, documents["docs/reference/known-issues.md"]+documents["docs/internals/undetectable-faults.md"])
 	var tagged []string
 	for _, text := range files(t, "_test.go") {
 		if first, _, _ := strings.Cut(text, "\n"); strings.HasPrefix(first, "//go:build") && strings.Contains(first, "known_failures") {

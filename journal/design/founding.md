@@ -77,4 +77,4 @@ A second attack added that a replica which has stopped must answer too, and that
 
 ## What is left
 A proposer that restarts before the first entry must be called again. If it is called again while a disk with the uncommitted first entry is away, that disk returns as a stranger, and must be emptied.
-Only the same first founder can repeat a founding, and a first state that `Restore` rejects needs a build that reads it. [The limits](../../docs/reference/limits.md#replaced-disks-founding-and-recovery) have the rest.
+Only the same first founder can repeat a founding, and a first state that `Restore` rejects needs a build that reads it. [The limits](../../docs/internals/edge-cases.md#replaced-disks-bootstrap-and-recovery) have the rest.

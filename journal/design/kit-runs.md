@@ -2,7 +2,7 @@
 
 Decision: a busy group's values and idempotency keys are written to sorted files of the kit's own. Pebble keeps the list of those, the head, all other rows, and small write-backs.
 It holds. The rate was met, and the tail in one run of three. The CPU and the large book came much closer, and were missed.
-The code is in `kit/internal/sorted` and, in `kit/internal/state`, `shelves.go`, `store_changes.go`, `stored.go` and `merge.go`. [The earlier work](kit-speed.md) put the rows in memory, and [the manual](../../docs/building/kit.md#speed) has today's figures.
+The code is in `kit/internal/sorted` and, in `kit/internal/state`, `shelves.go`, `store_changes.go`, `stored.go` and `merge.go`. [The earlier work](kit-speed.md) put the rows in memory, and [the manual](../../docs/results/README.md#the-kit) has today's figures.
 
 ## Where it stands
 

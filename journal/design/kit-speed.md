@@ -10,7 +10,7 @@ A transfer took 240 to 290 µs of CPU on 32 cores, against a roofline of about 4
 
 ## Where it stands
 
-[The manual](../../docs/building/kit.md#speed) has the method. Three runs, alternately with 06310bc8:
+[The manual](../../docs/results/README.md#the-kit) has the method. Three runs, alternately with 06310bc8:
 
 | aim | 06310bc8, for 3 to 5 s | now | |
 |---|---|---|---|

@@ -7,7 +7,7 @@ The code is in `kit/move`, `kit/internal/state/move.go`, `kv/machine_move.go`, `
 ## The problem
 
 The number of groups was fixed at the founding, so a hot group could not be split. A slot may be frozen for 100 ms, whatever its size.
-The floor is four commits in a row: freeze, last changes, commit, activate. [The manual](../../docs/building/kit.md#how-long-a-slot-is-frozen) has the figures, which are three to five times a write's median.
+The floor is four commits in a row: freeze, last changes, commit, activate. [The manual](../../docs/results/README.md#moving-slots) has the figures, which are three to five times a write's median.
 The kit's large slot missed the aim in two of two runs, at 119 and 233 ms, with load averages of about 50 and 170. It was not run on a quiet machine.
 In nine timed freezes of a slot of 120,000 rows, the last page had 128 to 406 rows and took 7 to 43 ms, and each other step 2 to 34 ms. Ordinary pages of that run took up to 443 ms, so the machine is the likely cause.
 Only the chosen options below were built. The others were argued, and have no numbers.

@@ -52,7 +52,7 @@ redirects by the topology that its predecessor left. A crash still closes the po
   So such a host now redirects until it has caught up.
 - After a forced recovery, the Go client's `after` could lie beyond the log for ever. It now takes the latest index, not the highest.
 - The first run showed nine redis-py pipelines out of order. The test now watches where each command is sent: in those cases, the client itself had sent one key's
-  commands to two hosts, because another thread changed the slot map. Such a key may count in any order, but must count once. [docs/kv.md](../../docs/reference/redis.md#stock-clients) lists what else a server cannot prevent.
+  commands to two hosts, because another thread changed the slot map. Such a key may count in any order, but must count once. [docs/kv.md](../../docs/reference/redis.md#connecting-a-client) lists what else a server cannot prevent.
 
 ## Figures
 `AFLOAT_LONG=1 go test ./e2e -run 'SeeNoError/transfers,_TLS_true'`, 128 callers a client, ten hosts on a busy 32-core VM, one run each:

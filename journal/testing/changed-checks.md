@@ -356,7 +356,7 @@ The promise is that `Recover` *refuses* while a majority that may vote answers, 
 though the survivor's own log has replaced both. Every failure comes from that count by an older log: without it, the same seeds hold. A change of members needs that count, and a refusal loses nothing.
 
 So the same seeds now run with `stop`. A survivor with the newest log must be let through once the stores that this log has replaced are stopped, and that excuse exists only after a byte copy.
-Every refusal that `exact` demands is still demanded, plain `exact` runs without copies, and `RECOVER_UNJUDGED` and `RECOVER_COUNTS_PROVEN` still fail. The case is now [a limit](../../docs/reference/limits.md#replaced-disks-founding-and-recovery).
+Every refusal that `exact` demands is still demanded, plain `exact` runs without copies, and `RECOVER_UNJUDGED` and `RECOVER_COUNTS_PROVEN` still fail. The case is now [a limit](../../docs/internals/edge-cases.md#replaced-disks-bootstrap-and-recovery).
 
 ## Short pauses and orderly overload
 
@@ -416,7 +416,7 @@ At 33e1ab7, two seeds failed because the operator did not do what the documents 
 
 - **5233812.** Two changes of members crossed and left two voters, of which one rebooted, so the group [needs a vouching](../../docs/reference/limits.md#by-design). The operator never vouched for a disk with flipped bits,
   though this one had lost nothing. Once the faults have ended it now does, if nothing else has happened to the disk and every start has found all that was synced. When and how often it may vouch is unchanged.
-- **5119194.** A byte copy of a founder had the others give up an attempt whose first entry the original holds, which is [a limit](../../docs/reference/limits.md#replaced-disks-founding-and-recovery). The operator did not count it as an old copy,
+- **5119194.** A byte copy of a founder had the others give up an attempt whose first entry the original holds, which is [a limit](../../docs/internals/edge-cases.md#replaced-disks-bootstrap-and-recovery). The operator did not count it as an old copy,
   since it had no replica. But it was accepted, and that is all it takes. Such a copy now counts. A founding must still outlast a lost disk, or an empty folder on a second machine, with no store emptied.
 
 Both allow help in a case that had none. No check, limit or draw has changed, and seeds 1 to 3,000 have the same hashes as before.

@@ -117,7 +117,7 @@ func (k *controlPlane) awaitReady(hosts int) {
 	k.eventually(fmt.Sprint(hosts, " hosts are ready"), func() bool { return k.syncPods() == hosts })
 }
 
-// install takes the steps of docs/start/install.md, and returns a client of the fleet.
+// install takes the steps of docs/start/kubernetes.md, and returns a client of the fleet.
 func (k *controlPlane) install(anchored bool) *kv.Client {
 	dir := filepath.Join(k.dir, "certs")
 	k.succeeds(newProgram, "certs", "--cluster", manifests+"/cluster.json", "--dir", dir, "--address", "afloat.afloat.svc")

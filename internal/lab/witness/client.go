@@ -200,7 +200,7 @@ func (c *client) line(host string) *line {
 	return c.lines[host]
 }
 
-// leading marks a command's name as a first attempt, from a client that has had all its replies. See docs/reference/redis.md.
+// leading marks a command's name as a first attempt, from a client that has had all its replies. See docs/internals/redis.md.
 func leading(name string) string { return name[:1] + strings.ToLower(name[1:2]) + name[2:] }
 
 func (c *client) attempt(r *request, host string) (a Attempt, text string) {

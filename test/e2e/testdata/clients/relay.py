@@ -46,7 +46,7 @@ async def serve(number: int, commands: list[list[str]]) -> None:
         replies = [text(reply) for reply in (got if len(commands) > 1 else [got])]
     except Exception as error:
         replies = [text(error)] if len(commands) == 1 else ["?" + repr(error)] * len(commands)
-        if style == "blocking" and mode == "cluster" and redis.__version__ < "5":  # docs/reference/redis.md advises that.
+        if style == "blocking" and mode == "cluster" and redis.__version__ < "5":  # docs/internals/redis.md advises that.
             await asyncio.gather(asyncio.to_thread(client.nodes_manager.initialize), return_exceptions=True)
     print(json.dumps({"N": number, "Replies": replies}), flush=True)
 
