@@ -40,6 +40,8 @@ func main() {
 		defer afloat.ForgetMark(config) // only because this store is thrown away
 		defer hosts[id].Close()
 	}
+	defer log.SetOutput(io.Discard) // at the end the hosts close one by one, and would warn of each other's absence
+
 	must(0, hosts[1].Init(ctx)) // once in the cluster's life, and not at every start
 	group := must(hosts[1].Create(ctx, 1, "counter", 1, 2, 3))
 	for _, host := range hosts { // any host takes a write, and a session retries it until it has counted once
