@@ -31,7 +31,7 @@ func TestARebalanceCopiesLittleMoreThanItMust(t *testing.T) {
 	t.Parallel()
 	hosts := hostsIn(605, 5)
 	even := Cluster{Hosts: hosts[:600], Groups: 4000}.draft()
-	repaired := succeed(even, 6)
+	repaired, shared := borrow(even, 6, 596), succeed(even, 6)
 	for _, c := range []struct {
 		name          string
 		dir           *Directory
@@ -40,6 +40,8 @@ func TestARebalanceCopiesLittleMoreThanItMust(t *testing.T) {
 		{"a new fleet", even, 0, 4},
 		{"a host more in each zone", withGroups(even, hosts, even.all()), 33 * 5, 4},
 		{"a new host after a repair", withGroups(even, slices.Concat(hosts[:5], hosts[6:601]), repaired), 34, 4},
+		{"a new host after a repair onto several", withGroups(even, slices.Concat(hosts[:5], hosts[6:601]), shared), 38, 4},
+		{"a host fewer after a repair onto several", withGroups(even, slices.Concat(hosts[:5], hosts[6:600]), shared), 300, 5},
 		{"a host fewer", withGroups(even, slices.Concat(hosts[:5], hosts[6:600]), repaired), 300, 5},
 		{"a scattered fleet", Cluster{Hosts: hosts[:600], Groups: 4000, Placement: scattered}.draft(), 16000, 4},
 	} {

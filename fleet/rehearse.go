@@ -56,7 +56,7 @@ func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, p
 		}
 		return reply, err
 	}
-	report, err := rehearsal.Run(ctx, rehearsal.Fleet{Hosts: sortedKeys(s.reports), Call: call, Interrupted: paused}, o)
+	report, err := rehearsal.Run(ctx, rehearsal.Fleet{Hosts: sortedKeys(s.reports), Call: call, Interrupted: paused, Waiting: c.waiting}, o)
 	if err == nil {
 		err = report.Err()
 	}

@@ -100,18 +100,46 @@ func succeed(dir *Directory, leaving ...afloat.HostID) []Placement {
 	return groups
 }
 
-func TestACellTakesOneHostForEachThatItLoses(t *testing.T) {
+// borrow returns a directory's groups once a host has given all its replicas to one of another cell, as a repair by 4e5f285d does.
+func borrow(dir *Directory, leaver, heir afloat.HostID) []Placement {
+	groups := dir.all()
+	for i, p := range groups {
+		if p.Has(leaver) {
+			groups[i] = p.replacing(leaver, heir)
+		}
+	}
+	return groups
+}
+
+func TestACellTakesOneSpareForEachHostThatItLoses(t *testing.T) {
 	for _, zones := range []int{1, 3, 5} {
-		for spares, want := range map[int]int{0: 8, 30: 4} { // the most peers that a host may have
-			hosts := hostsIn(60+spares, zones)
-			dir := Cluster{Hosts: hosts[:60], Groups: 240}.draft()
-			dir.Hosts = hosts
-			groups := succeed(dir, 1, 16, 32)
-			_, peers := spread(shapeOf(groups).peers)
-			waves := splitWaves(hosts, groups)
-			if copies := dir.relocation(groups).Copies; peers > want || len(waves) > 5 || copies != 3*20+1 {
-				t.Errorf("%d zones, %d spares: %d peers, %d waves, %d copies", zones, spares, peers, len(waves), copies)
-			}
+		hosts := hostsIn(90, zones)
+		dir := Cluster{Hosts: hosts[:60], Groups: 240}.draft()
+		dir.Hosts = hosts
+		groups := succeed(dir, 1, 16, 32)
+		_, peers := spread(shapeOf(groups).peers)
+		waves := splitWaves(hosts, groups)
+		if copies := dir.relocation(groups).Copies; peers > 4 || len(waves) > 5 || copies != 3*20+1 {
+			t.Errorf("%d zones: %d peers, %d waves, %d copies", zones, peers, len(waves), copies)
+		}
+	}
+}
+
+// Nothing here reports its memory, as no host of 4e5f285d does. A host holds 33 or 34 replicas, and the leavers 201 in all.
+func TestWithoutASpareNoHostTakesMuchMoreThanItsShare(t *testing.T) {
+	for zones, mostWaves := range map[int]int{1: 6, 3: 6, 5: 5} {
+		dir := Cluster{Hosts: hostsIn(600, zones), Groups: 4000}.draft()
+		leaving := []afloat.HostID{55, 105, 155, 205, 255, 295}
+		groups, held := succeed(dir, leaving...), 0
+		for _, id := range leaving {
+			held += len(dir.HeldBy(id))
+		}
+		s := shapeOf(groups[:len(dir.Groups)])
+		_, replicas := spread(s.replicas)
+		_, peers := spread(s.peers)
+		waves := splitWaves(dir.Hosts, groups)
+		if copies := dir.relocation(groups).Copies; replicas > 38 || peers > 16 || len(waves) > mostWaves || copies != held {
+			t.Errorf("%d zones: up to %d replicas and %d peers, %d waves, %d copies of %d", zones, replicas, peers, len(waves), copies, held)
 		}
 	}
 }
@@ -137,7 +165,7 @@ func TestANewHostJoinsOneCell(t *testing.T) {
 	for name, c := range map[string]struct {
 		groups         []Placement
 		replicas, most int
-	}{"even cells": {dir.Groups, 10, 5}, "a borrowed host": {succeed(dir, 1)[:80], 20, 4}} {
+	}{"even cells": {dir.Groups, 10, 5}, "a borrowed host": {borrow(dir, 1, 6)[:80], 20, 4}} {
 		groups := slices.Clone(c.groups)
 		newLayout(hosts, groups).fill(groups, 21, cellsOf(groups))
 		s := shapeOf(groups)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -188,25 +189,69 @@ func (j *hostJob) drain(ctx context.Context) error {
 	})
 }
 
+// awaitCaughtUp gives up once the host has got no further for the start timeout. A restore that fails and begins again
+// looks like progress, so it also gives up after restlessFactor times that timeout.
 func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
 	j.enter(PhaseCatchingUp)
-	err := retry(ctx, j.StartTimeout, func() error {
+	way := catchUp{headway: newHeadway()}
+	var behind error
+	err := retry(ctx, forever, func() error {
 		s := j.look(ctx)
-		if r := s.reports[j.id]; r != nil && r.Boot != j.report.Boot && !r.runs(j.goal) {
-			return r.strayed(j.goal)
+		way.observe(s, j.id, j.held)
+		if behind = j.caughtUp(s); way.idle() >= j.StartTimeout || time.Since(way.began)/restlessFactor >= j.StartTimeout {
+			return nil
 		}
-		if r := s.reports[j.id]; r != nil && r.Boot != j.report.Boot {
-			if err := j.crashed(s); err != nil {
-				return err
-			}
+		if time.Since(way.began) >= j.StartTimeout && behind != nil && !isFinal(behind) {
+			j.waiting(way.began, fmt.Errorf("host %d is slow, but is catching up: %w", j.id, behind))
 		}
-		if groups := s.stillToRejoin(j.id, j.held, j.spared); len(groups) < len(j.held) {
-			return s.countedOn(j.id, groups) // what the host has yet to apply may all be in the others
-		}
-		return s.caughtUp(j.id, j.held)
+		return behind
 	})
-	if err != nil && ctx.Err() == nil {
+	if err = cmp.Or(err, behind); err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, j.goal.describeProgram(), err)
 	}
 	return err
+}
+
+func (j *hostJob) caughtUp(s *survey) error {
+	if r := s.reports[j.id]; r != nil && r.Boot != j.report.Boot {
+		if !r.runs(j.goal) {
+			return r.strayed(j.goal)
+		}
+		if err := j.crashed(s); err != nil {
+			return err
+		}
+	}
+	if groups := s.stillToRejoin(j.id, j.held, j.spared); len(groups) < len(j.held) {
+		return s.countedOn(j.id, groups) // what the host has yet to apply may all be in the others
+	}
+	return s.caughtUp(j.id, j.held)
+}
+
+// catchUp follows the progress of a host that has restarted.
+type catchUp struct {
+	*headway
+	// mostLag is the most entries that the host has had to apply. Its lag is 0 until it hears from leaders, so progress counts from that peak.
+	mostLag uint64
+}
+
+// observe takes a look at a host. One of 4e5f285d reports no restored bytes, and so shows progress only as each replica is restored.
+func (c *catchUp) observe(s *survey, host afloat.HostID, held []Placement) {
+	r := s.reports[host]
+	if r == nil {
+		return
+	}
+	var rejoined, pulled int64
+	for i := range held {
+		if s.countedOn(host, held[i:i+1]) == nil {
+			rejoined++
+		}
+	}
+	for i := range r.Adrift {
+		pulled += r.Adrift[i].PulledBytes
+	}
+	c.mostLag = max(c.mostLag, r.Replicas.ApplyLag)
+	c.note(rejoined, "groups")
+	c.note(pulled, "pulled")
+	c.note(r.Replicas.RestoredBytes, "restored")
+	c.note(int64(c.mostLag-r.Replicas.ApplyLag)/appliedSlack, "applied")
 }

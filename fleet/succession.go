@@ -33,7 +33,8 @@ func cellsOf(groups []Placement) map[afloat.HostID]afloat.HostID {
 
 // succession finds other hosts for the replicas of those that leave. Zones come first: a replica goes to a zone that holds
 // least of its group. There it goes to the leaver's successor, else to a host of the group's cell, else to the emptiest
-// host, which thereby joins that cell. So a cell borrows one host for each that it loses, and does not scatter.
+// host, which thereby joins that cell. A host that has its share comes last, since twice its usual replicas could exhaust
+// its memory. So a cell that loses a host borrows as few others as can bear that host's load.
 type succession struct {
 	*layout
 	leaving []afloat.HostID
@@ -50,7 +51,12 @@ type succession struct {
 	cells      map[afloat.HostID]afloat.HostID
 	// borrowed has the pairs of a cell and a host that has joined it.
 	borrowed map[[2]afloat.HostID]bool
+	// share is how many replicas a host is given before any other host of its zone is preferred to it.
+	share int
 }
+
+// overloadDivisor says by what part of the mean load a host's share exceeds that load.
+const overloadDivisor = 8
 
 func newSuccession(dir *Directory, leaving []afloat.HostID, fit func(afloat.HostID) bool) *succession {
 	s := &succession{
@@ -58,6 +64,12 @@ func newSuccession(dir *Directory, leaving []afloat.HostID, fit func(afloat.Host
 		fit:        func(id afloat.HostID) bool { return fit(id) && !slices.Contains(leaving, id) },
 		successors: map[afloat.HostID]afloat.HostID{}, borrowed: map[[2]afloat.HostID]bool{},
 	}
+	replicas, holders := 0, max(1, len(s.cells))
+	for _, load := range s.load {
+		replicas += load
+	}
+	mean := (replicas + holders - 1) / holders
+	s.share = mean + max(1, mean/overloadDivisor)
 	spares := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return s.cells[h.ID] != 0 || !s.fit(h.ID) })
 	for _, id := range leaving {
 		leaver, _ := dir.Host(id)
@@ -122,6 +134,8 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 			return 0
 		case id == s.successors[leaver]:
 			return 1
+		case s.load[s.index[id]] >= s.share:
+			return 4
 		case (cell != 0 && s.cells[id] == cell) || s.borrowed[[2]afloat.HostID{cell, id}]:
 			return 2
 		}

@@ -90,22 +90,3 @@ func colourWaves(hosts []Host, peers [][]int) [][]afloat.HostID {
 	}
 	return waves
 }
-
-// withCanary makes a first wave of the first host that holds one of some groups, unless such a host is done. One that holds none would show nothing of a release.
-func withCanary(waves [][]afloat.HostID, done []afloat.HostID, groups []Placement) ([][]afloat.HostID, bool) {
-	holders := map[afloat.HostID]bool{}
-	for _, p := range groups {
-		mark(holders, p.Hosts)
-	}
-	holds := func(id afloat.HostID) bool { return holders[id] }
-	if slices.ContainsFunc(done, holds) {
-		return waves, false
-	}
-	for i, wave := range waves {
-		if at := slices.IndexFunc(wave, holds); at >= 0 {
-			split := slices.Concat([][]afloat.HostID{{wave[at]}}, waves[:i], [][]afloat.HostID{except(wave, wave[at])}, waves[i+1:])
-			return slices.DeleteFunc(split, func(wave []afloat.HostID) bool { return len(wave) == 0 }), true
-		}
-	}
-	return waves, false
-}

@@ -216,3 +216,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [Reading all keys at a cut, and migrating them](design/kit-cuts-and-migrations.md); [seeing a service, idle consumers, callers' certificates and traces](design/kit-monitoring-and-callers.md).
 - [The race detector crashes on the fake clock](testing/the-detector-and-the-fake-clock.md): a bug of Go 1.26, which refused a delivery.
 - [What is public in 0.1.0](design/public-api.md), and [the checks that changed for the release](testing/changed-checks-release.md).
+- [Slow and dead hosts: a repair shares out, a loading host is waited for, a quick canary, and starved forks](design/slow-hosts-in-rollouts.md).

@@ -52,10 +52,14 @@ func (d *driver) pass(ctx context.Context, cast map[afloat.HostID][]candidate) e
 			return err
 		}
 		last = p.isOver()
-		p.take(p.callAll(ctx, p.nextRound(last)))
+		requests, groups := p.nextRound(last), map[afloat.HostID][]afloat.GroupID{}
+		for id, req := range requests {
+			groups[id] = slices.Collect(maps.Keys(req.Round.Spans))
+		}
+		p.take(p.callAll(ctx, "run their forks", requests, groups))
 		p.ran += time.Since(began)
 	}
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), p.interruption())
 }
 
 func (p *pass) end(ctx context.Context, cast map[afloat.HostID][]candidate) {
@@ -65,26 +69,22 @@ func (p *pass) end(ctx context.Context, cast map[afloat.HostID][]candidate) {
 	for id := range cast {
 		requests[id] = Request{Session: p.session, End: true}
 	}
-	p.callAll(ctx, requests)
+	p.callAll(ctx, "end their forks", requests, nil)
 	p.trouble = trouble
 }
 
-// load returns once every host that answers has made its forks.
+// load returns once every host that answers has made its forks, but for stragglers.
 func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) error {
-	requests := map[afloat.HostID]Request{}
-	for id, groups := range cast {
-		requests[id] = Request{Session: p.session, Start: &start{Groups: groups, MaxBytes: cmp.Or(p.MaxBytes, defaultMaxBytes)}}
+	requests, groups := map[afloat.HostID]Request{}, map[afloat.HostID][]afloat.GroupID{}
+	for id, candidates := range cast {
+		requests[id] = Request{Session: p.session, Start: &start{Groups: candidates, MaxBytes: cmp.Or(p.MaxBytes, defaultMaxBytes)}}
+		for _, c := range candidates {
+			groups[id] = append(groups[id], c.Group)
+		}
 	}
-	replies := p.callAll(ctx, requests)
-	for slices.ContainsFunc(slices.Collect(maps.Values(replies)), func(r Reply) bool { return r.Loading }) {
-		if err := p.wait(ctx, pause); err != nil {
-			return err
-		}
-		clear(requests)
-		for id := range replies {
-			requests[id] = Request{Session: p.session, Round: &round{}}
-		}
-		replies = p.callAll(ctx, requests)
+	replies := p.callAll(ctx, "make their forks", requests, groups)
+	if err := cmp.Or(context.Cause(ctx), p.interruption()); err != nil {
+		return err
 	}
 	for id, reply := range replies {
 		for _, c := range cast[id] {

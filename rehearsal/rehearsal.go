@@ -9,16 +9,12 @@ package rehearsal
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/fork"
@@ -53,8 +49,10 @@ type Fleet struct {
 	// Call has a host's [Stage.Serve] answer a request. It must wait for up to two minutes, and be safe for concurrent use.
 	// For a host that has no stage, its error must match [errors.ErrUnsupported]. Any other error means that the host is lost.
 	Call func(context.Context, afloat.HostID, Request) (Reply, error)
-	// Interrupted, unless nil, is asked before each round. Its error ends the rehearsal.
+	// Interrupted, unless nil, is asked before each round, and while hosts are waited for. Its error ends the rehearsal.
 	Interrupted func() error
+	// Waiting, unless nil, is told about once a second what the driver has been waiting for, and since when.
+	Waiting func(since time.Time, what error)
 }
 
 // Run rehearses. A failure of the next level is in the report: see [Report.Err]. An error means that the rehearsal could not be made, and may be tried again.
@@ -117,37 +115,26 @@ func (d *driver) isOver() bool {
 }
 
 func (d *driver) wait(ctx context.Context, pause time.Duration) error {
+	if err := sleep(ctx, pause); err != nil {
+		return err
+	}
+	return d.interruption()
+}
+
+func (d *driver) interruption() error {
+	if d.Interrupted == nil {
+		return nil
+	}
+	return d.Interrupted()
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-time.After(pause):
+	case <-time.After(d):
+		return nil
 	}
-	if d.Interrupted != nil {
-		return d.Interrupted()
-	}
-	return nil
-}
-
-// callAll gives some hosts their requests at once, and returns the replies of those that have answered.
-func (d *driver) callAll(ctx context.Context, requests map[afloat.HostID]Request) map[afloat.HostID]Reply {
-	replies := map[afloat.HostID]Reply{}
-	var mu sync.Mutex
-	var calls errgroup.Group
-	calls.SetLimit(256)
-	for id, req := range requests {
-		calls.Go(func() error {
-			reply, err := d.Call(ctx, id, req)
-			if mu.Lock(); err == nil {
-				replies[id] = reply
-			} else if !errors.Is(err, errors.ErrUnsupported) {
-				d.trouble = err
-			}
-			mu.Unlock()
-			return nil
-		})
-	}
-	_ = calls.Wait() // None fails.
-	return replies
 }
 
 // placed is a candidate on its host.
@@ -162,7 +149,7 @@ func (d *driver) look(ctx context.Context) map[afloat.GroupID][]placed {
 	for _, id := range d.Hosts {
 		requests[id] = Request{}
 	}
-	replies, groups := d.callAll(ctx, requests), map[afloat.GroupID][]placed{}
+	replies, groups := d.callAll(ctx, "list their replicas", requests, nil), map[afloat.GroupID][]placed{}
 	d.Hosts, d.skipped = slices.Sorted(maps.Keys(replies)), "no host that is past its probation supports a higher application level than its groups have"
 	if len(replies) == 0 {
 		d.skipped = "no host takes part in rehearsals, as none of version 0.0.6 does"

@@ -123,7 +123,7 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	if !s.final {
 		f.Var((*hostList)(&r.Hosts), "hosts", "work on these `hosts` only, one at a time and in this order")
 		f.DurationVar(&r.Soak, "soak", 0, "watch the fleet's health for this long between waves")
-		f.DurationVar(&r.StartTimeout, "start-timeout", 2*time.Minute, "how long a restarted host has to come up")
+		f.DurationVar(&r.StartTimeout, "start-timeout", 2*time.Minute, "how long a restarted host may take to answer, or make no progress in catching up")
 	}
 	f.StringVar(&r.RestartCommand, "restart-command", "",
 		"restart hosts with this shell `template` on this machine, not through afloat supervise; it may use {{.ID}}, {{.Zone}}, {{.Admin}}, {{.Release}} and {{.Build}}")

@@ -71,6 +71,7 @@ func (s *Shard) Count(c *Counts) {
 		count(&c.Waiting, awaited != nil)
 		c.ApplyLag += r.node.Commit() - min(r.node.Commit(), r.applied)
 	}
+	c.RestoredBytes += s.restoredBytes.Load()
 	c.Draining = s.draining
 	if c.Elections == nil {
 		c.Elections = map[string]uint64{}

@@ -63,3 +63,21 @@ It does: [25, 96 and 23 s](../design/one-reading-of-a-large-host.md), in a cell 
 Thirty machines gave no wrong answer, and nothing hung. Two of them were so starved that one held up the rollout for nine minutes, which 700 cores cannot wait for.
 So the full run takes 5% more machines than it needs, loads them all with the floor, and leaves out those with the least idle time. The zone with the dead hosts has two-core machines, whose memory takes the replicas that move.
 That is 720 cores for 65 minutes, or 780 core-hours.
+
+## Third: does the code that is released pass the whole scenario, and what is its p99 beside the floor's?
+
+The second question was answered with no: 39 writes failed, the commit was unfinished, a third of the large values were not read back, and the blackout had no dead machine. [What it showed is mended](../design/slow-hosts-in-rollouts.md).
+There is no budget to ask it again, so this asks the same of each host, in a smaller fleet: the real v1 of 4e5f285d, 5 GB and 250 writes a second for each host, two dead hosts in the rollout, a rack's power cut,
+a zone back and forward, the commit to its end, a blackout from which a further machine does not return, and every key read back.
+
+One machine cannot say: thirty such hosts need 90 GB of memory, 200 GB of disk and a core each, and only real machines lose unsynced writes. Thirty is the least that will do. Fences, which let a fleet return from a blackout
+past dead hosts, begin at 15 hosts. A canary is changed only in waves of four others, so from 25. And thirty can be compared with the run before.
+
+| | machines | cores | minutes | core-hours |
+|---|---|---|---|---|
+| hosts that hold replicas; dead hosts; left out | 30; 2; 2 | 30; 2; 2 | 50; 6; 3 | 25.3 |
+| generators; left out | 2; 1 | 8; 4 | 50; 3 | 6.9 |
+| operator | 1 | 2 | 50 | 1.7 |
+| all | 38 | 48 | | 34, of 174 that are left |
+
+Every machine is first tried for 12 s with short bursts of work. The four most starved hosts and the most starved generator are left out, and two of those four become the dead hosts. The floor runs on the thirty that remain.

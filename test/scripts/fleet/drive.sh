@@ -4,7 +4,9 @@
 #   init                       founds the cluster, once every host is started
 #   accept:ID                  accepts the store of a host that has joined
 #   healthy                    waits until status finds no problem, but that the hosts in DEAD (such as 7,13) are down
-#   serving                    waits until every group has a leader
+#   serving                    waits until every group has a leader, but for those that have a replica on a host in LOST
+#   vouch                      gives those a leader too, by vouching for the hosts that status names
+#   loaded                     waits until every host but those in DEAD and LOST is up, and has little left to apply
 #   wait:NAME:SECONDS          does nothing, and gives that time a name
 #   forward, back, commit      the whole rollout
 #   forward-wave, back-wave    its first wave alone
@@ -18,9 +20,17 @@ afloat=$BIN/afloat
 log=$RESULTS/rollout.log
 read -ra flags <<<"--limit 200 ${ROLLOUT_FLAGS:-}"
 
-found() {
-	"$afloat" init --token "$("$afloat" init --dry-run | sed -n 's/^token: //p')" &&
-		curl -fsS "http://$(jq -r '.hosts[0].admin' "$CLUSTER")/v1/directory" >"$RESULTS/directory.json"
+save_directory() { curl -fsS "http://$(jq -r '.hosts[0].admin' "$CLUSTER")/v1/directory" >"$RESULTS/directory.json"; }
+
+found() { "$afloat" init --token "$("$afloat" init --dry-run | sed -n 's/^token: //p')" && save_directory; }
+
+vouch() {
+	local status hosts
+	until status=$("$afloat" status --json) && jq -e '.groups.leaderless == 0' <<<"$status" >/dev/null; do
+		hosts=$(jq -r '.groups.vouch_for // [] | join(",")' <<<"$status")
+		[ -z "$hosts" ] || { echo "vouching for hosts $hosts" && "$afloat" host vouch --host "$hosts"; } || return
+		sleep 3
+	done
 }
 
 # await polls the status until a condition holds. Each minute it logs what is wrong.
@@ -50,8 +60,10 @@ take() {
 	init) found ;;
 	accept:*) "$afloat" host accept --yes --host "${1#*:}" ;;
 	healthy) await "[.hosts[] | select(.up | not).id] - [${DEAD:-}] == [] and all(.problems[]?; startswith(\"down: \"))" ;;
-	evacuate) "$afloat" repair --yes ;;
-	serving) await '.groups.leaderless == 0' ;;
+	evacuate) "$afloat" repair --yes && save_directory ;;
+	serving) await ".groups.leaderless <= $(jq "[.groups[] | select(.hosts - [${LOST:-}] != .hosts)] | length" "$RESULTS/directory.json")" ;;
+	vouch) vouch ;;
+	loaded) await "[.hosts[] | select(.up and .replicas.apply_lag < 10000 | not).id] - [${DEAD:-}] - [${LOST:-}] == []" ;;
 	wait:*:*) sleep "${1##*:}" ;;
 	forward | back) "$afloat" rollout "$1" "${flags[@]}" ;;
 	forward-wave | back-wave) one_wave "${1%-wave}" ;;

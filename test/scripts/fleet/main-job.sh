@@ -5,6 +5,7 @@
 #   WRITES_PER_HOST      client writes a second (250)
 #   REST_SECONDS         the length of each measurement at rest (60)
 #   DEAD                 the hosts that stay dead, such as 7,13, for the operator's stages (none)
+#   LOST                 those that hold replicas, and do not return from the blackout (none)
 #   STAGE_SECONDS        how long a stage may take, after which it is ended and fails (1500)
 # Each stage adds when it began and ended, its name and its exit status to RESULTS/stages when it ends, so it may be run in the background.
 # Run the stages in this order, each on the machines that it names, as one-machine.sh does. One that fails can be run again.
@@ -16,7 +17,7 @@
 #   start ID       each host's; and again whenever that machine has lost power
 #   found          the operator's: founds the cluster, and samples every host from now on
 #   finish         on each machine in DEAD, if there are any
-#   evacuate       the operator's, likewise: replaces their replicas, and leaves them in the fleet. Without a spare for each, some host gets twice its share.
+#   evacuate       the operator's, likewise: replaces their replicas, and leaves them in the fleet. Without a spare for each, other hosts get more than their share.
 #   fill NAME      each generator's, under a name of its own
 #   traffic fleet  each generator's
 #   profile ID     any host's, if wanted: profiles its processor time from now on, into a file for each 20 s
@@ -27,10 +28,11 @@
 #   start ID       that of a spare in its zone, with SPARE set
 #   accept ID      the operator's, with the spare's id
 #   repair ID
+#   retire ID      gives up a host in DEAD for good. A small fleet returns from a blackout by itself only if at most two hosts are silent.
 #   commit
 #   blackout       announces that. Cut every host's power now.
 #   power-off ID   each host's, where a kill must stand in for that
-#   power-back     the operator's, in the background: times how long until every group serves. Start every host now.
+#   power-back     the operator's, in the background: times how long until every group serves. Start every host now, but for those in LOST.
 #   read-back      each generator's: fails if any answer of the whole run was wrong, or a key cannot be read
 #   finish         every machine's: ends what still runs
 # Then gather each machine's RESULTS into a folder of its own, and run report.py on the folder that holds those.
@@ -118,9 +120,13 @@ forward) ./drive.sh healthy "wait:warm-up:$((rest / 6))" "wait:rest-v1:$rest" fo
 power-cuts | lost-machine | blackout) ./drive.sh "wait:$1:0" ;;
 back) ./drive.sh healthy back-wave back-wave forward ;;
 repair) ./drive.sh "repair:$2" healthy forward ;; # The spare has come up on the old release.
+retire) ./drive.sh "repair:$2" healthy ;;
 commit) ./drive.sh commit "wait:rest-v2:$rest" wait:read-back:0 ;;
 power-off) ./host.sh "$2" reboot ;;
-power-back) ./drive.sh serving healthy "wait:blackout:$((rest / 2))" wait:read-back:0 ;; # The generators' backlog is part of the blackout.
+power-back) # The generators' backlog is part of the blackout.
+	[ -z "${LOST:-}" ] && steps=(healthy) || steps=(vouch loaded)
+	./drive.sh serving "${steps[@]}" "wait:blackout:$((rest / 2))" wait:read-back:0
+	;;
 read-back)
 	for load in fleet ballast; do ./load.sh stop $load || true; done
 	jq -es 'all(.checks | .answers > 0 and .wrong + .unread == 0)' "$RESULTS"/{fleet,ballast}.json

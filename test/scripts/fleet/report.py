@@ -47,7 +47,7 @@ class Phases:
             name = step.removeprefix("wait:").split(":")[0].removesuffix("-wave")
             if name == "forward" and "back" in self.names:
                 name = "forward-again"
-            if name not in ("init", "accept", "healthy", "serving", "evacuate"):
+            if name not in ("init", "accept", "healthy", "serving", "evacuate", "vouch", "loaded"):
                 self.starts.append(int(began))
                 self.names.append(name)
 
