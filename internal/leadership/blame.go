@@ -8,16 +8,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// A host whose slow links have cost it a leadership may look healthy as a follower, and would be
-// asked to lead again at once. So it blames those paths, and is unfit until each has proved quick.
+// A host that has lost a leadership because of its slow links may look healthy as a follower, and would be asked to
+// lead again at once. So it marks those paths as slow (blames them), and counts as unfit to lead until each has been
+// measured as quick.
 
-// blame lists the blamed paths. It ends at until in any case, since a path may be too long to prove quick, or lead to a host that is gone.
+// blame lists the paths that are marked as slow. All marks expire at until, since a path may be too long ever to
+// measure as quick, or may lead to a host that is gone.
 type blame struct {
 	paths []blamedPath
 	until time.Duration
 }
 
-// blamedPath is cleared by a timing that begins at from or later, and reaches goal.
+// blamedPath is one path that is marked as slow. A measurement clears the mark if it begins at from or later, and
+// carries goal bytes in time.
 type blamedPath struct {
 	to     backend.HostID
 	origin Origin
@@ -25,10 +28,11 @@ type blamedPath struct {
 	from   time.Duration
 }
 
-// Blamed reports whether any path is blamed. The shard's replicas are then no fitter than [Stalled].
+// Blamed reports whether any of this host's paths is marked as slow. The fitness of the shard's replicas is then
+// [Stalled] at best.
 func (p *Policy) Blamed() bool { return len(p.blame.paths) > 0 }
 
-// blameLinks blames the paths to those members that answer the leader, and are slow.
+// blameLinks marks the path to each member that answers the leader, and for which slow returns true.
 func (p *Policy) blameLinks(v *View, slow func(backend.HostID) bool) {
 	goal := min(max(leastQuickBytes, v.Terms.QuickBytes, v.Group.strain.current(p.clock)), mostQuickBytes)
 	for i := range v.Members {
@@ -42,7 +46,8 @@ func (p *Policy) blameLinks(v *View, slow func(backend.HostID) bool) {
 	}
 }
 
-// watchBlamed times the blamed paths now and then, and clears those that have proved quick. It runs on each beat.
+// watchBlamed runs on each beat. It measures the marked paths from time to time, and clears those that have proved
+// quick.
 func (p *Policy) watchBlamed() {
 	p.blame.paths = slices.DeleteFunc(p.blame.paths, func(b blamedPath) bool {
 		if p.clock.Now >= b.from {

@@ -9,32 +9,39 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// A leader that is far from its quorum, or has a slow state machine or a slow or starved processor, keeps up with its followers, and yet every write
-// waits for it. One comparison finds all three. Each replica knows its Cost: what it would add to a write if it led. A leader whose
-// own is noticeable asks its followers for theirs, and gives way to one that would take under half as long, throughout comparingTime.
+// A leader may be far from its quorum, or have a slow state machine, or a slow or starved processor. It then keeps up
+// with its followers, and yet delays every write. One comparison detects all three causes. Each replica knows its Cost,
+// which is the latency that it would add to a write if it led. A leader whose own cost is noticeable asks its followers
+// for theirs. It transfers to a follower whose cost stays below half of its own for comparingTime.
 //
-// The leader counts at its best of late, and a follower at its mean, so noise moves nothing. A replica that has given way goes on
-// owning up to the cost that it had as leader for as long as its successors are slow too, so a cost that comes with leading never sends the leadership round.
+// The leader's cost is its recent minimum, and a follower's is its mean, so noise causes no transfer. A replica that
+// has stepped down keeps reporting the cost that it had as leader, for as long as its successors are slow too. So a
+// cost that comes with leading never makes the leadership circulate.
 
 const (
-	// roundsPerWrite is how often a write waits for its leader's shard: to be sent, synced, committed and answered.
+	// roundsPerWrite is how many rounds of its leader's event loop a write waits for: to be sent, synced, committed and
+	// answered.
 	roundsPerWrite = 4
-	// usualStarvation is how much a host's own load can starve its threads. Only more than that counts against its processor.
+	// usualStarvation is the factor by which a host's own load can slow its threads down. Only a higher factor counts
+	// against its processor.
 	usualStarvation = 4
-	// mostDoublings keeps the wait of a replica that keeps giving way from overflowing.
+	// mostDoublings caps the exponential back-off in owedUntil, so that it cannot overflow.
 	mostDoublings = 20
 )
 
-// Cost is what a replica would add to each write if it led.
+// Cost is the latency that a replica would add to each write if it led.
 type Cost struct {
-	// Trip is the round trip to its quorum, or 0 if it does not know that yet. Preferred means that the operator does not mind that trip.
+	// Trip is the replica's round-trip time to a quorum, or 0 if it is not known yet. Preferred means that the operator
+	// prefers this host as leader, so Trip does not count against it.
 	Trip      time.Duration
 	Preferred bool
-	// Work is what its state machine takes for a batch, or what a write waits for its processor, whichever is longer.
-	// AsLeader is what that was when the replica last gave way, until it may have been mended. Work includes it for much longer.
-	// It is 0 only if the replica has not given way for being slow.
+	// Work is the time that its state machine takes for a batch, or the time that a write waits for its processor,
+	// whichever is longer. AsLeader is the replica's Work when it last stepped down, until the cause may have been
+	// fixed; Work includes that value for much longer. AsLeader is 0 only if the replica has not stepped down for being
+	// slow.
 	Work, AsLeader time.Duration
-	// Sync is what its disk takes. A commit waits for the disks of a quorum whoever leads, so it counts on both sides.
+	// Sync is the time that its disk takes to sync. A commit waits for the disks of a quorum whoever leads, so this
+	// counts on both sides of a comparison.
 	Sync time.Duration
 	// Slowness is how many microseconds its host takes for a fixed piece of work, with its waits for a processor. It is 0 only in the zero Cost.
 	Slowness uint32
@@ -47,14 +54,14 @@ func (c *Cost) distance() time.Duration {
 	return c.Trip
 }
 
-// gauge has the last few lengths of some wait, in ticks.
+// gauge holds the last four durations of some wait, in ticks, the newest first.
 type gauge [4]uint16
 
 func (g *gauge) note(clock *ticks.Clock, took time.Duration) {
 	*g = gauge{uint16(min(max(took, 0)/max(clock.Span(ticks.Tick), 1), math.MaxUint16)), g[0], g[1], g[2]}
 }
 
-// least leaves out the oldest, so that it follows a rise sooner.
+// least returns the minimum of the newest three durations. Leaving out the oldest lets it follow a rise sooner.
 func (g *gauge) least() ticks.Ticks { return ticks.Ticks(slices.Min(g[:3])) }
 
 func (g *gauge) mean() (sum ticks.Ticks) {
@@ -64,11 +71,11 @@ func (g *gauge) mean() (sum ticks.Ticks) {
 	return sum / ticks.Ticks(len(g))
 }
 
-// Processor says how quickly this host gets any work done.
+// Processor reports how fast this host's processors are, and how contended.
 type Processor interface {
-	// Starvation returns how many times as long the host's threads have lately taken for their work, as they would have if none had waited for a processor.
+	// Starvation returns the factor by which waiting for a processor has recently slowed the host's threads down.
 	Starvation() float64
-	// Pace returns what a thread that does not wait takes for a piece of work, which is the same on every host.
+	// Pace returns how long a thread takes, without waits, for a fixed piece of work that is the same on every host.
 	Pace() time.Duration
 }
 
@@ -77,7 +84,8 @@ type hostCost struct {
 	// processor may be nil.
 	processor Processor
 	preferred bool
-	// lateness has by how much the rounds of each beat began late. lateBefore is Policy.late as of the last beat.
+	// lateness holds, for each recent beat, the total time by which the event loop's rounds started late. syncs holds
+	// recent sync times. lateBefore is Policy.late as of the last beat.
 	lateness, syncs gauge
 	lateBefore      time.Duration
 }
@@ -87,7 +95,7 @@ func (p *Policy) DescribeHost(processor Processor, preferred bool) {
 	p.cost.processor, p.cost.preferred = processor, preferred
 }
 
-// NoteSync says how long a write to the store has taken.
+// NoteSync tells the policy how long a write to the store has taken.
 func (p *Policy) NoteSync(took time.Duration) { p.cost.syncs.note(p.clock, took) }
 
 func (p *Policy) processorWait() time.Duration {
@@ -102,38 +110,43 @@ func (p *Policy) slowness() uint32 {
 	return uint32(min(max(processor.Starvation(), usualStarvation)*float64(max(processor.Pace().Microseconds(), 1)), math.MaxUint16))
 }
 
-// Replica is the policy's memory of one replica, through all its terms.
+// Replica is the policy's state for one replica, which lasts across terms.
 type Replica struct {
-	// batches has what the state machine took for the last few, of which the latest ended at appliedAt.
+	// batches holds the times that the state machine took for its last few batches. The latest ended at appliedAt.
 	batches   gauge
 	appliedAt time.Duration
-	// asLeader is its work when it last gave way. It owns up to that until blameTime after remindedAt.
+	// asLeader is the replica's Cost.Work, in ticks, when it last stepped down. The replica keeps reporting that cost
+	// until blameTime after remindedAt.
 	remindedAt time.Duration
 	asLeader   uint16
-	// It has given way for being slow so many times in a row, and last at gaveWayAt.
+	// gaveWay counts how many times in a row the replica has stepped down for being slow. gaveWayAt is the last of
+	// those times.
 	gaveWay   uint8
 	gaveWayAt time.Duration
 }
 
-// owedUntil returns when the replica may be asked to lead again. The wait doubles each time that it gives way.
+// owedUntil returns when the replica may be asked to lead again. The wait doubles each time that it steps down for
+// being slow.
 func (r *Replica) owedUntil(clock *ticks.Clock) time.Duration {
 	return r.gaveWayAt + clock.Span(ticks.LongestBackOff)/2<<r.gaveWay
 }
 
-// NoteSlowLeader says that a replica's leader is slow, so that the cost which the replica had as leader may still come with leading.
+// NoteSlowLeader tells the policy that a replica's present leader is slow too. The cost that the replica had as leader
+// may then come with leading, so the replica reports it for longer.
 func (p *Policy) NoteSlowLeader(r *Replica) {
 	if !p.clock.Elapsed(blameTime, r.remindedAt) {
 		r.remindedAt = p.clock.Now
 	}
 }
 
-// NoteBatch says how long a replica's state machine has taken for some entries.
+// NoteBatch tells the policy how long a replica's state machine has taken for a batch of entries.
 func (p *Policy) NoteBatch(r *Replica, took time.Duration) {
 	r.batches.note(p.clock, took)
 	r.appliedAt = p.clock.Now
 }
 
-// Cost returns a replica's own. It sends echoes, so a later call may know more.
+// Cost returns the latency that this replica would add to a write if it led. It sends echoes to measure round trips, so
+// a later call may be more accurate.
 func (p *Policy) Cost(v *Voting) Cost {
 	p.TimeTrips(v, p.self, askingGap)
 	c := Cost{
@@ -152,21 +165,22 @@ func (p *Policy) Cost(v *Voting) Cost {
 	return c
 }
 
-// comparison is a leader's, with its followers.
+// comparison holds the costs that a leader's followers have reported, and when the leader last asked for them.
 type comparison struct {
 	rivals  map[backend.HostID]rival
 	askedAt time.Duration
 }
 
 type rival struct {
-	// cost is what the follower said at toldAt. It is zero if that follower's build tells none.
+	// cost is what the follower reported at toldAt. It is zero if the follower's build does not report costs.
 	cost   Cost
 	toldAt time.Duration
-	// aheadSince, unless 0, is the first of the unbroken run of beats, up to aheadAt, on which it would have done twice as well.
+	// aheadSince and aheadAt are the first and last beat of an unbroken series on which the follower's cost was under
+	// half of the leader's. aheadSince is 0 if there has been none.
 	aheadSince, aheadAt time.Duration
 }
 
-// NoteCost gives a leader's policy a follower's answer to an echo.
+// NoteCost records, on a leader, the cost that a follower has reported in reply to an echo.
 func (p *Policy) NoteCost(g *Group, from backend.HostID, cost Cost) {
 	if c := g.comparison; c != nil {
 		r := c.rivals[from]
@@ -175,7 +189,8 @@ func (p *Policy) NoteCost(g *Group, from backend.HostID, cost Cost) {
 	}
 }
 
-// askCosts has the voters tell their costs, and times the leader's own trips. It returns the leader's cost, but for its slowness.
+// askCosts sends echoes that ask the voters for their costs, and that also measure the leader's own round trips. It
+// returns the leader's cost, without its Slowness.
 func (p *Policy) askCosts(v *View) Cost {
 	if v.Group.comparison == nil {
 		v.Group.comparison = &comparison{rivals: map[backend.HostID]rival{}}
@@ -196,7 +211,8 @@ func (p *Policy) ownWork(v *View) time.Duration {
 	return max(p.clock.Span(v.Replica.batches.least()), p.processorWait())
 }
 
-// compareCosts runs on each beat, and returns the best follower that has long been twice as good as its leader, or nil.
+// compareCosts runs on each beat. It returns the best follower whose cost has been under half of the leader's for
+// comparingTime, or nil.
 func (p *Policy) compareCosts(v *View) (best *Member) {
 	clock, noticeable := p.clock, p.clock.Span(ticks.Noticeable)
 	writes := v.Commit > v.TermStart && !clock.Elapsed(comparingTime, v.Replica.appliedAt)
@@ -211,7 +227,8 @@ func (p *Policy) compareCosts(v *View) (best *Member) {
 		if m.Self || m.Fitness > Fit || r.cost.Trip == 0 || clock.Elapsed(ticks.Timeout, r.toldAt) {
 			continue
 		}
-		// The load that keeps this leader's processor busy would go with the leadership.
+		// The load that keeps this leader's processor busy would move with the leadership, so scale it to the
+		// follower's speed.
 		work := max(r.cost.Work, p.processorWait()*time.Duration(r.cost.Slowness)/slowness)
 		distance := r.cost.distance()
 		if p.strains.at != 0 && !clock.Elapsed(comparingTime, p.strains.at) { // Echoes queue on a full link too, as they would on the next leader's.
@@ -233,7 +250,8 @@ func (p *Policy) compareCosts(v *View) (best *Member) {
 	return best
 }
 
-// GivesWay says that a leader's transfer is prepared. One that goes for being slow is not asked back for a while, which doubles each time.
+// GivesWay tells the policy that a leader's successor is prepared, so the leader is about to step down. A leader that
+// steps down for being slow is not asked to lead again for a time, which doubles with each repeat.
 func (p *Policy) GivesWay(v *View) {
 	r := v.Replica
 	if r.remindedAt = p.clock.Now; p.clock.Elapsed(blameTime, r.owedUntil(p.clock)) {
@@ -247,22 +265,24 @@ func (p *Policy) GivesWay(v *View) {
 	r.gaveWayAt, r.gaveWay = p.clock.Now, min(r.gaveWay+1, mostDoublings)
 }
 
-// WouldBeSlower reports whether a voter is so much further from its quorum than the leader, or has lately led so slowly, that it
-// might soon give the leadership up again. Unless that is known, it has asked, and the caller should call again.
+// WouldBeSlower reports whether a voter would probably soon give up the leadership again, because it is much further
+// from a quorum than the leader is, or has recently led slowly. If known is false, the voter has been asked for its
+// cost, and the caller should call again.
 func (p *Policy) WouldBeSlower(v *View, host backend.HostID) (slower, known bool) {
 	own, noticeable := p.askCosts(v), p.clock.Span(ticks.Noticeable)
 	r, told := v.Group.comparison.rivals[host]
 	if !told || p.clock.Elapsed(ticks.Memory, r.toldAt) {
 		return false, false
 	}
-	// A host that is near this one is as near to the quorum, so its trips need not be waited for.
+	// A host that is near this one is equally near to the quorum, so there is no need to wait for its measurements.
 	if r.cost.Trip == 0 || own.Trip == 0 {
 		if r.cost != (Cost{}) && p.path(host).distance.trip(p.clock) > noticeable/2 {
 			return false, false
 		}
 		r.cost.Trip = own.Trip
 	}
-	// A starved host may have lost the leadership to an election, and so have no cost as leader.
+	// A host with a starved processor may have lost the leadership in an election, and so have recorded no cost as
+	// leader.
 	stillSlow := (r.cost.AsLeader != 0 || r.cost.Work > noticeable) && r.cost.Slowness > 2*p.slowness()
 	return stillSlow || 2*(r.cost.distance()+r.cost.AsLeader) > 3*(own.distance()+noticeable/2), true
 }

@@ -7,17 +7,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// A follower distrusts a leader that it hears, but cannot help to commit entries. Distrust
-// ends by itself, and the follower goes on following, so a wrong verdict costs one election at most.
+// A follower distrusts a leader that it hears from, but cannot help to commit entries. It then campaigns, and may grant
+// other candidates' pre-votes. Distrust expires by itself, and the follower goes on following meanwhile, so a wrong
+// verdict costs one election at most.
 
-// distrust is what a follower holds against its leader.
+// distrust is a follower's evidence that its leader does not work.
 type distrust struct {
-	// The follower distrusts its leader before until, and reason is the last cause of that.
+	// until is when the distrust expires, and reason is its latest cause.
 	until  time.Duration
 	reason Reason
-	// askedSince, unless 0, is when the leader began to ask for an acknowledgement that it was sent. It has committed nothing since.
+	// askedSince, unless 0, is when the leader began to ask again for an acknowledgement that it had already been sent.
+	// It has committed nothing since.
 	askedSince time.Duration
-	// unheardSince, unless 0, is when the leader began to say that it does not hear this follower.
+	// unheardSince, unless 0, is when the leader's heartbeats began to say that it gets no replies from this follower.
 	unheardSince time.Duration
 }
 
@@ -33,14 +35,16 @@ func (p *Policy) JudgeLeader(g *Group) Verdict {
 	return Verdict{}
 }
 
-// LeaderPathFailing says that the transport finds the path from a follower to its leader failing.
+// LeaderPathFailing tells a follower's policy that the transport finds the path to its leader failing. The follower
+// distrusts that leader for an election timeout.
 func (p *Policy) LeaderPathFailing(g *Group) { g.distrust.extend(p.clock.In(ticks.Timeout), PathFails) }
 
-// LeaderKeepsUp says that a follower's leader has committed more, or has committed all that the follower has acknowledged.
+// LeaderKeepsUp tells a follower's policy that its leader has committed more, or has committed all that the follower
+// has acknowledged.
 func (p *Policy) LeaderKeepsUp(g *Group) { g.distrust.askedSince = 0 }
 
-// LeaderAsksAgain says that a follower's leader has asked for an acknowledgement that it was already sent.
-// A leader that does so for a timeout, and commits nothing, is distrusted.
+// LeaderAsksAgain tells a follower's policy that its leader has asked for an acknowledgement that it was already sent.
+// A leader that does so for an election timeout, and commits nothing, is distrusted.
 func (p *Policy) LeaderAsksAgain(g *Group) {
 	if d := &g.distrust; d.askedSince == 0 {
 		d.askedSince = p.clock.Now
@@ -49,8 +53,9 @@ func (p *Policy) LeaderAsksAgain(g *Group) {
 	}
 }
 
-// NoteHeartbeat says whether a heartbeat has told a follower that its leader does not hear it. A leader that goes on saying so is
-// distrusted. It sends that follower no entries, so the transport has nothing to judge, and the follower would defend it for ever.
+// NoteHeartbeat tells a follower's policy whether a heartbeat says that the leader gets none of its replies. A leader
+// that keeps saying so is distrusted. Such a leader sends the follower no entries, so the transport cannot detect the
+// fault, and the follower would otherwise refuse other candidates for ever.
 func (p *Policy) NoteHeartbeat(g *Group, unheard bool) {
 	switch d := &g.distrust; {
 	case !unheard:
@@ -62,8 +67,8 @@ func (p *Policy) NoteHeartbeat(g *Group, unheard bool) {
 	}
 }
 
-// WouldDoNoBetter reports whether the path to a candidate was failing at about the time that
-// the path to a distrusted leader last was. The follower then goes on defending that leader.
+// WouldDoNoBetter reports whether the path to a candidate has failed about as recently as the path to a distrusted
+// leader. The follower then refuses that candidate's pre-vote.
 func (p *Policy) WouldDoNoBetter(candidate, leader backend.HostID) bool {
 	at := p.path(candidate).failedAt
 	return at != 0 && at+p.clock.Span(ticks.Patience) > p.path(leader).failedAt

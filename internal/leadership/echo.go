@@ -8,28 +8,30 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// A write's own time cannot tell distance from a queue. So a shard that has writes times the round trip to each peer with an
-// echo: a small message on the control lane, which waits for no entries and no disk. Only the quickest of the last few counts.
+// A write's latency does not show how much of it is distance and how much is queueing. So a shard that has writes
+// measures the round trip to each peer with an echo: a small message on the control lane, which waits for no entries
+// and no disk. Only the quickest of the last few echoes counts.
 
 // Echo asks a host to answer at once.
 type Echo struct {
 	To     backend.HostID
 	Origin Origin
-	// SentAt is by the asker's clock, and comes back in [Policy.EchoReturned].
+	// SentAt is the send time by the sender's clock. The reply repeats it: see [Policy.EchoReturned].
 	SentAt time.Duration
 	// AsksCost means that the answer should have the receiver's [Cost] for the group.
 	AsksCost bool
-	// Slow means that the asker leads, and that its own work is noticeable.
+	// Slow means that the sender leads, and that its state machine or processor delays writes noticeably.
 	Slow bool
 }
 
 // distance is what a shard knows of the round trip to another host.
 type distance struct {
-	// least is the shortest round trip from since on, and earlier that of the echoPeriod before. Each is 0 if there was none.
+	// least is the shortest round trip since the time since, and earlier is the shortest in the echoPeriod before that.
+	// Each is 0 if no echo returned then.
 	least, earlier, since time.Duration
 	// askedAt, unless 0, is when the last echo was sent.
 	askedAt time.Duration
-	// onward, unless 0, is the last round trip to a quorum that the other host has told of.
+	// onward, unless 0, is the other host's own round trip to a quorum, as it last reported.
 	onward time.Duration
 }
 
@@ -54,7 +56,7 @@ func (d *distance) note(clock *ticks.Clock, trip time.Duration) {
 	d.least = min(d.least, trip)
 }
 
-// EchoReturned says that a host has answered an echo. The cost is zero unless the host has told one.
+// EchoReturned tells the policy that a host has answered an echo. cost is zero unless the reply included one.
 func (p *Policy) EchoReturned(from backend.HostID, sentAt time.Duration, cost Cost) {
 	trip, longest := p.clock.Now-sentAt, p.clock.Span(longestTrip)
 	if trip < 0 || trip > p.clock.ElectionTimeout {
@@ -67,10 +69,11 @@ func (p *Policy) EchoReturned(from backend.HostID, sentAt time.Duration, cost Co
 	p.echoes++
 }
 
-// Echoes counts the echoes that have returned. A round trip need not be asked for again until that has changed.
+// Echoes returns how many echoes have been answered. The estimates of round trips need not be read again until that
+// count changes.
 func (p *Policy) Echoes() uint32 { return p.echoes }
 
-// TimeTrips sends the echoes that WriteTrip needs, but to no host that was sent one for any group within gap.
+// TimeTrips sends the echoes that WriteTrip needs. It skips any host that was sent an echo, for any group, within gap.
 func (p *Policy) TimeTrips(v *Voting, leader backend.HostID, gap ticks.Ticks) {
 	for _, m := range v.Members {
 		if m.Host == p.self || m.Host != leader && (leader != p.self || m.Role == backend.Learner) {
@@ -90,8 +93,9 @@ type Voting struct {
 	Members backend.Membership
 }
 
-// WriteTrip returns how long a write from this host travels: to the leader, on to its quorum, and back. What is not known counts
-// as 0, but a leader that has not told how far its quorum is counts as being as far from that as from this host.
+// WriteTrip returns the network time of a write from this host: to the leader, on to its quorum, and back. An unknown
+// part counts as 0, except that a leader which has not reported its round trip to a quorum is assumed to be as far from
+// the quorum as from this host.
 func (p *Policy) WriteTrip(v *Voting, leader backend.HostID) time.Duration {
 	if leader == p.self {
 		return p.quorumTrip(v.Members)

@@ -17,13 +17,15 @@ func (r reach) covers(other reach) bool {
 	return r.synced >= other.synced && r.applied >= other.applied
 }
 
-// race has how far the quickest voters had come at some time. Both move on once the leader has come as far.
+// race times a leader against the quickest voters. target is the index that they had reached at the time since. Both
+// fields are updated once the leader has reached target too.
 type race struct {
 	target uint64
 	since  time.Duration
 }
 
-// run follows each beat. If no voter has reached the target, that is still the inherited log, and nobody would do better yet.
+// run updates the race on each beat, given the leader's own index and the furthest voter's. If no voter has reached the
+// target, it is still the end of the log that the leader inherited, and no other leader would do better yet.
 func (r *race) run(p *Policy, own, furthest uint64) {
 	if own >= r.target {
 		r.target, r.since = furthest, p.clock.Now
@@ -39,14 +41,15 @@ func (r *race) isLost(p *Policy, own uint64, patience ticks.Ticks) bool {
 // pace compares a leader's progress with that of the other voters.
 type pace struct {
 	disk, machine race
-	// hadLast is the leader's last index when View.Settled last moved on.
+	// hadLast is the leader's last index as of when View.Settled last advanced.
 	hadLast uint64
-	// allSlowUntil is a while after no voter had kept up with hadLast and View.Settled.
+	// allSlowUntil is the time until which all voters count as slow. It is set when none of them has synced up to
+	// hadLast and applied up to View.Settled.
 	allSlowUntil time.Duration
 }
 
-// inheritedAt returns the time from which to count against the log that a leader has inherited. It
-// lies in the past, so that a leader which is still restoring its state machine soon gives way.
+// inheritedAt returns the start time for a new leader's race to catch up with the log that it has inherited. The time
+// lies in the past, so that a leader which is still restoring its state machine soon steps down.
 func (p *Policy) inheritedAt() time.Duration { return p.clock.In(ticks.StartDelay - ticks.Patience) }
 
 // furthestVoters returns the most that any voter has synced, and the most that any has applied.
@@ -59,9 +62,11 @@ func (v *View) furthestVoters() (r reach) {
 	return r
 }
 
-// lags reports whether the leader has not synced and applied what a follower had half a timeout ago.
-// Replicas that are all slow take turns at being ahead. So the leader gets three times as long
-// while no voter keeps up, or while its disk is slow and so is that of every other voter. While all copy, it sits out a usual stall.
+// lags reports whether the leader has not yet synced and applied what a follower had half an election timeout ago.
+//
+// Replicas that are all slow take turns at being ahead. So the leader gets three times as long while no voter keeps up,
+// or while its disk is slow and so is that of every other voter. While all voters are copying their stores, it waits
+// out a stall that is no longer than usual: see isUsualStall.
 func (p *Policy) lags(v *View) bool {
 	pace, patience := &v.Group.pace, ticks.Patience
 	if p.allCopy(v) && p.isUsualStall(v, ticks.LongestBackOff) {
@@ -77,16 +82,18 @@ func (p *Policy) lags(v *View) bool {
 	return pace.machine.isLost(p, v.Applied, patience) || pace.disk.isLost(p, v.Synced, diskPatience)
 }
 
-// NoteDiskBacklog says that this host's disk has so much to write that it may be no slower than any other.
+// NoteDiskBacklog tells the policy that this host's disk has a backlog of writes, so a lag does not prove that it is
+// slower than other hosts' disks.
 func (p *Policy) NoteDiskBacklog() { p.backlogUntil = p.clock.In(ticks.Timeout) }
 
-// hasVoterFitterThan reports whether another such voter answers. A voter that is behind
+// hasVoterFitterThan reports whether another voter answers, and has a better fitness than limit. A voter that is behind
 // counts too, since it may be waiting for entries that the leader's disk is slow to read.
 func (v *View) hasVoterFitterThan(limit Fitness) bool {
 	return v.those(func(m *Member) bool { return !m.Self && m.Role == backend.Voter && m.Answers && m.Fitness < limit }) != 0
 }
 
-// watchProgress updates the leader's pace on each beat.
+// watchProgress runs on each beat, and compares the progress of the leader's disk and state machine with the other
+// voters'.
 func (p *Policy) watchProgress(v *View) {
 	pace, furthest := &v.Group.pace, v.furthestVoters()
 	pace.disk.run(p, v.Synced, furthest.synced)

@@ -7,19 +7,21 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// A member whose path to the leader alone is broken is partially partitioned. It can complete no request, and the other voters rightly refuse
-// it their votes. So a follower that keeps being asked by that member, and has a sound path to it, tells the leader. The leader passes the
-// leadership to that follower if more members answer the follower's rehearsal than are in contact with the leader.
-// That number rises with each such transfer, so the leadership does not go round.
+// A member is partially partitioned if only its path to the leader is broken. It can complete no request, and the other
+// voters rightly refuse it their votes. So a follower that keeps getting that member's requests, and has a working path
+// to it, tells the leader. The leader transfers the leadership to that follower if more members answer the follower's
+// trial pre-vote than are in contact with the leader. That number rises with each such transfer, so the leadership does
+// not circulate.
 
-// partitioned is a member that has been asking this follower for a vote, or for news of the group, from since until at.
+// partitioned is a member that keeps sending this follower pre-votes or MsgHello, which shows that it misses the
+// leader. The first such message came at since, and the latest at at.
 type partitioned struct {
 	host      backend.HostID
 	since, at time.Duration
 }
 
-// NotePartitioned says that another member has sent a follower a message which shows that it misses or distrusts their leader.
-// The follower tracks one such member at a time.
+// NotePartitioned tells a follower's policy that another member has sent a message which shows that it misses or
+// distrusts their leader. The follower tracks one such member at a time.
 func (p *Policy) NotePartitioned(g *Group, origin Origin, host backend.HostID) {
 	s := &g.partitioned
 	if s.host == 0 || p.clock.Elapsed(ticks.Timeout, s.at) {
@@ -33,7 +35,8 @@ func (p *Policy) NotePartitioned(g *Group, origin Origin, host backend.HostID) {
 	}
 }
 
-// reaches reports whether a probe has come back from a member since it began to ask, and since its path last failed.
+// reaches reports whether a probe has come back from a partitioned member since that member began to miss the leader,
+// and since the path to it last failed.
 func (p *Policy) reaches(s *partitioned) bool {
 	path := p.path(s.host)
 	return path.provenAt > max(s.since, path.failedAt)
@@ -41,15 +44,17 @@ func (p *Policy) reaches(s *partitioned) bool {
 
 // Report is what a follower tells its leader's policy, with each reply to a heartbeat.
 type Report struct {
-	// PartitionedHost, unless 0, is a member that has long been partially partitioned, and that the follower reaches.
+	// PartitionedHost, unless 0, is a member that has been cut off from the leader for partitionTime, and that the
+	// follower can reach.
 	PartitionedHost backend.HostID
-	// WouldStay means that the follower, if it led for that member's sake, would not pass the leadership back.
+	// WouldStay means that the follower would keep the leadership, if it took over in order to reach PartitionedHost.
 	WouldStay bool
-	// BytesInFlight, unless 0, is how much was on its way when the follower lately refused or gave up a write.
+	// BytesInFlight, unless 0, is how many bytes were in flight when the follower recently refused a write, or had one
+	// time out.
 	BytesInFlight uint64
 }
 
-// Report returns a follower's report.
+// Report returns what a follower should tell its leader's policy in its next heartbeat reply.
 func (p *Policy) Report(g *Group) Report {
 	r := Report{BytesInFlight: uint64(g.strain.current(p.clock))}
 	s := &g.partitioned
@@ -59,10 +64,11 @@ func (p *Policy) Report(g *Group) Report {
 	return r
 }
 
-// NoteHelper says that the follower with some record has reported a member as its PartitionedHost.
+// NoteHelper tells a leader's policy that a follower, whose record is helper, has reported a PartitionedHost that it
+// can reach.
 //
-// If the leader still hears that member, the report counts only while the path to the member is failing, and
-// this host is not overloaded. On a full link a sound connection can stall for seconds, again and again.
+// If the leader still hears from that member, the report counts only while the path to the member is failing, and this
+// host is not overloaded. On a saturated link, a working connection can repeatedly stall for seconds.
 func (p *Policy) NoteHelper(helper *Record, r Report, stillHeard, overloaded bool) {
 	host := r.PartitionedHost
 	if !stillHeard || p.doubts(host) && p.FailedLately(host) && !overloaded {
@@ -70,8 +76,8 @@ func (p *Policy) NoteHelper(helper *Record, r Report, stillHeard, overloaded boo
 	}
 }
 
-// transferForPartition tries in turn the followers that reach a partially partitioned member.
-// A follower that is less fit than the leader will do, unless it would only pass the leadership back.
+// transferForPartition proposes a transfer to one of the followers that reach a partially partitioned member, and tries
+// them in turn. A follower that is less fit than the leader will do, unless it would only pass the leadership back.
 func (p *Policy) transferForPartition(v *View) Verdict {
 	var best *Member
 	for i := range v.Members {
@@ -94,7 +100,7 @@ func (p *Policy) transferForPartition(v *View) Verdict {
 	return verdict
 }
 
-// inContact reports whether the leader hears a member, over a path that is not in doubt.
+// inContact reports whether a member answers the leader, over a path that is not suspected of failing: see doubts.
 func (p *Policy) inContact(m *Member) bool { return m.Answers && !p.doubts(m.Host) }
 
 // contactsNeeded returns how many members must be in contact with the successor, itself included.
@@ -109,7 +115,8 @@ func (p *Policy) contactsNeeded(v *View) uint64 {
 	return count
 }
 
-// rehearsedContacts returns how many members have answered a successor's rehearsal over paths that are not in doubt. It probes the paths that are.
+// rehearsedContacts returns how many members have answered a successor's trial pre-vote over paths that are not
+// suspected of failing. It probes the suspected paths.
 func (p *Policy) rehearsedContacts(v *View) (count uint64) {
 	for i := range v.Members {
 		switch m := &v.Members[i]; {

@@ -7,24 +7,26 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// The transport judges a path only by what is sent on it, so a path that loses large packets looks sound while it carries small ones.
-// A host that needs to know sends a probe: a large message that the other end returns. If a probe is lost, the transport tells both ends.
+// The transport can judge a path only by what is sent on it, so a path that loses large packets looks healthy while it
+// carries small ones. A host that needs to know sends a probe: a large message that the other end returns. If a probe
+// is lost, the transport tells both ends.
 
 // ProbeBytes is the size of a probe, which fills the largest packet of any common network.
 const ProbeBytes = 16 << 10
 
-// Origin names the replica in whose name a probe is sent. The policy only passes it on.
+// Origin identifies the replica on whose behalf a probe or an echo is sent. The policy only passes it on.
 type Origin struct {
 	Group       backend.GroupID
 	Incarnation backend.Incarnation
 	Term, Boot  uint64
 }
 
-// Probe is a path probe.
+// Probe is a large message that tests or times the path to a host, which sends it back.
 type Probe struct {
 	To     backend.HostID
 	Origin Origin
-	// Timing, unless 0, numbers the timing that the probe belongs to. It comes back in [Policy.ProbeReturned].
+	// Timing, unless 0, is the number of the throughput measurement that the probe belongs to. The reply repeats it:
+	// see [Policy.ProbeReturned].
 	Timing uint64
 }
 
@@ -41,20 +43,20 @@ type path struct {
 	// nextTry is when the path may be probed again, and lost counts the probes in a row that have not come back, up to two.
 	nextTry time.Duration
 	lost    uint8
-	// carried has when the other host last acknowledged an entry of any group.
+	// carried records when the other host last acknowledged an entry of any group.
 	carried  event
 	timing   timing
 	distance distance
 }
 
-// event says when something last happened in any of a host's shards. It has happened here times
-// in this shard since the last beat, and by that beat had happened total times in all.
+// event records when something last happened in any of a host's shards. at is that time, here counts the occurrences in
+// this shard since the last beat, and total counts those in all shards up to that beat.
 type event struct {
 	at          time.Duration
 	here, total uint64
 }
 
-// update takes the total of all shards, on each beat.
+// update runs on each beat with the total count of all shards, and notes the time if that count has changed.
 func (e *event) update(now time.Duration, total uint64) {
 	if total != e.total {
 		*e = event{at: now, total: total}
@@ -70,11 +72,12 @@ func (p *Policy) path(to backend.HostID) *path {
 	return known
 }
 
-// NoteAcknowledgement says that a host has acknowledged new entries of some group.
+// NoteAcknowledgement tells the policy that a host has acknowledged new entries of some group.
 func (p *Policy) NoteAcknowledgement(from backend.HostID) { p.path(from).carried.here++ }
 
-// PathFailing says that the path to a host carries entries badly or not at all, though it may carry heartbeats.
-// The caller then calls [Policy.LeaderPathFailing] or [Policy.MemberPathFailing] for each replica that this concerns.
+// PathFailing tells the policy that the path to a host carries entries badly or not at all, though it may carry
+// heartbeats. The caller must then call [Policy.LeaderPathFailing] or [Policy.MemberPathFailing] for each replica that
+// this concerns.
 func (p *Policy) PathFailing(to backend.HostID) { p.path(to).failedAt = max(p.clock.Now, 1) }
 
 // FailedLately reports whether the transport has found the path to a host failing within a timeout.
@@ -83,8 +86,9 @@ func (p *Policy) FailedLately(to backend.HostID) bool {
 	return at != 0 && !p.clock.Elapsed(ticks.Timeout, at)
 }
 
-// MemberPathFailing says that the transport finds the path from a leader to a member failing. If the leader still hears that member, the fault
-// may be its own, and the other voters may defend it only because their paths carry no large packet. So it probes those paths.
+// MemberPathFailing tells a leader's policy that the transport finds the path to a member failing. If the leader still
+// hears from that member, the fault may be at the leader's end. The other voters may then trust the leader only because
+// their paths have carried no large packet, so it probes those paths.
 func (p *Policy) MemberPathFailing(v *View, host backend.HostID) {
 	justHeard := func(m *Member) bool { return !p.clock.Elapsed(ticks.Patience, m.HeardAt) }
 	if v.those(func(m *Member) bool { return m.Host == host && justHeard(m) }) == 0 {
@@ -97,14 +101,15 @@ func (p *Policy) MemberPathFailing(v *View, host backend.HostID) {
 	}
 }
 
-// doubts reports whether the path to a host has failed, and no probe has come back since. A doubt also ends by itself.
+// doubts reports whether the path to a host has failed, and no probe has come back since. The doubt expires after
+// ticks.LongestBackOff.
 func (p *Policy) doubts(to backend.HostID) bool {
 	path := p.path(to)
 	return path.failedAt > path.provenAt && !p.clock.Elapsed(ticks.LongestBackOff, path.failedAt)
 }
 
-// tryPath sends a probe, unless the shard has lately sent one to that host for any group. A probe that is lost holds up all
-// that follows it on the data lane, and can cost this host its leaderships, so each loss doubles the wait.
+// tryPath sends a probe, unless the shard has recently sent one to that host for any group. A lost probe holds up
+// everything behind it on the data lane, and can cost this host its leaderships, so each loss doubles the wait.
 func (p *Policy) tryPath(origin Origin, to backend.HostID) {
 	if path := p.path(to); p.clock.Now >= path.nextTry {
 		path.nextTry, path.lost = p.clock.In(probeGap<<path.lost), min(path.lost+1, 2)
@@ -112,7 +117,7 @@ func (p *Policy) tryPath(origin Origin, to backend.HostID) {
 	}
 }
 
-// ProbeReturned says that a host has returned one of this shard's probes.
+// ProbeReturned tells the policy that a host has returned one of this shard's probes.
 func (p *Policy) ProbeReturned(from backend.HostID, timing uint64) {
 	path := p.path(from)
 	path.provenAt, path.nextTry, path.lost = p.clock.Now, min(path.nextTry, p.clock.In(ticks.Timeout)), 0

@@ -1,20 +1,26 @@
-// Package leadership decides who should lead. Package raft decides who may, and carries the decisions out.
+// Package leadership decides which replica should lead a group. Package raft decides which may, and carries the
+// decisions out.
 //
-// Raft replaces a leader that is silent. But a leader can send heartbeats and get little done, and a group's own
-// timers cannot tell that from overload. So each cause is judged where it can be seen:
+// Raft replaces a leader that is silent. But a leader can send heartbeats and get little done, and a group's own timers
+// cannot tell that from overload. So each cause is detected where it is visible:
 //
-//   - Distance, a starved processor and a slow state machine show in what each replica would add to a write (cost.go, echo.go).
+//   - A distant leader, a starved processor and a slow state machine show in the latency that each replica would add to
+//     a write, which is its cost (cost.go, echo.go).
 //   - A disk or state machine that cannot keep up shows as a follower that is well ahead of its leader (lag.go).
-//   - A path that loses entries shows in the transport, and followers then distrust their leader (path.go, distrust.go).
+//   - A network path that loses entries shows in the transport, and followers then distrust their leader (path.go,
+//     distrust.go).
 //   - Slow links show when they are timed with probes (speed.go).
 //   - A member that is cut off from the leader alone shows in its requests for votes (partition.go).
 //
-// A shard has one [Policy], which owns what is known of its host and of the paths to other hosts. Each replica keeps
-// a [Group], and a leader keeps a [Record] for each member; only this package reads those. A leader shows the policy
-// a [View] of its group on each tick, and gets one [Verdict]. A replica that is not ticked costs the policy nothing.
+// A shard has one [Policy], which owns what is known of its host and of the paths to other hosts. Each replica keeps a
+// [Group], and a leader keeps a [Record] for each member; only this package reads those. A leader gives the policy a
+// [View] of its group on each tick, and gets one [Verdict]. A replica that is not ticked costs the policy nothing.
 //
-// Safety rests on nothing here: a wrong verdict costs an election at worst. The package has no I/O, goroutine
-// or randomness, and it allocates only when it first meets a host, compares costs or blames a path.
+// A timeout here is the election timeout, and a beat is a tenth of it. A rehearsal is the trial pre-vote that the
+// successor runs before a leadership transfer.
+//
+// Safety depends on nothing here: a wrong verdict costs an election at worst. The package has no I/O, goroutine or
+// randomness, and it allocates only when it first meets a host, compares costs or marks a path as slow.
 package leadership
 
 import (
@@ -24,24 +30,25 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// Policy judges the leaders of one shard's groups. All calls come from that shard's goroutine.
+// Policy decides whether the leaders of one shard's groups should keep leading. All calls come from that shard's
+// goroutine.
 type Policy struct {
 	self   backend.HostID
 	clock  *ticks.Clock
 	prober Prober
 
-	// leaving means that this host wants to be rid of its leaderships.
+	// leaving means that this host wants to transfer its leaderships to other hosts.
 	leaving bool
-	// backlogUntil is a while after the disk last had a backlog.
+	// backlogUntil is one election timeout after the disk last had a backlog of writes.
 	backlogUntil time.Duration
-	// late is the total by which the shard's rounds have begun late.
+	// late is the total time by which the rounds of the shard's event loop have started late.
 	late time.Duration
 
 	paths   map[backend.HostID]*path
 	echoes  uint32
 	traffic traffic
 	cost    hostCost
-	// strains has when writes of any group last took much longer than their round trip.
+	// strains records when the writes of any of the host's groups last took much longer than their round trip.
 	strains event
 	// thisBeat and lastBeat are when the last two beats began.
 	thisBeat, lastBeat time.Duration
@@ -57,13 +64,14 @@ func New(self backend.HostID, clock *ticks.Clock, prober Prober) *Policy {
 // SetLeaving says whether this host's leaders should pass their leaderships to followers on fitter hosts.
 func (p *Policy) SetLeaving(leaving bool) { p.leaving = leaving }
 
-// Leaving returns what SetLeaving last said.
+// Leaving returns the value last passed to SetLeaving.
 func (p *Policy) Leaving() bool { return p.leaving }
 
 // Beat runs once on each beat of the shard, before any group is judged.
 //
-// The shards of a host share its links, so they pool some counts. share adds n to a count and returns the host's total.
-// Under a peer's id it counts that peer's acknowledgements of entries, under this host's own id the bytes of traffic, and under 0 the strains.
+// The shards of a host share its network links, so they pool some counters. share adds n to the counter with a given
+// key, and returns the host's total. The key of a peer counts that peer's acknowledgements of entries. This host's own
+// id counts the bytes of traffic, and the key 0 counts the calls of NoteQueue.
 func (p *Policy) Beat(share func(host backend.HostID, n uint64) uint64) {
 	p.traffic.update(share(p.self, p.traffic.here))
 	p.thisBeat, p.lastBeat = p.clock.Now, p.thisBeat
@@ -77,12 +85,12 @@ func (p *Policy) Beat(share func(host backend.HostID, n uint64) uint64) {
 	}
 }
 
-// Group is the policy's memory of one replica's current term. The zero value is that of a new term.
+// Group is the policy's state for one replica in its current term. Each term begins with the zero value.
 type Group struct {
-	// These matter while the replica follows.
+	// distrust and partitioned are used while the replica is a follower.
 	distrust    distrust
 	partitioned partitioned
-	// strain is kept in any role. A leader adds what its followers report.
+	// strain records recent queueing of the group's writes, in any role. A leader includes what its followers report.
 	strain strain
 	leading
 }
@@ -90,26 +98,27 @@ type Group struct {
 // leading is the part of a Group that matters while the replica leads.
 type leading struct {
 	pace pace
-	// comparison is nil until the leader first asks for a cost.
+	// comparison is nil until the leader first asks its followers for their costs.
 	comparison *comparison
-	// failingUntil is a while after a write was last given up: see tooSlowToLead.
+	// failingUntil is ticks.Memory after a write last timed out: see tooSlowToLead.
 	failingUntil time.Duration
 	// backOffUntil is when the policy may propose a transfer again, after one has failed.
 	backOffUntil time.Duration
 	// nextForPartition is when it may propose another transfer for a partially partitioned member.
 	nextForPartition time.Duration
-	// outdoneAt, unless 0, is when the present successor first showed more quick paths than this leader has.
+	// outdoneAt, unless 0, is when the present successor first reported enough quick paths for the leader to time its
+	// own again: see isOutdone.
 	outdoneAt time.Duration
 }
 
-// Elected says that a replica has become leader, with a log that ends at index last.
+// Elected tells the policy that a replica has become leader, with a log that ends at index last.
 func (p *Policy) Elected(g *Group, last uint64) {
 	inherited := race{last, p.inheritedAt()}
 	g.leading = leading{pace: pace{disk: inherited, machine: inherited}}
 }
 
-// Judge returns the verdict on a leader: Stay, Transfer or Resign. Call it on each of the leader's ticks.
-// The rules that measure something run only on beats.
+// Judge decides whether a leader should Stay, Transfer or Resign. Call it on each of the leader's ticks. The rules that
+// measure something run only on beats.
 func (p *Policy) Judge(v *View) Verdict {
 	if v.Beat && p.tooSlowToLead(v) {
 		p.blameLinks(v, func(backend.HostID) bool { return true })
@@ -133,9 +142,10 @@ func (p *Policy) Judge(v *View) Verdict {
 	return verdict
 }
 
-// considerTransfer applies the rules that can begin a transfer on any tick, the most pressing first.
+// considerTransfer applies the rules that can begin a transfer on any tick, the most urgent first.
 func (p *Policy) considerTransfer(v *View) Verdict {
-	// A leader that only copies, or is in a stall like its last ones, can go on. So it leaves no member cut off by giving way.
+	// A leader that is only copying its store, or is in a stall no longer than its recent ones, can go on leading. So
+	// it transfers only to a successor that reaches as many members. In worse cases any successor will do.
 	lags, terms := p.lags(v), Terms{Contacts: AsMany}
 	if !v.Votes || lags && !p.isUsualStall(v, ticks.Memory) || p.leaving && v.Fitness >= Full || v.Fitness >= Damaged {
 		terms = Terms{}

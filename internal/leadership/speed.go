@@ -8,22 +8,27 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// To a leader whose own links are slow, its group looks overloaded. Only a measurement can tell the two apart. So while writes queue, or
-// are given up, the leader times its paths with probes. If some are slow, it has a successor time its own paths as it rehearses,
-// and gives way if more of those are quick. A quick path carries twice the traffic of the leader's host, which no link can
-// that is only as full as the leader's. The leader's host is then unfit to lead until its slow paths have proved quick (blame.go).
+// To a leader whose own links are slow, its group looks overloaded. Only a measurement can tell the two apart. So while
+// writes queue or time out, the leader measures its paths with probes. If some are slow, it has a successor measure its
+// own paths while it prepares to take over, and transfers if more of the successor's are quick.
+//
+// A path counts as quick if it carries twice the traffic of the leader's host, which a link that is as saturated as the
+// leader's cannot do. After such a transfer, the old leader's host is unfit to lead until its slow paths have proved
+// quick (blame.go).
 
-// The bounds of what a quick path carries there and back in a timingTime. The least is more than the burst that a rate limit usually lets pass.
-// The most keeps probes off links that carry much already. There a leader's processor may be the limit, and probes say little about that.
+// leastQuickBytes and mostQuickBytes bound what a path must carry, there and back within timingTime, to count as quick.
+// The lower bound exceeds the burst that a rate limit usually lets pass. The upper bound keeps probes off links that
+// already carry a lot. There the leader's processor may be the limit, and probes say little about that.
 const leastQuickBytes, mostQuickBytes = 256 << 10, 16 << 20
 
-// strain is the most bytes that have lately been on their way as one of a group's writes queued or was given up, and when that was.
+// strain records that a group's writes have recently queued or timed out. bytes is the most that was in flight at such
+// a moment, and at is when that was.
 type strain struct {
 	bytes int
 	at    time.Duration
 }
 
-// current returns the bytes, or 0 if the strain is over.
+// current returns the strain's bytes in flight, or 0 if there has been no strain for ticks.Memory.
 func (s *strain) current(clock *ticks.Clock) int {
 	if s.bytes == 0 || clock.Elapsed(ticks.Memory, s.at) {
 		return 0
@@ -31,17 +36,18 @@ func (s *strain) current(clock *ticks.Clock) int {
 	return s.bytes
 }
 
-// Strained says that a replica has writes that queue, or has given one up, with so many bytes on their way.
+// Strained tells the policy that a replica's writes are queueing, or that one has timed out, with the given number of
+// bytes in flight.
 func (p *Policy) Strained(g *Group, bytes int) {
 	if bytes >= g.strain.bytes || p.clock.Elapsed(ticks.Timeout, g.strain.at) {
 		g.strain = strain{max(bytes, 1), p.clock.Now}
 	}
 }
 
-// NoteQueue says that writes take much longer than their round trip.
+// NoteQueue tells the policy that writes take much longer than their round trip, and so are queueing.
 func (p *Policy) NoteQueue() { p.strains.here++ }
 
-// NoteFollowerStrain adds the strain in a follower's report, if there is any, to its leader's.
+// NoteFollowerStrain counts the queueing that a follower reports, if any, as queueing of the leader's own writes.
 func (p *Policy) NoteFollowerStrain(g *Group, r Report) {
 	if r.BytesInFlight != 0 {
 		p.Strained(g, int(min(r.BytesInFlight, 2*mostQuickBytes)))
@@ -51,8 +57,9 @@ func (p *Policy) NoteFollowerStrain(g *Group, r Report) {
 // WriteGivenUp tells a leader's policy that a write which was on its way has run out of time, at the leader or at a follower.
 func (p *Policy) WriteGivenUp(g *Group) { g.failingUntil = p.clock.In(ticks.Memory) }
 
-// tooSlowToLead reports whether writes fail because the leader's links are slow. A quorum answers and has quick disks, but has long acknowledged
-// no entry of any group; under overload some entries would get through. The other voters' links may be as slow, but they can do no worse.
+// tooSlowToLead reports whether writes fail because the leader's links are slow. That is so if a quorum answers and has
+// quick disks, but has acknowledged no entry of any group for slowLinkTime. Under mere overload some entries would get
+// through. The other voters' links may be as slow, but they can do no worse.
 func (p *Policy) tooSlowToLead(v *View) bool {
 	clock := p.clock
 	return clock.Now < v.Group.failingUntil && clock.Elapsed(slowLinkTime, v.CommittedAt) && v.Voters.IsQuorum(v.those(func(m *Member) bool {
@@ -67,11 +74,11 @@ func (p *Policy) tooSlowToLead(v *View) bool {
 type traffic struct {
 	// perTimeout is about how many bytes the host has sent and received in the last election timeout.
 	perTimeout int
-	// here is this shard's part since the last beat, and seen was the total of all shards at that beat.
+	// here is the bytes of this shard since the last beat. seen is the total of all shards at that beat.
 	here, seen uint64
 }
 
-// update takes the total of all shards, on each beat.
+// update runs on each beat with the total bytes of all shards, and updates the moving estimate.
 func (t *traffic) update(total uint64) {
 	t.perTimeout += int(total-t.seen) - t.perTimeout/int(ticks.Timeout/ticks.Beat)
 	t.here, t.seen = 0, total
@@ -80,9 +87,11 @@ func (t *traffic) update(total uint64) {
 // NoteTraffic counts the entries and data of a message that was sent or received, and that is not a probe.
 func (p *Policy) NoteTraffic(bytes int) { p.traffic.here += uint64(bytes) }
 
-// watchSpeed times a strained leader's paths, on each beat. It reports whether any is slow, and what a successor's must then carry to be quick.
-// Three round trips of probes show whether writes queue for a path, and add little to an overload.
-// A successor needs five in the same time, so no narrow difference moves the leadership.
+// watchSpeed runs on each beat, and measures the paths of a leader whose writes queue. It reports whether any path is
+// slow, and how many bytes a successor's paths must then carry to count as quick.
+//
+// Three round trips of probes show whether writes queue for a path, and add little to an overload. A successor needs
+// five in the same time, so a small difference never moves the leadership.
 func (p *Policy) watchSpeed(v *View) (goal int, slow bool) {
 	strain := v.Group.strain.current(p.clock)
 	goal = max(leastQuickBytes, 2*p.traffic.perTimeout/int(ticks.Timeout/timingTime), strain)
@@ -102,7 +111,8 @@ func (p *Policy) watchSpeed(v *View) (goal int, slow bool) {
 	return goal, slow
 }
 
-// rehearsedQuickPaths times a successor's paths against a goal, and returns [Survey.QuickPaths].
+// rehearsedQuickPaths measures whether a successor's paths carry goal bytes in time, and returns the value for
+// [Survey.QuickPaths].
 func (p *Policy) rehearsedQuickPaths(v *View, goal int) uint64 {
 	for i := range v.Members {
 		if m := &v.Members[i]; !m.Self && m.AnsweredRehearsal {
@@ -119,8 +129,9 @@ func (p *Policy) rehearsedQuickPaths(v *View, goal int) uint64 {
 	return quick.count()
 }
 
-// isOutdone reports whether a successor has more quick paths than the leader has paths that carry half as much. If so, it blames the others.
-// The leader's are timed after the successor's: all paths may have been slow, and have recovered between the two timings.
+// isOutdone reports whether a successor has more quick paths than the leader has paths that carry half as much. If so,
+// it marks the leader's other paths as slow. The leader's paths are measured again after the successor's, because all
+// paths may have been slow, and have recovered in between.
 func (p *Policy) isOutdone(v *View, quickPaths uint64) bool {
 	contacts := v.those(p.inContact).count()
 	if quickPaths == 0 || quickPaths > contacts {
@@ -145,25 +156,28 @@ func (p *Policy) isOutdone(v *View, quickPaths uint64) bool {
 	return outdone
 }
 
-// timing is the last measurement of a path. It begins with one probe, and sends two for each that comes back, so a slow path is given little.
+// timing is the last throughput measurement of a path. It begins with one probe, and sends two for each that comes
+// back, so a slow path gets little extra traffic.
 type timing struct {
-	// probe is what it sends. Its field Timing numbers the timings of this path, from 1.
+	// probe is the message that the measurement sends. Its Timing field numbers the measurements of this path, from 1.
 	probe       Probe
 	began, ends time.Duration
-	// The path is quick if back, the bytes that have come back in time, reach goal. sent is how many have been sent.
+	// sent is the bytes sent so far, and back the bytes that have returned in time. The path is quick if back reaches
+	// goal.
 	goal, sent, back int
-	// open means that endTiming has yet to judge it.
+	// open means that endTiming has not yet evaluated this measurement.
 	open bool
-	// late is what Policy.late was when it began.
+	// late is the value of Policy.late when the measurement began.
 	late time.Duration
-	// slowRuns counts the timings in a row, up to this one, that have missed their goals.
+	// slowRuns counts the consecutive measurements, up to this one, that have missed their goals.
 	slowRuns int
 }
 
-// NoteLateRound says by how much one of the shard's rounds has begun late.
+// NoteLateRound tells the policy by how much a round of the shard's event loop has started late.
 func (p *Policy) NoteLateRound(by time.Duration) { p.late += by }
 
-// timePath begins a timing, unless the path is in doubt, or a timing for any group has begun within gap.
+// timePath begins a throughput measurement of the path to a host. It does nothing if the path is suspected of failing,
+// or if a measurement for any group is still open or has begun within gap.
 func (p *Policy) timePath(origin Origin, to backend.HostID, goal int, gap ticks.Ticks) {
 	t := &p.path(to).timing
 	if t.open || t.probe.Timing != 0 && !p.clock.Elapsed(gap, t.began) || p.doubts(to) {
@@ -188,7 +202,7 @@ func (p *Policy) sendTimed(t *timing) {
 	}
 }
 
-// takeTimed counts a probe that has come back, if it belongs to the open timing and is in time.
+// takeTimed counts a returned probe, if it belongs to the open measurement and is in time, and sends two more.
 func (p *Policy) takeTimed(t *timing, number uint64) {
 	if t.open && number == t.probe.Timing && p.clock.Now < t.ends {
 		t.back += ProbeBytes
@@ -197,8 +211,8 @@ func (p *Policy) takeTimed(t *timing, number uint64) {
 	}
 }
 
-// endTiming judges a timing whose time is up. A timing during which this shard was too
-// busy shows no slow path, since an overload would keep a successor as busy.
+// endTiming evaluates a measurement whose time is up. A missed goal does not count if this shard was too busy
+// meanwhile, since an overload would keep a successor just as busy.
 func (p *Policy) endTiming(t *timing) {
 	if !t.open || p.clock.Now < t.ends {
 		return
@@ -210,7 +224,8 @@ func (p *Policy) endTiming(t *timing) {
 	}
 }
 
-// isSlow reports whether a path has lately been found slow. That may have been a stall, so isOutdone times it again before the leader gives way.
+// isSlow reports whether a path has recently been measured as slow. That may have been a passing stall, so isOutdone
+// measures it again before the leader steps down.
 func (p *Policy) isSlow(to backend.HostID) bool {
 	t := &p.path(to).timing
 	return t.slowRuns > 0 && !p.clock.Elapsed(2*partitionTime, t.began)

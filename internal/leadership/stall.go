@@ -6,18 +6,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// A stall like a disk's last ones will probably end too. A leader counts on that only where giving way has a price of its own.
+// A disk stall that is no longer than the disk's recent ones will probably end, as they did. A leader waits for that
+// only in cases where a leadership transfer has a cost of its own.
 
 // stalls is what a host remembers of its slow syncs.
 type stalls struct {
-	// slowUntil is when its disk ceases to count as slow.
+	// slowUntil is when the host's disk stops counting as slow.
 	slowUntil time.Duration
-	// longest is the longest of late. One of at least half its length last ended at longestAt.
+	// longest is the duration of the longest recent stall. longestAt is when a stall of at least half that length last
+	// ended.
 	longest, longestAt time.Duration
 	copying            bool
 }
 
-// NoteSlowSync says that a slow sync has ended.
+// NoteSlowSync tells the policy that a slow sync has ended, and how long it took.
 func (p *Policy) NoteSlowSync(took time.Duration) {
 	p.stalls.slowUntil = p.clock.In(ticks.Memory)
 	if longest := p.longestStall(); 2*took >= longest {
@@ -25,7 +27,7 @@ func (p *Policy) NoteSlowSync(took time.Duration) {
 	}
 }
 
-// DiskIsSlow reports whether this host's slow syncs still count against it.
+// DiskIsSlow reports whether this host has had a slow sync within ticks.Memory.
 func (p *Policy) DiskIsSlow() bool { return p.clock.Now < p.stalls.slowUntil }
 
 // SetCopying says whether this host is copying its store.
@@ -43,7 +45,8 @@ func (p *Policy) isUsualStall(v *View, limit ticks.Ticks) bool {
 	return p.clock.Now-min(v.Group.pace.disk.since, v.Group.pace.machine.since) < min(2*p.longestStall(), p.clock.Span(limit))
 }
 
-// allCopy reports whether this host copies its store, and no other voter is fit. Such disks stall by turns, so leadership would go round.
+// allCopy reports whether this host is copying its store, and no other voter is Fit. Such disks stall in turn, so
+// transfers would only make the leadership circulate.
 func (p *Policy) allCopy(v *View) bool {
 	return p.stalls.copying && !v.hasVoterFitterThan(Copying)
 }

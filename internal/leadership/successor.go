@@ -8,21 +8,23 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// Record is the policy's memory of one member, which a leader keeps until that member restarts. The zero value knows nothing.
+// Record is the policy's state for one member, which a leader keeps until that member restarts. The zero value is a
+// member without any history.
 type Record struct {
-	// failed orders the members that have failed to take over, or that led last, by when. It is 0 for the rest.
+	// failed ranks the members that led last or have failed to take over: the higher the value, the more recent the
+	// failure. It is 0 for all other members.
 	failed uint64
-	// helpsUntil is a while after the member last said that it reaches a partially partitioned one.
+	// helpsUntil is when the member's last report expires that it can reach a partially partitioned member.
 	helpsUntil time.Duration
-	// stays means that the member said then that it would not pass the leadership back.
+	// stays means that the member also reported that it would keep the leadership: see Report.WouldStay.
 	stays bool
 }
 
-// LedLast puts the previous leader behind the other successors, since whatever cost it its place may strike again.
+// LedLast ranks the previous leader behind the other possible successors, since the fault that deposed it may recur.
 func (r *Record) LedLast() { r.failed = 1 }
 
-// successor returns the best voter that is fitter than limit, or nil. One that has
-// failed to take over comes after those that have not been tried.
+// successor returns the best voter that could take over and has a better fitness than limit, or nil. A voter that has
+// failed to take over ranks behind those that have not been tried.
 func (v *View) successor(limit Fitness) (best *Member) {
 	behind := func(m *Member) uint64 { return min(1, v.Commit-min(v.Commit, m.Synced)) }
 	for i := range v.Members {
@@ -41,7 +43,7 @@ func (v *View) successor(limit Fitness) (best *Member) {
 	return best
 }
 
-// Heir returns the voter that a leader should name as it resigns or stops, or 0.
+// Heir returns the voter that a leader should tell to campaign as it resigns or stops, or 0 if there is none.
 func (v *View) Heir() backend.HostID {
 	if m := cmp.Or(v.successor(Stalled), v.successor(Draining+1)); m != nil {
 		return m.Host
@@ -49,8 +51,9 @@ func (v *View) Heir() backend.HostID {
 	return 0
 }
 
-// trustedHeir returns the voter for which a leader on probation should resign, or 0. Such a leader gives out no snapshot, so it can commit
-// nothing while its quorum needs one, and a transfer waits for a commit. A voter that has its whole log can win, and give that snapshot.
+// trustedHeir returns the voter in whose favour a leader on probation should resign, or 0. Such a leader sends no
+// snapshots, so it can commit nothing while its quorum needs one, and a transfer waits for a commit. A voter that has
+// the leader's whole log can win the election, and send that snapshot.
 func (p *Policy) trustedHeir(v *View) backend.HostID {
 	if !v.Beat || v.Fitness != Probation || v.Commit >= v.Last || !p.clock.Elapsed(ticks.Timeout, v.CommittedAt) {
 		return 0
@@ -63,8 +66,9 @@ func (p *Policy) trustedHeir(v *View) backend.HostID {
 	return 0
 }
 
-// laterVouching returns a voter that was vouched for after this leader's election and could take over, or nil. A Rejoin entry may wait
-// for ever for a voter that answers but syncs nothing. The vouched voter counts towards that entry only once it leads, in a term that leaps.
+// laterVouching returns a voter that an operator vouched for after this leader's election, and that could take over, or
+// nil. A Rejoin entry may wait for ever for a voter that answers but syncs nothing. The vouched voter counts towards
+// committing that entry only once it has been elected itself, in a term far ahead of the present one.
 func (v *View) laterVouching() *Member {
 	for i := range v.Members {
 		if m := &v.Members[i]; m.VouchedLater && m.MaySucceed && m.Fitness <= v.Fitness {
@@ -82,7 +86,8 @@ func (v *View) transferTo(next *Member, reason Reason, terms Terms) Verdict {
 	return Verdict{Action: Transfer, Reason: reason, To: next.Host, Terms: terms}
 }
 
-// JudgeRequest returns the verdict on a request to transfer the leadership to a voter, or with 0 to the best. No transfer may be under way.
+// JudgeRequest decides on a request to transfer the leadership to the voter to, or to the best voter if to is 0. No
+// transfer may be under way.
 //
 // A named voter must be as fit as this host, and in contact with as many members. Otherwise a fleet would keep
 // returning the leadership to its preferred host, and the other rules would keep taking it away.
@@ -98,9 +103,10 @@ func (p *Policy) JudgeRequest(v *View, to backend.HostID) Verdict {
 	return Verdict{}
 }
 
-// TransferFailed says that a leader has given up its transfer number attempt. The successor's record is nil if it is no longer a member.
-// The next transfer then waits, twice as long each time. One with a ContactRule causes no
-// wait, since it can fail again and again, and must not hold up a transfer that is needed.
+// TransferFailed tells the policy that a leader has given up a transfer. attempt is the transfer's number within the
+// term, and successor is nil if the target is no longer a member. The next transfer then waits, twice as long after
+// each failure. A transfer that required more contacts than AnyQuorum causes no wait, since it can fail repeatedly, and
+// must not delay a transfer that is needed.
 func (p *Policy) TransferFailed(g *Group, successor *Record, terms Terms, attempt uint64) {
 	if successor != nil {
 		successor.failed = 1 + attempt
@@ -110,15 +116,18 @@ func (p *Policy) TransferFailed(g *Group, successor *Record, terms Terms, attemp
 	}
 }
 
-// Survey is what a successor has found out about its paths as it rehearsed. A count is 0 if the leader did not ask for it.
+// Survey is what a successor has found out about its network paths while it prepared to take over. A count is 0 if the
+// leader did not ask for it.
 type Survey struct {
-	// Contacts is how many members have answered over paths that are not in doubt, the successor included.
+	// Contacts is how many members have answered over paths that are not suspected of failing, the successor included.
 	Contacts uint64
-	// QuickPaths is how many members it reaches quickly, itself included, or 0 unless they are a majority.
+	// QuickPaths is how many members the successor reaches over quick paths, itself included. It is 0 unless they are a
+	// majority.
 	QuickPaths uint64
 }
 
-// Survey answers a leader's Terms, from the view of its successor. It sends probes, so a later call may find more.
+// Survey runs on a successor, and takes the measurements that its leader's Terms ask for. It sends probes, so a later
+// call may find more.
 func (p *Policy) Survey(v *View, countContacts bool, quickBytes int) (s Survey) {
 	if countContacts {
 		s.Contacts = p.rehearsedContacts(v)
@@ -129,8 +138,8 @@ func (p *Policy) Survey(v *View, countContacts bool, quickBytes int) (s Survey) 
 	return s
 }
 
-// Approves reports whether a successor's survey meets the terms of the transfer that is under way.
-// A successor that has not counted its contacts is not held to a number.
+// Approves reports whether a successor's survey meets the conditions of the transfer that is under way. A successor
+// that has not counted its contacts need not have any minimum.
 func (p *Policy) Approves(v *View, s Survey) bool {
 	enough := s.Contacts == 0 || s.Contacts >= p.contactsNeeded(v)
 	return enough && (v.Terms.Contacts != MoreQuick || p.isOutdone(v, s.QuickPaths))

@@ -8,7 +8,7 @@ type Verdict struct {
 	Reason Reason
 	// To is the successor of a Transfer. With Resign it is the voter that should campaign at once, or 0 if there is none.
 	To backend.HostID
-	// Terms are what the successor of a Transfer must show first.
+	// Terms are the conditions that the successor of a Transfer must meet first.
 	Terms Terms
 }
 
@@ -19,11 +19,13 @@ type Action uint8
 const (
 	// Stay changes nothing. A transfer that is under way goes on.
 	Stay Action = iota
-	// Transfer begins a leadership transfer. If one is under way, the verdict names the same successor, and replaces the terms.
+	// Transfer begins a leadership transfer. If one is already under way, the verdict names the same successor, and
+	// replaces the conditions (Terms).
 	Transfer
 	// Resign ends the leadership at once, without waiting for any successor to catch up.
 	Resign
-	// Distrust has a follower campaign, and stop defending its leader against other candidates. It goes on following meanwhile.
+	// Distrust makes a follower campaign, and stop refusing other candidates' pre-votes on its leader's behalf. It goes
+	// on following meanwhile.
 	Distrust
 )
 
@@ -71,23 +73,25 @@ func (r Reason) String() string {
 	}[r]
 }
 
-// Terms are what a successor must show, as it rehearses its election, before its leader gives way. The zero value asks for a quorum.
+// Terms are the conditions that a successor must meet, during its trial pre-vote, before its leader steps down. They
+// have nothing to do with Raft terms. The zero value requires only a quorum.
 type Terms struct {
 	Contacts ContactRule
-	// QuickBytes, unless 0, has the successor time its paths. A quick one carries that much there and back in a timingTime.
+	// QuickBytes, unless 0, makes the successor measure its paths. A path is quick if it carries this many bytes there
+	// and back within timingTime.
 	QuickBytes int
-	// Slower means that the leader goes because of its own cost.
+	// Slower means that the leader steps down because it adds too much latency: see cost.go.
 	Slower bool
 }
 
 // ContactRule says how many members must be in contact with a successor, compared with its leader.
 type ContactRule uint8
 
-// The rules.
+// The rules. The successor must reach any quorum, as many members as the leader does, or more members.
 const (
 	AnyQuorum ContactRule = iota
 	AsMany
 	More
-	// MoreQuick asks for as many contacts as the leader has, and for more over paths that are quick.
+	// MoreQuick requires as many contacts as the leader has, and more contacts over quick paths.
 	MoreQuick
 )

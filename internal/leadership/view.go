@@ -7,42 +7,45 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// View is what the policy sees of a group, from its leader or from a successor that rehearses its election.
-// The policy keeps no part of a View, so the caller may fill the same one for every group.
+// View is what the policy sees of a group, from its leader or from a successor that prepares to take over. The policy
+// keeps no part of a View, so the caller may reuse one for every group.
 type View struct {
-	// Group and Replica are the policy's own memory of this replica. The policy changes nothing else through a View.
+	// Group and Replica point to the policy's own state for this replica. The policy changes nothing else through a
+	// View.
 	Group   *Group
 	Replica *Replica
 	Origin  Origin
-	// Membership is the latest.
+	// Membership is the latest membership in the log, committed or not.
 	Membership backend.Membership
 	// Members includes the replica itself, unless it has been removed.
 	Members []Member
 	Voters  Voters
-	// FirstInRank is the position in Members from which ties between successors are broken, in order and
-	// going round. It differs between groups, so that one host's leaderships scatter.
+	// FirstInRank is the index in Members that wins a tie between successors. The following members come next, wrapping
+	// around. It differs between groups, so that one host's leaderships scatter.
 	FirstInRank int
 
-	// Beat means that this tick is a beat. JustSettled means that Settled has moved on with it, as it does every half timeout.
+	// Beat means that this tick is a beat. JustSettled means that Settled has advanced on this beat, as it does every
+	// half election timeout.
 	Beat, JustSettled bool
 
 	// HostFitness is the fitness of this host, and Fitness that of this replica, which is never better.
 	HostFitness, Fitness Fitness
 	// Votes means that this replica is a voter in the latest membership. Removed means that it is not, and that the membership is committed.
 	Votes, Removed bool
-	// RejoinOverdue means that a Rejoin entry has waited a timeout for a quorum that could commit it.
+	// RejoinOverdue means that a Rejoin entry, which makes a restarted replica count again, has waited an election
+	// timeout for a quorum that could commit it.
 	RejoinOverdue bool
 
-	// TermStart is the index of the term's first entry, and Last that of the log's last.
+	// TermStart is the index of the term's first entry, and Last is the index of the log's last entry.
 	TermStart, Last uint64
-	// Synced and Applied say how far this replica's disk and state machine have come.
+	// Synced is the last index that this replica has synced, and Applied the last that it has applied.
 	Synced, Applied uint64
-	// Commit is the commit index, and Settled what it was between a half and a whole timeout ago.
+	// Commit is the commit index. Settled is the commit index of between a half and a whole election timeout ago.
 	Commit, Settled uint64
 	// CommittedAt is when the leader last committed an entry, or had none waiting.
 	CommittedAt time.Duration
 
-	// Successor, unless 0, is the target of the transfer that is under way, and Terms are those of that transfer.
+	// Successor, unless 0, is the target of the transfer that is under way. Terms are that transfer's conditions.
 	Successor backend.HostID
 	Terms     Terms
 }
@@ -54,7 +57,8 @@ type Member struct {
 	Self    bool
 	Role    backend.Role
 	Fitness Fitness
-	// Answers means that the member was heard within a timeout, last at HeardAt, and is not thought to be down.
+	// Answers means that the member has replied within an election timeout, and is not thought to be down. HeardAt is
+	// when it last replied.
 	Answers bool
 	HeardAt time.Duration
 	// InStep means that the member answers, and has synced up to Settled.
@@ -63,9 +67,10 @@ type Member struct {
 	MaySucceed bool
 	// VouchedLater means that an operator has vouched for the member, and that it started after this leader's election.
 	VouchedLater bool
-	// AnsweredRehearsal means that the member has answered this successor's rehearsal. It says nothing in a leader's view.
+	// AnsweredRehearsal means that the member has answered this successor's trial pre-vote. It has no meaning in a
+	// leader's view.
 	AnsweredRehearsal bool
-	// Synced and Applied say how far the member's disk and state machine are known to have come.
+	// Synced and Applied are the last indexes that the member is known to have synced and applied.
 	Synced, Applied uint64
 }
 
@@ -103,7 +108,8 @@ const (
 	Full             // The host's disk has no room for more data.
 	Draining         // The host is about to stop.
 	Damaged          // This replica, and not its whole host, cannot apply entries until it is repaired.
-	// Probation means that this replica's state is not trusted yet. Builds that lack this degree never choose it as a successor either.
+	// Probation means that this replica's state is not trusted yet, because its host runs a new build. Builds that
+	// predate this value never choose such a replica as a successor either.
 	Probation
 )
 

@@ -13,7 +13,8 @@ import (
 // Refusal says why an entry's command has no result. Every replica refuses the same entries.
 type Refusal uint8
 
-// Only after ResultLost has the request certainly run, and only after TooOld may it have.
+// The refusals. After ResultLost the request has certainly run, and after TooOld it may have. After any other refusal
+// it has not.
 const (
 	NotRefused Refusal = iota
 	Dissolved          // The group had ended before the entry.
@@ -24,13 +25,14 @@ const (
 	ResultLost         // The request has run earlier, and its result was dropped.
 )
 
-// Outcome is what came of applying the entry at an index.
+// Outcome is the result of applying the entry at an index, or the reason why it has none.
 type Outcome struct {
 	statemachine.Result
 	Refusal Refusal
 }
 
-// set does nothing for an entry that nobody on this host waits for, whose outcome is nil.
+// set records a result or a refusal. o is nil for an entry that nobody on this host waits for, and set then does
+// nothing.
 func (o *Outcome) set(data []byte, refusal Refusal) {
 	if o != nil {
 		o.Data, o.Refusal = data, refusal
@@ -51,14 +53,15 @@ type commandBatch struct {
 	spare []byte
 }
 
-// owner is who wants a command's result. Either pointer may be nil.
+// owner says where a command's result goes: to its session's record, and to a caller that waits on this host. Either
+// pointer may be nil.
 type owner struct {
 	session *session
 	seq     uint64
 	outcome *Outcome
 }
 
-// batches are shared, since a host has thousands of replicas and few of them apply at once.
+// batches is a pool shared by all machines, since a host has thousands of replicas and few of them apply at once.
 var batches = sync.Pool{New: func() any { return new(commandBatch) }}
 
 func (b *commandBatch) reset() {
@@ -107,8 +110,8 @@ func (m *Machine) Apply(entries []backend.Entry, outcomes []Outcome) error {
 	return m.flush(b)
 }
 
-// prefetch reads the first byte of each entry, which has as a rule left the processor's cache. In
-// so short a loop the misses overlap, where gather would wait for each in turn.
+// prefetch reads the first byte of each entry, which is usually no longer in the processor's cache. In so short a loop
+// the cache misses overlap, whereas gather would wait for each in turn.
 //
 //go:noinline
 func prefetch(entries []backend.Entry) (unused byte) {
@@ -120,7 +123,7 @@ func prefetch(entries []backend.Entry) (unused byte) {
 	return unused
 }
 
-// gather takes the next entry, and adds its command to the batch if that is to run.
+// gather processes the next entry, and adds its command to the batch if the command is to run.
 func (m *Machine) gather(b *commandBatch, e *backend.Entry, outcome *Outcome) error {
 	at := backend.Position{Index: e.Index, Term: e.Term}
 	if err := m.kept.checkAgainst(at); err != nil {
@@ -165,7 +168,7 @@ func (m *Machine) gather(b *commandBatch, e *backend.Entry, outcome *Outcome) er
 	return m.add(b, e, id, screening.Origin, data, outcome)
 }
 
-// runAlone is add for a command that has a batch of its own, and may export or import the session table.
+// runAlone applies a command in a batch of its own, and lets it export or import the session table.
 func (m *Machine) runAlone(b *commandBatch, e *backend.Entry, id RequestID, data []byte, outcome *Outcome) error {
 	if err := m.flush(b); err != nil {
 		return err
@@ -177,7 +180,8 @@ func (m *Machine) runAlone(b *commandBatch, e *backend.Entry, id RequestID, data
 	return m.flush(b)
 }
 
-// add adds an entry's command to the batch, unless the session table knows that it is not to run.
+// add adds an entry's command to the batch, unless the session table refuses the request or knows that it has already
+// run.
 func (m *Machine) add(b *commandBatch, e *backend.Entry, id RequestID, origin backend.GroupID, data []byte, outcome *Outcome) error {
 	at, level := backend.Position{Index: e.Index, Term: e.Term}, m.levels.Active.App
 	var s *session
@@ -189,7 +193,8 @@ func (m *Machine) add(b *commandBatch, e *backend.Entry, id RequestID, origin ba
 		var earlier []byte
 		var refusal Refusal
 		if s, earlier, refusal = m.sessions.begin(id, data, e.Index); refusal == ResultLost && outcome != nil {
-			// The first attempt may be in this very batch, and have no result yet.
+			// The request's first attempt may be in this very batch, and have no result yet. Apply the batch, and look
+			// again.
 			if err := m.flush(b); err != nil {
 				return err
 			}
@@ -211,8 +216,8 @@ func (m *Machine) add(b *commandBatch, e *backend.Entry, id RequestID, origin ba
 	return nil
 }
 
-// announceLevel tells a machine on disk that the level has risen. It does not wait for the next
-// command, since none may ever come, and the files must be converted all the same.
+// announceLevel tells a state machine that keeps its own files that the application level has risen, by calling its
+// Sync. It does not wait for the next command, since there may never be one, and the files must be converted anyway.
 func (m *Machine) announceLevel(b *commandBatch) error {
 	err := m.flush(b)
 	if err == nil {
@@ -241,7 +246,8 @@ func (m *Machine) flush(b *commandBatch) error {
 		return err
 	}
 	m.lastCommand = last
-	// A result may be a part of the machine's state, or a constant that it gives to everyone. So nobody else gets those very bytes.
+	// A result may be part of the state machine's state, or a constant that it returns to everyone. So each receiver
+	// gets its own copy.
 	for i, o := range b.owners {
 		if b.commands[i].Requests == nil { // Which results an export has depends on where batches have ended.
 			m.results.add(b.commands[i].Index, b.commands[i].Result)
@@ -257,7 +263,8 @@ func (m *Machine) flush(b *commandBatch) error {
 	return nil
 }
 
-// reserves reports whether the group is at its kind's ReserveLevel.
+// reserves reports whether the group has reached its kind's ReserveLevel, from which each client's newest requests have
+// reserved room in the session table.
 func (m *Machine) reserves() bool {
 	return m.kind.ReserveLevel != 0 && m.levels.Active.App >= m.kind.ReserveLevel
 }

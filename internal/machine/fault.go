@@ -6,7 +6,8 @@ import (
 	"runtime/debug"
 )
 
-// callError is a fault: the failure of a call into the application, as against an error in the log or in a snapshot.
+// callError is the failure of a call into the application, as opposed to an error in the log or in a snapshot. This
+// package calls it a fault.
 type callError struct {
 	call  string
 	cause error
@@ -47,7 +48,8 @@ func StackOf(err error) []byte {
 	return nil
 }
 
-// IsFault reports whether an error is the application's, so that a newly opened state machine may fare better.
+// IsFault reports whether an error came from a call into the application, in which case reopening the state machine may
+// help.
 func IsFault(err error) bool {
 	_, ok := errors.AsType[*callError](err)
 	return ok

@@ -2,14 +2,15 @@ package machine
 
 import "github.com/afloat-raft/afloat/statemachine"
 
-// A fork is a machine that belongs to no replica. It runs a copy of a group's log, to show what the application would do.
+// A fork is a Machine that belongs to no replica. It applies a copy of a group's log, to show what the application
+// would do, for example at a higher level.
 
-// Divert has a function called in place of the state machine's Apply. It is for a fork.
+// Divert makes the machine call apply instead of the state machine's Apply. Only a fork may use it.
 func (m *Machine) Divert(apply func(statemachine.StateMachine, []*statemachine.Command) error) {
 	m.diverted = apply
 }
 
-// Raise acts as if the last applied entry had activated an application level. It is for a fork.
+// Raise acts as if the last applied entry had activated an application level. Only a fork may use it.
 func (m *Machine) Raise(level uint16) error {
 	m.levels.Active.App = max(m.levels.Active.App, level)
 	if m.levels.Pending = m.levels.Pending.Join(m.levels.Active); m.kind.Sync == nil {

@@ -9,17 +9,20 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// A session table can take in that of another group. It then knows of every request that either knew of, and counts as forgotten
-// all that either had forgotten. The table's indexes are those of the log plus a base, which an import raises until they are
-// above the other table's. So it still holds that a request which ran, in either group, ran at an index above its After.
+// When keys move between groups, one group's session table can import the other's. It then knows every request that
+// either table knew, and treats as forgotten all that either had forgotten. A table's indexes are those of the log plus
+// a base, which an import raises until they are above the other table's. So it still holds that a request which ran, in
+// either group, ran at an index above its After.
 //
-// A client may use one id in all groups, and count Seq and Done in each by itself. So it has one session for each group that its keys were first in.
-// That of the table's own group is under the client's id, and any other under that id with some bits flipped: see [Machine.flipFor].
+// A client may use one id in all groups, and count Seq and Done separately in each. So it has one session for each
+// group that its keys were originally in. The session for the table's own group is stored under the client's id, and
+// any other under that id with some bits flipped: see [Machine.flipFor].
 
 const (
 	// exportedResultBytes bounds the results in an export.
 	exportedResultBytes = 2 << 20
-	// maxLeap bounds how far one request can raise the base, and maxIndex how far all can, so that no client can use the numbers up by mistake.
+	// maxLeap bounds how far one request can raise the table's base, and maxIndex how far all requests together can, so
+	// that no faulty client can exhaust the indexes.
 	maxLeap, maxIndex = 1 << 40, 1 << 62
 )
 
@@ -59,14 +62,16 @@ func (q requests) Import(exported []byte) (uint64, error) {
 	return t.base, nil
 }
 
-// flipFor returns the bits to flip in a client's id, for its requests to keys that were first in some group.
-// The same bits turn any session's id in that group's table into its id in this one. They are stored, so they never change.
+// flipFor returns the bits to XOR into a client's id, for its requests to keys that were originally in the group
+// origin. The same bits turn any session's id in that group's table into its id in this group's. The resulting ids are
+// stored, so this function must never change.
 func (m *Machine) flipFor(origin backend.GroupID) uint64 {
 	const scatter = 0xd6e8feb86659fd93
 	return uint64(cmp.Or(origin, m.history.Group))*scatter ^ uint64(m.history.Group)*scatter
 }
 
-// merge takes in another table. A table without a session of some client may have forgotten one.
+// merge adds the sessions of another table to t. If either table has no session for a client, that table may have
+// forgotten one, so the merged session takes on that table's forgotten index.
 func (t *sessions) merge(other *sessions) {
 	for e := t.order.Front(); e != nil; e = e.Next() {
 		if s := sessionOf(e); other.byClient[s.client] == nil {
@@ -85,7 +90,8 @@ func (t *sessions) merge(other *sessions) {
 		merged = append(merged, sessionOf(element))
 	}
 	t.forgotten = max(t.forgotten, other.forgotten)
-	// Two groups' indexes do not say whose client wrote last. So the tables take turns, and each keeps at least its newer half.
+	// Indexes of different groups do not show which client wrote last. So the two eviction orders are interleaved, and
+	// each table keeps at least its newer half.
 	theirs := other.newestFirst()
 	for i := max(len(ours), len(theirs)) - 1; i >= 0; i-- {
 		for _, clients := range [...][]uint64{ours, theirs} {
@@ -124,7 +130,8 @@ func (t *sessions) absorb(s, theirs *session) {
 	slices.SortFunc(s.records, func(a, b record) int { return cmp.Compare(a.seq, b.seq) })
 }
 
-// mayHaveRun reports whether a request is on record, or may have been forgotten. begin runs no such request.
+// mayHaveRun reports whether the table has a record of a request, or may have forgotten it. begin never runs such a
+// request.
 func (t *sessions) mayHaveRun(id RequestID) bool {
 	element := t.byClient[id.Client]
 	if element == nil {
@@ -135,14 +142,15 @@ func (t *sessions) mayHaveRun(id RequestID) bool {
 	return found || id.Seq < s.done || id.After < s.forgotten
 }
 
-// inTable returns a request's id as the session table has it.
+// inTable returns the id under which the session table stores a request for keys that were originally in the group
+// origin.
 func (m *Machine) inTable(id RequestID, origin backend.GroupID) RequestID {
 	id.Client ^= m.flipFor(origin)
 	return id
 }
 
-// leapPast raises the base, if that is needed for the entry at an index to lie above an After. A client
-// that has not heard of a move gives one group's index to the other, and either may be ahead.
+// leapPast raises the table's base, if necessary, so that the entry at index lies above a request's After. A client
+// that does not know that its keys have moved sends one group's index to the other, and either group may be ahead.
 func (m *Machine) leapPast(after, index uint64) {
 	if t := m.sessions; after >= t.base+index && after < min(t.base+index+maxLeap, maxIndex) {
 		t.base = after + 1 - index
@@ -153,8 +161,9 @@ func (m *Machine) leapPast(after, index uint64) {
 // RequestBase returns what to add to an index of the group's log, for the After of a new request id. Any goroutine may call it at any time.
 func (m *Machine) RequestBase() uint64 { return m.requestBase.Load() }
 
-// screen asks the application about a command, before the session table sees it. The state that decides
-// changes only by commands that run alone, so the answer does not depend on where batches end.
+// screen calls the application's Screen function on a command, before the session table sees the command. The state
+// that Screen reads is changed only by commands that run in a batch of their own, so its answer does not depend on
+// where batches end.
 func (m *Machine) screen(command []byte) (s statemachine.Screening, err error) {
 	if m.sm != nil && m.kind.Screen != nil {
 		err = guard("Screen", func() error {

@@ -7,19 +7,22 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// A thin snapshot at some index lets the log be cut there, so every command up to that index must be durable in the state
-// machine's files. A Sync that lags cannot promise that for the present. The machine then keeps the snapshot as a draft, and
-// completes that draft once a later Sync has passed it. So a state machine that is always somewhat behind still has its log cut.
+// A thin snapshot, which omits the application's state, lets the log be compacted up to its index. So every command up
+// to that index must be durable in the state machine's own files. A Sync that returns ErrLags has not made the latest
+// commands durable. The machine then keeps the snapshot as a draft, and completes it once a later Sync has passed its
+// index. So a state machine that is always somewhat behind still has its log compacted.
 
-// draft is a thin snapshot that lacks only the state machine's promise.
+// draft is a thin snapshot that waits for the state machine to make its commands durable.
 type draft struct {
-	// index is the last entry that the snapshot covers, and lastCommand the last of those that the state machine was given.
+	// index is the last entry that the snapshot covers. lastCommand is the last command up to there that the state
+	// machine was given.
 	index, lastCommand uint64
-	// head has the session table as of that index.
+	// head is the encoded session table as of index.
 	head []byte
 }
 
-// captureThin is Capture for a thin snapshot, which begins with head if it is of the present.
+// captureThin is Capture for a thin snapshot. head is the present session table. If the state machine's Sync lags, the
+// snapshot is an earlier draft instead, or write returns ErrLags.
 func (m *Machine) captureThin(head []byte) (write func(io.Writer) error, fault error) {
 	durable, fault := m.sync()
 	if fault != nil {
@@ -44,5 +47,6 @@ func (m *Machine) captureThin(head []byte) (write func(io.Writer) error, fault e
 	}, nil
 }
 
-// CapturedAt returns the last entry that the last Capture covers. That is before [Machine.Applied] only if the state machine's Sync lags.
+// CapturedAt returns the index of the last entry that the last Capture covers. It is below [Machine.Applied] only if
+// the state machine's Sync lags.
 func (m *Machine) CapturedAt() uint64 { return m.capturedAt }

@@ -21,8 +21,9 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// Machine is one replica's state machine, with all that must stay in step with it.
-// It belongs to whichever job of its replica is running, and to the shard only between jobs.
+// Machine is one replica's state machine, together with the state that must stay in step with it, such as the session
+// table. It has no lock. While one of the replica's background jobs runs, only that job may use it; between jobs, only
+// the shard's event loop may.
 type Machine struct {
 	kind    *statemachine.Kind
 	history History
@@ -30,34 +31,40 @@ type Machine struct {
 	// sm is nil while the machine is closed.
 	sm       statemachine.StateMachine
 	sessions *sessions
-	// diverted is nil except in a fork: see fork.go.
+	// diverted, unless nil, is called instead of the state machine's Apply. Only a fork sets it: see fork.go.
 	diverted func(statemachine.StateMachine, []*statemachine.Command) error
-	// requestBase is a copy of the session table's base, for other goroutines.
+	// requestBase is a copy of sessions.base that any goroutine may read.
 	requestBase atomic.Uint64
-	// results covers the commands that the state machine has run since it was opened or restored.
+	// results holds checksums of the results of the commands that the state machine has run since it was opened or
+	// restored.
 	results resultTrail
-	// layout is held shared by each concurrent query, and exclusively by the Sync that may convert the files.
+	// layout keeps concurrent queries out while the state machine converts its files to a new level. Each query holds
+	// it shared, and the Sync that may convert the files holds it exclusively.
 	layout sync.RWMutex
-	// levels are the group's as of the last applied entry.
+	// levels are the group's active and pending levels as of the last applied entry.
 	levels backend.Levels
-	// applied and appliedTerm name the last entry that the machine has passed.
+	// applied and appliedTerm are the index and term of the last applied entry.
 	applied, appliedTerm uint64
-	// kept is how far the state machine's own files had come when it was opened. Entries up to there are not applied again.
+	// kept is the stamp that the state machine's own files had when it was opened. Entries up to its index are not
+	// applied again.
 	kept Stamp
 	// lastCommand is the index of the last command or snapshot that the state machine was given since it was opened, or 0.
 	lastCommand uint64
-	// draft and capturedAt serve a Sync that lags: see lag.go.
+	// draft, unless nil, is a thin snapshot that waits for the state machine's Sync to catch up. capturedAt is the
+	// index that the last Capture covers. See lag.go.
 	draft      *draft
 	capturedAt uint64
-	// firstTentative, unless 0, is the first entry that only a forced recovery counts as committed.
+	// firstTentative, unless 0, is the index of the first entry that counts as committed only because of a forced
+	// recovery.
 	firstTentative uint64
-	// recovering is set while the origin of a forced recovery is captured.
+	// recovering is set while the first snapshot of a forced recovery is being captured.
 	recovering bool
-	// dissolved means that the machine has passed the entry that ends its group.
+	// dissolved means that the machine has applied the entry that dissolves its group.
 	dissolved bool
 	// isOrigin means that the group's first snapshot was made from the state machine's present files.
 	isOrigin bool
-	// removedAt, unless 0, is what ResumeDeletion was given.
+	// removedAt, unless 0, is the index at which the replica was removed in an earlier run: see
+	// [Machine.ResumeDeletion].
 	removedAt uint64
 }
 
@@ -75,7 +82,7 @@ func (m *Machine) Kind() *statemachine.Kind { return m.kind }
 // IsOpen reports whether the state machine is open.
 func (m *Machine) IsOpen() bool { return m.sm != nil }
 
-// Applied returns the index of the last entry that the machine has passed.
+// Applied returns the index of the last applied entry.
 func (m *Machine) Applied() uint64 { return m.applied }
 
 // Level returns the level that is active at the last applied entry.
@@ -84,7 +91,7 @@ func (m *Machine) Level() backend.Level { return m.levels.Active }
 // Kept returns the stamp that the state machine's own files had when it was opened.
 func (m *Machine) Kept() Stamp { return m.kept }
 
-// IsDissolved reports whether the machine has passed the entry that ends its group.
+// IsDissolved reports whether the machine has applied the entry that dissolves its group.
 func (m *Machine) IsDissolved() bool { return m.dissolved }
 
 // Open opens the state machine, unless it is open.
@@ -120,8 +127,8 @@ func (m *Machine) Open() error {
 	return nil
 }
 
-// OpenUpTo is Open for a replica that can do without the state machine's files. It sets the files aside if
-// they are damaged, are of another history, or go beyond an index.
+// OpenUpTo is Open for a replica that can do without the state machine's files. It quarantines the files, and opens an
+// empty state machine, if they are damaged, belong to another history, or go beyond index.
 func (m *Machine) OpenUpTo(index uint64) error {
 	if m.sm != nil {
 		return nil
@@ -143,7 +150,7 @@ func (m *Machine) isUnstamped() bool {
 	return m.kind.Open != nil && m.kept == Stamp{} && m.applied == 0
 }
 
-// point describes the last entry that the machine has passed.
+// point returns the [statemachine.Point] of the last applied entry.
 func (m *Machine) point() statemachine.Point {
 	return m.pointAt(backend.Position{Index: m.applied, Term: m.appliedTerm}, m.levels.Active.App)
 }
@@ -151,8 +158,9 @@ func (m *Machine) point() statemachine.Point {
 // ErrNotDeleted means that a removed replica's files are still there, and that another Close may delete them.
 var ErrNotDeleted = errors.New("the state machine's files are not deleted")
 
-// ResumeDeletion says that the replica had files when it was removed at an index, in an earlier run. Close then spares files that have
-// come further, which are a later replica's beside a restored store.
+// ResumeDeletion prepares Close to finish deleting the files of a replica that was removed at index, in an earlier run.
+// Close keeps files that go beyond that index. They belong to a later replica, and the store that asks for the deletion
+// has been restored from an old copy.
 func (m *Machine) ResumeDeletion(index uint64) { m.removedAt = index }
 
 // Close closes the state machine. If the replica was removed, the state machine deletes its files.
@@ -177,7 +185,8 @@ func (m *Machine) Close(removed bool) error {
 	})
 }
 
-// checkLevel returns an error for a command or a snapshot of a level that this build no longer has the code for.
+// checkLevel returns an error if the command or snapshot at index has an application level below the lowest that this
+// build supports.
 func (m *Machine) checkLevel(level uint16, index uint64) error {
 	if level >= m.kind.MinLevel {
 		return nil

@@ -25,16 +25,16 @@ func (m *Machine) WriteOrigin(w io.Writer) error {
 	return write(w)
 }
 
-// PrepareBootstrap makes a new machine ready for WriteOrigin, after which it may only be closed. The origin will
-// hold what first writes. If first is nil, the origin will hold the state in the state machine's own files.
+// PrepareBootstrap readies a new machine for WriteOrigin, after which it may only be closed. The group's first snapshot
+// will hold what the function first writes. If first is nil, it will hold the state in the state machine's own files.
 func (m *Machine) PrepareBootstrap(levels backend.Levels, first func(io.Writer) error) {
 	if m.levels = levels; first != nil {
 		m.kind, m.sm = &statemachine.Kind{}, firstState(first)
 	}
 }
 
-// AdoptFiles tells a new machine that the group's origin was made from its state machine's own files.
-// Those have no stamp yet, and Restore would otherwise set them aside.
+// AdoptFiles tells a new machine that the group's first snapshot was made from its state machine's own files. Those
+// files have no stamp yet, so Restore would otherwise quarantine them.
 func (m *Machine) AdoptFiles() { m.isOrigin = true }
 
 // firstState is a state machine that can only write a snapshot.
@@ -45,11 +45,13 @@ func (firstState) Apply([]*statemachine.Command) error                 { return 
 func (firstState) Restore(statemachine.Point, io.Reader) error         { return errors.ErrUnsupported }
 func (firstState) Query(context.Context, []byte) ([]byte, error)       { return nil, errors.ErrUnsupported }
 
-// BeginRecovery makes the stamps of entries from an index on tentative, since only a forced recovery counts those entries as committed.
+// BeginRecovery marks the stamps of entries from firstTentative on as tentative, since only the forced recovery counts
+// those entries as committed.
 func (m *Machine) BeginRecovery(firstTentative uint64) { m.firstTentative = firstTentative }
 
-// SkipToFiles makes the machine stand at the last entry of the state machine's files, at the given levels, if the
-// files hold more than the machine has applied. A forced recovery needs that when the log lacks the files' last entries.
+// SkipToFiles advances the applied index to the last entry in the state machine's own files, and sets the given levels,
+// if the files hold more than the machine has applied. A forced recovery needs that when the log lacks the files' last
+// entries.
 func (m *Machine) SkipToFiles(levels backend.Levels) {
 	if m.kept.Index > m.applied {
 		m.ForgetRequestsUpTo(m.kept.Index) // The session table does not know which requests the files hold.
@@ -57,7 +59,7 @@ func (m *Machine) SkipToFiles(levels backend.Levels) {
 	}
 }
 
-// EndRecovery makes later stamps name the recovered incarnation, and no longer tentative.
+// EndRecovery ends a forced recovery. Later stamps name the new incarnation, and are no longer tentative.
 func (m *Machine) EndRecovery(incarnation backend.Incarnation) {
 	m.history.Incarnation, m.firstTentative = incarnation, 0
 }

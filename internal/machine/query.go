@@ -15,8 +15,8 @@ func (m *Machine) Query(ctx context.Context, q []byte) (result []byte, err, faul
 	return query(ctx, m.sm, q)
 }
 
-// Querier runs reads beside whatever else the machine does, for a kind with ConcurrentQueries.
-// The zero Querier is that of a closed machine, and may not be used.
+// Querier runs reads concurrently with the machine's other work, for a kind of state machine that sets
+// ConcurrentQueries. A closed machine has the zero Querier, which must not be used.
 type Querier struct {
 	sm     statemachine.StateMachine
 	layout *sync.RWMutex

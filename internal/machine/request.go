@@ -16,10 +16,10 @@ import (
 // MaxCommandBytes is the largest command that a group accepts.
 const MaxCommandBytes = 8 << 20
 
-// MaxEntryBytes is the most data that the entry of a request has.
+// MaxEntryBytes bounds the data of a request's log entry: the command, and the header before it.
 const MaxEntryBytes = MaxCommandBytes + maxIDBytes
 
-// levelCompressed is the protocol level that brings compressed entries.
+// levelCompressed is the protocol level that adds compressed entries.
 const levelCompressed = 2
 
 // Request is a write.
@@ -33,14 +33,15 @@ type Request struct {
 	Compress bool
 	// Frees says that the command deletes data and adds none.
 	Frees bool
-	// Time, unless zero, moves the group's time up to it. It needs raft.LevelTime.
+	// Time, unless zero, advances the group's replicated clock to this time, if that is later. It needs raft.LevelTime.
 	Time time.Time
 }
 
-// RequestID makes a write take effect once. Package afloat gives the rules.
+// RequestID identifies a write, so that it takes effect once however often it is sent. Package afloat documents the
+// fields.
 type RequestID struct{ Client, Seq, Done, After uint64 }
 
-// maxIDBytes is the most that appendID adds.
+// maxIDBytes is the most bytes that appendID appends.
 const maxIDBytes = 1 + timeBytes + 8 + 3*binary.MaxVarintLen64
 
 // The first byte of a command entry's data has these flags.
@@ -51,7 +52,7 @@ const (
 	allFlags = 1<<iota - 1
 )
 
-// appendID starts a command entry's data: its flags, and its time and request id if it has those.
+// appendID appends the header of a command entry's data: the flags, then the time and the request id if there are any.
 func appendID(b []byte, id RequestID, frees bool, unixNanos int64) []byte {
 	var flags byte
 	if frees {
@@ -88,7 +89,7 @@ func timeOf(data []byte) int64 {
 	return int64(binary.LittleEndian.Uint64(data[1:]))
 }
 
-// now returns the group's time.
+// now returns the group's replicated time, which is the latest that any applied request has carried, or the zero Time.
 func (m *Machine) now() time.Time {
 	if m.sessions.time == 0 {
 		return time.Time{}
@@ -133,7 +134,7 @@ func EncodeRequest(req *Request) (backend.Entry, error) {
 	return e, nil
 }
 
-// PackedBytes returns by how much compression has shortened an entry.
+// PackedBytes returns how many bytes compression has saved in an entry.
 func PackedBytes(e *backend.Entry) int {
 	if e.Kind != backend.EntryCompressed {
 		return 0

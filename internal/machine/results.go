@@ -10,13 +10,15 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// resultTrail lets replicas compare the results of all their commands in little memory. It keeps a running sum of the results' hashes,
-// and marks of what that sum was at earlier entries. Which marks stay depends only on their indexes, so replicas keep the same ones.
+// resultTrail lets replicas compare the results of all their commands in little memory. It keeps a running sum of the
+// results' hashes, and checkpoints (marks) of what that sum was at earlier entries. Which marks are kept depends only
+// on their indexes, so all replicas keep the same ones.
 type resultTrail struct {
 	marks []status.ResultMark
-	// exact is how many of the newest entries keep their marks. Beyond those, half as many marks stay for each doubling of the age.
+	// exact is how many of the newest entries all keep their marks. Among older entries, the density of marks halves
+	// with each doubling of the age.
 	exact uint32
-	// thinned is how many marks the last thinning left.
+	// thinned is how many marks were left after the last call of thin.
 	thinned uint32
 }
 
@@ -36,7 +38,8 @@ func (t *resultTrail) add(index uint64, result []byte) {
 	}
 }
 
-// thin keeps the first mark, and each other whose index is a multiple of a power of two that grows with its age.
+// thin drops old marks. It keeps the first mark, and every mark whose index is a multiple of a power of two that grows
+// with the mark's age.
 func (t *resultTrail) thin(newest uint64) {
 	kept, scale := 1, bits.Len32(t.exact/2)
 	for _, mark := range t.marks[1:] {
@@ -48,13 +51,15 @@ func (t *resultTrail) thin(newest uint64) {
 	t.marks, t.thinned = t.marks[:kept], uint32(kept)
 }
 
-// KeepResults says how many of the newest entries keep a mark of their results. That must be a power of two.
+// KeepResults sets how many of the newest entries each keep a checksum of the results so far. exact must be a power of
+// two.
 func (m *Machine) KeepResults(exact uint32) { m.results.exact = exact }
 
-// Results returns a copy of the marks of the machine's results.
+// Results returns a copy of the checkpoints by which replicas compare the results of their commands.
 func (m *Machine) Results() []status.ResultMark { return slices.Clone(m.results.marks) }
 
-// CaptureChecksum is CaptureState for the bytes by which replicas compare their states.
+// CaptureChecksum captures the bytes by which replicas compare their states. Those come from the kind's Checksum
+// function if it has one, and otherwise from CaptureState.
 func (m *Machine) CaptureChecksum() (write func(io.Writer) error, fault error) {
 	if m.kind.Checksum == nil {
 		return m.CaptureState()

@@ -15,31 +15,35 @@ import (
 
 // sessions is the session table. It remembers which requests have run, so that none runs twice.
 //
-// The table is bounded, so it forgets requests, but it knows the highest index of any request that it has
-// forgotten. Each request says After which index it was first sent, so if it ran at all, it ran at a later index.
-// A request is therefore new if it is not on record and nothing later than its After is forgotten. Otherwise it is
-// refused. No clock is involved, and a client need not register.
+// The table is bounded, so it forgets requests, but it knows the highest index of any request that it has forgotten.
+// Each request carries After, an index that the log had reached before the request was first sent. So if it ran at all,
+// it ran at a later index. A request is therefore new if the table has no record of it, and has forgotten nothing later
+// than its After. If it may have been forgotten, it is refused. No clock is involved, and a client need not register.
 type sessions struct {
 	limits   *raft.Limits
 	byClient map[uint64]*list.Element
 	order    list.List // of *session, least recently used first
 	// forgotten is the highest index of any request in a session that was evicted.
 	forgotten uint64
-	// base is added to an index of the log, to give the table's own. It is 0 until an import: see handover.go.
+	// base is added to a log index to give the index that the table uses. It is 0 until another group's table is
+	// imported: see handover.go.
 	base uint64
-	// time is the latest that any request has carried, in nanoseconds since 1970, or 0. The table's rules do not use it.
+	// time is the latest time that any request has carried, in nanoseconds since 1970, or 0. The table only stores it.
 	time int64
-	// records and resultBytes are the totals over all sessions. surplus counts the records beyond each session's share.
+	// records and resultBytes are the totals over all sessions. surplus counts the records beyond each session's
+	// reserved number: see share.
 	records, surplus int
 	resultBytes      int
-	// reserves says that the group is at its kind's ReserveLevel. Each session then keeps its share, whatever the others do.
+	// reserves means that the group has reached its kind's ReserveLevel. Each session then keeps its reserved number of
+	// records, however busy the other clients are.
 	reserves bool
 
-	// The last two fields are not replicated, and last for one call of Apply: see [Machine.Await].
-	// awaited has the entry data of the writes whose results the replica still needs.
+	// awaited has the entry data of the writes whose results the replica still needs. Like spilled, it is not
+	// replicated, and lasts for one call of Apply: see [Machine.Await].
 	awaited [][]byte
-	// spilled is nil until the table drops a result. It then has a key, the client and seq, for each awaited
-	// write. The value is the write's record if its result was dropped, and otherwise nil.
+	// spilled keeps the awaited results that the table drops. It is nil until the table first drops a result, and then
+	// has a key (client and seq) for each awaited write. The value is the write's record if its result was dropped, and
+	// otherwise nil.
 	spilled map[[2]uint64]*record
 }
 
@@ -56,8 +60,8 @@ type session struct {
 // record is what the table remembers of one request that has run.
 type record struct {
 	seq, index uint64
-	// sum is a hash of the command, which tells a retry from another use of the same id.
-	// It is 0, which matches any command, in a record that was imported from a6566c3.
+	// sum is a hash of the command, which distinguishes a retry from a different command with the same id. It is 0,
+	// which matches any command, in a record imported from the format of build a6566c3.
 	sum    uint64
 	result []byte
 	// lost means that the result was dropped, or is not known yet.
@@ -103,7 +107,7 @@ func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session
 	return s, nil, NotRefused
 }
 
-// end keeps the result of a request that has begun, unless the request has been forgotten since.
+// end stores the result of a request that begin has recorded, unless the request has been forgotten since.
 func (t *sessions) end(s *session, seq uint64, result []byte) {
 	at, found := s.find(seq)
 	if !found || !s.records[at].lost {
@@ -145,14 +149,14 @@ func (s *session) find(seq uint64) (int, bool) {
 	if n == 0 || s.records[n-1].seq < seq {
 		return n, false
 	}
-	// Most clients' requests arrive in order and without gaps, which gives the place at once.
+	// Most clients' requests arrive in order and without gaps, so try the position that this implies before searching.
 	if back := s.records[n-1].seq - seq; back < uint64(n) && s.records[n-1-int(back)].seq == seq {
 		return n - 1 - int(back), true
 	}
 	return slices.BinarySearchFunc(s.records, seq, func(r record, seq uint64) int { return cmp.Compare(r.seq, seq) })
 }
 
-// trim restores the bounds after a request was recorded in s.
+// trim drops records and sessions until the table is within its limits again, after a request was recorded in s.
 func (t *sessions) trim(s *session) {
 	finished := 0
 	for finished < len(s.records) && s.records[finished].seq < s.done {
@@ -169,18 +173,20 @@ func (t *sessions) trim(s *session) {
 		t.order.Remove(t.order.Front())
 		delete(t.byClient, oldest.client)
 	}
-	// The shares come on top of the limit, or clients that are long gone would leave a busy one no room.
+	// The reserved records do not count towards Limits.Records. Otherwise clients that are long gone would leave no
+	// room for a busy one.
 	for e := t.order.Front(); t.surplus > t.limits.Records; e = e.Next() {
 		t.forget(sessionOf(e), t.surplusOf(sessionOf(e)))
 	}
 }
 
-// share is how many of a session's last records are reserved for it.
+// share returns how many of its newest records each session has reserved.
 func (t *sessions) share() int { return t.limits.Records / t.limits.Sessions }
 
 func (t *sessions) surplusOf(s *session) int { return max(0, len(s.records)-t.share()) }
 
-// forget drops a session's first n records, though its client may still send them again.
+// forget drops a session's first n records although its client may still retry them, and raises s.forgotten so that
+// such retries are refused.
 func (t *sessions) forget(s *session, n int) {
 	for _, r := range s.records[:n] {
 		s.forgotten = max(s.forgotten, r.index)
@@ -188,7 +194,8 @@ func (t *sessions) forget(s *session, n int) {
 	t.drop(s, n)
 }
 
-// forgetUpTo makes the table assume that requests which it has no record of may have run, up to an index.
+// forgetUpTo makes the table assume that a request of which it has no record may have run, at any index up to the given
+// one.
 func (t *sessions) forgetUpTo(index uint64) {
 	index += t.base
 	t.forgotten = max(t.forgotten, index)
@@ -198,7 +205,7 @@ func (t *sessions) forgetUpTo(index uint64) {
 	}
 }
 
-// drop forgets a session's first n records.
+// drop removes a session's first n records, and updates the table's totals.
 func (t *sessions) drop(s *session, n int) {
 	for _, r := range s.records[:n] {
 		t.resultBytes -= len(r.result)
@@ -216,13 +223,14 @@ func (t *sessions) drop(s *session, n int) {
 	}
 }
 
-// dropResults frees the oldest results, until the rest take half of Limits.ResultBytes.
-// It spares the small results of reserved records, which together cannot take more than that half.
+// dropResults frees the oldest results, until the remaining ones take half of Limits.ResultBytes. It keeps the small
+// results of reserved records, which together cannot take more than that half.
 func (t *sessions) dropResults() {
 	t.dropResultsTo(t.limits.ResultBytes/2, t.limits.ResultBytes/2/t.limits.Records)
 }
 
-// dropResultsTo frees the oldest results until the rest take keepBytes, but for reserved ones of up to smallBytes.
+// dropResultsTo frees the oldest results until the remaining ones take keepBytes. It keeps any result of a reserved
+// record that has at most smallBytes.
 func (t *sessions) dropResultsTo(keepBytes, smallBytes int) {
 	if t.spilled == nil {
 		t.spilled = map[[2]uint64]*record{}
@@ -330,8 +338,8 @@ func (m *Machine) ResultOf(e *backend.Entry) (result []byte, found bool) {
 	return m.sessions.resultOf(m.inTable(id, screening.Origin), command)
 }
 
-// Remembered returns how many requests the machine has a record of, and how many records it keeps
-// beside the session table because of Await.
+// Remembered returns how many requests the session table has a record of, and how many further records the machine
+// keeps because of Await.
 func (m *Machine) Remembered() (inTable, beside int) {
 	return m.sessions.records, len(m.sessions.spilled)
 }

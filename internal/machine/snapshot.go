@@ -13,8 +13,9 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// A snapshot begins with the session table, after its length. In a full snapshot the application's bytes follow.
-// In a thin snapshot only a position follows: the entry that the state machine has made durable in its own files.
+// A snapshot begins with the length of the session table, and the table itself. In a full snapshot the application's
+// bytes follow. In a thin snapshot only a log position follows: the last entry that the state machine has made durable
+// in its own files.
 
 // ErrLacksState means that the state machine's files end before the entry that a thin snapshot names.
 var ErrLacksState = fmt.Errorf("the state machine has lost state that it had made durable: %w", backend.ErrDamaged)
@@ -33,8 +34,9 @@ func (m *Machine) Capture(thin bool) (write func(io.Writer) error, fault error) 
 	return withHead(head, writeRest), nil
 }
 
-// CaptureAtCut is Capture for the state that the application has kept from one of its cuts. The session table has requests that this
-// state lacks, and must not call them done. So the snapshot gets a table that has forgotten every request.
+// CaptureAtCut is Capture for an earlier state that the application has kept for a cut, which is a consistent point
+// across groups. The present session table has requests that this state lacks, and must not report them as done. So the
+// snapshot gets a table that has forgotten every request.
 func (m *Machine) CaptureAtCut(cut uint64) (write func(io.Writer) error, fault error) {
 	table := &sessions{forgotten: m.sessions.base + m.applied, base: m.sessions.base, time: m.sessions.time}
 	writeRest, fault := captureBy("Snapshot", func() func(io.Writer) error { return m.kind.SnapshotAtCut(m.sm, cut) })
@@ -48,7 +50,7 @@ func (m *Machine) CaptureAtCut(cut uint64) (write func(io.Writer) error, fault e
 func withHead(head []byte, writeRest func(io.Writer) error) func(io.Writer) error {
 	return func(w io.Writer) error {
 		_, err := w.Write(head)
-		// This is called even after an error, so that the state machine can release its capture.
+		// Call writeRest even after an error, so that the state machine can release its capture.
 		restErr := writeRest(w)
 		if err == nil || NeedsReopening(restErr) {
 			return restErr
@@ -62,7 +64,8 @@ func (m *Machine) CaptureState() (write func(io.Writer) error, fault error) {
 	return captureBy("Snapshot", func() func(io.Writer) error { return m.sm.Snapshot(m.point()) })
 }
 
-// captureBy guards a call into the application that captures its state, and the function that the call returns.
+// captureBy calls an application function that captures the state. It wraps both that call and the writer that it
+// returns in guard, which turns panics into errors.
 func captureBy(call string, capture func() func(io.Writer) error) (write func(io.Writer) error, fault error) {
 	var unguarded func(io.Writer) error
 	fault = guard(call, func() error {
@@ -97,7 +100,8 @@ func (m *Machine) sync() (durable backend.Position, fault error) {
 // Restore brings the machine up to a snapshot, whose bytes it reads from a reader. It reads nothing if the snapshot has no blob.
 func (m *Machine) Restore(header *backend.Snapshot, from io.Reader) error {
 	err := m.kept.checkAgainst(header.Position)
-	// Files without a stamp may be the application's only copy of something, unless the group began with them.
+	// Files without a stamp may be the application's only copy of something. So quarantine them instead of overwriting
+	// them, unless the group was bootstrapped from them.
 	if err == nil && m.isUnstamped() && !header.Thin && (header.Blob == 0 || !m.isOrigin) {
 		if err = m.SetFilesAside(errUnstamped); err == nil {
 			err = m.Open()
@@ -107,7 +111,8 @@ func (m *Machine) Restore(header *backend.Snapshot, from io.Reader) error {
 		err = m.readSnapshot(header, from)
 	}
 	if err == nil && (header.Thin || header.Index <= m.kept.Index) {
-		// The files stand in for the snapshot. Their stamp may be of an earlier level than the snapshot, if they had nothing to convert.
+		// The state machine's files replace the snapshot. Their stamp may have an earlier level than the snapshot, if
+		// they had nothing to convert.
 		err = m.checkLevel(max(header.Levels.Active.App, m.kept.Level), max(header.Index, m.kept.Index))
 	}
 	if err == nil {
@@ -143,14 +148,16 @@ func (m *Machine) readSnapshot(header *backend.Snapshot, from io.Reader) error {
 	return guard("Restore", func() error { return m.sm.Restore(m.pointAt(header.Position, header.Levels.Active.App), r) })
 }
 
-// ErrHasState means that [Machine.Fill] has found files with a stamp, and has changed nothing.
+// ErrHasState means that [Machine.Fill] has found that the state machine already has stamped files, and has changed
+// nothing.
 var ErrHasState = errors.New("the state machine has state already")
 
 // maxSessionBytes is more than any session table takes in a snapshot.
 const maxSessionBytes = 1 << 28
 
-// Fill restores a state machine on disk, which has no state yet, from a full snapshot that is stored nowhere. It makes the files
-// durable, writes the thin snapshot that they stand in for, and closes the machine. The reader must fail before its end if the bytes are wrong.
+// Fill restores an empty on-disk state machine from a full snapshot that is streamed, and not stored. It makes the
+// state machine's files durable, writes the matching thin snapshot to thin, and closes the machine. If the bytes are
+// corrupt, from must return an error before its end.
 func (m *Machine) Fill(header *backend.Snapshot, from io.Reader, thin io.Writer) (err error) {
 	defer func() { err = errors.Join(err, m.Close(false)) }()
 	if err := m.OpenUpTo(math.MaxUint64); err != nil {

@@ -10,23 +10,24 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// Raft's checks compare logs, which does not help with the files that a state machine keeps on a disk of its own.
-// Those files can outlive the log, or be restored from a copy. So the state machine stores a stamp with its files,
-// which names their history and their last entry.
+// Raft's checks compare logs, which does not help with the files that a state machine keeps on a disk of its own. Those
+// files can outlive the log, or be restored from a copy. So the state machine stores a stamp with its files, which
+// names their history (cluster, group and incarnation) and their last entry.
 //
 // A state machine is given only committed entries, so files of the right history hold a prefix of the group's log,
-// wherever they come from. Only a group that goes on from old disks can break that, and such a group elects leaders
-// in terms that it never had (raft.Node.nextTerm). So the log must also confirm the stamp before any read is
-// answered. The log must have the stamp's term at the stamp's index, which this package checks. And the group must
+// wherever they come from. Only a group that continues from old disks can break that, and such a group elects its
+// leaders in terms that it has never used (raft.Node.nextTerm). So the log must also confirm the stamp before any read
+// is answered. The log must have the stamp's term at the stamp's index, which this package checks. And the group must
 // have committed that index when the files were opened, which the replica checks.
 //
 // The one exception is a forced recovery, which applies the whole log. If the recovery is interrupted, the files end
 // with an entry that may never be committed. Their stamp is then tentative, and Open refuses them.
 //
-// Files that fail a check are set aside, and the replica goes on as if it had lost them.
+// Files that fail a check are quarantined (set aside), and the replica goes on as if it had lost them.
 
 var (
-	// ErrForeignFiles is matched by every fault that [Foreign] returns.
+	// ErrForeignFiles means that the state machine's files do not belong to this replica's history. Every error from
+	// [Foreign] wraps it.
 	ErrForeignFiles = errors.New("its files are not of this replica's history")
 	errUnstamped    = errors.New("its files have no stamp")
 )
@@ -38,13 +39,14 @@ type History struct {
 	Incarnation backend.Incarnation
 }
 
-// Stamp is what a [statemachine.Stamp] holds. The zero Stamp is that of files which were given none.
+// Stamp is a decoded [statemachine.Stamp], which says what history and entries a state machine's own files hold. Files
+// that were never stamped have the zero Stamp.
 type Stamp struct {
 	History
 	// Position is the last entry that the files hold, and Level is the application level at that entry.
 	backend.Position
 	Level uint16
-	// Tentative means that only a forced recovery has counted that entry as committed.
+	// Tentative means that the last entry counts as committed only because of a forced recovery.
 	Tentative bool
 }
 
@@ -53,7 +55,7 @@ const tentativeBit = 1 << 63
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Encode follows docs/internals/formats/store.md.
+// Encode returns the stamp's stored form, which docs/internals/formats/store.md describes.
 func (s Stamp) Encode() (encoded statemachine.Stamp) {
 	b := encoded[:0]
 	if s.Tentative {
@@ -93,7 +95,8 @@ func (m *Machine) readStamp(encoded statemachine.Stamp) (Stamp, error) {
 	return s, nil
 }
 
-// pointAt describes an entry to the state machine.
+// pointAt returns the [statemachine.Point] for the entry at a position. It has a stamp if the state machine keeps its
+// own files.
 func (m *Machine) pointAt(at backend.Position, level uint16) statemachine.Point {
 	p := statemachine.Point{Index: at.Index, Level: level, Recovered: m.history.Incarnation.Epoch() > 0, Recovering: m.recovering}
 	if m.kind.Open != nil {
@@ -114,17 +117,19 @@ func (s Stamp) checkAgainst(at backend.Position) error {
 	return nil
 }
 
-// Foreign returns the fault of a state machine whose files cannot be of its replica's history.
+// Foreign returns an error which says that a state machine's files cannot belong to its replica's history.
 func Foreign(format string, args ...any) error {
 	return &callError{call: "Open", cause: fmt.Errorf("%w: %s", ErrForeignFiles, fmt.Sprintf(format, args...))}
 }
 
-// SpoilsFiles reports whether an error means that the state machine's files must be set aside.
+// SpoilsFiles reports whether an error means that the state machine's files are damaged or of another history, and must
+// be quarantined.
 func SpoilsFiles(err error) bool {
 	return errors.Is(err, ErrForeignFiles) || errors.Is(err, statemachine.ErrDamaged)
 }
 
-// SetFilesAside closes the state machine, and has it move its files away.
+// SetFilesAside closes the state machine, and has the application quarantine its files, which moves them away without
+// deleting them.
 func (m *Machine) SetFilesAside(why error) error {
 	if err := m.Close(false); err != nil || m.kind.Open == nil {
 		return err

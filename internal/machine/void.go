@@ -8,8 +8,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// A void snapshot takes the place of a state that was set aside. It is a thin snapshot that names an entry which no files can hold.
-// So every build finds that it lacks the state, starts nothing from it, and offers it to no peer. Its explanation follows the entry, where 4e5f285d does not look.
+// A void snapshot replaces the snapshot of a replica whose state has diverged, and was quarantined. It is a thin
+// snapshot that names an entry which no files can hold. So every build finds that it lacks the state, starts nothing
+// from it, and offers it to no peer. An explanation follows the entry, where build 4e5f285d does not read.
 
 // voidIndex is the entry that a void snapshot names.
 const voidIndex = math.MaxUint64
@@ -36,7 +37,8 @@ func voidPrefix() []byte {
 	return field.AppendUint(field.AppendUint(b, uint64(voidIndex)), 0)
 }
 
-// restoreVoid reads the explanation in a void snapshot. It sets the state machine's own files aside, unless that has been done.
+// restoreVoid returns a void snapshot's explanation as a VoidError. It first quarantines the state machine's own files,
+// unless that has been done.
 func (m *Machine) restoreVoid(from io.Reader) error {
 	rest, err := io.ReadAll(from)
 	if err != nil {

@@ -10,7 +10,8 @@ import (
 type ballot struct {
 	// vote is the candidate that has this term's vote, or 0. It is durable state.
 	vote backend.HostID
-	// owedTo, unless 0, is the boot of that candidate, which has yet to be told because the vote is not synced.
+	// owedTo is the boot of that candidate while the vote is not yet synced, and so not yet announced. Otherwise it is
+	// 0.
 	owedTo uint64
 	// hasVoted means that the replica has announced a vote since it started, in any term.
 	hasVoted bool
@@ -23,26 +24,29 @@ func (b *ballot) grant(candidate backend.HostID, boot uint64) { b.vote, b.owedTo
 // owed reports whether a vote has been granted, and not yet announced.
 func (b *ballot) owed() bool { return b.owedTo != 0 }
 
-// isOwedTo reports whether such a vote is for one boot of a candidate.
+// isOwedTo reports whether a vote has been granted to this boot of the candidate, and not yet announced.
 func (b *ballot) isOwedTo(candidate backend.HostID, boot uint64) bool {
 	return b.owed() && b.vote == candidate && b.owedTo == boot
 }
 
-// announce returns the owed vote, which must be synced. Each vote is returned once.
+// announce marks the granted vote as announced, and returns whom it is for. The vote must be synced. Each vote is
+// returned once.
 func (b *ballot) announce() (candidate backend.HostID, boot uint64) {
 	boot, b.owedTo, b.hasVoted = b.owedTo, 0, true
 	return b.vote, boot
 }
 
-// deference keeps votes from splitting, by having a voter stand back for other candidates. For each coming term a voter
-// stands back at most twice: once before it campaigns, and once when it could begin the election. It
-// does no more, since the other candidate may be unable to hear anyone.
+// deference makes split votes rare, by having a voter delay its own campaign in favour of another candidate. For each
+// coming term a voter does so at most twice: once before its pre-vote, and once when its pre-vote has a quorum. More
+// delays could stall the election, since the other candidate may be unable to receive messages.
 type deference struct {
-	// backed is the last candidate that this replica stood back or voted for.
+	// backed is the last candidate that this replica voted for, or delayed its campaign for.
 	backed backend.HostID
-	// rival, unless 0, is a candidate with a newer log or a better rank, whose pre-vote has come since this replica last heard a leader that it trusts.
+	// rival, unless 0, is a candidate with a newer log or a better rank. Its pre-vote request has arrived since this
+	// replica last heard from a leader that it trusts.
 	rival backend.HostID
-	// yieldedIn and deferredIn are the coming terms for which it has stood back in those two ways, since it last knew a leader.
+	// yieldedIn is the term for which the replica has delayed its pre-vote, and deferredIn the term for which it has
+	// delayed its election. Both are reset when it finds a leader.
 	yieldedIn, deferredIn uint64
 }
 
@@ -58,7 +62,7 @@ func (d *deference) peerDown(host backend.HostID) {
 	}
 }
 
-// yields reports, once for each term, that a follower should stand back before it campaigns for the next term.
+// yields reports whether a follower should delay its pre-vote for the next term. It returns true once for each term.
 func (d *deference) yields(term uint64) bool {
 	if d.yieldedIn > term {
 		return false
@@ -67,7 +71,8 @@ func (d *deference) yields(term uint64) bool {
 	return true
 }
 
-// defers reports, once for each term, that a replica whose pre-vote has a quorum should stand back for its rival.
+// defers reports whether a replica whose pre-vote has a quorum should let its rival go first. It returns true at most
+// once for each term.
 func (d *deference) defers(term uint64) bool {
 	if d.rival == 0 || d.deferredIn > term {
 		return false
@@ -76,13 +81,16 @@ func (d *deference) defers(term uint64) bool {
 	return true
 }
 
-// turns times the waits of a pre-vote whose quorum rests on a vouching: see awaitsWitnesses.
+// turns times the waits of a candidate whose pre-vote has a quorum only because an operator has vouched for some voter.
+// Such a candidate first gives the other voters a turn to be elected: see awaitsWitnesses.
 type turns struct {
-	// answersDue is by when every voter that is up has answered the pre-vote.
+	// answersDue is the time by which every running voter should have answered the pre-vote.
 	answersDue time.Duration
-	// from is a timeout after the pre-vote gained its quorum, or 0 while it has none. Other voters' turns are counted from then.
+	// from is one election timeout after the pre-vote gained its quorum, or 0 while it has none. The other voters'
+	// turns start then.
 	from time.Duration
-	// givenAt is where this replica's log ended when it last gave other voters a turn. taken means that it has had a leader since.
+	// givenAt is where this replica's log ended when it last gave other voters a turn. taken means that a leader has
+	// been elected since.
 	givenAt backend.Position
 	taken   bool
 }
@@ -97,14 +105,15 @@ func (t *turns) gainQuorum(h *Host) {
 	}
 }
 
-// awaitsAnswers reports whether a voter that is silent may still be up.
+// awaitsAnswers reports whether it is too early to treat a voter that has not answered as down.
 func (t *turns) awaitsAnswers(h *Host) bool { return h.Now < t.answersDue }
 
 // inVain reports whether every voter has had time to answer, and the pre-vote has no quorum.
 func (t *turns) inVain(h *Host) bool { return !t.awaitsAnswers(h) && t.from == 0 }
 
-// give gives some voters a turn each, and reports whether those turns still last. This replica's log ends at last.
-// Once a turn has brought a leader but no entry, there are no more, or that leader would be elected for ever.
+// give reports whether this replica, whose log ends at last, must still wait so that a number of other voters each get
+// a turn to be elected. Once a turn has produced a leader but no new entry, no more turns are given. Otherwise that
+// leader would be elected again for ever.
 func (t *turns) give(h *Host, voters int, last backend.Position) bool {
 	if voters == 0 {
 		return false

@@ -8,17 +8,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/leadership"
 )
 
-// The dialects carry one set of fields for all types of message, and are frozen. So most types keep their values in fields that are named
-// for MsgAppend. This file is the only one that knows which value lies where. Each type has a body with true names, whose Pack fills
-// an addressed message, and a method of Message that unpacks it. To unpack never fails: the receiver checks the values.
+// The wire formats are frozen, and have one set of fields for all message types. So most types store their values in
+// fields that are named for MsgAppend. Only this file knows which value goes in which field. Each type has a body
+// struct with meaningful field names, a Pack method that writes the body into a Message, and a method of Message that
+// unpacks it. Unpacking never fails, so the receiver must check the values.
 
 // AppendReply answers a MsgAppend or a SnapshotOffer.
 type AppendReply struct {
 	// Index is how far the follower's log is synced and equals the leader's. If Rejected, it is the index that did not match.
 	Index uint64
-	// Applied is how far the follower's state machine has come.
+	// Applied is the last index that the follower's state machine has applied.
 	Applied uint64
-	// Rejected means that the follower lacks the entry before those that it was sent. The logs may then agree up to Hint.
+	// Rejected means that the follower lacks the entry that precedes the entries it was sent. Hint is then the last
+	// position at which the two logs may agree.
 	Rejected bool
 	Hint     backend.Position
 }
@@ -34,14 +36,15 @@ func (m *Message) AppendReply() AppendReply {
 	return AppendReply{Index: m.Index, Applied: m.Token, Rejected: m.Reject, Hint: backend.Position{Index: m.Commit, Term: m.LogTerm}}
 }
 
-// Heartbeat asserts a leadership, and asks for a HeartbeatReply.
+// Heartbeat tells a follower that the sender still leads, and asks for a HeartbeatReply.
 type Heartbeat struct {
 	Commit uint64
-	// ReadRound is the leader's current round. SyncRound, unless 0, is the last round in which the follower is to try its disk.
+	// ReadRound is the leader's current round of heartbeats for reads. SyncRound, unless 0, is the last round in which
+	// the leader asked the follower to sync a test write: see diskTrial.
 	ReadRound, SyncRound uint64
-	// Unheard means that the leader has not heard this follower for an election timeout.
+	// Unheard means that the leader has had no reply from this follower for an election timeout.
 	Unheard bool
-	// Distance is the leader's round trip to a quorum, or 0 if it does not say.
+	// Distance is the leader's round-trip time to a quorum, or 0 if the leader does not report it.
 	Distance time.Duration
 }
 
@@ -56,11 +59,13 @@ func (m *Message) Heartbeat() Heartbeat {
 	return Heartbeat{Commit: m.Commit, ReadRound: m.Token, SyncRound: m.LogTerm, Unheard: m.Overdue, Distance: max(0, time.Duration(m.Index))}
 }
 
-// HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unasked, to show a new standing or term.
+// HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unprompted, to report a new standing or
+// term.
 type HeartbeatReply struct {
-	// ReadRound is the round that the reply confirms, or 0. Applied is how far the follower's state machine has come.
+	// ReadRound is the read round that the reply confirms, or 0. Applied is the last index that the follower has
+	// applied.
 	ReadRound, Applied uint64
-	// Syncing means that the trial of the follower's disk has not ended.
+	// Syncing means that the follower has not yet synced the test write that the leader asked for: see diskTrial.
 	Syncing bool
 	leadership.Report
 }
@@ -77,9 +82,10 @@ func (m *Message) HeartbeatReply() HeartbeatReply {
 	return HeartbeatReply{ReadRound: m.Token, Applied: m.Index, Syncing: m.Reject, Report: report}
 }
 
-// Sleep is a heartbeat that offers a follower to sleep, with a log that ends at Commit.
+// Sleep is a heartbeat that also invites a follower of an idle group to sleep. The leader's log ends at Commit. See
+// sleep.go.
 type Sleep struct {
-	// Offer numbers the offers of the leader's boot. HostBoot is the leader's Host.Boot.
+	// Offer is the invitation's sequence number within the leader's boot. HostBoot is the leader's Host.Boot.
 	Offer, HostBoot uint64
 	Commit          uint64
 }
@@ -94,7 +100,7 @@ func (m *Message) Sleep() Sleep {
 	return Sleep{Offer: m.Token, HostBoot: m.Index, Commit: m.Commit}
 }
 
-// SleepReply says that a follower has taken an offer, and sleeps. HostBoot is its Host.Boot.
+// SleepReply says that a follower has agreed to a Sleep offer, and is now asleep. HostBoot is the follower's Host.Boot.
 type SleepReply struct {
 	Offer, HostBoot uint64
 }
@@ -109,9 +115,10 @@ func (m *Message) SleepReply() SleepReply {
 	return SleepReply{Offer: m.Token, HostBoot: m.Index}
 }
 
-// Pulse describes its sender's host to one of the receiver's shards: see contact.go.
+// Pulse is a heartbeat between two hosts, which replaces the heartbeats of a shard's sleeping groups: see contact.go.
 type Pulse struct {
-	// Reply means that it answers a pulse. Hears means that the sender has just heard the receiver.
+	// Reply means that this pulse answers another. Hears means that the sender has recently received a message of this
+	// kind from the receiver.
 	Reply, Hears bool
 	HostBoot     uint64
 	Fitness      Fitness
@@ -131,14 +138,17 @@ func (m *Message) Pulse() Pulse {
 	return Pulse{Reply: m.Type == MsgPulseReply, Hears: !m.Overdue, HostBoot: m.Boot, Fitness: m.Fitness, Credit: int(m.Credit)}
 }
 
-// Purpose marks a pre-vote that is not an ordinary one, whose purpose is 0. The numbers are on the wire.
+// Purpose marks a special kind of pre-vote. An ordinary pre-vote has purpose 0. The numbers are part of the wire
+// format.
 type Purpose uint64
 
-// The purposes.
+// The special kinds of pre-vote.
 const (
-	// Rehearsal marks a pre-vote that the leader has asked its successor for, and that starts no election.
+	// Rehearsal marks a trial pre-vote, which the successor in a leadership transfer runs at the leader's request. It
+	// starts no election.
 	Rehearsal Purpose = 1
-	// TookBack marks a pre-vote whose log ends where the leader of that term has cut its own, having committed nothing beyond: see takeBackRejoins.
+	// TookBack marks a pre-vote whose log ends exactly where the leader of that term truncated its own log. That leader
+	// committed nothing beyond this position: see takeBackRejoins.
 	TookBack Purpose = 2
 )
 
@@ -151,9 +161,10 @@ type VoteRequest struct {
 	Commit uint64
 	// Accepted means that an operator has accepted the candidate's store.
 	Accepted bool
-	// Record, unless zero, is the receiver's seat in the candidate's log. It is quoted only to a receiver that has answered.
+	// Record, unless zero, is the receiver's seat record in the candidate's log. It is sent only to a receiver that has
+	// answered the candidate.
 	Record backend.Ticket
-	// AsksInVain means that the candidate hears the receiver, and has had no quorum for an election timeout.
+	// AsksInVain means that the candidate gets the receiver's replies, but has had no quorum for an election timeout.
 	AsksInVain bool
 }
 
@@ -213,14 +224,15 @@ func (m *Message) VoteReply() VoteReply {
 	return VoteReply{Refused: m.Reject, CandidateBoot: m.Token}
 }
 
-// Prepare asks a successor to get ready for a leadership transfer, and to rehearse its election.
+// Prepare asks the successor in a leadership transfer to catch up, and to run a trial pre-vote (a rehearsal).
 type Prepare struct {
 	// Attempt numbers the transfers of this term. Goal is the index that the successor must have synced and applied.
 	Attempt, Goal uint64
 	Commit        uint64
-	// SentAt is by the leader's clock.
+	// SentAt is when the message was sent, by the leader's clock.
 	SentAt time.Duration
-	// CountContacts and QuickBytes ask for the two counts of a [leadership.Survey].
+	// CountContacts asks the successor to count the members that it can reach. QuickBytes, unless 0, asks it to time
+	// its network paths against that goal. The results make up a [leadership.Survey].
 	CountContacts bool
 	QuickBytes    int
 }
@@ -257,7 +269,7 @@ func (m *Message) Prepared() Prepared {
 // TakeOver tells a successor to campaign at once, without a pre-vote.
 type TakeOver struct {
 	Commit uint64
-	// Leap means that the new term must leap: see nextTerm.
+	// Leap means that the successor must skip far ahead in terms, so that no term is used twice: see nextTerm.
 	Leap bool
 }
 
@@ -273,7 +285,7 @@ func (m *Message) TakeOver() TakeOver {
 
 // Read asks the leader for a read index.
 type Read struct {
-	// Question numbers the asker's questions within its boot.
+	// Question is the request's sequence number within the sender's boot.
 	Question uint64
 }
 
@@ -287,7 +299,7 @@ func (m *Message) Read() Read {
 	return Read{Question: m.Token}
 }
 
-// ReadReply gives Commit as the read index for one question of one boot.
+// ReadReply answers the Read with the number Question from the boot AskerBoot. Commit is the read index.
 type ReadReply struct {
 	Question  uint64
 	AskerBoot uint64
@@ -306,7 +318,8 @@ func (m *Message) ReadReply() ReadReply {
 	return ReadReply{Question: m.Token, AskerBoot: m.Index, Commit: m.Commit, Overloaded: m.Overdue}
 }
 
-// Invite tells a host to make a stale replica of a kind. The host has been a member since the entry at index Since.
+// Invite tells a member that has no replica to create an empty, stale one for a state machine of type Kind. The host
+// has been a member since the entry at index Since.
 type Invite struct {
 	Kind  string
 	Since uint64
@@ -322,7 +335,8 @@ func (m *Message) Invite() Invite {
 	return Invite{Kind: m.Kind, Since: m.Index}
 }
 
-// Removed tells a host that it was no member at a committed position. The index [backend.Dissolved] says that the group has ended.
+// Removed tells a host that it was not a member at the committed position At. The index [backend.Dissolved] means that
+// the whole group has been dissolved.
 type Removed struct {
 	At backend.Position
 }
@@ -337,10 +351,10 @@ func (m *Message) Removed() Removed {
 	return Removed{At: backend.Position{Index: m.Index, Term: m.LogTerm}}
 }
 
-// Dissolution returns the Removed which says that the group has ended.
+// Dissolution returns the Removed body which says that the group has been dissolved.
 func Dissolution() Removed { return Removed{At: backend.Position{Index: backend.Dissolved}} }
 
-// IsDissolution reports whether a message says that the group has ended.
+// IsDissolution reports whether a message says that the group has been dissolved.
 func (m *Message) IsDissolution() bool { return m.Type == MsgRemoved && m.Index == backend.Dissolved }
 
 // SnapshotOffer invites a follower to pull the leader's snapshot.
@@ -349,7 +363,7 @@ type SnapshotOffer struct {
 	Header []byte
 	// Background means that no write is waiting for this follower.
 	Background bool
-	// InMemoryUpTo is what the leader's [Host.InMemoryUpTo] says of the group's kind.
+	// InMemoryUpTo is the result of the leader's [Host.InMemoryUpTo] for the group's kind of state machine.
 	InMemoryUpTo backend.Level
 }
 
@@ -364,10 +378,11 @@ func (m *Message) SnapshotOffer() SnapshotOffer {
 	return SnapshotOffer{Header: m.Data, Background: m.Token == 1, InMemoryUpTo: backend.Level{Protocol: uint16(m.Index), App: uint16(m.Index >> 16)}}
 }
 
-// RecoveryProbe asks a member whether the group could go on without a forced recovery, or a learner whether it has a newer log.
+// RecoveryProbe has two uses. Before a forced recovery, it asks a member whether the group could go on without one. In
+// a roll call, it asks a learner whether it has a newer log.
 type RecoveryProbe struct {
 	Number uint64
-	// RollCall marks the second use: see rollcall.go.
+	// RollCall means that the probe is part of a roll call: see rollcall.go.
 	RollCall bool
 }
 
@@ -384,13 +399,15 @@ func (m *Message) RecoveryProbe() RecoveryProbe {
 // RecoveryProbeReply answers the RecoveryProbe with the same Number.
 type RecoveryProbeReply struct {
 	Number uint64
-	// Last is where the sender's log ends. If Left, the sender has no replica, and had left the group by Last.Index.
-	// Left with a term is a second answer instead, for a state machine whose files have come to Last.
+	// Last is where the sender's log ends. Left means that the sender has no replica, and had left the group by
+	// Last.Index. But Left with a nonzero Last.Term marks a second, additional reply, in which Last is the position
+	// that the files of the sender's state machine have reached.
 	Last backend.Position
 	Left bool
 	// Leader is the leader that the sender knows of, or the sender if it is recovering the group itself, or 0.
 	Leader backend.HostID
-	// RollCall repeats the probe's. A build that knows no roll call leaves it out, and always shows its whole log.
+	// RollCall repeats the probe's flag. A build that predates roll calls leaves it false, and always reports the end
+	// of its whole log.
 	RollCall bool
 }
 
@@ -406,15 +423,16 @@ func (m *Message) RecoveryProbeReply() RecoveryProbeReply {
 	return RecoveryProbeReply{Number: m.Token, Last: last, Left: m.Reject, Leader: backend.HostID(m.Commit), RollCall: m.Overdue}
 }
 
-// CostEcho times the round trip to a host, and may ask what it would cost as leader. It is a MsgProbe with a LogTerm, which no other
-// probe has. A build that knows no such echo answers it too, with a RecoveryProbeReply. Overdue must stay clear: that marks a roll call.
+// CostEcho measures the round-trip time to a host, and may ask how much latency that host would add as leader. It is
+// encoded as a MsgProbe with a nonzero LogTerm, which no other probe has. A build that predates these echoes answers
+// with a RecoveryProbeReply. Overdue must stay false, because it marks a roll call.
 type CostEcho struct {
-	// SentAt is by the asker's clock, in whole microseconds.
+	// SentAt is when the echo was sent, by the sender's clock, in whole microseconds.
 	SentAt         time.Duration
 	AsksCost, Slow bool
 }
 
-// echoTag fills the bits of an echo's number above its time.
+// An echo's number has its send time in the low echoTimeBits bits, and echoTag in the bits above.
 const echoTag, echoTimeBits = 0xec4, 52
 
 func echoNumber(at time.Duration) uint64 { return echoTag<<echoTimeBits | uint64(at.Microseconds()) }
@@ -439,10 +457,10 @@ func (m *Message) CostEcho() CostEcho {
 // IsCostEcho reports whether a message is a CostEcho.
 func (m *Message) IsCostEcho() bool { return m.Type == MsgProbe && m.LogTerm == 1 }
 
-// echoReplyMark is the data of an EchoReply. No other MsgProbeReply has any.
+// echoReplyMark is the Data that identifies an EchoReply. No other MsgProbeReply has any Data.
 var echoReplyMark = []byte{1}
 
-// EchoReply answers a CostEcho. Its cost is zero unless that was asked for.
+// EchoReply answers a CostEcho. Its Cost is zero unless the echo asked for it.
 type EchoReply struct {
 	SentAt time.Duration
 	leadership.Cost
@@ -478,7 +496,7 @@ func (m *Message) MayAnswerEcho() bool {
 	return m.Type == MsgProbeReply && !m.Overdue && m.Token>>echoTimeBits == echoTag
 }
 
-// OtherHistory says that the sender's replica is of another incarnation than the receiver's.
+// OtherHistory says that the sender's replica belongs to a different incarnation of the group than the receiver's.
 type OtherHistory struct {
 	Commit uint64
 }
@@ -497,11 +515,12 @@ func (m *Message) OtherHistory() OtherHistory {
 type Found struct {
 	Kind  string
 	Level backend.Level
-	// Fence is the lowest term that a blank replica of the group must enter before it answers.
+	// Fence is the lowest term that a blank replica of the group ([Node.Blank]) must enter before it answers.
 	Fence uint64
 	// DeleteBoot, unless 0, is the boot of a blank replica that the receiver is to delete.
 	DeleteBoot uint64
-	// Done makes this no question: the group has been founded, and the receiver is to answer once it has noted that.
+	// Done turns the question into an announcement that the group has been bootstrapped. The receiver answers once it
+	// has recorded that.
 	Done bool
 }
 
@@ -526,26 +545,28 @@ type BlankReplica struct {
 	Members []byte
 }
 
-// These stand on the wire for the standing of a blank replica that is not proven.
+// These values encode the standing of a blank replica that is not proven, in the Commit field of a MsgFoundReply.
 const saysStale, saysUnproven = 1, 2
 
-// These take their place if there is no replica.
+// These values use the same field when the sender has no replica. They encode FoundReply.Full and FoundReply.Newcomer.
 const saysFull, saysNewcomer = 3, 4
 
 // FoundReply answers a Found.
 type FoundReply struct {
-	// Exists means that the group is not new to the sender.
+	// Exists means that the sender knows that the group already exists.
 	Exists bool
-	// Noted means that the sender was once told that the group had been founded.
+	// Noted means that the sender has a record of an announcement that the group was bootstrapped.
 	Noted bool
-	// Full means that the sender has no replica, and as many other groups as it can carry.
+	// Full means that the sender has no replica of this group, and already holds as many groups as it can.
 	Full bool
-	// Newcomer means that the sender's store joined after the cluster was founded. Up to 4e5f285d, it also knows of no group.
+	// Newcomer means that the sender's store joined after the cluster was bootstrapped. From builds up to 4e5f285d, it
+	// also means that the sender knows of no group.
 	Newcomer bool
 	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
 	NextBoot uint64
 	Accepted bool
-	// Supports is the highest level of the kind that the sender can run, or zero if it cannot run the one that was asked for.
+	// Supports is the highest level at which the sender can run this kind of state machine, or zero if it cannot run
+	// the requested level.
 	Supports backend.Level
 	Blank    BlankReplica
 }
@@ -589,12 +610,15 @@ func (m *Message) FoundReply() FoundReply {
 type Forward struct {
 	// Entries holds the one entry to propose, with index and term 0.
 	Entries []backend.Entry
-	// Proposal numbers the write, and Attempt this sending of it, within the follower's boot. Attempt is never 0.
+	// Proposal identifies the write, and Attempt identifies this transmission of it. Both are unique within the
+	// follower's boot. Attempt is never 0.
 	Proposal uint64
 	Attempt  uint64
-	// Overdue means that the write has been sent before, or is part of a backlog, and must not be put off. Repeated means the former.
+	// Repeated means that the write has been sent before. Overdue means that it is either repeated or part of a
+	// backlog, so the leader must not delay it.
 	Overdue, Repeated bool
-	// TimeLeft, unless 0, is how long the leader has to answer. It should refuse the write if that is not enough. It is rounded up to milliseconds.
+	// TimeLeft, unless 0, is how long the leader has to answer. The leader should refuse the write if that is too
+	// short. The value is rounded up to milliseconds.
 	TimeLeft time.Duration
 }
 
@@ -610,11 +634,12 @@ func (m *Message) Forward() Forward {
 	return Forward{Entries: m.Entries, Proposal: m.Index, Attempt: m.Token, Overdue: m.Overdue, Repeated: m.Reject, TimeLeft: left}
 }
 
-// ForwardReply ends one proposal of one boot.
+// ForwardReply gives the outcome of a forwarded write, which Proposal and AskerBoot identify.
 type ForwardReply struct {
 	Proposal  uint64
 	AskerBoot uint64
-	// Outcome is a position in package replica's list of outcomes. A write that succeeded was applied at Index, and gave Result.
+	// Outcome is an index into package replica's list of outcomes. A write that succeeded was applied at Index, and
+	// returned Result.
 	Outcome uint64
 	Index   uint64
 	Result  []byte
@@ -641,11 +666,12 @@ func (m *Message) IsWriteGivenUp() bool { return m.Type == MsgForward && len(m.E
 
 var padding = []backend.Entry{{Kind: backend.EntryNoop, Level: backend.FirstLevel, Data: make([]byte, leadership.ProbeBytes)}}
 
-// PathProbe tries or times the path between two hosts. It is a MsgForward of padding, with attempt 0.
+// PathProbe tests or times the network path between two hosts. It is encoded as a MsgForward with attempt 0, whose
+// entry is padding.
 type PathProbe struct {
-	// Timing is that of the [leadership.Probe].
+	// Timing is copied from the Timing field of the [leadership.Probe].
 	Timing uint64
-	// Outbound means that the receiver is to return the probe.
+	// Outbound means that the receiver must send the probe back.
 	Outbound bool
 }
 
@@ -662,16 +688,17 @@ func (m *Message) PathProbe() PathProbe {
 // IsPadding reports whether a message is a PathProbe, and so is for [Host.TakePadding].
 func (m *Message) IsPadding() bool { return m.Type == MsgForward && m.Token == 0 && len(m.Entries) > 0 }
 
-// LinkTrial is the Timing of a PathProbe that a transport has sent on the bulk lane, and no shard's policy. The two
-// numbers below it are those of the other lanes. A host of 4e5f285d returns both of those on the data lane.
+// LinkTrial is the Timing of a PathProbe that the transport itself, and not a shard's policy, has sent on the bulk
+// lane. LinkTrial-1 and LinkTrial-2 mark the transport's probes on the other two lanes. A host of build 4e5f285d
+// returns both of those on the data lane.
 const LinkTrial = math.MaxUint64
 
-// IsLinkTrial reports whether a message is such a probe, on its way out or back.
+// IsLinkTrial reports whether a message is one of the transport's own probes (see LinkTrial), outbound or returning.
 func (m *Message) IsLinkTrial() bool { return m.IsPadding() && m.Index >= LinkTrial-2 }
 
 // ChangeRequest asks the leader to take one step of a change of members or level.
 type ChangeRequest struct {
-	// Attempt is from the same sequence as that of a Forward.
+	// Attempt identifies this transmission. It comes from the same sequence as Forward.Attempt.
 	Attempt uint64
 	// Change is encoded by package replica. Begun means that an earlier attempt may have taken a step.
 	Change []byte
@@ -690,12 +717,12 @@ func (m *Message) ChangeRequest() ChangeRequest {
 	return ChangeRequest{Attempt: m.Token, Change: m.Data, Begun: m.Index != 0, Commit: m.Commit}
 }
 
-// ChangeReply answers one attempt of one boot.
+// ChangeReply answers the ChangeRequest that Attempt and AskerBoot identify.
 type ChangeReply struct {
 	Attempt   uint64
 	AskerBoot uint64
 	Progress  Progress
-	// Refusal, unless 0, is a position in package replica's list of refusals. Reason is then the text of the error.
+	// Refusal, unless 0, is an index into package replica's list of refusals. Reason is then the text of the error.
 	Refusal uint64
 	Reason  []byte
 }
@@ -710,12 +737,14 @@ func (m *Message) ChangeReply() ChangeReply {
 	return ChangeReply{Attempt: m.Token, AskerBoot: m.LogTerm, Progress: Progress(min(m.Index, math.MaxUint8)), Refusal: m.Commit, Reason: m.Data}
 }
 
-// Echo times the round trip between two hosts. It is a MsgChangeReply for attempt 0, which a release that knows no echoes ignores.
+// Echo measures the round-trip time between two hosts. It is encoded as a MsgChangeReply for attempt 0, which a release
+// that predates echoes ignores.
 type Echo struct {
-	// SentAt is by the asker's clock, and Queued is how long the asker's own writes may have delayed the echo.
+	// SentAt is the send time by the sender's clock. Queued is the longest that the sender's own writes may have
+	// delayed the echo.
 	SentAt, Queued time.Duration
 	AskerBoot      uint64
-	// Outbound means that the receiver is to return the echo.
+	// Outbound means that the receiver must send the echo back.
 	Outbound bool
 }
 
@@ -736,13 +765,13 @@ func (m *Message) IsEcho() bool { return m.Type == MsgChangeReply && m.Token == 
 type Pull struct {
 	Blob  uint64
 	Chunk uint64
-	// Request numbers the requests of this pull.
+	// Request is the sequence number of this request within one snapshot transfer.
 	Request uint64
 	// Urgent means that a quorum is waiting for the snapshot.
 	Urgent bool
-	// Inquiry means that the sender only asks whether its earlier request with this number is still waiting.
+	// Inquiry means that the sender only asks whether its earlier request with this number is still queued.
 	Inquiry bool
-	// Stored means that the sender asks for no chunk of this stream, but for a stored snapshot in its place.
+	// Stored means that the sender wants no chunk of this streamed snapshot, and asks for a stored snapshot instead.
 	Stored bool
 }
 
@@ -764,9 +793,10 @@ type Chunk struct {
 	Data  []byte
 	// Gone means that the sender no longer has the blob, or cannot read it.
 	Gone bool
-	// NotWaiting, in a reply with neither Data nor Gone, is the number of a request that the sender does not hold.
+	// NotWaiting, in a reply with neither Data nor Gone, is the number of a request that the sender does not have in
+	// its queue.
 	NotWaiting uint64
-	// Last marks the last chunk of a stream, whose Data ends with the SHA-256 of all the bytes before that.
+	// Last marks the final chunk of a streamed snapshot. Its Data ends with the SHA-256 of all the preceding bytes.
 	Last bool
 }
 
@@ -813,9 +843,10 @@ func (m *Message) RepairReply() RepairReply {
 	return RepairReply{Header: m.Data}
 }
 
-// Silence goes from one host's transport to another's, and belongs to no group. It says that the sender uses their data lane.
+// Silence is sent from one host's transport to another's, and belongs to no group. It says that the sender is using the
+// data lane between the two hosts.
 type Silence struct {
-	// Length is how long that lane has lately been silent. With 0, the message is a keepalive on the lane itself.
+	// Length is how long the data lane has recently been silent. If it is 0, the message is a keepalive on that lane.
 	Length time.Duration
 }
 

@@ -1,6 +1,6 @@
 package raft
 
-// LevelTime is the protocol level that brings replicated time: the two messages below, and commands that carry a time.
+// LevelTime is the protocol level that adds replicated time: ClockRequest, ClockReply, and commands that carry a time.
 const LevelTime = 3
 
 // ClockRequest asks a host what its wall clock shows. It belongs to no group, and no Node sees it or its reply.

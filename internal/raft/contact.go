@@ -7,11 +7,14 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Sleeping groups send no heartbeats, so a shard keeps in touch with their other hosts for all of them at once. The transport's
-// failure detector says early that a host is gone. But it says that only once, and cannot say that a host is back, has restarted or
-// is draining, or that it does not hear this one. So the shard also sends each such host a pulse, as often as one group would send
-// heartbeats. A reply shows that the path works in both directions. So does a pulse whose sender has had the reply to its last, and
-// the host with the higher id then leaves out its own. Two hosts therefore never exchange more than one group's heartbeats would take.
+// Sleeping groups send no heartbeats, so a shard monitors their other hosts on behalf of all of them. The transport's
+// failure detector reports early that a host is gone. But it reports that only once, and cannot tell that a host is
+// back, has restarted, is draining, or does not receive this host's messages. So the shard also sends each such host a
+// pulse, as often as one group would send heartbeats.
+//
+// A reply to a pulse shows that the path works in both directions. So does an incoming pulse whose sender has received
+// the reply to its previous one, and the host with the higher id then skips its own pulse. Two hosts therefore never
+// exchange more messages than one group's heartbeats would take.
 
 // contact is what a shard knows of one other host.
 type contact struct {
@@ -19,25 +22,28 @@ type contact struct {
 	// Pulses name one of the shard's groups, so that their replies come back to this shard. That group need not exist any more.
 	group       backend.GroupID
 	incarnation backend.Incarnation
-	// boot, fitness and credit are from the last reply. boot is 0 until the first.
+	// boot, fitness and credit are what the host reported in its last reply. boot is 0 until the first reply.
 	boot    uint64
 	fitness Fitness
 	credit  int
 	// heardAt is when the last reply came, or else when the first pulse was sent.
 	heardAt time.Duration
-	// pulsedAt is when a pulse last stood for a reply, and neededAt when a node last asked for this contact.
+	// pulsedAt is when an incoming pulse last counted as a reply. neededAt is when a node last looked up this contact.
 	pulsedAt, neededAt time.Duration
-	// suspected means that the detector has reported the host since it was heard, and silent that an election timeout has passed.
+	// suspected means that the failure detector has reported the host since its last reply. silent means that it has
+	// not replied for an election timeout.
 	suspected, silent bool
-	// lostAt is when the transport last reported lost messages, and failingAt a failing path. Each is 0 for never.
+	// lostAt is when the transport last reported lost messages, and failingAt when it last reported a failing path.
+	// Each is 0 if that has never happened.
 	lostAt, failingAt time.Duration
 }
 
-// A contact that has yet to get its first reply is neither gone nor alive.
+// gone reports whether the host is suspected or silent. Until then, a contact that awaits its first reply is neither
+// gone nor alive.
 func (c *contact) gone() bool  { return c.suspected || c.silent }
 func (c *contact) alive() bool { return c.boot != 0 && !c.gone() }
 
-// contacts are a shard's.
+// contacts holds a shard's contact with each host on which its sleeping groups depend.
 type contacts struct {
 	byHost map[backend.HostID]*contact
 	all    []*contact
@@ -45,7 +51,7 @@ type contacts struct {
 	news bool
 }
 
-// contact returns what the shard knows of a member's host, and keeps in touch with that host from now on.
+// contact returns what the shard knows of a member's host. On first use, it starts sending pulses to that host.
 func (n *Node) contact(host backend.HostID) *contact {
 	h := n.host
 	c := h.contacts.byHost[host]
@@ -58,7 +64,8 @@ func (n *Node) contact(host backend.HostID) *contact {
 	return c
 }
 
-// ForgetContacts ends the pulses that no node has needed since some time. Every sleeping node must have had a Recall since then.
+// ForgetContacts stops the pulses to the hosts that no node has looked up since the given time. The caller must have
+// called Recall on every sleeping node since that time.
 func (h *Host) ForgetContacts(since time.Duration) {
 	h.contacts.all = slices.DeleteFunc(h.contacts.all, func(c *contact) bool {
 		unneeded := c.neededAt < since && h.Elapsed(Timeout, c.neededAt)
@@ -125,15 +132,16 @@ func (h *Host) PeerDown(host backend.HostID) {
 	}
 }
 
-// PathFailing is [Node.PathFailing] for all sleeping nodes. They have no entries to send, so they hear of it only if they wake soon.
+// PathFailing is [Node.PathFailing] for all sleeping nodes. They have no entries to send, so they act on the report
+// only if they wake soon.
 func (h *Host) PathFailing(host backend.HostID) {
 	if c := h.contacts.byHost[host]; c != nil {
 		c.failingAt = max(h.Now, 1)
 	}
 }
 
-// Lost says that messages to or from a host may have been lost. One of those may have been the last word of a replica that was then
-// deleted, so the groups that sleep with that host make sure of each other again.
+// Lost reports that messages to or from a host may have been lost. One of them may have been the last message of a
+// replica that was then deleted. So the sleeping groups with a member on that host wake, and check their members again.
 func (h *Host) Lost(host backend.HostID) {
 	if c := h.contacts.byHost[host]; c != nil {
 		c.lostAt, h.contacts.news = h.Now, true

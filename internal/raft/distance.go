@@ -6,22 +6,25 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A write's distance is the time that it spends travelling, however little else is under way. Admission must not take that for work
-// (see window.go in package replica). So while a shard has writes in flight, it times an Echo to each of their hosts, once in a beat.
+// A write's distance is the time that it spends on the network when nothing else is in flight. Admission control must
+// not mistake that time for queueing (see window.go in package replica). So while a shard has writes in flight, it
+// sends an Echo to each of their hosts once per beat, and times it.
 //
-// An echo may queue too, so it only bounds the round trip. That is no longer than the echo took, and no shorter than what is left
-// if all that the shard had in flight went first. The estimate moves only as far as those bounds make it. So an overload, which
-// always has much in flight, does not raise it; and the last echo that a stall holds up takes back what the first one said.
+// An echo may queue too, so it gives only bounds on the round trip. The upper bound is the time that the echo took. The
+// lower bound is that time, less the time to send everything that the shard had in flight. The estimate changes only as
+// much as it must to stay within those bounds. So an overload, which always has much in flight, does not raise the
+// estimate. And if a stall delays several echoes, the last of them undoes the rise that the first one caused.
 
 // roundTrip is what is known of the distance to one host.
 type roundTrip struct {
 	length time.Duration
-	// beat is the last in which an echo was sent, and latest is when the last one that has returned was sent.
+	// beat is the beat in which the last echo was sent. latest is the send time of the newest echo that has returned.
 	beat   uint64
 	latest time.Duration
 }
 
-// SendEchoes times the paths that this replica's writes take. queued returns how long those that the shard has in flight may delay an echo.
+// SendEchoes measures the round trips that this replica's writes make. queued returns how long the shard's writes in
+// flight may delay an echo.
 func (n *Node) SendEchoes(queued func() time.Duration) {
 	h := n.host
 	for _, m := range n.members {
@@ -36,7 +39,7 @@ func (n *Node) SendEchoes(queued func() time.Duration) {
 	}
 }
 
-// TakeEcho returns another host's echo, or learns from one of this replica's own.
+// TakeEcho sends another host's echo back. For an echo of this replica's own, it updates the round-trip estimate.
 func (n *Node) TakeEcho(m *Message) {
 	h, echo := n.host, m.Echo()
 	if echo.Outbound {
@@ -44,7 +47,7 @@ func (n *Node) TakeEcho(m *Message) {
 		echo.Pack(h.Envelope(m.From, n.group, n.incarnation))
 	} else if trip := h.trips[m.From]; echo.AskerBoot == n.boot && trip.latest < echo.SentAt && echo.SentAt <= h.Now {
 		took := h.Now - echo.SentAt
-		// Whole ticks keep heartbeats alike, which a dialect can then abbreviate.
+		// Rounding to whole ticks keeps successive heartbeats identical, so that the wire format can abbreviate them.
 		length := min(max(trip.length, took-echo.Queued), took, h.Span(longestTrip)).Truncate(h.Span(Tick))
 		h.tripsTotal += length - trip.length
 		trip.length, trip.latest = length, echo.SentAt
@@ -52,8 +55,8 @@ func (n *Node) TakeEcho(m *Message) {
 	}
 }
 
-// Distance returns how long a write through this replica travels: to the leader and back, and from there to a quorum and back.
-// It leaves out what is not known, as of a host whose release returns no echo.
+// Distance returns the network time of a write through this replica: the round trip to the leader, plus the leader's
+// round trip to a quorum. An unknown part counts as 0, as when a host's release does not return echoes.
 func (n *Node) Distance() time.Duration {
 	if n.role == leader {
 		return n.quorumDistance()

@@ -9,13 +9,13 @@ import (
 
 // This file carries the echoes with which package leadership times round trips and compares costs. No rule of safety depends on them.
 
-// SendEcho sends an echo for the policy.
+// SendEcho sends a CostEcho on behalf of the leadership policy.
 func (h *Host) SendEcho(echo leadership.Echo) {
 	CostEcho{SentAt: echo.SentAt, AsksCost: echo.AsksCost, Slow: echo.Slow}.Pack(h.Envelope(echo.To, echo.Origin.Group, echo.Origin.Incarnation))
 }
 
-// TakeCostEcho answers an echo, or notes the answer to one. n is the host's replica of the message's group, or nil.
-// It reports whether that is all that there is to do with the message.
+// TakeCostEcho answers a CostEcho, or passes the answer to one to the policy. n is the host's replica of the message's
+// group, or nil. It returns false if the message needs further handling.
 func (h *Host) TakeCostEcho(n *Node, m *Message) (done bool) {
 	switch {
 	case m.IsCostEcho():
@@ -45,13 +45,14 @@ func (n *Node) voting() leadership.Voting {
 // TimeTrips keeps WriteTrip up to date, with echoes that are at least gap apart.
 func (n *Node) TimeTrips(gap Ticks) { n.host.Policy.TimeTrips(new(n.voting()), n.leader, gap) }
 
-// WriteTrip returns how long a write from this replica travels, as far as that is known.
+// WriteTrip returns the estimated network time of a write from this replica.
 func (n *Node) WriteTrip() time.Duration { return n.host.Policy.WriteTrip(new(n.voting()), n.leader) }
 
-// NoteBatch says how long the state machine has taken for some entries.
+// NoteBatch tells the leadership policy how long the state machine took to apply a batch of entries.
 func (n *Node) NoteBatch(took time.Duration) { n.host.Policy.NoteBatch(&n.career, took) }
 
-// WouldBeSlower reports whether a voter would lead much more slowly than this leader. Until that is known, the caller must ask again.
+// WouldBeSlower reports whether writes would be much slower if another voter led. While known is false, the caller must
+// ask again later.
 func (n *Node) WouldBeSlower(host backend.HostID) (slower, known bool) {
 	return n.host.Policy.WouldBeSlower(n.view(), host)
 }

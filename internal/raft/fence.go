@@ -8,41 +8,47 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// From LevelFences a leader promotes a learner only after a fence: most of the fleet has synced a note of how far the leader's store has
-// come (see package runs). Writes go on meanwhile. A copy of that store from before the fence is then found out, though several hosts
-// are silent. A later copy has the learner in its log, with its seat and not on standby, and waits for that learner's own answer.
-// So a replica at that level
-// need not wait for all but one of the hosts: see lacksAnswers. test/spec/keepers is a model of these rules.
+// From LevelFences on, a leader promotes a learner only after a fence. In a fence, most of the fleet's hosts sync a
+// note of how far the leader's store has come (see package runs). Writes go on meanwhile.
+//
+// A copy of the leader's store from before the fence is then detected as old, even if several hosts are silent. A copy
+// from after the fence has the learner in its log, with a seat and not on standby, and so waits for that learner's own
+// answer. So after a reboot, a replica at this level need not wait for answers from all but one of the hosts: see
+// lacksAnswers. test/spec/keepers is a model of these rules.
 
-// LevelFences is the first protocol level that no build without fences can serve.
+// LevelFences is the lowest protocol level that only builds with fences can serve.
 var LevelFences = backend.Level{Protocol: 3, App: 1}
 
-// ErrFencing means that a fence has yet to end.
+// ErrFencing means that a fence is still in progress.
 var ErrFencing = errors.New("the fence is under way")
 
-// Fence returns nil once it has passed, ErrFencing until then, or why it has failed. It never blocks.
+// Fence polls one fence. It returns ErrFencing while the fence is in progress, then nil if it has succeeded, or else
+// the reason why it failed. It never blocks.
 type Fence func() error
 
-// fencing is a leader's latest fence, which began when its log was synced up to an index.
+// fencing is a leader's latest fence. It began when the leader's log was synced up to the index upTo.
 type fencing struct {
 	upTo    uint64
 	outcome Fence
-	// awaitedAt is when a change last waited for it.
+	// awaitedAt is when a membership change last waited for this fence.
 	awaitedAt time.Duration
 }
 
-// awaitFence reports whether a fence covers the last entry that this leader has appended for the protocol. It begins one if need be.
+// awaitFence reports whether a successful fence covers the last entry that this leader has appended for the protocol
+// itself. It begins a fence if necessary.
 //
-// That includes the learner's seat, and this term's first entry. An earlier copy would vote for a deposed leader's log that has dropped the learner.
+// The fence thus covers the learner's seat, and this term's first entry. A copy of the store from before those entries
+// would vote for a deposed leader's log that has dropped the learner.
 func (n *Node) awaitFence() (bool, error) {
-	// Another log may have activated the level that is only pending in this one.
+	// Fence even if the level is only pending in this log, since another log may have activated it.
 	if n.host.BeginFence == nil || !n.log.levelsAt(n.log.last).Pending.Covers(LevelFences) {
 		return true, nil
 	}
 	if n.log.synced < n.announceAt {
 		return false, nil
 	}
-	// A failure that no change was waiting for says nothing of the present one, whose operator may have named the dead hosts since.
+	// Start again if the last fence is too old, or if it failed while no change was waiting. Such a failure says
+	// nothing about the present change, since the operator may have declared hosts dead in the meantime.
 	if n.fence.upTo < n.announceAt || n.host.Elapsed(Timeout, n.fence.awaitedAt) && n.fence.outcome() != nil {
 		n.fence = fencing{upTo: n.log.synced, outcome: n.host.BeginFence()}
 	}
@@ -57,22 +63,26 @@ func (n *Node) awaitFence() (bool, error) {
 	return true, nil
 }
 
-// restsOnFences reports whether this replica's host has the answers that a fence calls for, and every later leader has fenced.
+// restsOnFences reports whether this replica may rely on fences to detect that its disk is old. Enough hosts must have
+// answered since its start, and its log must show that every later leader has fenced.
 func (n *Node) restsOnFences() bool {
 	return n.host.MeetsFences && n.log.showsFences()
 }
 
-// showsFences reports whether the log by itself shows that LevelFences was committed. An activation that is not may be lost, and the
-// level withdrawn. A start knows of no commit beyond its snapshot, but each change of members or level shows that the one before is
-// committed. So a leader follows that activation with another such entry: see activateLevel.
+// showsFences reports whether the log alone shows that the activation of LevelFences was committed. An uncommitted
+// activation may be lost, and the level withdrawn. A replica that has just started knows of no commit beyond its
+// snapshot, but each change of members or level proves that the previous change is committed. So a leader appends one
+// more such entry after the activation: see activateLevel.
 func (l *log) showsFences() bool {
 	return l.levelsAt(max(l.lastChange(), 1) - 1).Active.Covers(LevelFences)
 }
 
-// withStandbys marks the learners that a change adds or has demoted as on standby, and takes that mark from those that it promotes.
+// withStandbys sets the Standby flag of the learners that a change adds or has demoted, and clears it for those that
+// the change promotes.
 //
-// A promotion thus follows an entry in which its learner has no mark, and then a fence. So a copy that passes the fence has no mark for
-// that learner, and one that has the mark need not ask it. A demotion may never be committed, so only the next entry gives the mark.
+// A promotion thus follows an entry in which its learner is not on standby, and then a fence. So a disk copy that is
+// recent enough to pass the fence does not show that learner on standby, and a copy that does show a learner on standby
+// need not ask it. A demotion may never be committed, so only the entry after it sets the flag.
 func (n *Node) withStandbys(members backend.Membership, c Change) backend.Membership {
 	if !n.Levels().Active.Covers(LevelFences) {
 		return members
@@ -88,13 +98,14 @@ func (n *Node) withStandbys(members backend.Membership, c Change) backend.Member
 	return members
 }
 
-// mayDoWithout reports whether an election needs no answer from a learner, whatever else is silent.
+// mayDoWithout reports whether a roll call needs no answer from a learner, however many other hosts are silent.
 func (n *Node) mayDoWithout(learner backend.HostID) bool {
 	m, _ := n.members.Find(learner)
 	return m.Standby && n.restsOnFences()
 }
 
-// unconfirmedLearners yields the learners that may have been promoted after a fence that this log has passed, and have not shown otherwise.
+// unconfirmedLearners yields the learners that may have been promoted since this log's end, after a fence that does not
+// expose this disk as old. It skips those whose answer to the roll call shows no newer log.
 func (n *Node) unconfirmedLearners(yield func(backend.HostID) bool) {
 	for host := range n.learners {
 		c := n.roll.hosts[host]
@@ -112,8 +123,9 @@ func (n *Node) hasUnconfirmedLearner() bool {
 	return false
 }
 
-// isUnchecked reports whether this replica's own disk may yet be found old. As a learner it then answers a roll call as a stale one does,
-// since it may have been promoted, and have fenced as the leader, since that disk was copied.
+// isUnchecked reports whether other hosts may yet report that this replica's disk is an old copy. As a learner, the
+// replica then answers a roll call as if it were stale. It may have been promoted, and have fenced as the leader, since
+// its disk was copied.
 func (n *Node) isUnchecked() bool {
 	return n.standing == backend.Unproven && !n.host.MeetsFences && n.lacksAnswersOfTwo()
 }

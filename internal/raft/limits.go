@@ -13,21 +13,25 @@ type Limits struct {
 	// LoadBytes is how much of the stored log is read at a time, to replay it or to send it to a follower that is behind. Only about
 	// that much is then in flight, so that catching up leaves room for other work.
 	LoadBytes int
-	// WindowBytes is the least that a shared window shrinks to, and the least that the windows of a shard's groups add up to. A write
-	// of more than that counts as large. Idle groups may exceed a shared window by OvertakeBytes: see window.go in package replica.
+	// WindowBytes is the minimum size of a shared admission window, and the minimum sum of the windows of a shard's
+	// groups. A larger write counts as large. Idle groups may exceed a shared window by OvertakeBytes: see window.go in
+	// package replica.
 	WindowBytes, OvertakeBytes int
-	// LateBytes bounds the entries that a shard keeps back from the late followers on one host. CalmBatches is how many batches go to
-	// every follower after a start, and after one that a late follower would have made quicker. See prompt.go.
+	// LateBytes bounds the entries that a shard holds back, for batching, from the followers on one host that its
+	// quorums do not need. CalmBatches is how many batches go to every follower at once after a start, and after
+	// holding back has delayed a batch. See prompt.go.
 	LateBytes, CalmBatches int
-	// GraceBytes is how much a shard still takes from its leaders once its disk has no room for any entry.
+	// GraceBytes is how many bytes of entries a shard still accepts from its leaders after its disk has run out of room
+	// for any entry.
 	GraceBytes int
 	// Questions bounds the requests for a read index that a leader holds. It drops any more, and their askers repeat them.
 	Questions int
 
-	// Permits bounds the replicas of a shard that campaign, transfer their leadership or are roused at a time, for each of a few
-	// degrees of urgency: see permit.go in package replica.
+	// Permits bounds how many of a shard's replicas may campaign, transfer their leadership or be woken at a time. The
+	// bound applies to each degree of urgency separately: see permit.go in package replica.
 	Permits int
-	// SweepReplicas is how many replicas a shard ticks or reviews in one piece. A shard that has more is dense: see tick.go there.
+	// SweepReplicas is how many replicas a shard ticks or reviews before it turns to other work. A shard with more
+	// replicas is called dense: see tick.go in package replica.
 	SweepReplicas int
 
 	// ApplyBytes bounds one job of a state machine, so that a hot group takes turns with the others.
@@ -43,8 +47,8 @@ type Limits struct {
 	// ChunkBytes is how much of a snapshot one message carries. All hosts must agree on this size, and it must divide
 	// backend.ChunkBytes.
 	ChunkBytes int64
-	// PullChunks bounds the window of a snapshot's pull. A host's pulls from one peer share it, beyond one chunk each, so that their
-	// chunks fit the queue of that peer's bulk lane.
+	// PullChunks bounds the chunks that a snapshot transfer has requested at a time. Each transfer gets one, and a
+	// host's transfers from the same peer share the rest, so that their chunks fit the queue of that peer's bulk lane.
 	PullChunks int
 	// ServedChunks bounds the snapshot chunks that a shard reads for its peers at a time.
 	ServedChunks int
@@ -96,7 +100,8 @@ func DefaultLimits() Limits {
 const (
 	// PieceBytes is how much of a snapshot a state machine reads or writes between two chances to yield.
 	PieceBytes = 64 << 10
-	// WeighBytes bounds how much of a state is measured for its size in each election timeout.
+	// WeighBytes bounds how many bytes of a state machine's state are read in each election timeout to measure its
+	// size.
 	WeighBytes = 1 << 20
 )
 
@@ -104,11 +109,13 @@ const (
 const (
 	// CacheFactor bounds the synced log that stays in memory.
 	CacheFactor = 2
-	// UnsyncedFactor bounds the writes that wait for the disk. Each leader's credit is 1/CreditParts of the room that is left. Beyond
-	// DropFactor a follower drops appends, since their leaders have ignored their credit.
+	// UnsyncedFactor bounds the writes that wait for the disk. Each leader may send 1/CreditParts of the remaining
+	// room, which is its credit. Beyond DropFactor a follower drops appends, since their leaders have ignored their
+	// credit.
 	UnsyncedFactor, CreditParts, DropFactor = 2, 4, 8
-	// Busy groups share 1/BusyParts of the bytes for their requests. The rest is for groups that each ask for 1/ModestParts at most.
+	// The requests of busy groups share 1/BusyParts of MaxPendingBytes. The remainder is reserved for groups that each
+	// use at most 1/ModestParts.
 	BusyParts, ModestParts = 2, 1024
-	// The disk counts as crowded while more than 1/CrowdedParts of the bytes wait for it.
+	// The disk counts as crowded while more than 1/CrowdedParts of MaxPendingBytes waits to be written.
 	CrowdedParts = 128
 )

@@ -11,7 +11,8 @@ import (
 // its slices, so no element is ever overwritten.
 type log struct {
 	host *Host
-	// base is the entry before the first, and last is the index of the last. Always base.Index <= snapshot.Index <= last.
+	// base is the position just before the first entry, and last is the index of the last entry. Always base.Index <=
+	// snapshot.Index <= last.
 	base     backend.Position
 	last     uint64
 	snapshot backend.Snapshot
@@ -276,7 +277,8 @@ func countBefore[T any](items []T, index uint64, indexOf func(T) uint64) int {
 func positionIndex(p backend.Position) uint64 { return p.Index }
 func entryIndex(e backend.Entry) uint64       { return e.Index }
 
-// settledMembersChange returns the index of the last change of members but one, or 0 if the log has no two since its snapshot.
+// settledMembersChange returns the index of the second-last membership entry, which must be committed. It returns 0 if
+// the log has fewer than two since its snapshot.
 func (l *log) settledMembersChange() uint64 {
 	if last := l.lastMembersChange(); last != 0 {
 		if earlier := l.membersEntry(last - 1); earlier != nil {

@@ -2,25 +2,30 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
-// Answers says how far the other hosts have answered the question of this start, whether the store is an old copy.
+// Answers summarizes the replies to the question that a host asks the other hosts each time it starts: is its store an
+// old copy?
 type Answers struct {
 	Unanswered Unanswered
-	// MeetsFences means that few enough hosts are silent for a group whose leaders fence: see fence.go.
+	// MeetsFences means that enough hosts have answered for groups whose leaders fence before each promotion: see
+	// fence.go.
 	MeetsFences bool
-	// LacksKeepers means that hardly any of the host's keepers has answered.
+	// LacksKeepers means that too few of the host's keepers have answered. A keeper is a host that tracks how far this
+	// store has come, even without sharing a group with it.
 	LacksKeepers bool
-	// FewHosts means that the host knows fewer than 15.
+	// FewHosts means that this host knows fewer than 15 hosts.
 	FewHosts bool
 }
 
-// Unanswered are the known hosts that have not yet said, since this host started, whether its store is an old copy.
+// Unanswered lists the known hosts that have not yet said, since this host started, whether its store is an old copy.
 //
-// A group may have grown or moved since old disks were copied, and their logs then name no host that knows better. So an unproven
-// replica withholds its pre-vote while too many are silent, however long that lasts. test/spec/growth.pml has this rule.
+// A group may have grown or moved since old disks were copied, and the logs on those disks then name no host that knows
+// better. So an unproven replica withholds its pre-vote while too many hosts are silent, however long that lasts.
+// test/spec/growth.pml has this rule.
 type Unanswered []backend.HostID
 
-// TooMany reports whether more than one host is silent. If old disks are a minority of a group's voters, at least two others are sound,
-// and as a rule have heard the newer disks. So one may stay silent, and one dead host stops no group that it is not in.
+// TooMany reports whether more than one host is silent. If old disks are a minority of a group's voters, at least two
+// other voters are sound, and normally know how far the newer disks had come. So one host may stay silent, and a single
+// dead host never stops a group that it is not in.
 func (u Unanswered) TooMany() bool { return len(u) > 1 }
 
 // AwaitsAnswers reports whether this replica withholds its vote until more hosts have answered.
@@ -28,13 +33,15 @@ func (n *Node) AwaitsAnswers() bool {
 	return n.standing == backend.Unproven && n.lacksAnswers() || n.awaitsKeepers()
 }
 
-// lacksAnswers reports whether too many hosts are silent for this replica.
+// lacksAnswers reports whether too many hosts have yet to say whether this replica's disk is an old copy.
 func (n *Node) lacksAnswers() bool {
 	return n.lacksAnswersOfTwo() && (!n.restsOnFences() || n.hasUnconfirmedLearner())
 }
 
-// lacksAnswersOfTwo reports whether more than one host is silent. A host whose store is not accepted never answers. If it is
-// an empty learner of the replica, that is left to the roll call. If the log itself has it as a voter on such a store, its vote is needed anyway.
+// lacksAnswersOfTwo reports whether more than one host has yet to say whether this disk is an old copy. A host whose
+// store is not accepted never answers, so two kinds of host are not counted. One is an empty learner of this group,
+// which the roll call handles. The other is a voter whose seat this log shows as not accepted, since its vote is needed
+// anyway.
 func (n *Node) lacksAnswersOfTwo() bool {
 	var silent Unanswered
 	for _, host := range n.host.Unanswered {
@@ -49,7 +56,8 @@ func (n *Node) lacksAnswersOfTwo() bool {
 	return false
 }
 
-// awaitsKeepers reports whether this replica has nothing but its own disk to say that it is current, and too few keepers have answered.
+// awaitsKeepers reports whether this replica must wait, because only its own disk says that it is current, and too few
+// of the hosts that track that disk's progress (its keepers) have answered.
 func (n *Node) awaitsKeepers() bool {
 	if n.isLoneSurvivor() {
 		return false
@@ -57,20 +65,23 @@ func (n *Node) awaitsKeepers() bool {
 	return n.host.LacksKeepers && n.isOnTrust
 }
 
-// isLoneSurvivor reports whether a forced recovery has left this replica the only voter, in a fleet so small that the hosts which it
-// gave up may be all of the keepers. It must serve without those, also after a crash.
+// isLoneSurvivor reports whether a forced recovery has left this replica the only voter, in a fleet so small that the
+// lost hosts may include all of its keepers. The replica must serve without them, also after a crash.
 func (n *Node) isLoneSurvivor() bool {
 	return n.host.FewHosts && n.incarnation.Epoch() != 0 && !n.HasOtherVoters()
 }
 
-// renewal says whether something in this boot has made up for what an old disk would have forgotten.
+// renewal says whether, since this replica started, something has made up for what it would have forgotten if its disk
+// were an old copy.
 type renewal uint8
 
 const (
 	notRenewed renewal = iota
-	// votedUnproven means that its leader may rest on the replica's own old disk, and on others. That leader's Rejoin shows nothing.
+	// votedUnproven means that the replica has voted while unproven. Its leader may then have been elected by old
+	// disks, this one included, so a Rejoin from that leader proves nothing.
 	votedUnproven
-	// renewed means that it has taken a Rejoin from a leader that has not needed its vote, or was vouched for.
+	// renewed means that the replica has taken a Rejoin from a leader that did not need its vote, or that an operator
+	// has vouched for it.
 	renewed
 )
 
@@ -80,10 +91,12 @@ func (n *Node) noteVote() {
 	}
 }
 
-// HasCaughtUp reports whether this replica was proven anew in this boot, is not its group's only voter, and holds all that it has heard a present leader commit.
+// HasCaughtUp reports whether this replica has become proven again since it started, is not its group's only voter, and
+// holds every entry that it has heard a current leader commit.
 //
-// The news that its disk was an old copy may come late, from a host that has been away. Such a replica has by then caught up, or was
-// vouched for and has gone on. To make it stale would bring no write back, and could leave the writes since without a quorum.
+// The report that its disk was an old copy may come late, from a host that has been away. Such a replica has by then
+// caught up, or was vouched for and has moved on. Making it stale would recover no write, and could leave the newer
+// writes without a quorum.
 func (n *Node) HasCaughtUp() bool {
 	held := n.matched
 	if n.role == leader {
@@ -98,8 +111,9 @@ func (n *Node) ServesAlone() bool {
 	return n.standing == backend.Proven && n.votes() && !n.HasOtherVoters()
 }
 
-// MakeStale has the replica go on as if it had restarted on a disk that is known to be old: as a stale follower without a ticket.
-// It needs a new boot, since a leader takes a boot's standing never to fall, and a Rejoin for the former boot must not prove it.
+// MakeStale has the replica go on as if it had restarted on a disk that is known to be old: as a stale follower without
+// a ticket. It needs a new boot number, because a leader assumes that a boot's standing never falls, and because a
+// Rejoin for the former boot must not make the replica proven.
 func (n *Node) MakeStale(boot uint64) {
 	n.boot = boot
 	n.standing, n.ticket = backend.Stale, backend.Ticket{}

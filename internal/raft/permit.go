@@ -1,11 +1,12 @@
 package raft
 
-// An election costs every voter several messages and syncs. If all of a host's groups campaigned at once, the answers would queue for
-// longer than the candidates wait, and each repeated question would make the queue longer. So a node asks its owner for a permit
-// before it campaigns, looks for a leader or transfers its leadership, and the owner gives out only so many at a time. A node needs
-// no permit to answer. To go without one only delays it, so safety rests on none of this.
+// An election costs every voter several messages and syncs. If all of a host's groups campaigned at once, the replies
+// would queue for longer than the candidates wait, and each repeated request would make the queue longer. So a node
+// asks its owner for a permit before it campaigns, looks for a leader or transfers its leadership, and the owner gives
+// out only a limited number at a time. A node needs no permit to reply. Lacking a permit only delays a node, so safety
+// does not depend on permits.
 
-// permit is a node's side of that.
+// permit says whether a node lacks, waits for or holds a permit.
 type permit uint8
 
 const (
@@ -14,7 +15,8 @@ const (
 	permitHeld
 )
 
-// permitted reports whether the node may go ahead. If not, it wants a permit from now on.
+// permitted reports whether the node holds a permit, and asks for one if it has none. If the owner refuses, the node
+// waits for GivePermit.
 func (n *Node) permitted() bool {
 	switch {
 	case n.permit != permitLacking:
@@ -26,14 +28,15 @@ func (n *Node) permitted() bool {
 	return n.permit == permitHeld
 }
 
-// leaderFound withdraws the wish for a permit.
+// leaderFound cancels a pending request for a permit.
 func (p *permit) leaderFound() {
 	if *p == permitWanted {
 		*p = permitLacking
 	}
 }
 
-// WantsPermit reports whether the node waits for GivePermit. If it has no leader either, it needs no ticks until then.
+// WantsPermit reports whether the node waits for GivePermit. If it has no leader either, it needs no ticks until it
+// gets the permit.
 func (n *Node) WantsPermit() bool { return n.permit == permitWanted }
 
 // GivePermit lets the node do what it has waited to do, and whatever else needs a permit, until TakePermit.
@@ -43,24 +46,27 @@ func (n *Node) GivePermit() {
 	n.Tick(false)
 }
 
-// TakePermit takes the node's permit back. A pre-vote that is under way asks no more questions, but still counts its answers.
+// TakePermit revokes the node's permit. A pre-vote that is under way sends no more requests, but still counts its
+// replies.
 func (n *Node) TakePermit() { n.permit = permitLacking }
 
 // CampaignsFirst reports whether no other voter is due to campaign before this node.
 func (n *Node) CampaignsFirst() bool { return n.rank(n.host.ID) == 0 }
 
-// Electing reports whether the node is in the middle of an election or a leadership transfer, and so has made work for disks.
+// Electing reports whether the node is in the middle of an election or a leadership transfer, which both cause disk
+// syncs.
 func (n *Node) Electing() bool {
 	return n.role == candidate || n.role == leader && (n.HandingOver() || !n.Established())
 }
 
-// Searching reports whether the node has no leader, or asks for another.
+// Searching reports whether the node has no leader, or is running a pre-vote to replace its leader.
 func (n *Node) Searching() bool { return n.leader == 0 || n.role == preCandidate }
 
 // CaughtUp reports whether this replica has applied all that is committed, and so has each follower that answers it.
 func (n *Node) CaughtUp() bool { return n.allHaveApplied(n.commit) }
 
-// TookOver is CaughtUp, but leaves out the writes since this replica became leader. In a busy group those are never all applied.
+// TookOver is CaughtUp, but a leader ignores the writes since its election. In a busy group there are always some that
+// are not yet applied.
 func (n *Node) TookOver() bool {
 	if n.role != leader {
 		return n.CaughtUp()

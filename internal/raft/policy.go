@@ -7,8 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/leadership"
 )
 
-// This file joins a node to package leadership, which decides who should lead. The node shows
-// the policy a view of its group, and carries out the verdict. No rule of safety depends on either.
+// This file connects a node to package leadership (the policy), which decides who should lead. The node gives the
+// policy a view of its group, and carries out the policy's verdict. No safety rule depends on either step.
 
 // Verdict is a decision of the policy.
 type Verdict = leadership.Verdict
@@ -80,7 +80,7 @@ func (n *Node) origin() leadership.Origin {
 	return leadership.Origin{Group: n.group, Incarnation: n.incarnation, Term: n.term, Boot: n.boot}
 }
 
-// voterSets judges sets of a node's peers for the policy.
+// voterSets tells the policy whether a set of the node's peers is a quorum or a majority.
 type voterSets Node
 
 func (v *voterSets) IsQuorum(set leadership.Set) bool {
@@ -124,7 +124,8 @@ func (n *Node) distrustsLeader() bool {
 	return n.host.Policy.JudgeLeader(&n.policy).Action == leadership.Distrust
 }
 
-// watchLeader tells the policy what a message from the leader shows of how well that leader hears this follower.
+// watchLeader tells the policy whether a message from the leader shows that the leader is receiving this follower's
+// replies.
 func (n *Node) watchLeader(m *Message) {
 	policy := n.host.Policy
 	switch {
@@ -150,15 +151,16 @@ func (n *Node) noteReport(from *peer, report leadership.Report) {
 	}
 }
 
-// noteStranded follows a message that a member sends only if it misses or distrusts its leader.
-// If this replica follows a leader, the sender may be partially partitioned.
+// noteStranded is called for messages that a member sends only when it misses or distrusts its leader. If this replica
+// still follows a leader, the sender may be partially partitioned from that leader.
 func (n *Node) noteStranded(host backend.HostID) {
 	if _, member := n.members.Find(host); member && n.role == follower && n.leader != 0 && host != n.leader {
 		n.host.Policy.NotePartitioned(&n.policy, n.origin(), host)
 	}
 }
 
-// PathFailing says that the path to a host carries entries badly or not at all. The caller has told the host's Policy first.
+// PathFailing reports that the network path to a host carries entries badly or not at all. The caller must tell the
+// host's Policy first.
 func (n *Node) PathFailing(host backend.HostID) {
 	if n.role != leader && n.leader == host {
 		n.host.Policy.LeaderPathFailing(&n.policy)
@@ -168,7 +170,8 @@ func (n *Node) PathFailing(host backend.HostID) {
 	}
 }
 
-// Strained says that writes queue, or one was given up, with so many bytes on their way. A follower tells its leader with each reply to a heartbeat.
+// Strained tells the policy that writes are queueing, or that one has timed out, with the given number of bytes in
+// flight. A follower passes this on to its leader in each heartbeat reply.
 func (n *Node) Strained(bytes int) { n.host.Policy.Strained(&n.policy, bytes) }
 
 // WriteGivenUp says that a write which was on its way has run out of time, here or at a follower.
@@ -190,7 +193,8 @@ func (h *Host) SendProbe(probe leadership.Probe) {
 	}
 }
 
-// TakePadding returns another host's path probe, or tells the policy that one of its own has come back.
+// TakePadding sends another host's path probe back, or tells the policy that one of this host's own probes has
+// returned.
 func (h *Host) TakePadding(m *Message) {
 	if probe := m.PathProbe(); probe.Outbound {
 		PathProbe{Timing: probe.Timing}.Pack(h.Envelope(m.From, m.Group, m.Incarnation))

@@ -8,14 +8,16 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A write or a read needs only a quorum. So while all is well, a leader turns at once only to its quickest followers, which are then
-// prompt. The others are late. They get their entries with the next append that any group sends to their host, or after LateTime, so
-// that many entries share one packet and one sync. They confirm no reads.
+// A write or a read needs only a quorum. So while the group is healthy, a leader sends at once only to its quickest
+// followers, which are called prompt. The other followers are called late. They get their entries with the next append
+// that any group sends to their host, or after LateTime, so that many entries share one packet and one sync. They are
+// not asked to confirm reads.
 //
-// A leader wakes its late followers as soon as the prompt ones take twice their usual time, any voter is less than fit and in step, or
-// the protocol has business of its own. Safety rests on none of this, since any message may be delayed or lost anyway.
+// A leader sends to its late followers too as soon as the prompt ones take twice their usual time, any voter is unfit
+// or behind, or the protocol has appended an entry of its own. Safety does not depend on any of this, since any message
+// may be delayed or lost anyway.
 
-// demand is what a leader wants of a quorum.
+// demand is the kind of response that a leader needs from a quorum.
 type demand uint8
 
 const (
@@ -35,7 +37,8 @@ func (p *peer) reached(d demand) uint64 {
 	return p.match
 }
 
-// goal is an index or a read round that a leader wants in one term.
+// goal is something that a leader needs a quorum to reach in one term. mark is a log index or a read round, depending
+// on demand.
 type goal struct {
 	node   *Node
 	demand demand
@@ -58,23 +61,28 @@ func (g *goal) met() bool {
 
 func (n *Node) sendsEntries() bool { return n.role == leader && !n.halted() }
 
-// lateFollowers is what a shard's leaders share in order to leave followers late.
+// lateFollowers is the state that a shard's leaders share in order to delay sending to the followers that their quorums
+// do not need.
 type lateFollowers struct {
 	routes map[backend.HostID]*route
-	// owing has the routes on which entries are being kept back.
+	// owing lists the routes to the hosts from which entries are being held back.
 	owing []*route
-	// bets has the goals that only prompt followers were asked for, in the order of their deadlines.
+	// bets lists the goals for which only the quickest followers were asked, in order of deadline. At its deadline, the
+	// other followers are asked too.
 	bets []bet
-	// calm counts, for each demand, the batches since one last took longer for want of a late follower.
+	// calm counts, for each demand, the batches since a batch was last slowed down because a follower had been left
+	// out.
 	calm [demands]int
-	// rolloutUntil is RolloutTime after this host or a follower was last seen to drain or to copy its store. Nobody is late until then.
+	// rolloutUntil is RolloutTime after this host or a follower was last seen draining or copying its store. Until
+	// then, every follower is sent to at once.
 	rolloutUntil time.Duration
 	// appendGap is a moving average of the time between the rounds in which the shard's leaders append. The last was at appendedAt.
 	appendGap, appendedAt time.Duration
 }
 
-// appendsOverlap notes a round with new entries, and reports whether more than two such rounds come while this host syncs one.
-// The followers' disks are then never idle either, so lateness would save them no sync, and would only lengthen the tail.
+// appendsOverlap notes an event-loop round with new entries, and reports whether more than two such rounds occur during
+// one sync on this host. The followers' disks are then never idle either, so holding entries back would save them no
+// sync, and would only add tail latency.
 func (n *Node) appendsOverlap(self *peer) bool {
 	l, now := &n.host.late, n.host.Now
 	sync := n.route(self).timers[acknowledgement].usual
@@ -85,7 +93,8 @@ func (n *Node) appendsOverlap(self *peer) bool {
 	return 2*l.appendGap < sync
 }
 
-// noteFitness keeps every follower prompt through the steps of a rollout in which all hosts are fit.
+// noteFitness turns off delayed sending for RolloutTime when a host is draining or copying its store. That also covers
+// the steps of a rollout in between, in which every host is fit.
 func (h *Host) noteFitness(f Fitness) {
 	if f == Draining || f == Copying {
 		h.late.rolloutUntil = h.In(RolloutTime)
@@ -105,8 +114,9 @@ func (l *lateFollowers) place(b bet) {
 	l.bets = slices.Insert(l.bets, at, b)
 }
 
-// SendLate ends a round. It wakes the late followers of the leaders that have waited too long, and sends the entries that are no longer
-// worth keeping back. It returns the time by which it must be called again.
+// SendLate runs at the end of each event-loop round. Leaders that have waited too long for their quickest followers now
+// ask the others too, and entries that are no longer worth holding back are sent. It returns the time by which it must
+// be called again.
 func (h *Host) SendLate() (next time.Duration) {
 	l := &h.late
 	h.noteFitness(h.Fitness)
@@ -134,7 +144,7 @@ func (h *Host) SendLate() (next time.Duration) {
 	return next
 }
 
-// chooseLate decides which followers are not yet sent the entries that were appended since the last call.
+// chooseLate decides from which followers to hold back the entries that were appended since the last call.
 func (n *Node) chooseLate() {
 	first := n.chosenUpTo + 1
 	if n.chosenUpTo = n.log.last; first > n.log.last {
@@ -146,7 +156,8 @@ func (n *Node) chooseLate() {
 	n.makeAllPrompt()
 	self, heir := n.peer(n.host.ID), n.firstHeir()
 	overlap := self != nil && n.appendsOverlap(self)
-	// The leader syncs anyway. The heir must have a log that can be elected, or a failover would wait for the next in rank.
+	// Some members are never delayed. The leader syncs anyway. Its heir, the first voter to campaign, needs a log that
+	// can be elected, or a failover would have to wait for the next voter in rank.
 	anyway := func(p *peer) bool { return overlap || p == self || p == heir || p.role == backend.Learner }
 	n.betOnQuickest(n.goal(acknowledgement, n.log.last), anyway, func(p *peer) {
 		p.late, n.hasLate = true, true
@@ -157,7 +168,8 @@ func (n *Node) chooseLate() {
 	}
 }
 
-// startReadRound is startRound for reads, which need only the quickest followers.
+// startReadRound is like startRound, but usually sends heartbeats only to the quickest quorum, which is all that a read
+// needs.
 func (n *Node) startReadRound() {
 	n.rounds.begin()
 	n.observeSelf()
@@ -174,8 +186,9 @@ func (n *Node) startReadRound() {
 	}
 }
 
-// betOnQuickest finds the quickest quorum for a goal, and calls spare for each peer outside it, unless that peer is asked anyway.
-// It spares none unless the group is steady and the shard's last bets have been good.
+// betOnQuickest finds the quickest quorum for a goal, and calls spare for each peer outside it, except those for which
+// anyway is true. It spares no peer unless the group is steady, and sparing peers has not recently slowed the shard
+// down.
 func (n *Node) betOnQuickest(g goal, anyway func(*peer) bool, spare func(*peer)) {
 	l := &n.host.late
 	if l.calm[g.demand]++; l.calm[g.demand] <= n.host.Limits.CalmBatches || !n.steady() {
@@ -203,8 +216,8 @@ func (n *Node) betOnQuickest(g goal, anyway func(*peer) bool, spare func(*peer))
 	}
 }
 
-// steady reports whether every voter is fit and in step, and only the application's entries are on their way.
-// So a group that a rollout is working on has no late followers.
+// steady reports whether every voter is fit and keeps up, and only the application's entries are in flight. So a group
+// that a rollout is working on delays no follower.
 func (n *Node) steady() bool {
 	for i := range n.peers {
 		if p := &n.peers[i]; p.role != backend.Learner && (p.fitness != Fit || !n.acknowledges(p)) {
@@ -232,7 +245,8 @@ func (n *Node) makeAllPrompt() {
 	}
 }
 
-// wakeLate asks of the late followers all that was asked of the prompt ones.
+// wakeLate sends the delayed followers the entries or the read round that the quickest followers have already been
+// sent.
 func (n *Node) wakeLate(d demand) {
 	for i := range n.peers {
 		switch p := &n.peers[i]; {

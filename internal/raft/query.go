@@ -8,7 +8,7 @@ var LevelQuery = backend.Level{Protocol: 3, App: 1}
 
 // Query asks another replica to run a read, for a replica that may not answer from its own state.
 type Query struct {
-	// Number names the read within the sender's boot.
+	// Number identifies the read within the sender's boot.
 	Number uint64
 	// Stale allows an answer from whatever the receiver has applied.
 	Stale bool
@@ -25,7 +25,7 @@ func (m *Message) Query() Query {
 	return Query{Number: m.Token, Stale: m.Overdue, Query: m.Data}
 }
 
-// QueryReply ends one Query of one boot.
+// QueryReply answers the Query that Number and AskerBoot identify.
 type QueryReply struct {
 	Number    uint64
 	AskerBoot uint64

@@ -2,19 +2,19 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
-// This file finds the index that a linearizable read must wait for: the ReadIndex of the Raft thesis (section 6.4). There are no leases.
+// This file finds the index that a linearizable read must wait for: the ReadIndex of the Raft thesis (section 6.4).
+// There are no leases.
 //
-// A replica numbers its questions, and the answer to one serves all earlier questions.
-// The leader answers with its commit index, once it has committed in its own
-// term and a quorum has replied to a heartbeat sent after the question arrived.
-// The leader numbers those rounds of heartbeats, and the asker numbers its
+// A replica's request for a read index is called a question, and the answer to one question also serves all earlier
+// ones. The leader answers with its commit index, once it has committed in its own term and a quorum has replied to a
+// heartbeat sent after the question arrived. The leader numbers those rounds of heartbeats, and the asker numbers its
 // questions within its boot, so no delayed or repeated message can answer a later question.
 
-// asker is a replica's side of its own reads. Always answered <= sent <= asked.
+// asker tracks a replica's own requests for a read index (its questions). Always answered <= sent <= asked.
 type asker struct {
 	// These are the numbers of the last question that was asked, sent to the present leader, and answered.
 	asked, sent, answered uint64
-	// index is the answer to that last question.
+	// index is the read index that the last answered question received.
 	index uint64
 	// overloaded means that the last reply came from a leader whose host was overloaded.
 	overloaded bool
@@ -28,7 +28,7 @@ func (a *asker) ask() uint64 {
 // waits reports whether some question has no answer yet.
 func (a *asker) waits() bool { return a.answered < a.asked }
 
-// askAgain has the open questions sent once more.
+// askAgain causes the unanswered questions to be sent again.
 func (a *asker) askAgain() { a.sent = a.answered }
 
 // takeUnsent returns the latest question, unless it has been sent already.
@@ -37,14 +37,14 @@ func (a *asker) takeUnsent() (question uint64, ok bool) {
 	return a.asked, ok
 }
 
-// noteAnswer ignores an answer that a later one has overtaken.
+// noteAnswer records the read index for a question, unless a later question has already been answered.
 func (a *asker) noteAnswer(question, index uint64) {
 	if question > a.answered {
 		a.answered, a.index, a.sent = question, index, max(a.sent, question)
 	}
 }
 
-// readRounds is a leader's side of all reads.
+// readRounds is a leader's state for confirming read indexes with rounds of heartbeats.
 type readRounds struct {
 	// current is the round that heartbeats now carry. It never falls within a boot.
 	current uint64
@@ -52,13 +52,15 @@ type readRounds struct {
 	waiting []question
 }
 
-// question is one boot's question number token. A quorum must confirm round, which had not begun when the question arrived.
+// question is a request for a read index, which token identifies within the asker's boot. It is answered once a quorum
+// has confirmed round, which had not begun when the request arrived.
 type question struct {
 	from               backend.HostID
 	boot, token, round uint64
 }
 
-// queue drops a question if limit are waiting already. Its asker will repeat it.
+// queue adds a question for the next round. If limit questions are already waiting, it drops the new one, whose asker
+// will repeat it.
 func (r *readRounds) queue(from backend.HostID, boot, token uint64, limit int) {
 	if len(r.waiting) < limit {
 		r.waiting = append(r.waiting, question{from: from, boot: boot, token: token, round: r.current + 1})
@@ -68,13 +70,15 @@ func (r *readRounds) queue(from backend.HostID, boot, token uint64, limit int) {
 func (r *readRounds) begin()    { r.current++ }
 func (r *readRounds) stepDown() { r.waiting = nil }
 
-// dropAnswered forgets so many of the oldest questions.
+// dropAnswered removes the oldest count questions.
 func (r *readRounds) dropAnswered(count int) { r.waiting = append(r.waiting[:0], r.waiting[count:]...) }
 
-// AskRead returns the number of the question that covers a read which arrives now.
+// AskRead requests a read index for a read that arrives now. It returns the number of the request, to be compared with
+// ReadAnswer.
 func (n *Node) AskRead() uint64 { return n.asker.ask() }
 
-// ReadAnswer returns the last question that was answered, and the index that reads up to that question must wait for.
+// ReadAnswer returns the number of the last AskRead request that was answered, and its read index. That index also
+// serves all earlier requests.
 func (n *Node) ReadAnswer() (question, index uint64) { return n.asker.answered, n.asker.index }
 
 func (n *Node) askLeader() {

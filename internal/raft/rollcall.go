@@ -7,23 +7,30 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A replica knows the voters only from its own log. Old disks that are a minority of the group's voters may be a majority of the
-// voters that it had when they were copied, and the rest of those may have been away ever since. Together they look like a group that
-// has never changed, and returns from a blackout. Two rules keep them from electing a leader:
+// A replica knows the voters only from its own log. Old disks that are a minority of the group's present voters may be
+// a majority of the voters that it had when they were copied, and the other voters of that time may have been away ever
+// since. Together they look like a group that has never changed, and is returning from a power failure. Two rules keep
+// them from electing a leader:
 //
-//  1. A group grows only once every voter that stays has heard of the new ones, as learners at least: see mayOutgrow.
-//  2. A quorum that needs an unproven voter elects nobody until the learners have answered a roll call, and none has a newer log.
+//  1. A group grows only once every voter that stays has the new members in its log, as learners at least: see
+//     mayOutgrow.
+//  2. A quorum that needs an unproven voter elects nobody until it has asked the learners for the ends of their logs (a
+//     roll call), and none has a newer log.
 //
-// Such a quorum needs every voter. So if one of them has stayed, on a disk that is not old, the candidate knows whom to ask. A majority
-// of proven voters needs no roll call, since the first change after any membership is known to half of that membership's voters, and
-// an old disk is not proven. test/spec/growth.pml is a model of these rules, and docs/internals/undetectable-faults.md has the case that they miss.
+// Such a quorum needs every voter. So if one of those voters has stayed in the group, on a disk that is not old, the
+// candidate knows whom to ask. A majority of proven voters needs no roll call, since the first change after any
+// membership is known to half of that membership's voters, and an old disk is not proven. test/spec/growth.pml is a
+// model of these rules, and docs/internals/undetectable-faults.md has the case that they miss.
 //
-// The candidate calls the roll after each voter's present boot has granted its pre-vote, so the answers are younger than every restore.
-// An unproven replica also withholds its pre-vote until it has called the roll itself, since a candidate of an earlier build calls none.
+// The candidate holds the roll call after each voter's present boot has granted its pre-vote, so the answers are
+// younger than every restore. An unproven replica also withholds its pre-vote until it has held a roll call itself,
+// since a candidate of an earlier build holds none.
 
-// rollCall is what a replica without a leader has asked and heard. Questions are numbered in rounds, which rise within a boot.
+// rollCall is the state of the roll call that a replica without a leader holds among its learners. Its probes are sent
+// in rounds, whose numbers rise within a boot.
 type rollCall struct {
-	// round is the last that was asked. beganAt is when the first was, and nextAt is when another may be.
+	// round is the last round that was sent. beganAt is when the first was sent, and nextAt is the earliest time for
+	// the next.
 	round           uint64
 	beganAt, nextAt time.Duration
 	// since, unless 0, is the first round whose answers count for this replica's own pre-vote.
@@ -31,21 +38,23 @@ type rollCall struct {
 	hosts map[backend.HostID]calledHost
 }
 
-// calledHost is one host's part in a roll call.
+// calledHost is what one learner has been asked in a roll call, and what it has answered.
 type calledHost struct {
-	// asked and answered are the last such rounds. pinged is the last in which the host was sent a heartbeat as well: see callRoll.
+	// asked is the last round in which the host was probed, and answered the last that it answered. pinged is the last
+	// in which it was sent a heartbeat as well: see callRoll.
 	asked, answered, pinged uint64
-	// at is when the host answered, and last is where its log ended. If left, it has no replica, and had none at the committed last.Index.
+	// at is when the host answered, and last is where its log ended. left means that the host has no replica, and had
+	// none at the committed index last.Index.
 	at   time.Duration
 	last backend.Position
 	left bool
 	// unsure means that the host is a learner of an earlier build, whose newer entries may never have been committed.
 	unsure bool
-	// stale means that its replica has lost something, or has yet to catch up for the first time.
+	// stale means that the host's replica has lost data, or has yet to catch up for the first time.
 	stale bool
 }
 
-// outdoes reports whether the host has shown something that a log lacks, if that log ends at last.
+// outdoes reports whether the host's answer is newer than a log that ends at last.
 func (c calledHost) outdoes(last backend.Position) bool {
 	if c.left {
 		return c.last.Index > last.Index
@@ -53,14 +62,15 @@ func (c calledHost) outdoes(last backend.Position) bool {
 	return isLater(c.last, last)
 }
 
-// hasForgotten reports whether a learner to which this log has given a seat has answered without it. That learner may have been
-// promoted, and erased since, so its answer shows nothing. A learner is not promoted before it has a seat.
+// hasForgotten reports whether a learner that has a seat in this log has answered as stale, or as having no replica. It
+// may have been promoted and then erased, so its answer proves nothing. A learner without a seat cannot have been
+// promoted.
 func (n *Node) hasForgotten(host backend.HostID) bool {
 	c := n.roll.hosts[host]
 	return (c.left || c.stale) && n.seat(host) != nil
 }
 
-// rollNumberShift leaves room for the round below the boot, in the number of a question.
+// rollNumberShift is how many low bits of a probe's number hold the round. The boot is in the bits above.
 const rollNumberShift = 20
 
 // learners yields the hosts that a roll call asks.
@@ -72,11 +82,13 @@ func (n *Node) learners(yield func(backend.HostID) bool) {
 	}
 }
 
-// maySkip reports whether a roll call can do without the only learner that is silent. Even that one gets a timeout in which to answer.
+// maySkip reports whether a roll call can finish although the group's only learner is silent. That learner first gets
+// an election timeout in which to answer.
 //
-// If a log with 2k+1 voters lacks a committed entry, then k+1 of them are on old disks. Those are a minority only if two learners have
-// been promoted. No answer shows that a learner was not: it may not have heard of that, or have been replaced and erased since.
-// An even number of voters is outgrown by the promotion of a single learner.
+// If a log with 2k+1 voters lacks a committed entry, then k+1 of those voters are on old disks. They are a minority of
+// the present group only if two learners have been promoted, so a single learner is harmless. With more learners, no
+// answer proves that one was not promoted: it may not have heard of its promotion, or have been replaced and erased
+// since. With an even number of voters, the promotion of a single learner is enough to make the old disks a minority.
 func (n *Node) maySkip() bool {
 	var learners int
 	for _, m := range n.members {
@@ -89,9 +101,10 @@ func (n *Node) maySkip() bool {
 	return waited && !n.joint() && learners <= 1 && voters%2 == 1
 }
 
-// objections returns what keeps a log that ends at last from being elected, by the answers from some round on. That is a host which
-// still answers with a newer log, or else too many hosts that are silent. A host with a newer log counts as silent once it stops,
-// or if it is unsure. So does one that has forgotten its seat.
+// objections returns what keeps a log that ends at last from being elected, given the roll call's answers from the
+// round since on. That is either a host which is still answering with a newer log, or the silent hosts if there are too
+// many. A host with a newer log counts as silent once it stops answering, or if it is unsure (see calledHost). So does
+// a host that has forgotten its seat.
 func (n *Node) objections(last backend.Position, since uint64) (newer backend.HostID, silent []backend.HostID) {
 	for host := range n.learners {
 		switch c := n.roll.hosts[host]; {
@@ -123,7 +136,8 @@ func (n *Node) awaitsRollCall() bool {
 	return n.rollObjectsTo(n.log.lastPosition(), n.roll.since)
 }
 
-// rollSince returns the first round whose answers this replica needs, or 0 if it needs no roll call. It first listens for a leader.
+// rollSince returns the first round whose answers this replica needs, or 0 if it needs no roll call. An unproven
+// replica that has just started waits for listenTime before it begins one.
 func (n *Node) rollSince() uint64 {
 	if n.roll.since == 0 && n.standing == backend.Unproven && n.leader == 0 && n.host.Now >= n.hearsay.listensUntil {
 		return 1
@@ -131,10 +145,11 @@ func (n *Node) rollSince() uint64 {
 	return n.roll.since
 }
 
-// callRoll asks the hosts that have yet to answer, and those that have a newer log.
+// callRoll probes the learners that have yet to answer, and those that have a newer log.
 //
-// A host of an earlier build answers no probe for a group that it has never held. But it answers a leader's message with MsgMissing, and
-// a replica ignores such a message if its term is 0. So a host that has ignored one probe is sent a heartbeat of term 0 with the next.
+// A host of an earlier build answers no probe for a group that it has never held. But it answers a leader's message
+// with MsgMissing, and an existing replica ignores such a message if its term is 0. So a host that has ignored one
+// probe is also sent a heartbeat of term 0 with the next.
 func (n *Node) callRoll() {
 	r, since, last := &n.roll, n.rollSince(), n.log.lastPosition()
 	if since == 0 || n.host.Now < r.nextAt {
@@ -162,9 +177,10 @@ func (n *Node) callRoll() {
 	}
 }
 
-// lastForRollCall returns the position that this replica shows to a roll call. A blackout may leave a learner with an entry that no
-// voter has synced, and a learner cannot be elected. So a replica that is a learner by both logs shows only what is committed.
-// After a start it knows little of that, but changes of members go one at a time, so all but the last are.
+// lastForRollCall returns the log position that this replica reports in answer to a probe. A power failure may leave a
+// learner with an entry that no voter has synced, and a learner cannot be elected. So in a roll call, a replica that is
+// a learner according to both logs reports only what is committed. After a start it knows of few commits, but
+// membership changes happen one at a time, so all but the last are committed.
 func (n *Node) lastForRollCall(probe RecoveryProbe) backend.Position {
 	if probe.RollCall && !n.mayBeVoter() {
 		committed := max(min(n.commit, n.log.last), n.log.settledMembersChange())
@@ -182,7 +198,8 @@ func (n *Node) onProbeReply(m *Message) {
 	}
 }
 
-// onMissingInRollCall takes a MsgMissing for an answer, unless the host has answered that round's probe too.
+// onMissingInRollCall counts a MsgMissing as the answer that the host has no replica, unless the host has also answered
+// that round's probe.
 func (n *Node) onMissingInRollCall(host backend.HostID) {
 	if c := n.roll.hosts[host]; c.pinged > c.answered {
 		n.noteRollAnswer(host, c.pinged, RecoveryProbeReply{Left: true})
@@ -228,10 +245,11 @@ func silentLearners(hosts []backend.HostID) string {
 		"start them, with their volumes, or vouch for a majority of the voters if their disks are not old", hosts)
 }
 
-// mayOutgrow reports whether this leader may change its voters to those of a target. If more old disks would be a minority then than
-// now, every voter that stays must first have the entries that added and seated the others. A voter that was away throughout would know nobody to
-// ask in a roll call, and nor would the old disks. A group of one or two voters is exempt, since it never counts an unproven voter.
-// So is one that only takes back the voter by which it has shrunk.
+// mayOutgrow reports whether this leader may change its voters to those of target. If the larger group tolerates more
+// old disks than the present one, every voter that stays must first have the entries that added the new voters and gave
+// them seats. Otherwise a voter that was away throughout would, like the old disks, know nobody to ask in a roll call.
+// A group of one or two voters is exempt, since it never counts an unproven voter. So is a group that only regains one
+// voter after it has shrunk.
 //
 // The error names a voter that has been silent for too long to wait for.
 func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
@@ -270,7 +288,7 @@ func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
 	return true, nil
 }
 
-// noteSize is given each membership that is about to replace the present one.
+// noteSize updates n.shrunk. It is called with each membership that is about to replace the present one.
 func (n *Node) noteSize(next backend.Membership) {
 	size := func(members backend.Membership) (voters int) {
 		for _, m := range members {

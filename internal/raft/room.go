@@ -1,8 +1,9 @@
 package raft
 
-// A host whose disk is nearly full says so, with the fitness Full. It needs its remaining room for compaction, so a leader sends it no
-// entries while the group can commit without it. A group that cannot takes only writes that free space, and sends those to the full
-// replicas that it needs. Safety rests on none of this, since any message may be lost anyway.
+// A host whose disk is nearly full reports the fitness Full. It needs its remaining space for compaction, so a leader
+// sends it no entries while the group can commit without it. A group that cannot commit without it admits only writes
+// that free space, and sends those to the full replicas that it needs. Safety does not depend on any of this, since any
+// message may be lost anyway.
 
 // OutOfRoom reports whether this leader lacks a quorum of voters with disk space, and at least one member that answers is full.
 func (n *Node) OutOfRoom() bool {
@@ -20,8 +21,8 @@ func (n *Node) OutOfRoom() bool {
 	return anyFull && !n.quorum(func(p *peer) bool { return p.fitness != Full && n.answers(p) })
 }
 
-// NoCredit is the credit of a host that can take next to nothing. Together with the fitness Full, it says that the host has no room
-// even for deletes.
+// NoCredit is the smallest credit, of one byte, since 0 means no limit. Together with the fitness Full, it says that
+// the host has no room even for deletes.
 const NoCredit = 1
 
 func (p *peer) exhausted() bool { return p.fitness == Full && p.credit == NoCredit }

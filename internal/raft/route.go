@@ -13,7 +13,8 @@ type route struct {
 	timers [demands]stopwatch
 	// sentAt is when the host was last sent entries.
 	sentAt time.Duration
-	// debtors are the leaders that keep entries back, of about owedBytes in all. They must send those by dueAt.
+	// debtors are the leaders that are holding entries back from this host, about owedBytes in all. They must send
+	// those entries by dueAt.
 	debtors   []*Node
 	owedBytes int
 	dueAt     time.Duration
@@ -21,11 +22,12 @@ type route struct {
 
 // stopwatch times a host's answers, one at a time.
 type stopwatch struct {
-	// goal, while it stands, is what the host was asked for at startedAt. reliedOn means that some other follower was not asked.
+	// goal is what the host was asked for at startedAt. reliedOn means that some other follower was not asked, so the
+	// leader depends on this answer.
 	goal      goal
 	startedAt time.Duration
 	reliedOn  bool
-	// usual is a moving average, or 0 before the first answer.
+	// usual is the moving average of the response time, or 0 before the first answer.
 	usual time.Duration
 }
 
@@ -39,7 +41,7 @@ func (w *stopwatch) expected(h *Host) time.Duration {
 	return w.usual
 }
 
-// stop counts an answer. One long stall moves the average only a little.
+// stop ends a measurement, and adds it to the moving average. One long stall moves the average only a little.
 func (w *stopwatch) stop(took time.Duration) {
 	if w.goal = (goal{}); w.usual == 0 {
 		w.usual = took
@@ -60,16 +62,18 @@ func (n *Node) route(p *peer) *route {
 	return p.route
 }
 
-// startTiming notes that a peer has just been asked for something, unless its host is being timed already.
+// startTiming starts the stopwatch for a request that was just sent to a peer, unless one is already running for the
+// peer's host.
 func (n *Node) startTiming(p *peer, g goal, reliedOn bool) {
 	if w := &n.route(p).timers[g.demand]; !w.running(n.host) {
 		w.goal, w.startedAt, w.reliedOn = g, n.host.Now, reliedOn
 	}
 }
 
-// timeAnswers stops the stopwatches that this leader's peers have answered. It must be called before those answers are counted in
-// a quorum: if an answer took long, and its goal is met even so, a late follower would have been quicker. The shard then has none for
-// [Limits.CalmBatches], so that such delays stay too rare to move the 99th percentile.
+// timeAnswers stops the stopwatches whose requests this leader's peers have answered. It must be called before those
+// answers are counted in a quorum. If an answer was slow, and its goal was met without it, then asking a delayed
+// follower would have been quicker. The shard then delays no follower for [Limits.CalmBatches] batches, so that such
+// cases stay too rare to move the 99th percentile.
 func (n *Node) timeAnswers() {
 	for i := range n.peers {
 		p := &n.peers[i]
@@ -87,7 +91,7 @@ func (n *Node) timeAnswers() {
 	}
 }
 
-// owe notes that a leader keeps so many more bytes back from its peer on this route.
+// owe records that leader n is holding a further number of bytes back from its peer on this route.
 func (r *route) owe(n *Node, p *peer, bytes int) {
 	if r.owedBytes += bytes; p.owed {
 		return

@@ -7,49 +7,56 @@ import (
 	"github.com/afloat-raft/afloat/internal/leadership"
 )
 
-// An idle group sleeps: its leader sends no heartbeats, and none of its nodes runs a timer.
+// An idle group sleeps (quiesces): its leader sends no heartbeats, and none of its nodes runs a timer.
 //
-//  1. A leader with nothing to do sends its heartbeats as offers to sleep. A follower that has synced and applied the whole log falls
-//     asleep, and says so. The leader falls asleep once a quorum has, and every other member's host is gone.
-//  2. While a node sleeps, its shard's contact with the other hosts stands in for the heartbeats (contact.go). If that contact shows
-//     something that heartbeats would have shown, the node has an Alarm, and its owner wakes it.
-//  3. Any message or request wakes a node. A node that is awake keeps talking until the others have answered, so no lost message
-//     leaves a group half asleep.
+//  1. A leader with nothing to do sends its heartbeats as offers to sleep. A follower that has synced and applied the
+//     whole log falls asleep, and says so. The leader falls asleep once a quorum has, and the host of every member that
+//     has not is down.
+//  2. While a node sleeps, its shard's pulses to the other hosts replace the heartbeats (contact.go). If the pulses
+//     show something that heartbeats would have shown, the node has an Alarm, and its owner wakes it.
+//  3. Any message or request wakes a node. A node that is awake keeps sending until the others have answered, so no
+//     lost message leaves a group half asleep.
 //
-// Sleep only leaves out messages and puts off timers, and Raft is safe under any delay and any loss. A pulse or an agreement to sleep
-// counts towards no election, commit or read. So a leader that was deposed in its sleep learns that from the first quorum that it needs.
+// Sleep only omits messages and postpones timers, and Raft is safe under any delay and any loss. A pulse or an
+// agreement to sleep counts towards no election, commit or read. So a leader that was deposed in its sleep finds out as
+// soon as it needs a quorum.
 
-// LevelSleep is the protocol level from which idle groups sleep.
+// LevelSleep is the protocol level from which idle groups sleep, and so send no heartbeats.
 var LevelSleep = backend.Level{Protocol: 3, App: 1}
 
-// sleep is a node's part in that. None of it is stored.
+// sleep is a node's state in the protocol above. None of it is stored.
 type sleep struct {
 	asleep bool
-	// trusted means that the node has made or taken an offer since it started, so that others may be sleeping in reliance on it.
+	// trusted means that the node has made or taken an offer to sleep since it started, so other members may be asleep
+	// and relying on it to wake them.
 	trusted bool
-	// unconfirmed means that this follower has woken, and has not heard its leader since.
+	// unconfirmed means that this follower has woken, and has had no message from its leader since.
 	unconfirmed bool
-	// owesWord means that this leader's followers are due a heartbeat, or that this follower's leader is due an answer to its offer.
+	// owesWord means that a message is due: from a leader, a heartbeat to its followers; from a follower, the answer to
+	// its leader's offer.
 	owesWord bool
-	// accepted and onProbation are what Host.Accepted and the node's own field were when it fell asleep.
+	// accepted and onProbation are the values of Host.Accepted and Node.onProbation when the node fell asleep. A change
+	// to either wakes it.
 	accepted, onProbation bool
-	// offer, unless 0, numbers the offer that this leader has made, or that this follower has yet to take. offers counts a node's own.
+	// offer, unless 0, is the number of the offer to sleep that this leader has made, or that this follower has yet to
+	// take. offers counts the offers that this node has made.
 	offer, offers uint64
-	// The offer was made or received at since, for a log that ends at last. A leader's read round was then round.
+	// since is when the offer was made or received, and last is where the leader's log ended then. On a leader, round
+	// was its read round then.
 	since       time.Duration
 	last, round uint64
-	// leaderBoot is the boot of the host whose offer this follower has.
+	// leaderBoot is the Host.Boot of the leader whose offer this follower has received.
 	leaderBoot uint64
 }
 
 // Asleep reports whether the node needs no ticks. Its owner must call Recall before it asks the node anything about its peers.
 func (n *Node) Asleep() bool { return n.sleep.asleep }
 
-// AsleepSince returns when a sleeping node last made sure of the others.
+// AsleepSince returns when a sleeping node last checked on the other members, by making or receiving an offer to sleep.
 func (n *Node) AsleepSince() time.Duration { return n.sleep.since }
 
-// Doze takes the next step towards sleep. The owner calls it after each Flush, and says whether it is willing. It must not be willing
-// below LevelSleep.
+// Doze takes the next step towards sleep. The owner calls it after each Flush, with willing set if it allows the node
+// to sleep. willing must be false below LevelSleep.
 func (n *Node) Doze(willing bool) {
 	switch s := &n.sleep; {
 	case s.asleep || !willing && s.offer == 0 && !s.owesWord || n.halted():
@@ -72,13 +79,13 @@ func (n *Node) isContent() bool {
 	return n.Standing() == backend.Proven && n.host.Policy.Report(&n.policy) == leadership.Report{}
 }
 
-// offering reports whether this leader has made an offer, and nothing has happened since.
+// offering reports whether this leader has offered its followers to sleep, and there has been no write or read since.
 func (n *Node) offering() bool {
 	s := &n.sleep
 	return s.offer != 0 && s.last == n.log.last && s.round == n.rounds.current
 }
 
-// lullFollowers is a leader's part of Doze.
+// lullFollowers is a leader's part of Doze. It offers the followers to sleep, and falls asleep once they have agreed.
 func (n *Node) lullFollowers(willing bool) {
 	s := &n.sleep
 	owesWord := s.owesWord
@@ -107,7 +114,8 @@ func (n *Node) fallAsleep() {
 	s.accepted, s.onProbation = n.host.Accepted, n.onProbation
 }
 
-// mayOffer reports whether this leader has nothing to do, for itself or for any member whose host is there.
+// mayOffer reports whether this leader may offer to sleep, because it has no work left for itself or for any member
+// whose host is up.
 func (n *Node) mayOffer() bool {
 	if !n.isSettled() || !n.Established() || len(n.rounds.waiting) > 0 || !n.votes() || !n.isContent() {
 		return false
@@ -130,12 +138,12 @@ func (n *Node) isAway(p *peer) bool {
 	return !n.isSelf(p) && n.contact(p.host).gone() && (p.boot == 0 || !n.answers(p))
 }
 
-// seatIsOutdated reports whether a peer that is proven is nevertheless due an entry about its seat: see seatPeers.
+// seatIsOutdated reports whether a peer that is proven still needs a Rejoin or Accept entry: see seatPeers.
 func (n *Node) seatIsOutdated(p *peer) bool {
 	return p.ticket.Vouched && n.servesWithout(p) || n.mayRecordMove(p) || n.hasLostAcceptance(p) && n.acceptedMajority(n.members, p.host)
 }
 
-// shouldLeaveTo reports whether this leader wants to be rid of its leadership, and a peer could take it.
+// shouldLeaveTo reports whether this leader wants to give up its leadership, and a fitter peer could take it.
 func (n *Node) shouldLeaveTo(p *peer) bool {
 	return (n.host.Policy.Leaving() || n.onProbation) && n.maySucceed(p) && p.fitness < n.fitness()
 }
@@ -152,7 +160,7 @@ func (n *Node) makeOffer() {
 	}
 }
 
-// sendOffer sends a peer the offer in place of a heartbeat, and reports whether there was one to send.
+// sendOffer sends a peer the current offer to sleep instead of a heartbeat, and reports whether it did.
 func (n *Node) sendOffer(p *peer) bool {
 	if !n.offering() || n.isAway(p) {
 		return false
@@ -186,7 +194,8 @@ func (n *Node) onSleepReply(p *peer, m *Message) {
 	}
 }
 
-// sleepsWith reports whether a peer has taken this leader's offer, and its host has answered from the same boot ever since.
+// sleepsWith reports whether a peer has taken this leader's offer to sleep, and its host is still answering pulses
+// without having restarted.
 func (n *Node) sleepsWith(p *peer) bool {
 	if n.isSelf(p) {
 		return true
@@ -198,10 +207,11 @@ func (n *Node) sleepsWith(p *peer) bool {
 // Alarm is why a sleeping node has to wake.
 type Alarm uint8
 
-// The alarms.
+// The reasons to wake.
 const (
 	NoAlarm Alarm = iota
-	// MemberInDoubt means that another member may lack something, or may have changed. The group can serve meanwhile.
+	// MemberInDoubt means that another member may be behind, or may have restarted or otherwise changed. The group can
+	// serve meanwhile.
 	MemberInDoubt
 	// LeaderLeaving means that this leader should transfer its leadership.
 	LeaderLeaving
@@ -211,7 +221,8 @@ const (
 	LeadershipLost
 )
 
-// Alarm returns why this node should be roused, if it sleeps.
+// Alarm returns why this sleeping node must be woken with Rouse. It returns NoAlarm if there is no reason, or if the
+// node is awake.
 func (n *Node) Alarm() Alarm {
 	s := &n.sleep
 	if !s.asleep {
@@ -271,7 +282,8 @@ func (n *Node) Recall() {
 	}
 }
 
-// recallPeer takes a host's replies for its replica's. A replica that was away, or has restarted since, is down until it has spoken.
+// recallPeer treats a host's pulse replies as heartbeat replies of its replica. A replica that was away when the group
+// fell asleep, or has restarted since, counts as down until it replies itself.
 func (n *Node) recallPeer(p *peer, c *contact) {
 	if p.down = c.suspected || p.sleepsOn == 0 || c.boot != p.sleepsOn; p.sleepsOn != 0 && c.heardAt > p.heardAt {
 		if p.heardAt, p.credit = c.heardAt, c.credit; p.fitness < Damaged { // A worse fitness is the replica's own.
@@ -280,7 +292,7 @@ func (n *Node) recallPeer(p *peer, c *contact) {
 	}
 }
 
-// Wake ends the node's sleep, for a request. The others wake as they get its messages.
+// Wake ends the node's sleep so that it can serve a request. The other members wake as they get its messages.
 func (n *Node) Wake() {
 	s := &n.sleep
 	if !s.asleep {
@@ -299,7 +311,8 @@ func (n *Node) Wake() {
 	}
 }
 
-// Rouse wakes a sleeping node, and has it make sure of the others at once. If nothing is amiss, the group then falls asleep again.
+// Rouse wakes a sleeping node, and has it check on the other members at once. If all is well, the group then falls
+// asleep again.
 func (n *Node) Rouse() {
 	if !n.sleep.asleep && (n.role != leader || n.sleep.offer == 0) {
 		return
@@ -311,7 +324,7 @@ func (n *Node) Rouse() {
 	}
 }
 
-// wakeFor runs before the node handles a message.
+// wakeFor wakes the node as far as an incoming message requires. It runs before the node handles the message.
 func (n *Node) wakeFor(m *Message) {
 	switch s := &n.sleep; {
 	case m.Type.FromLeader() && m.Term >= n.term:
@@ -324,7 +337,8 @@ func (n *Node) wakeFor(m *Message) {
 	}
 }
 
-// endSleep runs before a node gives up its leader, or its own leadership. A leader's followers may still be asleep then.
+// endSleep runs before a node gives up its leader, or its own leadership. A leader wakes its followers, which may still
+// be asleep.
 func (n *Node) endSleep() {
 	s := &n.sleep
 	if s.trusted && n.role == leader {
@@ -337,8 +351,9 @@ func (n *Node) endSleep() {
 	s.asleep, s.owesWord, s.offer = false, false, 0
 }
 
-// keepOthersAwake runs on each beat of a node that is awake. A follower that misses its leader's heartbeats wakes that leader. A
-// replica that has stopped wakes everyone, since its host's pulses go on as if it served.
+// keepOthersAwake runs on each beat of a node that is awake. A follower that misses its leader's heartbeats wakes that
+// leader. A replica that has stopped wakes every member, since its host's pulses would otherwise suggest that it still
+// serves.
 func (n *Node) keepOthersAwake(heartbeats bool) {
 	switch {
 	case !n.sleep.trusted:

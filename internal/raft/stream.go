@@ -2,7 +2,8 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
-// LevelStreams is the protocol level from which an offer with a thin header stands for a stream: a snapshot that is written as it is pulled.
+// LevelStreams is the protocol level that adds streams. A stream is a snapshot that is written while it is pulled, and
+// is offered with a header that is marked Thin.
 var LevelStreams = backend.Level{Protocol: 3, App: 1}
 
 // NeedsStream returns a peer that can catch up only by a snapshot, and can be offered a stream, or 0. It prefers one that writes wait for.
@@ -28,7 +29,8 @@ func (n *Node) OfferStream(host backend.HostID, header *backend.Snapshot) {
 	}
 }
 
-// StreamedPeer reports whether this node leads, and a peer that it has offered a stream has yet to reach an index. It also reports whether that peer answers.
+// StreamedPeer reports whether this node leads, and a peer that it has offered a stream has yet to install it or to
+// reach the index upTo. It also reports whether that peer answers.
 func (n *Node) StreamedPeer(host backend.HostID, upTo uint64) (behind, answers bool) {
 	p := n.peer(host)
 	if p == nil || p.stream == nil || n.role != leader {

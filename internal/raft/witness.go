@@ -9,35 +9,37 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Raft compares a candidate's log only with the voter's own. That is enough while a majority of the candidate's voters has forgotten
-// nothing. If more disks are old than that allows, some host that is up may still know better. So a replica also withholds its
-// pre-vote, even from itself, from a log that lacks what the replica has heard of:
+// Raft compares a candidate's log only with the voter's own. That is enough while a majority of the candidate's voters
+// has forgotten nothing. If more disks are old than that allows, some running host may still know of a newer log. So a
+// replica also withholds its pre-vote, even from itself, in these cases:
 //
-//  1. The log lacks an entry that a leader has said is committed.
-//  2. The log is older than that of a newer-log voter, which the code calls a witness. That is a candidate with a newer log, whose own
-//     refusal would not stop the election. Only a replica that is unproven or vouched for heeds such a voter, and an unproven replica
-//     listens for one for a while after it has started.
-//  3. The replica is vouched for, and the log is older than one that it was shown before that.
+//  1. The candidate's log lacks an entry that a leader has said is committed.
+//  2. The log is older than that of a newer-log voter, which the code calls a witness. That is another candidate with a
+//     newer log, whose own refusal would not stop the election. Only a replica that is unproven or vouched for applies
+//     this rule, and an unproven replica waits a while after it has started, so that any witness can be heard.
+//  3. An operator has vouched for the replica, and the log is older than one that was reported to the replica before
+//     that.
 //
-// An unproven replica also waits for its roll call, and for the answers to its host's questions: see rollcall.go and Unanswered. One
-// that has met a forced recovery withholds every vote: see MeetRecovery.
+// An unproven replica also waits for its roll call, and for other hosts to say whether its disk is an old copy: see
+// rollcall.go and Unanswered. A replica that has learned of a forced recovery withholds every vote: see MeetRecovery.
 //
-// To withhold a vote is always safe, so these rules can cost only time. The replica's status says what it withholds, and what ends
-// that.
+// Withholding a vote is always safe, so these rules can cost only time. The replica's status says why it withholds its
+// vote, and what would end that.
 
-// hearsay is what a replica has heard of other logs than its own. None of it is stored.
+// hearsay is what a replica has learned about other replicas' logs. None of it is stored.
 type hearsay struct {
 	// commit is the highest index that a leader has said is committed, with that leader's term.
 	commit backend.Position
-	// witness is the newer-log voter with the newest log. It counts for a timeout after it last asked for a vote.
+	// witness is the candidate with the newest log among those that this replica must not help to outvote (see
+	// noteWitness). It counts for an election timeout after its last pre-vote request.
 	witness witness
-	// newest is the newest log that a candidate has shown to this replica while it was unproven, and the last host to show it.
-	// A leader clears it.
+	// newest is the newest log that a candidate has reported to this replica while the replica was unproven, and the
+	// last host to report it. It is cleared when a leader is found.
 	newest witness
-	// listensUntil is when a replica that has started unproven has listened long enough for newer-log voters.
+	// listensUntil is when a replica that has started unproven stops waiting for candidates with a newer log.
 	listensUntil time.Duration
-	// shown is the newest log that a candidate has shown in the present term, and shownBy is that candidate's boot.
-	// Its time is when that log last seemed to have gone back, or 0.
+	// shown is the newest log that a candidate has reported in the present term, and shownBy is that candidate's boot.
+	// shown.at is when the candidate last seemed to have lost part of that log, or 0: see hasGoneBack.
 	shown   witness
 	shownBy uint64
 }
@@ -49,51 +51,55 @@ type witness struct {
 	at   time.Duration
 }
 
-// noteCommit takes a leader's commit index and term. A lower index replaces a higher one only once this replica's own log ends in a later term.
+// noteCommit records a leader's commit index and term. A lower index replaces a higher one only once this replica's own
+// log ends in a later term.
 func (s *hearsay) noteCommit(commit backend.Position, ownLastTerm uint64) {
 	if commit.Index > s.commit.Index || ownLastTerm > s.commit.Term {
 		s.commit = commit
 	}
 }
 
-// lacksCommit reports whether a log that ends at last is too short for an entry that was committed. A log
-// that ends in a later term is not held to that entry, since its leader has already gone on without it.
+// lacksCommit reports whether a log that ends at last is too short to hold an entry that is known to be committed. A
+// log that ends in a later term is exempt, since its leader has already gone on without that entry.
 func (s *hearsay) lacksCommit(last backend.Position) bool {
 	return last.Index < s.commit.Index && last.Term <= s.commit.Term
 }
 
-// noteWitness takes a newer-log voter, unless another with a yet newer log still counts.
+// noteWitness records a candidate with a newer log, unless another candidate with an even newer log still counts.
 func (s *hearsay) noteWitness(h *Host, host backend.HostID, last backend.Position) {
 	if !s.lacksWitnessedLog(h, last) {
 		s.witness = witness{host, last, h.Now}
 	}
 }
 
-// lacksWitnessedLog reports whether a log that ends at last is older than that of a newer-log voter.
+// lacksWitnessedLog reports whether a log that ends at last is older than the log of s.witness, while that witness
+// still counts.
 func (s *hearsay) lacksWitnessedLog(h *Host, last backend.Position) bool {
 	return isLater(s.witness.last, last) && !h.Elapsed(Timeout, s.witness.at)
 }
 
-// noteShown takes the log that a candidate's boot has shown, if it is the newest so far.
+// noteShown records the log that one boot of a candidate has reported, if it is the newest so far.
 func (s *hearsay) noteShown(host backend.HostID, boot uint64, last backend.Position) {
 	if isLater(last, s.shown.last) {
 		s.shown, s.shownBy = witness{host: host, last: last}, boot
 	}
 }
 
-// hasShownMore reports whether a boot has shown a newer log than one that ends at last, and that newer log ends in term.
+// hasShownMore reports whether this boot of a host has earlier reported a log that is newer than last, and that ends in
+// term.
 func (s *hearsay) hasShownMore(host backend.HostID, boot, term uint64, last backend.Position) bool {
 	return host == s.shown.host && boot == s.shownBy && term == s.shown.last.Term && isLater(s.shown.last, last)
 }
 
 func (s *hearsay) noteGoneBack(h *Host) { s.shown.at = h.Now }
 
-// noteWitness decides whether the sender of a pre-vote is a newer-log voter that this replica must heed.
+// noteWitness decides whether the sender of a pre-vote has a newer log that this replica must not help to outvote.
 //
-// A quorum with an unproven replica needs every voter of its log, so any of those can stop the election by itself. The newer-log
-// voters that matter are those which this log does not have as voters. A quorum that rests on a vouching can also outvote a voter of
-// its own log. That voter first gets a turn (see awaitsWitnesses). It is heeded if it hears this replica and still has no quorum, as
-// when its log does not count the vouching.
+// A quorum with an unproven replica needs every voter in its log, so any of those voters can stop the election by
+// itself. The senders that matter are those which this log does not list as voters. But a quorum that depends on an
+// operator's vouching can also outvote a voter of its own log. That voter first gets a turn to be elected (see
+// awaitsWitnesses). It counts here if it gets this replica's replies and still has no quorum, as when its own log does
+// not recognize the vouched ticket.
 func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	if newest := &n.hearsay.newest; n.saveStanding == backend.Unproven && (from == newest.host || !isLater(newest.last, ask.Last)) {
 		*newest = witness{host: from, last: ask.Last}
@@ -106,8 +112,9 @@ func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	}
 }
 
-// OutdoneBy returns the host that has shown a newer log than this replica's, if a vouching could give that log up. Otherwise it returns 0.
-// A newer-log voter is heeded only while it asks for votes, so no vouching should be taken while that host is silent.
+// OutdoneBy returns the host that has reported a newer log than this replica's, if vouching for this replica could lose
+// that log. Otherwise it returns 0. A newer log blocks an election only while its host asks for votes, so the caller
+// should refuse to vouch while that host is silent.
 func (n *Node) OutdoneBy() backend.HostID {
 	if n.standing != backend.Unproven || n.leader != 0 || n.compareLog(n.hearsay.newest.last) <= 0 {
 		return 0
@@ -115,19 +122,19 @@ func (n *Node) OutdoneBy() backend.HostID {
 	return n.hearsay.newest.host
 }
 
-// missesNewerLog reports whether this replica is vouched for, and a log that ends at last is older than one that it was shown before.
-// The vouching may be false, and that log the only one with some write. Its host may fall silent just after the vouching, so only
-// a leader, or a restart of this host, ends this wait.
+// missesNewerLog reports whether an operator has vouched for this replica, and a log that ends at last is older than
+// one reported to the replica before that. The operator may be wrong, and the newer log may be the only one with some
+// write. Its host may fall silent just after the vouching, so only a leader, or a restart of this host, ends this wait.
 func (n *Node) missesNewerLog(last backend.Position) bool {
 	return n.ticket.Vouched && isLater(n.hearsay.newest.last, last)
 }
 
-// ListenAgain has the replica listen for as long as it would if it had just started.
+// ListenAgain restarts the wait for candidates with a newer log, as if the replica had just started: see listenTime.
 func (n *Node) ListenAgain() { n.hearsay.listensUntil = n.host.In(listenTime) }
 
-// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than its sender's boot has already shown. Within a
-// term, a log that ends in that term is cut only to take back a Rejoin. So either the message is late, and may be refused at no cost,
-// or the sender's machine was put back together with its memory.
+// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than the same boot of its sender has
+// already reported. Within a term, a log that ends in that term is truncated only to remove a Rejoin. So either the
+// message is late, and can be refused at no cost, or the sender's machine was restored together with its memory.
 func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
 	if m.Type == MsgPreVote && last.Term == n.term {
 		n.hearsay.noteShown(m.From, m.Boot, last)

@@ -13,11 +13,12 @@ type durability struct {
 	// The next write stores these, and they become the node's standing and ticket once that write is synced.
 	saveStanding backend.Standing
 	saveTicket   backend.Ticket
-	// staleSince, unless 0, is the version that MakeStale made. The standings of earlier writes are void.
+	// staleSince, unless 0, is the version of the state record that MakeStale created. Synced ignores the standings of
+	// earlier writes.
 	staleSince uint32
 }
 
-// versions numbers the changes to a replica's state record, which holds all that is durable but the entries.
+// versions numbers the changes to a replica's state record, which holds all of its durable state except the entries.
 // Always synced <= saved <= latest, and promised <= latest.
 type versions struct {
 	// latest is the version in memory, saved is the last that was handed to the store, and synced is the last that is durable.
@@ -26,7 +27,7 @@ type versions struct {
 	promised uint32
 }
 
-// change returns the new version.
+// change notes a change to the state record, and returns its new version.
 func (v *versions) change() uint32 {
 	v.latest++
 	return v.latest
@@ -38,8 +39,8 @@ func (v *versions) noteSaved()                   { v.saved = v.latest }
 func (v *versions) noteSynced(version uint32)    { v.synced = version }
 func (v *versions) isSynced(version uint32) bool { return version <= v.synced }
 
-// floor is the level that this replica has its store pin, so that no release which lacks that level opens the store.
-// Each field covers the next, and none ever falls.
+// floor is the level that this replica makes its store promise to support (pin), so that no release which lacks that
+// level opens the store. Always wanted >= saved >= pinned, and none of them ever falls.
 type floor struct {
 	// wanted is what the replica needs, saved is what it has asked the store for, and pinned is what is durable.
 	wanted, saved, pinned backend.Level
@@ -52,12 +53,14 @@ func (f *floor) noteSynced(level backend.Level) { f.pinned = level }
 
 // Write is what a node wants its owner to store.
 type Write struct {
-	// Pin, unless zero, is a floor that must be durable before Update is.
+	// Pin, unless zero, is a level that the store must durably promise to support before Update is durable.
 	Pin    backend.Level
 	Update backend.Update
-	// Supplanted means that the store must lose its acceptance before Update is durable: see folder.go.
+	// Supplanted means that another store has replaced this one, which must lose its acceptance before Update is
+	// durable: see folder.go.
 	Supplanted bool
-	// Ticketless means that the replica cannot tell whether the store that supplants it came before its own.
+	// Ticketless means that the replica has no ticket, and so cannot tell whether the store that seems to supplant its
+	// own really came earlier.
 	Ticketless bool
 	// Receipt must be passed to Synced once Pin and Update are durable. Receipts must come back in order.
 	Receipt Receipt
