@@ -40,6 +40,8 @@ What is lost is the comparison of two forks for those few groups. The timeouts s
 
 ## Left as it is
 
+- **A host can lack a roster after the commit.** The first rehearsal of the scripts had no marks, so each host's first start on the new build asked the fleet. With two hosts dead and no roster from 4e5f285d, that inquiry never settles, and so no roster is saved.
+  One dead host was retired 20 s before the blackout. But a host that is no keeper is asked again only each minute, and one whole cell then waited for a vouching. That is the likely cause: a trace in a later run showed the empty roster, and three later runs passed. It costs time and no write, and is a known issue.
 - **A commit that is run again compares again,** unless it had been recorded. That took 45 to 80 s of a run that is seldom repeated. A comparison counts only for the patience, since it is the last check before the point of no return, and the second run began later than that.
 - **The paced readings,** before a mirror is deleted and before a switch back, ran at 17 to 36 MB/s. The core was 10 to 12% idle meanwhile, and reading and hashing 36 MB/s takes about 7% of one, so more than twice that rate would come out of the writes.
   The remedy is to read less. A snapshot that both backends name is not deleted with the mirror, so that reading could leave it out. That changes a rule of safety in the store to shorten a wait during which everything serves, and was not built.
