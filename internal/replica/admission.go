@@ -7,30 +7,33 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// Writes that do not fit their flow's windows (flow.go) are held, where they can still be refused. A burst, such as the
-// backlog of a failover, is worked off. But once a write has queued for so long that it might not finish in time, its flow is
-// overloaded. It then holds no more than half of what it has in flight, and refuses the rest at once, until it has refused none for a timeout.
-// No backlog excuses a write that could no longer end in time, at its follower or at the leader.
+// This file is admission control. A write that does not fit its flow's windows (flow.go) is held in a queue, where it
+// can still be refused. A burst, such as the backlog after a failover, is worked off. But once a write has queued for
+// so long that it might not finish in time, its flow is overloaded. The flow then queues no more than half of what it
+// has in flight, and refuses further writes at once, until it has refused none for an election timeout.
+//
+// Even during a backlog, a write is refused if it could no longer finish in time, at its follower or at the leader.
 
-// admission bounds a replica's requests.
+// admission is a replica's state for admission control, which bounds its pending requests.
 type admission struct {
 	flows  [classes]*flow
 	logged logged
-	// distance is the node's, as of the last time that writes were dispatched.
+	// distance is the network time of a write ([raft.Node.Distance]), as of the last time that writes were dispatched.
 	distance time.Duration
-	// timedAt is the last beat in which it has sent echoes.
+	// timedAt is the last beat in which the replica has sent echoes to measure its round trips.
 	timedAt uint64
-	// backlog is how old the oldest write was when it began to wait for nothing but a window. While a group keeps up, none gets older.
+	// backlog is how long the oldest write had already waited, for example for a leader, when it began to wait only for
+	// a window. That time does not count as overload. While a group keeps up, no write gets older than this.
 	backlog time.Duration
 
 	pendingBytes int
 	// refusedBytes, unless 0, is the size from which new writes are refused before they reach the shard.
 	refusedBytes int32
-	// queues means that some held write waits for a window.
+	// queues means that some held write is waiting for room in a window.
 	queues bool
 }
 
-// admit holds a proposal, or refuses it at once.
+// admit adds a proposal to the queue of held writes, or refuses it at once with ErrBusy.
 func (r *replica) admit(p *Proposal) {
 	p.group, p.gate, p.bytes = r.group, r.shard.config.Gate, p.Bytes()
 	p.class = r.shard.classOf(p.bytes)
@@ -45,21 +48,24 @@ func (r *replica) admit(p *Proposal) {
 	r.held = append(r.held, p)
 }
 
-// insists reports whether a write is refused only for want of memory.
+// insists reports whether a write has been sent before or is part of a backlog, and so is refused only when memory is
+// short.
 func (p *Proposal) insists() bool { return p.ambiguous || p.overdue }
 
 // isOverloaded reports whether the shard has lately refused a write as overload.
 func (s *Shard) isOverloaded() bool { return s.host.Now < s.host.OverloadedUntil }
 
-// isCrowded reports whether a flow is overloaded, and holds all that it then may.
+// isCrowded reports whether a flow is overloaded, and already queues the most that it then may: half of what it has in
+// flight.
 func (f *flow) isCrowded() bool {
 	return f.waits && f.replica.shard.host.Now < f.overloadedUntil && 2*f.pendingBytes > 3*f.window.inFlight()
 }
 
 func (f *flow) refuses() bool { return !f.replica.hasRoom(f.class) || f.isCrowded() }
 
-// hasRoom reports whether there is memory for another request of a class. Busy groups share half of the shard's, and the rest
-// is kept for groups that ask for little. Against smaller requests, large writes count for half.
+// hasRoom reports whether there is memory for another request of a size class. Busy groups share half of the shard's
+// MaxPendingBytes, and the other half is kept for groups that have little pending. When a smaller request asks, pending
+// large writes count at half their size.
 func (r *replica) hasRoom(c class) bool {
 	used, limit := r.shard.pendingBytes, r.shard.config.MaxPendingBytes
 	shared := used
@@ -80,7 +86,7 @@ func (f *flow) noteOverload() {
 	f.replica.node.Strained(f.replica.onTheirWay())
 }
 
-// shed runs on each beat, and refuses the held writes that have queued for too long while others got through.
+// shed runs on each beat, and refuses the held writes that have queued for too long while other writes got through.
 func (r *replica) shed() {
 	s, overloaded := r.shard, false
 	for _, f := range r.flows {
@@ -113,20 +119,22 @@ func (r *replica) shed() {
 	})
 }
 
-// hasTimeFor reports whether a write that was sent now would end before its caller gives it up.
+// hasTimeFor reports whether a write that was sent now would finish before its caller's deadline.
 func (r *replica) hasTimeFor(p *Proposal) bool {
 	s := r.shard
 	need := r.flightTime(p) + s.pace(raft.ApplyTime)
 	return p.allowed == 0 || s.wall.Now+need < p.arrivedAt+p.allowed
 }
 
-// flightTime is how long a write is expected to take once it is sent, under overload. Large ones can take longer than the windows aim at.
+// flightTime returns how long a write is expected to take once it is sent, under overload. Large writes can take longer
+// than the windows' target time.
 func (r *replica) flightTime(p *Proposal) time.Duration {
 	return min(max(r.aim(), r.flow(p.class).window.shown.took), r.shard.config.RequestTimeout/2)
 }
 
-// shedBehindLeader runs on each beat, and refuses the reads, and the writes at a barrier, that wait for entries which are queued
-// behind an overload. The leader goes at the pace of its quorum, so any other follower can fall seconds behind.
+// shedBehindLeader runs on each beat. If the leader is overloaded, it refuses the requests that have waited too long
+// for this follower to catch up: reads, and writes that wait for a read index (see Proposal.barrier). The leader goes
+// at the pace of its quorum, so any other follower can fall seconds behind.
 func (r *replica) shedBehindLeader() {
 	if !r.node.LeaderIsOverloaded() {
 		return
@@ -141,7 +149,8 @@ func (r *replica) shedBehindLeader() {
 	})
 }
 
-// startQueueing follows each moment at which the held writes wait for something else than a window, such as a leader.
+// startQueueing restarts the measurement of queueing time. It is called whenever the held writes have been waiting for
+// something other than a window, such as a leader.
 func (r *replica) startQueueing() {
 	r.backlog = 0
 	for _, p := range r.held {
@@ -149,7 +158,7 @@ func (r *replica) startQueueing() {
 	}
 }
 
-// excuse counts a write's age so far as a backlog.
+// excuse adds a write's waiting time so far to the backlog, so that it does not count as overload.
 func (r *replica) excuse(p *Proposal) {
 	r.backlog = max(r.backlog, min(r.shard.wall.Now-p.arrivedAt, r.shard.config.RequestTimeout/2))
 }
@@ -164,7 +173,8 @@ func (r *replica) leastRefused() int {
 	return 0
 }
 
-// refuseFrom tells the shard's owner, which can then refuse writes before they cost anything.
+// refuseFrom tells the shard's owner the size from which writes are refused, or 0 for none. The owner can then refuse
+// them before they cost anything.
 func (r *replica) refuseFrom(bytes int) {
 	if on := r.shard.config.OnFull; on != nil && bytes != int(r.refusedBytes) {
 		on(r.group, bytes)
@@ -172,7 +182,8 @@ func (r *replica) refuseFrom(bytes int) {
 	r.refusedBytes = int32(bytes)
 }
 
-// reviewRefusals runs whenever the replica advances.
+// reviewRefusals runs whenever the replica advances, and tells the owner if the size from which writes are refused has
+// changed.
 func (r *replica) reviewRefusals() {
 	if r.refusedBytes != 0 {
 		r.refuseFrom(r.leastRefused())

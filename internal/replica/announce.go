@@ -8,32 +8,36 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// If every founder loses its disk, no replica is left to object to a second founding. So before it proposes a group, the proposer tells
-// the other hosts that it knows, and waits until each has noted that durably. So does the proposer, if it has an anchor, which outlasts its disk.
-// A later founding asks those hosts anyway, and is refused if one has such a note. Only a store that Init accepted can have missed
-// no note, so one of those must answer too, unless the application keeps a record of its own.
+// If every initial member (founder) of a group loses its disk, no replica is left to object to a second bootstrap. So
+// before it proposes a group, the bootstrapping host (the proposer) announces it to the other hosts that it knows, and
+// waits until each has stored a note of that. The proposer stores a note too if it has an anchor, which outlasts its
+// disk. A later bootstrap asks those hosts anyway, and is refused if one has such a note. Only a store that Init
+// accepted is sure to have missed no note, so one of those must answer too, unless the application keeps a record of
+// its own.
 //
-// A founding whose caller says NeverServed must go on while a host is down. So it tells the same hosts, but waits for none of them.
+// A bootstrap whose caller sets NeverServed must go on while a host is down. So it tells the same hosts, but waits for
+// none of them.
 //
-// A founding that was cut off may be repeated in spite of its own notes, but only by the store that began it, which notes that first.
-// Had the group been founded, that store would have its replica or its tombstone. It gives that right up once the group is founded, or
-// another host announces it.
+// A bootstrap that was interrupted may be repeated despite its own notes, but only by the store that began it, which
+// records that right first. Had the group been created, that store would have its replica or its tombstone. It gives
+// the right up once the group is created, or another host announces it.
 
-// announcement tells some hosts that a group is being founded, or has been.
+// announcement tells some hosts that a group is being bootstrapped, or has been, so that they store a note of it.
 type announcement struct {
 	group backend.GroupID
 	kind  string
-	// number tells its answers from those to the founding.
+	// number distinguishes the replies to the announcement from the replies to the bootstrap's questions.
 	number  backend.Incarnation
 	awaited []backend.HostID
-	// proposer, unless nil, is advanced by each answer. The announcement ends at until, unless that waits for it.
+	// proposer, unless nil, is advanced by each reply. The announcement is given up at until, unless the proposer waits
+	// for it.
 	proposer *proposer
 	until    time.Duration
-	// begun means that the proposer's own note is written, and the hosts have been told once.
+	// begun means that the proposer's own note is written, and the announcement has been sent once.
 	begun bool
 }
 
-// isAwaited reports whether a founding cannot go on without the answers.
+// isAwaited reports whether a bootstrap must wait for the replies to this announcement.
 func (a *announcement) isAwaited() bool { return a.proposer != nil && !a.proposer.NeverServed }
 
 func (s *Shard) newAnnouncement(f *Founding) *announcement {
@@ -44,7 +48,7 @@ func (s *Shard) newAnnouncement(f *Founding) *announcement {
 	return &announcement{group: f.Group, kind: f.Kind, number: backend.NewIncarnation(^f.Random), awaited: awaited, until: s.host.In(raft.AnnounceTime)}
 }
 
-// announceAgain tells the hosts of a group that exists.
+// announceAgain announces a group that already exists, in case some hosts have no note of it.
 func (s *Shard) announceAgain(f *Founding) {
 	if a := s.newAnnouncement(f); f.leavesNotes() && len(a.awaited) > 0 {
 		s.announcements = append(s.announcements, a)
@@ -52,10 +56,12 @@ func (s *Shard) announceAgain(f *Founding) {
 	}
 }
 
-// leavesNotes is false if the caller's word comes from a record that every later founding must pass too.
+// leavesNotes reports whether the bootstrap is announced to other hosts. That is unnecessary if NeverServed comes from
+// an application's record, which every later bootstrap must pass too.
 func (f *Founding) leavesNotes() bool { return !f.NeverServed || !f.Enlisted }
 
-// announce reports whether the founding may be proposed, as far as notes go. Otherwise it sees to that, and has the proposer advance afterwards.
+// announce reports whether the other hosts have stored the notes that the bootstrap needs. If not, it starts the
+// announcement, which advances the proposer as the replies arrive.
 func (p *proposer) announce() bool {
 	s := p.shard
 	if p.announcement == nil && p.leavesNotes() && !p.restores() { // The peers of a restore are about to be members.
@@ -76,7 +82,8 @@ func (p *proposer) announce() bool {
 	return a == nil || (a.begun || len(a.awaited) == 0) && len(p.unnoted()) == 0
 }
 
-// unnoted returns the hosts whose notes the proposer waits for. A later call may have left some out.
+// unnoted returns the hosts whose notes the proposer still waits for. It skips any that a later call of Create has
+// dropped from Peers.
 func (p *proposer) unnoted() []backend.HostID {
 	if p.announcement == nil || p.NeverServed {
 		return nil
@@ -86,7 +93,7 @@ func (p *proposer) unnoted() []backend.HostID {
 	})
 }
 
-// endProposal calls then once the store can no longer pass over the notes of a group's founding.
+// endProposal ends this store's right to repeat a group's bootstrap despite the notes of it, and then calls then.
 func (s *Shard) endProposal(group backend.GroupID, then func()) {
 	if !s.store.Proposes(group) {
 		then()
@@ -111,7 +118,7 @@ func (s *Shard) repeatAnnouncement(a *announcement) {
 	}
 }
 
-// takeAnnounced takes a host's answer, if that is to an announcement.
+// takeAnnounced handles a host's reply, if it answers one of the shard's announcements.
 func (s *Shard) takeAnnounced(group backend.GroupID, number backend.Incarnation, from backend.HostID) {
 	if i := slices.IndexFunc(s.announcements, func(a *announcement) bool { return a.group == group && a.number == number }); i >= 0 {
 		a := s.announcements[i]
@@ -142,7 +149,8 @@ func (s *Shard) endAnnouncement(a *announcement) {
 	s.announcements = slices.DeleteFunc(s.announcements, func(other *announcement) bool { return other == a })
 }
 
-// noteFounding calls then once the store has the note. It does not if the note is being written already, so the announcer must ask again.
+// noteFounding stores a note that a group has been bootstrapped, and then calls then. If the note is already being
+// written, it does not call then, so the announcer must ask again.
 func (s *Shard) noteFounding(group backend.GroupID, then func()) {
 	switch {
 	case s.store.KnowsFounding(group):

@@ -12,8 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// applier feeds the state machine. One job at a time has the machine, so it needs
-// no lock, and a slow one holds up no tick and no other group.
+// applier gives the state machine its work. One job at a time uses the machine, so it needs no lock, and a slow machine
+// holds up no tick and no other group.
 type applier struct {
 	machine *machine.Machine
 	busy    bool          // a job has the machine, or is loading entries for it
@@ -22,16 +22,17 @@ type applier struct {
 	loaded  []backend.Entry
 	tails   []*Tail
 
-	// These are the machine's, as of its last job.
+	// applied, level and kept are copies of the machine's values, as of its last job.
 	applied uint64
 	level   backend.Level
 	kept    machine.Stamp
-	// keptQuestion, unless 0, is the read question whose answer must reach kept: see checkKeptCommitted.
+	// keptQuestion, unless 0, is a request for a read index, which must show that the group has committed all that the
+	// state machine's files hold: see checkKeptCommitted.
 	keptQuestion uint64
-	// recentBytes is about how much it has applied in the last two beats.
+	// recentBytes is about how many bytes of entries the replica has applied in the last two beats.
 	recentBytes int
 
-	// queryable is zero unless queries may run beside the state machine's jobs.
+	// queryable is zero unless queries may run concurrently with the state machine's other jobs.
 	queryable  machine.Querier
 	queries    []*queryJob // those that run so
 	overlapped []*queryJob // those that have returned, and wait for the job that ran beside them
@@ -44,26 +45,28 @@ type applier struct {
 type applyJob struct {
 	replica *replica
 	entries []backend.Entry
-	// winners are in the order of their entries. They belong to whoever sets answered: the job once it has
-	// applied, or the shard once it has waited for too long. Each read belongs to whoever counts it in
-	// readsAnswered, since any one query may hang.
+	// winners are this host's proposals among the entries, in the same order. Whoever sets answered must answer them:
+	// the job once it has applied them, or the shard once it has waited for too long. Reads are claimed one by one
+	// through readsAnswered instead, since any one query may hang.
 	winners       []*Proposal
 	reads         []Read
 	answered      atomic.Bool
 	readsAnswered atomic.Int64
-	// The job leaves the rest of its reads once it is overdue, or largeBytes of their results are too many: see read_turns.go.
+	// The job leaves its remaining reads for a later job once overdue is set, or once largeBytes, the size of its large
+	// results, reaches a limit: see read_turns.go.
 	overdue    atomic.Bool
 	largeBytes int
-	// queryingAt, unless 0, is the first beat at which the job had answered a read.
+	// queryingAt, unless 0, is the time of the first beat at which the job had answered a read.
 	queryingAt time.Duration
 	// outcomes has one element for each of the winners.
 	outcomes  []machine.Outcome
 	startedAt time.Duration
-	// capture and checksum say that the state is then captured, for a snapshot or to be hashed. At most one is set.
+	// capture means that the job finally captures the state for a snapshot, and checksum that it does so to hash the
+	// state. At most one is set.
 	capture, checksum bool
-	// thin says that the snapshot leaves the state out: see thin.go.
+	// thin means that the snapshot omits the application's state: see thin.go.
 	thin bool
-	// cut, unless 0, is the one at which a backup wants the state.
+	// cut, unless 0, identifies the earlier state that a backup wants: see Backup.Cut.
 	cut uint64
 	// replays means that the entries were read back from the store, so that applying them is background work.
 	replays bool
@@ -124,8 +127,8 @@ func (r *replica) feedMachine() {
 	}
 }
 
-// putOffApplying reports whether committed entries should wait for more. Nobody
-// waits for a follower's state machine, as a rule, and each job costs as much as many entries.
+// putOffApplying reports whether a follower should wait for more committed entries before it applies any. Usually
+// nobody waits for a follower's state machine, and each job costs as much as many entries.
 func (r *replica) putOffApplying() bool {
 	now := r.shard.host.Now
 	if r.applyBy == 0 {
@@ -218,7 +221,7 @@ func (j *applyJob) runQueries() {
 	}
 }
 
-// abandon ends the requests of a job that has not come to answer them. It goes on running.
+// abandon fails the requests that a job has not answered yet. The job itself goes on running.
 func (j *applyJob) abandon(err error) {
 	if j.replica == nil {
 		return
@@ -234,7 +237,8 @@ func (j *applyJob) abandon(err error) {
 	}
 }
 
-// dropCapture lets the state machine go of what a job has captured, if the shard has stopped before it could finish that job.
+// dropCapture makes the state machine release the state that a job has captured, if the shard has stopped before it
+// could finish that job.
 func (j *applyJob) dropCapture() {
 	if j.captured != nil {
 		var unwanted taking
@@ -243,8 +247,8 @@ func (j *applyJob) dropCapture() {
 	}
 }
 
-// giveUpOnMachine ends the requests that wait for a state machine that is stuck. If another
-// replica leads by now, it does so early, since a retry there will get its answer.
+// giveUpOnMachine fails the requests that wait for a state machine that is stuck. If another replica leads by now, it
+// does so before the request timeout, since a retry there will get its answer.
 func (r *replica) giveUpOnMachine() {
 	s, j := r.shard, &r.job
 	replaced := r.leader != 0 && !r.node.Leads() && s.host.Elapsed(raft.Timeout, j.startedAt)
@@ -286,7 +290,7 @@ func emptied[T any](s []T) []T {
 	return s[:0]
 }
 
-// machineReturned takes the machine back from a job that was to bring it up to an index.
+// machineReturned takes the machine back from a job that was to bring it up to index. fault is the job's error, or nil.
 func (r *replica) machineReturned(fault error, index uint64) {
 	r.busy = false
 	if fault != nil {
@@ -309,7 +313,8 @@ func (r *replica) machineReturned(fault error, index uint64) {
 	}
 }
 
-// noteOpened follows a job that may have opened the state machine.
+// noteOpened runs after a job that may have opened the state machine. If its files go beyond the known commit index, it
+// asks for a read index to check them against.
 func (r *replica) noteOpened() {
 	if r.kept != r.machine.Kept() {
 		r.kept, r.keptQuestion = r.machine.Kept(), 0
@@ -319,7 +324,8 @@ func (r *replica) noteOpened() {
 	}
 }
 
-// checkKeptCommitted has files set aside that go beyond what the group had committed after they were opened.
+// checkKeptCommitted quarantines the state machine's files if they go beyond what the group had committed after they
+// were opened.
 func (r *replica) checkKeptCommitted() {
 	if answered, committed := r.node.ReadAnswer(); r.keptQuestion != 0 && r.keptQuestion <= answered {
 		if r.keptQuestion = 0; committed < r.kept.Index {
@@ -328,7 +334,8 @@ func (r *replica) checkKeptCommitted() {
 	}
 }
 
-// dissolve follows the commit of the entry that ends the group.
+// dissolve tells the other members that the group has been dissolved, and deletes this replica. The entry that
+// dissolves the group must be committed.
 func (r *replica) dissolve() {
 	for _, member := range r.node.Members() {
 		if member.Host != r.shard.host.ID {

@@ -11,23 +11,27 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// This file is a replica's part in a continuous archive: it says where its log ends, keeps the log that the archive lacks, and lets that be read.
+// This file is a replica's part in a continuous archive of its log. The replica reports where its log ends, keeps the
+// entries that the archive does not have yet, and lets the archive read them.
 
 const (
-	// A replica keeps up to archiveKeepBytes of log beyond the usual for the archive, and less on a disk that is filling.
+	// archiveKeepBytes is how much log a replica keeps for the archive, beyond the usual amount. It keeps less on a
+	// disk that is filling.
 	archiveKeepBytes = 256 << 20
-	// No replica keeps any once the archive has stored nothing for archivePatience.
+	// archivePatience is how long the archive may store nothing before the replicas stop keeping log for it.
 	archivePatience = 5 * time.Minute
 )
 
-// ErrNotInLog means that a log does not go through some position: it was cut there, or has another entry.
+// ErrNotInLog means that a log does not contain some position: it has been compacted or truncated there, or has a
+// different entry.
 var ErrNotInLog = errors.New("the replica's log does not have that entry")
 
 // archiving is what a replica knows of the archive.
 type archiving struct {
-	// commitAtPause is its commit index at the last call of LogEnds. The archive has all up to archived.
+	// commitAtPause is the replica's commit index at the last call of LogEnds. archived is the index up to which the
+	// archive has all entries.
 	commitAtPause, archived uint64
-	// unwanted, unless it is zero, is how far the log is dropped as soon as the archive has it.
+	// unwanted, unless it is zero, is the point up to which the log is dropped as soon as the archive has it.
 	unwanted mark
 }
 
@@ -47,7 +51,7 @@ func (s *Shard) LogEnds() []status.LogEnd {
 	return ends
 }
 
-// Archived says that the archive has all that was committed at the last call of LogEnds.
+// Archived tells the shard that the archive has stored all that was committed at the last call of LogEnds.
 func (s *Shard) Archived() {
 	s.keepsForArchiveUntil = s.host.Now + archivePatience
 	for _, r := range s.ordered {
@@ -59,8 +63,9 @@ func (s *Shard) Archived() {
 	}
 }
 
-// dropsOnceArchived reports whether a log that holds deleted data must stay for the archive, and then has it dropped later.
-// All replicas drop such a log at about the same time, so the archive would have a gap.
+// dropsOnceArchived reports whether a log that holds deleted data must be kept until the archive has it. If so, it
+// arranges to drop the log then. All replicas would otherwise drop such a log at about the same time, and leave a gap
+// in the archive.
 func (r *replica) dropsOnceArchived(upTo mark) bool {
 	s := r.shard
 	if s.host.Now >= s.keepsForArchiveUntil || upTo.index <= r.archived || s.space.Pressure > 0 {
@@ -70,7 +75,8 @@ func (r *replica) dropsOnceArchived(upTo mark) bool {
 	return true
 }
 
-// keepsForArchive reports whether the log before a mark must stay, though the usual amount follows it.
+// keepsForArchive reports whether the log before a mark must be kept for the archive, although the usual amount of log
+// already follows it.
 func (r *replica) keepsForArchive(m mark, usualBytes int64) bool {
 	s := r.shard
 	return s.host.Now < s.keepsForArchiveUntil && m.index > r.archived && float64(r.logBytes-m.bytes-usualBytes) < archiveKeepBytes*(1-s.space.Pressure)
@@ -88,8 +94,8 @@ func (r *replica) trustedByArchive() error {
 	return nil
 }
 
-// AwaitLog waits until the entry at last is committed and in the store, and checks that the log leads there from after.
-// If some other entry is committed in the place of last, the error is [ErrOverwritten].
+// AwaitLog waits until the entry at last is committed and in the store, and checks that the log also has the earlier
+// position after. If a different entry is committed at the index of last, the error is [ErrOverwritten].
 func AwaitLog(history backend.Incarnation, after, last backend.Position) Task {
 	var read readIndex
 	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {

@@ -11,12 +11,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A group's backup is a full snapshot that goes to a writer, and not to the store. It is captured under the rules of a linearizable read.
-// A restore founds the group anew on that snapshot: see [Founding.After].
+// A group's backup is a full snapshot that goes to a writer, and not to the store. It is captured under the rules of a
+// linearizable read. A restore bootstraps the group again from that snapshot: see [Founding.After].
 
 // Backup is one run of [BackUp].
 type Backup struct {
-	// To must fail its writes once the task has ended, since the replica takes no other snapshot until they return.
+	// To receives the snapshot. It must fail its writes once the task has ended, since the replica takes no other
+	// snapshot until they return.
 	To io.Writer
 	// Cut, unless 0, is passed to the kind's SnapshotAtCut.
 	Cut uint64
@@ -26,7 +27,7 @@ type Backup struct {
 
 	replica *replica
 	read    readIndex
-	// taking is set once the state is captured, and ended once the state machine has let go of that.
+	// taking is set once the state is captured. ended is set once the state machine has released that capture.
 	taking *taking
 	ended  bool
 	err    error
@@ -58,7 +59,7 @@ func (r *replica) mustBackUp(index uint64) bool {
 	return r.nextBackup != nil && index >= r.nextBackup.read.committed && r.node.Standing() != backend.Stale
 }
 
-// Write keeps to the budget of the host's bulk work.
+// Write writes to b.To, and then waits as long as the host's bandwidth budget for bulk work requires.
 func (b *Backup) Write(p []byte) (int, error) {
 	n, err := b.To.Write(p)
 	b.replica.shard.store.Spend(n)

@@ -8,22 +8,27 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// Every replica costs its shard some work in each beat, however idle its group is. If that work fills the time between two beats, no
-// answer comes in time, and the elections which follow only add to it. So a shard takes no new group beyond a limit. It may still come
-// to have more, by a repair or a shorter timeout. Its clock then slows until the beats leave time for the rest.
+// Every replica costs its shard some work in each beat, however idle its group is. If that work fills the time between
+// two beats, no reply comes in time, and the elections which follow only add to the work. So a shard bootstraps no new
+// group beyond a limit. It may still come to exceed the limit, through a repair or a shorter election timeout. Its
+// clock then slows down until the beats leave time for other work.
 const (
-	// For each second of the election timeout, a shard keeps its full pace with pacedGroups, and takes mostGroups. It always takes leastGroups.
+	// Per second of the election timeout, a shard runs up to pacedGroups without slowing its clock, and accepts up to
+	// mostGroups. It accepts leastGroups whatever the timeout.
 	pacedGroups, mostGroups, leastGroups = 40_000, 50_000, 20_000
-	// beatShare is how many times the work of a beat fits between two. Most of the rest goes to the messages that each beat causes.
+	// beatShare is how many times the work of one beat must fit between two beats. Most of the remaining time goes to
+	// the messages that each beat causes.
 	beatShare = 8
-	// slowestReplica is the most of a beat that is put down to one replica. The rest may be a pause of the process.
+	// slowestReplica is the most time per replica that counts as the work of a beat. Anything longer may be a pause of
+	// the process.
 	slowestReplica = 16 * time.Microsecond
 )
 
-// capacity returns how many groups the shard can carry at its full pace.
+// capacity returns how many groups the shard can run without slowing its clock.
 func (s *Shard) capacity() int { return int(pacedGroups * s.config.ElectionTimeout.Seconds()) }
 
-// takesNoGroup reports whether the shard refuses to found another group at some level. One that can sleep is bounded by the host's Capacity alone.
+// takesNoGroup reports whether the shard refuses to bootstrap another group at the given level. Groups whose level lets
+// them sleep are bounded only by the host's Capacity.
 func (s *Shard) takesNoGroup(level backend.Level) bool {
 	crowded := len(s.ordered) >= max(leastGroups, int(mostGroups*s.config.ElectionTimeout.Seconds()))
 	return crowded && !level.Covers(raft.LevelSleep) || !s.config.Capacity.hasRoomAt(level)
@@ -34,7 +39,8 @@ func tooManyGroups(host backend.HostID) error {
 		"or give all hosts a longer Config.ElectionTimeout: %w: %w", host, ErrTooManyGroups, ErrInvalid)
 }
 
-// Flushed says how long the last Flush took.
+// Flushed tells the shard how long the last Flush took. A shard with more groups than its capacity then holds its clock
+// still, to lengthen the time between beats.
 func (s *Shard) Flushed(took time.Duration) {
 	if s.timedBeats != s.host.Beats && len(s.ordered) > s.capacity() {
 		s.timedBeats = s.host.Beats
@@ -42,7 +48,8 @@ func (s *Shard) Flushed(took time.Duration) {
 	}
 }
 
-// passed returns how much of some time on the owner's clock passes on the shard's.
+// passed returns how far the shard's clock advances while elapsed passes on the owner's clock. It subtracts any
+// standstill that Flushed has ordered.
 func (s *Shard) passed(elapsed time.Duration) time.Duration {
 	still := min(elapsed, s.standstill)
 	s.standstill -= still

@@ -8,18 +8,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// What a follower has missed is background work, like a snapshot, although it goes to the
-// log. While no write waits for it, the leader reads it within its own disk's budget, sends
-// little ahead of the answers, and marks it so. The follower stores each piece at once, but
-// answers only when its own budget has paid for it. That paces every leader that feeds it.
+// Sending a follower the entries that it has missed is background work, like sending a snapshot. While no write waits
+// for that follower, the leader reads the entries within its own disk's bandwidth budget, keeps little in flight, and
+// marks the appends as background. The follower stores each append at once, but acknowledges it only when its own
+// disk's budget allows. That paces every leader that feeds it.
 
-// catchUp is a replica's part in that, at either end.
+// catchUp is a replica's state for paced catching up, as the leader or as the follower.
 type catchUp struct {
-	// loadAt delays reading for followers after an error. It holds up nothing else, least of all a repair.
+	// loadAt is the earliest time to read entries for followers again, after an error. It delays nothing else, and in
+	// particular no repair.
 	loadAt time.Duration
-	// pacing means that a follower waits for entries, and will be sent them sooner if writes come to need it.
+	// pacing means that a follower is being sent entries as background work. It is sent them faster if writes come to
+	// need it.
 	pacing bool
-	// owedBytes is what this follower has stored, and its budget has yet to pay for.
+	// owedBytes is how much this follower has stored, and has yet to charge to its disk's budget.
 	owedBytes int
 	paying    bool
 }
@@ -31,7 +33,7 @@ func (r *replica) loadForFollowers() {
 		return
 	}
 	for load := range r.node.Loads() {
-		// A follower that trickled after a busy group would never catch up.
+		// A busy group sends at full speed, since a paced follower would never catch up with it.
 		load.Background = !load.Needed && r.recentBytes < host.Limits.LoadBytes
 		r.pacing = r.pacing || load.Background
 		if load.Background && load.InFlightBytes >= host.Limits.LoadBytes {
@@ -60,7 +62,8 @@ func (r *replica) receiveAppend(m *raft.Message) {
 	r.node.Step(m)
 }
 
-// payForCatchUp waits for the disk's budget, and holds the follower's answer until then.
+// payForCatchUp charges the stored entries to the disk's bandwidth budget, and holds the follower's acknowledgement
+// back until the budget allows them.
 func (r *replica) payForCatchUp() {
 	r.node.HoldAcknowledgement(r.owedBytes > 0)
 	if r.paying || r.owedBytes == 0 {
@@ -76,8 +79,8 @@ func (r *replica) payForCatchUp() {
 	}
 }
 
-// trifleBytes is a piece that is not worth a wait: 16 KiB by default. A short absence
-// leaves thousands of groups with less, and each would queue behind other bulk work.
+// trifleBytes returns the size up to which an append is not worth pacing: 16 KiB by default. After a short absence,
+// thousands of groups each lack less than that, and each would otherwise queue behind other bulk work.
 func (r *replica) trifleBytes() int {
 	return int(min(r.usualKeepBytes(), r.shard.host.Limits.MinKeepBytes) / 16)
 }

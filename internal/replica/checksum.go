@@ -17,17 +17,21 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// Replicas' states can be compared only at one index, which none of them stops at in a busy group. So the leader appends a
-// marker, a no-op entry with these bytes. A replica ends a batch there, captures its state machine as for a snapshot, and hashes
-// that while it goes on applying. Under load, some replica of the group is writing a snapshot at almost any index. So one that nobody
-// has asked for is given up for a marker. The replica skips the marker if that takes more than a moment, since it holds up writes.
+// Replicas' states can be compared only at the same index, and in a busy group no replica pauses at any index. So the
+// leader appends a marker, which is a no-op entry with the data checksumMarker. Each replica ends a batch there,
+// captures its state machine as for a snapshot, and hashes the capture while it goes on applying.
+//
+// Under load, some replica of the group is writing a snapshot at almost any index. So a snapshot that nobody has asked
+// for is cancelled in favour of a marker. Waiting for the cancellation holds up writes, so the replica skips the marker
+// if it takes more than a moment.
 const checksumMarker = "checksum"
 
-// maxYields is how many snapshots in a row are given up, so that checksums cannot keep a log growing.
+// maxYields is how many snapshots in a row may be cancelled for checksums, so that checksums cannot keep a log growing.
 const maxYields = 3
 
-// exactResults returns for how many of its newest entries a new state machine keeps marks of its results. The marks take up to
-// some 20 KiB, so only a shard's first replicas get the full number. The rest compare as many results, but cannot say as nearly where they differ.
+// exactResults returns how many of its newest entries a new state machine keeps individual result checksums for. Those
+// take up to about 20 KiB, so only a shard's first replicas get the full number. The others compare just as many
+// results, but locate a difference less precisely.
 func (s *Shard) exactResults() uint32 {
 	if len(s.ordered) < 512 {
 		return 64
@@ -35,7 +39,7 @@ func (s *Shard) exactResults() uint32 {
 	return 2
 }
 
-// cutAtMarker returns entries up to the first marker among them, and whether there is one.
+// cutAtMarker returns the entries up to and including the first checksum marker, and whether there is one.
 func cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
 	for i := range entries {
 		if e := &entries[i]; e.Kind == backend.EntryNoop && string(e.Data) == checksumMarker {
@@ -45,7 +49,8 @@ func cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
 	return entries, false
 }
 
-// holdsMarker reports whether the marker at an index must wait for a capture to end, which it cancels.
+// holdsMarker reports whether the checksum marker at index must wait for a capture in progress to end. It cancels that
+// capture if nobody has asked for it.
 func (r *replica) holdsMarker(index uint64) bool {
 	t, h := r.taking, &r.shard.host
 	if t == nil {
@@ -60,7 +65,7 @@ func (r *replica) holdsMarker(index uint64) bool {
 	return h.Now < r.heldUntil
 }
 
-// beginChecksum reports whether the job that applies up to a marker should then capture the state.
+// beginChecksum reports whether the job that applies up to the checksum marker at index should then capture the state.
 func (r *replica) beginChecksum(index uint64) bool {
 	if r.heldUntil = 0; r.taking != nil || index < r.kept.Index || r.level.App < r.machine.Kind().MinLevel {
 		return false
@@ -92,8 +97,9 @@ func (r *replica) hashState(write func(io.Writer) error) {
 	})
 }
 
-// StartChecksum appends a marker, and stores its index once it is committed.
-// A marker that waited for the leader's own snapshot would hold up the answers to writes. So that snapshot is given some time to end first.
+// StartChecksum appends a checksum marker, and stores its index once it is committed. A marker that waited for the
+// leader's own snapshot would hold up the answers to writes. So a snapshot in progress is first given some time to
+// finish.
 func StartChecksum(index *atomic.Uint64) Task {
 	var marker backend.Position
 	var waitsUntil time.Duration
@@ -116,7 +122,8 @@ func StartChecksum(index *atomic.Uint64) Task {
 	}}
 }
 
-// AwaitChecksum stores the checksum for the marker at an index. A replica keeps only its last.
+// AwaitChecksum waits for the replica's checksum for the marker at index, and stores it in result. A replica keeps only
+// its latest checksum.
 func AwaitChecksum(index uint64, result *atomic.Pointer[status.Checksum]) Task {
 	var question uint64
 	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {

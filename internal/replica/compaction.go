@@ -12,42 +12,46 @@ import (
 // journal/design/space.md has the measurements behind its numbers.
 
 const (
-	// A replica takes a snapshot once its new log is logPerSnapshot times the size of the last.
-	// So it stores 1+logPerSnapshot times its data, and writes 1+1/logPerSnapshot times its log.
+	// logPerSnapshot makes a replica take a snapshot once the log since its last snapshot is this many times that
+	// snapshot's size. So it stores 1+logPerSnapshot times its data, and writes 1+1/logPerSnapshot times its log.
 	logPerSnapshot = 0.84
-	// Each takes it up to snapshotSpread earlier, so that a group's hosts, and a host's
-	// groups, do not all write at once.
+	// snapshotSpread is the largest fraction by which a replica takes its snapshot early, so that a group's hosts, and
+	// a host's groups, do not all write at once.
 	snapshotSpread = 0.08
-	// On a disk that is filling, both the interval and the kept log shrink, but no further than this.
+	// On a disk that is filling, both the interval between snapshots and the kept log shrink, but no further than to
+	// these fractions.
 	leastIntervalShare, leastKeptShare = 1.0 / 8, 1.0 / 64
 
-	// thinPerKeep is how many thin snapshots are taken in the length of the kept log. They
-	// cost little, and the log after the last is all that a restart must read.
+	// thinPerKeep is how many thin snapshots (see thin.go) are taken while the log grows by the amount that is kept for
+	// followers. They cost little, and a restart must read only the log after the last one.
 	thinPerKeep = 8
-	// marksPerKeep is how many steps the kept log is dropped in.
+	// marksPerKeep is the number of steps in which the kept log is dropped.
 	marksPerKeep = 16
 	// maxChanges bounds the entries that change members, seats or levels between two snapshots. Each restart
 	// of a member may add one, and they are kept in memory and in the replica's state record.
 	maxChanges = 256
-	// maxTerms bounds the terms in the log. The state record has them all too, and each election writes that several times.
+	// maxTerms bounds the number of terms in the log. The replica's state record lists them all, and each election
+	// writes that record several times.
 	maxTerms = 1024
 )
 
 // compaction is what a replica knows of its log's size.
 type compaction struct {
-	// Sizes are counted in bytes of entries applied since the replica started.
+	// logBytes is the size of all entries applied since the replica started. bytesAtSnapshot is its value at the
+	// current snapshot.
 	logBytes, bytesAtSnapshot int64
 	appliedAt                 time.Duration
-	// packedBytes is what compression has taken off the entries since the snapshot.
+	// packedBytes is how many bytes compression has saved in the entries since the snapshot.
 	packedBytes int64
-	// marks relate that count to indexes. The first is the newest that leaves enough log after it.
+	// marks pair log indexes with values of logBytes, oldest first. The first is the newest mark that has enough log
+	// after it.
 	marks []mark
-	// expendable is an index up to which the log may go, once a snapshot covers it.
+	// expendable is the index up to which the log may be dropped, once a snapshot covers it.
 	expendable uint64
 	archiving
 
-	// Only the state machine knows what a delete has freed. To weigh its state is to
-	// have it write a snapshot that is counted, and not stored.
+	// Only the state machine knows how much a delete has freed. To measure (weigh) its state, the replica has it write
+	// a snapshot whose bytes are counted, and not stored.
 	freed   bool          // a request that frees space was applied since the last weighing
 	reweigh bool          // that one came among writes, so another follows once they end
 	weighAt time.Duration // there is none before then
@@ -58,7 +62,7 @@ type mark struct {
 	bytes int64
 }
 
-// capture is what to have the state machine write its state for.
+// capture is the purpose for which the state machine writes out its state.
 type capture uint8
 
 const (
@@ -83,7 +87,8 @@ func (r *replica) keepBytes() int64 {
 	return int64(float64(r.usualKeepBytes()) * max(1-r.shard.space.Pressure, leastKeptShare))
 }
 
-// snapshotBound is as large as the next snapshot can be, unless commands take less room than what they store.
+// snapshotBound returns an upper bound on the size of the next snapshot. It assumes that no command adds more to the
+// state than its own size.
 func (r *replica) snapshotBound() int64 {
 	return r.node.Snapshot().Size + r.logBytes - r.bytesAtSnapshot
 }
@@ -99,7 +104,7 @@ func (r *replica) storedBytes() int64 {
 	return bytes
 }
 
-// countLog notes entries that were applied.
+// countLog adds newly applied entries to the replica's count of its log's size.
 func (r *replica) countLog(entries []backend.Entry) {
 	if len(entries) == 0 {
 		return
@@ -120,8 +125,8 @@ func (r *replica) countLog(entries []backend.Entry) {
 	r.ageLog()
 }
 
-// ageLog marks all but the newest entries as expendable. So what was kept behind a
-// snapshot goes as new entries come, and adds nothing to the log at its longest.
+// ageLog marks all but the newest entries as expendable. So the log that was kept from before a snapshot is dropped as
+// new entries arrive, and does not add to the log's peak size.
 func (r *replica) ageLog() {
 	keep := r.keepBytes()
 	for len(r.marks) > 1 && r.logBytes-r.marks[1].bytes >= keep && !r.keepsForArchive(r.marks[1], keep) {
@@ -150,8 +155,9 @@ func (r *replica) snapshotDue() bool {
 	return fresh > 0 && !r.provisional() && (float64(fresh) >= interval || r.node.Changes() > maxChanges || r.node.Snapshot().Index < old && old <= r.applied)
 }
 
-// nextCapture says what the state should be captured for now, if nobody has asked for a snapshot. A snapshot that may not
-// fit is weighed first, since writing it would take the last of the room in vain.
+// nextCapture returns the purpose for which the state should be captured now, if nobody has asked for a snapshot. If a
+// snapshot may not fit on the disk, its size is measured first, since writing it could use up the last of the room in
+// vain.
 func (r *replica) nextCapture() capture {
 	due := r.snapshotDue()
 	switch {
@@ -164,7 +170,7 @@ func (r *replica) nextCapture() capture {
 	return captureNothing
 }
 
-// weighed decides whether a state of so many bytes is worth a snapshot.
+// weighed is given the measured size of the state, and requests a snapshot if one is worthwhile.
 func (r *replica) weighed(size int64, afterDeletes bool) {
 	s, stored := r.shard, r.storedBytes()
 	r.reweigh = afterDeletes && !r.quiet()
@@ -172,7 +178,7 @@ func (r *replica) weighed(size int64, afterDeletes bool) {
 	if !s.space.Full {
 		r.weighAt += s.host.ElectionTimeout * time.Duration(size/raft.WeighBytes)
 	}
-	// A busy replica's log is soon as long again, so there only a smaller state counts.
+	// A busy replica's log soon grows back, so there a snapshot is worthwhile only if the state itself has shrunk.
 	shrunk := size <= r.node.Snapshot().Size/4*3 || r.quiet() && size <= stored/4*3 || s.space.Full && size <= stored/16*15
 	switch {
 	case size > s.space.SnapshotBytes:

@@ -2,13 +2,15 @@ package replica
 
 import "slices"
 
-// coroutine is a call into a state machine that lasts for many jobs, since it reads or writes a stream at a peer's pace. It has a
-// goroutine, but that runs only while a job waits in step. So no job waits for the network, and the simulator stays deterministic.
+// coroutine is a call into a state machine that spans many jobs, since it reads or writes a streamed snapshot at a
+// peer's pace. The call has its own goroutine, but that runs only while a job waits in step. So no job waits for the
+// network, and the simulator stays deterministic.
 //
-// iter.Pull would do the same, but it is fatal to yield from it on a locked thread, as a state machine in C may.
+// iter.Pull would do the same, but yielding from it on a locked OS thread is a fatal error, and a state machine written
+// in C may do that.
 type coroutine struct {
 	run func() error
-	// turn passes control back and forth. It is nil before the first step.
+	// turn passes control back and forth between the job and the call's goroutine. It is nil before the first step.
 	turn            chan struct{}
 	cancelled, done bool
 	err             error
@@ -32,7 +34,8 @@ func (c *coroutine) step() {
 	<-c.turn
 }
 
-// pause is how the call waits for the next step. It returns errCancelled if the call should return instead.
+// pause is called on the coroutine's own goroutine. It returns control to the job, and waits for the next step. It
+// returns errCancelled if the call should give up.
 func (c *coroutine) pause() error {
 	if !c.cancelled {
 		c.turn <- struct{}{}
@@ -44,7 +47,7 @@ func (c *coroutine) pause() error {
 	return nil
 }
 
-// cancel is the last step, in which every pause fails.
+// cancel makes every pause fail from now on, and runs the call until it returns. c may be nil.
 func (c *coroutine) cancel() {
 	if c != nil {
 		c.cancelled = true
@@ -52,13 +55,15 @@ func (c *coroutine) cancel() {
 	}
 }
 
-// beginCoroutine counts a coroutine as one job until endCoroutine, so that nobody closes the state machine beneath it.
+// beginCoroutine counts a coroutine as a running job until endCoroutine, so that the state machine is not closed while
+// the coroutine uses it.
 func (r *replica) beginCoroutine(c *coroutine) {
 	r.coroutine = c
 	r.running++
 }
 
-// endCoroutine cancels the replica's coroutine, which no job may be running, and passes on its error once it has returned.
+// endCoroutine cancels the replica's coroutine, and calls then with its error once it has returned. No job may be
+// running the coroutine.
 func (r *replica) endCoroutine(then func(error)) {
 	c := r.coroutine
 	r.background(c.cancel, func() {

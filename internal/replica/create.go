@@ -5,14 +5,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A replica comes into being in one of two ways: this host proposes its group (founding.go),
-// or a leader invites it. It starts stale in each case, so a message never makes a voter that counts.
+// A replica is created in one of two ways: this host bootstraps its group (founding.go), or a leader invites it. Either
+// way it starts stale, so a message alone never creates a voter that counts.
 
-// nextBoot returns the boot of a group's next replica on this host. It differs from that of
-// every earlier one, so that a replica is never taken for one that was deleted.
+// nextBoot returns the boot number for a group's next replica on this host. It differs from that of every earlier
+// replica, so that a new replica is never mistaken for one that was deleted.
 func (s *Shard) nextBoot(group backend.GroupID) uint64 { return s.config.Boot + s.deleted[group] }
 
-// receiveForAbsent answers for a group that has no replica here, or returns the one that the message makes.
+// receiveForAbsent handles a message for a group that has no replica here. If the message is a valid invitation, it
+// creates the replica and returns it. Otherwise it returns nil.
 func (s *Shard) receiveForAbsent(m *raft.Message) *replica {
 	grave, removed := s.tombstones.Get(m.Group)
 	switch {

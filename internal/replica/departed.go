@@ -36,23 +36,26 @@ func (s *Shard) logClose(group backend.GroupID, err error) {
 type undeleted struct {
 	*replica
 	grave tombstone
-	// The next attempt comes backOff after failedAt.
+	// failedAt is when the deletion last failed. The next attempt comes backOff after that.
 	failedAt time.Duration
 	backOff  raft.Ticks
 }
 
-// deletionSyncTime is how long a file system is given to make a deletion durable, since a state machine need not sync it.
-// It is short, because a start that repeats the deletion opens the state machine, which may then make empty files.
+// deletionSyncTime is how long a file system is given to make a deletion durable, since a state machine need not sync
+// it. It is short, because a restart within that time repeats the deletion, which opens the state machine, and that may
+// create empty files.
 const deletionSyncTime = 5 * time.Second
 
-// deletion is one that a start would repeat, until it is taken for durable.
+// deletion is a state machine's deletion of its files that may not be durable yet. Until durableAt, a restart would
+// repeat it.
 type deletion struct {
 	group     backend.GroupID
 	grave     tombstone
 	durableAt time.Duration
 }
 
-// receiveWhileStopped lets a replica that has stopped for good learn of its group's end, and of nothing else.
+// receiveWhileStopped handles a message for a replica that has stopped permanently. Such a replica acts only on the
+// news that its group has been dissolved.
 func (r *replica) receiveWhileStopped(m *raft.Message) {
 	switch {
 	case m.Type.FromLeader():
@@ -62,7 +65,8 @@ func (r *replica) receiveWhileStopped(m *raft.Message) {
 	}
 }
 
-// askIfDissolved is for a replica that has stopped, and may have missed that news. It sends probes, which change nothing in a group that goes on.
+// askIfDissolved lets a stopped replica find out whether its group has been dissolved, in case it missed that news. It
+// sends probes, which change nothing in a group that still exists.
 func (r *replica) askIfDissolved() {
 	if h := &r.shard.host; !r.gone && h.Elapsed(raft.LostLeaderTime, r.quietSince) && !r.stoppedForRecovery() {
 		r.quietSince = h.Now
@@ -76,7 +80,8 @@ func (r *replica) stoppedForRecovery() bool {
 		slices.ContainsFunc([]error{errMetRecovery, errReplaced, errAbandoned, ErrRemovalInDoubt}, func(err error) bool { return errors.Is(r.failure, err) })
 }
 
-// saveTombstone stores a tombstone. That names the group's kind for as long as the state machine may have files to delete.
+// saveTombstone stores a group's tombstone. kind is the group's kind while its state machine may still have files to
+// delete, and otherwise empty.
 func (s *Shard) saveTombstone(group backend.GroupID, kind string) {
 	grave := s.grave(group)
 	state := &backend.State{Group: group, Incarnation: grave.Incarnation, Kind: kind, Removed: grave.Index}
@@ -84,7 +89,8 @@ func (s *Shard) saveTombstone(group backend.GroupID, kind string) {
 	s.afterSync(func() {}) // or the batch would wait for another write
 }
 
-// resumeDeletion has the files deleted that an earlier run has left beside a tombstone.
+// resumeDeletion schedules the deletion of the state machine's files that an earlier run has left behind with a
+// tombstone.
 func (s *Shard) resumeDeletion(stored *backend.Replica) {
 	m := s.newMachine(stored.Kind, stored.Group, stored.Incarnation)
 	if kind := m.Kind(); stored.Kind != "" && kind != nil && kind.Open != nil {
@@ -95,7 +101,8 @@ func (s *Shard) resumeDeletion(stored *backend.Replica) {
 	}
 }
 
-// jobEnded closes a deleted replica's state machine after its last job.
+// jobEnded is called after each of a replica's jobs. After the last job of a deleted replica, it closes the state
+// machine.
 func (r *replica) jobEnded() {
 	r.shard.touch(r)
 	if r.running--; r.running == 0 && r.gone {
@@ -108,7 +115,8 @@ func (r *replica) closeDeparted(backOff raft.Ticks) {
 	s := r.shard
 	grave, removed := s.tombstones.Get(r.group) // without one, its files may be all that is left of some history
 	s.leaving[r.group] = true
-	// Old disks go on under the same incarnation, so the group's next replica here would take such files for its own, and overwrite them.
+	// A group that continues from old disks keeps its incarnation. So its next replica here would take these files for
+	// its own, and overwrite them, unless they are quarantined.
 	setsFilesAside := r.hadFiles && errors.Is(r.failure, ErrRemovalInDoubt)
 	var err error
 	s.env.Background(closureJob{
@@ -148,7 +156,8 @@ func (s *Shard) tickDeparted() {
 	})
 }
 
-// forgetDeletions keeps a start from repeating those that are durable by some time.
+// forgetDeletions updates the tombstones of the deletions that are durable by the given time, so that a restart does
+// not repeat them.
 func (s *Shard) forgetDeletions(by time.Duration) {
 	for ; len(s.deletions) > 0 && s.deletions[0].durableAt <= by; s.deletions = s.deletions[1:] {
 		if d := s.deletions[0]; s.grave(d.group) == d.grave {

@@ -11,19 +11,21 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A replica has diverged if it has computed another state than its group's reference. Its owner finds that out, and has the state set aside.
-// The replica stops answering at once. The store then keeps a copy of its snapshot and log if it has room, and a void snapshot
-// (machine/void.go) replaces its own. From then on no build can start from the diverged state, or pass it to a peer.
+// A replica has diverged if its state differs from the state that counts as right for its group (the reference). The
+// shard's owner detects that, and calls SetStateAside. The replica stops answering at once. The store then keeps a copy
+// of its snapshot and log if it has room, and a void snapshot, which holds no state (machine/void.go), replaces its
+// snapshot. From then on no build can start from the diverged state, or pass it to a peer.
 //
-// To every build, a void snapshot is damage that repair.go mends with a peer's snapshot. So the argument there holds here too: the term, the
-// vote, the seat and the log stay as they are, and the replica goes on voting and acknowledging. Only the build that computed the state
-// waits for Refill, since it would most likely diverge again. Any other build refills the replica as soon as it starts.
+// Every build treats a void snapshot as damage, which repair.go repairs with a peer's snapshot. So the safety argument
+// there holds here too: the term, the vote, the seat and the log stay as they are, and the replica goes on voting and
+// acknowledging. Only the build that computed the state waits for Refill, since it would most likely diverge again. Any
+// other build refills the replica as soon as it starts.
 
 // divergence is what a replica knows of its diverged state, until it has been refilled.
 type divergence struct {
 	*machine.VoidError
 	stage divergenceStage
-	// failure is why the last attempt to set the state aside has failed, or nil.
+	// failure is why the last attempt to quarantine the state has failed, or nil.
 	failure error
 	// sources, unless empty, are the only peers that may refill the replica.
 	sources []backend.HostID
@@ -38,7 +40,8 @@ const (
 	refilling
 )
 
-// SetStateAside stops a replica's service, and ends once its state is durably set aside. That goes on even if the task is cancelled.
+// SetStateAside stops a replica's service, and ends once its state is durably quarantined. The quarantine goes on even
+// if the task is cancelled.
 func SetStateAside(reason string) Task {
 	return Task{needsNoMachine: true, step: func(r *replica, started bool) (raft.Progress, error) {
 		switch d := r.diverged; {
@@ -58,7 +61,7 @@ func SetStateAside(reason string) Task {
 	}}
 }
 
-// diverge ends all that would give out the replica's state.
+// diverge marks the replica as diverged, and ends every request, snapshot and transfer that could expose its state.
 func (r *replica) diverge(reason string) {
 	r.shard.config.Logger.Error("the replica has diverged, and answers nothing until it is refilled", "group", r.group, "reason", reason)
 	r.diverged = &divergence{VoidError: &machine.VoidError{Build: r.shard.config.Build, Reason: reason}}
@@ -70,8 +73,8 @@ func (r *replica) diverge(reason string) {
 	r.shard.touch(r)
 }
 
-// Refill has a replica whose state was set aside take a snapshot from one of some peers, or from any if none is named. It ends once the replica serves.
-// The sources of a later call replace those of an earlier one.
+// Refill makes a replica whose state was quarantined fetch a snapshot from one of the given peers, or from any peer if
+// none is given. It ends once the replica serves again. The sources of a later call replace those of an earlier one.
 func Refill(sources []backend.HostID) Task {
 	var named *divergence
 	return Task{needsNoMachine: true, step: func(r *replica, _ bool) (raft.Progress, error) {
@@ -104,7 +107,8 @@ func (r *replica) dropOtherSources() {
 	}
 }
 
-// holdsDivergedState reports whether the state machine must be left as it is. It begins to void the snapshot once nothing else writes one.
+// holdsDivergedState reports whether the replica has diverged and still has that state, so that the state machine must
+// be given no work. It starts to replace the snapshot with a void one once no other snapshot is being written.
 func (r *replica) holdsDivergedState() bool {
 	d := r.diverged
 	if d == nil || d.stage != stillInPlace {
@@ -119,7 +123,8 @@ func (r *replica) holdsDivergedState() bool {
 	return true
 }
 
-// voidSnapshot has the store copy the replica, and then replaces the snapshot. It keeps the log.
+// voidSnapshot has the store keep a copy of the replica if there is room, and then replaces its snapshot with a void
+// one. It keeps the log.
 func (r *replica) voidSnapshot(d *divergence, place *background.Place) {
 	contents := d.Snapshot()
 	writer := r.createSnapshot(place, int64(len(contents)))
@@ -160,8 +165,9 @@ func (r *replica) voidSnapshot(d *divergence, place *background.Place) {
 	})
 }
 
-// takeRoomForCopy reports whether the store should keep a copy of a diverged replica of so many bytes. A copy is only evidence,
-// and the refill needs as much room again. So a shard's copies take no more than an eighth of the room that is free.
+// takeRoomForCopy reports whether the store should keep a copy of a diverged replica of the given size, and if so
+// reserves the room. A copy is only evidence, and the refill needs as much room again. So a shard's copies take no more
+// than an eighth of the free space.
 func (s *Shard) takeRoomForCopy(bytes int64) bool {
 	if s.divergedBytes+bytes > s.space.SnapshotBytes/8 {
 		return false
@@ -170,7 +176,8 @@ func (s *Shard) takeRoomForCopy(bytes int64) bool {
 	return true
 }
 
-// noteRestore follows each attempt to restore the state machine from a snapshot that could be read.
+// noteRestore updates r.diverged after each attempt to restore the state machine from a readable snapshot. A void
+// snapshot marks the replica as diverged, and a successful restore clears the mark.
 func (r *replica) noteRestore(fault error) {
 	if d := r.diverged; d != nil && d.stage == stillInPlace {
 		return // The attempt began before the replica was found to have diverged.
@@ -184,7 +191,8 @@ func (r *replica) noteRestore(fault error) {
 	}
 }
 
-// mayBeRepairedBy reports whether a damaged replica may ask a peer for a snapshot, and whether it asks no other.
+// mayBeRepairedBy reports whether a damaged replica may ask a peer for a snapshot, and whether that peer is the only
+// one that it may ask.
 func (r *replica) mayBeRepairedBy(peer backend.HostID) (may, sole bool) {
 	d := r.diverged
 	if d == nil {

@@ -33,7 +33,7 @@ var (
 	}
 )
 
-// These are causes of ErrStopped.
+// An ErrStopped may wrap one of these errors as its cause.
 var (
 	ErrProbation = errors.New("the replica is on probation, and its leader cannot run this read in its place")
 	ErrDiverged  = errors.New("its state has diverged")
@@ -49,7 +49,7 @@ var refusals = [...]error{
 
 func stoppedBy(cause error) error { return fmt.Errorf("%w: %w", ErrStopped, cause) }
 
-// outcome is an error that matches others without repeating their words.
+// outcome is an error with its own text, which errors.Is matches with each error in matches.
 type outcome struct {
 	text    string
 	matches []error
@@ -60,7 +60,8 @@ func (e *outcome) Unwrap() []error { return e.matches }
 
 func refusal(why string) error { return fmt.Errorf("%s (%w)", why, ErrNotApplied) }
 
-// unknown keeps an error's words, but takes back its claim that nothing was applied.
+// unknown returns an ErrUnknown with the text of cause, without any claim in that text that the request was not
+// applied.
 func unknown(cause error) error {
 	return fmt.Errorf("%s (%w)", reason(cause), ErrUnknown)
 }
@@ -69,8 +70,8 @@ func reason(err error) string {
 	return strings.NewReplacer(" (not applied)", "", ": not applied", "", " (outcome unknown)", "").Replace(err.Error())
 }
 
-// refusedAttempt is the refusal of a request that carries its caller's own id. It matches
-// all that the refusal does but ErrNotApplied, since an earlier attempt may have succeeded.
+// refusedAttempt is the refusal of a request that carries its caller's own request id. errors.Is matches it with
+// ErrUnknown, and with all that the refusal matches except ErrNotApplied, since an earlier attempt may have succeeded.
 type refusedAttempt struct{ refusal error }
 
 func (e refusedAttempt) Error() string {
@@ -81,8 +82,9 @@ func (e refusedAttempt) Is(target error) bool {
 	return target == ErrUnknown || (target != ErrNotApplied && errors.Is(e.refusal, target))
 }
 
-// OfOneAttempt limits an error's claim that nothing was applied to this attempt.
-// It leaves ErrIDReused alone, which every attempt at the same command must have met.
+// OfOneAttempt weakens an error that says "not applied", so that it says so only of this attempt, and not of earlier
+// attempts with the same request id. It leaves ErrIDReused unchanged, since every attempt at the same command must have
+// met that error.
 func OfOneAttempt(err error) error {
 	if errors.Is(err, ErrNotApplied) && !errors.Is(err, ErrIDReused) {
 		return refusedAttempt{err}
@@ -107,8 +109,8 @@ func (e afterDoubt) Is(target error) bool {
 	return target == ErrUnknown || (target != ErrRefused && target != ErrNotApplied && errors.Is(e.refusal, target))
 }
 
-// AfterDoubt keeps an error's reason, but takes back its claim that the call had no effect.
-// Like OfOneAttempt, it leaves ErrIDReused alone.
+// AfterDoubt turns a refusal into an unknown outcome with the same text, for a call in which an earlier attempt may
+// have taken effect. Like OfOneAttempt, it leaves ErrIDReused unchanged.
 func AfterDoubt(err error) error {
 	if errors.Is(err, ErrRefused) && !errors.Is(err, ErrIDReused) {
 		return afterDoubt{err}
@@ -116,7 +118,7 @@ func AfterDoubt(err error) error {
 	return err
 }
 
-// NotLeaderError refuses what only the leader can do.
+// NotLeaderError is returned when a replica that does not lead is asked for something that only the leader can do.
 type NotLeaderError struct {
 	// Leader is 0 if none is known.
 	Leader backend.HostID

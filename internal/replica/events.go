@@ -6,7 +6,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// announced is what the shard's owner was last told of a replica.
+// announced holds what the Config callbacks were last told about a replica, so that they are called only for changes.
 type announced struct {
 	saidStopped  bool
 	saidLeads    bool
@@ -17,7 +17,7 @@ type announced struct {
 	uncommitted bool
 }
 
-// announce tells the shard's owner what has changed.
+// announce calls the Config callbacks for whatever has changed in the replica.
 func (r *replica) announce() {
 	c := &r.shard.config
 	r.announceStop()
@@ -27,7 +27,7 @@ func (r *replica) announce() {
 			c.OnSnapshot(r.group, index, index > r.applied)
 		}
 	}
-	// A membership is never changed in place, so one at the same address is the same.
+	// A membership is never changed in place, so comparing the slices' addresses is enough to detect a change.
 	if members := r.node.Members(); len(members) > 0 && (len(members) != len(r.latest) || &members[0] != &r.latest[0]) {
 		r.latest, r.uncommitted = members, true
 		r.countMembers(members)
@@ -54,7 +54,7 @@ func (r *replica) announceMembers(members backend.Membership) {
 	r.saidMembers = members
 }
 
-// announceStop says when the replica stops serving, and when it serves again.
+// announceStop calls Config.OnStopped when the replica stops serving, and when it serves again.
 func (r *replica) announceStop() {
 	stopped := r.failure != nil || r.broken != nil || r.blocked() || r.diverged != nil
 	if on := r.shard.config.OnStopped; on != nil && (stopped != r.saidStopped || r.failure != nil) {
@@ -63,7 +63,8 @@ func (r *replica) announceStop() {
 	r.saidStopped = stopped
 }
 
-// announceLead says whether the owner may act for the group on what the replica has computed.
+// announceLead tells Config.OnLeads whether this replica leads with a trusted state, so that the owner may act for the
+// group.
 func (r *replica) announceLead() {
 	r.sayLeads(r.leader == r.shard.host.ID && !r.onProbation && r.diverged == nil)
 }
@@ -75,7 +76,8 @@ func (r *replica) sayLeads(leads bool) {
 	r.saidLeads = leads
 }
 
-// AnnounceFailure tells the owner of a shard that has stopped, since its store has failed, what that means for each replica.
+// AnnounceFailure is for a shard that has stopped because its store has failed. It tells the Config callbacks that each
+// replica has stopped, and has no leader.
 func (s *Shard) AnnounceFailure(cause error) {
 	for _, r := range s.ordered {
 		if on := s.config.OnLeader; on != nil && r.leader != 0 {

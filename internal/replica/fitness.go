@@ -9,21 +9,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// fitness is what makes this host a poor place for a leader. It decides who should lead
-// next. Whether the present leader is good enough is for package leadership.
+// fitness holds reasons why this host may be a poor place for a leader, which matter when a successor is chosen.
+// Package leadership decides whether the present leader is good enough.
 type fitness struct {
 	replayingUntil time.Duration
 	draining       bool
 }
 
-// noteSync is told when a sync that has just ended began.
+// noteSync is called when a sync ends, with the time at which it began. It reports a slow sync to the leadership
+// policy.
 func (s *Shard) noteSync(since time.Duration) {
 	if h := &s.host; h.Elapsed(raft.SlowDisk, since) {
 		h.Policy.NoteSlowSync(h.Now - since)
 	}
 }
 
-// syncHasWaited reports whether the oldest sync that is under way has taken so long.
+// syncHasWaited reports whether the oldest sync in progress has taken at least t.
 func (s *Shard) syncHasWaited(t raft.Ticks) bool {
 	return len(s.syncing) > 0 && s.host.Elapsed(t, s.syncing[0].sentAt)
 }
@@ -31,13 +32,14 @@ func (s *Shard) syncHasWaited(t raft.Ticks) bool {
 // backlogBytes is an amount of entries that may by itself explain a slow sync.
 const backlogBytes = 256 << 10
 
-// diskQueuesFor reports whether much is waiting for the disk, and has been for so long.
+// diskQueuesFor reports whether more than backlogBytes are waiting for the disk, and the oldest sync has taken at least
+// t.
 func (s *Shard) diskQueuesFor(t raft.Ticks) bool {
 	return s.unsyncedBytes > backlogBytes && s.syncHasWaited(t)
 }
 
-// judgeFitness decides whether this host is a good place for a leader. One that is
-// only slow, or catching up, keeps the leaderships that it has while they make progress.
+// judgeFitness decides how good a place for a leader this host is. A host that is only slow, or catching up, keeps the
+// leaderships that it has while they make progress.
 func (s *Shard) judgeFitness() {
 	h := &s.host
 	patience := raft.Patience
@@ -62,17 +64,18 @@ func (s *Shard) judgeFitness() {
 	h.Policy.SetLeaving(s.draining || s.space.Full || copying || s.syncHasWaited(patience))
 }
 
-// answerTime is what a job is allowed for each request that it answers.
+// answerTime is the time that an apply job is assumed to spend on answering each request.
 const answerTime = 20 * time.Microsecond
 
-// timeBatch tells the policy what a job has taken for its entries. It leaves out the work that any other leader would have too.
+// timeBatch tells the leadership policy how long a job took to apply its entries. It subtracts the time for answering
+// requests, which any other leader would spend too.
 func (r *replica) timeBatch(j *applyJob) {
 	if len(j.reads) == 0 || r.costlyReads == nil {
 		r.node.NoteBatch(r.shard.host.Now - j.startedAt - answerTime*time.Duration(len(j.winners)+len(j.reads)))
 	}
 }
 
-// TransferUnlessSlower is Transfer, but first asks the voter what it would cost as leader.
+// TransferUnlessSlower is Transfer, but fails with ErrInvalid if writes would be much slower with that voter as leader.
 func TransferUnlessSlower(to backend.HostID) Task {
 	transfer, approved := Transfer(to), false
 	return Task{step: func(r *replica, started bool) (raft.Progress, error) {

@@ -10,15 +10,16 @@ import (
 	"github.com/afloat-raft/afloat/internal/ticks"
 )
 
-// A flow is one group's writes of one class of size. Each flow is admitted, and refused, by itself. All share the queues of links
-// and disks, so the larger a class, the shorter the queue that it aims at. Small writes therefore get through a flood of large ones.
-// A write must fit three windows (window.go).
+// A flow is one group's writes of one size class. Each flow is admitted, and refused, independently. All flows share
+// the queues of links and disks, so the larger a class, the shorter its target queueing time. Small writes therefore
+// get through a flood of large ones. A write must fit three windows (window.go):
 //
-//   - The groups of a shard share disks, links and processors, so the flows of a class take turns at a window of bytes that are not yet committed.
-//   - A group may be slower than its neighbours, so the flow has its own window of bytes, which aims at twice the time.
-//   - If this host leads the group, the flow has a window of entries for the state machine.
+//   - The groups of a shard share disks, links and processors, so the flows of a class take turns at a shared window of
+//     bytes that are not yet committed.
+//   - A group may be slower than its neighbours, so the flow has its own window of bytes, with twice the target time.
+//   - If this host leads the group, the flow has a window of entries that are not yet applied.
 
-// class is a range of sizes.
+// class is a range of write sizes: see leastBytes.
 type class uint8
 
 const (
@@ -28,7 +29,7 @@ const (
 	classes
 )
 
-// share returns a class's part of the time that small writes may take.
+// share scales the target time d of small writes down to that of class c.
 func (c class) share(d time.Duration) time.Duration {
 	return d * time.Duration(classes-c) / time.Duration(classes)
 }
@@ -51,16 +52,18 @@ type flow struct {
 	window, machine window
 	// pendingBytes counts the flow's writes that have no answer yet.
 	pendingBytes int
-	// waits means that the last write that was tried found no room. waitsFor is the window at which the flow stands in line, if any.
+	// waits means that the last write that was tried found no room in a window. waitsFor is the shared window for which
+	// the flow is queued, if any.
 	waits    bool
 	waitsFor *sharedWindow
-	// lastTurn is the shard's count of turns as of the last write that this flow sent.
+	// lastTurn is the value of windows.turns when this flow last sent a write.
 	lastTurn int
-	// overloadedUntil is a while after one of its writes was last refused: see admission.go.
+	// overloadedUntil is one election timeout after the flow was last found overloaded: see admission.go.
 	overloadedUntil time.Duration
 }
 
-// flow returns the flow of a class. A replica that is never written to has none.
+// flow returns the replica's flow for a size class, which it creates on first use. A replica that is never written to
+// has none.
 func (r *replica) flow(c class) *flow {
 	if r.flows[c] == nil {
 		r.flows[c] = &flow{replica: r, class: c}
@@ -68,32 +71,35 @@ func (r *replica) flow(c class) *flow {
 	return r.flows[c]
 }
 
-// route is where writes go: to the leader on another host, or with this host's id into its own logs.
+// route holds the shared windows, one for each size class, of the writes that go to the leaders on one host. The route
+// with this host's id is for writes into its own logs.
 type route [classes]sharedWindow
 
-// sharedWindow is one at which flows take turns.
+// sharedWindow is a window that the flows of several groups take turns to use.
 type sharedWindow struct {
 	window
 	class class
-	// distance is that of the group which has last asked for room.
+	// distance is the network time of a write of the group that last asked for room.
 	distance time.Duration
-	// inTurn is how much had been sent with the last write that did not overtake.
+	// inTurn is the value of sent after the last write that waited for its turn, and did not overtake the queue.
 	inTurn  int
 	waiting []*flow
-	// turn is the flow that has just been called from waiting.
+	// turn is the flow that has just been taken from waiting, and may send now.
 	turn *flow
 }
 
-// windows are a shard's.
+// windows is a shard's state for admitting writes.
 type windows struct {
-	// wall is the owner's clock. The host's own falls behind it while rounds are long, which would hide an overload of the processor.
+	// wall is the owner's clock. The protocol's clock falls behind it while rounds are long, which would hide an
+	// overload of the processor.
 	wall   ticks.Clock
 	routes map[backend.HostID]*route
-	// contended are those for which some flow waits.
+	// contended lists the shared windows for which some flow is waiting.
 	contended []*sharedWindow
 	// turns counts the writes that were sent.
 	turns int
-	// bursts are how many beats' worth of each class this round has sent, on all routes together.
+	// bursts is how much this round has sent of each class, on all routes together. Its unit is the amount that gets
+	// through in one beat.
 	bursts [classes]float64
 	// movedAt is when a write of any group last got through.
 	movedAt time.Duration
@@ -110,13 +116,16 @@ func (s *Shard) route(leader backend.HostID) *route {
 	return way
 }
 
-// pace returns the length of one of the times that admission aims at. Together they must fit a request's time.
+// pace returns the length of one of admission's target times. It shortens them if the request timeout is below
+// raft.RequestTime, since together they must fit within it.
 func (s *Shard) pace(t raft.Ticks) time.Duration {
 	return min(s.host.Span(t), s.config.RequestTimeout*time.Duration(t)/time.Duration(raft.RequestTime))
 }
 
-// hasWindow starts afresh if nothing has finished for long, since all that is in flight may belong to groups that are stuck.
-// A window follows its own quorums, and does not see what other leaders send. The host's disk does, so only small writes add to a long queue there.
+// hasWindow reports whether a shared window has room for another write. If nothing has finished for long, it resets the
+// window, since all that is in flight may belong to groups that are stuck. A window follows only its own groups'
+// commits, and does not see what other leaders send to this host. The disk does, so while the disk has a long queue,
+// only small writes are admitted.
 func (s *Shard) hasWindow(w *sharedWindow) bool {
 	if s.wall.Elapsed(raft.QuietTime, w.movedAt) {
 		w.finished = w.sent
@@ -124,20 +133,23 @@ func (s *Shard) hasWindow(w *sharedWindow) bool {
 	return w.hasRoom(&s.wall, s.host.Limits.WindowBytes, w.distance) && (w.class == small || !s.diskQueuesFor(raft.Timeout))
 }
 
-// maySend also keeps a round to one beat's worth of writes. Where the processor is the limit, heartbeats then still leave in time.
+// maySend is hasWindow, but also limits a round to the writes that get through in one beat. Where the processor is the
+// bottleneck, heartbeats are then still sent in time.
 func (s *Shard) maySend(w *sharedWindow) bool { return s.hasWindow(w) && s.bursts[w.class] <= 1 }
 
-// renewBursts begins a round. One large write can be worth many beats, and so many rounds then pass before the next.
+// renewBursts runs at the start of each round, and grants each class another beat's worth of writes. One large write
+// can be worth many beats, and that many rounds then pass before the next is sent.
 func (w *windows) renewBursts() {
 	for c, burst := range w.bursts {
 		w.bursts[c] = max(min(burst, float64(raft.Timeout/raft.Beat))-1, 0)
 	}
 }
 
-// wantsRound reports whether some flow waits only for the next round.
+// wantsRound reports whether some flow has room in its window, and waits only for the next round.
 func (s *Shard) wantsRound() bool { return slices.ContainsFunc(s.contended, s.hasWindow) }
 
-// flight is a write's place in the windows of bytes. It is zero while the write is not in flight.
+// flight records what a write in flight occupies in its flow's window and in the shared window. It is zero while the
+// write is not in flight.
 type flight struct {
 	flow             *flow
 	shared           *sharedWindow
@@ -145,7 +157,7 @@ type flight struct {
 	inFlow, inShared place
 }
 
-// takeOff gives a write its place in the windows, or reports false if it must wait for one.
+// takeOff reserves room for a write in its windows, or reports false if the write must wait.
 func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
 	s, f, least := r.shard, r.flow(p.class), r.shard.host.Limits.WindowBytes/len(r.shard.ordered)
 	c := &s.wall
@@ -155,8 +167,9 @@ func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
 	}
 	w := &s.route(r.leader)[f.class]
 	w.distance = r.distance
-	// A flow with nothing in flight may overtake a little. The others may be slow for reasons that are only theirs.
-	// So may a write that has been sent before: it has had its turn, and can no longer be refused.
+	// A flow with nothing in flight may overtake the queue by a few bytes, since the other flows may be slow for
+	// reasons of their own. A write that has been sent before may overtake too: it has had its turn, and can no longer
+	// be refused.
 	inTurn := s.maySend(w) && (len(w.waiting) == 0 || w.turn == f)
 	overtakes := f.window.inFlight() == 0 && w.sent+p.bytes <= max(w.inTurn, w.finished)+s.host.Limits.OvertakeBytes
 	if inTurn {
@@ -177,7 +190,8 @@ func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
 	return flight{f, w, r.aim(), f.window.enter(c, p.bytes, r.distance), w.enter(c, p.bytes, r.distance)}, true
 }
 
-// aim returns the longest that the replica's writes are to be in flight under overload. At most half of that is distance.
+// aim returns the target for how long the replica's writes are in flight under overload. It is at least twice their
+// network time.
 func (r *replica) aim() time.Duration {
 	aim := raft.FlightTime
 	if !r.node.Leads() {
@@ -186,7 +200,7 @@ func (r *replica) aim() time.Duration {
 	return max(r.shard.pace(aim), 2*r.distance)
 }
 
-// timeDistance sends echoes along the way of the replica's writes, about once in a beat.
+// timeDistance sends echoes to measure the network time of the replica's writes, at most once per beat.
 func (r *replica) timeDistance() {
 	if s := r.shard; r.timedAt != s.host.Beats {
 		r.timedAt = s.host.Beats
@@ -194,8 +208,9 @@ func (r *replica) timeDistance() {
 	}
 }
 
-// queued returns how long it may take to work off all that the shard has in flight. It leaves out the least
-// window, since a light load shows only a low rate, and would otherwise always seem to queue for a whole round trip.
+// queued returns how long it may take to work off all that the shard has in flight. It ignores the first
+// Limits.WindowBytes of each window. A light load measures only a low rate, and would otherwise always seem to queue
+// for a whole round trip.
 func (s *Shard) queued() (total time.Duration) {
 	for _, way := range s.routes {
 		for c := range way {
@@ -216,7 +231,8 @@ func (r *replica) inFlight() (bytes int) {
 	return bytes
 }
 
-// onTheirWay returns how many bytes this shard has in flight to the replica's leader, or as that leader.
+// onTheirWay returns how many bytes this shard has in flight to the host of the replica's leader, which may be this
+// host.
 func (r *replica) onTheirWay() (bytes int) {
 	if way := r.shard.routes[r.leader]; way != nil {
 		for c := range way {
@@ -226,7 +242,8 @@ func (r *replica) onTheirWay() (bytes int) {
 	return max(bytes, r.inFlight())
 }
 
-// land ends a forwarded write's flight, if it has one.
+// land releases a write's room in its windows, if it is in flight. If the write got through, its time updates the
+// windows' sizes.
 func (r *replica) land(f *flight, gotThrough bool) {
 	switch c := &r.shard.wall; {
 	case f.flow == nil:
@@ -245,7 +262,8 @@ func (r *replica) land(f *flight, gotThrough bool) {
 
 func (f *flow) wait() { f.waits, f.replica.queues = true, true }
 
-// waitFor puts the flow in line, ahead of those that have sent a write more lately. So a refusal does not cost it its place.
+// waitFor queues the flow for a shared window, ahead of the flows that have sent a write more recently. So a flow does
+// not lose its place when its writes are refused.
 func (f *flow) waitFor(w *sharedWindow) {
 	if f.wait(); f.waitsFor == w {
 		return
@@ -280,15 +298,16 @@ func (s *Shard) callWaiting() {
 	s.beginFoundings()
 }
 
-// logged are the entries that this leader has appended, and no voter has applied.
+// logged tracks the admitted entries that this leader has appended, and that no voter has applied yet.
 type logged struct {
 	flights []loggedFlight
-	// committed counts those at the front of flights that are.
+	// committed is how many of the first elements of flights are committed.
 	committed int
 }
 
-// loggedFlight stands for a short run of one flow's entries that were appended in one round. It has the index and the places of the last.
-// An entry that flew alone is a run by itself, since its time is that of an empty queue.
+// loggedFlight stands for a short run of one flow's entries that were appended in one round. It has the index and the
+// window positions of the last entry. An entry that was alone in flight is a run by itself, since its time measures an
+// empty queue.
 type loggedFlight struct {
 	flight
 	index     uint64
@@ -307,8 +326,9 @@ func (r *replica) noteLogged(index uint64, f flight) {
 	l.flights = append(l.flights, loggedFlight{f, index, f.flow.machine.enter(c, 1, 0), r.shard.rounds})
 }
 
-// landLogged ends the flights of the entries that are committed, and applied. It is enough that a follower has applied them,
-// so a leader whose own state machine is slow does not hold its group back. It falls behind instead, and then hands over.
+// landLogged releases the windows' room for the entries that have been committed, and for those that have been applied.
+// It is enough that a follower has applied them, so a leader whose own state machine is slow does not hold its group
+// back. That leader falls behind instead, and then transfers its leadership.
 func (r *replica) landLogged() {
 	l, c := &r.logged, &r.shard.wall
 	if len(l.flights) == 0 {
@@ -330,7 +350,7 @@ func (r *replica) landLogged() {
 	l.flights, l.committed = dropFront(l.flights, n), l.committed-n
 }
 
-// forgetLogged follows the end of a leadership.
+// forgetLogged releases the windows' room for all logged entries. It is called when the leadership changes.
 func (r *replica) forgetLogged() {
 	for i := range r.logged.flights {
 		r.land(&r.logged.flights[i].flight, false)

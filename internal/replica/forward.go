@@ -10,39 +10,41 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A follower passes its proposals to the leader, and repeats them when the
-// leader changes or the transport may have lost them, but never because the answer is slow. It gives each a request id first, if the
-// application has not, so that repeating is safe.
+// A follower forwards its proposals to the leader. It sends them again when the leader changes or the transport may
+// have lost them, but never because the answer is slow. It first gives each proposal a request id, if the application
+// has not, so that sending it again is safe.
 
-// forwarding is a proposal's passage from a follower to a leader, at either end.
+// forwarding is the state of a forwarded proposal, at the follower or at the leader.
 type forwarding struct {
-	// At the follower.
+	// The follower uses number, seq and flight.
 	number uint64 // of its first attempt, which the answer to any attempt names
 	seq    uint64 // of the request id that this replica gave it, or 0
 	flight flight
 
-	// At the leader: the term that it was sent to, which is never 0.
+	// term is set only at the leader. It is the term that the proposal was sent to, which is never 0.
 	term uint64
 }
 
 type forwarder struct {
 	lastAttempt uint64
-	// forwardedTo is the last leadership that this replica knew of. It outlasts a wrong suspicion of that leader.
+	// forwardedTo is the last leader and term that this replica knew of. It is kept while the replica has no leader, so
+	// that wrongly suspecting a leader resends nothing.
 	forwardedTo leadership
-	// lookedUpAt is the applied index at which answerFromOwnMachine last looked.
+	// lookedUpAt is the applied index at which answerFromOwnMachine last looked for results.
 	lookedUpAt uint64
-	// The request ids that this replica has given out: those up to finishedSeq
-	// have ended, and open says which of the rest have not.
+	// finishedSeq and open track the request ids that this replica has assigned. All requests up to finishedSeq have
+	// ended, and open[i] says whether request finishedSeq+1+i is still pending.
 	finishedSeq uint64
 	open        []bool
-	// senders has the last attempt that this leader took from each follower.
+	// senders has the last attempt number that this leader has accepted from each follower's boot, in the term
+	// sendersTerm.
 	senders     []sender
 	sendersTerm uint64
-	// taken has the proposals of theirs that it has yet to answer.
+	// taken has the forwarded proposals that this leader has accepted, and has yet to answer.
 	taken map[proposalOf]bool
 }
 
-// proposalOf names a proposal by its follower's boot, and its number there.
+// proposalOf identifies a forwarded proposal by its follower's boot, and its number within that boot.
 type proposalOf struct{ boot, number uint64 }
 
 type leadership struct {
@@ -52,7 +54,7 @@ type leadership struct {
 
 type sender struct{ boot, attempt uint64 }
 
-// outcomes are what a MsgForwardReply can say, by number. The numbers are on the wire.
+// outcomes lists the errors that a MsgForwardReply can report. Their indexes are part of the wire format.
 var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, errAfterAhead, ErrInvalid, ErrIDReused, ErrDiskFull}
 
 func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.term != 0 }
@@ -89,7 +91,7 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	return true
 }
 
-// endAttempt gives back a proposal's place in the windows, if it is forwarded.
+// endAttempt releases a forwarded proposal's room in the admission windows.
 func (r *replica) endAttempt(p *Proposal, gotThrough bool) {
 	if p.forward != nil {
 		r.land(&p.forward.flight, gotThrough)
@@ -102,8 +104,9 @@ func (r *replica) findForwarded(number uint64) (int, bool) {
 	})
 }
 
-// giveID makes this boot of the replica the proposal's client. A host's replicas may share their boot, and
-// the ids of one key's writes in two groups may come to be in one session table. So the client's id also depends on the group.
+// giveID gives a proposal a request id, whose client is this boot of the replica. A host's replicas may have the same
+// boot, and when keys move, the ids from two groups may end up in one session table. So the client id also depends on
+// the group.
 func (r *replica) giveID(p *Proposal) {
 	r.open = append(r.open, true)
 	p.forward.seq = r.finishedSeq + uint64(len(r.open))
@@ -130,7 +133,8 @@ func (r *replica) finishID(p *Proposal) {
 	}
 }
 
-// recallForwarded holds the forwarded proposals again, to be sent afresh. They are older than those that are held already.
+// recallForwarded moves the forwarded proposals back to the front of the held queue, since they are the oldest, so that
+// they are sent again.
 func (r *replica) recallForwarded() {
 	for _, p := range r.forwarded {
 		p.ambiguous = true
@@ -139,7 +143,8 @@ func (r *replica) recallForwarded() {
 	r.held, r.forwarded = append(r.forwarded, r.held...), nil
 }
 
-// Lost says that messages to or from a host may have been lost.
+// Lost tells the shard that messages to or from a host may have been lost. Writes that were forwarded to that host are
+// sent again.
 func (s *Shard) Lost(host backend.HostID) {
 	s.host.Lost(host)
 	for r := range s.awake() {
@@ -150,8 +155,8 @@ func (s *Shard) Lost(host backend.HostID) {
 	}
 }
 
-// onForward takes each attempt at most once, and only in the term that it was
-// sent to. So a refusal is final even if the network repeats the message.
+// onForward handles a write from a follower. It accepts each attempt at most once, and only in the term that it was
+// sent to. So a refusal is final even if the network duplicates the message.
 func (r *replica) onForward(m *raft.Message) {
 	write := m.Forward()
 	if !r.node.Leads() || m.Term != r.node.Term() || len(write.Entries) != 1 || !r.firstSight(m, write.Attempt) {
@@ -197,16 +202,18 @@ func (r *replica) firstSight(m *raft.Message, attempt uint64) bool {
 	return true
 }
 
-// awaitResults tells the session table which results to keep for answerFromOwnMachine, however many the next job makes.
+// awaitResults asks the session table to keep the results of this replica's forwarded writes for answerFromOwnMachine,
+// however many results the next job produces.
 func (r *replica) awaitResults() {
 	for _, p := range r.forwarded {
 		r.machine.Await(p.entry.Data)
 	}
 }
 
-// answerFromOwnMachine answers the forwarded writes that the leader is slow to answer, if this replica
-// has applied them. So whenever the group commits, writes end, whatever ails the leader's state machine.
-// It does so at once if the last job has spilled results, since the leader's queue may have no room for so many either.
+// answerFromOwnMachine answers the forwarded writes that the leader is slow to answer, if this replica has applied them
+// itself. So whenever the group commits, writes are answered, even if the leader's state machine is stuck. It does not
+// wait for the leader if the last job produced more results than the session table keeps, since the leader's queue may
+// have no room for so many either.
 func (r *replica) answerFromOwnMachine() {
 	if r.busy {
 		return

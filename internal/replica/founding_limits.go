@@ -8,20 +8,23 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A host refuses to found a group once it holds as many replicas as it can carry. It never refuses a leader's invitation or a replica
-// in its store, since those belong to groups that exist, and that would otherwise be left short of a member.
+// A host refuses to bootstrap a group once it holds as many replicas as it can carry. It never refuses a leader's
+// invitation, or a replica in its store, since those belong to existing groups, which would otherwise be left short of
+// a member.
 
 // ErrTooManyGroups is documented where package afloat exports it.
 var ErrTooManyGroups = refusal(fmt.Sprintf("it holds as many replicas as Config.MaxReplicas allows, where each one below protocol level %d counts as %d",
 	raft.LevelSleep.Protocol, sleeplessWeight))
 
-// sleeplessWeight is what a replica counts for if its level does not let it sleep. The limit for such replicas is then the processor
-// time of their heartbeats, and the 65,536 heartbeats that dialect 2 remembers of a connection. For the others it is memory.
+// sleeplessWeight is how many replicas one counts as if its level does not let it sleep. Such replicas are limited by
+// the processor time of their heartbeats, and by the 65,536 heartbeats per connection that wire dialect 2 remembers.
+// Replicas that can sleep are limited by memory.
 const sleeplessWeight = 4
 
 // Capacity counts the replicas of all of a host's shards.
 type Capacity struct {
-	// Max, unless 0, is the count beyond which foundings are refused. Those that are under way together may pass it.
+	// Max, unless 0, is the weighted count beyond which new groups are refused. Bootstraps that run at the same time
+	// may together exceed it.
 	Max  int
 	used atomic.Int64
 }
@@ -47,15 +50,16 @@ func (c *Capacity) hasRoomAt(level backend.Level) bool {
 	return c.Max == 0 || c.used.Load()+weight(level) <= int64(c.Max)
 }
 
-// foundings paces a shard's proposers as permits pace its campaigns, however many calls are made at once.
+// foundings limits how many bootstraps a shard runs at a time, however many calls of Create are made at once.
 type foundings struct {
-	// unasked have yet to ask their first questions, and asking have. Both may still have proposers that have ended.
+	// unasked lists the bootstraps that wait to send their first questions, and asking those that have sent them. Both
+	// may still list proposers that have ended.
 	unasked, asking []*proposer
-	// open counts the foundings that have lately begun, less those that have ended since.
+	// open counts the bootstraps that have begun within the present election timeout, less those that have ended since.
 	open int
 }
 
-// beginFoundings lets as many proposers begin as there is room for.
+// beginFoundings starts waiting bootstraps, until Limits.Permits of them are open.
 func (s *Shard) beginFoundings() {
 	for f := &s.foundings; len(f.unasked) > 0 && f.open < s.host.Limits.Permits; {
 		p := f.unasked[0]
@@ -66,8 +70,8 @@ func (s *Shard) beginFoundings() {
 	}
 }
 
-// tickFoundings runs on each beat, and has the proposers take turns at repeating what may have been lost. Once in each election
-// timeout it stops counting those that are open, since they may be stuck.
+// tickFoundings runs on each beat, and lets the bootstraps take turns at repeating questions that may have been lost.
+// Once in each election timeout it resets the count of open bootstraps, since they may be stuck.
 func (s *Shard) tickFoundings(eachTimeout bool) {
 	f := &s.foundings
 	if eachTimeout {

@@ -8,15 +8,16 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Gate holds back the answers to a host's writes, reads and tasks, while that host checks whether it may still give any.
-// The replicas go on meanwhile, so it causes no election. The zero value is open, and so is nil. It is safe for concurrent use.
+// Gate holds back the answers to a host's writes, reads and tasks while the host checks whether it is still allowed to
+// answer. The replicas go on meanwhile, so it causes no election. The zero value is open, and so is nil. It is safe for
+// concurrent use.
 type Gate struct {
 	holds atomic.Int32 // changed under mu
 	mu    sync.Mutex
 	held  []heldAnswer
 	ended error
-	// failedWrites counts the writes that the host has taken on, and ended for a cause that is not the caller's.
-	// A write that was passed on counts at its leader too, since a rollout judges a host by this.
+	// failedWrites counts the writes that the host has admitted, and then failed through no fault of the caller. A
+	// forwarded write counts at its leader too, since a rollout judges a host by this number.
 	failedWrites atomic.Uint64
 	// errors counts each failed write or read once, on the host that its caller asked.
 	errors errorCounts
@@ -65,7 +66,7 @@ func (g *Gate) Hold() (release func()) {
 	})
 }
 
-// End withdraws the answers that are held, and those that come while the gate stays shut.
+// End fails the requests whose answers are held, and those whose answers arrive while the gate stays shut.
 func (g *Gate) End(why error) {
 	g.mu.Lock()
 	held := g.held
@@ -76,7 +77,7 @@ func (g *Gate) End(why error) {
 	}
 }
 
-// drop withdraws the answers that are held for one group.
+// drop fails the requests of one group whose answers are held.
 func (g *Gate) drop(group backend.GroupID, why error) {
 	if g == nil {
 		return
@@ -95,7 +96,7 @@ func (g *Gate) drop(group backend.GroupID, why error) {
 	}
 }
 
-// pass gives an answer now, or once the gate opens.
+// pass delivers an answer now if the gate is open, and otherwise holds it until the gate opens.
 func (g *Gate) pass(a heldAnswer) {
 	if g == nil || g.holds.Load() == 0 {
 		a.done(a.result, a.err)
@@ -115,7 +116,7 @@ func (g *Gate) pass(a heldAnswer) {
 	}
 }
 
-// answerRead gives what a query has returned.
+// answerRead delivers a query's result through the gate.
 func (s *Shard) answerRead(q *Read, result Result, err error) {
 	s.config.Gate.CountError(err)
 	s.config.Gate.pass(heldAnswer{group: q.Group, result: result, err: err, done: q.Done})

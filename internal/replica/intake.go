@@ -7,7 +7,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/batching"
 )
 
-// Intake keeps a shard's new requests until its batcher lets them go.
+// Intake holds a shard's new requests until its Batcher releases them, so that they share messages and syncs.
 type Intake struct {
 	Shard   *Shard
 	Batcher *batching.Batcher
@@ -17,8 +17,8 @@ type Intake struct {
 	bytes     int // of the proposals
 }
 
-// Take must be called in each round, with the requests that have arrived. peerBatch says that entries have arrived too.
-// It returns the time on the batcher's clock by which it must be called again.
+// Take must be called in each round, with the requests that have arrived. peerBatch means that entries from a peer have
+// arrived too. It returns the time on the batcher's clock by which it must be called again.
 func (in *Intake) Take(proposals []*Proposal, reads []Read, peerBatch bool) (againAt time.Duration) {
 	in.proposals, in.reads = append(in.proposals, proposals...), append(in.reads, reads...)
 	in.Batcher.Arrived(len(proposals) + len(reads))

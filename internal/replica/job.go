@@ -8,7 +8,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// enter takes a place for background work, or else has the replica advanced when there is one.
+// enter asks the scheduler for a place to run background work. If none is free it returns nil, and the replica is
+// advanced again when there is one.
 func (r *replica) enter(kind background.Kind, urgent bool) *background.Place {
 	return r.shard.scheduler.Enter(&r.client, kind, background.UrgentIf(urgent))
 }
@@ -16,7 +17,7 @@ func (r *replica) enter(kind background.Kind, urgent bool) *background.Place {
 // awaited reports whether requests wait for this replica's state machine, or soon will.
 func (r *replica) awaited() bool { return r.pendingBytes > 0 || r.node.Leads() }
 
-// background runs work off the shard, and then finish on it.
+// background calls run on another goroutine, and then finish on the shard's.
 func (r *replica) background(run, finish func()) {
 	r.jobStarted()
 	r.shard.env.Background(closureJob{func() {
@@ -38,18 +39,18 @@ type closureJob struct{ run, finish func() }
 func (j closureJob) Run()    { j.run() }
 func (j closureJob) Finish() { j.finish() }
 
-// yielding is the stream of a snapshot, as a state machine sees it. After each piece it
-// tells the scheduler that the machine is not stuck, and lets the host's other work run.
+// yielding wraps the reader or writer of a snapshot that is given to a state machine. Before each piece it tells the
+// scheduler that the machine is not stuck, and lets the host's other work run.
 type yielding struct {
 	io.Reader
 	io.Writer
 	place *background.Place
 	env   Env
-	// pieces, unless nil, counts them.
+	// pieces, unless nil, counts the pieces that have been read or written.
 	pieces *atomic.Int64
 }
 
-// stream returns a snapshot's stream whose pieces count as the progress of this replica's state machine.
+// stream wraps a snapshot's reader or writer, so that each piece counts as progress of this replica's state machine.
 func (r *replica) stream(from io.Reader, to io.Writer, place *background.Place) yielding {
 	return yielding{Reader: from, Writer: to, place: place, env: r.shard.env, pieces: &r.streamed}
 }

@@ -15,7 +15,7 @@ type (
 	Kind         = statemachine.Kind
 )
 
-// The callers of a shard write with these, which package machine documents.
+// These types describe a write to a shard. Package machine documents them.
 type (
 	Request   = machine.Request
 	RequestID = machine.RequestID

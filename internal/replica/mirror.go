@@ -3,13 +3,16 @@ package replica
 import "github.com/afloat-raft/afloat/internal/store"
 
 const (
-	// replayingEntries is how many entries may be unapplied while the rest still tell how long the log is.
+	// replayingEntries is how many entries may be unapplied before the size of the applied entries stops being a good
+	// measure of the log's length.
 	replayingEntries = 1024
-	// Ahead of a migration a log counts as long at half the length, since it grows until the mirror asks.
+	// earlyParts halves the length at which a log counts as long ahead of a migration to another backend, since the log
+	// keeps growing until the mirror asks for it.
 	earlyParts = 2 * store.LogWorthCopying
 )
 
-// compactForMirror runs once a heartbeat. It shortens the logs that a new mirror is waiting to copy.
+// compactForMirror runs on each beat. It shortens the logs that a new mirror, which is the store's second backend, is
+// waiting to copy.
 func (s *Shard) compactForMirror() {
 	for _, g := range s.store.WantsCompacted() {
 		if r := s.replicas[g]; r != nil && (!r.alive() || r.compactForMirror()) {
@@ -18,7 +21,8 @@ func (s *Shard) compactForMirror() {
 	}
 }
 
-// compactForMirror takes the next step, and reports whether the log is as short as is worth while.
+// compactForMirror takes the next step in shortening the replica's log for a new mirror. It reports whether the log is
+// as short as is worthwhile.
 func (r *replica) compactForMirror() (done bool) {
 	current := *r.node.Snapshot()
 	r.shard.touch(r)
@@ -43,7 +47,8 @@ func (r *replica) compactForMirror() (done bool) {
 	return true
 }
 
-// logExceeds reports whether the log after the snapshot is longer than one of so many parts of that snapshot.
+// logExceeds reports whether the log after the snapshot is longer than both Limits.MinKeepBytes and the snapshot's size
+// divided by parts.
 func (r *replica) logExceeds(parts int64) bool {
 	return r.logBytes-r.bytesAtSnapshot > max(r.node.Snapshot().Size/parts, r.shard.host.Limits.MinKeepBytes)
 }
@@ -53,8 +58,8 @@ func (r *replica) mayCompactEarly() bool {
 	return r.alive() && r.logExceeds(earlyParts) && r.snapshotFits()
 }
 
-// SnapshotLongLogs begins the snapshots that a new mirror would ask for, as far as there is room for them.
-// They are like any other, so followers can still count on the log that is kept for them.
+// SnapshotLongLogs starts, ahead of a migration, the snapshots that a new mirror would ask for, as far as the disk has
+// room. They are ordinary snapshots, so the usual amount of log is still kept for followers.
 func (s *Shard) SnapshotLongLogs() {
 	for _, r := range s.ordered {
 		if r.mayCompactEarly() {

@@ -6,26 +6,27 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A replica takes a snapshot by itself when its log has grown long enough (compaction.go). Whoever wants one at
-// another time, or in another form, calls requestSnapshot.
+// A replica takes a snapshot by itself when its log has grown long enough (compaction.go). Code that needs a snapshot
+// at another time, or a full one instead of a thin one, calls requestSnapshot.
 
 // need is a request for a snapshot.
 type need struct {
 	// index, unless 0, asks for a new snapshot that covers the entry at this index.
 	index uint64
-	// dropLog makes the log that the snapshot covers expendable, where a replica would otherwise keep its newest part.
+	// dropLog allows all the log that the snapshot covers to be dropped. A replica would otherwise keep its newest
+	// part.
 	dropLog bool
 	// urgent means that somebody waits for the snapshot. It is taken even if it may not fit on the disk, and is tried
 	// again until some snapshot covers index. Any other request waits for room, and ends with the first attempt.
 	urgent bool
 	// weighed means that the state was measured, and found to fit on the disk.
 	weighed bool
-	// full asks that the current snapshot holds the whole state for the next few election timeouts, so the
-	// caller must ask again for as long as it needs that. See thin.go.
+	// full asks that the current snapshot hold the whole state for the next few election timeouts. The caller must keep
+	// asking for as long as it needs that. See thin.go.
 	full bool
 }
 
-// needs are the requests that a replica has not met yet.
+// needs are the requests for snapshots that a replica has not met yet.
 type needs struct {
 	// asked combines the requests that have an index.
 	asked need
@@ -35,7 +36,8 @@ type needs struct {
 
 // requestSnapshot adds a request to the earlier ones. One snapshot then meets them all.
 func (r *replica) requestSnapshot(n need) {
-	// A blank replica ignores that, since its first snapshot is not replaced before every founder has it.
+	// A blank replica ignores a request for a full snapshot, since its first snapshot must not be replaced before every
+	// initial member has it.
 	if n.full && !r.node.Blank() {
 		r.fullUntil = r.shard.host.In(raft.Memory)
 	}
@@ -48,7 +50,8 @@ func (r *replica) requestSnapshot(n need) {
 	}
 }
 
-// pendingNeed returns the combined requests for a new snapshot, or the zero need if there are none. They wait while the replica is provisional.
+// pendingNeed returns the combined requests for a new snapshot, or the zero need if there are none. It returns none
+// while the replica's forced recovery is unconfirmed: see provisional.
 func (r *replica) pendingNeed() need {
 	if r.asked.urgent && r.asked.index <= r.node.Snapshot().Index || r.provisional() {
 		return need{}
@@ -65,7 +68,8 @@ func (r *replica) mustSnapshot(index uint64) bool {
 	return n.index != 0 && index >= n.index && (n.urgent || n.weighed || r.snapshotFits())
 }
 
-// endAttemptAtSnapshot follows each attempt to store a snapshot, whatever came of it. It returns the requests that were pending.
+// endAttemptAtSnapshot is called after each attempt to store a snapshot, successful or not. It returns the requests
+// that were pending, and clears them unless they are urgent.
 func (r *replica) endAttemptAtSnapshot() need {
 	n := r.pendingNeed()
 	if !n.urgent {

@@ -20,8 +20,8 @@ func (r *replica) noteCatchUp() {
 	}
 }
 
-// MakeStale follows the notes which show that the store is an old copy. It makes each replica stale that has not caught up since
-// the copy was made, and calls saved once that is durable.
+// MakeStale is called when other hosts' notes show that this store is an old copy. It makes every replica stale that
+// has not caught up since the copy was made, and calls saved once that is durable.
 func (s *Shard) MakeStale(notes []runs.Point, saved func()) {
 	s.host.Accepted = s.store.Accepted() // this round may have begun before the store lost that
 	for _, r := range s.ordered {
@@ -65,8 +65,9 @@ func (s *Shard) AwaitsAnswers() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.node.Leader() == 0 && r.node.AwaitsAnswers() })
 }
 
-// SetAnswers says how far the other hosts have answered the question of this start. Once few enough are left, the network may only just
-// have come up, so the time for which the replicas have listened so far does not count.
+// SetAnswers tells the shard which hosts have said, since this start, whether its store is an old copy. When enough
+// have answered, the network may only just have come up. So the replicas then restart their wait for candidates with
+// newer logs.
 func (s *Shard) SetAnswers(answers raft.Answers) {
 	was := s.host.Answers
 	if was.Unanswered.TooMany() && (!answers.Unanswered.TooMany() || answers.MeetsFences && !was.MeetsFences) {
@@ -77,12 +78,13 @@ func (s *Shard) SetAnswers(answers raft.Answers) {
 	s.host.Answers = answers
 }
 
-// AnswersTo returns the state of an inquiry.
+// AnswersTo summarizes an inquiry, which asks the other hosts whether this store is an old copy, for SetAnswers.
 func AnswersTo(q *runs.Inquiry) raft.Answers {
 	return raft.Answers{Unanswered: q.Unanswered(), MeetsFences: q.MeetsFences(), LacksKeepers: q.LacksKeepers(), FewHosts: q.HasFewHosts()}
 }
 
-// AnnounceAddresses tells [Config.OnAddress] of every member before the first round, which would do so too.
+// AnnounceAddresses passes every member's address to [Config.OnAddress] now, for an owner that cannot wait for the
+// first round to do so.
 func (s *Shard) AnnounceAddresses() {
 	for _, r := range s.ordered {
 		s.announceAddresses(r.node.Members())

@@ -7,7 +7,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// countMembers makes members the membership by which a replica counts in the shard's table of peers.
+// countMembers updates Shard.peers for a change of the replica's membership to members.
 func (r *replica) countMembers(members backend.Membership) {
 	r.shard.addVoters(members, 1)
 	r.shard.addVoters(r.counted, -1)

@@ -7,13 +7,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A shard bounds how many of its replicas campaign, transfer their leadership or are roused from sleep at a time, so that no number
-// of groups can make more work than the hosts get through before their timers fire. Each such replica holds a permit, and the rest
-// wait in line, where they cost nothing. A permit is given back when the work is done, so new questions are asked only as fast as the
-// earlier ones are answered. See journal/design/permits.md.
+// A shard bounds how many of its replicas campaign, transfer their leadership or are woken from sleep at a time, so
+// that no number of groups can cause more work than the hosts get through before their timers fire. Each such replica
+// holds a permit, and the others wait in a queue, where they cost nothing. A permit is given back when the work is
+// done, so new requests are sent only as fast as the earlier ones are answered. See journal/design/permits.md.
 
-// line is a queue for permits. Each has Limits.Permits of its own, so that none holds up another, except that lineLater gets only
-// those that lineFirst leaves.
+// line identifies a queue for permits. Each queue has Limits.Permits permits of its own, so that none holds up another.
+// The exception is lineLater, which gets only the permits that lineFirst leaves unused.
 type line uint8
 
 const (
@@ -26,21 +26,21 @@ const (
 	lines
 )
 
-// permits are a shard's.
+// permits holds a shard's queues for permits, and how many permits of each are in use.
 type permits struct {
 	waiting [lines][]*replica
 	held    [lines]int
 	askers  map[backend.HostID]asker
 }
 
-// permitHolder is a replica's part in that.
+// permitHolder is a replica's state in the permit queues.
 type permitHolder struct {
-	// permit is the line whose permit the replica holds, since permittedAt.
+	// permit is the queue whose permit the replica holds, or noLine. permittedAt is when it got that permit.
 	permit      line
 	permittedAt time.Duration
-	// inLine says which lines have the replica. It may have ceased to need a permit since it joined them.
+	// inLine says which queues the replica is in. It may no longer need a permit when its turn comes.
 	inLine [lines]bool
-	// searchedInVain means that the replica's last permit ran out before it had a leader.
+	// searchedInVain means that the replica's last permit expired before it had found a leader.
 	searchedInVain bool
 }
 
@@ -51,7 +51,7 @@ func (r *replica) joinLine(l line) {
 	}
 }
 
-// campaignLine returns where the replica waits to campaign, or to transfer its leadership.
+// campaignLine returns the queue in which the replica waits for a permit to campaign, or to transfer its leadership.
 func (r *replica) campaignLine() line {
 	switch {
 	case r.inUse():
@@ -64,10 +64,11 @@ func (r *replica) campaignLine() line {
 	return lineLater
 }
 
-// managePermit ends each advance. It puts the replica in line, or gives its permit back.
+// managePermit runs at the end of each advance. It queues the replica for a permit, or gives its permit back.
 //
-// An idle group keeps the permit until its members have caught up, or sleep, so that the permits pace that work too. So does a busy one while
-// other busy ones wait: if clients ask at every group, all would otherwise be awake at once, and their heartbeats would crowd out the work.
+// An idle group keeps the permit until its members have caught up, or sleep, so that the permits pace that work too. So
+// does a busy group while other busy groups wait. If clients send requests to every group, all would otherwise be awake
+// at once, and their heartbeats would crowd out the work.
 func (r *replica) managePermit() {
 	n := r.node
 	if r.searchedInVain = r.searchedInVain && n.Searching(); r.permit == noLine {
@@ -87,7 +88,8 @@ func (r *replica) isThrough() bool {
 	return r.node.Asleep() || !r.maySleep() && r.node.CaughtUp()
 }
 
-// expirePermit runs on each beat. It keeps the groups that can get no further, as for want of a quorum, from holding up the rest.
+// expirePermit runs on each beat, and takes back a permit that has been held for too long. So groups that make no
+// progress, for example for lack of a quorum, do not hold up the others.
 func (r *replica) expirePermit() {
 	if r.permit == noLine {
 		return
@@ -114,7 +116,7 @@ func (r *replica) returnPermit() {
 	}
 }
 
-// pool returns the line whose permits a line gives out.
+// pool returns the queue from whose permits l is served.
 func (l line) pool() line {
 	if l == lineLater {
 		return lineFirst
@@ -155,21 +157,24 @@ func (s *Shard) grantPermits() {
 	}
 }
 
-// A host of an earlier build has no permits. It campaigns for all of its groups at once, wins more than it can then lead, loses them,
-// and begins again. So a shard ignores most pre-votes of a peer that asks far more often than permits would let it, and elects without it.
+// A host of an earlier build has no permits. It campaigns for all of its groups at once, wins more than it can then
+// lead, loses them, and begins again. So a shard ignores most pre-votes of a peer that asks far more often than permits
+// would allow, and elects leaders without that peer.
 
 // asker counts one peer's pre-votes.
 type asker struct {
-	// total is how many it has sent, and recent how many since beat number beat.
+	// total is how many pre-votes the peer has sent, and recent how many of them came in the beat numbered beat.
 	total, recent int
 	beat          uint64
 	floodsUntil   time.Duration
 }
 
-// A peer floods if it sends floodFactor times Limits.Permits in one beat. One in floodShare is then answered.
+// A peer counts as flooding if it sends more than floodFactor times Limits.Permits pre-votes in one beat. Only one in
+// floodShare of its pre-votes is then answered.
 const floodFactor, floodShare = 8, 61
 
-// ignoresPreVote counts a pre-vote, and reports whether to leave it unanswered. A candidate with a longer log may be the only one that can win.
+// ignoresPreVote counts a pre-vote, and reports whether to leave it unanswered because its sender is flooding. A
+// candidate with a longer log is always answered, since it may be the only one that can win.
 func (r *replica) ignoresPreVote(m *raft.Message) bool {
 	s, h := r.shard, &r.shard.host
 	if !s.dense() || m.IsRehearsal() {

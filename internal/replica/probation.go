@@ -50,27 +50,30 @@ func SetProbation(on bool) Task {
 	}}
 }
 
-// judgeProbation exempts a sole member, since its group has no other state.
+// judgeProbation updates whether the replica is on probation. A group's only member never is, since the group has no
+// other state to trust.
 func (r *replica) judgeProbation() {
 	c := &r.shard.config
 	r.onProbation = (slices.Contains(c.Probation, r.kind) || slices.Contains(c.ProbationGroups, r.group)) && len(r.node.Members()) != 1
 	r.node.SetProbation(r.onProbation)
 }
 
-// withholds reports whether probation keeps the replica from giving out anything that its state machine has computed.
-// A sole voter serves as a sole member does, so that to add a learner does not stop its group.
+// withholds reports whether probation keeps the replica from giving out anything that its state machine has computed. A
+// leader that is the only voter still serves, as an only member does, so that adding a learner does not stop its group.
 func (r *replica) withholds() bool {
 	return r.onProbation && (!r.node.Leads() || r.node.HasOtherVoters())
 }
 
-// seeksSuccessor reports whether the replica leads and holds requests, so that it must try on every tick to hand over.
+// seeksSuccessor reports whether the replica leads but holds its requests because of probation. It must then try on
+// every tick to transfer its leadership.
 func (r *replica) seeksSuccessor() bool { return r.withholds() && r.node.Leads() }
 
 // sharesSnapshots reports whether peers may be given this replica's snapshots.
 func (r *replica) sharesSnapshots() bool { return !r.withholds() && r.diverged == nil }
 
-// sharesFirstSnapshot reports whether a blob is the group's first snapshot, which even a replica on probation gives out. No command
-// has run in it, and the other founders can get it nowhere else, so the group would never be founded.
+// sharesFirstSnapshot reports whether a blob is the group's first snapshot, which even a replica on probation gives
+// out. No command has run in it, and the other initial members can get it nowhere else, so the bootstrap would
+// otherwise never finish.
 func (r *replica) sharesFirstSnapshot(blob uint64) bool {
 	return r.diverged == nil && r.node.HasFirstSnapshot() && r.node.Snapshot().Blob == blob
 }

@@ -17,13 +17,16 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// A follower pulls a snapshot in chunks. So it is never sent more than it can write, and after a broken connection it goes on where it was.
+// A follower pulls a snapshot in chunks. So it is never sent more than it can write, and after a broken connection it
+// continues where it was.
 //
-// It keeps a window of chunks on their way. The window grows until a few of them queue, which shows in how much longer they take
-// than the quickest one has. So it fills a long link, and stays small on a narrow one, where a queue would delay the other pulls.
+// It keeps a window of chunks in flight. The window grows until a few chunks queue, which shows in how much longer they
+// take than the quickest one did. So it fills a link with a long round trip, and stays small on a slow link, where a
+// queue would delay the other pulls.
 //
-// A chunk that is late is not asked for again, or its copies would make the next one later still. The follower sends an inquiry instead.
-// The sender's empty answer takes the chunks' lane, so every chunk that has not arrived before that answer was lost.
+// A late chunk is not requested again, or its copies would make the next one later still. The follower sends an inquiry
+// instead. The sender's empty answer travels on the same lane as the chunks, so every chunk that has not arrived before
+// that answer was lost.
 
 var errWrongSum = errors.New("the pulled snapshot does not match its checksum")
 
@@ -34,7 +37,7 @@ type ChunkCounts struct {
 	ahead PeerCounts
 }
 
-// pull is a snapshot on its way here.
+// pull is the receiver's state for one snapshot transfer.
 type pull struct {
 	from   backend.HostID
 	header backend.Snapshot // the sender's
@@ -42,39 +45,42 @@ type pull struct {
 	place  *background.Place
 	// inflow is nil unless the snapshot is a stream.
 	inflow *inflow
-	// next is the next chunk to write, and asked has the chunks from there on that were asked for.
+	// next is the number of the next chunk to write. asked has the chunks from there on that have been requested.
 	next  uint64
 	asked []askedChunk
-	// window bounds asked, and quickest is the least time that a chunk has taken to arrive.
+	// window bounds the length of asked. quickest is the least time that a chunk has taken to arrive.
 	window   int
 	quickest time.Duration
 	// ahead is this pull's part of ChunkCounts.ahead.
 	ahead   int
 	writing bool
-	// endHurry is set while a quorum waits for the chunk that is being written.
+	// endHurry is set while a quorum waits for the chunk that is being written, so that the store's bandwidth budget is
+	// lifted. Calling it restores the budget.
 	endHurry func()
 	// repairs is set if the snapshot is to replace damage, and not to catch up.
 	repairs bool
-	// requests counts those for chunks, so that an empty answer can say which one it followed.
+	// requests counts the requests for chunks, so that an empty answer to an inquiry can say which request it followed.
 	requests uint64
 
-	// movedAt is when a chunk last arrived or was written, and offeredAt when the sender last led or repeated its offer of a repair.
+	// askedAt is when a request was last sent, and movedAt when a chunk last arrived or was written. offeredAt is when
+	// the sender was last known to lead, or repeated its offer of a repair.
 	askedAt, movedAt, offeredAt time.Duration
-	// senderChunks is how many chunks the whole host had from the sender by senderChunkAt.
+	// senderChunks is how many chunks this host has received from the sender, for all groups. senderChunkAt is when
+	// that count last changed.
 	senderChunks  uint64
 	senderChunkAt time.Duration
 }
 
-// askedChunk has no data until it has arrived.
+// askedChunk is a chunk that has been requested. It has no data until it has arrived.
 type askedChunk struct {
 	askedAt time.Duration
-	// inFlight is how many chunks the window had with this one.
+	// inFlight is how many chunks were in the window when this one was requested, itself included.
 	inFlight int
 	data     []byte
 	last     bool
 }
 
-// startPull acts on the leader's offer.
+// startPull begins to pull the snapshot that the leader has offered, or moves a pull in progress to a new leader.
 func (r *replica) startPull() {
 	offer := r.node.Offer()
 	if offer == nil {
@@ -106,7 +112,7 @@ func (r *replica) startPull() {
 	}
 }
 
-// beginPull reports whether the pull could begin now.
+// beginPull starts to pull a snapshot from a host. It returns false if that has to wait.
 func (r *replica) beginPull(from backend.HostID, header *backend.Snapshot) bool {
 	if !r.mayCreateSnapshot() || !r.hasRoomToPull(header) {
 		return false
@@ -134,7 +140,7 @@ func (r *replica) shareWindow(wanted int) int {
 	return 1 + ahead
 }
 
-// askForChunks fills the window.
+// askForChunks requests chunks until the pull's window is full.
 func (r *replica) askForChunks() {
 	p := r.pull
 	for window := r.shareWindow(p.window); len(p.asked) < window && (p.header.Thin || r.chunkBytes(&p.header, p.next+uint64(len(p.asked))) > 0); {
@@ -153,7 +159,7 @@ func (p *pull) firstMissing() int {
 	return slices.IndexFunc(p.asked, func(c askedChunk) bool { return c.data == nil })
 }
 
-// askAgain goes back to the first chunk that has not arrived.
+// askAgain halves the window, and requests the chunks again from the first one that has not arrived.
 func (r *replica) askAgain() {
 	if p, i := r.pull, r.pull.firstMissing(); i >= 0 {
 		p.asked, p.window = slices.Delete(p.asked, i, len(p.asked)), max(1, p.window/2)
@@ -161,7 +167,8 @@ func (r *replica) askAgain() {
 	}
 }
 
-// sendPull asks for the chunk at a place in the window, or only inquires after it.
+// sendPull requests the chunk at index i of the window. With inquiry set, it only asks whether that chunk is still to
+// come.
 func (r *replica) sendPull(i int, inquiry bool) {
 	p := r.pull
 	p.askedAt = r.shard.host.Now
@@ -205,7 +212,7 @@ func (r *replica) judgeChunk(c *raft.Chunk) (fits, last bool) {
 // queuedChunks is how many chunks a pull lets queue, so that the link is never idle.
 const queuedChunks = 2
 
-// adaptWindow follows the arrival of a chunk. The first chunk only sets the measure for the others.
+// adaptWindow resizes the window when a chunk arrives. The first chunk only sets the baseline time for the others.
 func (p *pull) adaptWindow(c *askedChunk, limit int) {
 	took := p.movedAt - c.askedAt
 	if p.quickest = min(p.quickest, took); p.next > 0 && took > 0 {
@@ -270,7 +277,8 @@ func (r *replica) writeChunk() {
 	})
 }
 
-// store writes a chunk. After the last one it makes the header this host's own.
+// store writes a chunk. After the last one it verifies the checksum, and updates the header to name this host's own
+// blob.
 func (p *pull) store(chunk askedChunk, header *backend.Snapshot) error {
 	if _, err := p.writer.Write(chunk.data); err != nil || !chunk.last {
 		return err
@@ -282,7 +290,8 @@ func (p *pull) store(chunk askedChunk, header *backend.Snapshot) error {
 	return errWrongSum
 }
 
-// hurryIfUrgent frees the chunk that is being written from the budget, if a quorum has come to wait for it.
+// hurryIfUrgent lifts the store's bandwidth budget for the chunk that is being written, if a quorum now waits for the
+// snapshot.
 func (r *replica) hurryIfUrgent() {
 	if p := r.pull; p.endHurry == nil && r.node.OfferIsUrgent() {
 		p.endHurry = r.shard.store.Hurry()
@@ -315,8 +324,8 @@ func (r *replica) tickPull() {
 	}
 }
 
-// hopeless reports whether a pull's sender has gone, or delivers nothing. A chunk is not hopeless for being
-// late: on a narrow link it may wait behind those of every other pull from that host.
+// hopeless reports whether a pull's sender has gone, or delivers nothing. A late chunk is not enough: on a slow link it
+// may wait behind the chunks of every other pull from that host.
 func (r *replica) hopeless(p *pull) bool {
 	h := &r.shard.host
 	if p.from == r.node.Leader() { // on such a link it is also given up now and then, for a moment

@@ -8,15 +8,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/machine"
 )
 
-// Most queries run in the job that applies entries, after it has. For a kind with
-// ConcurrentQueries each is a job of its own, which starts once its index is applied.
+// Most queries run in the job that applies entries, after it has applied them. For a kind with ConcurrentQueries, each
+// query is a job of its own, which starts once its read index is applied.
 //
-// Such a query may also see entries that are applied while it runs. That is linearizable:
-// they are committed, so any read that begins after this one ends waits for them too.
-// But an Apply that fails may leave anything behind, and the query may see that before the
-// error is returned. So its answer waits for the job that was running when it ended.
+// Such a query may also see entries that are applied while it runs. That is linearizable: they are committed, so any
+// read that begins after this one ends waits for them too. But an Apply that fails may leave the state inconsistent,
+// and the query may see that before the error is returned. So the query's answer is held until the apply job that was
+// running when it ended has returned.
 
-// queryJob runs one query beside whatever else the state machine does.
+// queryJob runs one query concurrently with the state machine's other work.
 type queryJob struct {
 	replica  *replica
 	querier  machine.Querier
@@ -25,7 +25,7 @@ type queryJob struct {
 	cancel   context.CancelFunc
 
 	startedAt time.Duration
-	// These are the job's until it finishes.
+	// Only the job may use these fields until it finishes.
 	data       []byte
 	err, fault error
 }
@@ -58,7 +58,7 @@ func (j *queryJob) answer(result Result, err error) {
 	}
 }
 
-// abandon ends the read, and asks the query to return.
+// abandon fails the read, and cancels the query's context.
 func (j *queryJob) abandon(err error) {
 	j.answer(Result{}, err)
 	j.cancel()
@@ -90,7 +90,8 @@ func (r *replica) answerOverlapped() {
 	r.overlapped = emptied(r.overlapped)
 }
 
-// stopQueries abandons those that run, and starts no more until a job returns the machine. It reports whether all have ended.
+// stopQueries fails the concurrent queries that are running, and starts no more until a job returns the machine. It
+// reports whether all of them have returned.
 func (r *replica) stopQueries(err error) (ended bool) {
 	r.queryable = machine.Querier{}
 	for _, j := range slices.Concat(r.queries, r.overlapped) {

@@ -9,14 +9,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// Read is a query on its way.
+// Read is a query that has not been answered yet.
 type Read struct {
 	// Context is given to the state machine. Nil means one that never ends.
 	Context context.Context //nolint:containedctx // the read crosses goroutines
 	Group   backend.GroupID
 	Query   []byte
 	Done    func(Result, error)
-	// Stale answers from whatever is applied, without asking anyone, once that reaches MinIndex.
+	// Stale answers from this replica's applied state, without asking the leader, once the applied index reaches
+	// MinIndex.
 	Stale    bool
 	MinIndex uint64
 
@@ -29,11 +30,12 @@ func (q *Read) Bytes() int { return len(q.Query) + 128 }
 
 type waitingRead struct {
 	Read
-	// question is the one that must be answered; then it is 0, and index is what must be applied.
+	// question is the request for a read index that the read waits for. Once it is answered, question is 0, and index
+	// is the entry that must be applied first.
 	question, index uint64
 }
 
-// Read takes on a query.
+// Read admits a query, or refuses it. Either way, q.Done is eventually called with the outcome.
 func (s *Shard) Read(q Read) {
 	r, err := s.find(q.Group)
 	switch {
@@ -57,7 +59,7 @@ func (s *Shard) Read(q Read) {
 	}
 }
 
-// readHere has a read wait for this replica's own state machine.
+// readHere queues a read for this replica's own state machine.
 func (r *replica) readHere(q Read) {
 	q.startedAt = r.shard.host.Now
 	r.countRequests(requestCounts{reads: 1})
@@ -71,8 +73,9 @@ func (r *replica) readHere(q Read) {
 	r.reads = append(r.reads, w)
 }
 
-// readyReads takes up to limit of the reads that may be answered once an index is applied.
-// A linearizable one also waits until the log has borne out the state machine's own files.
+// readyReads removes the waiting reads that may be answered once the index applied is applied, and appends them to
+// ready, up to limit. A linearizable read also waits until the log has confirmed every entry that the state machine's
+// own files hold.
 func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
 	if len(r.reads) == 0 || r.node.Standing() == backend.Stale {
 		return ready

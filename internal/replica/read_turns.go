@@ -8,36 +8,41 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// What a query costs shows only once it has run, and committed writes wait for the job that runs it. So a job's turn
-// ends once its results are large, or it keeps writes waiting. The reads that are left over are costly, and so is any read whose query
-// has lately had a large result. Costly reads queue behind the writes and the other reads. If results are large, they are refused as writes
-// are (admission.go): the first after it has queued for too long, and from then on at once, unless the queue is short.
+// What a query costs shows only once it has run, and committed writes wait for the job that runs it. So a job stops
+// running queries (ends its turn) once their results are large, or once it keeps writes waiting. The reads that are
+// left over are marked as costly, and so is any read whose query has recently had a large result. Costly reads queue
+// behind the writes and the other reads.
+//
+// If results are large, costly reads are refused as writes are (admission.go): the first after it has queued for too
+// long, and from then on at once, unless the queue is short.
 
 const (
-	// turnFactor times Limits.ApplyBytes of large results end a job's turn.
+	// A job stops running queries once its large results reach turnFactor times Limits.ApplyBytes.
 	turnFactor = 4
 	// knownQueries bounds the queries with large results that a replica remembers.
 	knownQueries = 4096
-	// queuedBeats is how many beats' worth of costly reads an overloaded replica holds.
+	// queuedBeats bounds the queue of costly reads on an overloaded replica, to as many as it answers in this number of
+	// beats.
 	queuedBeats = 3
 )
 
-// readTurn is a read's place among the costly ones.
+// readTurn records whether a read is costly, and since when it has queued.
 type readTurn struct {
 	costly bool
-	// large is set by the job that has answered the read.
+	// large means that the read's result was large. The job that answers the read sets it.
 	large bool
 	// queuedAt, unless 0, is when the read was first ready, and had to wait for others.
 	queuedAt time.Duration
 }
 
-// costlyReads is what a replica knows of them. It has one only while they keep coming.
+// costlyReads is a replica's state for pacing costly reads. The replica has one only while such reads keep coming.
 type costlyReads struct {
 	// large has the checksums of the queries whose last result was large.
 	large map[uint32]bool
-	// lastTurn is how many reads the last job answered. The next is given about twice as many costly ones.
+	// lastTurn is how many reads the last job answered. The next job is given about twice as many costly reads.
 	lastTurn int
-	// answered counts the costly reads since the last beat. Until overloadedUntil, only allowance more are taken before the next.
+	// answered counts the costly reads that were answered since the last beat. Until overloadedUntil, only allowance
+	// more are admitted before the next beat.
 	answered, allowance     int
 	usedAt, overloadedUntil time.Duration
 }
@@ -50,8 +55,9 @@ func (r *replica) noteCostlyReads() *costlyReads {
 	return r.costlyReads
 }
 
-// admitRead reports whether the replica takes a read, and marks it if it is known to be costly.
-// Where no result is large, the queries take time, and nothing tells the costly ones from the rest.
+// admitRead reports whether the replica admits a read, and marks the read if its query is known to be costly. If an
+// overloaded replica has seen no large result, its queries are slow instead, and nothing identifies the costly ones.
+// All reads then count as costly.
 func (r *replica) admitRead(q *Read) bool {
 	if c, h := r.costlyReads, &r.shard.host; c != nil {
 		q.costly = c.large[crc32.ChecksumIEEE(q.Query)]
@@ -72,7 +78,8 @@ func (r *replica) queueRead(q *Read) {
 	}
 }
 
-// endsTurn counts the result of a job's read, and reports whether the job should leave its other reads. The job calls it.
+// endsTurn counts the result of one of a job's reads, and reports whether the job should leave its remaining reads for
+// a later job. It runs on the job's goroutine.
 func (j *applyJob) endsTurn(q *Read, resultBytes int) bool {
 	limits := &j.replica.shard.host.Limits
 	if q.large = resultBytes > limits.WindowBytes; q.large {
@@ -81,7 +88,8 @@ func (j *applyJob) endsTurn(q *Read, resultBytes int) bool {
 	return j.largeBytes >= turnFactor*limits.ApplyBytes || j.overdue.Load()
 }
 
-// takeBackReads learns from the reads that a job has answered, and queues the rest again, for the index that they were ready at.
+// takeBackReads runs after a job. It notes which of the answered reads were costly, and queues the unanswered ones
+// again, as ready at index.
 func (r *replica) takeBackReads(j *applyJob, index uint64) {
 	n := int(j.readsAnswered.Load())
 	if j.largeBytes > 0 || n < len(j.reads) {
@@ -130,8 +138,8 @@ func (c *costlyReads) noteAnswer(q *Read) {
 	}
 }
 
-// cutQueriesShort has a job leave its remaining reads if entries have been committed behind it, once its queries have run for as long
-// as it took to come to them.
+// cutQueriesShort tells the running job to leave its remaining reads if committed entries are waiting behind it. It
+// first lets the queries run for as long as the job took to reach them.
 func (r *replica) cutQueriesShort() {
 	switch j, now := &r.job, r.shard.host.Now; {
 	case j.replica == nil || j.readsAnswered.Load() == 0:
@@ -142,7 +150,8 @@ func (r *replica) cutQueriesShort() {
 	}
 }
 
-// paceReads runs on each beat.
+// paceReads runs on each beat. It cuts a long job short, refuses the reads that have queued for too long, and sets how
+// many costly reads the next beat admits.
 func (r *replica) paceReads() {
 	h, c := &r.shard.host, r.costlyReads
 	r.cutQueriesShort()

@@ -11,17 +11,21 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// The hosts that a recovery has given up may never meet its survivor. So the shard's owner can keep a record of recoveries, and tell
-// every host. A replica of a history before the last on record stops. With Config.AwaitsRecord, a survivor serves only once its own
-// history is the last. A recovery that is cut off has then acknowledged nothing, and the record has every history that has.
+// The hosts that a forced recovery has left behind (given up) may never hear from its survivor. So the shard's owner
+// can keep a record of recoveries, and pass it to every host. A replica stops if its incarnation is earlier than the
+// last one on record. With Config.AwaitsRecord, a survivor serves only once its own incarnation is the last on record.
+// An interrupted recovery has then acknowledged nothing, and the record lists every incarnation that has acknowledged a
+// write.
 //
-// So such a recovery does not count yet. Its survivor tells no replica of it, and gives way if the history that it was to replace goes on.
+// So a recovery that is not on record does not count yet. Its survivor tells no replica of it, and gives way if the
+// incarnation that it was to replace goes on.
 
-// Recoveries lists, for each group that was recovered by force, the incarnations that this has given it, oldest first.
-// The last one counts. It is also the highest, unless f88932a2 made it, whose epochs are partly random.
+// Recoveries lists, for each group that was recovered by force, the incarnations that its recoveries have created,
+// oldest first. The last one is current. It is also the highest, unless build f88932a2 made it, whose epochs are partly
+// random.
 type Recoveries map[backend.GroupID][]backend.Incarnation
 
-// GaveUp reports whether one of a group's recoveries has left an incarnation behind.
+// GaveUp reports whether one of a group's recoveries has superseded the incarnation old.
 func (rs Recoveries) GaveUp(group backend.GroupID, old backend.Incarnation) bool {
 	return old != rs.Last(group) && slices.ContainsFunc(rs[group], func(i backend.Incarnation) bool { return i == old || i.Replaces(old) && !rs.IsStruck(i) })
 }
@@ -36,11 +40,13 @@ func (rs Recoveries) Last(group backend.GroupID) backend.Incarnation {
 	return 0
 }
 
-// A false record could name the last epoch, and so leave none for a recovery. So one of the last epochs, which no clock gives out,
-// can be struck out. It then counts as given up itself, and gives up no other. The mark for that is listed under the group id 0.
+// A false entry in the record could name the highest possible epoch, and so leave none for a later recovery. So an
+// incarnation whose epoch is at least firstStrikableEpoch, which no clock produces, can be struck out. It then counts
+// as superseded itself, and supersedes no other. The mark that strikes it out is listed under the group id 0.
 const firstStrikableEpoch = 0xf800_0000
 
-// StrikeOf returns the mark that strikes an incarnation out, if there is one.
+// StrikeOf returns the mark that strikes an incarnation out of a Recoveries record. ok is false if its epoch is too low
+// to be struck out.
 func StrikeOf(i backend.Incarnation) (mark backend.Incarnation, ok bool) {
 	return i ^ math.MaxUint32, i.Epoch() >= firstStrikableEpoch
 }
@@ -51,7 +57,8 @@ func (rs Recoveries) IsStruck(i backend.Incarnation) bool {
 	return ok && slices.Contains(rs[0], mark)
 }
 
-// Replaces is [backend.Incarnation.Replaces], but no history that was given up replaces one that was not.
+// Replaces reports whether incarnation a replaces b, as [backend.Incarnation.Replaces] does, except that one which the
+// record has superseded never replaces one that it has not.
 func (rs Recoveries) Replaces(group backend.GroupID, a, b backend.Incarnation) bool {
 	if gaveUpB := rs.GaveUp(group, b); gaveUpB != rs.GaveUp(group, a) {
 		return gaveUpB && uint32(a) == uint32(b)
@@ -89,8 +96,9 @@ var (
 
 var errAbandoned = errors.New("the group has gone on without this replica's recovery, which is on no record, so the replica is being set aside")
 
-// SetRecoveries adds to the shard's record. It stops the replicas that were given up, and has this host follow none of their leaders.
-// A stale replica counts for nothing and has no leader then, so it need not stop. It may be a backup, which the group can be recovered from once more.
+// SetRecoveries adds to the shard's record of forced recoveries. It stops the replicas of superseded incarnations, and
+// this host follows none of their leaders. A stale replica without a leader counts in no quorum, so it need not stop.
+// It may be a backup, from which the group can be recovered once more.
 func (s *Shard) SetRecoveries(rs Recoveries) {
 	s.recoveries, _ = s.recoveries.Merge(rs)
 	for _, r := range s.ordered {
@@ -120,8 +128,9 @@ func (r *replica) recoveryPhase() status.RecoveryPhase {
 	return ""
 }
 
-// resumeGivenUp lets a replica that was given up run again, for a recovery to next. It is stale from then on, like a backup of itself,
-// so its old history gains no vote. Its state machine is opened afresh, since a stopped replica ignores what its last jobs have done.
+// resumeGivenUp lets a superseded replica run again, so that the group can be recovered from it as incarnation next.
+// The replica is stale from then on, like a backup of itself, so its old incarnation gains no vote. Its state machine
+// is opened afresh, since a stopped replica ignores what its last jobs have done.
 func (r *replica) resumeGivenUp(next backend.Incarnation) {
 	isNew := r.mayRecoverAs(next) && next != r.shard.recoveries.Last(r.group)
 	if r.recoveryPhase() != status.GivenUp || !isNew || r.settingAside || r.running > 0 || !r.node.ResumeStale(r.shard.nextBoot(r.group)+1) {
@@ -135,8 +144,9 @@ func (r *replica) resumeGivenUp(next backend.Incarnation) {
 	r.found = false // the state machine's files were made from this very store
 }
 
-// checkRecord precedes every step of a recovered replica. A survivor counts as stale until its new ticket is synced, so it has
-// taken requests by then, and the record has not stopped it. It leads only after that, and nothing may be waiting in it when it does.
+// checkRecord runs before every step of a recovered replica, and refuses its waiting requests if the recovery is not on
+// record. A survivor counts as stale until its new ticket is synced, so it may have admitted requests meanwhile without
+// the record stopping it. It leads only after that sync, and no request may still be waiting when it does.
 func (r *replica) checkRecord() {
 	if r.node.Incarnation().Epoch() == 0 || !r.alive() {
 		return
@@ -147,29 +157,34 @@ func (r *replica) checkRecord() {
 	}
 }
 
-// unrecorded reports whether this replica is the survivor of a recovery, and must wait for that to be recorded.
+// unrecorded reports whether this replica is the survivor of a forced recovery, and must not serve until that recovery
+// is on record.
 func (r *replica) unrecorded() bool { return r.offRecord() && r.node.Standing() != backend.Stale }
 
-// offRecord is unrecorded for a stale replica too, such as a backup of the survivor.
-// A history with several voters has been recorded, since none can be added before that. This host may only not have heard yet.
+// offRecord is like unrecorded, but also holds for a stale replica, such as a backup of the survivor. An incarnation
+// with several voters has been recorded, since no voter can be added before that. This host may just not have heard of
+// the record yet.
 func (r *replica) offRecord() bool {
 	ours := r.node.Incarnation()
 	return r.shard.config.AwaitsRecord && ours.Epoch() != 0 && ours != r.shard.recoveries.Last(r.group) && !r.node.HasOtherVoters()
 }
 
-// mayBeRivalOf reports whether this replica's recovery is on record, and a higher one is not known to count. The two may have known nothing
-// of each other, which only the record's owner can tell. So the replica stops, and is not set aside until the record names the other.
+// mayBeRivalOf reports whether this replica's recovery is on record, and the higher incarnation is not known to be the
+// current one. The two recoveries may have been made independently, which only the record's owner can tell. So the
+// replica stops, but is not quarantined until the record names the other.
 func (r *replica) mayBeRivalOf(higher backend.Incarnation) bool {
 	record := r.shard.recoveries
 	return r.shard.config.AwaitsRecord && slices.Contains(record[r.group], r.node.Incarnation()) && higher != record.Last(r.group)
 }
 
-// provisional reports whether this replica's history is on no record, and has acknowledged no write. The log must show the second,
-// since a host can lose its record, and earlier builds served without one. So such a replica takes no snapshot of its own accord.
+// provisional reports whether this replica's forced recovery is not on record, and has acknowledged no write. The log
+// must show the latter, since a host can lose its record, and earlier builds served without one. To keep that evidence,
+// such a replica takes no snapshot of its own accord.
 func (r *replica) provisional() bool { return r.offRecord() && r.node.HoldsOnlyOrigin() }
 
-// yieldTo handles a message of an earlier history at a provisional replica. It gets no answer, which would stop its sender.
-// The replica makes room for a leader that has all its committed writes. It lists any other sender, for whoever would finish the recovery.
+// yieldTo handles a message from an earlier incarnation, at a provisional replica. It sends no reply, since that would
+// stop the sender. If the sender is a leader that has all of this replica's committed writes, the replica is
+// quarantined to make room for it. Any sender is listed as a stranger, for whoever would finish the recovery.
 func (r *replica) yieldTo(m *raft.Message) {
 	if m.Term == 0 || r.shard.recoveries.GaveUp(r.group, m.Incarnation) { // the first comes from a tombstone
 		return

@@ -18,30 +18,34 @@ import (
 
 var errRecovering = errors.New("the group is being recovered from this replica")
 
-// recovery is a replica's part in that. It is kept from the first probe until the new incarnation begins.
+// recovery is a replica's state during a forced recovery. It is kept from the first probe until the new incarnation
+// begins.
 type recovery struct {
-	// random numbers the probes.
+	// random is the number that identifies this recovery's probes.
 	random uint64
 	// next is the new incarnation.
 	next backend.Incarnation
-	// departed are the members that the owner knows to have left since, so that their tombstones tell it nothing new.
+	// departed are the members that the owner knows to have left the group since. Replies from their tombstones are
+	// ignored.
 	departed []backend.HostID
-	// voters are the hosts that have answered, and may vote.
+	// voters says, for each host that has answered, whether it may vote.
 	voters map[backend.HostID]bool
-	// answers has the last that each replica has given.
+	// answers has the latest reply of each replica.
 	answers map[backend.HostID]raft.Message
-	// better, unless 0, has answered with a newer log.
+	// better, unless 0, is a host that has answered with a newer log.
 	better backend.HostID
-	// leader is the last that any replica has known of, at leaderAt. Without one, that is when the probes began.
+	// leader is the last leader that any replica has reported, and leaderAt is when. Until one is reported, leaderAt is
+	// when the probes began.
 	leader                       backend.HostID
 	startedAt, leaderAt, probeAt time.Duration
-	// firstTentative follows the last entry that was known to be committed when the replica withdrew.
+	// firstTentative is the index after the last entry that was known to be committed when the replica withdrew from
+	// its incarnation.
 	firstTentative uint64
 }
 
-// Recover makes this replica the only member of a new incarnation, which replaces every one that it knows of. It refuses
-// if a majority of the voters answers and may vote, if a newer replica answers, or unless a whole election timeout
-// passes in which nobody knows of a leader.
+// Recover makes this replica the only member of a new incarnation, which replaces every incarnation that it knows of.
+// It refuses if a majority of the voters answers and may vote, or if a replica with a newer log answers. It also needs
+// a whole election timeout in which nobody knows of a leader.
 func Recover(random uint64, clock time.Time) Task {
 	return recoverTask(random, nil, func(r *replica) backend.Incarnation {
 		latest, members := r.node.Incarnation(), r.node.Members()
@@ -55,8 +59,8 @@ func Recover(random uint64, clock time.Time) Task {
 	})
 }
 
-// RecoverAs is Recover for an owner that has chosen the new incarnation, and knows which of this replica's members have left the group.
-// It also works on a replica that the record has given up.
+// RecoverAs is Recover for an owner that has chosen the new incarnation, and knows which of this replica's members have
+// left the group. It also works on a replica that an earlier recovery has superseded.
 func RecoverAs(random uint64, next backend.Incarnation, departed ...backend.HostID) Task {
 	task := recoverTask(random, slices.Clone(departed), func(*replica) backend.Incarnation { return next })
 	task.recoversAs = next
@@ -101,7 +105,8 @@ func recoverTask(random uint64, departed []backend.HostID, choose func(*replica)
 	}}
 }
 
-// probe reports whether the group is now known to need a recovery. It returns an error once it is known not to.
+// probe asks the other members whether the group can go on, and reports whether it is now known to need a recovery. It
+// returns an error once the recovery must be refused.
 func (r *replica) probe() (needed bool, err error) {
 	h, rc := &r.shard.host, r.recovery
 	if h.Now >= rc.probeAt {
@@ -134,7 +139,8 @@ func (r *replica) noteLeaderForRecovery(leader backend.HostID) {
 	}
 }
 
-// answerProbe also speaks for files that hold more than the log. Their answer is like a tombstone's, but has a term.
+// answerProbe answers a RecoveryProbe. If the state machine's files hold more than the log, it sends a second reply
+// with their position. That reply has Left set, as a tombstone's does, but differs in having a term.
 func (r *replica) answerProbe(m *raft.Message) {
 	r.node.AnswerProbe(m)
 	if files := r.filesBeyondLog(); files.Index != 0 && !m.RecoveryProbe().RollCall {
@@ -158,9 +164,10 @@ func (r *replica) onProbeReply(m *raft.Message) {
 	}
 }
 
-// mayWithdraw brings the state machine as far as is known to be committed. What it is given after that spoils
-// its files, unless the recovery ends. So the store must first have all that is needed to make them again.
-// That holds even for a kind without Sync, whose snapshot an earlier build may have left thin.
+// mayWithdraw reports whether the replica is ready to leave its incarnation. The state machine must have applied all
+// that is known to be committed. Any later entry makes its files unusable if the recovery is interrupted, so the store
+// must first have a full snapshot from which to rebuild them. That holds even for a kind without Sync, whose snapshot
+// an earlier build may have left thin.
 func (r *replica) mayWithdraw() bool {
 	if r.node.WasApplied(r.kept.Position); r.busy || r.applied < r.node.Commit() {
 		return false
@@ -177,7 +184,8 @@ func (r *replica) mayWithdraw() bool {
 // power loss. Those files hold more than the log does, and the log's last entries may be ones that were replaced.
 func (r *replica) filesOutrunLog() bool { return r.kept.Index > r.node.Commit() }
 
-// filesBeyondLog returns the last entry of sound files that outrun the log, or else zero.
+// filesBeyondLog returns the position of the last entry in the state machine's files, if the files are sound and the
+// log lacks that entry. Otherwise it returns zero.
 func (r *replica) filesBeyondLog() backend.Position {
 	if r.broken != nil || !r.filesOutrunLog() || r.node.Holds(r.kept.Position) {
 		return backend.Position{}
@@ -185,7 +193,8 @@ func (r *replica) filesBeyondLog() backend.Position {
 	return r.kept.Position
 }
 
-// withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all are now applied, unless the files hold more.
+// withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all of them are now applied,
+// unless the state machine's files hold more than the log.
 func (r *replica) withdraw() {
 	r.shard.config.Logger.Warn("recovering the group by force; writes that this replica lacks are lost", "group", r.group)
 	r.recovery.firstTentative = r.node.Commit() + 1

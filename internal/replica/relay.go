@@ -13,36 +13,37 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A follower passes changes of membership and of level to its leader, one step at a time:
-// each MsgChange has the leader take one step, and say how far that got. The leader keeps
-// nothing, so a change goes on under a new leader, and ends when its caller gives up.
+// A follower relays changes of membership and of level to its leader, one step at a time. Each MsgChange makes the
+// leader take one step, and report the progress. The leader keeps no state for the change, so it continues under a new
+// leader, and ends when its caller gives up.
 //
-// A leader takes each message at most once, in order, and only in the term that it was sent
-// to. So once the last is answered, no earlier one can come late and undo a later change. A replica
-// that removes itself may never get that answer, so a leader heeds only the member that it knows now, and
-// only what that has sent since it last joined.
+// A leader accepts each message at most once, in order, and only in the term that it was sent to. So once the last
+// message is answered, no earlier one can arrive late and undo a later change. A replica that removes itself may never
+// get that answer. So a leader also accepts messages only from the member's present boot, and only those sent since
+// that member last joined.
 
-// relay is a task's state at the follower.
+// relay is the follower's state for a task that it relays to its leader.
 type relay struct {
-	// attempt numbers the message that has no answer yet, or is 0. It was sent to the leader of term.
+	// attempt is the number of the message that awaits an answer, or 0. term is the term of the leader that it was sent
+	// to.
 	attempt, term uint64
-	// sendAt is when the next may be sent, and heardAt when a leader was last known.
+	// sendAt is the earliest time for the next message. heardAt is when a leader was last known.
 	sendAt, heardAt time.Duration
-	// These are the last answer, until the task has seen it.
+	// progress and refusal hold the leader's last answer, until the task's next step reads it.
 	progress raft.Progress
 	refusal  error
 }
 
-// The first byte of a MsgChange's Data. The numbers are on the wire.
+// The first byte of a MsgChange's Data says what it changes. The numbers are part of the wire format.
 const (
 	changeOfMembers = 1
 	changeOfLevel   = 2
 )
 
-// changeRefusals are what a MsgChangeReply can give as the reason, by number. The numbers are on the wire.
+// changeRefusals lists the errors that a MsgChangeReply can report. Their indexes are part of the wire format.
 var changeRefusals = []error{nil, ErrLevel, ErrInvalid, raft.ErrNotAccepted}
 
-// stepAtLeader is a task's step on a replica that does not lead.
+// stepAtLeader takes a task's next step on a follower, by sending it to the leader or returning the leader's answer.
 func (r *replica) stepAtLeader(t *runningTask) (raft.Progress, error) {
 	h := &r.shard.host
 	if t.progress == raft.Done || t.refusal != nil {

@@ -9,9 +9,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A replica on probation passes its reads to the leader, which runs each as it would one of its own. The read begins there after it
-// began here, and ends there before it ends here, so it is as linearizable as any. A read changes nothing, so it may be sent any number of times.
-// A leader whose build cannot take such a read is never sent one. The reader is then told to turn to another host.
+// A replica on probation forwards its reads to the leader, which runs each as it would one of its own. The read begins
+// at the leader after it began here, and ends there before it ends here, so it is as linearizable as any other. A read
+// changes nothing, so it may be sent any number of times. If the leader's build does not support forwarded reads, none
+// is sent, and the reader is told to try another host.
 
 // The outcomes of a MsgQueryReply. The numbers are on the wire.
 const (
@@ -33,13 +34,13 @@ type remoteRead struct {
 	reply             *raft.QueryReply
 }
 
-// remoteReads are those of a shard's replicas, by number.
+// remoteReads holds the reads that a shard's replicas have forwarded to their leaders, by number.
 type remoteReads struct {
 	lastRemoteRead uint64
 	remoteRead     map[uint64]*remoteRead
 }
 
-// readAtLeader takes on a read that this replica may not answer from its own state.
+// readAtLeader forwards to the leader a read that this replica may not answer from its own state.
 func (r *replica) readAtLeader(q Read) {
 	s := r.shard
 	if s.lastRemoteRead++; s.remoteRead == nil {
@@ -74,7 +75,8 @@ func (q *remoteRead) step(r *replica, _ bool) (raft.Progress, error) {
 	case leader != q.sentTo || s.host.Elapsed(raft.Timeout, q.sentAt):
 		q.sentTo, q.sentAt = leader, s.host.Now
 		m := r.node.Envelope(r.leader)
-		// A minimum index was committed before the read began, so a linearizable read covers it.
+		// A read with a MinIndex is sent as a linearizable read. That index was committed before the read began, so
+		// such a read covers it.
 		raft.Query{Number: q.number, Stale: q.Stale && q.MinIndex == 0, Query: q.Query}.Pack(m)
 		m.Require(r.kind, raft.LevelQuery)
 	}
@@ -90,7 +92,8 @@ func (q *remoteRead) finish(r *replica) {
 	case q.reply.Outcome == queryAnswered:
 		r.shard.answerRead(&q.Read, Result{Data: q.reply.Result, Index: q.reply.Index}, nil)
 	case q.reply.Outcome == queryFailed:
-		// Only an error's text can travel, and the reader may test it with errors.Is. This replica's own error will do, if it says the same.
+		// Only an error's text can be sent, but the reader may test the error with errors.Is. So run the query here
+		// too, and return this replica's own error if it has the same text.
 		local.Done = func(_ Result, err error) {
 			if text := string(q.reply.Result); err == nil || err.Error() != text {
 				err = errors.New(text)
@@ -105,7 +108,8 @@ func (q *remoteRead) finish(r *replica) {
 	}
 }
 
-// onQuery runs a peer's read. If this replica cannot, it says nothing: the peer turns to the next leader, or gives up at about the same time.
+// onQuery runs a read that a peer has forwarded. If this replica refuses it for any reason but overload, it sends no
+// reply: the peer tries the next leader, or times out at about the same time.
 func (r *replica) onQuery(m *raft.Message) {
 	ask, from, boot := m.Query(), m.From, m.Boot
 	if _, member := r.node.Members().Find(from); !member {

@@ -15,20 +15,22 @@ import (
 // the group keeps its quorum. But it refuses requests, and gives leadership away, until
 // the new machine has come past the entry at which the old one failed.
 
-// reopening is a replica's part in that.
+// reopening is a replica's state while it replaces a state machine that has failed.
 type reopening struct {
-	// broken, unless nil, is the last failure, and brokenAt the index that must be applied to end it.
+	// broken, unless nil, is the state machine's last failure. The replica serves again once it has applied up to
+	// brokenAt.
 	broken   error
 	brokenAt uint64
 	// mustClose means that the machine that failed is still open.
 	mustClose bool
-	// No machine is opened before reopenAt, which was set backOff after the last failure.
+	// reopenAt is the earliest time to open a new machine. It is backOff after the last failure.
 	reopenAt time.Duration
 	backOff  raft.Ticks
 }
 
-// machineFailed stops the replica's service after an error in a job that was to apply up to an index.
-// If the error is not the application's, another machine would fare no better, so it stops for good.
+// machineFailed stops the replica's service after an error in a job that was to apply up to index, and schedules the
+// reopening of the state machine. If the error is not the application's, a new machine would fare no better, so the
+// replica stops permanently.
 func (r *replica) machineFailed(err error, index uint64) {
 	if !machine.IsFault(err) {
 		r.fail(err)
@@ -56,7 +58,8 @@ func (r *replica) machineFailed(err error, index uint64) {
 	r.shard.touch(r)
 }
 
-// awaitsReopening closes a machine that has failed, once nothing uses it. It reports whether it is too early for the next.
+// awaitsReopening closes a machine that has failed, once nothing uses it. It reports whether it is still too early to
+// open a new one.
 func (r *replica) awaitsReopening() bool {
 	if r.mustClose && r.taking == nil && len(r.queries) == 0 {
 		r.busy, r.loaded = true, nil
@@ -76,7 +79,7 @@ func (r *replica) awaitsReopening() bool {
 	return r.mustClose || r.shard.host.Now < r.reopenAt
 }
 
-// resetMachine makes the replica as one that has applied nothing.
+// resetMachine gives the replica a new, closed machine that has applied nothing.
 func (r *replica) resetMachine() {
 	r.machine = r.shard.newMachine(r.kind, r.group, r.node.Incarnation())
 	if r.node.Withdrawn() {
@@ -86,7 +89,7 @@ func (r *replica) resetMachine() {
 	r.node.Applied(0)
 }
 
-// checkReopened resumes service once the new machine has come far enough.
+// checkReopened resumes service once the new machine has applied the entry at which the old one failed.
 func (r *replica) checkReopened() {
 	if r.broken != nil && r.applied >= r.brokenAt {
 		r.shard.config.Logger.Info("the state machine was reopened, and the replica serves again", "group", r.group)

@@ -19,20 +19,21 @@ import (
 // dropped until its replacement is durable here. Where no sound copy exists, as
 // with a sole voter, everything stays as it is for the operator.
 
-// repair is a replica's part in mending its own store and its peers'.
+// repair is a replica's state for repairing its own damaged data, and for helping its peers to repair theirs.
 type repair struct {
-	// damage is the first to mend of what the store lists and no snapshot covers yet, or nil.
+	// damage is the damaged entry or snapshot to repair next, among those that the store reports and no snapshot covers
+	// yet, or nil.
 	damage *store.Damage
-	// peerOffer is a peer's snapshot that would mend it, and offeredBy is that peer.
+	// peerOffer is a peer's snapshot that would repair the damage, and offeredBy is that peer.
 	peerOffer *backend.Snapshot
 	offeredBy backend.HostID
-	// resignAt, unless 0, is when this leader gives up waiting for its repair.
+	// resignAt, unless 0, is when this leader stops waiting for its repair, and resigns.
 	resignAt time.Duration
 	// peerNeeds is the highest index that a damaged peer has asked to have in a snapshot.
 	peerNeeds uint64
 }
 
-// pollDamage runs once a heartbeat, and tells the replicas what the store cannot read.
+// pollDamage runs on each beat, and tells the replicas what the store cannot read.
 func (s *Shard) pollDamage() {
 	before := s.damaged
 	s.damaged = nil
@@ -74,9 +75,10 @@ func (r *replica) noteDamage(d store.Damage) {
 	}
 }
 
-// mendsFirst puts damage that the state machine has yet to pass before damage that it has passed, and else
-// the earlier first. A state machine that is replaying up to its own disk's state can take no snapshot, so
-// it could mend neither; the peer's snapshot that gets it past the one replaces the other too.
+// mendsFirst reports whether damage a should be repaired before b. Damage beyond the applied index comes first, and
+// otherwise the lower index. A state machine that is replaying the log up to the state in its own files can take no
+// snapshot, so it could repair neither itself. The peer's snapshot that gets it past the later damage replaces the
+// earlier too.
 func (r *replica) mendsFirst(a, b *store.Damage) bool {
 	if aheadA, aheadB := a.Index > r.applied, b.Index > r.applied; aheadA != aheadB {
 		return aheadA
@@ -84,7 +86,7 @@ func (r *replica) mendsFirst(a, b *store.Damage) bool {
 	return a.Index < b.Index
 }
 
-// mended reports whether the current snapshot makes up for the damage, if there was any.
+// mended reports whether there is no damage, or the current snapshot has replaced the damaged data.
 func (r *replica) mended() bool {
 	d, current := r.damage, r.node.Snapshot()
 	return d == nil || (current.Index >= d.Index && current.Blob != d.Blob)
@@ -104,14 +106,14 @@ func (r *replica) readableUpTo(last uint64) uint64 {
 	return last
 }
 
-// repairDue reports whether a snapshot at index would mend this replica or a peer.
+// repairDue reports whether a snapshot at index would repair this replica, or a peer that has asked for one.
 func (r *replica) repairDue(index uint64) bool {
 	return (!r.mended() && index >= r.damage.Index) || (r.peerNeeds > r.node.Snapshot().Index && index >= r.peerNeeds)
 }
 
-// resignIfBlocked is for a leader that cannot hand over, perhaps because its followers lack the very entry
-// that it cannot read. It waits an election timeout first: the others may be blocked too, and each
-// must learn what is committed before it can be mended.
+// resignIfBlocked makes a leader resign if damage blocks its state machine. It may be unable to transfer its
+// leadership, for example because its followers lack the very entry that it cannot read. It waits an election timeout
+// first: the others may be blocked too, and each must learn what is committed before it can be repaired.
 func (r *replica) resignIfBlocked() {
 	h := &r.shard.host
 	switch {
@@ -125,8 +127,8 @@ func (r *replica) resignIfBlocked() {
 	}
 }
 
-// askForSnapshot asks every peer for an offer. Once a repair is being pulled it asks only the
-// sender, whose answers show that it is still there while a chunk is slow to arrive.
+// askForSnapshot asks every peer to offer a snapshot that repairs the damage. Once one is being pulled, it asks only
+// that sender, whose answers show that it is still there while a chunk is slow to arrive.
 func (r *replica) askForSnapshot() {
 	p := r.pull
 	if r.peerOffer = nil; !r.blocked() || (p != nil && !p.repairs) || r.damage.Index > r.node.Commit() {
@@ -137,7 +139,7 @@ func (r *replica) askForSnapshot() {
 			raft.Repair{Index: r.damage.Index, Sole: sole}.Pack(r.node.Envelope(member.Host))
 		}
 	}
-	// A leader that has removed itself stays until some voter can take over.
+	// Also ask a leader that has removed itself, since it keeps leading until some voter can take over.
 	if _, member := r.node.Members().Find(r.leader); !member && r.leader != 0 && !r.node.Leads() && (p == nil || r.leader == p.from) {
 		if may, _ := r.mayBeRepairedBy(r.leader); may {
 			raft.Repair{Index: r.damage.Index}.Pack(r.node.Envelope(r.leader))
@@ -145,7 +147,8 @@ func (r *replica) askForSnapshot() {
 	}
 }
 
-// onRepair offers a damaged peer the current snapshot, or else has one taken for the next time that it asks.
+// onRepair offers a damaged peer the current snapshot. If that will not do, it has a new one taken, to be offered when
+// the peer asks again.
 func (r *replica) onRepair(m *raft.Message) {
 	current, needed := r.node.Snapshot(), m.Repair().Index
 	if r.leader == 0 && !r.busy { // nobody else will say what is committed
@@ -154,7 +157,7 @@ func (r *replica) onRepair(m *raft.Message) {
 	switch {
 	case needed > r.node.Commit() || !r.sharesSnapshots():
 	case (needed > current.Index && r.thins()) || current.Thin:
-		// A full snapshot is dear, so while there is a leader that can, only the leader takes one.
+		// A full snapshot is expensive, so while there is a leader that can take one, only the leader does.
 		if r.node.Leads() || r.leader == 0 || r.leader == m.From || m.Repair().Sole {
 			r.peerNeeds = max(r.peerNeeds, needed)
 			r.requestSnapshot(need{full: true})
@@ -185,13 +188,13 @@ func (r *replica) onRepairReply(m *raft.Message) {
 	}
 }
 
-// mendedBy reports whether a peer's snapshot covers the damage, and is of this replica's committed log.
+// mendedBy reports whether a peer's snapshot covers the damage, and matches this replica's committed log.
 func (r *replica) mendedBy(s *backend.Snapshot) bool {
 	return r.blocked() && s.Size > 0 && !s.Thin && s.Index >= max(r.damage.Index, r.node.Snapshot().Index) &&
 		s.Index <= r.node.Commit() && s.Position == r.node.HeaderAt(s.Index).Position
 }
 
-// startRepairPull acts on a peer's offer.
+// startRepairPull begins to pull the snapshot that a peer has offered for a repair.
 func (r *replica) startRepairPull() {
 	if r.peerOffer != nil && r.pull == nil && r.mendedBy(r.peerOffer) && r.beginPull(r.offeredBy, r.peerOffer) {
 		r.pull.repairs, r.peerOffer = true, nil

@@ -10,11 +10,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// This file is what replicas do when the store says that its disk is full. Package raft
-// has the leader's side in room.go, and compaction.go gives up log before it comes to this.
+// This file is what replicas do when the store says that its disk is full. The leader's side is in room.go of package
+// raft. Before the disk gets that full, compaction.go keeps less log.
 
-// watchRoom tells the store what room compaction needs. While the disk has plenty of room, once an election timeout is enough.
-// A dense shard leaves its idle replicas to the patrol.
+// watchRoom tells the store how much free space the shard's largest next snapshot may need. While the disk has plenty
+// of room, once per election timeout is enough. A shard with very many replicas checks only the active ones here, and
+// leaves the idle ones to its patrol (sleep.go).
 func (s *Shard) watchRoom() {
 	watched, largest := s.ordered, int64(0)
 	if s.dense() {
@@ -32,7 +33,8 @@ func (s *Shard) watchRoom() {
 	s.store.ExpectSnapshot(s, largest)
 }
 
-// watchRoom lets the log age although nothing is written, and returns the most that the replica's next snapshot may take.
+// watchRoom marks old log as expendable even if nothing is being written, and returns the most bytes that the replica's
+// next snapshot may take.
 func (r *replica) watchRoom() int64 {
 	r.ageLog()
 	if t := r.taking; t != nil && t.writer != nil {
@@ -41,8 +43,8 @@ func (r *replica) watchRoom() int64 {
 	return r.snapshotBound()
 }
 
-// refusesForRoom reports whether a leader must refuse a proposal. A full leader whose
-// followers have room refuses nothing: it is about to hand over to one of them.
+// refusesForRoom reports whether a leader must refuse a proposal for lack of disk space. A full leader whose followers
+// have room refuses nothing, since it is about to transfer its leadership to one of them.
 func (r *replica) refusesForRoom(p *Proposal) bool {
 	s := r.shard
 	if !r.node.OutOfRoom() {
@@ -54,9 +56,9 @@ func (r *replica) refusesForRoom(p *Proposal) bool {
 	return !machine.Frees(p.entry.Data) || noRoomAtAll
 }
 
-// lacksRoomFor reports whether a follower must drop an append. It still takes the
-// protocol's own entries, without which a new leader could answer no read. And it takes the first GraceBytes, since its
-// leaders admitted those before they could hear that it has no room.
+// lacksRoomFor reports whether a follower must drop an append because its disk has no room at all. It still takes the
+// protocol's own entries, without which a new leader could answer no read. And it takes the first Limits.GraceBytes,
+// since its leaders admitted those before they could learn that it has no room.
 func (s *Shard) lacksRoomFor(m *raft.Message) bool {
 	if !s.space.Exhausted {
 		s.graceUsed = 0
@@ -73,7 +75,8 @@ func (s *Shard) lacksRoomFor(m *raft.Message) bool {
 	return false
 }
 
-// hasRoomToPull reports whether a snapshot fits. A full host takes only one that frees space, or mends damage.
+// hasRoomToPull reports whether an offered snapshot fits on the disk. A full host takes only a snapshot that frees
+// space, or repairs damage.
 func (r *replica) hasRoomToPull(offer *backend.Snapshot) bool {
 	switch space := &r.shard.space; {
 	case space.Full && !r.blocked():
@@ -85,7 +88,8 @@ func (r *replica) hasRoomToPull(offer *backend.Snapshot) bool {
 	return true
 }
 
-// refuseStarvedReads ends the reads that wait for entries which this full follower is not being sent.
+// refuseStarvedReads fails the reads that wait for entries which this follower is not being sent, because its disk is
+// full.
 func (r *replica) refuseStarvedReads() {
 	if s := r.shard; s.space.Full && !r.node.Leads() {
 		r.failReads(ErrDiskFull, func(w *waitingRead) bool {

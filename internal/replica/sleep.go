@@ -8,16 +8,17 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// Package raft says how a group falls asleep and wakes. This file is the shard's part: it looks after the replicas that are not ticked.
-// It does so in two ways, neither of which takes more than a bounded time in a round. See journal/design/sleep.md.
+// Package raft says how an idle group falls asleep and wakes. This file is the shard's part: it looks after the
+// sleeping replicas, which are not ticked. It does so in two ways, each of which takes a bounded time in a round. See
+// journal/design/sleep.md.
 //
-//   - After news of another host, a review asks every sleeping replica whether that concerns it.
-//   - All the time, a slow patrol gives each replica a turn at the chores that nothing else prompts.
+//   - When another host's state changes, a review asks every sleeping replica whether it must wake.
+//   - All the time, a slow patrol visits each replica in turn, for the periodic work that no event triggers.
 
-// cursor goes round a shard's replicas. It goes backwards, so that no deletion makes it pass over a replica.
+// cursor cycles through a shard's replicas. It goes backwards, so that deleting a replica never makes it skip another.
 type cursor int
 
-// next returns the next of some replicas, of which there must be one at least, and whether it is the last of a lap.
+// next returns the next replica of all, which must not be empty, and whether it is the last of a full pass.
 func (c *cursor) next(all []*replica) (r *replica, last bool) {
 	if *c == 0 || int(*c) > len(all) {
 		*c = cursor(len(all))
@@ -26,14 +27,16 @@ func (c *cursor) next(all []*replica) (r *replica, last bool) {
 	return all[*c], *c == 0
 }
 
-// watch is a shard's review and patrol.
+// watch is the state of a shard's review and patrol of its sleeping replicas.
 type watch struct {
 	reviewAt, patrolAt cursor
 	// unreviewed is how many replicas the review has yet to ask.
 	unreviewed int
-	// leavingAs is the host's fitness as of the last review, if it wanted to be rid of its leaderships then.
+	// leavingAs is the host's fitness at the last review, if it wanted to give up its leaderships then, and otherwise
+	// Fit.
 	leavingAs raft.Fitness
-	// lap is what the patrol has found in this lap so far, and lastLap in the one before.
+	// lap is what the patrol has found in its present pass over the replicas, and lastLap what it found in the previous
+	// pass.
 	lap, lastLap findings
 }
 
@@ -41,7 +44,7 @@ type findings struct {
 	began time.Duration
 	// largestSnapshot is the most that any replica's next snapshot may take.
 	largestSnapshot int64
-	// awaited are the hosts whose acceptance some replica waits for, in order.
+	// awaited are the hosts whose stores an operator must accept before some replica can go on, in ascending order.
 	awaited []backend.HostID
 }
 
@@ -58,19 +61,22 @@ func (s *Shard) awake() iter.Seq[*replica] {
 	}
 }
 
-// stir begins the advance of a sleeping replica. A read wakes the node by its question, and other work needs no other member.
+// stir runs first when a sleeping replica is advanced, and wakes its node if writes or tasks are waiting. A read wakes
+// the node by asking for a read index, and other work needs no other member.
 func (r *replica) stir() {
 	if r.node.Recall(); len(r.held) > 0 || len(r.tasks) > 0 {
 		r.node.Wake()
 	}
 }
 
-// wouldSleep reports whether the replica has no use for its node. It is the leader that waits for the group to be idle.
+// wouldSleep reports whether the replica allows its node to sleep, because it has no requests. Only the leader also
+// waits until the group has been idle for a while.
 func (r *replica) wouldSleep() bool {
 	return r.maySleep() && !r.hasRequests() && !(r.inUse() && r.node.Leads())
 }
 
-// review runs in each round.
+// review runs in each round. After a change in this host's or another host's state, it checks a bounded number of
+// sleeping replicas for a reason to wake.
 func (s *Shard) review() {
 	leavingAs := raft.Fit
 	if s.host.Policy.Leaving() {
@@ -87,8 +93,9 @@ func (s *Shard) review() {
 	}
 }
 
-// heedAlarm puts a sleeping replica in line to be roused, if it has to wake. By its turn it may no longer have to. One that has lost
-// its leader or its quorum wakes at once, so that it does not go on naming that leader. It then waits for a permit to campaign.
+// heedAlarm queues a sleeping replica for a permit to wake, if it has a reason to. The reason may be gone by its turn.
+// A replica that has lost its leader or its quorum wakes at once, so that it stops reporting that leader, and then
+// waits for a permit to campaign.
 func (r *replica) heedAlarm() {
 	switch r.node.Alarm() {
 	case raft.NoAlarm:
@@ -102,9 +109,11 @@ func (r *replica) heedAlarm() {
 	}
 }
 
-// patrol runs on each beat. A lap takes an election timeout, or longer on a dense shard.
+// patrol runs on each beat, and visits the next few replicas. A full pass takes an election timeout, or longer on a
+// shard with very many replicas.
 //
-// It also rouses a few of the groups that have slept for long. No known fault needs that, but it bounds how long an unknown one lasts.
+// It also wakes a few of the groups that have slept for long. No known fault needs that, but it bounds how long an
+// unknown one lasts.
 func (s *Shard) patrol() {
 	const beatsPerLap, visitsPerAudit = int(raft.Timeout / raft.Beat), 16
 	for i := range min((len(s.ordered)+beatsPerLap-1)/beatsPerLap, 1+s.host.Limits.SweepReplicas/beatsPerLap) {

@@ -91,7 +91,8 @@ func withHosts(hosts, more []backend.HostID) []backend.HostID {
 	return hosts
 }
 
-// sayWhatIsAwaited logs what an operator must do for the replicas that wait for a seat, whenever that changes.
+// sayWhatIsAwaited logs which hosts an operator must accept so that waiting replicas can get their seats, whenever that
+// list changes.
 func (s *Shard) sayWhatIsAwaited() {
 	if hosts := s.lap.awaited; len(hosts) > 0 && !slices.Equal(hosts, s.lastLap.awaited) {
 		s.config.Logger.Warn("replicas wait, since too many of their groups' other voters are on stores that nobody has accepted; "+
@@ -99,12 +100,13 @@ func (s *Shard) sayWhatIsAwaited() {
 	}
 }
 
-// AwaitsOwnAcceptance reports whether some replica that counts, and has a leader, does not yet know that its seat is accepted.
+// AwaitsOwnAcceptance reports whether some replica that is not stale, and has a leader, does not yet have its seat
+// marked as accepted in its log.
 func (s *Shard) AwaitsOwnAcceptance() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.alive() && r.leader != 0 && r.node.SeatUnaccepted() })
 }
 
-// HasUnacceptedSeat is AwaitsOwnAcceptance for the replicas that have no leader too.
+// HasUnacceptedSeat is like AwaitsOwnAcceptance, but includes the replicas that have no leader.
 func (s *Shard) HasUnacceptedSeat() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.alive() && r.node.SeatUnaccepted() })
 }

@@ -23,25 +23,27 @@ import (
 // A Restore that is cut short may leave no state at all. So only a replica without a log and without stamped files takes a stream.
 // Any other replica asks for a stored snapshot, and so does one whose state machine has failed on a stream.
 
-// outflow is a leader's stream to one peer. It lasts until that peer has caught up, and no snapshot comes due meanwhile, since that would cut the log.
+// outflow is the leader's end of a streamed snapshot to one peer. It lasts until that peer has caught up. No regular
+// snapshot is taken meanwhile, since that would compact the log that the peer needs.
 type outflow struct {
 	coroutine
 	to    backend.HostID
 	blob  uint64
 	level backend.Level
-	// chunks has the last of those that were made, from number first on, for as long as the peer's window may lack them.
+	// chunks keeps the most recently produced chunks, in case the peer asks for them again. first is the number of
+	// chunks[0].
 	chunks []raft.Chunk
 	first  uint64
 	// wanted is how many chunks the peer has asked for, and urgent says that a quorum waits for them.
 	wanted uint64
 	urgent bool
-	// making means that a job is making the next chunk, and complete that the last one is made.
+	// making means that a job is producing the next chunk. complete means that the last chunk has been produced.
 	making, complete bool
-	// logBytes is the replica's count at the capture.
+	// logBytes is the value that replica.logBytes had at the capture.
 	logBytes          int64
 	askedAt, neededAt time.Duration
 
-	// These belong to the job. buffer is full at chunkBytes.
+	// Only the job that produces a chunk may use these fields. buffer is full at chunkBytes.
 	buffer     []byte
 	chunkBytes int
 	sum        hash.Hash
@@ -61,7 +63,7 @@ func (r *replica) mustStream(index uint64) bool {
 	return peer != 0 && r.outflow == nil && r.node.HeaderAt(index).Levels.Active.Covers(raft.LevelStreams)
 }
 
-// beginOutflow offers the capture of r.taking. write is nil if the capture has failed.
+// beginOutflow offers the capture in r.taking to a peer as a stream. write is nil if the capture has failed.
 func (r *replica) beginOutflow(write func(io.Writer) error) {
 	s, t := r.shard, r.taking
 	if t.place.Leave(); write == nil {
@@ -85,7 +87,8 @@ func (r *replica) beginOutflow(write func(io.Writer) error) {
 	r.node.OfferStream(o.to, &header)
 }
 
-// Write pauses only when it has more than the chunk can take. So the last chunk has some of the state, which the peer withholds until it has checked the sum.
+// Write fills the present chunk, and pauses the coroutine only when it has more bytes than fit. So the last chunk
+// always has some of the state, which the peer keeps from its state machine until it has verified the checksum.
 func (o *outflow) Write(p []byte) (written int, err error) {
 	for written < len(p) {
 		if len(o.buffer) == o.chunkBytes || o.cancelled {
@@ -177,7 +180,8 @@ func (r *replica) tendOutflow() {
 	if o.wanted == 0 { // The peer is busy with other groups, and a fresh capture will need less log.
 		patience = raft.Memory
 	}
-	// The log is kept while it grows less than twice as fast as the stream goes, so that a slow peer cannot fill the disk.
+	// The log is kept for the peer only while it grows less than twice as fast as the stream, so that a slow peer
+	// cannot fill the disk.
 	logAllowed := h.Limits.MaxKeepBytes + 2*int64(o.made())*h.Limits.ChunkBytes
 	if r.shard.space.Full {
 		logAllowed = h.Limits.MaxKeepBytes
@@ -215,7 +219,7 @@ func (r *replica) releaseCapture() {
 	})
 }
 
-// inflow is the follower's end of a stream. It belongs to the pull's job.
+// inflow is the follower's end of a streamed snapshot. Only the pull's job may use it.
 type inflow struct {
 	coroutine
 	sum hash.Hash
@@ -229,7 +233,8 @@ func (r *replica) takesStream() bool {
 	return r.node.Empty() && r.thins() && !r.refusesStreams && !r.machine.IsOpen() && r.shard.proposers[r.group] == nil
 }
 
-// beginInflow has the present pull feed a state machine of its own, and store only the thin snapshot that comes of that.
+// beginInflow makes the present pull feed its chunks to a separate instance of the state machine. Only the resulting
+// thin snapshot goes into the store.
 func (r *replica) beginInflow() {
 	p, in := r.pull, &inflow{sum: sha256.New()}
 	m, header := r.shard.newMachine(r.kind, r.group, r.node.Incarnation()), p.header

@@ -22,10 +22,10 @@ type Tail struct {
 // entryOverhead is about what an entry takes in memory beside its data.
 const entryOverhead = 64
 
-// NewTail returns a tail that holds up to so many bytes.
+// NewTail returns a Tail that holds up to maxBytes of entries.
 func NewTail(maxBytes int) *Tail { return &Tail{room: maxBytes} }
 
-// Follow has a replica fill a tail from its next entry on.
+// Follow makes a replica copy each entry that it applies from now on into t.
 func Follow(t *Tail) Task {
 	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
 		t.mu.Lock()
@@ -39,7 +39,7 @@ func (r *replica) feedTails(applied []backend.Entry) {
 	r.tails = slices.DeleteFunc(r.tails, func(t *Tail) bool { return !t.add(applied) })
 }
 
-// add reports whether the tail goes on.
+// add copies entries into the tail. It returns false once the tail has ended.
 func (t *Tail) add(entries []backend.Entry) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

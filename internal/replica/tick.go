@@ -9,28 +9,30 @@ import (
 
 // This file decides which replicas run their timers, and when. A replica is on no list unless it has a timer to run:
 //
-//   - One that sleeps, or waits for a permit to campaign, is dormant, and is not ticked at all.
-//   - Any other is ticked on each beat. But a dense shard, which has more than Limits.SweepReplicas, ticks its idle replicas only when
-//     heartbeats are due, and so it does those with requests beyond that many.
-//   - One of a dense shard whose requests wait, as it does, for a permit to campaign is ticked once in a timeout, so that they expire.
-//   - One whose timer may fire before the next beat is ticked between the beats too.
+//   - A replica that sleeps, or waits for a permit to campaign, is dormant, and is not ticked at all.
+//   - Any other replica is ticked on each beat. But a dense shard, which has more than Limits.SweepReplicas, ticks its
+//     idle replicas only when heartbeats are due. It does the same with its busy replicas beyond that number.
+//   - On a dense shard, a replica that has requests but waits for a permit to campaign is ticked once per election
+//     timeout, so that the requests time out.
+//   - A replica whose timer may fire before the next beat is ticked between the beats too.
 //
-// A long list is worked through in slices, spread over its period. So the answers to one slice's heartbeats are read before the next
-// slice asks for more, and no request waits for more than a few slices.
+// A long list is worked through in slices, spread over its period. So the replies to one slice's heartbeats are read
+// before the next slice sends more, and no request waits for more than a few slices.
 
 // sweep is a list of replicas that are each ticked once in a period.
 type sweep struct {
-	// due is this period's list, of which done have been ticked since it began. next is the list for the next period.
+	// due lists the replicas to tick in this period, and done is how many of them have been ticked. next is the list
+	// for the next period.
 	due, next []*replica
 	done      int
 	began     time.Duration
 	period    time.Duration
 }
 
-// slicesPerRound bounds how far a sweep that is late catches up in one round.
+// slicesPerRound bounds how many slices a sweep that is behind ticks in one round.
 const slicesPerRound = 4
 
-// begin starts a period. The replicas that the last one has not come to go first.
+// begin starts a new period. The replicas that the last period did not reach go first.
 func (w *sweep) begin(h *raft.Host, period raft.Ticks) {
 	w.due = append(dropDone(w.due, w.done), w.next...)
 	w.next, w.done, w.began, w.period = emptied(w.next), 0, h.Now, h.Span(period)
@@ -42,7 +44,7 @@ func dropDone(list []*replica, done int) []*replica {
 	return list[:left]
 }
 
-// nextAt returns when the next slice is due, or else never.
+// nextAt returns when the next slice is due. If no slice is left, it returns the argument never.
 func (w *sweep) nextAt(never time.Duration) time.Duration {
 	if w.done == len(w.due) {
 		return never
@@ -50,7 +52,7 @@ func (w *sweep) nextAt(never time.Duration) time.Duration {
 	return w.began + w.period/time.Duration(len(w.due))*time.Duration(w.done)
 }
 
-// take returns the slices that are due.
+// take returns the replicas of the slices that are due, and counts them as done.
 func (w *sweep) take(h *raft.Host) []*replica {
 	first := w.done
 	for i := 0; i < slicesPerRound && w.nextAt(h.Now+1) <= h.Now; i++ {
@@ -59,7 +61,8 @@ func (w *sweep) take(h *raft.Host) []*replica {
 	return w.due[first:w.done]
 }
 
-// timers are a shard's.
+// timers holds a shard's lists of replicas to tick. beating is swept once per beat, resting once per heartbeat
+// interval, and queueing once per election timeout.
 type timers struct {
 	beating, resting, queueing sweep
 	// ticking has the replicas to tick before the next beat.
@@ -67,20 +70,22 @@ type timers struct {
 	nextTick, nextBeat time.Duration
 }
 
-// tickState is a replica's part in that.
+// tickState records when a replica's timers run.
 type tickState struct {
 	// These say whether the replica is in the shard's lists of the same names.
 	beating, resting, queueing, ticking bool
 	dormant                             bool
-	// onlyBeats means that the replica is an idle one of a dense shard, and that its last advance left it nothing to do but heartbeats.
+	// onlyBeats means that the replica is idle on a dense shard, and that its last advance left it nothing to do but
+	// heartbeats.
 	onlyBeats bool
-	// usedUntil is a while after the replica last had a request, or heard of one. They have followed each other closely since usedSince.
+	// usedUntil is the time until which the group counts as busy, after its last request here or on a peer. usedSince
+	// is when the present burst of requests began.
 	usedSince, usedUntil time.Duration
 }
 
 func (s *Shard) dense() bool { return len(s.ordered) > s.host.Limits.SweepReplicas }
 
-// servesRequest reports whether some client of the sender's waits for what a message brings or asks.
+// servesRequest reports whether a message is part of a client's request, which shows that the group is busy.
 func servesRequest(m *raft.Message) bool {
 	if m.Type == raft.MsgAppend {
 		return len(m.Entries) > 0 && m.Token != raft.Background && machine.IsCommand(&m.Entries[len(m.Entries)-1])
@@ -88,7 +93,8 @@ func servesRequest(m *raft.Message) bool {
 	return m.Type == raft.MsgForward || m.Type == raft.MsgRead || m.Type == raft.MsgChange
 }
 
-// noteUse expects more requests for as long again as they have been coming, within bounds. So a lone one wakes a group only briefly.
+// noteUse records a request. The group then counts as busy for as long again as requests have been coming, within
+// bounds. So a single request wakes a group only briefly.
 func (r *replica) noteUse() {
 	h := &r.shard.host
 	if h.Elapsed(raft.Patience, r.usedUntil) {
@@ -108,14 +114,15 @@ func (r *replica) idle() bool { return r.node.Idle() && len(r.tasks) == 0 && !r.
 // hasTimers reports whether anything but the protocol needs the replica to be ticked.
 func (r *replica) hasTimers() bool { return r.hasRequests() || r.hasOwnTimers() }
 
-// hasOwnTimers is hasTimers, apart from the timeouts of requests.
+// hasOwnTimers is hasTimers, but ignores the timeouts of requests.
 func (r *replica) hasOwnTimers() bool {
 	return r.running > 0 || r.pull != nil || r.outflow != nil || len(r.served) > 0 ||
 		r.broken != nil || r.damage != nil || r.diverged != nil || r.freed || r.reweigh ||
 		r.shard.host.Now < max(r.retryAt, r.createAt, r.fullUntil) || len(r.strangerHosts()) > 0
 }
 
-// schedule ends each advance, and puts the replica on the lists that it needs to be on. It leaves a list when it is next ticked.
+// schedule runs at the end of each advance, and puts the replica on the tick lists that it needs. The replica leaves a
+// list when it is next ticked.
 func (r *replica) schedule() {
 	s, n := r.shard, r.node
 	r.onlyBeats = false
@@ -141,13 +148,13 @@ func (r *replica) schedule() {
 	if r.ticking || waits || r.idle() {
 		return
 	}
-	// Those for which there is no room run their timers late, and so repeat their questions less often.
+	// A replica that finds no room in this list runs its timers only on beats, and so repeats its requests less often.
 	if room := s.host.Limits.SweepReplicas; len(s.ticking) < room/8 || len(s.ticking) < room && (!dense || r.inUse()) {
 		r.ticking, s.ticking = true, append(s.ticking, r)
 	}
 }
 
-// restsOn reports whether a beat or a heartbeat has left a replica as it was, so that it need not be advanced.
+// restsOn reports whether a beat or a heartbeat has left an idle replica unchanged, so that it need not be advanced.
 func (r *replica) restsOn() bool {
 	return r.onlyBeats && r.node.Leader() == r.leader && r.node.Term() == r.term && r.node.Rest()
 }
@@ -187,8 +194,9 @@ func (s *Shard) tick() {
 	s.ticking, s.nextTick = emptied(s.ticking), h.In(raft.Tick)
 }
 
-// longestStep returns how far the shard's clock may move in one round. It does not run more than a beat ahead of the sweep of idle
-// replicas. So hosts that have no time for all their heartbeats wait longer for each other too, and do not add elections to their work.
+// longestStep returns how far the shard's clock may advance in one round. The clock never runs more than a beat ahead
+// of the sweep of idle replicas. So hosts that have no time for all their heartbeats also wait longer for each other,
+// and do not add elections to their work.
 func (s *Shard) longestStep() time.Duration {
 	h := &s.host
 	limit := h.In(raft.LongestStep)
@@ -231,7 +239,7 @@ func (s *Shard) beat() {
 	}
 }
 
-// beat runs the replica's timers. With heartbeats, a leader sends its regular ones.
+// beat runs the replica's timers. If heartbeats is set, a leader sends its regular heartbeats.
 func (r *replica) beat(heartbeats bool) {
 	if r.gone {
 		return

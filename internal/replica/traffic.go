@@ -17,20 +17,20 @@ const trafficPeriod = 5 * time.Second
 
 type requestCounts struct{ writes, reads uint64 }
 
-// traffic is a shard's part.
+// traffic is a shard's state for counting requests.
 type traffic struct {
 	period         uint64
 	present, prior periodStart
 	byKind         map[string]*requestCounts
 }
 
-// periodStart has the owner's clock, and the host's count of errors, as a period began.
+// periodStart has the owner's clock, and the host's count of errors, at the start of a period.
 type periodStart struct {
 	clock  time.Duration
 	errors uint64
 }
 
-// meter is a replica's part. A replica has none until its first request.
+// meter counts one replica's requests. A replica has none until its first request.
 type meter struct {
 	period         uint64
 	present, prior requestCounts
@@ -119,7 +119,7 @@ var errorCauses = [...]struct {
 // errorCounts has a count for each of errorCauses.
 type errorCounts [len(errorCauses)]atomic.Uint64
 
-// causeOf returns an index of errorCauses, or -1.
+// causeOf returns the index in errorCauses of the first cause that err matches, or -1.
 func causeOf(err error) int {
 	for i := 0; err != nil && i < len(errorCauses); i++ {
 		if errors.Is(err, errorCauses[i].err) {
@@ -129,8 +129,8 @@ func causeOf(err error) int {
 	return -1
 }
 
-// CountError counts the outcome of a request that was made on this host, if it is one of errorCauses.
-// A replica on probation only sends its reader to another host, so that is no error, or every canary would seem to fail.
+// CountError counts the error of a request that was made on this host, if it is one of errorCauses. ErrProbation is not
+// counted, since it only sends the reader to another host. Otherwise every canary host of a rollout would seem to fail.
 func (g *Gate) CountError(err error) {
 	if i := causeOf(err); i >= 0 && g != nil && !errors.Is(err, ErrProbation) {
 		g.errors[i].Add(1)
@@ -144,7 +144,7 @@ func (g *Gate) totalErrors() (total uint64) {
 	return total
 }
 
-// failRead ends a read that no query has answered.
+// failRead fails a read whose query has not run, and counts the error.
 func (s *Shard) failRead(q *Read, err error) {
 	s.config.Gate.CountError(err)
 	q.Done(Result{}, err)

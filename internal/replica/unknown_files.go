@@ -9,22 +9,27 @@ import (
 	"github.com/afloat-raft/afloat/internal/machine"
 )
 
-// A stamp shows that a state machine's files are of the right history, but not which build has computed them. Only the store
-// records that a build has run on probation. So with Config.DistrustFiles, files that go beyond a store which is new or old are set aside.
+// A stamp shows that a state machine's files are of the right history, but not which build has computed them. Only the
+// store records that a build has run on probation. So with Config.DistrustFiles, if the store is new or an old copy,
+// files that go beyond its log are quarantined.
 //
-// That waits until a peer can give the state. Until then the files may be the last copy, which a forced recovery would use.
+// The quarantine waits until a peer can supply the state. Until then the files may be the last copy, which a forced
+// recovery would use.
 
-// unknownFiles is a replica's part in that.
+// unknownFiles is a replica's state for that check of its state machine's files.
 type unknownFiles struct {
-	// storeKnows is the last entry that the files may hold, if the store turns out to be new or old.
+	// storeKnows is the last index that the files may hold, if the store turns out to be new or an old copy. It is
+	// math.MaxUint64 if no check is pending.
 	storeKnows uint64
-	// storeForgot means that it has turned out so.
+	// storeForgot means that the store has turned out to be new or an old copy.
 	storeForgot bool
-	// filesCleared means that a pull has left the replica no files from before its store.
+	// filesCleared means that, before a pulled snapshot was stored, any files from before this store were quarantined:
+	// see clearUnknownFiles.
 	filesCleared atomic.Bool
 }
 
-// noteWhatStoreKnows is called as the replica starts. A store that was taken up stale has forgotten entries, but none of its notes.
+// noteWhatStoreKnows sets storeKnows as the replica starts. A store that an offline rollback has left stale is exempt:
+// it has lost entries, but none of its notes.
 func (r *replica) noteWhatStoreKnows() {
 	if r.storeKnows = math.MaxUint64; r.shard.config.DistrustFiles && !(r.found && r.shard.store.KeepsFormerAuthority()) {
 		r.storeKnows, r.storeForgot = r.node.Last(), !r.found
@@ -34,7 +39,7 @@ func (r *replica) noteWhatStoreKnows() {
 	}
 }
 
-// checkFilesKnown has such files set aside once another replica leads.
+// checkFilesKnown quarantines state machine files that go beyond a new or old store, once another replica leads.
 func (r *replica) checkFilesKnown() {
 	if r.storeKnows == math.MaxUint64 {
 		return
@@ -49,8 +54,9 @@ func (r *replica) checkFilesKnown() {
 	}
 }
 
-// clearUnknownFiles returns a function, for a job, that sets aside the files of a replica that has no log. It must run before a peer's
-// snapshot is installed, since a restart would then take the files for the store's own.
+// clearUnknownFiles returns a function, to be run in a job, that quarantines the state machine's files of a replica
+// that has no log. It must run before a peer's snapshot is installed, since a restart would afterwards assume that the
+// files belong to this store.
 func (r *replica) clearUnknownFiles() func() error {
 	if r.storeKnows != 0 || r.filesCleared.Load() || !r.node.Empty() || r.machine.Kind().Open == nil || r.shard.proposers[r.group] != nil {
 		return func() error { return nil }

@@ -1,13 +1,13 @@
 package replica
 
-// Usage is what a shard holds of all that is bounded. At rest it is zero, so
-// anything else at rest is a leak.
+// Usage is how much a shard holds of each bounded resource. An idle shard holds none, so any other value on an idle
+// shard is a leak.
 type Usage struct {
-	// Writes are with the store.
+	// Writes counts the batches that the store has not synced yet.
 	Writes int
-	// Places are taken in the scheduler, or waited for.
+	// Places counts the places in the background scheduler that are taken or waited for.
 	Places int
-	// Chunks are being read for peers.
+	// Chunks counts the snapshot chunks that are being read for peers.
 	Chunks int
 	// Leaving counts the deleted replicas whose state machine is not closed yet.
 	Leaving                     int
