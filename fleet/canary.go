@@ -9,7 +9,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// withCanary makes a first wave of the first host that holds one of some groups, unless such a host is done. One that holds none would show nothing of a release.
+// withCanary moves the first host that holds one of the groups into a first wave of its own, unless such a host is
+// already done. A host without groups would not test the release.
 func withCanary(waves [][]afloat.HostID, done []afloat.HostID, groups []Placement) ([][]afloat.HostID, bool) {
 	holders := map[afloat.HostID]bool{}
 	for _, p := range groups {
@@ -28,16 +29,18 @@ func withCanary(waves [][]afloat.HostID, done []afloat.HostID, groups []Placemen
 	return waves, false
 }
 
-// A host counts as slow if its mean sync takes slowSyncFactor times that of the median host, and slowSyncSlack more. A machine that is short of
-// processor time shows that too. With fewer than leastSyncs it is not judged. A wave of fewer than leastCandidates gives no other canary.
+// A host counts as slow if its mean sync time exceeds slowSyncFactor times the median host's, plus slowSyncSlack. A
+// shortage of CPU also shows as slow syncs. A host with fewer than leastSyncs syncs is not judged. A replacement canary
+// is taken only from a wave of at least leastCandidates hosts.
 const (
 	slowSyncFactor, slowSyncSlack = 2, time.Millisecond
 	leastSyncs, leastCandidates   = 1000, 4
 )
 
-// withQuickCanary replaces a slow canary, for which the whole fleet would wait, by the quickest host of a wave that shares no group with it.
-// The slow host joins that wave. It may be ailing, and keep its groups from sparing any other host, so only other ailing hosts go before that wave.
-// A host that has failed on the goal stays the canary.
+// withQuickCanary replaces a slow canary, which would delay the whole fleet, by the fastest host of a wave that shares
+// no group with it. The slow host joins that wave. It may be unhealthy, and so keep any of its peers from being
+// stopped, so that wave is moved ahead of all but the waves of other unhealthy hosts. A host on which the goal's
+// release has already failed stays the canary.
 func (s *survey) withQuickCanary(waves [][]afloat.HostID, goal Goal) [][]afloat.HostID {
 	slow, syncs := waves[0][0], s.meanSyncs()
 	if _, judged := syncs[slow]; !judged || s.reports[slow].fellBack(goal) {
@@ -77,7 +80,7 @@ func (s *survey) withQuickCanary(waves [][]afloat.HostID, goal Goal) [][]afloat.
 	return waves
 }
 
-// meanSyncs returns how long the syncs of each host have taken since it started, if it has made enough to tell.
+// meanSyncs returns each host's mean sync time since it started. It omits hosts with fewer than leastSyncs syncs.
 func (s *survey) meanSyncs() map[afloat.HostID]time.Duration {
 	means := map[afloat.HostID]time.Duration{}
 	for id, r := range s.reports {

@@ -49,7 +49,7 @@ type Claim struct {
 	Extensions Extensions `json:"extensions,omitempty"`
 }
 
-// holder names a driver and the claim that it acts under. It is zero in an operator's own order.
+// holder identifies a controller and the epoch of its claim. It is zero in an order that an operator gives directly.
 type holder struct {
 	Epoch  uint64 `json:"epoch,omitzero"`
 	Driver string `json:"driver,omitzero"`
@@ -65,7 +65,7 @@ func (c Claim) admits(sender holder) error {
 	return nil
 }
 
-// sameBeat reports whether a claim has had no beat since it was c, which may be nil.
+// sameBeat reports whether the claim now has the same holder and heartbeat count as c, which may be nil.
 func (c *Claim) sameBeat(now Claim) bool {
 	return c != nil && c.holder() == now.holder() && c.Beat == now.Beat
 }
@@ -74,38 +74,40 @@ func (c Claim) taken() error {
 	return fmt.Errorf("%w: %s is running %q; let it finish, or pause the rollout", ErrClaimed, c.Driver, c.Action)
 }
 
-// driver holds the claim, and works under it.
+// driver is a running controller. It holds the fencing lock, renews it with heartbeats, and gives orders under it.
 type driver struct {
 	*Client
 	holder  holder
 	onEvent func(Event)
 	halt    context.CancelCauseFunc
-	stir    chan struct{} // asks for a beat ahead of time
+	stir    chan struct{} // requests an early heartbeat
 
-	silent atomic.Bool // it has left out beats, because it was held up
+	silent atomic.Bool // heartbeats were skipped because an operator's callback was blocked
 
-	eventMu longLock // puts calls of onEvent in a row
+	eventMu longLock // serializes calls of onEvent
 	mu      sync.Mutex
 	claim   Claim
 	blamed  map[afloat.HostID]Phase // the hosts whose failure halts the run; see crashes.go
 	joining replicaSet              // the learners that the claim records; see learners.go
 
-	displaced *Claim // set by a healer, which puts it back; see healer_claim.go
+	displaced *Claim // the claim that a healer replaced, and restores when it ends; see healer_claim.go
 
-	// These say what the operator has asked for, and are set before a move begins.
+	// These fields hold the operator's request, and are set before replicas are moved.
 	chosen  afloat.HostID   // the host that was named to get votes, even where it holds the application's learners
 	leaving []afloat.HostID // the hosts that were named to leave, with any learners that they hold
-	planned *Relocation     // unless nil, no unfinished change is finished that this plan does not cover
+	planned *Relocation     // unless nil, only the unfinished changes that this plan covers are completed
 }
 
-// drive runs work under the claim. Its context ends if the claim is lost. A pause since the call began stops it.
+// drive takes the fencing lock, runs work, and releases the lock. The context of work is canceled if the lock is lost.
+// A pause that was requested after the call began stops it.
 func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent func(Event),
 	work func(context.Context, *driver) error,
 ) error {
 	return c.driveSince(ctx, c.datedOutset(ctx, nil, 0), action, goal, onEvent, work)
 }
 
-// driveSince is drive for a command that began when the claim was outset, which may be nil. A pause since then stops it.
+// driveSince is drive for a command that began earlier. outset is the claim as it was then, or nil. A pause that was
+// requested since then stops the command.
 func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, goal Goal, onEvent func(Event),
 	work func(context.Context, *driver) error,
 ) error {
@@ -122,7 +124,7 @@ func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, g
 	var beating sync.WaitGroup
 	beating.Go(func() { d.keepBeating(ctx) })
 
-	if _, err = c.Directory(ctx); err == nil { // read after the swap, so no other driver can change it
+	if _, err = c.Directory(ctx); err == nil { // read under the lock, so that no other controller can change it
 		err = work(ctx, d)
 	}
 	if err != nil && ctx.Err() != nil {
@@ -137,15 +139,15 @@ func (c *Client) driveSince(ctx context.Context, outset *Claim, action string, g
 	return err
 }
 
-// takeClaim swaps in a claim, once the last is let go or has been silent for a
-// lease. The lease is only manners: taking over from a live driver is safe.
+// takeClaim acquires the fencing lock, once the previous controller has released it or has sent no heartbeat for a
+// lease. The lease only avoids needless takeovers: taking over from a live controller is safe.
 func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Claim, error) {
 	last, held, err := c.watchClaim(ctx)
 	judged := last
 	if held && last.automatic() && !next.automatic() {
 		healers := last
 		last, held, err = c.awaitHealer(ctx)
-		if judged = last; last.holder() == healers.holder() { // The healer has failed or died, and the mark of a pause is this command's own.
+		if judged = last; last.holder() == healers.holder() { // The healer has failed or died, and it was this command that asked it to pause.
 			judged.Paused = healers.Paused
 		}
 	}
@@ -155,7 +157,7 @@ func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Clai
 		return Claim{}, err
 	case !untouched && judged.pausedSince(outset):
 		return Claim{}, errPausedEarly
-	case held && last.Held, next.automatic() && outset != nil && last.holder() != outset.holder(): // A healer changes the epoch as it lets go.
+	case held && last.Held, next.automatic() && outset != nil && last.holder() != outset.holder(): // A healer changes the epoch when it releases the claim.
 		return Claim{}, last.taken()
 	case !untouched && last.mayHidePause(outset) && (own == nil || last.Driver != own.Driver): // a caller may carry out several plans in a row
 		return Claim{}, fmt.Errorf("%w: other commands have run since this one began, and one may have been a pause; nothing was changed. Run it again to go on", ErrRefused)
@@ -171,8 +173,9 @@ func (c *Client) takeClaim(ctx context.Context, outset *Claim, next Claim) (Clai
 
 var errPausedEarly = fmt.Errorf("%w since this command began; nothing was changed. Run it again to go on", ErrPaused)
 
-// outset returns the claim as it was when a plan was begun, or without a plan, as it is now.
-// If the directory does not answer, it goes by what its replicas report. That may lag or be missing, so an earlier pause may then count as a later one.
+// outset returns the claim as it was when plan p was made, or the current claim if there is no plan. If the directory
+// does not answer, it uses the claim that the directory's replicas report. That claim may be stale or missing, so an
+// old pause may then be mistaken for a new one.
 func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 	if p != nil && p.outset != nil {
 		return p.outset
@@ -186,11 +189,12 @@ func (c *Client) outset(ctx context.Context, p *Plan) *Claim {
 	return &Claim{}
 }
 
-// clockSlack is how far the clocks of two operators are taken to differ.
+// clockSlack is the assumed maximum difference between two operators' clocks.
 const clockSlack = 5 * time.Second
 
-// datedOutset is outset for a step that cannot be undone. A look that was slow may show a pause which came after the command began, so one counts
-// that is dated no more than slack before that. Only a commit has any slack: the other commands often follow a pause at once.
+// datedOutset is outset for a step that cannot be undone. A slow read of the claim may already include a pause that was
+// requested after the command began. So after a slow read, a pause counts as new unless it is dated more than slack
+// before the command began. Only a commit uses any slack, since other commands are often run right after a pause.
 func (c *Client) datedOutset(ctx context.Context, p *Plan, slack time.Duration) *Claim {
 	began := time.Now()
 	if seen := c.outset(ctx, p); time.Since(began) < c.timeout || seen.Seen.Before(began.Add(-slack)) {
@@ -199,18 +203,20 @@ func (c *Client) datedOutset(ctx context.Context, p *Plan, slack time.Duration) 
 	return &Claim{}
 }
 
-// pausedSince reports whether a pause has been asked for since the claim was earlier. It is false if that is nil.
+// pausedSince reports whether a pause was requested between the claim earlier and c. It is false if earlier is nil.
 func (c *Claim) pausedSince(earlier *Claim) bool {
 	return earlier != nil && c.Paused && (!earlier.Paused || c.holder() != earlier.holder())
 }
 
-// mayHidePause reports whether there can have been a pause since the claim was earlier, and then another driver, whose swap clears the mark.
-// Each takes an epoch, but for the first pause of a claim that is held. It is false if earlier is nil or unknown.
+// mayHidePause reports whether a pause, followed by another controller that cleared the Paused flag, could have
+// happened between the claim earlier and c. Each of those raises the epoch, except for the first pause of a held claim.
+// It is false if earlier is nil or unknown.
 func (c *Claim) mayHidePause(earlier *Claim) bool {
 	return earlier != nil && earlier.Epoch > 0 && (c.Epoch > earlier.Epoch+1 || earlier.Held && c.Epoch > earlier.Epoch)
 }
 
-// rivals returns a blocker for a plan if a live driver holds the claim. A directory that does not answer is a blocker of its own.
+// rivals returns a blocker for a plan if a live controller holds the fencing lock. It returns nothing if the directory
+// does not answer, since that is reported as a separate blocker.
 func (c *Client) rivals(ctx context.Context) []string {
 	if h, err := c.headOnce(ctx); err != nil || !h.Claim.Held {
 		return nil
@@ -221,20 +227,21 @@ func (c *Client) rivals(ctx context.Context) []string {
 	return nil
 }
 
-// swapClaim succeeds only if last is still the claim, and has not had another beat.
+// swapClaim replaces the claim last with next. It fails if the claim has changed hands or had another heartbeat since
+// last was read.
 func (c *Client) swapClaim(ctx context.Context, last, next Claim) (Claim, error) {
 	next.Beat, next.Seen, next.Working = last.Beat, time.Now().UTC(), withJoining(nil, last.joining())
 	h, err := c.submit(ctx, command{Op: opTake, holder: holder{Epoch: last.Epoch}, Claim: next})
 	return h.Claim, err
 }
 
-// lateBeats is how far apart the beats that a killed driver left on their way may arrive.
+// lateBeats is how far apart the heartbeats that were in flight when a controller was killed may arrive.
 const lateBeats = 200 * time.Millisecond
 
-// watchClaim reports whether a live driver holds the claim. One beat proves nothing:
-// the last of a driver that was killed a moment ago may still be on its way. So it
-// takes another, and not one that came together with the first.
-// A look that is slow counts for little of the lease: whatever held it up may have held up the beats too.
+// watchClaim reports whether a live controller holds the fencing lock. One heartbeat does not prove that, since the
+// last heartbeat of a controller that was just killed may still be in flight. So it waits for a second heartbeat that
+// arrives distinctly later than the first. A slow read counts as at most a quarter of the lease, because whatever
+// delayed it may have delayed the heartbeats too.
 func (c *Client) watchClaim(ctx context.Context) (claim Claim, held bool, err error) {
 	last, err := c.head(ctx)
 	now, stirred := last, false
@@ -267,7 +274,7 @@ func (c *Client) driverName() string {
 	return fmt.Sprintf("%s/%d/%s", cmp.Or(machine, "unknown"), os.Getpid(), rand.Text()[:6])
 }
 
-// beatGap is the least time between two beats that only show progress, for each host of the wave.
+// beatGap, times the number of hosts in the wave, is the minimum time between two heartbeats that only report progress.
 const beatGap = 2 * time.Millisecond
 
 func (d *driver) keepBeating(ctx context.Context) {
@@ -286,13 +293,14 @@ func (d *driver) keepBeating(ctx context.Context) {
 			d.halt(err)
 			return
 		}
-		// Each step of each host asks for a beat, and a beat names every host of the wave. The pause keeps their product from growing with the square of the wave.
+		// Every step of every host requests a heartbeat, and every heartbeat lists all hosts of the wave. This pause
+		// keeps the traffic from growing with the square of the wave's size.
 		_ = sleep(ctx, min(time.Duration(len(d.inherited()))*beatGap, d.lease/6))
 	}
 }
 
-// beat changes the claim, and returns once the directory has recorded that, which
-// it does only while the claim is still this driver's.
+// beat applies change to the claim, and sends it as a heartbeat. It returns once the directory has recorded it, which
+// the directory does only while this controller still holds the fencing lock.
 func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	d.mu.Lock()
 	change(&d.claim)
@@ -312,8 +320,8 @@ func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	return err
 }
 
-// confirm returns just after the directory has found the claim to be this driver's.
-// An answer that was a lease on its way proves nothing: that is time enough to be superseded.
+// confirm returns just after the directory has confirmed that this controller holds the fencing lock. It asks again if
+// the answer took a whole lease, since another controller could have taken over in that time.
 func (d *driver) confirm(ctx context.Context) error {
 	return retry(ctx, d.patience, func() error {
 		asked := time.Now()
@@ -324,7 +332,7 @@ func (d *driver) confirm(ctx context.Context) error {
 	})
 }
 
-// letGo frees the claim, so that the next driver need not wait out the lease.
+// letGo releases the fencing lock, so that the next controller need not wait for the lease to expire.
 func (d *driver) letGo(ctx context.Context, outcome error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.lease)
 	defer cancel()
@@ -350,19 +358,21 @@ func (d *driver) paused() error {
 	return nil
 }
 
-// lastChanceToPause precedes a step that cannot be undone. The beat brings word of a pause.
+// lastChanceToPause is called before a step that cannot be undone. It confirms the fencing lock with a heartbeat, whose
+// reply also says whether a pause was requested.
 func (d *driver) lastChanceToPause(ctx context.Context) error {
 	return cmp.Or(d.confirm(ctx), d.paused())
 }
 
-// inherited returns the hosts of the claimed wave, which at first is the last driver's.
+// inherited returns the hosts of the wave that the claim records. Until this controller begins a wave, that is the
+// previous controller's wave.
 func (d *driver) inherited() []afloat.HostID {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.Clone(d.claim.Hosts)
 }
 
-// emit tells the caller of a step, and through the claim, everyone who asks for status.
+// emit reports a step to the caller's onEvent. It also records the host's phase in the claim, where status shows it.
 func (d *driver) emit(e Event) {
 	d.mu.Lock()
 	e.Time, e.Wave, e.Waves = time.Now(), d.claim.Wave, d.claim.Waves
@@ -396,7 +406,7 @@ func (c *Client) PauseRollout(ctx context.Context) error {
 		return err
 	}
 	return c.insist(ctx, restlessFactor*c.patience, func() error {
-		if _, err := c.submit(ctx, command{Op: opPause}); err != nil { // at each try, since a driver that takes the claim clears the mark
+		if _, err := c.submit(ctx, command{Op: opPause}); err != nil { // repeated at each try, since a controller that takes the claim clears the Paused flag
 			return final(err)
 		}
 		claim, held, err := c.watchClaim(ctx)
@@ -413,9 +423,12 @@ func (c *Client) PauseRollout(ctx context.Context) error {
 	})
 }
 
-// sealOfPause returns the command that ends a pause, once no live driver has the claim. It defeats a swap or a commit that is on its way.
-// The mark is one bit, which an earlier pause may have left, so a new epoch tells this pause from that.
-// A silent driver may only be held up, and needs the claim to see a restart through. So the first pause of a run that restarts hosts, and does nothing for good, only adds a beat.
+// sealOfPause returns the command that completes a pause, once no live controller holds the fencing lock. The command
+// makes any takeover or commit that is in flight fail. It normally raises the epoch, because the Paused flag is one bit
+// that an earlier pause may have left set.
+//
+// A silent controller may only be stalled, and needs its claim to finish restarting a host. So the first pause of a
+// rollout, rollback or rolling restart, none of which is irreversible, only adds a heartbeat.
 func (c Claim) sealOfPause(before *Claim) command {
 	keeps := c.Held && slices.Contains([]string{actionForward, actionBack, actionRestart}, c.Action) && c.pausedSince(before)
 	if c.Paused, c.Seen = true, time.Now().UTC(); keeps {

@@ -30,7 +30,7 @@ type Abilities struct {
 	Backends []string                `json:"backends"`
 }
 
-// level returns what the groups of a kind are committed to. c may be nil.
+// level returns the committed level for the groups of a kind. c may be nil.
 func (c *Commit) level(kind string) afloat.Level {
 	if c == nil {
 		return backend.FirstLevel
@@ -48,7 +48,8 @@ func (c *Commit) admits(supports map[string]afloat.Level) bool {
 	return true
 }
 
-// leftBackend reports whether a commit has left a backend behind, and it is at neither end of the open rollout.
+// leftBackend reports whether a commit has moved the fleet off a backend, and the open rollout neither starts nor ends
+// on it.
 func (d *Directory) leftBackend(name string) bool {
 	if d.Rollout != nil && slices.ContainsFunc(append(d.Rollout.starts(), d.Rollout.To), func(g Goal) bool { return g.Backend == name }) {
 		return false
@@ -61,8 +62,8 @@ func (d *Directory) leftBehind(r *Report) bool {
 	return !d.Commit.admits(r.Supports) || d.leftBackend(r.Storage.Authority)
 }
 
-// allows refuses a release or a backend that a commit has left behind. Either may be "".
-// A release that no rollout has met passes here. If it is too old, each store refuses it.
+// allows returns an error if a commit has ruled out g's release or backend. Either may be "". A release that no rollout
+// has recorded passes this check; if it is too old, each store refuses it.
 func (d *Directory) allows(g Goal) error {
 	switch {
 	case !d.Commit.admits(d.abilitiesOf(g).Supports):
@@ -75,7 +76,7 @@ func (d *Directory) allows(g Goal) error {
 	return nil
 }
 
-// abilities returns those of each program that some host runs.
+// abilities returns the levels and backends that are supported by each program that some host runs.
 func (s *survey) abilities() map[string]Abilities {
 	releases := map[string]Abilities{}
 	for _, id := range sortedKeys(s.reports) {
@@ -113,8 +114,9 @@ func (s *survey) commonLevels() map[string]afloat.Level {
 	return levels
 }
 
-// outgrewCommit reports whether the hosts have gone on from the last commit without a rollout: all are at one other place,
-// or all support a higher level than it raised. That is so after an upgrade by hand, or once the program behind a release's name has been replaced.
+// outgrewCommit reports whether all hosts have moved past the last commit without a rollout: they share another release
+// or backend, or they all support a higher level than was committed. That happens after a manual upgrade, or when the
+// file behind a release's name was replaced.
 func (s *survey) outgrewCommit() bool {
 	last := s.dir.Commit
 	for _, id := range s.present() {
@@ -133,7 +135,8 @@ func (s *survey) outgrewCommit() bool {
 	return false
 }
 
-// uncommitted returns the hosts that have gone on from the last commit without a rollout: to another place, or to a build with higher levels.
+// uncommitted returns the hosts that have moved past the last commit without a rollout, to another release or backend,
+// or to a build with higher levels.
 func (s *survey) uncommitted() (hosts []afloat.HostID) {
 	last := s.dir.Commit
 	for _, id := range sortedKeys(s.reports) {
@@ -164,7 +167,7 @@ func (s *survey) couldRaise() bool {
 	return false
 }
 
-// pinned returns the hosts whose floor is above what the fleet has committed to. They cannot go back.
+// pinned returns the hosts whose store's floor is above the committed level. They cannot be rolled back.
 func (s *survey) pinned() []afloat.HostID {
 	var hosts []afloat.HostID
 	for _, id := range sortedKeys(s.reports) {
@@ -178,8 +181,9 @@ func (s *survey) pinned() []afloat.HostID {
 	return hosts
 }
 
-// foundingLevel returns the level that a host pins by founding any group of a kind. That closes no way back, unless the program on which the host
-// began the open rollout is known not to support it. It then returns zero.
+// foundingLevel returns the floor that a host's store gets merely by bootstrapping a group of a kind, which does not
+// prevent a rollback. It returns zero if the program on which the host began the open rollout is known not to support
+// that level.
 func (s *survey) foundingLevel(id afloat.HostID, kind string) afloat.Level {
 	level := s.reports[id].FoundsAt[kind]
 	if open := s.dir.Rollout; open != nil {
@@ -190,8 +194,8 @@ func (s *survey) foundingLevel(id afloat.HostID, kind string) afloat.Level {
 	return level
 }
 
-// reversible is false after a commit until the next rollout begins, and also once
-// anyone has raised a level by other means.
+// reversible reports whether a rollback is still allowed. It is false from a commit until the next rollout begins, and
+// once a level has been raised by other means.
 func (s *survey) reversible() bool {
 	open := s.dir.Rollout != nil && s.dir.Rollout.Stage != WentBack
 	return (open || s.dir.Commit == nil) && len(s.pinned()) == 0

@@ -83,10 +83,11 @@ func (d *Directory) hostIndex(id afloat.HostID) (int, bool) {
 // number of groups must use only these, since that number never changes.
 func (d *Directory) InitialGroups() []Placement { return d.Groups[:len(d.Groups)-d.Added] }
 
-// replicas returns how many a new group gets. A directory that was converted from a6566c3 does not say.
+// replicas returns the number of replicas for a new group. A directory that was converted from the format of a6566c3
+// does not record it, so the existing groups decide.
 func (d *Directory) replicas() int { return cmp.Or(d.Replicas, mostWanted(d.Groups)) }
 
-// placement finds a group, which may be the directory's own.
+// placement returns the placement of a group, which may be the directory's own group.
 func (d *Directory) placement(group afloat.GroupID) (Placement, bool) {
 	if p := d.slot(group); p != nil {
 		return *p, true
@@ -104,7 +105,8 @@ func (d *Directory) slot(group afloat.GroupID) *Placement {
 	return nil
 }
 
-// founded reports whether the directory is written, and every group in it has had a leader. Only then are clients routed by it.
+// founded reports whether the bootstrap is complete: the directory is written, and every group in it has had a leader.
+// Clients are routed by the directory only after that.
 func (d *Directory) founded() bool {
 	return d.Version > 0 && !d.Restoring() && !d.hasNewGroups()
 }
@@ -121,15 +123,16 @@ func (d *Directory) hasNewGroups() bool {
 // copies and snapshots.
 func (d *Directory) Restoring() bool { return d.Version > 0 && !d.Own.Founded && !d.hasNewGroups() }
 
-// beingFounded reports whether the directory is written, and the hosts have yet to found some group in it. It may be called on a nil directory.
+// beingFounded reports whether the directory is written, but some group in it is not yet bootstrapped. It may be called
+// on a nil directory.
 func (d *Directory) beingFounded() bool {
 	return d != nil && d.Version > 0 && !d.Restoring() && !d.founded()
 }
 
-// all returns every group, the directory's last.
+// all returns the placement of every group, with the directory's own group last.
 func (d *Directory) all() []Placement { return append(slices.Clip(d.Groups), d.Own) }
 
-// HeldBy returns the groups that a host holds, the directory's too.
+// HeldBy returns the groups that are placed on a host, including the directory's own group.
 func (d *Directory) HeldBy(host afloat.HostID) []Placement {
 	var held []Placement
 	for _, p := range d.Groups {
@@ -153,12 +156,13 @@ func (d *Directory) hostIDs() []afloat.HostID {
 
 func (d *Directory) isRetired(host afloat.HostID) bool { return slices.Contains(d.Retired, host) }
 
-// gaveUp reports whether a recovery has left an incarnation of a group behind. It may be called on a nil directory.
+// gaveUp reports whether a forced recovery has replaced the incarnation old of a group. It may be called on a nil
+// directory.
 func (d *Directory) gaveUp(group afloat.GroupID, old afloat.Incarnation) bool {
 	return d != nil && d.Recoveries.GaveUp(group, old)
 }
 
-// member finds a host, or says why there is none.
+// member returns a host, or an error that says whether its id is retired or unknown.
 func (d *Directory) member(id afloat.HostID) (Host, error) {
 	h, ok := d.Host(id)
 	switch {
@@ -174,7 +178,7 @@ func retiredError(id afloat.HostID) error {
 	return fmt.Errorf("host %d: %w; to use its machine again, give it a new id and an empty folder", id, ErrRetired)
 }
 
-// next returns a copy to change, with the next version.
+// next returns a copy of d with the next version number, for the caller to modify.
 func (d *Directory) next() *Directory {
 	next := *d
 	next.Version++
@@ -182,7 +186,7 @@ func (d *Directory) next() *Directory {
 	return &next
 }
 
-// knowing returns the next version, which has learned what some releases can do.
+// knowing returns the next version of d, with the abilities of the given releases added to Releases.
 func (d *Directory) knowing(releases map[string]Abilities) *Directory {
 	next := d.next()
 	next.Releases = map[string]Abilities{}
@@ -191,7 +195,8 @@ func (d *Directory) knowing(releases map[string]Abilities) *Directory {
 	return next
 }
 
-// quickly reads what package json would, in less than half of the time. It is for the texts that grow with the fleet.
+// quickly holds JSON options that decode as encoding/json does, in less than half of the time. It is used for documents
+// that grow with the fleet.
 var quickly = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false))
 
 func parseDirectory(data []byte, cluster string) (*Directory, error) {
@@ -202,7 +207,7 @@ func parseDirectory(data []byte, cluster string) (*Directory, error) {
 	return dir, dir.validateFor(cluster)
 }
 
-// validateFor is validate, which also checks the cluster's name.
+// validateFor is like validate, but also checks the cluster's name.
 func (d *Directory) validateFor(cluster string) error {
 	if d.Cluster != cluster {
 		return fmt.Errorf("the directory is that of cluster %q, not %q", d.Cluster, cluster)

@@ -66,7 +66,7 @@ var (
 	ErrRefused = errors.New("refused")
 )
 
-// refusals are the errors that trying again will not mend, by their names in the admin API.
+// refusals are the errors that a retry will not fix, keyed by their codes in the admin API.
 var refusals = map[string]error{
 	"claimed": ErrClaimed, "superseded": ErrSuperseded, "paused": ErrPaused, "committed": ErrCommitted,
 	"retired": ErrRetired, "denied": ErrDenied, "refused": ErrRefused,
@@ -75,14 +75,14 @@ var refusals = map[string]error{
 // errSlow means that an order was still being carried out when its time ran out.
 var errSlow = errors.New("still under way")
 
-// setbacks are the errors that callers tell apart, and after which trying again may help.
+// setbacks are the retryable errors that callers need to tell apart, keyed by their codes in the admin API.
 var setbacks = map[string]error{
 	"slow": errSlow, "missed": errMissed, "other_cluster": errOtherCluster, "partial_backup": afloat.ErrPartialBackup,
 	"other_name":   errOtherName,
 	"not_accepted": afloat.ErrNotAccepted, // a seat is accepted a moment after its store
 }
 
-// fault is an error as it travels between processes.
+// fault is the JSON form of an error in the admin API.
 type fault struct {
 	// Code is a key of refusals or of setbacks, or "" for any other error.
 	Code    string `json:"code,omitempty"`
@@ -106,7 +106,7 @@ func faultOf(err error) *fault {
 	return &fault{Message: err.Error()}
 }
 
-// final marks an error as a refusal, and leaves its text alone.
+// final wraps err so that it matches [ErrRefused] and is not retried. The error's text is unchanged.
 func final(err error) error { return refusal{err} }
 
 type refusal struct{ error }
@@ -115,11 +115,11 @@ func (r refusal) Unwrap() []error { return []error{r.error, ErrRefused} }
 
 func isFinal(err error) bool { return err != nil && refusals[faultOf(err).Code] != nil }
 
-// forever is the patience of a wait that only its context ends.
+// forever is the timeout for a wait that should end only with its context.
 const forever = time.Duration(1<<63 - 1)
 
-// retry calls try until it succeeds, is refused, or has failed for as long as
-// patience. It asks often at first, and less often the longer it has waited.
+// retry calls try until it succeeds, returns a refusal (see isFinal), or has kept failing for the timeout, patience.
+// The pause between tries grows with the time spent waiting.
 func retry(ctx context.Context, patience time.Duration, try func() error) error {
 	var last error
 	for start := time.Now(); ctx.Err() == nil; _ = sleep(ctx, pollGap(start)) {
@@ -154,7 +154,7 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// nudge wakes whoever waits on a channel of capacity 1, without blocking.
+// nudge wakes the goroutine that waits on a channel of capacity 1. It never blocks.
 func nudge(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:

@@ -12,22 +12,24 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// orderTimeout ends an order that has not finished. All are safe to repeat.
+// orderTimeout is how long a host works on an order before it gives up. Every order is safe to repeat.
 const orderTimeout = 30 * time.Second
 
-// order is the body of every request that changes a host. Each uses a few of its fields.
+// order is the body of every admin request that changes a host. Each endpoint uses only a few of the fields.
 type order struct {
 	holder
-	// Boot, unless 0, is the only start of the host that the order is meant for. Any start takes a migration, but only that one counts it as asked for since then.
+	// Boot, unless 0, limits the order to one start of the host ([Report.Boot]). A migration order is the exception:
+	// any start accepts it, but only the named start counts it as requested since the host started.
 	Boot uint64 `json:"boot,string,omitzero"`
-	// Looked, unless 0, is that start's [Report.Clock] in the look that a restart rests on.
+	// Looked, unless 0, is the host's [Report.Clock] in the survey that allowed a restart. The host uses it to refuse a
+	// stale order.
 	Looked time.Duration `json:"looked_ns,omitzero"`
 
 	ClusterID afloat.ClusterID `json:"cluster_id,omitzero"`
 
-	// Old has a store accepted though it is an old copy.
+	// Old accepts a store even though it is known to be an old copy.
 	Old bool `json:"old,omitzero"`
-	// Lasting has a drain outlast restarts.
+	// Lasting keeps the host drained across restarts.
 	Lasting bool `json:"lasting,omitzero"`
 
 	Release string         `json:"release,omitzero"`
@@ -37,18 +39,20 @@ type order struct {
 	To      afloat.HostID  `json:"to,omitzero"`
 	// Last ends a range of groups that begins with Group.
 	Last afloat.GroupID `json:"last,omitzero"`
-	// Groups, unless empty, are the only ones that a vouching is for.
+	// Groups, unless empty, limits a vouch order to these groups.
 	Groups []afloat.GroupID `json:"groups,omitzero"`
-	// Incarnation is the one that a recovery is to make.
+	// Incarnation is the new incarnation that a forced recovery is to create.
 	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
 
 	Add     []afloat.HostID `json:"add,omitzero"`
 	Promote []afloat.HostID `json:"promote,omitzero"`
 	Remove  []afloat.HostID `json:"remove,omitzero"`
-	// Dead are the hosts that the operator has declared dead. Only a group at protocol level 3 is sent them: see [afloat.Host.CountAsDead].
+	// Dead lists the hosts that the operator has declared dead. It is sent only for a group at protocol level 3: see
+	// [afloat.Host.CountAsDead].
 	Dead []afloat.HostID `json:"dead,omitzero"`
 
-	// These are for setting a replica aside, refilling it, ending a probation, and recording what was compared.
+	// These fields are for quarantining a replica, refilling it, ending a probation, and recording the results of
+	// comparisons.
 	Reason   string          `json:"reason,omitzero"`
 	From     []afloat.HostID `json:"from,omitzero"`
 	Waived   bool            `json:"waived,omitzero"`
@@ -124,7 +128,7 @@ func (a *Agent) mountOrders() {
 }
 
 func (a *Agent) recoverGroup(ctx context.Context, o order) error {
-	if o.Group == DirectoryGroup && a.offered.Load() != nil { // otherwise the command has no copy to go by but this replica's
+	if o.Group == DirectoryGroup && a.offered.Load() != nil { // without a copy of the directory, the command can only use this replica's state
 		a.rebuiltDirectory.Store(true)
 	}
 	if o.Incarnation == 0 {
@@ -147,7 +151,7 @@ func (a *Agent) changeGroup(ctx context.Context, o order) error {
 	return g.Change(ctx, afloat.Change{Add: o.Add, Promote: o.Promote, Remove: o.Remove})
 }
 
-// fenced refuses the order of a driver that no longer holds the claim.
+// fenced wraps act so that it refuses orders from a controller that no longer holds the fencing lock.
 func (a *Agent) fenced(act action) action {
 	return func(ctx context.Context, o order) error {
 		if o.Epoch != 0 {
@@ -165,7 +169,8 @@ func (a *Agent) fenced(act action) action {
 	}
 }
 
-// head reads the directory linearizably, and lets this host's copy catch up with it. The claim lacks its driver's progress.
+// head reads the directory's head linearizably, and brings this host's copy of the directory up to that version. The
+// returned claim omits the controller's progress.
 func (a *Agent) head(ctx context.Context) (head, error) {
 	h, err := a.client.askDirectory(ctx, "/v1/directory/head?brief", nil)
 	if err == nil {
@@ -177,9 +182,9 @@ func (a *Agent) head(ctx context.Context) (head, error) {
 	return h, err
 }
 
-// alone runs one order at a time, and reports the host as busy from before the
-// claim is checked. So an order that passed its check just before a takeover is
-// seen by the new driver, as Busy or by its effect, however long the host stalls.
+// alone wraps act so that only one such order runs at a time, and so that the host reports Busy from before the fencing
+// lock is checked. If an order passes that check just before a takeover, the new controller therefore sees either Busy
+// or the order's effect, however long the host stalls.
 func (a *Agent) alone(act action) action {
 	return func(ctx context.Context, o order) error {
 		a.orders.Lock()
@@ -193,12 +198,12 @@ func (a *Agent) alone(act action) action {
 	}
 }
 
-// newest returns the newest directory that this host has heard of. It is empty if there is none.
+// newest returns the newest directory that this host has received, or an empty one if it has none.
 func (a *Agent) newest() *Directory { return cmp.Or(a.offered.Load(), &Directory{}) }
 
-// stillOpen refuses a way back that a commit has closed. A driver's order has
-// just read the directory. An operator's tries to, but does not wait for it:
-// it is the store's floor that keeps an old release out, not this.
+// stillOpen refuses an order to return to a release or backend that a commit has ruled out. A controller's order has
+// just read the directory, in fenced. For an operator's order, stillOpen tries briefly to read it, and continues if
+// that fails. This is safe because the store's floor, not this check, keeps an old release from opening the store.
 func (a *Agent) stillOpen(ctx context.Context, o order) error {
 	if o.Epoch == 0 {
 		ctx, cancel := context.WithTimeout(ctx, a.client.timeout)

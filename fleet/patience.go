@@ -10,30 +10,32 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// In a large fleet something is always wrong somewhere, so a driver halts only
-// for a trouble that lasts. Nothing here lets it act on less than the full checks.
+// In a large fleet something is always wrong somewhere, so a controller halts only for a problem that persists. The
+// retries in this file never let it skip a safety check.
 const (
-	// maxTries is how often a host is taken through its steps, if it keeps restarting by itself.
+	// maxTries limits how often a host's steps are started over because the host restarted by itself.
 	maxTries = 4
-	// restlessFactor times the patience ends a wait in which one passing trouble follows another.
+	// restlessFactor times [ClientOptions.Patience] limits a wait in which one transient problem follows another.
 	restlessFactor = 10
 )
 
-// reportTimeout is how long a driver waits for a host's answer. Unlike status, it is in no hurry.
+// reportTimeout is how long a controller waits for a host's answer. It can be longer than the timeout of status, which
+// must answer quickly.
 func (c *Client) reportTimeout() time.Duration { return max(c.timeout, callTimeout) }
 
-// briefOrder gives an order that is soon carried out. A machine that has lost
-// power says nothing, and one try must not use up all the patience.
+// briefOrder sends an order that should finish quickly, with a short timeout. A machine that has lost power never
+// replies, and one try must not use up the caller's whole time for retries.
 func (d *driver) briefOrder(ctx context.Context, id afloat.HostID, what string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*d.reportTimeout())
 	defer cancel()
 	return d.order(ctx, id, what, order{holder: d.holder})
 }
 
-// lapses has the groups that fail a check, each with the time since which it has failed at every look.
+// lapses maps each group that is failing a check to the time since which it has failed in every survey.
 type lapses map[afloat.GroupID]time.Time
 
-// overdue takes another look, and returns the error of the groups that have failed for the patience.
+// overdue runs check on each group, and updates l. It returns the check's error for the groups that have been failing
+// for at least patience.
 func (l lapses) overdue(now time.Time, patience time.Duration, groups []Placement, check func([]Placement) error) error {
 	var late []Placement
 	for i, p := range groups {
@@ -52,12 +54,13 @@ func (l lapses) overdue(now time.Time, patience time.Duration, groups []Placemen
 	return check(late)
 }
 
-// among returns those of some groups that failed at the last look.
+// among returns the groups that failed their last check.
 func (l lapses) among(groups []Placement) []Placement {
 	return slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool { return l[p.Group].IsZero() })
 }
 
-// untilSpare returns once a single survey, which is still fresh, passes a check, and finds that every group can do without the host.
+// untilSpare waits until the host is safe to stop: a single survey, which is still fresh, must pass check and show that
+// every group can do without the host.
 func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) error {
 	l := lapses{}
 	return retry(ctx, restlessFactor*j.patience, func() error {
@@ -85,11 +88,12 @@ func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) err
 	})
 }
 
-// errRelapsed marks a host that is on its former release, though nothing says that the new one has failed.
+// errRelapsed marks a host that came back on its former release, although nothing shows that the new release has
+// failed.
 var errRelapsed = errors.New("came back")
 
-// setBack reports whether the host has restarted by itself, which may be all that made a step fail.
-// Backends that differ are never put down to that: the new process may not know of them.
+// setBack reports whether the host has restarted by itself, which may be the only reason why a step failed with err. It
+// is false for differing backends, since the new process may not know of the mismatch.
 func (j *hostJob) setBack(ctx context.Context, err error) bool {
 	switch {
 	case errors.Is(err, errRelapsed):

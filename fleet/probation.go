@@ -9,10 +9,11 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host that starts on a new build while a rollout is going forward is on probation ([afloat.Config.Probation]), until the driver has
-// compared its replicas with the others. The host works that out from the directory before it starts any replica, so a probation
-// outlasts a crash or a lost disk. A note in the store says that it has ended, and files that outlive that note are refilled.
-// The directory's group is exempt, since the driver works through it.
+// A host that starts on a new build during a forward rollout is on probation ([afloat.Config.Probation]) until the
+// controller has compared its replicas with those of other hosts. The host derives this from the directory before it
+// starts any replica, so a probation survives a crash or a lost disk. A note in the store records that the probation
+// has ended. If the note is lost, replicas whose state machine files remain are refilled. The directory's group is
+// exempt, since the controller depends on it.
 
 // probationNote is the name under which the store keeps a probationRecord.
 const probationNote = "probation"
@@ -23,37 +24,40 @@ type probationRecord struct {
 	Passed bool   `json:"passed,omitempty"`
 	// Waived means that the operator has asked for this build not to be compared with the old one.
 	Waived bool `json:"waived,omitempty"`
-	// Withdrawn means that the rollout is being taken back, so that the record holds for no later one. The old build could not note that.
+	// Withdrawn means that the rollout is being rolled back, so this record does not count in a later rollout. The new
+	// build sets it, because the old build would not.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
-// hostProbation is an agent's part in that.
+// hostProbation is the agent's in-memory state of its host's probation.
 type hostProbation struct {
 	on atomic.Bool
-	// inherits means that the last build on this host has never passed: see inherited_state.go.
+	// inherits means that the previous build on this host never passed its probation: see inherited_state.go.
 	inherits bool
-	// touched means that another build has run here in the open rollout. wentBack means that this process has seen that rollout taken back.
+	// touched means that another build has run on this host during the open rollout. wentBack means that this process
+	// has seen that rollout rolled back.
 	touched  atomic.Bool
 	wentBack bool
-	// kinds are the application's.
+	// kinds names the application's kinds, without the directory's.
 	kinds []string
-	// startedBlind means that the host has started without any directory, as after a restore of the whole fleet. It routes no client until it
-	// has one, so its probation can begin then.
+	// startedBlind means that the host started without a directory, as after a restore of the whole fleet. The host
+	// routes no clients until it has a directory, so it is safe to begin the probation only then.
 	startedBlind bool
-	// since is the directory by which the probation began. An earlier one does not end it.
+	// since is the revision of the directory at which the probation began. An older revision cannot end the probation.
 	since revision
-	// record is what the store has for this build, or else zero. The lock is held while that is saved.
+	// record is the stored record for this build, or zero if there is none. The lock is held while the record is saved.
 	longLock
 	record probationRecord
 }
 
-// isNewBuild reports whether a host has begun the open rollout on another build than this one. It may be called on nil.
-// A driver of f88932a2 records no build, and would never end a probation either.
+// isNewBuild reports whether a host began the open rollout on a build other than identity. It may be called on nil. It
+// is false if no build was recorded: a controller of f88932a2 records none, and would never end a probation.
 func (e *Ends) isNewBuild(id afloat.HostID, identity string) bool {
 	return e != nil && e.start(id).build() != "" && e.start(id).build() != identity
 }
 
-// beginProbation puts the host on probation before it starts, if it should be. dir may be nil. Going back, a probation goes on, but none begins.
+// beginProbation decides, before the host starts, whether it is on probation. dir may be nil. During a rollback an
+// existing probation continues, but no new one begins.
 func (a *Agent) beginProbation(dir *Directory) {
 	c, p := &a.config, &a.probation
 	a.identity, c.DistrustFiles = c.Release.Identity(), true
@@ -79,7 +83,8 @@ func (a *Agent) beginProbation(dir *Directory) {
 	}
 }
 
-// followRollout keeps the record up to date, and ends a probation that no driver will end.
+// followRollout updates the stored probation record for a new directory. It ends the probation if no rollout is in
+// progress, since no controller would end it then.
 func (a *Agent) followRollout(dir *Directory) {
 	p := &a.probation
 	a.lineage.follow(dir)
@@ -108,7 +113,7 @@ func (a *Agent) followRollout(dir *Directory) {
 	}
 }
 
-// saveProbation needs the probation's lock.
+// saveProbation writes record to the store if it has changed. The caller must hold a.probation's lock.
 func (a *Agent) saveProbation(record probationRecord) error {
 	data, err := json.Marshal(record)
 	if err == nil && record != a.probation.record {
@@ -120,7 +125,8 @@ func (a *Agent) saveProbation(record probationRecord) error {
 	return err
 }
 
-// checkPassed makes an export partial if a build on probation has computed the states in a stopped store.
+// checkPassed returns [afloat.ErrPartialBackup] if the states in a stopped store were computed by a build on probation,
+// so that an export of the store counts as partial.
 func checkPassed(c afloat.Config) error {
 	var record probationRecord
 	if data, _ := afloat.ReadNote(c, probationNote); json.Unmarshal(data, &record) == nil && record.Build != "" && !record.Passed {
@@ -152,7 +158,8 @@ func (c *Client) EndProbation(ctx context.Context, host afloat.HostID) error {
 	return c.order(ctx, host, "probation/end", order{Boot: r.Boot})
 }
 
-// endProbation is a driver's order. It names the start of this host whose replicas that driver has compared.
+// endProbation carries out a controller's order to end this host's probation. The order names the start of the host
+// whose replicas were compared, and is refused after a restart.
 func (a *Agent) endProbation(ctx context.Context, o order) error {
 	if err := a.checkBoot(ctx, o); err != nil {
 		return err

@@ -13,8 +13,8 @@ import (
 // errNotUp marks a restart after which the host did not serve.
 var errNotUp = errors.New("did not come up")
 
-// changeRelease restarts the host on the goal's release. If that does not come
-// up or catch up, the host returns to the one that it ran, and the rollout halts.
+// changeRelease restarts the host on the goal's release. If the host does not come up or catch up, it is returned to
+// its previous release, and the rollout halts.
 func (j *hostJob) changeRelease(ctx context.Context) error {
 	former, formerBuild := j.report.place(), j.report.identity()
 	if j.report.runs(j.goal) && !j.course.restart.awaits(j.report) {
@@ -37,7 +37,7 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	}
 	err := j.restartOn(ctx, j.goal)
 	if err == nil && (j.course.action == actionForward || j.course.action == actionRestart) {
-		if j.watch(j.report); j.report.revived() { // sooner than the driver could see its first start
+		if j.watch(j.report); j.report.revived() { // it crashed and was restarted before the controller saw its first start
 			return crashError(j.report.Failed, j.report)
 		}
 	}
@@ -51,18 +51,19 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if errors.Is(err, errNotUp) && j.diedInRestart(ctx, err) {
 		return fmt.Errorf("%w for now, since it has not answered after its restart", errHeldUp)
 	}
-	otherOldBuild := j.course.action == actionBack && errors.Is(err, errOtherBuild) // which is nearer to the start than the program that it has left
+	otherOldBuild := j.course.action == actionBack && errors.Is(err, errOtherBuild) // another old build is still closer to the goal than the new program, so the host stays on it
 	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) || otherOldBuild || former.name() == j.goal.name() {
 		return err
 	}
-	j.failing.Store(true) // no other host starts while this one returns
+	j.failing.Store(true) // no other host begins a step while this one is returned to its release
 	if undo := j.returnTo(ctx, former); undo != nil {
 		return fmt.Errorf("%w; nor could it be returned to %s: %w", err, former.name(), undo)
 	}
 	return fmt.Errorf("%w; it is back on %s, and its log should say why", err, former.name())
 }
 
-// tryPeers has the host's peers try their disks and links. The look after the drain has the outcome.
+// tryPeers orders the host's peers to test their disks and links. The results appear in the survey that follows the
+// drain.
 func (j *hostJob) tryPeers(ctx context.Context) error {
 	return retry(ctx, j.patience, func() error {
 		untried := j.probePeers(ctx, j.spared.probesFor(j.id))
@@ -134,22 +135,22 @@ func (j *hostJob) restartOn(ctx context.Context, goal Goal) error {
 		}
 		return errors.New("it has not stopped")
 	})
-	if err != nil && j.command == nil && j.course.action == actionBack && !j.spared.stale(freshLook+freshOrder) { // the host counts from its report
-		_ = sleep(ctx, freshOrder) // an order may still be on its way, and the host's peers may be next
+	if err != nil && j.command == nil && j.course.action == actionBack && !j.spared.stale(freshLook+freshOrder) { // the host measures an order's age from its own report
+		_ = sleep(ctx, freshOrder) // let a restart order that is in flight expire, since the host's peers may be restarted next
 	}
 	switch {
 	case err == nil || ctx.Err() != nil || isFinal(refusal) || errors.Is(err, ErrSuperseded):
 		return err
-	case unmoved: // so nothing is known against the release
+	case unmoved: // the host never stopped, so the release is not at fault
 		j.undrain(ctx)
 		return fmt.Errorf("host %d has not taken the order to restart: %w", j.id, err)
 	}
 	return fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, goal.describeProgram(), err)
 }
 
-// orderRestart addresses only the process that was drained, so a lost reply never
-// restarts the next one. Whatever has made the order late may have taken a peer
-// as well, so a late one first looks again whether the host can be spared.
+// orderRestart orders the host to restart. The order names the process that was drained (boot), so a retry after a lost
+// reply never restarts the next process. If the order is late, it first checks again that the host is safe to stop,
+// since whatever delayed it may have stopped a peer too.
 func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64, late bool) error {
 	if err := j.lookAgain(ctx, late); err != nil {
 		j.undrain(ctx)
@@ -162,14 +163,15 @@ func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64,
 	return j.order(ctx, j.id, "restart", order{holder: j.holder, Release: release, Boot: boot, Looked: r.Clock})
 }
 
-// undrain calls a restart off. If it fails, the next driver does it.
+// undrain cancels the drain of a host that will not be restarted after all. If the order fails, the next controller
+// repeats it.
 func (j *hostJob) undrain(ctx context.Context) {
 	_ = j.briefOrder(ctx, j.id, "undrain")
 }
 
-// drain has the host give away its leaderships. That can take a while, so it
-// then looks again whether the host can be spared. It also renews the report: a
-// crash since the last one must not pass for the restart that is yet to be ordered.
+// drain orders the host to transfer its leaderships. That can take a while, so it then checks again that the host is
+// safe to stop. It also refreshes j.report, so that a crash since the last report is not mistaken for the restart that
+// is about to be ordered.
 func (j *hostJob) drain(ctx context.Context) error {
 	j.enter(PhaseDraining)
 	err := retry(ctx, j.patience, func() error { return j.order(ctx, j.id, "drain", order{holder: j.holder}) })
@@ -180,7 +182,7 @@ func (j *hostJob) drain(ctx context.Context) error {
 		if s.reports[j.id] == nil {
 			return fmt.Errorf("host %d does not answer", j.id)
 		}
-		// The report stays the old one, by which setBack sees that the host has restarted by itself.
+		// On this error j.report is not refreshed, so that setBack can see that the host has restarted by itself.
 		if err := j.course.standIn(s.dir, s.reports[j.id]); err != nil {
 			return final(err)
 		}
@@ -189,8 +191,9 @@ func (j *hostJob) drain(ctx context.Context) error {
 	})
 }
 
-// awaitCaughtUp gives up once the host has got no further for the start timeout. A restore that fails and begins again
-// looks like progress, so it also gives up after restlessFactor times that timeout.
+// awaitCaughtUp waits for the restarted host to catch up, and gives up once it has made no progress for StartTimeout. A
+// snapshot restore that keeps failing and starting over looks like progress, so the whole wait is also limited to
+// restlessFactor times that timeout.
 func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
 	j.enter(PhaseCatchingUp)
 	way := catchUp{headway: newHeadway()}
@@ -222,7 +225,7 @@ func (j *hostJob) caughtUp(s *survey) error {
 		}
 	}
 	if groups := s.stillToRejoin(j.id, j.held, j.spared); len(groups) < len(j.held) {
-		return s.countedOn(j.id, groups) // what the host has yet to apply may all be in the others
+		return s.countedOn(j.id, groups) // ignore the apply lag, which may all be in the other groups
 	}
 	return s.caughtUp(j.id, j.held)
 }
@@ -234,7 +237,8 @@ type catchUp struct {
 	mostLag uint64
 }
 
-// observe takes a look at a host. One of 4e5f285d reports no restored bytes, and so shows progress only as each replica is restored.
+// observe records a host's progress from a survey. A host of version 0.0.6 (4e5f285d) reports no restored bytes, and so
+// shows progress only as each replica finishes its restore.
 func (c *catchUp) observe(s *survey, host afloat.HostID, held []Placement) {
 	r := s.reports[host]
 	if r == nil {

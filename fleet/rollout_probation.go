@@ -13,17 +13,21 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// This file is the driver's side of a probation: it compares the replicas of a host that runs a new build, and lets the host pass or halts.
+// This file is the controller's side of a probation. The controller compares the replicas of a host that runs a new
+// build, and then either ends the probation or halts the rollout.
 
 const (
-	// Without a soak, the canary stays on probation until it has run so many entries, or for so long. One that has run no command passes at once.
+	// Without a soak, the canary stays on probation until it has applied canaryEntries entries, or for canaryTime. A
+	// canary that has applied no command passes at once.
 	canaryEntries = 1000
 	canaryTime    = 2 * time.Second
 
-	// A host hashes two replicas at a time, so that one goes on while the other waits for its slowest peer, or more that have less than this many bytes together.
-	// More at once would take all of its processors, and those of its peers, from the writes.
+	// A host hashes two replicas at a time, so that one makes progress while the other waits for its slowest peer. It
+	// hashes more at once only if they total less than hashedBytes. A higher limit would take the CPUs of the host and
+	// its peers away from writes.
 	hashedBytes = 2 << 20
-	// Most of a small group's time goes to waiting for its followers, so a host with thousands has more in hand. See sharesOf.
+	// These bound the number of comparisons in flight on a host. Comparing a small group is mostly waiting for its
+	// followers, so a host with thousands of groups runs more at once. See sharesOf.
 	fewestShares, mostShares = 16, 256
 	// While the fleet soaks, the wait between two comparisons is this many times as long as the last one took.
 	soakIdleFactor = 50
@@ -37,7 +41,7 @@ func (j *hostJob) endProbation(ctx context.Context) error {
 	default:
 		return nil
 	}
-	j.leaveSlot() // A host on probation takes nothing from its groups, so the next one need not wait for it.
+	j.leaveSlot() // A host on probation still votes, so the next host need not wait for it.
 	if !j.NoCompare {
 		j.enter(PhaseComparing)
 		if err := j.compareUnderTraffic(ctx); err != nil {

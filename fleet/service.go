@@ -10,7 +10,7 @@ import (
 // ServiceSlots is how many slots a service's keys are spread over, as in package route.
 const ServiceSlots = 1 << 14
 
-// lateAfter is the wait of a message or a timer that status remarks on.
+// lateAfter is how late a message or a timer may be before status shows a notice.
 const lateAfter = time.Minute
 
 // ServiceReport describes a service that is built with package kit. A host's report covers the groups that the host
@@ -32,7 +32,8 @@ type ServiceReport struct {
 	DiskBytes uint64 `json:"disk_bytes"`
 }
 
-// HandlerRuns counts the runs of one handler in the groups that a host has led since it started. A retry that gets the first answer is no run.
+// HandlerRuns counts the runs of one handler in the groups that a host has led since it started. A retry that is given
+// the stored first answer does not count.
 type HandlerRuns struct {
 	// Sort is "command", "message" or "timer".
 	Sort string `json:"sort"`
@@ -46,7 +47,7 @@ type HandlerRuns struct {
 type Outbox struct {
 	Messages uint64 `json:"messages"`
 	Bytes    uint64 `json:"bytes"`
-	// Age is how long the oldest has waited, at least.
+	// Age is a lower bound on how long the oldest message has waited.
 	Age time.Duration `json:"age_ns"`
 }
 
@@ -63,7 +64,7 @@ type ConsumerLag struct {
 	// dropped.
 	Events uint64 `json:"events"`
 	Lost   uint64 `json:"lost"`
-	// Age is how long the oldest has waited, at least.
+	// Age is a lower bound on how long the oldest unhandled event has waited.
 	Age time.Duration `json:"age_ns"`
 }
 
@@ -100,7 +101,7 @@ func (m *Migration) FinishedSlots() (count int) {
 	return count
 }
 
-// service returns nil if no host reports one.
+// service sums the hosts' service reports. It returns nil if no host reports a service.
 func (s *survey) service() (sum *ServiceReport) {
 	for _, id := range sortedKeys(s.reports) {
 		if r := s.reports[id].Service; r != nil {

@@ -37,7 +37,7 @@ func splitWaves(hosts []Host, groups []Placement) [][]afloat.HostID {
 	return coloured
 }
 
-// zoneWaves returns nil if two hosts of a zone are peers.
+// zoneWaves makes one wave of each zone. It returns nil if two hosts in one zone share a group.
 func zoneWaves(hosts []Host, peers [][]int) [][]afloat.HostID {
 	zones := map[string][]afloat.HostID{}
 	for i, h := range hosts {

@@ -9,14 +9,14 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// firstBackend is the one that every release has. A host that no rollout has moved goes back to it.
+// firstBackend is the backend that every release has. It is the rollback target of a host that no rollout has moved.
 const firstBackend = "flat"
 
 // WayBack describes the rollback path: whether the hosts can return to the old release on their own data, and what
 // that would take.
 type WayBack struct {
 	State WayBackState `json:"state"`
-	// Needs say what going back would take, and on which hosts, the worst first.
+	// Needs say what a rollback would require, and on which hosts, the worst first.
 	Needs []string `json:"needs,omitempty"`
 }
 
@@ -26,13 +26,13 @@ type WayBackState string
 // The states of the rollback path. [Status.Reversible] is true in the first three.
 const (
 	WayBackOpen     WayBackState = "open"     // every host is on its old backend, or writes to an attached mirror on it, and can be restarted
-	WayBackUnknown  WayBackState = "unknown"  // nothing is known to be in the way, but going back needs a link that has not lately been shown to work
-	WayBackNarrowed WayBackState = "narrowed" // some host must first copy or verify, or would be passed over as things stand
-	WayBackBlocked  WayBackState = "blocked"  // some host cannot go back until an operator has mended it
+	WayBackUnknown  WayBackState = "unknown"  // no obstacle is known, but a rollback needs a link that has not recently passed a test
+	WayBackNarrowed WayBackState = "narrowed" // some host must first copy or verify its store, or would be skipped as things stand
+	WayBackBlocked  WayBackState = "blocked"  // some host cannot be rolled back until an operator has repaired it
 	WayBackClosed   WayBackState = "closed"   // the fleet is committed, or a level has been raised
 )
 
-// hindrance is one thing that going back can take. Its text has a place for the hosts.
+// hindrance is one obstacle to a rollback. Its text is a format string with one %s for the affected hosts.
 type hindrance struct {
 	state WayBackState
 	text  string
@@ -72,7 +72,8 @@ var (
 	}
 )
 
-// hindranceOf returns the zero hindrance for a store that the old release can take as it is.
+// hindranceOf returns the obstacle to switching a store back to the backend old. It returns the zero hindrance if the
+// old release can open the store as it is.
 func hindranceOf(st *afloat.StorageStatus, old string) hindrance {
 	switch {
 	case st.Authority == old:
@@ -95,8 +96,9 @@ func hindranceOf(st *afloat.StorageStatus, old string) hindrance {
 	return mirrorBehind
 }
 
-// hindranceOn judges a host's way back to a backend. If the host serves from that, it may still keep the
-// mirror of an earlier rollout that was never committed. The way back then leads on to that mirror.
+// hindranceOn returns the obstacle to rolling a host back to the backend old. A host that already serves from old may
+// still keep a mirror from an earlier rollout that was never committed. That mirror is then checked instead, since a
+// full rollback would continue to it.
 func (d *Directory) hindranceOn(r *Report, old string) hindrance {
 	st, settled := &r.Storage, firstBackend
 	if d.Commit != nil {
@@ -152,7 +154,8 @@ func (s *survey) wayBack() WayBack {
 	return way
 }
 
-// foretellBack adds the hosts that the driver would not get back, whatever their stores are like. It uses the driver's own judgements.
+// foretellBack adds the hosts that a controller could not roll back for reasons other than their stores. It uses the
+// same checks as the controller.
 func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 	back, ahead := course{action: actionBack, ends: s.dir.Rollout}, *s
 	ahead.presume(back)
@@ -164,7 +167,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 				hosts[what] = append(hosts[what], id)
 			}
 		}
-		// A store that is not accepted says nothing of where the one on the host's volume is.
+		// An unaccepted store says nothing about the state of the real store on the host's volume.
 		note(r.Directory > 0 && errors.Is(back.standIn(s.dir, r), errStandIn), hostStandsIn)
 		if r.runs(start) && r.Storage.Authority == start.Backend {
 			continue
@@ -187,10 +190,11 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 	claim, needed := cmp.Or(s.claim(), &Claim{}), map[afloat.HostID]bool{}
 	for _, p := range s.guarded() {
 		if s.leaderOf(p.Group) == nil && s.followed(p) {
-			continue // a handover, or a leader that is named among the silent hosts
+			continue // a leadership transfer, or a leader that is already listed as silent
 		}
 		for _, id := range p.Hosts {
-			// The hosts that a driver has in hand are drained or restarting for a moment, and one that goes back takes them over.
+			// The hosts of the controller's current wave are only briefly drained or restarting, and a rollback would
+			// take them over. So they are no obstacle.
 			inHand := slices.ContainsFunc(claim.Hosts, func(other afloat.HostID) bool { return other != id && p.Has(other) })
 			if restarted[id] && !needed[id] {
 				err := ahead.spare(id, []Placement{p})
@@ -203,7 +207,8 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 	hosts[hostNeeded] = sortedKeys(needed)
 }
 
-// awaitsAiling reports whether a fit host has only to wait for its ailing peers, which go back before it.
+// awaitsAiling reports whether a healthy host only has to wait for its persistently unhealthy (ailing) peers, which are
+// rolled back before it.
 func (s *survey) awaitsAiling(host afloat.HostID, p Placement) bool {
 	return !s.givenUp(host, p.Group) && slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return s.ailing[replicaID{id, p.Group}] })
 }
@@ -214,7 +219,8 @@ func (r *Report) keepsOnlyForExport() bool {
 	return len(kept) > 0 && kept[len(kept)-1].Stale && r.Replicas.Stale > 0
 }
 
-// newerCopies warns against a recovery from stale replicas whose hosts may keep newer ones. It returns one problem, or none.
+// newerCopies warns against a forced recovery from stale replicas whose hosts may keep newer data in another backend.
+// It returns at most one problem.
 func (s *survey) newerCopies() []string {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return !s.reports[id].keepsOnlyForExport() })
 	if len(hosts) == 0 {
@@ -224,7 +230,8 @@ func (s *survey) newerCopies() []string {
 		"stop those hosts, and save it with `afloat store export --kept`. It is newer only if the volume of the host's store was put back or came late", listed("host", hosts))}
 }
 
-// takenUpStale returns the hosts that have stale replicas, and keep the former authority that could bring those back.
+// takenUpStale returns the hosts that have stale replicas after an offline rollback, and still keep the former
+// authority from which those replicas could be restored. It also returns that backend's name.
 func (s *survey) takenUpStale() (hosts []afloat.HostID, backend string) {
 	for _, id := range sortedKeys(s.reports) {
 		if r := s.reports[id]; len(r.Storage.Kept) > 0 && r.Replicas.Stale > 0 && !r.keepsOnlyForExport() {
