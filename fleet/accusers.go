@@ -7,16 +7,18 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host that hears that it is retired, or that one of its replicas was given up, checks that with others, which can take a second.
-// It holds its answers from the moment that it hears until it knows. The accuser may itself be a retired host, and repeat
-// itself for ever. So a host that has been wrong once is still checked, but holds nothing up again until this process restarts.
+// An accuser is a peer that tells this host that it is retired, or that a forced recovery has replaced one of its
+// replicas. The host verifies that with other hosts, which can take a second, and withholds its answers to clients
+// meanwhile. The accuser may itself be a retired host that repeats the claim forever. So once an accuser has been
+// wrong, its claims are still verified, but no longer hold up answers until this process restarts.
 
-// accusers is safe for concurrent use.
+// accusers tracks the peers that have accused this host. It is safe for concurrent use.
 type accusers struct {
 	mu sync.Mutex
-	// holds has, for each host that has accused this one and was not borne out, what releases the answers that were held for it.
+	// holds has an entry for each accuser whose claim is unverified or was wrong. The function releases the answers
+	// that were withheld because of it.
 	holds map[afloat.HostID]func()
-	// refusing are the peers that have refused this host since heedBans last looked, and refused wakes that.
+	// refusing lists the peers that have refused this host as retired since heedBans last ran. refused wakes heedBans.
 	refusing []afloat.HostID
 	refused  chan struct{}
 }
@@ -25,7 +27,8 @@ func newAccusers() *accusers {
 	return &accusers{holds: map[afloat.HostID]func(){}, refused: make(chan struct{}, 1)}
 }
 
-// hold holds a host's answers until release, unless that accuser has had its turn.
+// hold withholds host's answers until release is called. It does nothing if the accuser by already has a hold, or was
+// wrong before.
 func (as *accusers) hold(by afloat.HostID, host *afloat.Host) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
@@ -34,7 +37,8 @@ func (as *accusers) hold(by afloat.HostID, host *afloat.Host) {
 	}
 }
 
-// release follows the check of an accusation. An accuser that was right gets another turn.
+// release ends the hold for an accuser, once its claim has been checked. Only an accuser that was right can cause
+// another hold.
 func (as *accusers) release(by afloat.HostID, wasRight bool) {
 	as.mu.Lock()
 	release := as.holds[by]
@@ -47,8 +51,9 @@ func (as *accusers) release(by afloat.HostID, wasRight bool) {
 	}
 }
 
-// accuses reports whether an answer says that a host is retired, or has news of a recovery of a group that known places on it. known may be nil.
-// The cluster file's outline does not say where groups are, so a host that has nothing else takes any group for its own.
+// accuses reports whether an answer says that the host self is retired, or reveals a new forced recovery of a group
+// that known places on self. known may be nil. A draft directory from the cluster file has no placements, so with only
+// a draft, a recovery of any group counts.
 func (a answer) accuses(self afloat.HostID, known *Directory) bool {
 	if known != nil && known.Version == 0 && a.dir.recorded() > 0 {
 		return true
@@ -58,7 +63,8 @@ func (a answer) accuses(self afloat.HostID, known *Directory) bool {
 	})
 }
 
-// tapBans has the host hold its answers as soon as a peer refuses it, and tell heedBans.
+// tapBans wraps events so that when a peer refuses this host as retired, the host at once withholds its answers and
+// wakes heedBans.
 func (a *Agent) tapBans(events afloat.Events) afloat.Events {
 	theirs, as := events.Banned, a.accusers
 	events.Banned = func(by afloat.HostID) {
@@ -77,7 +83,8 @@ func (a *Agent) tapBans(events afloat.Events) afloat.Events {
 	return events
 }
 
-// heedBans takes a peer's refusal for its word that this host is retired. That needs no admin port, and does not wait for a long poll.
+// heedBans treats a peer's refusal of a Raft connection as a claim that this host is retired, and verifies it. Hearing
+// the claim this way needs no admin port, and no wait for a long poll.
 func (a *Agent) heedBans() {
 	for as := a.accusers; ; {
 		select {

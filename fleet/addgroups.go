@@ -12,9 +12,10 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Groups are added in three steps. Their founders are recorded in Directory.Pending, so that a second run has the same.
-// The driver has the first of them found each group, and raises it to the committed level. Only then do the groups
-// move to Directory.Groups, by which clients are routed. So a group that is lost before that held no write.
+// Groups are added in three steps. First their initial members are recorded in Directory.Pending, so that a rerun uses
+// the same members. Then the controller has each group's first member bootstrap it, and raises it to the committed
+// level. Only then do the groups move to Directory.Groups, by which clients are routed. So a group that is lost before
+// that held no write.
 
 // AddGroups creates groups in a running fleet until it has total of them, and returns once they are in the directory.
 // The new groups take the next ids, have the fleet's initial kind, and go to the cells with the fewest groups. No
@@ -23,7 +24,7 @@ func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) 
 	return c.addGroups(ctx, "", total, onEvent, func(dir *Directory) int { return len(dir.Groups) + len(dir.Pending) })
 }
 
-// addGroups founds groups of a kind, or with "" of the fleet's first, until count would give the total.
+// addGroups bootstraps groups of a kind until count would return total. An empty kind means the fleet's initial kind.
 func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent func(Event), count func(*Directory) int) error {
 	if total < 0 || total >= int(DirectoryGroup) {
 		return fmt.Errorf("%w: a fleet has from 0 to %d groups", ErrRefused, DirectoryGroup-1)
@@ -68,7 +69,8 @@ func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent 
 	})
 }
 
-// placeNew places the groups that are neither in the directory nor pending, on cells all of whose hosts that are needed are up.
+// placeNew chooses hosts for the groups up to total that are neither in the directory nor pending. It uses only hosts
+// that are up and have room, and keeps each group within one cell if the zones allow it.
 func (s *survey) placeNew(total int) ([]Placement, error) {
 	dir, groups := s.dir, slices.Concat(s.dir.Groups, s.dir.Pending)
 	known := len(groups)
@@ -103,8 +105,9 @@ func (s *survey) placeNew(total int) ([]Placement, error) {
 	return groups[known:], nil
 }
 
-// checkUnused refuses the numbers that are still to be founded, up to last, if a host has such a group and is not among its pending founders.
-// A directory that was restored from a backup has forgotten the groups that were added since, or that they have served and moved.
+// checkUnused returns an error if a host already holds a group with one of the new ids up to last, and is not a pending
+// member of that group. That can happen because a directory that was restored from a backup has forgotten the groups
+// that were added since, or that they have served and moved.
 func (s *survey) checkUnused(last afloat.GroupID) error {
 	for _, id := range s.dir.hostIDs() {
 		report := s.reports[id]
@@ -126,8 +129,9 @@ func (s *survey) checkUnused(last afloat.GroupID) error {
 	return nil
 }
 
-// checkNeverUsed is checkUnused for the application's groups that no report shows: those that were dissolved, and those whose hosts are silent.
-// A pending group cannot be withdrawn, so it comes before they are recorded.
+// checkNeverUsed extends checkUnused to the application's own groups that appear in no report, because they were
+// dissolved or their hosts are silent. It runs before the new groups are recorded, since a pending group cannot be
+// withdrawn.
 func (c *Client) checkNeverUsed(ctx context.Context, s *survey, planned []Placement) error {
 	if len(planned) == 0 {
 		return nil
@@ -151,7 +155,8 @@ func (a *Agent) refuseUsed(ctx context.Context, o order) error {
 	return err
 }
 
-// amend submits a command about some placements, unless there are none, and reads the directory again.
+// amend submits a command that changes placements, and rereads the directory. It does nothing if the command has no
+// placements.
 func (d *driver) amend(ctx context.Context, cmd command) error {
 	if len(cmd.Placements) == 0 {
 		return nil
@@ -164,7 +169,7 @@ func (d *driver) amend(ctx context.Context, cmd command) error {
 	return err
 }
 
-// found returns once a pending group has a leader, and is at the committed level.
+// found bootstraps a pending group, and returns once the group has a leader and is at the committed level.
 func (d *driver) found(ctx context.Context, p Placement) error {
 	err := d.insist(ctx, d.patience, func() error {
 		st, err := d.leaderOf(ctx, p.Group, p.Hosts)
@@ -187,7 +192,8 @@ func (d *driver) found(ctx context.Context, p Placement) error {
 	return nil
 }
 
-// createPending founds a group. It believes the directory's quorum, and not the order, that the group is new.
+// createPending bootstraps a pending group on this host. It confirms with a linearizable read of the directory that the
+// group is new, instead of trusting the order.
 func (a *Agent) createPending(ctx context.Context, o order) error {
 	if _, err := a.head(ctx); err != nil {
 		return err
@@ -201,7 +207,8 @@ func (a *Agent) createPending(ctx context.Context, o order) error {
 	return a.create(ctx, dir.Pending[i], dir.KindOf(o.Group))
 }
 
-// planGroups takes those of some placements that continue the numbering. Others are from a command that was repeated.
+// planGroups adds to Pending the placements whose ids continue the numbering. It ignores the others, which come from a
+// repeated command.
 func (r *registry) planGroups(placements []Placement, kind string) error {
 	next := r.Directory.next()
 	next.Pending = slices.Clone(next.Pending)
@@ -215,7 +222,7 @@ func (r *registry) planGroups(placements []Placement, kind string) error {
 	return r.install(next)
 }
 
-// addGroups moves the pending groups up to the last of some placements into service.
+// addGroups puts the pending groups into service, up to the last group in placements.
 func (r *registry) addGroups(placements []Placement) error {
 	next := r.Directory.next()
 	for len(placements) > 0 && len(next.Pending) > 0 && next.Pending[0].Group <= placements[len(placements)-1].Group {

@@ -11,16 +11,18 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host is at the addresses that it was started with, and announces them if they are new. No write's safety rests on an address:
-// every connection names the cluster and the host that it is for, and a store's seats say whether it counts.
+// A host uses the addresses that it was started with, and announces them to the fleet if they are new. The safety of
+// writes never depends on an address: every connection names the cluster and host that it is meant for, and each
+// group's log records which store is that host's.
 
-// movedTo returns a host's entry with the addresses that the host was given.
+// movedTo returns the entry h with the addresses of given, as far as other machines can use them (see newAddress).
 func (h Host) movedTo(given Host) Host {
 	h.Raft, h.Client, h.Admin = newAddress(h.Raft, given.Raft), newAddress(h.Client, given.Client), newAddress(h.Admin, given.Admin)
 	return h
 }
 
-// relocated is movedTo for this host, with the zone that it was given. Loopback is a real address if the cluster file has the whole fleet there, as in a rehearsal on one machine.
+// relocated returns this host's directory entry with the addresses and zone that the host was started with. A loopback
+// address counts as real if the cluster file puts the whole fleet on loopback, as in a trial run on one machine.
 func (a *Agent) relocated(listed Host) Host {
 	file := a.options.Cluster
 	filed, _ := file.Host(a.self.ID)
@@ -31,7 +33,8 @@ func (a *Agent) relocated(listed Host) Host {
 	return listed.movedTo(a.self)
 }
 
-// withPeers adds a directory's other hosts to some addresses. A host needs them as it starts, to ask whether its store is an old copy.
+// withPeers returns the given peer addresses plus those of the directory's other hosts. A starting host needs them to
+// ask its peers whether its store is an old copy.
 func withPeers(given map[afloat.HostID]string, dir *Directory, self afloat.HostID) map[afloat.HostID]string {
 	peers := maps.Collect(maps.All(given))
 	for _, h := range dir.Hosts {
@@ -42,7 +45,8 @@ func withPeers(given map[afloat.HostID]string, dir *Directory, self afloat.HostI
 	return peers
 }
 
-// newAddress keeps the listed address if the given one only says where to listen, and would lead no other machine to the host.
+// newAddress returns given, unless other machines could not reach the host there, as with a wildcard or loopback
+// address. It then keeps listed.
 func newAddress(listed, given string) string {
 	ip, _ := netip.ParseAddr(hostName(given)) // a name gives the zero value
 	if hostName(given) == "" || ip.IsUnspecified() || isLoopback(given) && !isLoopback(listed) {
@@ -56,7 +60,8 @@ func isLoopback(address string) bool {
 	return ip.IsLoopback() || hostName(address) == "localhost"
 }
 
-// refuseTwin returns an error if another process answers under this host's id, at the address that the directory lists. boot is this one's, or 0 before its start.
+// refuseTwin returns an error if another process answers under this host's id, at the address that the directory lists.
+// boot is this process's [Report.Boot], or 0 if it has not started its host yet.
 func (a *Agent) refuseTwin(listed Host, boot uint64) error {
 	var r Report
 	if a.client.call(a.ctx, listed, a.client.timeout, "/v1/report", nil, &r) != nil || r.Boot == boot {
@@ -65,14 +70,15 @@ func (a *Agent) refuseTwin(listed Host, boot uint64) error {
 	return fmt.Errorf("%w: host %d is running at %s; stop it there if it is to move, or else give this one another id", ErrRefused, listed.ID, listed.Admin)
 }
 
-// filedElsewhere returns a host's entry in the cluster file, if that has another admin address. Either may be out of date.
+// filedElsewhere returns a host's entry in the cluster file, and whether its admin address differs from h's. Either
+// address may be out of date.
 func (c *Client) filedElsewhere(h Host) (Host, bool) {
 	filed, ok := c.cluster.Host(h.ID)
 	return filed, ok && filed.Admin != h.Admin
 }
 
-// route returns where to call a host. An operator keeps to the cluster file's address while the host answers there, since the directory of a
-// restore lists the addresses of the lost machines.
+// route returns the addresses at which to call a host. An operator's client keeps using the cluster file's address
+// while the host answers there, since a restored directory lists the addresses of the lost machines.
 func (c *Client) route(to Host) Host {
 	if _, answers := c.answerAsFiled.Load(to.ID); answers {
 		to, _ = c.cluster.Host(to.ID)
@@ -95,7 +101,7 @@ func (c *Client) follow(ctx context.Context, filed Host) Host {
 	return filed
 }
 
-// noteRoute follows the request for a host's report.
+// noteRoute records, after a request for a host's report, whether the host answers at the cluster file's address.
 func (c *Client) noteRoute(to Host, err error) {
 	if filed, ok := c.cluster.Host(to.ID); err != nil {
 		c.answerAsFiled.Delete(to.ID)

@@ -8,13 +8,14 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A migration begins by replacing long logs with snapshots. A host that takes those before its
-// restart is also down for less time, since it has little to replay. And a snapshot takes no replica
-// out of service, so the next wave can take its own during this one.
+// A migration begins by replacing long logs with snapshots. If a host takes those snapshots before its restart, it is
+// also down for less time, since it has little to replay. A snapshot takes no replica out of service, so the hosts of
+// the next wave can take theirs during the current wave.
 //
-// All of this only saves time, so no failure of it stops a rollout. An old release may not know the order.
+// This only saves time, so a failure never stops a rollout. An old release may not know the order.
 
-// snapshotAhead has the first hosts of the next wave take their snapshots. It is called once every host of this wave has begun, and does not wait.
+// snapshotAhead orders the first hosts of the next wave to take their snapshots, and does not wait for them. It is
+// called once every host of the current wave has begun.
 func (r *roller) snapshotAhead(ctx context.Context, next []afloat.HostID) {
 	if r.course.action != actionForward {
 		return
@@ -29,8 +30,8 @@ func (r *roller) snapshotAhead(ctx context.Context, next []afloat.HostID) {
 	}
 }
 
-// snapshotFirst waits for the snapshots of a host that is to be restarted and then migrated.
-// That can take a while, so it then looks again whether the host can be spared.
+// snapshotFirst waits for the snapshots of a host that is to be restarted and then migrated. That can take a while, so
+// it then checks again that the host is safe to stop.
 func (j *hostJob) snapshotFirst(ctx context.Context) error {
 	if j.course.action != actionForward || j.report.Storage.Authority == j.goal.Backend || j.migratesFirst() {
 		return nil

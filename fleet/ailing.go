@@ -10,12 +10,14 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A restart waits until all the other voters of a host's groups are fit. But a faulty release can leave replicas that only a restart will
-// mend, and those would wait for each other for ever. So a replica that has been unfit for half the patience, on a host that answers, is
-// called ailing, and is not waited for. What is left of the rule is that a group which serves keeps a majority, and a voter that is fit.
+// A host is restarted only while all other voters of its groups are healthy. But a faulty release can break replicas in
+// a way that only a restart repairs, and those would wait for each other forever. So a replica that has been unhealthy
+// for half of [ClientOptions.Patience], on a host that answers, is called ailing, and is not waited for. A group that
+// serves must still keep a majority, and one healthy voter.
 //
-// Going back, that holds for every host. Otherwise it holds only for a host whose own replica ails in a group that was troubled when the run began, and, where the
-// run changes releases, on another release than the goal's. So a release that breaks replicas still halts the rollout that brings it.
+// In a rollback, this relaxed rule applies to every host. Otherwise it applies only to a host whose own replica is
+// ailing, in a group that was already unhealthy when the run began. If the run changes releases, the host must also not
+// be on the goal's release yet. So a release that breaks replicas still halts its own rollout.
 
 // replicaID names one host's replica of one group.
 type replicaID struct {
@@ -23,25 +25,27 @@ type replicaID struct {
 	group afloat.GroupID
 }
 
-// ailment is a replica's trouble, as every look since some time has shown it.
+// ailment records since when a replica has been unhealthy in every survey.
 type ailment struct {
 	since time.Time
-	// A host that has restarted starts afresh. So does a replica without a leader whose log has grown: it had one between two looks.
+	// The time starts over if the host restarts (boot), or if a leaderless replica's log grows (last), which shows that
+	// it had a leader between two surveys.
 	boot uint64
 	last backend.Position
 }
 
-// ailments is what a run remembers of the replicas that are unfit.
+// ailments is a run's record of unhealthy replicas.
 type ailments struct {
 	mu   sync.Mutex
 	seen map[replicaID]ailment
-	// found has those that the run sets out to mend, until they are seen to be fit. A trouble may
-	// still be spreading when the run begins, so others of their groups are added, if mends allows it.
+	// found has the unhealthy replicas that the run sets out to repair, until they are seen healthy. A fault may still
+	// be spreading when the run begins, so other replicas of the same groups are added later, if mends allows it.
 	found map[replicaID]bool
 	mends func(*Directory, *Report) bool
 }
 
-// observe takes a look at some groups, all of whose hosts the survey has asked, and tells it which replicas are ailing.
+// observe updates the record from a survey, which must cover all hosts of the groups. It sets s.ailing to the replicas
+// that have been unhealthy for at least long.
 func (a *ailments) observe(s *survey, groups []Placement, now time.Time, long time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -66,14 +70,14 @@ func (a *ailments) observe(s *survey, groups []Placement, now time.Time, long ti
 			if is.since.IsZero() || is != a.seen[id] {
 				is.since = now
 			}
-			if a.seen[id] = is; now.Sub(is.since) >= long || r.Findings.Differences[p.Group] != "" { // a diverged replica does not mend by itself
+			if a.seen[id] = is; now.Sub(is.since) >= long || r.Findings.Differences[p.Group] != "" { // a diverged replica never recovers by itself
 				s.ailing[id] = s.goingBack || a.found[id]
 			}
 		}
 	}
 }
 
-// undecided reports whether a replica that the run has found unfit is neither fit again nor known to be ailing.
+// undecided reports whether some replica in found is neither healthy again nor yet known to be ailing.
 func (a *ailments) undecided(s *survey) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -85,7 +89,8 @@ func (a *ailments) undecided(s *survey) bool {
 	return false
 }
 
-// ailingFirst splits the waves so that the hosts with ailing replicas go before all others, which their groups may be unable to spare until then.
+// ailingFirst splits the waves so that hosts with ailing replicas go first. Until those are repaired, their groups may
+// be unable to do without any other host.
 func (s *survey) ailingFirst(waves [][]afloat.HostID) [][]afloat.HostID {
 	ailing := map[afloat.HostID]bool{}
 	for id, mendable := range s.ailing {
@@ -99,12 +104,13 @@ func (s *survey) ailingFirst(waves [][]afloat.HostID) [][]afloat.HostID {
 	return slices.DeleteFunc(append(first, rest...), func(wave []afloat.HostID) bool { return len(wave) == 0 })
 }
 
-// mends reports whether a course may get past an ailing replica that it finds on a host.
+// mends reports whether the run may repair an ailing replica on this host by restarting it. That is so in a rollback,
+// in a rolling restart, and while the host does not run the goal's release yet.
 func (c course) mends(dir *Directory, r *Report) bool {
 	return c.action == actionBack || c.action == actionRestart || !r.runs(c.goalOf(dir, r.ID, r))
 }
 
-// unfitReplicas returns those of some groups that are unfit, and that a course may get past.
+// unfitReplicas returns the unhealthy replicas of groups that the run c may repair by a restart.
 func (s *survey) unfitReplicas(c course, groups []Placement) map[replicaID]bool {
 	unfit := map[replicaID]bool{}
 	for _, p := range groups {
@@ -117,8 +123,8 @@ func (s *survey) unfitReplicas(c course, groups []Placement) map[replicaID]bool 
 	return unfit
 }
 
-// presume is for a survey that only foretells a course. It takes every silence that going back would meet, and every
-// trouble that a replica reports of itself, for one that lasts.
+// presume prepares a survey that is only used to predict a run. It assumes that every problem which a replica reports
+// about itself will persist, and in a rollback also that every silent host is dead.
 func (s *survey) presume(c course) {
 	if s.goingBack = c.action == actionBack; s.goingBack {
 		s.dead = sortedKeys(s.down)
@@ -131,14 +137,16 @@ func (s *survey) presume(c course) {
 	}
 }
 
-// stoppedOn returns the hosts that have a replica which has stopped. One that was removed, and only waits to be set aside, says nothing of a release.
+// stoppedOn returns the hosts that have a stopped replica. A replica that was removed from its group, and only waits to
+// be quarantined, does not count, since it says nothing about a release.
 func (s *survey) stoppedOn() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
 		return s.reports[id].Replicas.Stopped == s.reports[id].Replicas.Removed
 	})
 }
 
-// leaderOf returns the view of a group's leader, even if that replica has stopped serving, or nil.
+// leaderOf returns the report of a group's leader, even if that replica has stopped serving. It returns nil if there is
+// none.
 func (s *survey) leaderOf(group afloat.GroupID) *Replica {
 	lead := s.leads[group]
 	if lead != nil {
@@ -163,26 +171,29 @@ func (s *survey) unfit(id replicaID) bool {
 	return s.adrift(id.host, id.group) != nil
 }
 
-// givenUp reports whether a replica is not waited for, since it is ailing or its host is taken for dead.
+// givenUp reports whether the run no longer waits for a replica, because it is ailing or its host counts as dead.
 func (s *survey) givenUp(host afloat.HostID, group afloat.GroupID) bool {
 	_, ailing := s.ailing[replicaID{host, group}]
 	return ailing || slices.Contains(s.dead, host)
 }
 
-// excused reports whether a replica's trouble is no reason to halt a copy or a soak.
+// excused reports whether a replica's bad health should not halt a copy or a soak, because the run expects to repair it
+// or its host counts as dead.
 func (s *survey) excused(host afloat.HostID, group afloat.GroupID) bool {
 	return s.ailing[replicaID{host, group}] || slices.Contains(s.dead, host)
 }
 
-// acknowledges reports whether a voter counts in quorums now, by the leader's word and by its own. A replica whose state machine has failed does.
+// acknowledges reports whether a voter currently counts toward quorums, according to both the leader's report and its
+// own. A replica whose state machine has failed still counts.
 func (s *survey) acknowledges(lead *Replica, host afloat.HostID) bool {
 	r, own := s.reports[host], s.adrift(host, lead.Group)
 	return r != nil && r.Restarting == "" && r.DiskError == "" && (own == nil || own.Standing == standingProven && own.Leader != 0) &&
 		(!slices.Contains(lead.Unhealthy, host) || slices.Contains(lead.Acknowledging, host))
 }
 
-// spareAmongAiling judges a group that cannot spare a host by the full rule, which gave strict. It returns that too, unless all
-// that the group lacks is given up.
+// spareAmongAiling applies the relaxed rule at the top of this file, after the normal rule has refused to stop a host
+// with the error strict. It returns an error, usually strict, unless the group's only problems are ailing replicas and
+// dead hosts.
 func (s *survey) spareAmongAiling(host afloat.HostID, p Placement, strict error) error {
 	if !s.goingBack && !s.ailing[replicaID{host, p.Group}] {
 		return strict
@@ -190,7 +201,7 @@ func (s *survey) spareAmongAiling(host afloat.HostID, p Placement, strict error)
 	lead := s.leaderOf(p.Group)
 	if lead == nil {
 		if s.hasNoLeader(p) && !slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return !s.givenUp(id, p.Group) }) {
-			return nil // it does not serve, or does so without any of the hosts that answer
+			return nil // the group does not serve, or serves without any of the hosts that answer
 		}
 		return strict
 	}
@@ -199,7 +210,8 @@ func (s *survey) spareAmongAiling(host afloat.HostID, p Placement, strict error)
 	for _, id := range lead.Voters {
 		r, own := s.reports[id], s.adrift(id, p.Group)
 		sound, counts := s.unreliable(lead, id) == "", s.acknowledges(lead, id)
-		// A replica that merely lags may be answering its clients, and so may one that only the driver cannot reach.
+		// A replica that merely lags may still be answering clients, and so may a replica that only the controller
+		// cannot reach.
 		serves = serves || !slices.Contains(lead.Unhealthy, id) || counts && (own == nil || own.Stopped == "")
 		switch {
 		case id == host:
@@ -220,7 +232,7 @@ func (s *survey) spareAmongAiling(host afloat.HostID, p Placement, strict error)
 		return fmt.Errorf("%w, and %w", strict, errLastMajority)
 	case len(left) <= len(lead.Voters)/2, fit == 0 && !s.givenUp(host, p.Group):
 		return strict
-	case lead.isMajority(s.withRoom(lead.Voters)): // otherwise it takes no writes with that host either
+	case lead.isMajority(s.withRoom(lead.Voters)): // otherwise the group cannot take writes even with this host
 		return s.commitsWithout(host, lead, left)
 	}
 	return nil
@@ -234,10 +246,12 @@ func (s *survey) hasNoLeader(p Placement) bool {
 	})
 }
 
-// stillToRejoin returns the groups that a host has to catch up with after its restart. before is the last look ahead of that.
+// stillToRejoin returns the groups that a host must catch up with after its restart. before is the last survey before
+// the restart.
 //
-// A replica that ails as it did before is no fault of the release. Nor, going back, is one without a leader,
-// if its group has none or the host works with another group: that is a broken link, or the loss of its peers.
+// A replica that was already ailing before is left out, since that is not the release's fault. In a rollback, an ailing
+// replica without a leader is left out too, if its group has no leader or the host is healthy in another group. The
+// cause is then a broken link or the loss of its peers.
 func (s *survey) stillToRejoin(host afloat.HostID, groups []Placement, before *survey) []Placement {
 	works := slices.ContainsFunc(groups, func(p Placement) bool { return !s.unfit(replicaID{host, p.Group}) })
 	return slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool {

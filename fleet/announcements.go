@@ -13,10 +13,11 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host announces two things that only it knows: that it runs at other addresses or in another zone than the directory lists, and that it holds groups
-// which the directory does not list. The directory's log cannot take either. Earlier builds have no such op, and hosts that have all moved
-// must find each other before there is a quorum. So announcements pass from copy to copy, and a copy keeps each host's latest.
-// Each host keeps checking its own, and so repeats one that was lost. See journal/bugs/fleet/fleet-41-other-addresses.md.
+// A host announces two things that only it knows: that its addresses or zone differ from the directory's, and that it
+// holds groups which the directory does not list. Neither can go into the directory's log: earlier builds have no such
+// command, and hosts that have all moved must find each other before there is a quorum. So announcements spread by
+// gossip between the hosts' copies of the directory, and each copy keeps every host's latest. Each host keeps checking
+// its own announcement, and repeats it if it was lost. See journal/bugs/fleet/fleet-41-other-addresses.md.
 
 // Announcement is what a host has last said of itself. The addresses that it gave are in [Directory.Hosts].
 type Announcement struct {
@@ -38,7 +39,8 @@ type Announcement struct {
 // announceGap is how often a host checks its announcement, unless its copy of the directory changes sooner.
 const announceGap = 2 * time.Second
 
-// withAnnouncementsOf adds those of another copy, which may be nil, if that is of the same cluster. It returns d itself if none is new.
+// withAnnouncementsOf returns d with the newer announcements of other, which may be nil. It returns d itself if other
+// has none, or belongs to another cluster.
 func (d *Directory) withAnnouncementsOf(other *Directory) *Directory {
 	if other == nil || other.ClusterID != d.ClusterID {
 		return d
@@ -63,7 +65,8 @@ func (d *Directory) withAnnouncementsOf(other *Directory) *Directory {
 	return merged
 }
 
-// announced returns a number that grows with each announcement that a copy takes. It may be called on a nil directory.
+// announced returns the sum of the announcements' stamps, which grows with each announcement that the copy receives. It
+// may be called on a nil directory.
 func (d *Directory) announced() (sum int64) {
 	if d != nil {
 		for _, said := range d.Announced {
@@ -81,8 +84,9 @@ func (d *Directory) hasMoved(id afloat.HostID) bool {
 	return ok && said.From != now
 }
 
-// forTheLog returns a copy without its announcements and ancestries, which a replica of an earlier build could not keep.
-// It has the addresses from before those, since [Directory.hasMoved] must say whether a host is where the log has it.
+// forTheLog returns a copy of d that can be written to the directory's log. It has no announcements or ancestries,
+// which a replica of an earlier build could not keep. It also has each host's addresses from before its announcements,
+// since [Directory.hasMoved] compares with the addresses in the log.
 func (d *Directory) forTheLog() *Directory {
 	d = new(*d)
 	d.Hosts = slices.Clone(d.Hosts)
@@ -102,7 +106,7 @@ func (a *Agent) keepAnnouncing() {
 			_ = sleep(a.ctx, longPoll)
 		}
 		if dir := a.newest(); time.Since(asked) > 2*announceGap && len(a.unlistedMissing(a.ctx, dir)) > 0 {
-			a.unlistedMemberships(a.ctx, dir) // a group that has gone on without this host can show that only until it is dissolved
+			a.unlistedMemberships(a.ctx, dir) // ask now, since a group can confirm that this host has left only until it is dissolved
 			asked = time.Now()
 		}
 		select {
@@ -114,17 +118,19 @@ func (a *Agent) keepAnnouncing() {
 	}
 }
 
-// announce tells the directory's hosts what this host's copy has wrong about it, if anything. The others have requests open at those.
+// announce renews this host's announcement if it is out of date, and sends it to the directory's hosts. The other hosts
+// get it through their long polls of those hosts.
 func (a *Agent) announce() error {
 	told, err := a.renewAnnouncement()
 	if len(told) == 0 {
 		return err
 	}
-	fanOut(len(told), func(i int) { _ = a.client.handAnnouncements(a.ctx, told[i], a.newest()) }) // refresh goes on trying
-	return sleep(a.ctx, announceGap)                                                              // or two processes under one id would take turns at full speed
+	fanOut(len(told), func(i int) { _ = a.client.handAnnouncements(a.ctx, told[i], a.newest()) }) // refresh retries any that fail
+	return sleep(a.ctx, announceGap)                                                              // or two processes with one id would overwrite each other at full speed
 }
 
-// renewAnnouncement puts this host's own copy right. If that has changed anything, it returns the hosts that should be told.
+// renewAnnouncement updates this host's announcement in its own copy of the directory. If the announcement has changed,
+// it returns the hosts that should be sent it.
 func (a *Agent) renewAnnouncement() ([]Host, error) {
 	a.announcing.Lock()
 	defer a.announcing.Unlock()
@@ -154,9 +160,9 @@ func (a *Agent) renewAnnouncement() ([]Host, error) {
 			return nil, err
 		}
 	}
-	said.Stamp = max(last.Stamp+1, time.Now().UnixMilli()) // the clock puts it after any that this copy has missed
+	said.Stamp = max(last.Stamp+1, time.Now().UnixMilli()) // using the clock orders it after any announcement that this copy has missed
 	a.offer(dir.withAnnouncementsOf(&Directory{ClusterID: dir.ClusterID, Hosts: []Host{self}, Announced: map[afloat.HostID]Announcement{self.ID: said}}))
-	if self != listed && dir.Own.Has(self.ID) { // the others may know of none of the directory's hosts that is still where it was
+	if self != listed && dir.Own.Has(self.ID) { // tell every host, since all of the directory's hosts may have moved
 		return slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return h.ID == self.ID }), nil
 	}
 	return a.sources(dir, false), nil
@@ -188,7 +194,8 @@ func (a *Agent) takeAnnouncements(r *http.Request) (any, error) {
 	})
 }
 
-// followAnnouncements fetches those that some hosts have reported, and that the survey's copy may lack. A silent host that has moved is to be asked again.
+// followAnnouncements fetches announcements that some hosts report having, and that the survey's copy of the directory
+// may lack. A silent host that has announced a new admin address is removed from s.down, so that it is asked again.
 func (s *survey) followAnnouncements(ctx context.Context, c *Client, asked []Host) {
 	fetched := map[int64]bool{0: true}
 	for _, h := range asked {

@@ -18,8 +18,9 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
-// The archiver keeps nothing but the archive's last cut, so it can be killed at any time, and started anywhere.
-// For each cut it pauses the fleet (archive_cut.go), copies the log since the last (archive_log.go), and adds any snapshots that are finished (archive_snapshots.go).
+// The archiver's only state is the archive's last cut, so it can be killed at any time, and started on any machine. For
+// each cut it pauses the fleet (archive_cut.go), copies the log since the previous cut (archive_log.go), and adds any
+// snapshots that are finished (archive_snapshots.go).
 
 // The defaults of [ArchiveOptions].
 const (
@@ -46,7 +47,8 @@ type ArchivedCut struct {
 	Paused, Took time.Duration
 }
 
-// archiver is one call of Archive. Only its own goroutine changes it, except where a field says otherwise.
+// archiver holds the state of one call of [Client.Archive]. Only that call's goroutine changes it, except where a field
+// says otherwise.
 type archiver struct {
 	*Client
 	ArchiveOptions
@@ -55,13 +57,14 @@ type archiver struct {
 	// last is the archive's last cut as far as the archiver knows, or nil. inDoubt means that there may be a later one.
 	last    atomic.Pointer[timeline.Cut]
 	inDoubt bool
-	// restorable is the time of the last cut that can be restored, or that of the start.
+	// restorable is the time of the last cut that can be restored, or the archiver's start time if it has stored none.
 	restorable time.Time
 	pauseLimit time.Duration
-	// floor is the pruner's choice of the oldest cut.
+	// floor is the number of the oldest cut to keep. The pruning goroutine sets it.
 	floor atomic.Uint64
 
-	// renewing has snapshots of all groups, and mending those of groups that have none. Each is nil unless it is under way.
+	// renewing is the batch that snapshots all groups, and mending the batch for groups that have no snapshot in the
+	// archive. Each is nil unless it is in progress.
 	renewing, mending *snapshotBatch
 	batchEnded        chan struct{}
 	working           sync.WaitGroup
@@ -129,7 +132,8 @@ func (a *archiver) trouble(err error) {
 
 var errOtherArchive = errors.New("choose another place for this cluster's archive")
 
-// catchUp reads the cuts that another archiver has added, or that this one has added without hearing so.
+// catchUp reads any cuts after a.last: those of another archiver, or one that this archiver stored without getting the
+// reply.
 func (a *archiver) catchUp(ctx context.Context) error {
 	for a.inDoubt {
 		next := uint64(1)
@@ -149,7 +153,7 @@ func (a *archiver) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// cut makes one attempt at the next cut.
+// cut makes one attempt to take and store the next cut.
 func (a *archiver) cut(ctx context.Context) error {
 	if err := a.catchUp(ctx); err != nil {
 		return err
@@ -161,9 +165,9 @@ func (a *archiver) cut(ctx context.Context) error {
 			return err
 		}
 	}
-	finished := a.finishedBatch() // Its snapshots are from before the instant.
+	finished := a.finishedBatch() // Read before the pause, so that its snapshots are older than the cut.
 	at := a.pauseFleet(ctx, dir.Hosts, a.pauseLimit)
-	if dir, err = a.directoryFor(ctx, last); err != nil { // It is from after the instant, so it has every group that any state can refer to.
+	if dir, err = a.directoryFor(ctx, last); err != nil { // Read after the pause, so that it lists every group that any state can refer to.
 		return err
 	}
 	copies, err := at.planCopies(dir, last)
@@ -197,7 +201,8 @@ func (a *archiver) cut(ctx context.Context) error {
 	return nil
 }
 
-// directoryFor reads the directory, and checks that the fleet can go on from a cut.
+// directoryFor reads the directory, and checks that the fleet is bootstrapped and is the cluster whose archive ends
+// with last.
 func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Directory, error) {
 	h, err := a.headOnce(ctx)
 	if err != nil {
@@ -215,7 +220,8 @@ func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Direc
 	return dir, nil
 }
 
-// planCopies has one for each of the directory's groups, and for each of the application's own, in order.
+// planCopies returns a logCopy for each group that the directory lists, and for each group that the application created
+// itself, in the order of their ids.
 func (at *instant) planCopies(dir *Directory, last *timeline.Cut) ([]*logCopy, error) {
 	var groups []afloat.GroupID
 	for _, p := range dir.Groups {
@@ -226,7 +232,8 @@ func (at *instant) planCopies(dir *Directory, last *timeline.Cut) ([]*logCopy, e
 			groups = append(groups, group)
 		}
 	}
-	// A group that the directory lacks is known only to its own hosts. So it has ended only if none of those may be silent.
+	// A group that the directory does not list is known only to its own hosts. So it counts as dissolved only if no
+	// absent host may hold such a group.
 	for _, id := range sortedKeys(at.absent) {
 		for i := len(dir.Groups); i < len(last.Groups) && dir.Announced[id].HoldsUnlisted; i++ {
 			if dir.lacks(last.Groups[i].Group) {
@@ -246,10 +253,11 @@ func (at *instant) planCopies(dir *Directory, last *timeline.Cut) ([]*logCopy, e
 	return copies, nil
 }
 
-// cutBacklogBytes is about what a restore could have read in the time that it spends on one more cut.
+// cutBacklogBytes is what each cut adds to the backlog: about as many bytes as a restore could read in the time that it
+// spends on one more cut.
 const cutBacklogBytes = 256 << 10
 
-// describe stores the rest of the log, and returns the cut that follows last.
+// describe finishes storing the pack of log entries, and returns the record of the cut that follows last.
 func (a *archiver) describe(ctx context.Context, at *instant, dir *Directory, last *timeline.Cut, copies []*logCopy, pack *timeline.Pack) (*timeline.Cut, error) {
 	log, bytes, err := pack.Finish(ctx)
 	if err != nil {
@@ -277,7 +285,8 @@ func (a *archiver) describe(ctx context.Context, at *instant, dir *Directory, la
 	return next, err
 }
 
-// announce tells the hosts of a stored cut, so that they drop its log and report the lag.
+// announce tells the hosts that a cut is stored, so that they can compact their logs up to it and report the archive's
+// lag.
 func (a *archiver) announce(ctx context.Context, at *instant, dir *Directory, stored *timeline.Cut) {
 	if stored.Restorable() {
 		a.restorable = at.time
@@ -293,7 +302,8 @@ func (a *archiver) announce(ctx context.Context, at *instant, dir *Directory, st
 	}
 }
 
-// keepPruning chooses the oldest cut, and deletes what lies before it a turn later, once a stored cut names it.
+// keepPruning periodically chooses the oldest cut to keep. It deletes the older cuts in a later round, once a stored
+// cut has recorded that choice.
 func (a *archiver) keepPruning(ctx context.Context) {
 	for pruned := uint64(1); sleep(ctx, min(max(a.Keep/16, a.Every), time.Hour)) == nil; {
 		last := a.last.Load()
@@ -325,7 +335,7 @@ func (c *Client) ForgetArchive(ctx context.Context) error {
 	})
 }
 
-// patientStore tries again to create an object, so that one failed request does not waste all the others of a pack.
+// patientStore retries Create, so that one failed request does not waste the other objects of a pack.
 type patientStore struct {
 	timeline.Store
 	patience time.Duration

@@ -15,33 +15,37 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// This file finds where every group's log ended at one instant. [afloat.Pause] has the argument, and journal/design/continuous-archive.md the other ways.
+// This file finds where every group's log ended at one instant. [afloat.Pause] explains why that is a consistent cut,
+// and journal/design/continuous-archive.md has the alternatives.
 //
-// The instant is after each host that counts has said that it is paused, and before any is told to go on. A host counts only if it was
-// still paused when it was told. So no clock is compared with another, and the limit on a pause only decides whether an attempt succeeds.
+// The instant is after every counted host has confirmed its pause, and before any host is told to resume. A host counts
+// only if it was still paused when it was told to resume. So no clocks are compared, and the time limit on a pause
+// decides only whether an attempt succeeds.
 
 const (
-	// The limit on a pause begins at leastPauseLimit, and doubles up to mostPauseLimit while hosts miss it. Stragglers are waited for half as long.
+	// The time limit on a pause starts at leastPauseLimit, and doubles up to mostPauseLimit while hosts miss it. The
+	// archiver waits half of the limit for slow hosts to pause.
 	leastPauseLimit, mostPauseLimit = 40 * time.Millisecond, 500 * time.Millisecond
 	// answerWait is how long a host may take over a step of a cut before it is left out.
 	answerWait = time.Second
 )
 
-// instant is what the hosts have said of one pause.
+// instant holds the hosts' replies to one pause of the fleet.
 type instant struct {
 	id   uint64
 	time time.Time
-	// ends has each group's by host. Hosts that do not count are in absent, and late means that some of those only missed the limit.
+	// ends has each replica's log end, by group and host. absent has the hosts that do not count, with the reasons.
+	// late means that some of those only missed the time limit.
 	ends   map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd
 	absent map[afloat.HostID]error
 	late   bool
-	// programs are those of the hosts that serve some application's group, and are not on probation.
+	// programs names the programs of the hosts that serve an application group and are not on probation.
 	programs []string
 	// took is how long the hosts took to pause.
 	took time.Duration
 }
 
-// pauseFleet pauses all hosts that answer, and lets them go on.
+// pauseFleet pauses all hosts that answer, resumes them, and returns where their logs ended.
 func (c *Client) pauseFleet(ctx context.Context, hosts []Host, limit time.Duration) *instant {
 	at := &instant{id: rand.Uint64(), ends: map[afloat.GroupID]map[afloat.HostID]*afloat.LogEnd{}, absent: map[afloat.HostID]error{}}
 	errs, replies := make([]error, len(hosts)), make([]pausedHost, len(hosts))
@@ -124,7 +128,8 @@ func (at *instant) add(host afloat.HostID, reply pausedHost, err error) {
 	}
 }
 
-// endOf returns the end of a log that has all that a group had committed at the instant. It takes the shortest, whose last entry is the surest to be committed.
+// endOf returns the end of a log that contains everything that a group had committed at the instant. Among such logs it
+// picks the shortest, whose last entry is the most likely to be committed.
 func (at *instant) endOf(group afloat.GroupID) (*afloat.LogEnd, error) {
 	var found *afloat.LogEnd
 	ends := at.ends[group]
@@ -143,7 +148,7 @@ func (at *instant) endOf(group afloat.GroupID) (*afloat.LogEnd, error) {
 	return found, nil
 }
 
-// whyAbsent gives the reasons of the first few hosts.
+// whyAbsent joins the errors of the first three absent hosts.
 func (at *instant) whyAbsent() (err error) {
 	hosts := sortedKeys(at.absent)
 	for _, id := range hosts[:min(len(hosts), 3)] {
@@ -152,7 +157,7 @@ func (at *instant) whyAbsent() (err error) {
 	return err
 }
 
-// sources returns the hosts that may be asked for a group's log up to an end, and that still have the entry after an index. The leader is first.
+// sources returns the hosts that can supply a group's log from the index after+1 up to end. The leader comes first.
 func (at *instant) sources(end *afloat.LogEnd, after uint64) (hosts []afloat.HostID) {
 	ends := at.ends[end.Group]
 	for id, e := range ends {

@@ -15,22 +15,26 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// This file is a host's part in [Client.Archive]. The two large replies are in gob, since they have a record for each replica every few seconds.
+// This file has the host's side of [Client.Archive]. The two large replies are encoded with gob, since they carry a
+// record for each replica every few seconds.
 
 const (
-	// archiveNote is the name under which the store keeps how far the archive has come, once in archiveNoteGap.
+	// archiveNote names the store's note of how far the archive has come. It is saved at most once every
+	// archiveNoteGap.
 	archiveNote, archiveNoteGap = "archive", 10 * time.Minute
-	// A host reads the logs of so many groups at once, and waits so long for a cut's last entry to be committed.
+	// A host reads the logs of logsAtOnce groups at a time, and waits up to commitWait for a cut's last entry to be
+	// committed.
 	logsAtOnce, commitWait = 8, 2 * time.Second
 )
 
 // archivePart is what a host remembers of the archiver.
 type archivePart struct {
 	mu sync.Mutex
-	// pause is the last, and pauseID is what the archiver has called it.
+	// pause is the host's latest pause, and pauseID is the archiver's id for it.
 	pause   *afloat.Pause
 	pauseID uint64
-	// upTo is zero until the archiver has called. noted is when that was last written to the store.
+	// upTo is the time of the archive's last restorable cut, and is zero until the archiver has called. noted is when
+	// upTo was last saved in the store.
 	upTo, noted time.Time
 }
 
@@ -40,19 +44,21 @@ type archiveRequest struct {
 	Limit time.Duration `json:"limit_ns,omitzero"`
 	// Lag is the age of the last cut that can be restored.
 	Lag time.Duration `json:"lag_ns,omitzero"`
-	// Gap is the time between the beginnings of two of Logs.
+	// Logs are the ranges to send. Gap is the delay between starting one range and the next.
 	Logs []logRange    `json:"logs,omitzero"`
 	Gap  time.Duration `json:"gap_ns,omitzero"`
 }
 
-// pausedHost is the reply to a resumption.
+// pausedHost is a host's reply to a request to resume. It says where the host's logs ended during the pause.
 type pausedHost struct {
 	Ends []afloat.LogEnd
-	// Program names the host's as its `serve-replay` would, whatever its Config says.
+	// Program is the identity of the host's program as its `serve-replay` command would report it, regardless of its
+	// Config.
 	Program string
 }
 
-// logRange asks for a group's entries from one position up to another. If those are equal, it only asks whether that is committed.
+// logRange asks for a group's entries after After, up to Last. If the two are equal, it only asks for confirmation that
+// Last is committed.
 type logRange struct {
 	Group       afloat.GroupID     `json:"group"`
 	Incarnation afloat.Incarnation `json:"incarnation,string"`
@@ -60,7 +66,8 @@ type logRange struct {
 	Last        backend.Position   `json:"last"`
 }
 
-// logPage is a part of the reply to some logRanges. It has the next entries up to Last, or else says why there are no more.
+// logPage is one message in the reply to a request for logs. It has a group's next entries, up to Last, or an error
+// that ends that group's range.
 type logPage struct {
 	Group   afloat.GroupID
 	Entries []byte
@@ -124,7 +131,7 @@ func (a *Agent) serveResume(w http.ResponseWriter, _ *http.Request, req *archive
 		return err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_ = gob.NewEncoder(w).Encode(pausedHost{ends, afloat.Release{}.Identity()}) // An archiver that has gone away needs no telling.
+	_ = gob.NewEncoder(w).Encode(pausedHost{ends, afloat.Release{}.Identity()}) // A write error only means that the archiver has gone.
 	return nil
 }
 
@@ -159,7 +166,8 @@ func (a *Agent) ArchivedUpTo() time.Time {
 
 var errUncommitted = fmt.Errorf("the cut's last entry was not committed within %v", commitWait)
 
-// serveLogs gives up all groups once one has waited in vain, since the host is then as a rule cut off, and the others would each wait as long.
+// serveLogs streams the requested ranges of logs. If one group times out waiting for its commit, it abandons all of
+// them, since the host is then probably cut off, and each other group would wait as long.
 func (a *Agent) serveLogs(w http.ResponseWriter, r *http.Request, req *archiveRequest) error {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	out := &steadyWriter{w: w, control: http.NewResponseController(w)}

@@ -14,19 +14,21 @@ import (
 
 // This file copies the log from one cut to the next.
 
-// logCopy is one group's part of that.
+// logCopy tracks the copy of one group's log between two cuts.
 type logCopy struct {
 	// logRange is what is still to be copied.
 	logRange
 	end *afloat.LogEnd
-	// sources are the hosts that have not been asked yet, and failure is the last one's.
+	// sources are the hosts that have not been asked yet. failure is the error of the last host that was asked.
 	sources []afloat.HostID
 	failure error
-	// mayHave means that some host has failed for another reason than a gap. broken means that the group's log begins anew at the cut.
+	// mayHave means that some host failed for a reason other than a gap in its log, and so may still have the entries.
+	// broken means that the group's archived log starts over at this cut.
 	mayHave, broken, done bool
 }
 
-// newLogCopy plans the copy of a group's log since an earlier cut, in which it is nil if it is new.
+// newLogCopy plans the copy of a group's log up to end. before is the group's record in the previous cut, or nil if the
+// group is new.
 func (at *instant) newLogCopy(end *afloat.LogEnd, before *timeline.Group) *logCopy {
 	l := &logCopy{logRange: logRange{Group: end.Group, Incarnation: end.Incarnation, Last: end.Last}, end: end}
 	if before == nil || before.Incarnation != end.Incarnation || before.Index >= end.Last.Index && before.Position() != end.Last {
@@ -38,12 +40,14 @@ func (at *instant) newLogCopy(end *afloat.LogEnd, before *timeline.Group) *logCo
 	return l
 }
 
-// beginAnew gives up the entries before the cut, and only asks whether its last is committed.
+// beginAnew gives up on the entries before this cut, and only asks for confirmation that the cut's last entry is
+// committed.
 func (l *logCopy) beginAnew(at *instant) {
 	l.broken, l.After, l.sources = true, l.Last, at.sources(l.end, l.Last.Index)
 }
 
-// copyLogs asks each host once for all groups that it is the best source of, and then the next best for what is left.
+// copyLogs copies every group's log into pack. In each round it sends one request to each host, for all groups of which
+// it is the best remaining source.
 func (a *archiver) copyLogs(ctx context.Context, at *instant, copies []*logCopy, pack *timeline.Pack) error {
 	for {
 		asked := map[afloat.HostID]map[afloat.GroupID]*logCopy{}
@@ -79,13 +83,15 @@ func (a *archiver) copyLogs(ctx context.Context, at *instant, copies []*logCopy,
 	}
 }
 
-// copyFrom takes each group out of waiting once the host has given or refused it.
+// copyFrom requests the logs in waiting from one host. It removes each group from waiting once the host has sent its
+// whole range or returned an error for it.
 func (a *archiver) copyFrom(ctx context.Context, id afloat.HostID, waiting map[afloat.GroupID]*logCopy, pack *timeline.Pack) error {
 	h, err := a.find(ctx, id)
 	if err != nil {
 		return err
 	}
-	// Reading all groups at once would hold up the host's writes, so that is spread over up to a fifth of the time between cuts.
+	// Reading all groups at once would delay the host's writes, so the reads are spread over up to a fifth of the time
+	// between cuts.
 	req := archiveRequest{Gap: min(a.Every/5/time.Duration(len(waiting)), time.Millisecond)}
 	for _, l := range waiting {
 		req.Logs = append(req.Logs, l.logRange)
@@ -112,7 +118,7 @@ func (a *archiver) copyFrom(ctx context.Context, id afloat.HostID, waiting map[a
 			delete(waiting, l.Group)
 			continue
 		case len(page.Entries) > 0:
-			flow.timer.Reset(time.Hour) // The wait for the store is not the host's.
+			flow.timer.Reset(time.Hour) // Waiting for the archive's store does not count as the host's silence.
 			if err := pack.AddEntries(ctx, l.Group, page.Entries); err != nil {
 				return err
 			}

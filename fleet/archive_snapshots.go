@@ -11,28 +11,31 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
-// This file takes an archive's snapshots, as a backup does, while the cuts go on.
+// This file takes an archive's snapshots, as a backup does, while cuts continue.
 //
-// A batch begins after some cut is stored, and each snapshot has all that was committed before it was asked for. It is added to a cut that is
-// taken after the batch has ended. So it lies between the two cuts, and the archive has the log from there unless the group has had a gap.
+// A batch of snapshots begins after some cut is stored, and each snapshot contains everything that was committed before
+// it was requested. The batch is added to a cut that is taken after the batch has ended. So each snapshot lies between
+// those two cuts, and the archive has the log that follows it, unless the group's log has had a gap.
 
-// leastBacklogBytes is the log that a restore may have to apply, however small the state.
+// leastBacklogBytes is how much log may accumulate before the snapshots are renewed, however small the state is.
 const leastBacklogBytes = 256 << 20
 
-// snapshotBatch is snapshots of some groups. Its other fields may be read once ended is closed.
+// snapshotBatch is a set of snapshots that are taken together. Its results may be read only after ended is closed.
 type snapshotBatch struct {
-	// since is the last cut when it began, and renewal is zero unless it is of all groups.
+	// since is the archive's last cut when the batch began. renewal is zero unless the batch covers all groups.
 	since   *timeline.Cut
 	renewal timeline.Renewal
 	ended   chan struct{}
 
-	// saved is nil if it has failed.
+	// saved has the snapshots that were stored, or is nil if the batch has failed.
 	saved   map[afloat.GroupID]archive.Group
 	objects []timeline.Object
 	backend string
 }
 
-// beginSnapshots begins what the last cut calls for. All are renewed once the log since is as long as they are, or they are to be pruned, or the keys have changed.
+// beginSnapshots starts any batch that is due. All snapshots are renewed once the log after them is as large as they
+// are, they are old enough to be pruned, or the encryption keys have changed. A group with no snapshot gets one at
+// once.
 func (a *archiver) beginSnapshots(ctx context.Context) {
 	last := a.last.Load()
 	r := last.Renewal
@@ -55,7 +58,7 @@ func (a *archiver) beginBatch(ctx context.Context, since *timeline.Cut, renewal 
 			a.trouble(fmt.Errorf("no snapshots were stored: %w", err))
 			_ = sleep(ctx, a.Every)
 		}
-		if close(batch.ended); !a.last.Load().Restorable() { // The next cut should not wait.
+		if close(batch.ended); !a.last.Load().Restorable() { // The archive needs these snapshots, so take the next cut at once.
 			select {
 			case a.batchEnded <- struct{}{}:
 			default:
@@ -71,7 +74,7 @@ func (a *archiver) takeSnapshots(ctx context.Context, batch *snapshotBatch, want
 	pack := timeline.NewPack(a.store, a.EncryptTo, batch.since.Number)
 	b := a.newBackupRun(func(group afloat.GroupID, fetch fetchGroup) error {
 		err := pack.AddSnapshot(ctx, group, fetch)
-		if pack.Err() != nil { // No other host would do better.
+		if pack.Err() != nil { // The archive's store has failed, so trying another host would not help.
 			cancel()
 		}
 		return err
@@ -119,7 +122,8 @@ func (a *archiver) dropBatch(batch *snapshotBatch) {
 	}
 }
 
-// addTo makes the batch the base of those groups in a new cut whose logs have had no gap since, and that have no later one. The batch may be nil.
+// addTo makes the batch's snapshots the restore base of their groups in the new cut. It skips a group whose log has had
+// a gap since the batch began, or that has a later snapshot. The batch may be nil.
 func (batch *snapshotBatch) addTo(next *timeline.Cut, number uint64) {
 	if batch == nil || batch.saved == nil {
 		return

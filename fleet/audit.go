@@ -14,19 +14,21 @@ import (
 	"time"
 )
 
-// A host logs each order that it is given, when it has answered it. An order is any request to a route that is for operators alone, and
-// any whose body is [audited]. A request that is denied is logged whatever its route. docs/internals/connections-and-audit.md has the rules.
+// A host writes each order to its audit log after answering it. An order is any request to an operators-only route, and
+// any request whose body implements [audited]. A denied request is logged whatever its route.
+// docs/internals/connections-and-audit.md has the rules.
 
 const (
-	// auditQuietTime is the longest that a line keeps its repeats out of the log.
+	// auditQuietTime is the longest time for which repeats of a logged line are suppressed.
 	auditQuietTime = time.Minute
-	// maxAuditedBytes bounds each part of a line that a caller chooses.
+	// maxAuditedBytes limits the length of each caller-controlled part of a line.
 	maxAuditedBytes = 1 << 10
-	// maxRecentLines bounds the lines that are remembered in order to know their repeats.
+	// maxRecentLines limits how many lines are remembered in order to detect repeats.
 	maxRecentLines = 1 << 10
 )
 
-// audited is the body of an order. No other body is ever logged, since an application's may hold its data.
+// audited is implemented by the request bodies that go into the audit log. No other body is ever logged, since an
+// application's request may contain its data.
 type audited interface {
 	// auditText describes the order, or returns "" if it is only a heartbeat or a host's routine report.
 	auditText() string
@@ -54,7 +56,7 @@ func (r restoreRequest) auditText() string {
 
 func (h handedRecord) auditText() string { return fmt.Sprint(h.Recoveries) }
 
-// auditedReply is the answer to one request, with what the log may need to say of it.
+// auditedReply wraps a request's ResponseWriter, and records what the audit log needs to know about the request.
 type auditedReply struct {
 	http.ResponseWriter
 	order  string // the auditText of the request's body
@@ -71,7 +73,7 @@ func (w *auditedReply) WriteHeader(status int) {
 	w.ResponseWriter.WriteHeader(status)
 }
 
-// Unwrap, Flush and Hijack keep the server's abilities within a handler's reach.
+// Unwrap, Flush and Hijack let a handler use the optional features of the underlying ResponseWriter.
 func (w *auditedReply) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *auditedReply) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
@@ -80,7 +82,7 @@ func (w *auditedReply) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return http.NewResponseController(w.ResponseWriter).Hijack()
 }
 
-// noteOrder has a request logged, with its body.
+// noteOrder marks a request for the audit log, and records its body.
 func noteOrder(r *http.Request, body audited) {
 	if w, ok := r.Context().Value(auditKey{}).(*auditedReply); ok {
 		w.order = body.auditText()
@@ -118,7 +120,8 @@ func (a *Agent) logRequest(r *http.Request, w *auditedReply, took time.Duration)
 	}
 	target := clipped(r.URL.Path)
 	if w.status == http.StatusForbidden || unknown != nil {
-		// Nothing that a stranger can vary makes its line a new one, so strangers cannot crowd the orders out of the log.
+		// A denied request's line omits everything that the caller can vary, so unauthorized callers cannot flood the
+		// log with distinct lines.
 		level, line.outcome = slog.LevelWarn, "denied"
 	} else {
 		line.particulars = r.RemoteAddr + target
@@ -146,10 +149,10 @@ func clipped(text string) string {
 	return strings.ToValidUTF8(text[:maxAuditedBytes], "") + "…"
 }
 
-// auditLine is what makes one line of the log differ from another.
+// auditLine has the fields by which a repeated line is recognized.
 type auditLine struct{ caller, route, order, outcome, particulars string }
 
-// auditRepeats knows the lines that were logged lately. Its zero value is ready.
+// auditRepeats remembers recently logged lines. Its zero value is ready to use.
 type auditRepeats struct {
 	mu         sync.Mutex
 	since      time.Time
@@ -157,14 +160,15 @@ type auditRepeats struct {
 	lastChange auditLine
 }
 
-// isNew reports whether a line should be logged. A change is a repeat only if no other came between, so the log always shows which was last.
+// isNew reports whether a line should be logged. A line for a successful change counts as a repeat only if no other
+// change came between, so the log always shows which change was last.
 func (s *auditRepeats) isNew(line auditLine, isChange bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.since) > auditQuietTime || len(s.recent) >= maxRecentLines {
 		s.since, s.recent, s.lastChange = time.Now(), map[auditLine]bool{}, auditLine{}
 	}
-	repeat := s.recent[line] || line == s.lastChange && line.order != "" // Two bodies that are not logged may differ.
+	repeat := s.recent[line] || line == s.lastChange && line.order != "" // Without a logged body, two equal lines may be different changes.
 	if isChange {
 		s.lastChange = line
 	} else {

@@ -48,25 +48,26 @@ func (c *Client) KeepRepaired(ctx context.Context, o AutoRepair) error {
 	}
 }
 
-// repairWatch remembers since when things have been wrong at every look.
+// repairWatch remembers since when each host has been down, and since when each group has lacked replicas.
 type repairWatch struct {
 	AutoRepair
 	down  absences
 	short lapses
 }
 
-// look repairs what is overdue. It returns the reason for which something is left as it is, if there is one.
+// look surveys the fleet once, and makes any repair that is due. It returns the reason why something was left
+// unrepaired, or nil.
 func (w *repairWatch) look(ctx context.Context, c *Client) error {
 	s, err := c.surveyPatiently(ctx)
 	if err != nil {
-		w.down, w.short = nil, nil // it is this process that may be cut off
+		w.down, w.short = nil, nil // start the timers over, since this process may be the one that is cut off
 		return err
 	}
 	c.fetchLatecomers(ctx, s)
 	plan, err := w.due(s, time.Now())
 	if len(plan.Placements) > 0 {
 		if err = c.Repair(ctx, plan, w.OnEvent); errors.Is(err, ErrPaused) {
-			w.down, w.short = nil, nil // whoever paused it wants the claim, and has it for as long as a host may be down
+			w.down, w.short = nil, nil // start the timers over, which leaves the claim to whoever paused the repair
 		}
 	}
 	return err
@@ -76,7 +77,7 @@ func (w *repairWatch) look(ctx context.Context, c *Client) error {
 func (w *repairWatch) due(s *survey, now time.Time) (Relocation, error) {
 	down := slices.DeleteFunc(s.lost(), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 })
 	if len(down) > w.MaxHosts {
-		w.down, w.short = nil, nil // those that are slow to return get their full time afterwards
+		w.down, w.short = nil, nil // start the timers over, so that hosts that are slow to return get the full delay
 		return Relocation{}, fmt.Errorf("%d hosts are down, which is more than %d, so nothing is repaired; find the cause, or run `afloat repair`",
 			len(down), w.MaxHosts)
 	}

@@ -18,7 +18,8 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive"
 )
 
-// A backup reads so many groups at once, and so many of those that one host leads. Each host paces its own.
+// A backup reads at most backupsAtOnce groups at a time, and at most backupsPerHost of the groups that one host leads.
+// Each host limits its own rate.
 const backupsAtOnce, backupsPerHost = 64, 2
 
 // BackupFleet adds a new backup to folder, with one copy of every group and of the directory. The fleet serves
@@ -82,7 +83,7 @@ func (c *Client) BackupFleetWith(ctx context.Context, folder string, o BackupOpt
 	return saved, nil
 }
 
-// fetchGroup writes one host's backup of a group.
+// fetchGroup fetches one host's backup of a group, and writes it to the writer.
 type fetchGroup func(io.Writer) (afloat.GroupBackup, error)
 
 func (c *Client) newBackupRun(keep func(afloat.GroupID, fetchGroup) error) *backupRun {
@@ -95,26 +96,29 @@ func (c *Client) newBackupRun(keep func(afloat.GroupID, fetchGroup) error) *back
 // backupRun is one call of BackupFleet, or one batch of an archive's snapshots.
 type backupRun struct {
 	*Client
-	// keep stores a group, in place of any earlier attempt.
+	// keep stores a group's backup, replacing any earlier attempt.
 	keep  func(afloat.GroupID, fetchGroup) error
 	meter copyMeter
-	// survey and cuts change only while no group is being saved. cuts has each kind's, which is 0 for most.
+	// survey and cuts change only while no group is being saved. cuts has the number of each kind's consistent cut, or
+	// 0 for a kind without [Cuts].
 	survey *survey
 	cuts   map[string]uint64
-	// differing is the survey's record of differences.
+	// differing has the groups whose replicas are known to differ, from survey.diverged.
 	differing map[afloat.GroupID][]afloat.HostID
-	// versioned has the kinds with a [Version], and changes with cuts.
+	// versioned has the kinds that have a [Version]. It changes only when cuts does.
 	versioned map[string]bool
 
 	mu    sync.Mutex
 	saved map[afloat.GroupID]archive.Group
-	// versions has each group's from before it was saved.
+	// versions has each group's [Version], as read just before the group was saved.
 	versions map[afloat.GroupID]uint64
-	// failed are the hosts that have failed to give some group. They are asked last, since a frozen one costs the whole patience.
+	// failed lists the hosts that have failed to supply some group. They are asked last, since a frozen host costs a
+	// whole timeout.
 	failed []afloat.HostID
 }
 
-// saveAll goes on until it has seen a directory, all of whose groups were saved before that was read. So no saved state can refer to a group that the backup lacks.
+// saveAll saves groups, and rereads the directory, until it reads a directory whose groups are all saved already. So no
+// saved state can refer to a group that the backup lacks.
 func (b *backupRun) saveAll(ctx context.Context) (archive.Manifest, error) {
 	for {
 		if _, err := b.Directory(ctx); err != nil {
@@ -144,7 +148,8 @@ func (b *backupRun) saveAll(ctx context.Context) (archive.Manifest, error) {
 	}
 }
 
-// surveyUnforked fails if two sets of voters keep running some group. Each would confirm a read, and one lacks acknowledged writes.
+// surveyUnforked surveys the fleet, and fails if two separate sets of voters keep running some group. Both sets would
+// confirm a read, and one of them lacks acknowledged writes.
 func (b *backupRun) surveyUnforked(ctx context.Context) (s *survey, err error) {
 	err = b.insist(ctx, b.patience, func() error {
 		if s, err = b.surveyPatiently(ctx); err != nil {
@@ -165,7 +170,8 @@ func (b *backupRun) manifest() (m archive.Manifest, err error) {
 	return m, err
 }
 
-// backendToRestore returns the backend that a restore puts the stores on, given the one that all hosts have, or "".
+// backendToRestore returns the backend on which a restore should create the stores. common is the backend that all
+// hosts use, or "" if they differ.
 func (d *Directory) backendToRestore(common string) string {
 	if d.Commit != nil {
 		return d.Commit.Goal.Backend
@@ -175,7 +181,8 @@ func (d *Directory) backendToRestore(common string) string {
 	return common
 }
 
-// groupsToSave returns the directory's groups and the application's own, each with its leader first.
+// groupsToSave returns the groups that the directory lists and those that the application created itself, each with its
+// leader as the first host.
 func (s *survey) groupsToSave() []Placement {
 	groups := slices.Clone(s.dir.Groups)
 	for group, holders := range s.unlistedGroups() {
@@ -201,7 +208,8 @@ func (b *backupRun) kindOf(ctx context.Context, p Placement) (string, error) {
 	return views[sortedKeys(views)[0]].Kind, nil
 }
 
-// beginCut has one of a group's hosts begin the cut for the group's kind, unless that is done.
+// beginCut asks one of a group's hosts to begin the consistent cut for the group's kind, unless that kind's cut has
+// already begun.
 func (b *backupRun) beginCut(ctx context.Context, p Placement) error {
 	kind, err := b.kindOf(ctx, p)
 	if _, begun := b.cuts[kind]; begun || err != nil {
@@ -215,7 +223,8 @@ func (b *backupRun) beginCut(ctx context.Context, p Placement) error {
 	})
 }
 
-// releaseCuts tells the groups that it can soon reach, even if ctx has ended.
+// releaseCuts tells the groups that they can drop the state which they retained for the cut. It makes one short
+// attempt, even if ctx has ended.
 func (b *backupRun) releaseCuts(ctx context.Context) {
 	if len(b.cuts) == 0 {
 		return
@@ -230,7 +239,7 @@ func (b *backupRun) releaseCuts(ctx context.Context) {
 	})
 }
 
-// ask sends a request, and replaces it with the answer.
+// ask posts req to a host's endpoint /v1/backup/what, and decodes the answer into req.
 func (b *backupRun) ask(ctx context.Context, id afloat.HostID, what string, req *backupRequest) error {
 	h, err := b.find(ctx, id)
 	if err != nil {
@@ -239,7 +248,8 @@ func (b *backupRun) ask(ctx context.Context, id afloat.HostID, what string, req 
 	return b.call(ctx, h, callTimeout, "/v1/backup/"+what, req, req)
 }
 
-// fromAny tries a group's hosts in turn, until one succeeds or all have failed for the client's patience.
+// fromAny calls try with each of a group's hosts in turn, until one succeeds or all have kept failing for
+// [ClientOptions.Patience].
 func (b *backupRun) fromAny(ctx context.Context, p Placement, try func(afloat.HostID) error) error {
 	return b.insist(ctx, b.patience, func() error {
 		b.mu.Lock()
@@ -307,7 +317,8 @@ func (b *backupRun) version(ctx context.Context, p Placement, kind string) (uint
 	return req.Version, err
 }
 
-// forgetIfChanged has a group saved again, if it may have given or taken data since it was saved.
+// forgetIfChanged marks a group as unsaved if its [Version] has changed since it was saved, which means that it may
+// have exchanged data with another group.
 func (b *backupRun) forgetIfChanged(ctx context.Context, p Placement) error {
 	b.mu.Lock()
 	kind := b.saved[p.Group].Kind
@@ -321,8 +332,9 @@ func (b *backupRun) forgetIfChanged(ctx context.Context, p Placement) error {
 	return err
 }
 
-// agreeingHosts returns the hosts that a group may be saved from. A replica that was set aside refuses by itself. But if the group
-// is on the record of differences, only those count whose state is the reference: a majority may run the build that is wrong.
+// agreeingHosts returns the hosts from which a group may be saved. That is normally all of them, since a quarantined
+// replica refuses by itself. But if the group's replicas are known to differ, only the hosts with the reference state
+// count, since a majority may be running the faulty build.
 func (b *backupRun) agreeingHosts(ctx context.Context, p Placement) ([]afloat.HostID, error) {
 	if len(b.differing[p.Group]) == 0 {
 		return p.Hosts, nil
@@ -333,7 +345,7 @@ func (b *backupRun) agreeingHosts(ctx context.Context, p Placement) ([]afloat.Ho
 		comparer.giveUpOn(sortedKeys(b.survey.down)...)
 		c, err := comparer.compare(ctx, p, nil)
 		if failure = err; err != nil {
-			continue // Its replica may have been set aside.
+			continue // This host's replica may have been quarantined.
 		}
 		v := c.state
 		if v.agreement == diverged || v.agreement == agreed && 2*len(except(c.voters, v.reference...)) < len(c.voters) {

@@ -10,7 +10,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// This file is a host's part in [Client.BackupFleet].
+// This file has the host's side of [Client.BackupFleet].
 
 // Cuts lets a backup capture all groups of a kind at one consistent cut, which is needed if they exchange messages.
 // Package kit implements it. The kind must also set [afloat.Kind.SnapshotAtCut]. Each method may be called on any
@@ -34,14 +34,17 @@ type backupRequest struct {
 	Group afloat.GroupID `json:"group,omitzero"`
 	Kind  string         `json:"kind,omitzero"`
 	Cut   uint64         `json:"cut,string,omitzero"`
-	// Versioned and Version are answers: whether the kind has a [Version], and the group's.
+	// Versioned and Version are set in replies. They say whether the kind has a [Version], and what the group's version
+	// is.
 	Versioned bool   `json:"versioned,omitzero"`
 	Version   uint64 `json:"version,omitzero"`
-	// Age is how long ago a backup began that has now succeeded. It is no time of day, since the operator's clock may differ from the host's.
+	// Age is how long ago the backup that has just succeeded began. It is a duration and not a time, since the
+	// operator's clock may differ from the host's.
 	Age time.Duration `json:"age_ns,omitzero"`
 }
 
-// groupTrailer follows the bytes of a group, with a groupOutcome. Without it they count for nothing.
+// groupTrailer is the HTTP trailer that follows a group's backup, and holds a groupOutcome. A backup without it is
+// incomplete.
 const groupTrailer = "Afloat-Group-Backup"
 
 type groupOutcome struct {
@@ -66,7 +69,8 @@ func (a *Agent) mountBackups() {
 	}
 }
 
-// beginCut leaves the request's cut at 0 if its kind has no cuts.
+// beginCut begins a consistent cut for the request's kind, and sets req.Cut. It leaves that at 0 if the kind has no
+// [Cuts].
 func (a *Agent) beginCut(ctx context.Context, req *backupRequest) (err error) {
 	req.Versioned = a.options.Versions[req.Kind] != nil
 	if cuts := a.options.Cuts[req.Kind]; cuts != nil {
@@ -119,7 +123,7 @@ func (a *Agent) serveGroupBackup(w http.ResponseWriter, r *http.Request) {
 	_ = out.control.SetWriteDeadline(time.Time{})
 	var outcome groupOutcome
 	if outcome.GroupBackup, err = a.host.Group(req.Group).Backup(r.Context(), out, req.Cut); err != nil {
-		outcome.Error = err.Error()[:min(len(err.Error()), maxTrailerBytes/6)] // JSON takes at most six bytes for one.
+		outcome.Error = err.Error()[:min(len(err.Error()), maxTrailerBytes/6)] // JSON escapes a byte into at most six.
 	}
 	trailer, _ := json.Marshal(outcome) //nolint:errchkjson // plain values
 	_, _ = out.Write(nil)               // This sends the header, if no byte has.

@@ -11,12 +11,13 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive"
 )
 
-// A backup has states, and no log. For `afloat replay` it can also take a sample of the commands that follow. No restore reads that.
+// A backup holds states, but no log. For `afloat replay`, it can also record a sample of the commands that follow those
+// states. A restore never reads the sample.
 
 const (
 	// MaxTraffic is the limit of [BackupOptions.Traffic].
 	MaxTraffic = time.Minute
-	// A sample is of the busiest so many groups, and has up to so many bytes of each.
+	// A sample covers the sampledGroups busiest groups, with up to sampleBytes from each.
 	sampledGroups, sampleBytes = 64, 4 << 20
 )
 
@@ -27,7 +28,7 @@ type trafficRequest struct {
 }
 
 type trafficReply struct {
-	// Level is the group's at the end.
+	// Level is the group's level at the end of the sample.
 	Level   afloat.Level    `json:"level"`
 	Entries []archive.Entry `json:"entries"`
 }
@@ -52,7 +53,8 @@ func (a *Agent) serveTraffic(r *http.Request) (any, error) {
 	return reply, err
 }
 
-// sampleTraffic leaves out a group that is idle, or whose leader's host fails meanwhile.
+// sampleTraffic records the commands of the busiest groups for the duration span, and adds them to draft. It skips a
+// group that is idle, or whose leader's host fails meanwhile.
 func (b *backupRun) sampleTraffic(ctx context.Context, draft *archive.Draft, span time.Duration) ([]afloat.GroupBackup, error) {
 	var leads []*Replica
 	for group := range b.saved {

@@ -11,36 +11,39 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Leadership goes back to its preferred host a little at a time.
+// Leadership returns to each group's preferred host gradually, in rounds of a quarter of an election timeout.
 const (
-	// returnsPerRound bounds the handovers that a host starts in a quarter of an election timeout.
+	// returnsPerRound limits the leadership transfers that a host starts in one round.
 	returnsPerRound = 16
-	// looksPerRound bounds the groups whose preferred leaders it looks at in that time.
+	// looksPerRound limits the groups whose preferred leaders a host checks in one round.
 	looksPerRound = 256
-	// steadyRounds is for how many rounds a host must have been fit. It keeps
-	// leadership from a host in the moment between its restart and its copy.
-	// That doubles each time that it fails within longestSteadyRounds of getting a group back, since each of its crashes would cost an election.
+	// steadyRounds is for how many rounds a preferred leader must have been healthy before it gets a group back. The
+	// delay keeps leadership away from a host between its restart and the start of its migration. The delay doubles, up
+	// to longestSteadyRounds, each time the host fails within longestSteadyRounds of getting a group back, since each
+	// of its crashes would cost an election.
 	steadyRounds, longestSteadyRounds = 4, 120
 )
 
 // homecoming is what a host remembers of returning one group to its preferred leader.
 type homecoming struct {
-	// steady counts the rounds in a row in which this host has led and that one was fit. wait is how many it takes.
+	// steady counts the consecutive rounds in which this host led and the preferred leader was healthy. wait is how
+	// many such rounds are required.
 	steady, wait int
-	// round, unless 0, is that of the last return, and this host has not led since. failovers is how many it had begun by then.
+	// round is the round in which leadership was last returned, or 0 if this host has led since. failovers is this
+	// host's count of failover elections at that time.
 	round     int
 	failovers uint64
 }
 
-// strays is the line of groups that this host may be leading in their preferred leaders' stead. So a host with very many groups looks at none while it is idle.
-// It is safe for concurrent use.
+// strays is a queue of groups that this host may be leading instead of their preferred leaders. With it, an idle host
+// need not scan all of its groups. It is safe for concurrent use.
 type strays struct {
 	mu     sync.Mutex
 	line   []afloat.GroupID
 	listed map[afloat.GroupID]bool
 }
 
-// watch adds each group that a host comes to lead.
+// watch hooks into events, so that each group is queued when this host becomes its leader.
 func (s *strays) watch(events *afloat.Events, self afloat.HostID) {
 	s.listed = map[afloat.GroupID]bool{}
 	theirs := events.Leader
@@ -62,7 +65,7 @@ func (s *strays) add(group afloat.GroupID) {
 	}
 }
 
-// next takes the first group out of the line. There must be one.
+// next removes and returns the first group in the queue, which must not be empty.
 func (s *strays) next() afloat.GroupID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -78,12 +81,12 @@ func (s *strays) count() int {
 	return len(s.line)
 }
 
-// returnLeaders hands each group that this host leads to its preferred leader, when that is fit.
+// returnLeaders keeps transferring each group that this host leads to its preferred leader, once that host is healthy.
 func (a *Agent) returnLeaders() {
 	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
 	groups := map[afloat.GroupID]homecoming{}
 	var seen *edition
-	var watched []afloat.GroupID // their preferred leaders were fit in the last round
+	var watched []afloat.GroupID // the groups whose preferred leaders were healthy in the last round
 	for round := 1; sleep(a.ctx, timeout/4) == nil; round++ {
 		e, returned, failovers := a.edition.Load(), 0, sync.OnceValue(a.failovers)
 		isStray := func(group afloat.GroupID) bool {
@@ -120,7 +123,7 @@ func (a *Agent) returnLeaders() {
 				h.steady = 0
 			} else if h.steady >= h.wait && returned < returnsPerRound {
 				h = homecoming{wait: h.wait, round: round, failovers: failovers()}
-				if err := a.returnLeader(p, timeout); !errors.Is(err, afloat.ErrInvalid) { // That one would be much slower, and was only asked.
+				if err := a.returnLeader(p, timeout); !errors.Is(err, afloat.ErrInvalid) { // ErrInvalid means that the preferred leader would be much slower, so no transfer began.
 					returned++
 				}
 			}
@@ -142,7 +145,7 @@ func (a *Agent) returnLeader(p Placement, limit time.Duration) error {
 	return err
 }
 
-// failovers counts this host's elections that no leader has asked for.
+// failovers counts the elections that this host has started, other than for leadership transfers.
 func (a *Agent) failovers() (n uint64) {
 	st, _ := a.host.Status(a.ctx) // it fails only if the host is stopping
 	for cause, count := range st.Replicas.Elections {
@@ -153,8 +156,9 @@ func (a *Agent) failovers() (n uint64) {
 	return n
 }
 
-// yieldWithoutDirectory drains a host that has come to lead a group before it has any directory, until it gets one.
-// Its leaders refill a new disk though no host that it can ask is up, and clients that are sent to it would not be served.
+// yieldWithoutDirectory drains a host that becomes a leader before it has any directory, until it gets one. This can
+// happen because leaders refill a new disk even while no host that it can ask for the directory is up. Clients that
+// were sent to such a host would not be served.
 func (a *Agent) yieldWithoutDirectory() {
 	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
 	for a.edition.Load().dir.Version == 0 && sleep(a.ctx, timeout) == nil {
@@ -174,9 +178,10 @@ func (a *Agent) yieldWithoutDirectory() {
 	}
 }
 
-// fitToLead counts no entries: a leader hears what a follower has applied only a few times a
-// second, so in a busy group it always seems far behind. Healthy goes by time instead, and
-// the handover holds no write until the successor has applied what was committed at its start.
+// fitToLead reports whether a host is a healthy voter that can take over the group. It does not compare applied
+// indexes: a leader learns a follower's only a few times a second, so in a busy group the follower always seems far
+// behind. Healthy is based on time instead. And a leadership transfer blocks no writes until the successor has applied
+// what was committed when the transfer began.
 func (a *Agent) fitToLead(g *afloat.Group, host afloat.HostID) bool {
 	st, err := g.Status(a.ctx)
 	if err != nil {

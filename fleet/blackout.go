@@ -8,10 +8,12 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// After a blackout no disk without an anchor is proven. A group then needs all of its voters, and the answers of nearly all hosts.
-// This file says beforehand which groups would lack those, and so would wait for a vouching.
+// A blackout is a reboot of all hosts at once. Afterwards, only a disk with an anchor is known to be current. Any other
+// group needs all of its voters, and answers from nearly all hosts, to resume. This file predicts which groups would
+// lack those, and so would wait for an operator to vouch for their disks.
 
-// protocolOfFences is the level from which a group may do without the answers of several hosts.
+// protocolOfFences is the protocol level from which a group can resume after a blackout although several hosts do not
+// answer.
 const protocolOfFences = 3
 
 // CommitFounding commits a fleet that [Client.Init] has just bootstrapped to the release that it runs. Its groups can
@@ -29,7 +31,7 @@ func (c *Client) CommitFounding(ctx context.Context) (committed bool, err error)
 	return err == nil, err
 }
 
-// blackoutRisk is a reason for which a group would wait.
+// blackoutRisk is a reason why a group would not resume by itself after a blackout.
 type blackoutRisk int
 
 const (
@@ -41,14 +43,15 @@ const (
 	belowFences
 )
 
-// blackoutForecast is what a blackout would find, if the hosts that give no answer now gave none then.
+// blackoutForecast predicts the state after a blackout, assuming that the hosts which are silent now stay silent.
 type blackoutForecast struct {
 	*survey
 	// silent are the hosts that are down, or on stores that are not accepted.
 	silent []afloat.HostID
-	// unanswered has the hosts that would get too few answers, even with fences.
+	// unanswered has the hosts that would get too few answers from other hosts to prove their disks current, even at
+	// protocolOfFences.
 	unanswered map[afloat.HostID]bool
-	// hasFences means that the fleet is large enough to rest on them after a blackout.
+	// hasFences means that the fleet is large enough ([afloat.LargeFleet]) to rely on fences after a blackout.
 	hasFences bool
 }
 

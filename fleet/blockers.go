@@ -10,13 +10,15 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A plan's blockers are what its run would halt for. The run looks for them in the same way before it records or touches anything,
-// so a plan that stays blocked never begins. Other troubles are only warnings: a rollout may be what mends them.
+// A plan's blockers are the problems that would halt its run. The run checks for them in the same way before it records
+// or changes anything, so a plan that stays blocked never begins. Other problems are only warnings, since the rollout
+// may be what fixes them.
 
-// mostBlockers is how many a plan spells out.
+// mostBlockers is the most blockers that a plan lists.
 const mostBlockers = 5
 
-// obstacle is one reason for which a rollout would halt. It is about a replica, a host, a group, or with none of them, the whole fleet.
+// obstacle is one reason why a rollout would halt. about names the replica, host or group concerned, and is zero for
+// the whole fleet.
 type obstacle struct {
 	about replicaID
 	error
@@ -69,11 +71,11 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 		for i, group := range groups {
 			switch about, one := (replicaID{id, group.Group}), groups[i:i+1]; {
 			case !group.Has(id):
-			case !restarted[id] && c.action != actionBack: // a copy goes on only while its groups are whole
+			case !restarted[id] && c.action != actionBack: // a store is copied only while all voters of its groups are healthy
 				note(about, s.whole(one))
 			case !restarted[id]:
 			case !s.givenUp(id, group.Group) && slices.ContainsFunc(group.Hosts, func(peer afloat.HostID) bool { return restarted[peer] && s.ailing[replicaID{peer, group.Group}] }):
-				// The ailing replicas are restarted first, and the group is judged once they are mended.
+				// The ailing replicas are restarted first, and the group is checked after they are repaired.
 			default:
 				note(about, cmp.Or(s.threat(commands, one), s.spare(id, one)))
 			}
@@ -82,7 +84,8 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	return found
 }
 
-// foreseeing returns the survey as a run would come to see it. The run undoes the drains of the last driver, and takes every replica for ailing that stays unfit.
+// foreseeing returns a copy of the survey as the run would see it: with the previous controller's drains undone, and
+// with every unhealthy replica that the run may repair counted as ailing.
 func (s *survey) foreseeing(c course) *survey {
 	ahead := *s
 	ahead.reports = map[afloat.HostID]*Report{}
@@ -98,13 +101,15 @@ func (s *survey) foreseeing(c course) *survey {
 	return &ahead
 }
 
-// lasting keeps the obstacles that every look has shown. Among thousands of groups some leader is always on the move, so no single look need be clear.
+// lasting keeps only the obstacles that appeared in every survey. Among thousands of groups some leader is always
+// changing, so there may never be a single survey without any.
 type lasting struct {
 	obstacles []obstacle
 	looked    bool
 }
 
-// observe takes a look, and returns the first few obstacles that are left, or nil.
+// observe drops the obstacles that are not in both found and the earlier surveys. It returns the first few that remain,
+// or nil.
 func (l *lasting) observe(found []obstacle) error {
 	earlier := map[replicaID]bool{}
 	for _, o := range l.obstacles {
@@ -118,7 +123,7 @@ func (l *lasting) observe(found []obstacle) error {
 	return errors.Join(errs...)
 }
 
-// first returns the obstacles that are spelled out. They concern different hosts, and say different things.
+// first returns up to mostBlockers obstacles to show, with at most one for each host, and no two with the same text.
 func (l *lasting) first() (first []obstacle) {
 	for _, o := range l.obstacles {
 		repeats := func(e obstacle) bool {
@@ -131,7 +136,8 @@ func (l *lasting) first() (first []obstacle) {
 	return first
 }
 
-// report puts the obstacles into a plan. Going back, a host's own obstacle holds up no other host.
+// report adds the obstacles to a plan. In a rollback, an obstacle on one host only skips that host, and does not block
+// the plan.
 func (l *lasting) report(p *Plan) {
 	for _, o := range l.first() {
 		if p.Action == actionBack && o.about.host != 0 {
@@ -142,7 +148,8 @@ func (l *lasting) report(p *Plan) {
 	}
 }
 
-// awaitUnblocked waits for the patience until the plan has no blocker. Going back has none but those that the run has checked by then.
+// awaitUnblocked waits up to [ClientOptions.Patience] for the plan's blockers to clear. A rollback does not wait, since
+// the run has already checked everything that could block it.
 func (r *roller) awaitUnblocked(ctx context.Context) error {
 	if r.course.action == actionBack {
 		return nil

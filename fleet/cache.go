@@ -14,11 +14,12 @@ import (
 // cacheNote is the name under which the store keeps the host's copy of the directory.
 const cacheNote = "directory"
 
-// hintDelay is how long a change that is only a routing hint to this host may stay unsaved. A save writes the whole directory,
-// and a repair or a rebalance makes many versions, few of which concern any one host.
+// hintDelay is how long the host may put off saving a new directory whose changes are only routing hints for it. A save
+// writes the whole directory, and a repair or a rebalance makes many versions, few of which affect any one host.
 const hintDelay = 20 * time.Second
 
-// cachedCopy is the host's copy as it was read before the store was opened. It is zero if there was none that could be used.
+// cachedCopy is the host's cached directory, as read before the store was opened. It is zero if there was no usable
+// copy.
 type cachedCopy struct {
 	data []byte
 	dir  *Directory
@@ -33,8 +34,9 @@ func readCache(config afloat.Config) cachedCopy {
 	return cachedCopy{}
 }
 
-// loadCache offers the copy that the store has kept, if the store believes it. As a rule that is the one which was read early.
-// A store that has turned out old or damaged disowns its notes. Its copy still came from the directory's log, and may be all that is left of that, so the book stands in.
+// loadCache offers the directory that the open store has cached, which is usually the same as early. A store that turns
+// out to be old or damaged discards its notes. Its copy still came from the directory's log, and may be the only one
+// left, so a.book is offered instead.
 func (a *Agent) loadCache(early cachedCopy) {
 	data, err := a.host.Storage().Note(cacheNote)
 	dir := early.dir
@@ -52,7 +54,7 @@ func (a *Agent) loadCache(early cachedCopy) {
 	}
 }
 
-// saveCache has the store keep an edition, unless it does so already.
+// saveCache writes an edition of the directory to the store, unless it is already saved.
 func (a *Agent) saveCache(e *edition) {
 	if e.dir == a.saved || e.dir.Version == 0 {
 		return
@@ -64,8 +66,9 @@ func (a *Agent) saveCache(e *edition) {
 	}
 }
 
-// onlyHints reports whether an edition differs from a saved copy, which may be nil, in nothing that a host must remember through a crash:
-// only in where other hosts' groups are, or in the marks of a bootstrap that is still unfinished. The directory's own hosts save every placement.
+// onlyHints reports whether an edition differs from the saved directory, which may be nil, only in ways that the host
+// need not remember after a crash. Those are the placement of other hosts' groups, and the progress of an unfinished
+// bootstrap. A host that holds a replica of the directory saves every placement.
 func (e *edition) onlyHints(saved *Directory, self afloat.HostID) bool {
 	if saved == nil || saved.founded() != e.founded {
 		return false

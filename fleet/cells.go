@@ -51,7 +51,7 @@ type InitialPlacement struct {
 	Directory []afloat.HostID `json:"directory,omitempty"`
 }
 
-// validatePlacement checks the placement of a file whose hosts are valid.
+// validatePlacement checks the cluster file's placement. The hosts must already have been validated.
 func (c Cluster) validatePlacement() error {
 	given := c.Placement
 	if err := given.Validate(c.replicas()); err != nil {
@@ -72,7 +72,7 @@ func (c Cluster) validatePlacement() error {
 	return nil
 }
 
-// placeOwn fills in where a new fleet's directory is.
+// placeOwn chooses the hosts of a new fleet's directory group.
 func (d *Directory) placeOwn(given InitialPlacement) {
 	d.Own = placeDirectory(formCells(d.Hosts, given.CellSize, d.Replicas), min(max(d.Replicas, 3), len(d.Hosts)))
 	if len(given.Directory) > 0 {
@@ -81,7 +81,7 @@ func (d *Directory) placeOwn(given InitialPlacement) {
 	d.Own.Replicas = len(d.Own.Hosts)
 }
 
-// place fills in where a new fleet's groups are.
+// place chooses the hosts and preferred leaders of a new fleet's groups.
 func (d *Directory) place(given InitialPlacement, groups int) {
 	if len(given.Groups) == 0 {
 		d.Groups = placeGroups(formCells(d.Hosts, given.CellSize, d.Replicas), groups, d.Replicas)
@@ -109,7 +109,8 @@ func formCells(hosts []Host, size, replicas int) [][]Host {
 	return [][]Host{hosts}
 }
 
-// deal gives each of n cells an equal share of each zone, and what remains of the zones to the cells in turn.
+// deal divides hosts into n cells. Each cell gets an equal share of each zone, and the hosts that are left over go to
+// the cells in turn.
 func deal(hosts []Host, n int) [][]Host {
 	zones := map[string][]Host{}
 	for _, h := range hosts {
@@ -139,7 +140,8 @@ func sortCells(cells [][]Host) {
 	slices.SortFunc(cells, func(a, b []Host) int { return byID(a[0], b[0]) })
 }
 
-// zoneSpread says how well a group can be spread over some hosts: element i is the number of zones that hold more than i of its replicas.
+// zoneSpread describes the best possible spread of a group's replicas over the zones of hosts. Element i is the number
+// of zones that hold more than i of the replicas.
 func zoneSpread(hosts []Host, replicas int) []int {
 	var spread []int
 	inZone := map[string]int{}
@@ -159,8 +161,8 @@ func zoneSpread(hosts []Host, replicas int) []int {
 	return spread
 }
 
-// placeGroups lays out groups 1 to n. Each goes to the cell whose hosts it would load least, and there over as many
-// zones as it can. The same arguments give the same layout.
+// placeGroups places groups 1 to groups. Each goes to the cell in which its busiest host would have the least load, and
+// is spread over as many of that cell's zones as possible. The result is deterministic.
 func placeGroups(cells [][]Host, groups, replicas int) []Placement {
 	layouts := make([]*layout, len(cells))
 	for i, cell := range cells {
@@ -173,11 +175,11 @@ func placeGroups(cells [][]Host, groups, replicas int) []Placement {
 	return placements
 }
 
-// placeGroup places one new group, and counts its replicas.
+// placeGroup places one new group, and adds its replicas to the chosen cell's load.
 func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
 	var best Placement
 	var home *layout
-	load := 0 // of the busiest host of best
+	load := 0 // the load of the busiest host in best
 	for _, cell := range cells {
 		if home != nil && len(cell.load) > 0 && slices.Min(cell.load) >= load {
 			continue // none of the cell's hosts is emptier than that, so the cell cannot win
@@ -190,8 +192,9 @@ func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
 	return best
 }
 
-// placeDirectory puts the directory in the cell of the lowest id, so that it gives no host a new peer. If that
-// cell is too small it goes on with the next. The host with the lowest id comes first, since it founds the cluster.
+// placeDirectory puts the directory's group in the cell that has the lowest host id, so that it gives no host a new
+// peer. If that cell is too small, it continues with the next. The host with the lowest id comes first, since it
+// bootstraps the cluster.
 func placeDirectory(cells [][]Host, replicas int) Placement {
 	p := Placement{Group: DirectoryGroup}
 	hosts, inZone := slices.Concat(cells...), map[string]int{}

@@ -7,23 +7,25 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A caller that names the version which it has is sent what has changed since. It builds the new copy from its own, and checks the result against
-// the sender's digest. From there on that copy is judged just as if it had been sent whole. See journal/design/wide-fleets.md.
+// A caller that names the version of the directory which it has is sent only the changes since that version. It applies
+// them to its own copy, and checks the result against the sender's digest. After that, the result is treated exactly
+// like a copy that was sent whole. See journal/design/wide-fleets.md.
 
-// changes turn an earlier copy of the directory into a later one of the same log.
+// changes is a delta that turns an earlier copy of the directory into a later one from the same log.
 type changes struct {
-	// Tag is the later copy's digest, and Frame is all of that copy but its lists of hosts and groups.
+	// Tag is the later copy's digest. Frame is the later copy without its lists of hosts and groups.
 	Tag   string    `json:"tag"`
 	Frame Directory `json:"frame"`
 	// Enrolled and Placed are the hosts and groups that are new or differ, in order. A host leaves the list only by being retired.
 	Enrolled []Host      `json:"enrolled,omitempty"`
 	Placed   []Placement `json:"placed,omitempty"`
-	// Unfounded has a bit for each group, from group 1 on, which is set if the group is not marked as founded. It is empty after the bootstrap.
+	// Unfounded is a bitmap, from group 1 on, of the groups that are not yet marked as bootstrapped. It is empty after
+	// the bootstrap.
 	Unfounded []byte `json:"unfounded,omitempty"`
 }
 
-// errChangesMisfit means that the caller needs a whole copy. Its own may differ from the sender's of the same version,
-// as when one of their builds does not know a field.
+// errChangesMisfit means that a delta did not produce the sender's digest, so the caller needs a whole copy. Two copies
+// of one version can differ, for example if one host's build does not know a field.
 var errChangesMisfit = errors.New("its changes to the directory do not fit the copy that is held here")
 
 // applyTo returns the later copy, and leaves base as it is. base may be nil.
@@ -61,16 +63,18 @@ func (c *changes) applyTo(base *Directory) (*Directory, error) {
 	return &next, nil
 }
 
-// changeIndex says at which version a host saw each entry of the directory's lists change. It is never changed in place.
+// changeIndex records, for each host and group in the directory, the version at which this host last saw that entry
+// change. It is never modified in place.
 //
-// A host does not see every version. So it may send an entry that the caller has already. It may also miss one that changed and
-// changed back, and the digest then makes a caller that holds the version in between fetch a whole copy.
+// A host does not see every version. So it may send an entry that the caller already has. It may also miss an entry
+// that changed and changed back. A caller that holds the version in between then fails the digest check, and fetches a
+// whole copy.
 type changeIndex struct {
 	oldest        uint64   // the first version that the host saw; it knows of no change before that
 	hosts, groups []uint64 // in the order of the directory's lists
 }
 
-// following returns the index for next, given that x is the one for last.
+// following returns the index for the directory next, given that x is the index for last.
 func (x changeIndex) following(last, next *Directory) changeIndex {
 	after := changeIndex{oldest: next.Version, hosts: make([]uint64, len(next.Hosts)), groups: make([]uint64, len(next.Groups))}
 	if last.Version == 0 || last.Incarnation != next.Incarnation {
@@ -92,7 +96,8 @@ func (x changeIndex) following(last, next *Directory) changeIndex {
 	return after
 }
 
-// changesSince returns what leads from a revision to this edition. It returns nil if that is not known, or a whole copy would be smaller.
+// changesSince returns the delta from the revision base to this edition. It returns nil if the delta is not known, or
+// if a whole copy would be smaller.
 func (e *edition) changesSince(base revision) *changes {
 	x, dir := e.index, e.dir
 	if base.version == 0 || base.incarnation != dir.Incarnation || base.version < x.oldest || base.version > dir.Version {

@@ -54,7 +54,8 @@ type ReplicaChecksum struct {
 	Varies bool `json:"varies,omitempty"`
 }
 
-// markedChecksum is a host's whole answer. Results are as in [status.Checksum].
+// markedChecksum is a host's full reply to a request for a checksum. It adds the hashes of command results, as in
+// [status.Checksum].
 type markedChecksum struct {
 	ReplicaChecksum
 	Results []status.ResultMark `json:"results,omitempty"`
@@ -100,10 +101,12 @@ func (c *Client) surveyGroup(ctx context.Context, group afloat.GroupID) (*survey
 	return s, p, nil
 }
 
-// compare gets a group's checksums, and tells its voters the outcome. With needsAll, a replica that gives none is an error, unless the others differ.
+// compare collects a group's checksums, and tells its voters the outcome. With needsAll, it is an error if a replica
+// gives no checksum, unless the others already differ.
 //
-// A replica gives up only a few snapshots in a row for checksums, and then misses every one until it has finished a snapshot. Quick tries
-// would keep some replica of a busy group in that state. So the pause after a miss doubles, until it is long enough for all to finish.
+// A replica abandons only a few snapshots in a row in favor of checksums, and then misses every checksum until it has
+// finished a snapshot. Quick retries would keep some replica of a busy group in that state. So the pause after a miss
+// doubles, until it is long enough for all replicas to finish.
 func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll bool) (Checksums, error) {
 	limit := c.checksumPatience(needsAll)
 	start := time.Now()
@@ -122,7 +125,8 @@ func (c *Client) compare(ctx context.Context, s *survey, p Placement, needsAll b
 	return sums, err
 }
 
-// checksumPatience is how long a replica is waited for that says that it is busy, or still at work. A commit cannot do without it.
+// checksumPatience is how long to wait for a replica that is busy or still hashing. It is longer with needsAll, since a
+// commit needs every checksum.
 func (c *Client) checksumPatience(needsAll bool) time.Duration {
 	if needsAll {
 		return restlessFactor * c.patience
@@ -130,7 +134,8 @@ func (c *Client) checksumPatience(needsAll bool) time.Duration {
 	return c.patience
 }
 
-// checksumFromLeader tries for the patience, but not again after errMissed. lead may be nil.
+// checksumFromLeader finds the group's leader and collects the checksums. It retries for [ClientOptions.Patience],
+// except after errMissed. lead is the last known leader, or nil.
 func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placement, needsAll bool) (sums Checksums, err error) {
 	var missed error
 	err = c.insist(ctx, c.patience, func() (err error) {
@@ -147,7 +152,7 @@ func (c *Client) checksumFromLeader(ctx context.Context, lead *Replica, p Placem
 			missed = err
 			return nil
 		}
-		lead = nil // it may have moved by the next try
+		lead = nil // the leader may change before the next try
 		if i := slices.IndexFunc(sums.Replicas, func(r ReplicaChecksum) bool { return r.Error != "" }); i >= 0 && needsAll && !sums.Differ() {
 			return errors.New(sums.Replicas[i].Error)
 		}
@@ -191,10 +196,11 @@ func (c *Client) checksumOnce(ctx context.Context, lead *Replica, patience time.
 	return sums, nil
 }
 
-// gatherChecksums has a leader start a checksum, and returns the answer or the error of each of some hosts.
+// gatherChecksums has the leader start a checksum, and returns each host's answer or error.
 //
-// With results, the first host is asked first, although all of them hash at once. The others then send only the marks
-// that it can share, and are not waited for much longer than it took.
+// With results, it also fetches the hashes of command results. hosts[0] is then asked first, although all hosts hash at
+// the same time. The other hosts send only the hashes for entries that hosts[0] also covers, and their timeout is
+// scaled to the time that it took.
 func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, leader afloat.HostID, hosts []afloat.HostID, results bool,
 ) ([]markedChecksum, []error, error) {
 	path, timeout := "/v1/group/checksum", checksumTimeout+callTimeout
@@ -232,13 +238,15 @@ func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, lead
 // checksumTimeout is how long a replica may take to hash its state. It is below the admin API's writeTimeout.
 const checksumTimeout = 100 * time.Second
 
-// checksumRequest asks a replica for its checksum at Index. Without one, it asks the leader to start a checksum, and for its index.
+// checksumRequest asks a replica for its checksum at Index. If Index is 0, it asks the leader to start a checksum and
+// return its index.
 type checksumRequest struct {
 	Group afloat.GroupID `json:"group"`
 	Index uint64         `json:"index,omitzero"`
 }
 
-// readChecksumRequest refuses a host that is no member of the group, since the hash of a result says something about that result.
+// readChecksumRequest decodes a request for a checksum. Apart from operators, it admits only members of the group,
+// since the hash of a result leaks information about that result.
 func (a *Agent) readChecksumRequest(r *http.Request) (req checksumRequest, err error) {
 	if err := readBody(r, maxOrderBytes, &req); err != nil {
 		return req, err

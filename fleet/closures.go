@@ -22,7 +22,8 @@ type Closures interface {
 	Reopen(ctx context.Context, group afloat.GroupID, closure string) error
 }
 
-// reopenRequest asks for a group to be reopened. Without a closure it changes nothing, and the answer has the group's.
+// reopenRequest asks for a group to be reopened. If Closure is empty, it changes nothing, and the reply has the group's
+// current closure.
 type reopenRequest struct {
 	Group   afloat.GroupID `json:"group"`
 	Closure string         `json:"closure,omitzero"`

@@ -29,7 +29,8 @@ type OpenCommand struct {
 	Boot uint64 `json:"boot,string"`
 }
 
-// spent reports whether the command has had its effect. A crash does not pass for that: it changes no release.
+// spent reports whether the command has taken effect: the host has restarted, and runs the requested release. A crash
+// is not mistaken for that, since it does not change the release.
 func (c OpenCommand) spent(s *survey) bool {
 	r := s.reports[c.Host]
 	return r != nil && r.Boot != c.Boot && r.name() == c.Release
@@ -40,7 +41,7 @@ func (c OpenCommand) warning() string {
 		"or end that driver and its command, and run the rollout with --forget-commands", c.Driver, c.Host, c.Release)
 }
 
-// threat returns an error if a command may yet stop a host of these groups.
+// threat returns an error if one of the restart commands could still stop a host of these groups.
 func (s *survey) threat(commands []OpenCommand, groups []Placement) error {
 	for _, c := range commands {
 		if !c.spent(s) && slices.ContainsFunc(groups, func(p Placement) bool { return p.Has(c.Host) }) {
@@ -50,7 +51,8 @@ func (s *survey) threat(commands []OpenCommand, groups []Placement) error {
 	return nil
 }
 
-// strays returns the commands that no driver is seeing through.
+// strays returns the restart commands whose controller no longer holds the claim, so that nobody is waiting for their
+// outcome.
 func (c *Claim) strays() []OpenCommand {
 	if c == nil {
 		return nil
@@ -58,7 +60,8 @@ func (c *Claim) strays() []OpenCommand {
 	return slices.DeleteFunc(slices.Clone(c.Commands), func(open OpenCommand) bool { return c.Held && open.Driver == c.Driver })
 }
 
-// closeCommands forgets those that are over, and returns the strays that are left. The next beat records it.
+// closeCommands drops the restart commands for which over is true, and returns the remaining commands of earlier
+// controllers. The next heartbeat records the change.
 func (d *driver) closeCommands(over func(OpenCommand) bool) []OpenCommand {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -66,7 +69,8 @@ func (d *driver) closeCommands(over func(OpenCommand) bool) []OpenCommand {
 	return slices.DeleteFunc(slices.Clone(d.claim.Commands), func(c OpenCommand) bool { return c.Driver == d.claim.Driver })
 }
 
-// commandRestart runs the operator's command. Once the host is seen to have restarted, call seen.
+// commandRestart records the operator's restart command in the claim, and runs it. The caller must call seen once it
+// sees that the host has restarted.
 func (j *hostJob) commandRestart(ctx context.Context, goal Goal, boot uint64) (seen func(), err error) {
 	j.mu.Lock()
 	open := OpenCommand{Driver: j.claim.Driver, Host: j.id, Release: goal.name(), Boot: boot}
@@ -74,7 +78,8 @@ func (j *hostJob) commandRestart(ctx context.Context, goal Goal, boot uint64) (s
 	j.mu.Unlock()
 	seen = func() { j.closeCommands(func(c OpenCommand) bool { return c == open }) }
 
-	// Neither the look nor the directory's word may be old, and each can take long.
+	// Both the safety check and the confirmation of the claim must be recent, and either can be slow, so repeat until
+	// both are.
 	err = retry(ctx, j.patience, func() error {
 		if err := j.lookAgain(ctx, j.report == nil); err != nil {
 			return final(err)
@@ -92,7 +97,7 @@ func (j *hostJob) commandRestart(ctx context.Context, goal Goal, boot uint64) (s
 	limited, cancel := context.WithTimeout(ctx, j.StartTimeout)
 	defer cancel()
 	if err := j.runCommand(limited, goal); err != nil {
-		if limited.Err() == nil { // else only its shell was killed, and what that began may go on
+		if limited.Err() == nil { // after a timeout only the shell was killed, and its children may still act
 			seen()
 			j.undrain(ctx)
 		}
@@ -121,8 +126,8 @@ func parseRestartCommand(text string) (*template.Template, error) {
 	return t, nil
 }
 
-// plainWord is what may go from the directory into a shell. A host enrols itself,
-// and must not thereby run commands on the operator's machine.
+// plainWord matches the values from the directory that may be put into a shell command. A host enrols itself in the
+// directory, and must not be able to inject commands on the operator's machine that way.
 var plainWord = regexp.MustCompile(`^([A-Za-z0-9\[][A-Za-z0-9_.:/@%+=\[\]-]*)?$`)
 
 func (j *hostJob) runCommand(ctx context.Context, goal Goal) error {

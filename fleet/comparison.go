@@ -12,15 +12,16 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A kind may write different snapshots of equal states, as when it walks a Go map. If the state is small, most replicas can then agree
-// by chance, and one seem to have diverged. But a state that is wrong stays wrong. So a difference between states counts only if more than
-// three in four of many checksums show the very same one. Large states, which take long to hash, do not agree by chance, and get fewer.
+// A kind may write different snapshots of equal states, as when it iterates over a Go map. If the state is small, most
+// replicas can then agree by chance, so that one seems to have diverged. A really wrong state stays wrong, though. So a
+// difference between states counts only if more than three quarters of repeated checksums show exactly the same
+// difference. Large states take long to hash and do not agree by chance, so they get fewer repeats.
 const (
 	mostChecksums, fewestChecksums = 12, 3
 	repeatTime                     = 3 * time.Second
 )
 
-// comparison is what came of comparing one group's replicas.
+// comparison is the outcome of comparing one group's replicas.
 type comparison struct {
 	group afloat.GroupID
 	kind  string
@@ -28,17 +29,18 @@ type comparison struct {
 	state, results verdict
 	index          uint64
 	trails         trails
-	// scattered means that replicas of the old build, or of the only one, have different states without any reference.
+	// scattered means that replicas which all run the old build, or the only build, have different states, with no
+	// reference state among them.
 	scattered bool
 	// doubtful means that a replica was busy with a snapshot, and that its checksum might have changed the verdict.
 	doubtful bool
 	// complete means that every member has taken part.
 	complete bool
-	// entries is how much of the log the first replica has run commands from, since it started.
+	// entries is how many log entries the subject's replica has applied commands from since it started.
 	entries uint64
 }
 
-// worst returns the graver of the two verdicts.
+// worst returns the more serious of the verdicts on the states and on the results.
 func (c *comparison) worst() verdict {
 	if c.results.agreement > c.state.agreement {
 		return c.results
@@ -46,7 +48,7 @@ func (c *comparison) worst() verdict {
 	return c.state
 }
 
-// String describes a difference.
+// String describes which replicas differ, and where.
 func (c *comparison) String() string {
 	v, what := c.worst(), "computed another state"
 	if v.agreement > c.state.agreement {
@@ -62,7 +64,8 @@ func (c *comparison) String() string {
 	return text
 }
 
-// discountChance takes back the differences that prove nothing, since the replicas of one build differ in the same way in another group of that kind.
+// discountChance changes a difference to "incomparable" if, in another group of the same kind, replicas of a single
+// build also differ. The kind's output then varies by chance, so the difference proves nothing.
 func discountChance(all []*comparison) {
 	states, results := map[string]bool{}, map[string]bool{}
 	for _, c := range all {
@@ -83,17 +86,17 @@ func discountChance(all []*comparison) {
 type comparer struct {
 	*Client
 	subject afloat.HostID
-	// persistence is how long a checksum that fails is tried again.
+	// persistence is how long a failing checksum is retried.
 	persistence time.Duration
-	// returned are hosts that are known to have run the new build, whatever they say: see [panel].
+	// returned lists the hosts that are known to have run the new build, whatever they report: see [panel].
 	returned []afloat.HostID
 	// skipsProbation leaves out the replicas of hosts that are on probation.
 	skipsProbation bool
 
 	mu sync.Mutex
-	// builds has the identities of the hosts of 4e5f285d, whose checksums do not name their build.
+	// builds caches the identities of hosts of version 0.0.6 (4e5f285d), whose checksums do not name their build.
 	builds map[afloat.HostID]string
-	// silent has the hosts that are not asked, since each question would wait for its timeout.
+	// silent has the hosts that are no longer asked, since every request to them would time out.
 	silent map[afloat.HostID]bool
 }
 
@@ -104,7 +107,8 @@ func (c *Client) comparerFor(subject afloat.HostID) *comparer {
 // errAlone means that no replica but the subject's has given a checksum.
 var errAlone = errors.New("no other replica gives a checksum")
 
-// compare compares a group's replicas, as often as it takes to be sure of a difference. lead is a recent view of the group's leader, or nil.
+// compare compares a group's replicas, and repeats that as often as is needed to be sure of a difference. lead is a
+// recent report of the group's leader, or nil.
 func (c *comparer) compare(ctx context.Context, p Placement, lead *Replica) (*comparison, error) {
 	seen, began := map[string]int{}, time.Now()
 	var commonest *comparison

@@ -9,14 +9,17 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A survey cannot show that a group is where the directory places it. It may have missed the leader, and a
-// leader that it found may be deposed, or show a change that is never committed. So a quorum has to confirm it.
+// A survey cannot prove that a group's members match the directory. It may have missed the leader, and a leader that it
+// found may be deposed, or show a membership change that is never committed. So a quorum of the group has to confirm
+// the members.
 
-// confirmTime is how long a group that needs no copying may take to show a leader: several elections, or two surveys that wait for a silent host.
+// confirmTime is how long to wait for a leader of a group that has no data to copy. It allows for several elections, or
+// for two surveys that wait for a silent host.
 const confirmTime = 10 * time.Second
 
-// confirmMembers returns the groups whose committed members are not the hosts of their placements. The error names
-// those for which no leader could say. It begins with the leaders of a survey, and looks for others while it has to.
+// confirmMembers returns the groups whose committed members differ from their placements. The error names the groups
+// for which no leader could confirm the members. It starts with the leaders in s, and surveys again while some are
+// missing.
 func (d *driver) confirmMembers(ctx context.Context, s *survey, groups []Placement) (misplaced []Placement, err error) {
 	var unplanned []afloat.GroupID
 	err = d.insist(ctx, min(d.patience, confirmTime), func() (err error) {
@@ -57,7 +60,8 @@ func (d *driver) confirmMembers(ctx context.Context, s *survey, groups []Placeme
 	return misplaced, err
 }
 
-// confirmedLeads returns the views of some groups' leaders, where a quorum has shown that they are current.
+// confirmedLeads returns the status of each group's leader, if a quorum has confirmed that it is current, and otherwise
+// nil for that group.
 func (c *Client) confirmedLeads(ctx context.Context, s *survey, groups []afloat.GroupID) map[afloat.GroupID]*Replica {
 	shown := make([]*Replica, len(groups))
 	fanOut(len(groups), func(i int) {
@@ -74,9 +78,12 @@ func (c *Client) confirmedLeads(ctx context.Context, s *survey, groups []afloat.
 	return leads
 }
 
-// nothingLeftOf reports whether no host but those that were declared dead can have a replica of a group. No quorum will ever confirm its
-// members, and it counts on nobody. An empty folder may be one whose volume is missing, so the group's own hosts must be on accepted stores.
-// A silent host that the directory does not place there may still be a voter, or have been one, so it is not enough that it is to be removed.
+// nothingLeftOf reports whether only hosts in dead could still have a replica of a group. No quorum will ever confirm
+// such a group's members, and it depends on no host.
+//
+// An empty folder may just be an unmounted volume, so the group's own hosts must be on accepted stores. A silent host
+// outside the group's placement may still be a voter, or have been one, so it must be declared dead. It is not enough
+// that it is being removed.
 func (d *driver) nothingLeftOf(ctx context.Context, s *survey, p Placement, dead []afloat.HostID) bool {
 	if !p.Founded || s.leads[p.Group] != nil || len(s.unaccepted(p.Hosts)) > 0 || len(except(sortedKeys(s.down), dead...)) > 0 {
 		return false
@@ -90,7 +97,8 @@ func (d *driver) nothingLeftOf(ctx context.Context, s *survey, p Placement, dead
 	return err == nil && len(held) == 0
 }
 
-// isAt reports whether the hosts of a placement all vote in a leader's view, and a move would remove no other member.
+// isAt reports whether a group is at its placement: according to its leader, every placed host is a voter, and there is
+// no other member that a move would remove.
 func (s *survey) isAt(lead *Replica, p Placement, leaving []afloat.HostID) bool {
 	return len(except(p.Hosts, lead.Voters...)) == 0 && len(s.surplus(lead, p, leaving)) == 0
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// This file has what a backup and a restore share: they copy many groups at once, report progress, and give up on a stream that stands still.
+// This file has the code that backups and restores share. Both copy many groups at once, report progress, and abandon a
+// stream that stalls.
 
 // CopyProgress says how far a backup or a restore has come.
 type CopyProgress struct {
@@ -35,7 +36,7 @@ func (m *copyMeter) groupDone(bytes int64) {
 	}
 }
 
-// flowWatch ends a context once nothing has been written to it for some time.
+// flowWatch is an io.Writer that cancels a context once nothing has been written to it for the timeout, patience.
 type flowWatch struct {
 	timer    *time.Timer
 	patience time.Duration
@@ -58,7 +59,8 @@ func (f flowWatch) stop() {
 	f.cancel(nil)
 }
 
-// byFirstHost works on every group until one fails: on so many at once, and on perHost of those that have the same first host.
+// byFirstHost calls work for every group, until one call fails. At most atOnce calls run at a time, and at most perHost
+// for groups with the same first host.
 func byFirstHost(ctx context.Context, groups []Placement, atOnce, perHost int, work func(context.Context, Placement) error) error {
 	queues := map[afloat.HostID][]Placement{}
 	for _, p := range groups {

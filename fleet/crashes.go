@@ -14,26 +14,30 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host that crashes on what a rollout has brought halts that rollout, at whatever time.
+// A host that crashes on a rollout's new build or backend halts the rollout, whenever that happens.
 //
-// While a driver runs, it watches the start that each host was left in. It cannot tell a crash from a kill or a reboot, so it halts for all
-// of them, unless the host knows that it has not crashed. Then it halts at the second, which may be for lack of memory. Between two runs only [Report.Failed] shows a crash.
+// A running controller watches for restarts of the hosts that it has changed. It cannot tell a crash from a kill or a
+// reboot, so it halts for any of them, unless the host knows that it did not crash ([Options.KnowsCrashes]). It then
+// halts at the second such restart, since the host may be running out of memory. Between two runs, only [Report.Failed]
+// shows a crash.
 
-// crashError says that a host has started anew by itself, after the rollout had taken it to a program.
+// crashError returns the error for a host that restarted by itself after the rollout had put it on program.
 func crashError(program string, now *Report) error {
 	return final(fmt.Errorf("host %d has crashed on %s, or was stopped by something else, and now runs %s; read its log before you run this again", now.ID, program, now.name()))
 }
 
-// probation has a report from each host that runs what the rollout has brought.
+// probation has a report from each host that the rollout has already changed, so that a later restart of the host can
+// be detected.
 type probation struct {
 	mu      sync.Mutex
 	reports map[afloat.HostID]*Report
-	since   map[afloat.HostID]time.Time // a survey that began earlier may show the start before
-	killed  map[afloat.HostID]bool      // those that have started anew once, without a crash
+	since   map[afloat.HostID]time.Time // when the report was stored; an older survey may show the previous start
+	killed  map[afloat.HostID]bool      // the hosts that have restarted once without a crash
 	looked  time.Time                   // when all of them last answered
 }
 
-// isNew reports whether a host runs what the course brings, and did not before.
+// isNew reports whether this rollout or rolling restart has already changed a host's program or backend, or restarted
+// it.
 func (c course) isNew(r *Report) bool {
 	if c.action == actionRestart {
 		_, listed := c.restart.Boots[r.ID]
@@ -46,7 +50,7 @@ func (c course) isNew(r *Report) bool {
 	return !r.runs(start) || r.Storage.Authority == c.goal.Backend && start.Backend != c.goal.Backend
 }
 
-// watch puts a host on probation, unless it is already.
+// watch starts watching a host for crashes, unless it is already watched.
 func (r *roller) watch(report *Report) {
 	r.probation.mu.Lock()
 	defer r.probation.mu.Unlock()
@@ -55,9 +59,9 @@ func (r *roller) watch(report *Report) {
 	}
 }
 
-// crashed returns an error if a survey shows that a host on probation has crashed. One that has another store,
-// or that was put on another program, has slipped instead. It leaves probation, and is rolled again.
-// Only a supervisor can tell the second from a crash, so with a restart command that counts as one.
+// crashed returns an error if a survey shows that a watched host has crashed. A host that has a different store, or
+// that someone put on another program, has not crashed. It is no longer watched, and is rolled again. Only a supervisor
+// can tell a change of program from a crash, so with a restart command such a change counts as a crash.
 func (r *roller) crashed(s *survey) error {
 	r.probation.mu.Lock()
 	defer r.probation.mu.Unlock()
@@ -77,7 +81,8 @@ func (r *roller) crashed(s *survey) error {
 	return nil
 }
 
-// blame has the claim say that the run halts for a host's failure. The operator is then told, so the next run may try that host again.
+// blame records in the claim that the run halts because of this host. The operator then knows of the failure, so the
+// next run may try the host again.
 func (d *driver) blame(id afloat.HostID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -93,14 +98,15 @@ func (d *driver) hasBlamed() bool {
 	return len(d.blamed) > 0
 }
 
-// watched returns the report of each host on probation.
+// watched returns the stored report of each host that is watched for crashes.
 func (r *roller) watched() map[afloat.HostID]*Report {
 	r.probation.mu.Lock()
 	defer r.probation.mu.Unlock()
 	return maps.Clone(r.probation.reports)
 }
 
-// awaitSurvivors returns once every host on probation has answered from the start that it was left in, or is dead, and the run survives that.
+// awaitSurvivors waits until every watched host has answered and has not crashed. A silent host is an error, unless the
+// run can continue without it (see survives).
 func (r *roller) awaitSurvivors(ctx context.Context) error {
 	dead := r.deaths.hosts()
 	silent := append(except(sortedKeys(r.watched()), dead...), dead...)
@@ -123,7 +129,8 @@ func (r *roller) awaitSurvivors(ctx context.Context) error {
 	return nil
 }
 
-// glanceAtSurvivors looks for a crash before a host's turn, since a wave may take hours.
+// glanceAtSurvivors checks for crashes before a host's turn, at most once every watchGap. A wave may take hours, so
+// checking only between waves is not enough.
 func (r *roller) glanceAtSurvivors(ctx context.Context) error {
 	r.probation.mu.Lock()
 	due := time.Since(r.probation.looked) >= watchGap
@@ -134,10 +141,12 @@ func (r *roller) glanceAtSurvivors(ctx context.Context) error {
 	return r.awaitSurvivors(ctx)
 }
 
-// failedNote is the name under which the store keeps [Options.Failed], behind the identity of the program that was given it.
+// failedNote names the store's note that holds [Options.Failed], after a line with the identity of the program that
+// received it.
 const failedNote = "failed"
 
-// recallFailure makes a failure outlast the supervisor that has seen it.
+// recallFailure saves [Options.Failed] in the store, or loads it from there, so that the failure is remembered even if
+// the supervisor that saw it has died.
 func (a *Agent) recallFailure() {
 	own := a.config.Release.Name + "/" + a.config.Release.Build + "\n"
 	if a.options.Failed != "" {
@@ -154,22 +163,23 @@ func (a *Agent) recallFailure() {
 	}
 }
 
-// forgetFailure is for a host that is stopped on purpose, or that has come up as another build.
+// forgetFailure clears the stored failure. It is called when the host is stopped on purpose, or has started on another
+// build.
 func (a *Agent) forgetFailure() {
 	if err := a.host.Storage().SaveNote(failedNote, nil); err != nil {
 		a.log.Warn("a later start may still say that a release has failed", "err", err)
 	}
 }
 
-// revived reports whether a host runs a program again that its supervisor has seen crash.
+// revived reports whether a host's supervisor has restarted it on the same program after a crash.
 func (r *Report) revived() bool { return r.Failed != "" && r.Failed == r.name() }
 
-// fellBack reports whether a host's supervisor has given up the program of a goal.
+// fellBack reports whether a host runs another program because its supervisor saw the goal's program fail.
 func (r *Report) fellBack(goal Goal) bool {
 	return r != nil && r.Failed != "" && r.Failed == goal.name() && !r.revived()
 }
 
-// crashAdvice says what a host's supervisor has seen, and what to do. It is for a host whose Failed is set.
+// crashAdvice describes the failure that a host's supervisor saw, and what to do about it. r.Failed must be set.
 func (r *Report) crashAdvice() string {
 	if r.revived() {
 		return fmt.Sprintf("host %d has crashed on %s, and was started on it again; read its log. If %[2]s is not at fault, run `afloat rollout restart --hosts %[1]d`, or stop and start it by hand", r.ID, r.Failed)
@@ -177,7 +187,7 @@ func (r *Report) crashAdvice() string {
 	return fmt.Sprintf("host %d has failed on %s, and runs %s instead%s; read its log. To try %[2]s there again, run the rollout with `--hosts %[1]d`", r.ID, r.Failed, r.name(), r.failureText())
 }
 
-// failureText returns [Report.Failure] as an aside in a message.
+// failureText returns [Report.Failure] in parentheses, for use in a message, or "" if it is empty.
 func (r *Report) failureText() string {
 	if r.Failure == "" {
 		return ""
@@ -185,8 +195,8 @@ func (r *Report) failureText() string {
 	return " (" + r.Failure + ")"
 }
 
-// earlierCrash returns an error if a host has crashed on the open rollout's program before this run began.
-// A host that has fallen back may be tried again if the operator names it, or if the last run has halted for it.
+// earlierCrash returns an error if a host crashed on the open rollout's program before this run began. A host that fell
+// back to its old program may be tried again if the operator names it, or if the previous run halted because of it.
 func (c course) earlierCrash(open *Ends, r *Report) error {
 	if c.action != actionForward || c.ends == nil {
 		return nil
@@ -200,12 +210,13 @@ func (c course) earlierCrash(open *Ends, r *Report) error {
 	return nil
 }
 
-// triesAgain reports whether the operator has named only hosts that have fallen back. Others that have do not stand in their way.
+// triesAgain reports whether the operator has named only hosts that fell back from the goal's program. Other hosts that
+// fell back then do not block the run.
 func (s *survey) triesAgain(c course) bool {
 	return len(c.only) > 0 && !slices.ContainsFunc(c.only, func(id afloat.HostID) bool { return !s.reports[id].fellBack(c.goal) })
 }
 
-// culprits returns the hosts for whose failure the claim's driver has halted. c may be nil.
+// culprits returns the hosts whose failure halted the claim's controller. c may be nil.
 func (c *Claim) culprits() []afloat.HostID {
 	if c == nil {
 		return nil
@@ -213,7 +224,7 @@ func (c *Claim) culprits() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(c.Working), func(id afloat.HostID) bool { return c.phase(id) != PhaseHalted })
 }
 
-// failedFirst makes a wave of its own, ahead of the others, of each host that has failed on the goal.
+// failedFirst moves each host on which the goal's program has failed into a wave of its own, ahead of the other waves.
 func (s *survey) failedFirst(waves [][]afloat.HostID, goal Goal) [][]afloat.HostID {
 	var first, rest [][]afloat.HostID
 	for _, wave := range waves {

@@ -12,15 +12,16 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Among a hundred machines one is always several times as slow as the rest. If each wave waited for its last host, a rollout would take as long
-// as if all were that slow. So going forward without a soak, the next wave begins when all but a tenth of this one are done. A host
-// that shares a group with one of those stragglers waits for it. So the hosts in hand never share a group, and the claim names them all.
-// See journal/design/stragglers.md.
+// Among a hundred machines, one is always several times slower than the rest. If each wave waited for its last host, a
+// rollout would take as long as if all hosts were that slow. So in a forward rollout without a soak, the next wave
+// begins when all but a tenth of the current wave is done. A host that shares a group with a straggler waits for it.
+// The hosts that are being worked on therefore never share a group, and the claim lists all of them. See
+// journal/design/stragglers.md.
 
-// stragglerShare is how many hosts a wave must have for each that it may leave behind.
+// stragglerShare sets how many hosts may be unfinished when the next wave begins: one in every stragglerShare.
 const stragglerShare = 10
 
-// crew has the hosts whose waves have begun, and whose turns have not ended.
+// crew tracks the hosts whose waves have begun and that are not finished yet.
 type crew struct {
 	jobs  errgroup.Group
 	slots chan struct{} // one for each host that counts against the limit
@@ -29,14 +30,14 @@ type crew struct {
 	turns map[afloat.HostID]*turn
 }
 
-// turn is one host's place in a crew.
+// turn is one host's entry in a crew.
 type turn struct {
 	job *hostJob
-	// after has the turns of its peers that had not ended when its wave began.
+	// after has the turns of the host's peers that were unfinished when its wave began. The host waits for them.
 	after []*turn
-	// inHand means that it waits for none of those any more. It is under the crew's lock.
+	// inHand means that the host no longer waits for any turn in after. The crew's lock guards it.
 	inHand bool
-	// heldUp means that a dead host has put it off. It may be read once ended is closed.
+	// heldUp means that the turn was postponed because of a dead host. It may be read once ended is closed.
 	heldUp bool
 	ended  chan struct{}
 }
@@ -45,7 +46,7 @@ func newCrew(limit int) *crew {
 	return &crew{slots: make(chan struct{}, limit), turns: map[afloat.HostID]*turn{}}
 }
 
-// admit gives each host of a wave a turn.
+// admit adds a turn to the crew for each host of a wave.
 func (c *crew) admit(r *roller, wave []afloat.HostID) (turns []*turn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -78,8 +79,9 @@ func (c *crew) end(t *turn) {
 	close(t.ended)
 }
 
-// runWave claims the first of some waves, and takes its hosts through their steps. Unless it leaves stragglers, it
-// returns once the whole crew is done, with the hosts of that wave that no dead one has held up.
+// runWave records waves[0] in the claim, and takes its hosts through their steps. It returns early, with no hosts, if
+// it leaves stragglers behind. Otherwise it waits for the whole crew, and returns the hosts of the wave that were not
+// postponed because of a dead host.
 func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afloat.HostID) (taken []afloat.HostID, err error) {
 	turns, next := c.admit(r, waves[0]), slices.Concat(waves[1:min(2, len(waves))]...)
 	err = r.beat(ctx, func(claim *Claim) { claim.Wave, claim.Waves, claim.Hosts = number, number-1+len(waves), c.claimed() })
@@ -119,7 +121,8 @@ func (r *roller) runWave(ctx context.Context, c *crew, number int, waves [][]afl
 	return taken, err
 }
 
-// takeTurn needs a slot, and gives it back. One host's failure starts no other, but cancels none: a restart is seen through.
+// takeTurn rolls one host. The caller must hold a slot, which takeTurn releases. After a host fails, no other host
+// begins a step, but none is canceled, so a restart in progress is completed.
 func (r *roller) takeTurn(ctx context.Context, c *crew, t *turn) error {
 	defer c.end(t)
 	leaveSlot, id := sync.OnceFunc(func() { <-c.slots }), t.job.id
@@ -139,7 +142,8 @@ func (r *roller) takeTurn(ctx context.Context, c *crew, t *turn) error {
 	return err
 }
 
-// takeLateTurn is for a host whose peers have straggled. If one of those is held up, so is this host, and both are planned anew.
+// takeLateTurn rolls a host after its straggling peers have finished. If one of those is postponed because of a dead
+// host, this host is postponed too, and both are planned again.
 func (r *roller) takeLateTurn(ctx context.Context, c *crew, t *turn, next []afloat.HostID) error {
 	for _, earlier := range t.after {
 		<-earlier.ended

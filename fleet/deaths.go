@@ -12,24 +12,26 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host that dies during a rollout or a rolling restart holds up only the hosts that share a group with it. The driver goes on with the others,
-// and since it has the claim, it is also the healer: between two waves and in a soak, it has the dead host's replicas made again when that is due.
-// It then plans the waves anew, because the heirs have new peers. No check before a restart is relaxed for any of this.
+// A host that dies during a rollout or a rolling restart delays only the hosts that share a group with it. The
+// controller continues with the others. Since it holds the fencing lock, it also does the automatic repair: between
+// waves and during a soak, it rebuilds the dead host's replicas on other hosts when that is due. It then plans the
+// waves again, because those hosts have new peers. None of this relaxes any check before a restart.
 //
-// The new build may be what has killed a host. So a death on it halts the run, unless a crash would have shown as one, and most such hosts live.
-// See journal/design/dead-hosts-in-rollouts.md.
+// The new build may be what killed the host. So a death on the new build halts the run, unless the host would have
+// reported a crash, and most hosts on that build are alive. See journal/design/dead-hosts-in-rollouts.md.
 
-// errHeldUp marks a host whose turn is put off, because it or one of its peers is dead.
+// errHeldUp marks a host whose turn is postponed, because it or one of its peers is dead.
 var errHeldUp = errors.New("held up")
 
-// deaths is what a run knows of the hosts that have died. Going back has its own rules: see absence.go.
+// deaths is a run's record of the hosts that have died. A rollback has its own rules: see absence.go.
 type deaths struct {
 	sync.Mutex
-	since map[afloat.HostID]time.Time // the hosts that have not answered since they were taken for dead
-	times map[afloat.HostID]int       // how often each has been
-	// onGoal are those of since that had been given what the run brings.
+	since map[afloat.HostID]time.Time // when each host was declared dead; a host is removed when it answers again
+	times map[afloat.HostID]int       // how often each host has been declared dead
+	// onGoal has the dead hosts that the run had already changed.
 	onGoal map[afloat.HostID]bool
-	// cause is the error with which the run halts if it cannot get past them. It is nil while the waves are as they would be planned now.
+	// cause is the error with which the run halts if it cannot continue without the dead hosts. It is nil while the
+	// planned waves are still valid.
 	cause error
 	// waited are the hosts that have been left out of a wave.
 	waited map[afloat.HostID]bool
@@ -45,11 +47,13 @@ func (d *deaths) hosts() []afloat.HostID {
 	return sortedKeys(d.since)
 }
 
-// showsCrashes reports whether a host that crashes is started again, and then says so. Silence means that such a host's machine has gone.
+// showsCrashes reports whether the host is restarted after a crash, and then reports the crash. If such a host stays
+// silent, its machine is gone.
 func (r *Report) showsCrashes() bool { return r.KnowsCrashes || r.Program != "" }
 
-// survives takes some silent hosts for dead, and reports whether the run can go on without them, in place of halting for a cause.
-// changed, unless it is nil, is the last report of one that may have been given the goal's program or backend in its own turn.
+// survives reports whether the run can continue without the silent hosts instead of halting with cause, and if so
+// records them as dead. changed, unless nil, is the last report of a silent host that may have been given the goal's
+// program or backend during its current turn.
 func (r *roller) survives(ctx context.Context, silent []afloat.HostID, changed *Report, cause error) bool {
 	goesOn := (r.course.action == actionForward || r.course.action == actionRestart) && len(r.course.only) == 0
 	if !goesOn || len(silent) == 0 || ctx.Err() != nil || r.interrupted() != nil || r.hasBlamed() ||
@@ -80,7 +84,7 @@ func (r *roller) survives(ctx context.Context, silent []afloat.HostID, changed *
 	for _, id := range silent {
 		if d.since[id].IsZero() {
 			d.since[id], d.times[id] = time.Now(), d.times[id]+1
-			r.absent.since[id] = time.Now().Add(-r.patience) // so that no look waits long for it
+			r.absent.since[id] = time.Now().Add(-r.patience) // backdated, so that surveys do not wait long for this host
 		}
 	}
 	mark(d.onGoal, onGoal)
@@ -88,7 +92,8 @@ func (r *roller) survives(ctx context.Context, silent []afloat.HostID, changed *
 	return true
 }
 
-// noteReturns forgets the deaths of the hosts that have answered. It returns an error if one of them has failed on the goal meanwhile.
+// noteReturns removes the hosts that have answered again from the dead. It returns an error if the goal's program has
+// failed on one of them meanwhile.
 func (r *roller) noteReturns(s *survey) error {
 	d := r.deaths
 	d.Lock()
@@ -130,7 +135,8 @@ func (j *hostJob) heldUpBy(ctx context.Context, failure error) error {
 	return fmt.Errorf("%w for now, by the silence of %s", errHeldUp, listed("host", sortedKeys(s.down)))
 }
 
-// diedInRestart reports whether a host that has not come up is taken for dead. A supervisor that lives would by now have brought the former release back.
+// diedInRestart reports whether a host that did not come up after its restart counts as dead, and the run can continue
+// without it. A live supervisor would have restarted the previous release by now.
 func (j *hostJob) diedInRestart(ctx context.Context, failure error) bool {
 	if j.command != nil || j.id == j.canary || j.course.action == actionBack || !j.report.showsCrashes() {
 		return false
@@ -140,15 +146,15 @@ func (j *hostJob) diedInRestart(ctx context.Context, failure error) bool {
 	return silent && j.survives(ctx, alone, j.report, failure)
 }
 
-// upsetWaves reports whether the waves may no longer be as they would be planned now.
+// upsetWaves reports whether a death may have invalidated the planned waves.
 func (d *deaths) upsetWaves() bool {
 	d.Lock()
 	defer d.Unlock()
 	return d.cause != nil
 }
 
-// wavesPastDead returns the waves that can run now that a host has died. If all hosts that are left are held up,
-// it waits for the dead to return or to be replaced. It returns no waves once every host is done.
+// wavesPastDead plans the waves again after a host has died. If every remaining host is blocked by a dead one, it waits
+// for the dead hosts to return or be replaced. It returns no waves once every host is done.
 func (r *roller) wavesPastDead(ctx context.Context) (waves [][]afloat.HostID, err error) {
 	for began := time.Now(); ; {
 		waves, awaited, err := r.attendToDead(ctx)
@@ -168,8 +174,9 @@ func (r *roller) wavesPastDead(ctx context.Context) (waves [][]afloat.HostID, er
 	}
 }
 
-// attendToDead replaces the replicas of the dead, if that is due, and plans the hosts that they do not hold up. awaited says what the others wait for, if there are any.
-// It fails if only an operator can get the run any further. No host may be in the middle of a restart.
+// attendToDead rebuilds the dead hosts' replicas elsewhere if that is due, and plans waves for the hosts that are not
+// blocked. If some hosts are blocked, awaited says what they wait for. It fails if only an operator can unblock the
+// run. It must not be called while a host is being restarted.
 func (r *roller) attendToDead(ctx context.Context) (waves [][]afloat.HostID, awaited, err error) {
 	s, err := r.surveyPatiently(ctx)
 	if err != nil {
@@ -207,7 +214,8 @@ func (r *roller) attendToDead(ctx context.Context) (waves [][]afloat.HostID, awa
 	return nil, nil, r.deaths.cause
 }
 
-// planWithout returns the waves that are left, but for the hosts that some dead ones hold up, which it returns apart.
+// planWithout returns the remaining waves without the dead hosts and their peers, and returns those hosts separately in
+// held.
 func (r *roller) planWithout(s *survey, dead []afloat.HostID) (waves [][]afloat.HostID, held []afloat.HostID) {
 	near := map[afloat.HostID]bool{}
 	mark(near, dead)
@@ -231,12 +239,14 @@ func (r *roller) planWithout(s *survey, dead []afloat.HostID) (waves [][]afloat.
 	return waves, slices.Sorted(slices.Values(held))
 }
 
-// isRemnant reports whether a wave has only a few hosts that were held up, when ten times as many are done. It is not worth a soak of its own.
+// isRemnant reports whether a wave consists only of postponed hosts, and more than ten times as many hosts are done.
+// Such a wave gets no soak of its own.
 func (r *roller) isRemnant(wave []afloat.HostID) bool {
 	return len(except(wave, sortedKeys(r.deaths.waited)...)) == 0 && 10*len(wave) < len(r.watched())
 }
 
-// soak is [roller.soak] for the canary, whose groups may have other members afterwards.
+// soak is [roller.soak] for the canary. It then reloads the canary's groups and peers, which a repair during the soak
+// may have changed.
 func (j *hostJob) soak(ctx context.Context, lastWave []afloat.HostID) error {
 	err := j.roller.soak(ctx, lastWave)
 	now := j.jobFor(j.id)

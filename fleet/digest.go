@@ -7,10 +7,12 @@ import (
 	"fmt"
 )
 
-// tag returns a digest of a copy of the directory, as an HTTP entity tag. A version cannot name a copy, since the record of recoveries grows without one.
+// tag returns a digest of a copy of the directory, as an HTTP entity tag. The version alone cannot identify a copy,
+// since recoveries are added to it without a new version.
 //
-// The tag is a weak one. An outline's also stands for the draft. And the versions of a bootstrap share one while they differ only in
-// which groups are marked as founded: no host routes clients before the last mark, and a founder goes by the directory's quorum.
+// The tag is weak. The outline and the full draft have the same tag. So do all versions of a bootstrap that differ only
+// in which groups are marked as bootstrapped. That is safe because no host routes clients before the last mark, and a
+// host reads the directory linearizably before it bootstraps a group.
 func (d *Directory) tag() string {
 	frame, groups := d.frame(), d.Groups
 	if d.Version == 0 {

@@ -16,15 +16,15 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A follower whose groups are quiet has all of the log, so its leaders call it healthy whatever has become of its disk, or of its links to the other
-// followers. Before a host is stopped, its peers therefore show that they can write, and can send each other large packets.
-// One that cannot says so in its report, and keeps trying until it can.
+// A follower in idle groups has the whole log, so its leaders consider it healthy even if its disk, or its links to the
+// other followers, have failed. So before a host is stopped, its peers must show that they can write to disk, and can
+// send each other large packets. A peer that fails says so in its report, and keeps trying until it succeeds.
 
 const (
 	probeNote = "probe"
-	// recentSync is for how long a sync of the log makes a probe needless.
+	// recentSync is how long after a sync of the log a disk probe is skipped.
 	recentSync = time.Second
-	// linkTrialGap is the pause between two of a host's regular trials. Each sends 16 KiB there and back.
+	// linkTrialGap is the pause between two of a host's periodic link tests. Each test sends 16 KiB there and back.
 	linkTrialGap = 10 * time.Second
 )
 
@@ -33,12 +33,12 @@ type diskProbe struct {
 	failure atomic.Pointer[string]
 }
 
-// probeOrder has a host try its disk, and its links to some peers.
+// probeOrder orders a host to test its disk, and its links to some peers.
 type probeOrder struct {
 	Links []afloat.HostID `json:"links,omitzero"`
 }
 
-// probesFor returns the orders for the other hosts of a host's groups that have reported, and are not given up for dead.
+// probesFor returns a probe order for each peer of a host that has reported and does not count as dead.
 func (s *survey) probesFor(host afloat.HostID) map[afloat.HostID]probeOrder {
 	orders := map[afloat.HostID]probeOrder{}
 	for _, p := range append(s.groups(), s.unlistedWithLeaders()...) {
@@ -54,7 +54,8 @@ func (s *survey) probesFor(host afloat.HostID) map[afloat.HostID]probeOrder {
 	return orders
 }
 
-// probePeers gives such orders, and fails if some host has not carried its own out. The outcome is in the hosts' next reports.
+// probePeers sends the probe orders, and fails if some host has not carried out its order. The test results appear in
+// the hosts' next reports.
 func (c *Client) probePeers(ctx context.Context, orders map[afloat.HostID]probeOrder) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+c.timeout)
 	defer cancel()
@@ -72,7 +73,8 @@ func (c *Client) probePeers(ctx context.Context, orders map[afloat.HostID]probeO
 	return cmp.Or(errs...)
 }
 
-// keepTryingLinks tries one link after another, so that status learns of an idle one that has failed. A probe goes both ways, so the lower id sends it.
+// keepTryingLinks tests this host's links one after another, so that status can show the failure of an idle link. A
+// test covers both directions, so only the host with the lower id sends it.
 func (a *Agent) keepTryingLinks() {
 	for last := a.self.ID; sleep(a.ctx, linkTrialGap) == nil; {
 		ctx, cancel := context.WithTimeout(a.ctx, callTimeout)
@@ -109,7 +111,7 @@ func (a *Agent) probeDisk() {
 func (a *Agent) writeProbe() <-chan singleflight.Result {
 	return a.probe.writing.DoChan("", func() (any, error) {
 		var failure *string
-		if err := a.host.Storage().SaveNote(probeNote, nil); err != nil && !errors.Is(err, syscall.ENOSPC) { // the store has a reserve, and says when it is full
+		if err := a.host.Storage().SaveNote(probeNote, nil); err != nil && !errors.Is(err, syscall.ENOSPC) { // a full disk is not a failure here: the store has a reserve, and reports that itself
 			failure = new(err.Error())
 		} else if err := a.host.Storage().Probe(); err != nil {
 			failure = new(err.Error())
@@ -119,7 +121,7 @@ func (a *Agent) writeProbe() <-chan singleflight.Result {
 	})
 }
 
-// diskError says why the last probe failed, and then begins another.
+// diskError returns the error of the last disk probe, or "". After a failure it starts another probe.
 func (a *Agent) diskError() string {
 	failure := a.probe.failure.Load()
 	if failure == nil {

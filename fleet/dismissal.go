@@ -11,22 +11,24 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Hosts that were retired or given up while they were away can be a quorum by themselves, and their own copies of the
-// directory say that all is well. So a host asks around before it opens a port: many hosts at once, since those that it
-// would pick may have been away with it. It waits for one timeout at most, so that groups serve while the directory is down.
+// Hosts that were retired, or replaced by a forced recovery, while they were away can form a quorum by themselves, and
+// their own copies of the directory show nothing wrong. So a starting host asks other hosts before it opens any port.
+// It asks many at once, since its usual peers may have been away with it. It waits for at most one timeout, so that
+// groups can serve while the directory is down.
 //
-// A host that is told of its retirement stops, and keeps a note of who said so. But that may be a retired host, of which this one
-// has not heard. So it first asks around again, and at each later start, and takes no word from a host that the others call retired.
-// It holds its answers while it asks: see accusers.go.
+// A host that is told that it is retired stops, and saves a note of who said so. But that informant may itself be
+// retired without this host knowing it. So the host first asks the others again, and does so at each later start, and
+// ignores any host that the others call retired. It withholds its answers to clients while it asks: see accusers.go.
 
 const (
 	// dismissalNote is the name under which the store keeps the id of the host that said that this one is retired.
 	dismissalNote = "retired"
-	// bystanders is how many hosts are asked beside the directory's, in case those have all been replaced.
+	// bystanders is how many random hosts are asked in addition to the directory's hosts, in case those have all been
+	// replaced.
 	bystanders = 8
 )
 
-// dismissal is the error of a host that is retired, by the word of another.
+// dismissal is the error with which the host self stops, after the host by has told it that it is retired.
 type dismissal struct{ self, by afloat.HostID }
 
 func (d dismissal) Error() string {
@@ -46,11 +48,11 @@ func (a answer) dismisses(id afloat.HostID) bool {
 	return errors.Is(a.err, ErrRetired) || (a.dir != nil && a.dir.isRetired(id))
 }
 
-// askAround returns the newest directory that other hosts have, or a [dismissal]. known may be nil.
-// What was heard earlier is weighed with their answers, unless the same host now shows a directory.
+// askAround returns the newest directory that other hosts have, or a [dismissal] if this host is retired. known may be
+// nil. The earlier answers are considered along with the new ones, except those from a host that now shows a directory.
 func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, error) {
 	self := a.config.ID
-	have := []*Directory{known, a.outline} // so that a host on an empty folder places no groups in order to answer
+	have := []*Directory{known, a.outline} // naming the outline saves a host on an empty folder from computing the full draft
 	for _, old := range earlier {
 		have = append(have, old.dir)
 	}
@@ -76,7 +78,8 @@ func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, erro
 	}
 	newest, err := newestIn(answers)
 	for _, heard := range answers {
-		// A host that cannot name its cluster may have been refused by another, so it goes by a directory if it was shown one.
+		// A host that does not know its cluster id may have been refused by another cluster. So it ignores a bare
+		// refusal if some answer showed it a directory.
 		if heard.dismisses(self) && (heard.dir != nil || a.client.clusterID() != 0 || newest.revision().version == 0) {
 			return nil, dismissal{self, heard.by}
 		}
@@ -84,7 +87,8 @@ func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, erro
 	return newest, err
 }
 
-// witnesses returns whom to ask: the directory's replicas, those that were heard earlier, some others at random, and the join addresses.
+// witnesses returns the hosts to ask: the directory's replicas, the hosts of the earlier answers, some others at
+// random, and the join addresses.
 func (a *Agent) witnesses(known *Directory, earlier []answer) []Host {
 	var hosts []Host
 	if known != nil {
@@ -111,7 +115,7 @@ func (a *Agent) witnesses(known *Directory, earlier []answer) []Host {
 	return hosts
 }
 
-// askFirst is askAround for a host that has not opened its store yet.
+// askFirst is askAround for a host that has not opened its store yet. It also reads and updates the dismissalNote.
 func (a *Agent) askFirst(known *Directory) (*Directory, error) {
 	var earlier []answer
 	if note, err := afloat.ReadNote(a.config, dismissalNote); err == nil && len(note) > 0 {
@@ -128,7 +132,8 @@ func (a *Agent) askFirst(known *Directory) (*Directory, error) {
 	return heard, err
 }
 
-// reconsider is askAround for a host that runs. It stops the host if that is retired, and the replicas that were given up.
+// reconsider is askAround for a running host. It stops the host if it is retired, and stops any replicas that a forced
+// recovery has replaced.
 func (a *Agent) reconsider(earlier ...answer) (*Directory, error) {
 	known := cmp.Or(a.offered.Load(), a.book)
 	accusations := slices.DeleteFunc(slices.Clone(earlier), func(heard answer) bool { return !heard.accuses(a.self.ID, known) })
@@ -137,7 +142,7 @@ func (a *Agent) reconsider(earlier ...answer) (*Directory, error) {
 	}
 	newest, err := a.askAround(known, earlier...)
 	if d, ok := errors.AsType[dismissal](err); ok {
-		a.host.HoldAnswers() // until it has stopped
+		a.host.HoldAnswers() // never released, since the host is stopping
 		a.checkNoted(a.host.Storage().SaveNote(dismissalNote, d.note()))
 		a.stop(err)
 	} else if len(accusations) > 0 && newest != nil && newest.ClusterID == a.host.ClusterID() {
@@ -149,7 +154,8 @@ func (a *Agent) reconsider(earlier ...answer) (*Directory, error) {
 	return newest, err
 }
 
-// checkNoted only warns, since nothing must keep a retired host from stopping. An empty folder has nothing to serve, and needs no note.
+// checkNoted logs a failure to save the dismissalNote. It only warns, since nothing may keep a retired host from
+// stopping. A host on an empty folder has nothing to serve, and needs no note.
 func (a *Agent) checkNoted(err error) {
 	if err != nil && a.client.clusterID() != 0 && a.ctx.Err() == nil {
 		a.log.Warn("what was heard of this host's retirement could not be saved, so its next start must hear it again", "err", err)

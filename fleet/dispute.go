@@ -13,16 +13,18 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// In a dispute some replicas are wrong, and nobody knows which. So all of them go on probation, and their group answers nothing.
-// Each host notes that in its store. It ends for a replica that an operator trusts or refills, or that a later comparison finds to be right.
+// A dispute is a difference between a group's replicas in which it is unknown which are wrong. All of the replicas then
+// go on probation, so the group answers nothing. Each host records that in its store. A replica leaves the dispute when
+// an operator trusts or refills it, or when a later comparison finds it to be right.
 
 // disputedNote is the name under which the store keeps the list of the host's replicas that are in dispute.
 const disputedNote = "disputed"
 
-// disputePause is about how often a host compares such a group again, since a member that returns may decide the dispute.
+// disputePause is about how often a host compares a disputed group again, since a member that comes back may decide the
+// dispute.
 const disputePause = 10 * time.Second
 
-// disputes has the groups on that list. The lock is held while it changes.
+// disputes has the groups whose replicas on this host are in dispute. The lock is held while the list changes.
 type disputes struct {
 	longLock
 	groups atomic.Pointer[[]afloat.GroupID]
@@ -30,8 +32,9 @@ type disputes struct {
 
 func (d *disputes) read() []afloat.GroupID { return *d.groups.Load() }
 
-// inDispute returns the replicas that must stop answering. A dissenter that has not passed its probation answers nothing anyway.
-// So a faulty canary stops no replica that is free of the new build.
+// inDispute returns the hosts whose replicas must stop answering because of a dispute. It returns none if all
+// dissenters are still on probation, and so answer nothing anyway, and the reference replicas are free of the new
+// build. So a faulty canary does not stop the replicas of the old build.
 func (c *comparison) inDispute() []afloat.HostID {
 	v := c.worst()
 	if v.agreement != disputed || len(except(v.dissenters, c.unpassed...)) == 0 && !slices.ContainsFunc(v.reference, c.isTouched) {
@@ -40,7 +43,8 @@ func (c *comparison) inDispute() []afloat.HostID {
 	return sortedKeys(c.builds)
 }
 
-// loadDisputes is called before the host starts.
+// loadDisputes reads the disputed groups from the store, and puts their replicas on probation. It must be called before
+// the host starts.
 func (a *Agent) loadDisputes() {
 	var groups []afloat.GroupID
 	if data, err := afloat.ReadNote(a.config, disputedNote); err == nil && json.Unmarshal(data, &groups) != nil {
@@ -50,7 +54,8 @@ func (a *Agent) loadDisputes() {
 	a.config.ProbationGroups = slices.Concat(a.config.ProbationGroups, groups)
 }
 
-// withhold puts some replicas on the list and on probation, or takes them off both.
+// withhold puts the groups' replicas on probation and records them as disputed if on is true, and otherwise undoes
+// both.
 func (a *Agent) withhold(ctx context.Context, on bool, groups ...afloat.GroupID) error {
 	a.disputes.Lock()
 	defer a.disputes.Unlock()
@@ -79,7 +84,8 @@ func (a *Agent) obeyWithhold(on bool) action {
 	return func(ctx context.Context, o order) error { return a.withhold(ctx, on, o.Group) }
 }
 
-// heedDispute acts on this host's own comparison. setAside means that its replica, if that has diverged, has been set aside.
+// heedDispute begins or ends a dispute according to this host's own comparison. setAside means that this host's replica
+// has been quarantined if it diverged.
 func (a *Agent) heedDispute(ctx context.Context, c *comparison, setAside bool) error {
 	switch v := c.worst(); {
 	case len(c.inDispute()) > 0:
@@ -91,7 +97,8 @@ func (a *Agent) heedDispute(ctx context.Context, c *comparison, setAside bool) e
 	return nil
 }
 
-// absentAreSetAside reports whether no member that was missing from a comparison can still have another state.
+// absentAreSetAside reports whether every member that was missing from a comparison has been quarantined, and so cannot
+// still have a different state.
 func (a *Agent) absentAreSetAside(ctx context.Context, c *comparison) bool {
 	own, err := a.host.Group(c.group).Status(ctx)
 	return err == nil && !slices.ContainsFunc(own.Members, func(m afloat.MemberStatus) bool {
@@ -104,7 +111,7 @@ func (a *Agent) absentAreSetAside(ctx context.Context, c *comparison) bool {
 	})
 }
 
-// keepJudgingDisputes runs for as long as the agent does.
+// keepJudgingDisputes periodically compares each disputed group again, until the agent stops.
 func (a *Agent) keepJudgingDisputes() {
 	for pause := disputePause; sleep(a.ctx, pause/2+rand.N(pause)) == nil; {
 		began := time.Now()
@@ -117,7 +124,8 @@ func (a *Agent) keepJudgingDisputes() {
 	}
 }
 
-// tellEach gives some hosts an order about a group. A host that is down, or whose build lacks the order, goes without.
+// tellEach sends each host an order about a group. It ignores errors, so a host that is down, or whose build lacks the
+// order, is skipped.
 func (c *Client) tellEach(ctx context.Context, by holder, hosts []afloat.HostID, what string, group afloat.GroupID) {
 	fanOut(len(hosts), func(i int) { _ = c.order(ctx, hosts[i], what, order{holder: by, Group: group}) })
 }

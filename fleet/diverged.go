@@ -18,18 +18,19 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// This file keeps the one record of the groups whose replicas differ, with none set aside. No replica can tell that by itself. So a host
-// notes it when its own comparison finds it, or when an operator or a driver tells it. Whoever finds it has every member note it.
-// It repeats that in its report, through restarts, until
-// a comparison has found all members equal. Status, the commit, backups, recoveries and automatic repair all read that record.
+// This file keeps the record of the groups whose replicas differ and have not been quarantined. No replica can detect
+// that by itself. So a host records the group when its own comparison finds a difference, or when an operator or a
+// controller tells it. Whoever finds a difference tells every member. The host includes the group in its reports, also
+// after restarts, until a comparison finds all members equal. Status, commits, backups, recoveries and automatic repair
+// all read this record.
 
-// divergedNote is the name under which the store keeps the list of such groups.
+// divergedNote names the store's note that lists the groups whose replicas differ.
 const divergedNote = "diverged"
 
 // divergence has the groups whose replicas a host knows to differ.
 type divergence struct {
 	saving  longLock
-	unsaved bool // the store has failed to take the last change; it needs the lock
+	unsaved bool // the last change could not be saved in the store; guarded by saving
 	groups  atomic.Pointer[[]afloat.GroupID]
 }
 
@@ -56,7 +57,8 @@ func (a *Agent) noteComparison(differ bool) action {
 	}
 }
 
-// recordComparison keeps the outcome of this host's own comparison. settled means that the replicas which differ are being set aside.
+// recordComparison updates the record from this host's own comparison. settled means that the differing replicas are
+// being quarantined.
 func (a *Agent) recordComparison(ctx context.Context, c *comparison, settled bool) error {
 	switch v := c.worst(); {
 	case v.agreement >= disputed && !settled:
@@ -67,7 +69,7 @@ func (a *Agent) recordComparison(ctx context.Context, c *comparison, settled boo
 	return nil
 }
 
-// recordDifference adds some groups to the record, or takes them off it.
+// recordDifference adds groups to the record of differing groups if differ is true, and otherwise removes them.
 func (a *Agent) recordDifference(ctx context.Context, differ bool, groups ...afloat.GroupID) error {
 	a.diverged.saving.Lock()
 	defer a.diverged.saving.Unlock()
@@ -92,7 +94,7 @@ func (a *Agent) recordDifference(ctx context.Context, differ bool, groups ...afl
 	return err
 }
 
-// reportDiverged adds what the host knows of the groups that it still holds.
+// reportDiverged adds to r the differing groups that the host still holds, and the kinds whose snapshots may vary.
 func (a *Agent) reportDiverged(r *Report, held []afloat.GroupStatus) {
 	for i := range a.config.Kinds {
 		if kind := &a.config.Kinds[i]; kind.SnapshotsVary {
@@ -107,7 +109,8 @@ func (a *Agent) reportDiverged(r *Report, held []afloat.GroupStatus) {
 	}
 }
 
-// checkNotDiverged makes a backup partial if the host holds a group whose replicas differ. A restore cannot tell which of them is right.
+// checkNotDiverged returns [afloat.ErrPartialBackup] if the host holds a group whose replicas differ, since a restore
+// could not tell which replica is right.
 func (a *Agent) checkNotDiverged(ctx context.Context) error {
 	if len(*a.diverged.groups.Load()) == 0 {
 		return nil
@@ -159,7 +162,7 @@ func (s *survey) diverged() map[afloat.GroupID][]afloat.HostID {
 	return groups
 }
 
-// divergedWithoutDetail returns the groups on the record that no host's [Findings] describe.
+// divergedWithoutDetail returns the groups that are recorded as differing, but that no host's [Findings] describe.
 func (s *survey) divergedWithoutDetail() []afloat.GroupID {
 	groups := s.diverged()
 	for _, r := range s.reports {
@@ -181,7 +184,8 @@ func (s *survey) snapshotsVary(p Placement) bool {
 	})
 }
 
-// tellVoters passes on what a comparison has shown. One voter that remembers a difference is enough, and hosts of 93481c62 take no such order.
+// tellVoters tells a group's hosts whether a comparison found their replicas equal or different. It ignores errors: one
+// voter that remembers a difference is enough, and hosts of 93481c62 lack this order.
 func (c *Client) tellVoters(ctx context.Context, s *survey, sums Checksums) {
 	var hosts []afloat.HostID
 	what := "group/differs"
@@ -203,11 +207,13 @@ func divergedAdvice(groups []afloat.GroupID) string {
 		"If equal states need not give equal snapshots, set Kind.Checksum or Kind.SnapshotsVary", listed("group", groups))
 }
 
-// sharesOf returns how many small groups are compared in the place of one large one, on hosts that have so many groups each.
-// Most of a small group's time goes to waiting for its followers. The hosts have room for that many hashes: see package background.
+// sharesOf returns how many small groups may be compared in place of one large group, given the number of groups per
+// host. Comparing a small group is mostly waiting for its followers. The hosts can run that many hashes at once: see
+// package background.
 func sharesOf(groups int) int64 { return int64(min(max(groups/32, 1), 64)) }
 
-// bytesToHash returns what a group counts for among those that are hashed at once: from least to hashedBytes. r may be nil.
+// bytesToHash returns a group's weight in the limit on concurrent hashing. That is its estimated size, clamped between
+// least and hashedBytes. r may be nil.
 func (r *Replica) bytesToHash(least int64) int64 {
 	if r == nil || r.ThinSnapshot {
 		return hashedBytes
@@ -215,9 +221,9 @@ func (r *Replica) bytesToHash(least int64) int64 {
 	return min(max(r.SnapshotBytes+r.LogBytes, least), hashedBytes)
 }
 
-// compareAll compares the replicas of every group that has a leader, and returns what stands in the way of a commit. The directory is
-// compared only if it is known to differ. Hashing is not paced, so each host has few groups in hand at a time, unless they are small.
-// It ends once paused returns an error.
+// compareAll compares the replicas of every group that has a leader, and returns the reasons that block a commit. The
+// directory's group is compared only if it is known to differ. Hashing is not rate limited, so each host hashes only a
+// few groups at a time, unless they are small. compareAll stops once paused returns an error.
 func (c *Client) compareAll(ctx context.Context, s *survey, paused func() error) (reasons []string, err error) {
 	groups := slices.DeleteFunc(append(s.groups(), s.unlistedWithLeaders()...), func(p Placement) bool {
 		return p.Group == DirectoryGroup && s.diverged()[p.Group] == nil || s.snapshotsVary(p)

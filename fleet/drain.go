@@ -8,8 +8,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// There are two sorts of drain. A plain one prepares a restart, and ends with the process. A lasting one is noted in the store,
-// and only an operator ends it, with an order that names no claim: neither a restart nor a driver does.
+// There are two kinds of drain. A plain drain prepares a restart, and ends with the process. A lasting drain is saved
+// in the store. Only an operator's direct order ends it, not a restart or a controller's order.
 
 // drainNote is the name of the store's note, which is empty unless the host has a lasting drain.
 const drainNote = "drained"
@@ -31,7 +31,8 @@ func (c *Client) Undrain(ctx context.Context, host afloat.HostID) error {
 	return c.order(ctx, host, "undrain", order{})
 }
 
-// obeyDrain drains the host even if it cannot note that, since a failing disk is a common reason for the order.
+// obeyDrain carries out a drain order. It drains the host even if it cannot save a lasting drain, since a failing disk
+// is a common reason for the order.
 func (a *Agent) obeyDrain(ctx context.Context, o order) error {
 	var unsaved error
 	if o.Lasting {
@@ -53,7 +54,8 @@ func (a *Agent) obeyUndrain(ctx context.Context, o order) error {
 	return a.endBriefDrain(ctx)
 }
 
-// drain is on somebody's order, so it is reported, and outlasts the coming of a directory.
+// drain drains the host because of an order. Unlike the drain in yieldWithoutDirectory, it shows in reports, and does
+// not end when a directory arrives.
 func (a *Agent) drain(ctx context.Context) error {
 	a.yielding.Store(false)
 	return a.host.Drain(ctx)
@@ -72,7 +74,7 @@ func (a *Agent) drainIsNoted() bool {
 	return err == nil && len(note) > 0
 }
 
-// resumeDrain goes on with a lasting drain as the host starts. It does not wait for any leadership to move.
+// resumeDrain restores a lasting drain when the host starts. It does not wait for any leadership to move.
 func (a *Agent) resumeDrain() {
 	if !a.drainIsNoted() {
 		return
@@ -80,6 +82,6 @@ func (a *Agent) resumeDrain() {
 	a.staysDrained.Store(true)
 	ended, cancel := context.WithCancel(a.ctx)
 	cancel()
-	_ = a.host.Drain(ended) // The drain begins all the same.
+	_ = a.host.Drain(ended) // The drain begins although the context is canceled.
 	a.log.Info("the host is still drained, until `afloat host undrain`")
 }

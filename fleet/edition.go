@@ -16,20 +16,22 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A request for a host's copy of the directory may carry these headers. A host of 4e5f285d sends none of them, and answers with its whole copy whatever it is sent.
+// A request for a host's copy of the directory may carry these headers. A host of version 0.0.6 (4e5f285d) neither
+// sends nor reads them, and always answers with its whole copy.
 const (
 	// sinceHeader names the incarnation and version that the caller has, as in sinceFormat. The reply may then be 226, with [changes].
 	sinceHeader, sinceFormat = "Afloat-Since", "%d/%d"
 	// With preferHeader set to tagOnly, the reply is 204, and has only the copy's tag.
 	preferHeader, tagOnly = "Prefer", "return=minimal"
-	// unlessHeader has a tag. A long poll goes on waiting while the host's copy has that tag.
+	// unlessHeader holds an entity tag. A long poll keeps waiting while the host's copy has that tag.
 	unlessHeader = "Afloat-Unless"
 )
 
 // compressFromBytes is the size from which a whole copy is compressed.
 const compressFromBytes = 16 << 10
 
-// edition is a directory that the host has acted on. What callers are sent of it is worked out once, however many ask.
+// edition is a version of the directory that this host has adopted. It caches the encodings and the digest, so that
+// each is computed once for all callers.
 type edition struct {
 	dir     *Directory
 	founded bool        // dir.founded()
@@ -38,10 +40,10 @@ type edition struct {
 
 	encoded, compressed func() []byte
 	tag                 func() string
-	outdated            chan struct{} // closed when the next is out
+	outdated            chan struct{} // closed when the host adopts the next edition
 }
 
-// newEdition makes an edition whose callers are sent what whole returns.
+// newEdition returns an edition of dir. whole returns the directory to send to callers that ask for a whole copy.
 func newEdition(dir *Directory, self afloat.HostID, whole func() *Directory) *edition {
 	e := &edition{dir: dir, founded: dir.founded(), held: dir.HeldBy(self), tag: sync.OnceValue(dir.tag), outdated: make(chan struct{})}
 	e.encoded = sync.OnceValue(func() []byte {
@@ -58,13 +60,15 @@ func newEdition(dir *Directory, self afloat.HostID, whole func() *Directory) *ed
 	return e
 }
 
-// draftEdition stands in until there is a directory, so that hosts and operators can find one another. The host itself goes by the outline, which may be nil.
-// Callers are sent the whole draft, since one that has no cluster file may found the cluster from it. The first of them waits for the placement.
+// draftEdition returns the edition that a host uses until there is a directory, so that hosts and operators can find
+// one another. The host itself uses the outline, which may be nil. Callers are sent the full draft, since a caller
+// without a cluster file may bootstrap the cluster from it. The draft's placement is computed for the first such
+// caller.
 func draftEdition(c Cluster, outline *Directory, self afloat.HostID) *edition {
 	return newEdition(cmp.Or(outline, &Directory{}), self, c.draft)
 }
 
-// followedBy returns the edition that comes after e on a host.
+// followedBy returns the edition of dir that succeeds e, with its change index updated.
 func (e *edition) followedBy(dir *Directory, self afloat.HostID) *edition {
 	next := newEdition(dir, self, func() *Directory { return dir })
 	next.index = e.index.following(e.dir, dir)
@@ -92,7 +96,7 @@ func (a *Agent) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	if c := e.changesSince(base); c != nil {
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(http.StatusIMUsed)
-		_ = json.NewEncoder(w).Encode(c) //nolint:errchkjson // a caller that has gone away needs no telling
+		_ = json.NewEncoder(w).Encode(c) //nolint:errchkjson // an error only means that the caller has gone
 		return
 	}
 	data := e.encoded()
@@ -103,9 +107,10 @@ func (a *Agent) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	reply(w, json.RawMessage(data), nil)
 }
 
-// awaitEdition returns the edition that a request is for. With ?after=VERSION&incarnation=N it waits for one that replaces that revision,
-// and returns nil if none comes. If &recoveries=N is given too, that same revision will do once it has more of them on record,
-// and likewise with &ancestries=N and &announced=N.
+// awaitEdition returns the edition to send for a request. With ?after=VERSION&incarnation=N, it waits for an edition
+// that is newer than that revision, and returns nil if none comes. With &recoveries=N or &ancestries=N, it also returns
+// the same revision once that has more than N of them. With &announced=N, it does so once the sum of the announcements
+// differs from N.
 func (a *Agent) awaitEdition(r *http.Request) *edition {
 	e, query := a.edition.Load(), r.URL.Query()
 	version, err := strconv.ParseUint(query.Get("after"), 10, 64)

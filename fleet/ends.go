@@ -21,7 +21,8 @@ func (g Goal) String() string { return g.describeProgram() + " on " + g.Backend 
 // matches reports whether g agrees with a goal of which any part may be left empty.
 func (g Goal) matches(part Goal) bool { return part.or(g) == g }
 
-// or fills in the parts of g that are empty. A build comes only with its name.
+// or returns g with its empty parts filled in from other. It takes other's build only if the program's name is the
+// same.
 func (g Goal) or(other Goal) Goal {
 	filled, build := Goal{Release: cmp.Or(g.name(), other.name()), Backend: cmp.Or(g.Backend, other.Backend)}, g.build()
 	if filled.Release == other.name() {
@@ -64,13 +65,13 @@ func (e *Ends) complete() bool {
 	return !slices.Contains([]string{e.From.Release, e.From.Backend, e.To.Release, e.To.Backend}, "")
 }
 
-// start returns where going back takes a host.
+// start returns the release and backend on which a host began the rollout, and to which a rollback returns it.
 func (e *Ends) start(id afloat.HostID) Goal { return cmp.Or(e.Except[id], e.Except[mostHosts], e.From) }
 
 // migrates reports whether the rollout changes a host's backend.
 func (e *Ends) migrates(id afloat.HostID) bool { return e.start(id).Backend != e.To.Backend }
 
-// starts returns every place where some host started.
+// starts returns every release and backend on which some host began the rollout.
 func (e *Ends) starts() []Goal {
 	starts := []Goal{e.From}
 	for _, id := range sortedKeys(e.Except) {
@@ -92,7 +93,7 @@ func (e *Ends) at(stage Stage) *Ends {
 	return &next
 }
 
-// seeing returns a copy of e that records the start of a host that was unseen.
+// seeing returns a copy of e that records the starting point of a host in Unseen, now that it has reported.
 func (e *Ends) seeing(r *Report) *Ends {
 	next := *e
 	next.Unseen = except(e.Unseen, r.ID)
@@ -122,7 +123,7 @@ func (s *survey) openEnds(first *Ends) *Ends {
 	return &Ends{From: first.From, To: first.To, Stage: WentBack}
 }
 
-// common returns what all hosts that answer have in common. A part in which they differ is empty.
+// common returns the release and backend that all answering hosts share. A field in which they differ is empty.
 func (s *survey) common() Goal {
 	var common Goal
 	for i, id := range sortedKeys(s.reports) {
@@ -140,8 +141,8 @@ func (s *survey) common() Goal {
 	return common
 }
 
-// forwardGoal completes the goal that the operator asked for, from the open rollout or
-// the last commit. A release other than theirs keeps the backend that the hosts have.
+// forwardGoal fills in the parts of the goal that the operator left out, from the open rollout or the last commit. If
+// the operator names a different release, the default backend is the one that the hosts use now.
 func (s *survey) forwardGoal(asked Goal, open *Ends) (Goal, error) {
 	var base Goal
 	switch {
@@ -150,7 +151,7 @@ func (s *survey) forwardGoal(asked Goal, open *Ends) (Goal, error) {
 	case open != nil:
 		base = open.To
 	case s.dir.Commit != nil:
-		base = s.dir.Commit.Goal.anyBuild() // a restart may have brought another since
+		base = s.dir.Commit.Goal.anyBuild() // a rolling restart may have installed another build since
 	case asked == Goal{}:
 		return asked, fmt.Errorf("%w: no rollout is open; begin one with --to-release or --to-backend", ErrRefused)
 	}
@@ -169,8 +170,8 @@ func (s *survey) forwardGoal(asked Goal, open *Ends) (Goal, error) {
 	return goal, nil
 }
 
-// onlyMigrates reports whether the operator, having gone back, asks for a third backend that the
-// present release has. That is no reason to try the release again that was just taken back.
+// onlyMigrates reports whether the operator, after a rollback, asks only for a third backend that the current release
+// has. The rollout should then not retry the release that was just rolled back.
 func (s *survey) onlyMigrates(asked Goal, open *Ends) bool {
 	if asked.Release != "" || asked.Backend == open.To.Backend || asked.Backend == open.From.Backend {
 		return false
@@ -178,8 +179,9 @@ func (s *survey) onlyMigrates(asked Goal, open *Ends) bool {
 	return slices.Contains(s.dir.Releases[open.From.Release].Backends, asked.Backend)
 }
 
-// upgradesOnly guards a release that the operator did not name. Names have no order, so a host
-// is taken only from a release that is known to be earlier: one that this rollout began on, or that a commit left behind.
+// upgradesOnly prevents an accidental downgrade when the operator did not name the release. Release names have no
+// order, so a host may be moved only from a release that is known to be earlier: one on which this rollout began, or
+// one that a commit has ruled out.
 func (s *survey) upgradesOnly(goal Goal, open *Ends) error {
 	earlier := []string{goal.name()}
 	if open != nil {
@@ -196,9 +198,9 @@ func (s *survey) upgradesOnly(goal Goal, open *Ends) error {
 	return nil
 }
 
-// forwardEnds returns the ends of a rollout to a goal. A rollout that is half done keeps its start when it is given
-// a new goal: if a canary's release is replaced by a fix, the way back still leads to where the fleet was.
-// It returns nil if the goal is the committed one and no rollout is open, since there is then nothing to go back to.
+// forwardEnds returns the record of a rollout to goal. A half-done rollout keeps its starting point when it gets a new
+// goal. So if a canary's release is replaced by a fix, a rollback still returns to where the fleet was. forwardEnds
+// returns nil if the fleet is committed to goal and no rollout is open, since there is then nothing to roll back to.
 func (s *survey) forwardEnds(goal Goal, open *Ends) *Ends {
 	if open == nil {
 		if s.committedTo(goal) {
@@ -208,7 +210,7 @@ func (s *survey) forwardEnds(goal Goal, open *Ends) *Ends {
 	}
 	arrived := open.Stage == WentForward || (open.Stage == GoingForward && len(s.present()) == s.countAt(open.To))
 	switch {
-	case goal.anyBuild() == open.To.anyBuild() && s.allRun(goal): // at most it names the build that they run
+	case goal.anyBuild() == open.To.anyBuild() && s.allRun(goal): // the same goal, except that it may now name the build
 	case arrived && goal != open.To:
 		return s.newEnds(goal, open.To)
 	case open.Stage == WentBack && (goal != open.To || !s.allRun(goal)):
@@ -219,11 +221,13 @@ func (s *survey) forwardEnds(goal Goal, open *Ends) *Ends {
 	return next
 }
 
-// newEnds records where the hosts are now. last is where the fleet was last taken, if anywhere.
+// newEnds returns a new rollout to goal, which starts from the hosts' current releases and backends. last is the
+// fleet's previous goal, if there was one.
 func (s *survey) newEnds(goal, last Goal) *Ends {
 	starts, mixed := map[afloat.HostID]Goal{}, !s.allRun(goal)
 	for id, r := range s.reports {
-		// A host that was put on the new release by hand is this rollout's canary, and goes back with the rest.
+		// A host that was put on the new release by hand counts as this rollout's canary, and is rolled back with the
+		// others.
 		canary := r.runs(goal) && goal.changesProgram(last) && mixed
 		if !canary && !s.dir.leftBehind(r) {
 			starts[id] = r.exactPlace()
@@ -257,7 +261,8 @@ func (s *survey) countAt(goal Goal) int {
 	return n
 }
 
-// expect refuses ends other than those that the operator believes the rollout to have. e may be nil.
+// expect returns an error if the rollout's start or goal does not match what the operator named in from and to. e may
+// be nil.
 func (e *Ends) expect(from, to Goal) error {
 	if e == nil || (e.From.matches(from) && e.To.matches(to)) {
 		return nil

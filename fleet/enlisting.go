@@ -14,11 +14,13 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Backups and retirements go by the hosts' announcements of the groups that the directory does not list. So a host announces such a group
-// before it gets a vote there, and waits until most of the directory's hosts have that. Any later command that has the directory's quorum then hears of it.
-// See journal/design/enlisting.md.
+// Backups and retirements rely on the hosts' announcements to find the groups that the directory does not list. So
+// before a host gets a vote in such a group, it announces the group ("enlists"), and waits until a majority of the
+// directory's hosts have the announcement. Any later command that reaches a quorum of the directory then learns of the
+// group. See journal/design/enlisting.md.
 
-// expectTime is how long a host announces a group of which it has no replica yet. A founding that fails leaves no tombstone.
+// expectTime is how long a host keeps announcing a group of which it has no replica yet. The announcement must expire,
+// since a failed bootstrap leaves no tombstone.
 const expectTime = time.Minute
 
 // enlistment is the body of POST /v1/enlistment.
@@ -26,13 +28,15 @@ type enlistment struct {
 	Group afloat.GroupID `json:"group"`
 }
 
-// expectations are the groups that this process was the first to announce for its host, and has not held yet.
+// expectations has the groups that this process has announced in advance, and of which it has no replica yet. Each
+// expires after expectTime.
 type expectations struct {
 	mu    sync.Mutex
 	until map[afloat.GroupID]time.Time
 }
 
-// add expects a group, if it is new to the host's announcement or is expected already. Any other may have been lost with a store.
+// add starts or renews the expectation of a group. It ignores a group that was already announced but not expected,
+// since that group's replica may have been lost with a store, and its announcement must not expire.
 func (e *expectations) add(group afloat.GroupID, announced bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -51,7 +55,8 @@ func (e *expectations) has(group afloat.GroupID) bool {
 	return expected
 }
 
-// apply returns the groups to announce, given those that the host holds and those that it has announced and not left.
+// apply returns the groups to announce: those that the host holds, those that it has announced and not left, and those
+// that it expects. It drops the expectations that are met or have expired.
 func (e *expectations) apply(held, announced []afloat.GroupID) []afloat.GroupID {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -68,7 +73,7 @@ func (e *expectations) apply(held, announced []afloat.GroupID) []afloat.GroupID 
 	return ids
 }
 
-// enlist is the host's [afloat.Config.Enlist].
+// enlist implements [afloat.Config.Enlist]. It has each of hosts announce a group that the directory does not list.
 func (a *Agent) enlist(ctx context.Context, group afloat.GroupID, hosts []afloat.HostID) (isNew bool, err error) {
 	err = retry(ctx, forever, func() error {
 		dir := a.newest()
@@ -102,8 +107,9 @@ func (a *Agent) enlist(ctx context.Context, group afloat.GroupID, hosts []afloat
 	return missing == nil, err
 }
 
-// foundNewNote names an empty note, which says that no host had announced a group when this store first enlisted its voters.
-// It is saved before the announcement, which outlasts a restart too, and would otherwise pass for that of a group which was lost.
+// foundNewNote names an empty note in the store, which records that no host had announced the group when this store
+// first enlisted its voters. It is saved before the announcement. Otherwise, after a restart, the announcement would be
+// mistaken for that of a group which was lost.
 func foundNewNote(group afloat.GroupID) string { return fmt.Sprint("found-new-", uint64(group)) }
 
 func (d *Directory) isAnnounced(group afloat.GroupID) bool {
@@ -123,7 +129,8 @@ func (a *Agent) takeEnlistment(r *http.Request) (any, error) {
 	return "ok", a.expect(r.Context(), e.Group)
 }
 
-// expect returns nil once most of the directory's hosts have this host's announcement of a group.
+// expect announces a group for this host, and returns nil once a majority of the directory's hosts have the
+// announcement.
 func (a *Agent) expect(ctx context.Context, group afloat.GroupID) error {
 	a.announcing.Lock()
 	dir := a.newest()

@@ -76,7 +76,7 @@ func (e Event) String() string {
 	return s
 }
 
-// listed names a few of some ids, as in "hosts 1, 2, 3 and 97 more".
+// listed formats a noun and up to eight ids for a message, as in "hosts 1, 2, 3 and 97 more".
 func listed[ID ~uint64](noun string, ids []ID) string {
 	const most = 8
 	var names []string

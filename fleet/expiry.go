@@ -12,7 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/lobby"
 )
 
-// renewalTime is how long before a certificate's end status asks for a new one. All of a fleet's end together, and it then stops.
+// renewalTime is how long before a certificate expires status asks for a new one. All of a fleet's certificates expire
+// together, and the fleet then stops.
 const renewalTime = 30 * 24 * time.Hour
 
 const renewalAdvice = "run `afloat certs` again, and give every host and client its new folder"
@@ -30,7 +31,8 @@ func (c Certificate) endsSoon() bool { return !c.Ends.IsZero() && time.Until(c.E
 
 func (c Certificate) end() string { return c.Ends.UTC().Format(time.DateTime + " MST") }
 
-// refusal returns the reason not to restart a host that has this certificate, or nil.
+// refusal returns an error if the host's certificate files are unusable, since the host could then not start after a
+// restart.
 func (c Certificate) refusal(host afloat.HostID) error {
 	if c.Error == "" {
 		return nil
@@ -74,7 +76,7 @@ func (st *Status) certificateNotices() []string {
 	return notices
 }
 
-// expiringConn lies under TLS, and closes itself when the peer's certificate is no longer good.
+// expiringConn is the connection beneath a TLS connection. It is closed when the peer's certificate stops being valid.
 type expiringConn struct {
 	net.Conn
 	closed context.CancelFunc
@@ -87,7 +89,8 @@ func (c expiringConn) Close() error {
 	return c.Conn.Close()
 }
 
-// expiring returns what to give to tls.Server or tls.Client in place of raw and config.
+// expiring wraps raw and config so that the connection is closed when the peer's certificate stops being valid. Pass
+// the results to tls.Server or tls.Client.
 func expiring(raw net.Conn, config *tls.Config) (net.Conn, *tls.Config) {
 	open, closed := context.WithCancel(context.Background())
 	own := config.Clone()
@@ -101,7 +104,7 @@ func expiring(raw net.Conn, config *tls.Config) (net.Conn, *tls.Config) {
 	return expiringConn{raw, closed}, own
 }
 
-// expiringListener is a TLS listener whose connections end with their callers' certificates.
+// expiringListener is a TLS listener that closes each connection when the caller's certificate stops being valid.
 type expiringListener struct {
 	net.Listener
 	config *tls.Config
@@ -116,7 +119,7 @@ func (l expiringListener) Accept() (net.Conn, error) {
 	return tls.Server(conn, lobby.Paced(config)), nil
 }
 
-// dialExpiring makes a TLS connection that ends with the host's certificate.
+// dialExpiring opens a TLS connection that is closed when the server's certificate stops being valid.
 func dialExpiring(ctx context.Context, addr string, config *tls.Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()

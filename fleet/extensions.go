@@ -10,7 +10,8 @@ import (
 // protocol level 3. A field that a build must not ignore needs a level of its own.
 type Extensions map[string]json.RawMessage
 
-// with returns a copy with some tags set, or deleted if their value is null. It is nil if none is left.
+// with returns a copy of e with the fields in changes set, or deleted if their value is null. It returns nil if no
+// field is left.
 func (e Extensions) with(changes Extensions) Extensions {
 	next := Extensions{}
 	maps.Copy(next, e)

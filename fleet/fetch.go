@@ -16,9 +16,10 @@ type question struct {
 	query string
 	// base is the copy that the caller has, or nil.
 	base *Directory
-	// skipMarks holds a long poll through the versions of a bootstrap that only mark groups as founded.
+	// skipMarks keeps a long poll waiting through versions that only mark more groups as bootstrapped.
 	skipMarks bool
-	// tagOnly asks only which copy the host has. A host of 4e5f285d sends the copy all the same.
+	// tagOnly asks only for the digest of the host's copy. A host of version 0.0.6 (4e5f285d) sends the whole copy
+	// anyway.
 	tagOnly bool
 }
 
@@ -36,7 +37,8 @@ func (q question) header() http.Header {
 	return h
 }
 
-// hear asks one host for its copy. The answer is the same whether the copy comes whole or as changes.
+// hear fetches one host's copy of the directory. If the host sends a delta that does not apply, it asks again for the
+// whole copy.
 func (c *Client) hear(ctx context.Context, from Host, q question) answer {
 	heard, _ := c.request(ctx, from, q)
 	if errors.Is(heard.err, errChangesMisfit) {
@@ -45,7 +47,7 @@ func (c *Client) hear(ctx context.Context, from Host, q question) answer {
 	return heard
 }
 
-// request sends one question. It also returns the tag, if the reply only names a copy.
+// request sends q to a host once. If the reply has only the digest of the host's copy, it returns that as tag.
 func (c *Client) request(ctx context.Context, from Host, q question) (heard answer, tag string) {
 	timeout := c.timeout
 	if q.query != "" {
@@ -93,8 +95,9 @@ func readCopy(resp *http.Response, base *Directory, cluster string) (*Directory,
 	return dir, dir.validateFor(cluster)
 }
 
-// hearAll asks some hosts at once which copies they have. As a rule all have the same, so each copy that is not among have is fetched from
-// only the first host that names it, and as changes to have[0] if possible. A host that names a copy is weighed just as if it had sent it.
+// hearAll fetches the directory from several hosts at once. They usually have the same copy, so it first asks each only
+// for its digest. A copy that is not in have is then fetched only from the first host that names it, as a delta from
+// have[0] if possible. A host that names a copy counts exactly as if it had sent it.
 func (c *Client) hearAll(ctx context.Context, hosts []Host, have ...*Directory) []answer {
 	var fetch question
 	if len(have) > 0 {
@@ -132,7 +135,7 @@ type sharedCopy struct {
 	dir     *Directory // once settled, it has the tag or is nil
 }
 
-// newSharedCopies leaves out the copies that are nil.
+// newSharedCopies returns a set that holds the non-nil directories in have.
 func newSharedCopies(have []*Directory) *sharedCopies {
 	s := &sharedCopies{byTag: map[string]*sharedCopy{}}
 	settled := make(chan struct{})
@@ -145,7 +148,7 @@ func newSharedCopies(have []*Directory) *sharedCopies {
 	return s
 }
 
-// named returns the copy that has a tag. The caller that is the first to name it must settle it.
+// named returns the shared copy for a tag. If first is true, the caller must fetch the copy and call settle.
 func (s *sharedCopies) named(tag string) (shared *sharedCopy, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -155,7 +158,8 @@ func (s *sharedCopies) named(tag string) (shared *sharedCopy, first bool) {
 	return s.byTag[tag], first
 }
 
-// settle takes what one host has sent, or nil. It checks the digest, so that no host can put words into the mouths of the others that named the tag.
+// settle publishes the directory that one host sent, or nil. It checks the digest first, so that one host cannot forge
+// the answers of the other hosts that named the tag.
 func (s *sharedCopy) settle(dir *Directory, tag string) {
 	if dir != nil && dir.tag() == tag {
 		s.dir = dir

@@ -12,8 +12,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A replica that has diverged says so itself, durably. A difference for which no replica was set aside goes on the record of diverged.go.
-// This file has only the wording: what the last comparison on a host's behalf has found, in that host's memory.
+// This file keeps only the descriptions of what the last comparison for a host has found, in that host's memory. The
+// durable facts are elsewhere: a diverged replica records that itself, and a difference for which no replica was
+// quarantined goes into the record in diverged.go.
 
 // ErrDiffers means that a group's replicas have computed different states or results.
 var ErrDiffers = errors.New("replicas differ")
@@ -29,7 +30,8 @@ type Findings struct {
 
 const mostUncompared = 100
 
-// add notes what is left to say of a comparison once the replicas that could be set aside have been.
+// add records a comparison that was inconclusive, or that found a difference. If settled, the differing replicas have
+// been quarantined, and the difference is not recorded.
 func (f *Findings) add(c *comparison, settled bool) {
 	switch v := c.worst(); {
 	case v.agreement == incomparable && len(f.Uncompared) < mostUncompared:
@@ -46,11 +48,12 @@ func (f *Findings) add(c *comparison, settled bool) {
 type findingsBook struct {
 	mu sync.Mutex
 	Findings
-	// scattered has, for each kind, the last comparison that found a group's states scattered, until that group is compared again.
+	// scattered has, for each kind, the last comparison in which replicas of one build had different states. It is kept
+	// until that group is compared again.
 	scattered map[string]*comparison
 }
 
-// discountChance judges a comparison by what earlier ones have shown of its kind.
+// discountChance marks c as incomparable if an earlier comparison showed that the states of its kind vary by chance.
 func (b *findingsBook) discountChance(c *comparison) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -73,7 +76,7 @@ func (b *findingsBook) replace(f Findings) {
 	b.Findings = f
 }
 
-// update replaces what is known of one group.
+// update replaces the findings for one group with those of a new comparison.
 func (b *findingsBook) update(c *comparison, settled bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -82,7 +85,8 @@ func (b *findingsBook) update(c *comparison, settled bool) {
 	b.add(c, settled)
 }
 
-// read returns the findings about some replicas, which are in the order of their groups.
+// read returns the findings for the host's replicas, which must be sorted by group. It forgets the findings for any
+// other group.
 func (b *findingsBook) read(replicas []afloat.GroupStatus) Findings {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -105,14 +109,15 @@ func (b *findingsBook) read(replicas []afloat.GroupStatus) Findings {
 	return f
 }
 
-// unsettled returns the groups in which replicas were last found to differ, together with those on the record.
+// unsettled returns the groups in which replicas were last found to differ, merged with those in recorded.
 func (b *findingsBook) unsettled(recorded []afloat.GroupID) []afloat.GroupID {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.Compact(slices.Sorted(slices.Values(append(sortedKeys(b.Differences), recorded...))))
 }
 
-// takeFindings is the order by which a driver says what it has found in all of this host's groups.
+// takeFindings carries out the order in which a controller reports what it found when comparing all of this host's
+// groups.
 func (a *Agent) takeFindings(ctx context.Context, o order) error {
 	a.findings.replace(o.Findings)
 	if len(o.Findings.Differences) == 0 {
@@ -177,8 +182,9 @@ func (s *survey) comparisonNotices() (notices []string) {
 	return notices
 }
 
-// withoutReference returns the groups in which all voters but one at most are known to have left the build on which they began the open rollout,
-// or to have taken their state from a host that has.
+// withoutReference returns the groups that have fewer than two voters left with a state that the old build computed. A
+// voter no longer counts once it has run another build in the open rollout, or has received its state from a host that
+// has.
 func (s *survey) withoutReference() (groups []afloat.GroupID) {
 	for _, p := range s.dir.Groups {
 		touched := func(id afloat.HostID) bool { return s.isTouched(id, p.Group) }

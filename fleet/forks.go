@@ -7,11 +7,13 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// If every host that a group has left is restored from an old copy of its disk, those copies may elect a leader of their own. They have the group's
-// incarnation, and perhaps the higher term. A move that obeyed them would stop the sound replicas, so none touches such a group.
+// If all hosts that a group has moved away from are restored from old copies of their disks, those copies may elect
+// their own leader. That is a fork. It has the group's incarnation, and perhaps the higher term. A move that followed
+// the fork's leader would stop the correct replicas, so no move touches a forked group.
 
-// forksFrom reports whether two views of one history can each commit without the other: one has a majority that the other
-// does not know as voters, or each is followed by a majority of its own. other may be nil.
+// forksFrom reports whether two replicas of one incarnation belong to configurations that can each commit without the
+// other. That is so if one has a majority that the other does not list as voters, or if each is followed by a separate
+// majority. other may be nil.
 func (r *Replica) forksFrom(other *Replica) bool {
 	if other == nil || r.Incarnation != other.Incarnation || len(other.Voters) == 0 {
 		return false
@@ -27,7 +29,8 @@ func (r *Replica) doesWithout(hosts []afloat.HostID) bool {
 // followers returns the voters that a leader relies on, itself included.
 func (r *Replica) followers() []afloat.HostID { return except(r.Voters, r.Unhealthy...) }
 
-// isForked reports whether a group has two such leaders. So it does if the placed hosts are between leaders while others have one.
+// isForked reports whether a group has two leaders that can each commit. It is also true if the placed hosts are
+// between leaders, while other hosts have a leader that does not need them.
 func (s *survey) isForked(p Placement) bool {
 	lead := s.leads[p.Group]
 	return s.twoLeaders[p.Group] || lead != nil && lead.doesWithout(p.Hosts) && slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool {
@@ -36,7 +39,7 @@ func (s *survey) isForked(p Placement) bool {
 	})
 }
 
-// checkNotForked names the groups that are forked.
+// checkNotForked returns an error that names the forked groups, or nil if there are none.
 func (s *survey) checkNotForked() error {
 	var groups []afloat.GroupID
 	for _, p := range s.dir.all() {

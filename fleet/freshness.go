@@ -11,25 +11,30 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A peer can fail at any moment, so a restart is only as safe as its last look is new. Much can come between the two: a host that is slow to
-// answer, a terminal that blocks, the directory, the network, a drain. So the driver acts only on a look that has just begun. And an order
-// to restart names the host's own clock as of that look, so that the host refuses one that was held up anywhere, whatever other clocks say.
+// A peer can fail at any moment, so a restart is safe only if the survey that allowed it is recent. Much can delay the
+// restart after that survey: a slow host, a blocked terminal, the directory, the network or a drain. So the controller
+// acts only on a survey that has just begun. The restart order also carries the host's own clock reading from that
+// survey, so the host can refuse an order that was delayed anywhere, whatever other clocks say.
 const (
-	// freshLook is how old a look may be when the driver gives the order, or runs the command.
+	// freshLook is the maximum age of the survey when the controller sends a restart order, or runs the restart
+	// command.
 	freshLook = 2 * time.Second
-	// freshOrder is how old it may be when the host, having checked the claim and drained, obeys.
+	// freshOrder is the maximum age of the survey when the host carries out the order, after checking the claim and
+	// draining.
 	freshOrder = 2 * freshLook
 )
 
 // processStart is where [Report.Clock] counts from.
 var processStart = time.Now()
 
-// stale reports whether a survey is over some age. Only the wall clock counts the time that a machine sleeps.
+// stale reports whether a survey is older than age. It checks the wall clock too, since the monotonic clock stops while
+// a machine is suspended.
 func (s *survey) stale(age time.Duration) bool {
 	return max(time.Since(s.began), time.Since(s.began.Round(0))) > age
 }
 
-// checkFresh refuses an order to restart that rests on an old look. The driver then looks again.
+// checkFresh refuses a restart order that is based on a survey older than freshOrder. The controller then surveys
+// again.
 func (o order) checkFresh() error {
 	if age := time.Since(processStart) - o.Looked; o.Looked != 0 && age > freshOrder {
 		return fmt.Errorf("the order rests on a look that is %s old", age.Round(time.Second))
@@ -37,20 +42,22 @@ func (o order) checkFresh() error {
 	return nil
 }
 
-// lookAgain returns once the last look is fresh, and has found that the host can be spared. With anyway, it takes another in any case.
+// lookAgain makes sure that a fresh survey shows the host to be safe to stop. It reuses the last survey if that is
+// still fresh, unless anyway is set.
 func (j *hostJob) lookAgain(ctx context.Context, anyway bool) error {
 	if !anyway && !j.spared.stale(freshLook) {
 		return nil
 	}
 	return j.untilSpare(ctx, func(s *survey) error {
 		if j.report != nil && j.command != nil && s.reports[j.id] != nil && s.reports[j.id].Boot != j.report.Boot {
-			return final(fmt.Errorf("host %d has restarted by itself", j.id)) // so it is drained no more
+			return final(fmt.Errorf("host %d has restarted by itself", j.id)) // the restart has ended its drain
 		}
 		return nil
 	})
 }
 
-// spareSilent returns nil if some groups can do without a host that does not answer. It may be serving them all the same.
+// spareSilent returns nil if the groups can do without a host that does not answer. The check is needed because such a
+// host may still be serving them.
 func (s *survey) spareSilent(host afloat.HostID, groups []Placement) error {
 	for _, p := range groups {
 		lead := s.leaderOf(p.Group)
@@ -67,8 +74,9 @@ func (s *survey) spareSilent(host afloat.HostID, groups []Placement) error {
 	return nil
 }
 
-// idleWithout reports whether the hosts of a group that answer have long known no leader, and the silent ones are not serving it
-// together with one of them: they are too few, or that one's machine says that nothing listens.
+// idleWithout reports whether a group is certainly not serving with the help of host. All of its answering hosts must
+// have been without a leader for a long time. And either the silent hosts are too few for a majority, or host's machine
+// refuses connections.
 func (s *survey) idleWithout(host afloat.HostID, p Placement) bool {
 	answering := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.reports[id] == nil })
 	return s.hasNoLeader(p) && !slices.ContainsFunc(answering, func(id afloat.HostID) bool { return !s.givenUp(id, p.Group) }) &&

@@ -11,15 +11,17 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// The fleet heals by itself. The host that leads the directory makes a dead host's replicas again, gives an empty host its share, and spreads groups over the zones again.
-// It does that as a driver, under the claim and with the moves of any other, so a mistake in who is dead costs a copy and never a write.
-// It retires no host, accepts no store and recovers no group. See journal/design/self-healing.md.
+// This file is the automatic repair. The healer runs on the host that leads the directory. It rebuilds a dead host's
+// replicas on other hosts, gives an empty host its share of replicas, and spreads groups over the zones again. It is an
+// ordinary controller, which holds the fencing lock and makes the usual moves, so wrongly declaring a host dead costs a
+// copy, but never a write. It never retires a host, accepts a store or forces a recovery. See
+// journal/design/self-healing.md.
 
 // DefaultRepairAfter is the default of [Options.RepairAfter]. A machine reboots well within it.
 const DefaultRepairAfter = 5 * time.Minute
 
-// mostRepaired is how many of a fleet's hosts with replicas may be out of reach before nothing is repaired. With more, the cause is
-// probably one that they share, such as a switch, and they will be back sooner than the rest could copy them.
+// mostRepaired returns how many hosts with replicas may be unreachable before automatic repair stops. If more are down,
+// they probably share a cause, such as a network switch, and will be back before their replicas could be copied.
 func mostRepaired(hosts int) int { return max(2, hosts/20) }
 
 // Healing is the state of automatic repair, as the directory's leader reports it. It is zero while every host with
@@ -33,22 +35,25 @@ type Healing struct {
 	Detail string `json:"detail,omitempty"`
 }
 
-// healer is one host's part in that. Only [Agent.heal] uses it.
+// healer is one host's state for automatic repair. Only [Agent.heal] uses it.
 type healer struct {
 	*Agent
 	after time.Duration
-	// repairAt and shareAt are the earliest times for the next attempts, each of which asks every host.
+	// repairAt and shareAt are the earliest times for the next attempt to repair, and to give empty hosts their share.
+	// Attempts are spaced out because each surveys every host.
 	repairAt, shareAt time.Time
-	// widenAt is the same for widening. It is zero while no group is narrow, or a host with replicas is down.
+	// widenAt is the earliest time for the next attempt to spread groups over more zones. It is zero while no group
+	// needs that, or while a host with replicas is down.
 	widenAt time.Time
-	// owed are the hosts whose share was cut short. They no longer ask for one, since they hold something.
+	// owed lists the hosts that received only part of their share. They no longer ask for a share, since they hold some
+	// replicas.
 	owed []afloat.HostID
-	// former is the last claim that was not a healer's, and stirred is when that was first seen as it is.
+	// former is the last claim of an operator's controller, and stirred is when it was last seen to change.
 	former  *Claim
 	stirred time.Time
 }
 
-// heal runs for as long as the agent does.
+// heal runs automatic repair until the agent stops. It acts only while this host holds a replica of the directory.
 func (a *Agent) heal() {
 	h := &healer{Agent: a, after: cmp.Or(a.options.RepairAfter, DefaultRepairAfter)}
 	for h.after > 0 && sleep(a.ctx, min(max(h.after/10, 10*time.Millisecond), longPoll)) == nil {
@@ -60,7 +65,8 @@ func (a *Agent) heal() {
 	}
 }
 
-// look asks the hosts that have fallen quiet, and acts if this host leads the directory. Its other hosts ask too, so that a new leader need not begin the wait again.
+// look checks on the hosts that have not been heard from lately, and starts any due work if this host leads the
+// directory. The directory's followers check too, so that a new leader need not start the waiting time over.
 func (h *healer) look(dir *Directory) {
 	holders := sortedKeys(cellsOf(dir.all()))
 	quiet := min(h.after/2, 2*time.Duration(len(dir.Own.Hosts))*longPoll)
@@ -69,7 +75,7 @@ func (h *healer) look(dir *Directory) {
 	down := slices.DeleteFunc(slices.Clone(holders), func(id afloat.HostID) bool { return asked.down[id] == nil })
 	tooMany := holdBack(down, len(holders))
 	if tooMany != nil {
-		h.rollCall.forgive(down) // Those that are slow to return get their full time afterwards.
+		h.rollCall.forgive(down) // Start their timers over, so that hosts that are slow to return get the full delay.
 	}
 	if h.host.Group(DirectoryGroup).Leader() != h.self.ID {
 		h.say(Healing{})
@@ -101,7 +107,7 @@ func (h *healer) look(dir *Directory) {
 	}
 }
 
-// errHeldBack marks a repair that is not made because much of the fleet is out of reach.
+// errHeldBack marks a repair that is skipped because too many hosts are unreachable.
 var errHeldBack = errors.New("holds back")
 
 func holdBack(down []afloat.HostID, holders int) error {
@@ -141,8 +147,9 @@ func (h *healer) repair(work healingWork) {
 	}
 }
 
-// widen spreads the narrow groups over more zones, and reports whether it has tried. Like a share, that is never urgent.
-// A placement from the cluster file is the operator's own.
+// widen spreads over more zones the groups that use fewer than they could, and reports whether it tried. That is never
+// urgent, so it waits while the operator has paused something. It leaves a placement from the cluster file alone, since
+// the operator chose it.
 func (h *healer) widen(dir *Directory, claim Claim) bool {
 	z, placed := newZoning(dir.Hosts), h.options.Cluster.Placement
 	switch {
@@ -160,7 +167,8 @@ func (h *healer) widen(dir *Directory, claim Claim) bool {
 	return false
 }
 
-// share gives some hosts their share. That is never urgent, so it also waits while the operator has paused something.
+// share moves replicas to the empty hosts that ask for their share. That is never urgent, so it waits while the
+// operator has paused something.
 func (h *healer) share(dir *Directory, claim Claim, wishing []afloat.HostID) {
 	if time.Now().Before(h.shareAt) || claim.Paused && claim.Halted != "" || len(wishing)+len(h.owed) == 0 {
 		return
@@ -174,14 +182,15 @@ func (h *healer) share(dir *Directory, claim Claim, wishing []afloat.HostID) {
 	h.shareAt = time.Now().Add(h.after)
 }
 
-// carryOut plans some work, and takes the claim only if there is something to do. It returns what is left undone.
+// carryOut plans the work, and takes the fencing lock only if there is something to do. Its error says what was left
+// undone.
 func (h *healer) carryOut(work healingWork) error {
-	present, err := h.client.head(h.ctx) // The swap succeeds only against this very claim, so none that came later is lost in putting it back.
+	present, err := h.client.head(h.ctx) // The swap succeeds only against this exact claim, so restoring it later loses no newer one.
 	if err != nil {
 		return err
 	}
 	claim := h.noteClaim(&present.Claim)
-	if claim.Held && !claim.automatic() && time.Since(h.stirred) < h.after { // A driver whose machine has only stalled is not superseded.
+	if claim.Held && !claim.automatic() && time.Since(h.stirred) < h.after { // Do not supersede a controller whose machine has only stalled.
 		return fmt.Errorf("%s is running %q", claim.Driver, claim.Action)
 	}
 	var s *survey
@@ -201,7 +210,7 @@ func (h *healer) carryOut(work healingWork) error {
 	}
 	err = h.client.driveSince(h.ctx, &claim, actionHeal, Goal{}, nil, func(ctx context.Context, d *driver) error {
 		d.displaced = new(*cmp.Or(h.former, &Claim{Driver: d.holder.Driver, Action: actionHeal}))
-		if claim.automatic() { // An earlier healer has put nothing back, and may have been paused, so the former claim must not look untouched.
+		if claim.automatic() { // The last healer did not restore the former claim, and may have been paused, so that claim must not look untouched.
 			d.displaced.Seen = claim.Seen
 		}
 		if err := replan(ctx); err != nil {
@@ -222,14 +231,15 @@ func (h *healer) carryOut(work healingWork) error {
 	return cmp.Or(err, plan.blocked)
 }
 
-// say shows a state in the host's report, and logs it if it is news.
+// say publishes the state in the host's report, and logs it if it has changed.
 func (h *healer) say(state Healing) {
 	if last := h.healing.Swap(&state); state.Detail != "" && (last == nil || *last != state) && h.ctx.Err() == nil {
 		h.log.Warn(actionHeal, "state", state.Detail)
 	}
 }
 
-// healingNotices passes on what the directory's leader says, and names the step that it leaves to the operator.
+// healingNotices returns the state of automatic repair as the directory's leader reports it. It also advises retiring
+// dead hosts that hold no replicas, which only an operator may do.
 func (s *survey) healingNotices() (notices []string) {
 	for _, id := range sortedKeys(s.reports) {
 		if detail := s.reports[id].Healing.Detail; detail != "" {
@@ -243,8 +253,9 @@ func (s *survey) healingNotices() (notices []string) {
 	return notices
 }
 
-// wantsShare reports whether this host holds nothing, and is to be given replicas unasked. An unaccepted store may be
-// the folder beneath a missing volume, so no sound replica is given up for one there. Only a rollout may bring a build on probation to more groups.
+// wantsShare reports whether this host is empty and should be given replicas automatically. It is false for an
+// unaccepted store, which may be the folder beneath a missing volume, and so must not replace a good replica. It is
+// also false on probation, since only a rollout may spread a new build to more groups.
 func (a *Agent) wantsShare() bool {
 	e := a.edition.Load()
 	placed := len(e.held)+len(e.dir.ReadOnly[a.self.ID]) > 0

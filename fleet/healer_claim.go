@@ -12,8 +12,9 @@ import (
 	"github.com/afloat-raft/afloat/certs"
 )
 
-// A healer is a guest on the claim. It waits for an operator's driver, gives way to one that comes, and puts back what the last one had left there.
-// Its certificate is a host's, which may move replicas only under such a claim, and only from a host of the directory.
+// The healer (automatic repair) only borrows the fencing lock. It waits for an operator's controller, yields to one
+// that starts, and afterwards restores the claim that the last one had left. It has only a host's certificate, which
+// may move replicas only under a healer's claim, and only if the host holds a replica of the directory.
 
 // actionHeal is the action of a healer's claim.
 const actionHeal = "automatic repair"
@@ -21,35 +22,39 @@ const actionHeal = "automatic repair"
 // automatic reports whether a claim is a healer's.
 func (c Claim) automatic() bool { return c.Action == actionHeal }
 
-// hasOnlyBeenHealedSince reports whether healers account for every epoch since the claim was earlier, which may be nil.
-// Each driver has a name of its own, each pause leaves its time, and a healer puts back the name and the time that it has found.
+// hasOnlyBeenHealedSince reports whether only healers have taken the claim between earlier, which may be nil, and c. It
+// can tell because each controller has a unique name, each pause updates Seen, and a healer restores the name and time
+// that it found.
 func (c *Claim) hasOnlyBeenHealedSince(earlier *Claim) bool {
 	switch {
 	case earlier == nil || c.Held || c.Epoch <= earlier.Epoch:
 		return false
-	case earlier.automatic() && earlier.Held: // It takes one epoch to let go. A pause would take another, or leave the claim a healer's.
+	case earlier.automatic() && earlier.Held: // Releasing takes one epoch. A pause would take another, or leave a paused healer's claim.
 		return c.Epoch == earlier.Epoch+1 && !(c.automatic() && c.Paused)
 	}
 	return c.Driver != "" && c.Driver == earlier.Driver && c.Seen.Equal(earlier.Seen) && c.Paused == earlier.Paused
 }
 
-// healerName begins the name of each driver that a host runs.
+// healerName returns the prefix of the names of the controllers that a host runs.
 func healerName(host afloat.HostID) string { return fmt.Sprintf("host %d/", host) }
 
-// isHealer reports whether a caller is one of the directory's hosts, and names a driver of its own.
+// isHealer reports whether the caller is one of the directory's hosts, and driver is the name of one of that host's own
+// controllers.
 func (a *Agent) isHealer(caller certs.Identity, driver string) bool {
 	return caller.Role == certs.Host && a.newest().Own.Has(caller.Host) && strings.HasPrefix(driver, healerName(caller.Host))
 }
 
-// isHealersCommand reports whether a command is a healer's, and one of those that a move takes.
+// isHealersCommand reports whether a directory command comes from a healer, and is one of those that moving a replica
+// needs.
 func (a *Agent) isHealersCommand(caller certs.Identity, cmd command) bool {
 	return slices.Contains([]string{opTake, opBeat, opPlace}, cmd.Op) && a.isHealer(caller, cmp.Or(cmd.Driver, cmd.Claim.Driver))
 }
 
-// healersOrders are those that a move takes.
+// healersOrders are the orders that a healer may send, which are those that moving a replica needs.
 var healersOrders = []string{"group/change", "group/transfer"}
 
-// mayOrder refuses a host's order, unless that is a healer's and names a claim, which [Agent.fenced] goes on to check.
+// mayOrder authorizes an order. An operator may send any. A host must be a healer and name a claim, which
+// [Agent.fenced] then checks.
 func (a *Agent) mayOrder(r *http.Request, o order) error {
 	caller, err := a.caller(r)
 	if err != nil || caller.Role == certs.Operator || o.Epoch != 0 && a.isHealer(caller, o.Driver) {
@@ -58,7 +63,8 @@ func (a *Agent) mayOrder(r *http.Request, o order) error {
 	return fmt.Errorf("%w: this needs the operator's certificate, not that of %s", ErrDenied, caller)
 }
 
-// awaitHealer asks a healer to give way, and returns the claim once that has. Its results are those of [Client.watchClaim].
+// awaitHealer asks the healer to pause, and waits until it has released the fencing lock. It returns the same results
+// as [Client.watchClaim].
 func (c *Client) awaitHealer(ctx context.Context) (claim Claim, held bool, err error) {
 	if _, err := c.submit(ctx, command{Op: opPause}); err != nil {
 		return Claim{}, false, err
@@ -73,9 +79,10 @@ func (c *Client) awaitHealer(ctx context.Context) (claim Claim, held bool, err e
 	return claim, held, err
 }
 
-// putBack lets go by swapping in the claim that a healer has displaced. So status and alerts go on showing a rollout that has halted, or is paused.
+// putBack releases the healer's lock by restoring the claim that the healer replaced. Status and alerts therefore keep
+// showing a rollout that was halted or paused.
 func (d *driver) putBack(ctx context.Context) error {
-	if err := d.beat(ctx, func(*Claim) {}); err != nil { // No earlier beat can arrive after this one, so the swap knows the last.
+	if err := d.beat(ctx, func(*Claim) {}); err != nil { // No earlier heartbeat can take effect after this one, so the swap below has the right count.
 		return err
 	}
 	former := *d.displaced

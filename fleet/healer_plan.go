@@ -8,33 +8,36 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// healingWork is what a healer has found to be due. Its plan touches no other group, so a group that an operator has left short stays so.
+// healingWork is the automatic repair that is due. Its plan touches only the affected groups, so a group that an
+// operator has left short of replicas stays that way.
 type healingWork struct {
-	// dead have long been out of reach.
+	// dead lists the hosts that have been unreachable for [Options.RepairAfter].
 	dead []afloat.HostID
-	// unfinished means that a healer was cut off, and may have left moves half done.
+	// unfinished means that an earlier healer was interrupted, and may have left moves half done.
 	unfinished bool
-	// wishing have long asked for a share, and owed have been given only part of one.
+	// wishing lists the empty hosts that have waited long enough for their share of replicas. owed lists those that got
+	// only part of their share.
 	wishing, owed []afloat.HostID
-	// narrow means that some group has long been spread worse than the zones allow.
+	// narrow means that some group has long been spread over fewer zones than it could be.
 	narrow bool
 }
 
-// healingPlan is what can be done of that now.
+// healingPlan is the part of a healingWork that can be done now.
 type healingPlan struct {
 	moves   []Placement
 	sharing []afloat.HostID // the hosts that are given a share
-	blocked error           // why some replica of a dead host is left, or no group is widened, or nil
+	blocked error           // why a dead host's replica cannot be replaced, or a group cannot be spread; or nil
 }
 
-// planHealing returns an error if nothing at all may be done. secure means that the fleet has certificates.
+// planHealing plans the moves for some work. It returns an error if too many hosts are down for any repair. secure
+// means that the fleet uses certificates.
 func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, err error) {
 	holders := cellsOf(s.dir.all())
 	down := slices.DeleteFunc(sortedKeys(s.down), func(id afloat.HostID) bool { return holders[id] == 0 })
 	if err := holdBack(down, len(holders)); err != nil {
 		return plan, err
 	}
-	// A host of 4e5f285d obeys no other host's certificate.
+	// A host of version 0.0.6 (4e5f285d) accepts no orders under another host's certificate.
 	deaf := func(id afloat.HostID) bool { return secure && s.reports[id] != nil && !s.reports[id].Compares }
 	takers := s.takers()
 	takes := func(id afloat.HostID) bool {
@@ -60,8 +63,9 @@ func (s *survey) planHealing(work healingWork, secure bool) (plan healingPlan, e
 	return plan, nil
 }
 
-// doubts has the groups whose leader may have the wrong state or history, each with a reason that has a place for the groups.
-// A move would copy that state, and delete a replica that may be right. Only an operator can tell which is which.
+// doubts returns the groups whose leader may have the wrong state or history. Each has a reason, as a format string
+// with one %s for the groups. A move would copy that state, and delete a replica that may be right, and only an
+// operator can tell which is which.
 func (s *survey) doubts() map[afloat.GroupID]string {
 	doubts := map[afloat.GroupID]string{}
 	for group := range s.diverged() {
@@ -75,7 +79,7 @@ func (s *survey) doubts() map[afloat.GroupID]string {
 	return doubts
 }
 
-// replaceDead changes the placements that have a dead host, and returns what keeps it from changing the rest of those.
+// replaceDead replaces the dead hosts in groups, in place. Its error explains the placements that it could not change.
 func (s *survey) replaceDead(groups []Placement, doubts map[afloat.GroupID]string, dead []afloat.HostID, takes, deaf func(afloat.HostID) bool) error {
 	dead = except(dead, sortedKeys(s.reports)...)
 	heard := except(dead, s.lost()...)
@@ -110,7 +114,8 @@ func (s *survey) replaceDead(groups []Placement, doubts map[afloat.GroupID]strin
 	return errors.Join(errs...)
 }
 
-// giveShares changes the placements of the groups that some hosts are to have. It passes over one that has any trouble, or does not fit.
+// giveShares changes groups, in place, to give the hosts their share of replicas. It skips a group that is unhealthy,
+// or for which the new host has no room.
 func (s *survey) giveShares(groups []Placement, doubts map[afloat.GroupID]string, hosts []afloat.HostID, deaf func(afloat.HostID) bool) {
 	room, learners := s.room(), s.applicationLearners()
 	for _, next := range s.dir.shares(hosts) {
@@ -127,7 +132,8 @@ func (s *survey) giveShares(groups []Placement, doubts map[afloat.GroupID]string
 	}
 }
 
-// shares returns the placements that change if each of some hosts gets its share of one cell, as from [Client.AddHost].
+// shares returns the placements that change if each of hosts gets its share of one cell's replicas, as in
+// [Client.AddHost].
 func (d *Directory) shares(hosts []afloat.HostID) []Placement {
 	groups := slices.Clone(d.Groups)
 	for _, id := range hosts {

@@ -90,7 +90,8 @@ func (j *hostJob) compareUnderTraffic(ctx context.Context) error {
 func (j *hostJob) compareAndHalt(ctx context.Context) (entries uint64, err error) {
 	s := j.look(ctx)
 	groups := slices.DeleteFunc(j.applicationGroups(s), func(p Placement) bool {
-		// A replica that ailed before the run began is no fault of this build, and ailing peers have nothing to compare with.
+		// Skip a group that has excused replicas if this host's is one of them, or if too few others are left to
+		// compare with. A replica that was unhealthy before the run began is not this build's fault.
 		sound := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.excused(id, p.Group) })
 		return len(sound) < len(p.Hosts) && (len(sound) < 2 || !slices.Contains(sound, j.id) || s.leads[p.Group] == nil)
 	})
@@ -102,7 +103,9 @@ func (j *hostJob) compareAndHalt(ctx context.Context) (entries uint64, err error
 	return entries, cmp.Or(s.dir.differenceError(differences), failure, err)
 }
 
-// applicationGroups returns the host's groups that can have a reference. A group that the directory does not list is placed on this host alone.
+// applicationGroups returns the host's application groups that have at least three members, which a comparison needs to
+// decide which replica is right. For a group that the directory does not list, the returned placement has only this
+// host.
 func (j *hostJob) applicationGroups(s *survey) []Placement {
 	groups := slices.Clone(j.held)
 	for _, group := range s.dir.ReadOnly[j.id] {
@@ -118,7 +121,8 @@ func (j *hostJob) applicationGroups(s *survey) []Placement {
 	return groups
 }
 
-// compareGroups returns the comparisons that it could make. It stops at the first group that it cannot compare.
+// compareGroups compares the replicas of each group, and returns the comparisons that succeeded. It stops at the first
+// group that cannot be compared.
 func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placement) ([]*comparison, error) {
 	comparer, room := j.comparerFor(j.id), semaphore.NewWeighted(hashedBytes)
 	if comparer.giveUpOn(sortedKeys(s.down)...); j.course.action == actionBack {
@@ -128,7 +132,7 @@ func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placeme
 	work, ctx := errgroup.WithContext(ctx)
 	for i, p := range groups {
 		lead, bytes := s.leads[p.Group], int64(hashedBytes)
-		if lead != nil && lead.ThinSnapshot { // That says nothing of the state's size.
+		if lead != nil && lead.ThinSnapshot { // A thin snapshot's size says nothing about the state's size.
 			bytes = min(max(lead.LogBytes, hashedBytes/fewestShares), hashedBytes)
 		} else if lead != nil {
 			bytes = lead.bytesToHash(least)
@@ -150,7 +154,8 @@ func (j *hostJob) compareGroups(ctx context.Context, s *survey, groups []Placeme
 	return results, err
 }
 
-// settle has each diverged replica set aside, and tells the host what else was found. It describes every difference.
+// settle acts on the comparisons: it quarantines each diverged replica, stops disputed groups from answering, and sends
+// the host the remaining findings. It returns a description of each difference.
 func (j *hostJob) settle(ctx context.Context, s *survey, results []*comparison) (map[afloat.GroupID]string, error) {
 	var findings Findings
 	differences, errs := map[afloat.GroupID]string{}, make([]error, len(results))
@@ -176,7 +181,8 @@ func (j *hostJob) settle(ctx context.Context, s *survey, results []*comparison) 
 	return differences, cmp.Or(errs...)
 }
 
-// compareWhileSoaking returns a function that compares the replicas of some hosts again, if it is time to.
+// compareWhileSoaking returns a function for a soak to call repeatedly. The function compares the hosts' replicas again
+// whenever that is due.
 func (r *roller) compareWhileSoaking(ctx context.Context, hosts []afloat.HostID) func() error {
 	due := time.Now().Add(canaryTime)
 	return func() error {

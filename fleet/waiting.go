@@ -7,15 +7,16 @@ import (
 	"time"
 )
 
-// A copy may rightly take hours, so no command has a fixed limit. Instead each wait ends once it has got nowhere for
-// some time: the client's patience if the cause can be seen, and restlessFactor times that if not.
+// Copying a store can legitimately take hours, so no command has a fixed deadline. Instead, each wait ends once it has
+// made no progress for some time: [ClientOptions.Patience] if the cause is visible, and restlessFactor times that if it
+// is not.
 
 const (
-	// A wait is first spoken of after quietWait, and the client speaks of one at most every waitGap.
+	// A wait is first reported to the operator after quietWait, and a client reports at most one wait every waitGap.
 	quietWait, waitGap = 2 * time.Second, 5 * time.Second
 )
 
-// waiting tells the operator of the reason for a wait that began some time ago.
+// waiting passes the reason for a wait that began at since to [ClientOptions.OnWait], at a limited rate.
 func (c *Client) waiting(since time.Time, why error) {
 	if c.onWait == nil || why == nil || isFinal(why) || time.Since(since) < quietWait {
 		return
@@ -26,7 +27,7 @@ func (c *Client) waiting(since time.Time, why error) {
 	}
 }
 
-// insist is [retry] for a wait that an operator may be watching.
+// insist is like [retry], but also tells the operator what it is waiting for.
 func (c *Client) insist(ctx context.Context, patience time.Duration, try func() error) error {
 	start := time.Now()
 	return retry(ctx, patience, func() error {
@@ -38,7 +39,8 @@ func (c *Client) insist(ctx context.Context, patience time.Duration, try func() 
 	})
 }
 
-// headway knows when some work last got further than ever before. So work that goes round in a circle makes none. It is safe for concurrent use.
+// headway tracks when some work last made progress. Only a new maximum of a measure counts, so work that keeps starting
+// over makes no progress. It is safe for concurrent use.
 type headway struct {
 	began time.Time
 
@@ -51,7 +53,8 @@ func newHeadway() *headway {
 	return &headway{began: time.Now(), best: map[string]int64{}, at: time.Now()}
 }
 
-// note takes a measure that rises as the work goes on, and reports whether it has. The words of name tell it from the others.
+// note records the value of a measure that rises as the work proceeds, and reports whether it is a new maximum. name
+// identifies the measure.
 func (h *headway) note(measure int64, name ...any) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -70,7 +73,8 @@ func (h *headway) idle() time.Duration {
 	return time.Since(h.at)
 }
 
-// stalled returns the refusal to wait any longer for something, or nil while there is headway.
+// stalled returns a refusal, which wraps awaited, once h has made no progress for restlessFactor times
+// [ClientOptions.Patience]. Until then it returns nil.
 func (c *Client) stalled(h *headway, awaited error) error {
 	if awaited == nil || h.idle()/restlessFactor < c.patience {
 		return nil
