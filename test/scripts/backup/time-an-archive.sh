@@ -1,7 +1,8 @@
 #!/bin/bash
 # Measures what an encrypted `afloat archive` costs under checked load, then kills every host and times `afloat promote`. All hosts run on this machine.
-# usage, in the project's root after make build: [TO=URL] [FOR=SECONDS] time-an-archive.sh HOSTS GROUPS RATE ROUNDS [BASE_PORT]
+# usage, in the project's root after make build: [TO=URL] [FOR=SECONDS] [FREEZE=1] time-an-archive.sh HOSTS GROUPS RATE ROUNDS [BASE_PORT]
 # Without TO the archive is a folder. It needs jq, and builds age-keygen if that is missing.
+# With FREEZE the rounds are repeated with the last host frozen, in place of the promotion.
 set -eu
 hosts=$1 groups=$2 rate=$3 rounds=$4 port=${5:-7000} seconds=${FOR:-20}
 afloat=$PWD/bin/afloat dir=$(mktemp -d) runtime=$(mktemp -d -p /dev/shm) pids=()
@@ -9,6 +10,7 @@ to=${TO:-$dir/archive} live=$dir/live/cluster.json
 cleanup() {
 	set +e
 	kill -9 "${pids[@]}" && wait
+	[ -z "${FREEZE:-}" ] || kill -9 "$(cat "$dir/live/host-$hosts.pid")"
 	"$afloat" local down --dir "$dir/live"
 	rm -rf "$dir" "$runtime"
 } >/dev/null 2>&1
@@ -36,13 +38,23 @@ measure() {
 keygen -pq -o "$dir/key" 2>/dev/null && keygen -y "$dir/key" >"$dir/pub"
 "$afloat" local up --dir "$dir/live" --hosts "$hosts" --groups "$groups" --release v2 --base-port "$port" >/dev/null
 load "$live" --preload --for 5s >/dev/null
-for _ in $(seq "$rounds"); do
-	measure "without"
-	start_archiver
-	measure "with   "
-	echo "# the archiver's CPU: $(cpu_ms "$archiver") ms; $(grep -o 'paused for [^)]*' "$dir/archiver" | tail -n 4 | tr '\n' ';')"
-	kill "$archiver" && wait "$archiver"
-done
+compare() {
+	for _ in $(seq "$rounds"); do
+		measure "$1, without"
+		start_archiver
+		measure "$1, with   "
+		echo "# the archiver's CPU: $(cpu_ms "$archiver") ms; $(grep -c 'no cut was' "$dir/archiver") failed cuts; $(grep -o 'paused for [^)]*' "$dir/archiver" | tail -n 4 | tr '\n' ';')"
+		kill "$archiver" && wait "$archiver"
+	done
+}
+compare "all hosts up"
+if [ -n "${FREEZE:-}" ]; then
+	kill -STOP "$(cat "$dir/live/host-$hosts.pid")"
+	sleep 3
+	compare "one host frozen"
+	"$afloat" archive check --from "$to" --key "$dir/key" | cut -c 1-200 | sed 's/^/# /'
+	exit
+fi
 
 start_archiver
 "$afloat" standby --from "$to" --key "$dir/key" --dir "$dir/standby" >"$dir/following" 2>&1 &
