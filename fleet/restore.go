@@ -62,25 +62,6 @@ func (c *Client) PlanRestore(ctx context.Context, saved *archive.Backup) (plan R
 	return plan, err
 }
 
-// EmptyHosts returns the reports of all hosts, if each answers and none belongs to a founded cluster. It changes nothing.
-func (c *Client) EmptyHosts(ctx context.Context) (hosts []Report, _ error) {
-	s, err := c.surveyPatiently(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if s.dir.Version > 0 {
-		return nil, fmt.Errorf("%w: the hosts hold cluster %s; name the cluster file of hosts that were started on empty folders", ErrRefused, s.dir.ClusterID)
-	}
-	if down := sortedKeys(s.down); len(down) > 0 {
-		return nil, fmt.Errorf("a restore takes every host; start %s: %w", listed("host", down), s.down[down[0]])
-	}
-	for _, id := range sortedKeys(s.reports) {
-		hosts = append(hosts, *s.reports[id])
-	}
-	_, err = s.checkEmpty()
-	return hosts, err
-}
-
 func (s *survey) planRestore(saved *archive.Backup, replicas int) (plan RestorePlan, err error) {
 	plan = RestorePlan{Begun: s.dir.Version > 0, Done: s.dir.founded(), Directory: s.dir, cluster: s.dir.ClusterID, survey: s}
 	for _, id := range sortedKeys(s.reports) {

@@ -94,6 +94,21 @@ func (a *Agent) restoring(ctx context.Context) (*Directory, error) {
 	return dir, err
 }
 
+// hurryWhileRestoring lifts the pacing of bulk I/O for as long as an edition stands, if that is of a restore. No client is served then, and all wait for the copies.
+func (a *Agent) hurryWhileRestoring(e *edition) {
+	if !e.dir.Restoring() {
+		return
+	}
+	end := a.host.Storage().Budget().Hurry()
+	go func() {
+		defer end()
+		select {
+		case <-e.outdated:
+		case <-a.ctx.Done():
+		}
+	}()
+}
+
 // restoreGroup founds a group on its backup, with this host as the only voter.
 func (a *Agent) restoreGroup(ctx context.Context, req restoreRequest, body io.Reader) error {
 	_, err := a.restoring(ctx)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,13 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat/disk"
-	"github.com/afloat-raft/afloat/fleet/archive"
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
-// This file has the commands of a standby.
+// This file has the command that keeps a standby's folder up to date.
 
-// standbyPoll is how often a standby looks for the next cut, and a promotion for the standby's end.
+// standbyPoll is how often a standby looks for the next cut.
 const standbyPoll = 500 * time.Millisecond
 
 func standbyDirFlag(cmd *cobra.Command) *string {
@@ -31,7 +31,7 @@ func standbyCommand() *cobra.Command {
 		Short: "Follow an archive into a local folder, so that a promotion has little left to do",
 		Long: `Run this beside hosts that were started empty. It downloads, checks and applies
 each cut as it comes, and prints the time up to which it has come. It touches no
-host, and ends when ` + "`afloat promote`" + ` has fenced the archive.`,
+host, and ends when ` + "`afloat promote`" + ` has fenced the archive or taken the folder.`,
 		Example: "  afloat standby --from s3://archives/pay --key archive.key --dir /var/lib/afloat-standby",
 		Args:    cobra.NoArgs,
 	}
@@ -42,38 +42,65 @@ host, and ends when ` + "`afloat promote`" + ` has fenced the archive.`,
 			return err
 		}
 		s := standby{archiveReader: r, cmd: cmd, dir: *dir}
-		for ctx := cmd.Context(); ; sleepFor(ctx, 10*standbyPoll) {
+		for ctx := cmd.Context(); ; {
 			switch err := s.follow(ctx); {
 			case ctx.Err() != nil:
 				return nil
 			case errors.Is(err, timeline.ErrFenced):
 				cmd.Println("The archive is fenced, so the standby ends.")
 				return nil
+			case errors.Is(err, errPromoted):
+				cmd.Printf("A promotion has taken %s, so the standby ends. To follow another archive, name an empty folder.\n", s.dir)
+				return nil
+			case errors.Is(err, errAskedFor), errors.Is(err, disk.ErrLocked) && s.opened: // If the promotion is refused, the standby goes on.
+				sleepFor(ctx, standbyPoll)
 			case s.printed.IsZero() && !errors.Is(err, timeline.ErrEmpty): // It has never worked, so a flag may be wrong.
 				return err
 			default:
 				cmd.PrintErrln(time.Now().Format(time.TimeOnly), "the standby is held up:", err)
+				sleepFor(ctx, 10*standbyPoll)
 			}
 		}
 	}
 	return cmd
 }
 
+var errPromoted, errAskedFor = errors.New("the folder was promoted"), errors.New("a promotion has asked for the folder")
+
 type standby struct {
 	archiveReader
-	cmd     *cobra.Command
-	dir     string
+	cmd *cobra.Command
+	dir string
+	// opened means that it has had the folder, and printed is when it last said how far it has come.
+	opened  bool
 	printed time.Time
 }
 
-// follow returns at the first error.
+// follow returns at the first error, or when a promotion asks for the folder.
 func (s *standby) follow(ctx context.Context) error {
 	local, err := timeline.OpenCopy(s.dir)
 	if err != nil {
 		return err
 	}
 	defer local.Close()
-	cut, err := timeline.Before(ctx, s.store, time.Time{})
+	if s.opened = true; local.Promoted {
+		return errPromoted
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for ; ctx.Err() == nil; sleepFor(ctx, standbyPoll/5) {
+			if local.IsAskedFor() {
+				cancel(errAskedFor)
+			}
+		}
+	}()
+	err = s.update(ctx, local)
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
+	cut, err := timeline.Newest(ctx, s.store, local.Cut)
 	if err == nil && s.printed.IsZero() {
 		err = local.ClearIfDamaged()
 	}
@@ -82,8 +109,9 @@ func (s *standby) follow(ctx context.Context) error {
 			return err
 		}
 		if s.printed.IsZero() { // This also shows that the program can do its part.
-			_, err = local.Backup(ctx, s.apply)
-		} else {
+			err = local.TryApplier(ctx, s.apply)
+		}
+		if err == nil {
 			err = local.Shorten(ctx, s.apply)
 		}
 		if err != nil {
@@ -91,7 +119,7 @@ func (s *standby) follow(ctx context.Context) error {
 		}
 		if time.Since(s.printed) >= time.Minute {
 			s.printed = time.Now()
-			s.cmd.Printf("%s the standby has %s, which is %v old\n", s.printed.Format(time.TimeOnly), cut, time.Since(cut.Time).Round(time.Second))
+			s.cmd.Printf("%s the standby has %s\n", s.printed.Format(time.TimeOnly), withAge(cut))
 		}
 	}
 	return err
@@ -126,88 +154,3 @@ func sleepFor(ctx context.Context, d time.Duration) {
 	}
 }
 
-func promoteCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "promote --from URL --dir DIR [--yes]",
-		Short: "End an archive, and put its last cut into service on the standby's hosts",
-		Long: `The cluster file is that of the standby's hosts, which were started empty. This
-fences the archive, so that the old fleet can never add to it, and restores its
-last cut from the standby's folder. The result is a new cluster.
-
-It does not stop the old fleet: keep your clients away from that. If this is cut
-off, run it again. For a drill, use ` + "`afloat restore`" + `, which fences nothing.`,
-		Example: "  afloat promote --cluster standby.json --from s3://archives/pay --key archive.key --dir /var/lib/afloat-standby",
-	}
-	from, dir, open := archiveFlag(cmd), standbyDirFlag(cmd), readerFlags(cmd, keyFlag(cmd))
-	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
-	return operate(cmd, func(ctx context.Context, op operator) error {
-		r, err := open(*from)
-		if err != nil {
-			return err
-		}
-		if err := op.checkPromotion(ctx, r, *yes); err != nil {
-			return err
-		}
-		cut, err := timeline.Fence(ctx, r.store)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(op.out, "The archive is fenced, and ends with %s.\n", cut)
-		local, saved, err := op.takeOverStandby(ctx, r, *dir, cut)
-		if err != nil {
-			return fmt.Errorf("%w\nNo host was changed. Run this again", err)
-		}
-		defer local.Close()
-		return op.conclude(op.Restore(ctx, saved, op.printCopying("restored")),
-			"The standby is promoted, as a new cluster, and every group serves. Point your clients at it, and archive it to a new place.")
-	})
-}
-
-// checkPromotion refuses hosts that are not empty and a wrong key, and asks. Once the archive is fenced, it only asks.
-func (op operator) checkPromotion(ctx context.Context, r archiveReader, yes bool) error {
-	if last, err := timeline.Last(ctx, r.store); err != nil {
-		return err
-	} else if fenced := last != nil && last.Fence; fenced && yes {
-		return nil
-	} else if fenced {
-		return op.confirm(ctx, "A promotion has fenced this archive already. Go on with it, on these hosts?")
-	}
-	cut, err := timeline.Before(ctx, r.store, time.Time{})
-	if err != nil {
-		return err
-	}
-	hosts, err := op.EmptyHosts(ctx)
-	if err = errors.Join(err, cut.CheckKey(ctx, r.store, r.opener)); err != nil {
-		return fmt.Errorf("the archive was not fenced: %w", err)
-	}
-	fmt.Fprintf(op.out, "The archive of cluster %q (%s) has %s, which is %v old. It goes into these folders.\n", cut.Cluster, cut.ClusterID, cut, time.Since(cut.Time).Round(time.Second))
-	if op.printStores(hosts); yes {
-		return nil
-	}
-	return op.confirm(ctx, "End the archive for good, and promote the standby?")
-}
-
-// takeOverStandby waits until the standby has seen the fence, and brings its folder up to the last cut.
-func (op operator) takeOverStandby(ctx context.Context, r archiveReader, dir string, cut *timeline.Cut) (*timeline.Copy, *archive.Backup, error) {
-	local, err := timeline.OpenCopy(dir)
-	for began := time.Now(); errors.Is(err, disk.ErrLocked) && ctx.Err() == nil; local, err = timeline.OpenCopy(dir) {
-		if sleepFor(ctx, standbyPoll/5); time.Since(began) >= 5*time.Second {
-			began = time.Now()
-			op.cmd.PrintErrln(began.Format(time.TimeOnly), "waiting for the standby to end:", err)
-		}
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	var saved *archive.Backup
-	if err = local.ClearIfDamaged(); err == nil {
-		err = local.Update(ctx, r.store, r.opener, cut)
-	}
-	if err == nil {
-		saved, err = local.Backup(ctx, r.apply)
-	}
-	if err != nil {
-		return nil, nil, errors.Join(err, local.Close())
-	}
-	return local, saved, nil
-}

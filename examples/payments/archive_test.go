@@ -2,18 +2,22 @@ package main
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"filippo.io/age"
 
+	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 	"github.com/afloat-raft/afloat/internal/lab/runbook"
 	"github.com/afloat-raft/afloat/internal/testenv"
@@ -73,7 +77,10 @@ func TestAStandbyFollowsThePageAndTheMoneyAddsUp(t *testing.T) {
 	tool.fails("no private key was given", "restore", "--from", store.String(), "--yes")
 	tool.fails("name the program", "restore", "--from", store.String(), key, "--yes")
 	tool.fails("a zone", "restore", "--from", store.String(), "--at", "14:03:00")
-	tool.fails("was not fenced", "promote", "--from", store.String(), key, "--dir", standby.dir+"/copy", "--yes")
+	promote := []string{"promote", "--from", store.String(), key, "--dir", standby.dir + "/copy", "--yes"}
+	tool.fails("A restore needs hosts that were started on empty folders, without `afloat init`\nThe archive was not fenced", append(promote, "--program", program)...)
+	tool.fails("name the program", append(promote, "--cluster", standby.dir+"/cluster.json")...)
+	awaitCut()
 	tool.fails("is encrypted", "archive", "--to", store.String())
 	tool.fails("--unencrypted", "archive", "--to", "s3://bucket")
 	tool.succeeds("", "backup", "--to", live.dir+"/archive/backups", "--encrypt-to", live.dir+"/archive.pub", "--traffic", "1ms")
@@ -106,5 +113,61 @@ func TestAStandbyFollowsThePageAndTheMoneyAddsUp(t *testing.T) {
 	}
 	if books := booksOf(standby); total != 0 || !maps.Equal(books, k.books) {
 		t.Fatalf("the accounts of %s add up to %d. The standby has\n%v, and the clerks were told\n%v", busy, total, books, k.books)
+	}
+}
+
+// The standby has everything, and the archive is first damaged and then gone.
+func TestAStandbyIsPromotedWithoutItsArchiveOnlyByChoice(t *testing.T) {
+	testenv.NeedsRealClock(t)
+	live, standby := newCluster(t, 1, 2, 1), newCluster(t, 1, 2, 1)
+	tool := standby.buildTool()
+	live.start(1, 0)
+	standby.start(1, 0)
+	live.found()
+	k := live.hireClerks()
+	k.dismiss()
+	store, err := timeline.MakeFolder(live.dir + "/archive")
+	check(t, err)
+	archiving, stop := context.WithCancel(live.ctx)
+	defer stop()
+	_ = live.admin.Archive(archiving, store, fleet.ArchiveOptions{Every: 100 * time.Millisecond, OnCut: func(c fleet.ArchivedCut) {
+		if c.Restorable() {
+			stop()
+		}
+	}})
+	last, err := timeline.Newest(live.ctx, store, nil)
+	check(t, err)
+	program, err := filepath.Abs(os.Args[0])
+	check(t, err)
+	flags := []string{"--from", store.String(), "--dir", standby.dir + "/copy", "--program", program}
+	promote := slices.Concat([]string{"promote", "--yes"}, flags)
+	tool.fails("has no whole cut", append(promote, "--no-fence")...)
+
+	ended := make(chan error, 1)
+	go func() {
+		_, err := tool.run(append([]string{"standby"}, flags...)...)
+		ended <- err
+	}()
+	live.await("the standby has the cut", func() bool {
+		contents, _ := os.ReadFile(standby.dir + "/copy/afloat-copy.json")
+		return bytes.Contains(contents, []byte(last.Hash))
+	})
+	check(t, store.Create(live.ctx, fmt.Sprintf("cuts/%012d", last.Number+1), []byte("damaged")))
+	tool.fails(fmt.Sprint("pass --cut ", last.Number), promote...)
+	check(t, os.Rename(store.String(), store.String()+".away"))
+	tool.fails("--no-fence if the archive is out of reach", promote...)
+	tool.fails("fence the archive", append(promote, "--cut", fmt.Sprint(last.Number))...)
+	tool.succeeds("NOT fenced", append(promote, "--no-fence")...)
+	check(t, <-ended)
+	client, err := kit.Dial(standby.ctx, standby.Cluster)
+	check(t, err)
+	if books := standby.settle(client); !maps.Equal(books, k.books) {
+		t.Fatalf("the standby has\n%v, and the clerks were told\n%v", books, k.books)
+	}
+
+	check(t, os.Rename(store.String()+".away", store.String()))
+	tool.succeeds("The archive is fenced", promote...)
+	if err := live.admin.Archive(live.ctx, store, fleet.ArchiveOptions{}); !errors.Is(err, timeline.ErrFenced) {
+		t.Fatalf("the old fleet's archiver ends with %v", err)
 	}
 }

@@ -102,9 +102,13 @@ func (b *Bucket) Read(ctx context.Context, name string) ([]byte, error) {
 }
 
 // List implements timeline.Store.
-func (b *Bucket) List(ctx context.Context, folder string) (names []string, err error) {
+func (b *Bucket) List(ctx context.Context, folder, after string) (names []string, err error) {
 	prefix := b.key(folder) + "/"
-	for o := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+	options := minio.ListObjectsOptions{Prefix: prefix, Recursive: true}
+	if after != "" {
+		options.StartAfter = b.key(after)
+	}
+	for o := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 		if o.Err != nil {
 			return nil, o.Err
 		}

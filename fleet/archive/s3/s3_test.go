@@ -74,10 +74,13 @@ func TestARealServerKeepsTheRulesOfAStore(t *testing.T) {
 	}
 	for _, kept := range [][]string{names, names[1050:]} {
 		check(b.Delete(ctx, names[:len(names)-len(kept)]))
-		listed, err := b.List(ctx, "cuts")
+		listed, err := b.List(ctx, "cuts", "")
 		if check(err); !slices.Equal(listed, kept) {
 			t.Fatalf("%d objects are listed, want %d", len(listed), len(kept))
 		}
+	}
+	if listed, err := b.List(ctx, "cuts", names[1097]); !slices.Equal(listed, names[1098:]) {
+		t.Errorf("after %s, the list is %v (%v)", names[1097], listed, err)
 	}
 	server.SecretKey = "wrong"
 	denied, err := server.Open(b.String())

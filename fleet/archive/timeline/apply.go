@@ -91,6 +91,17 @@ func (c *Copy) Shorten(ctx context.Context, apply Applier) error {
 	return c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > max(f.Saved.Bytes/4, leastBytes) })
 }
 
+// TryApplier has the smallest group written again, with its log if it has any. So it shows that an applier can do its part, though there may be no log yet.
+func (c *Copy) TryApplier(ctx context.Context, apply Applier) error {
+	var smallest *Files
+	for _, f := range c.Groups {
+		if smallest == nil || f.Saved.Bytes < smallest.Saved.Bytes {
+			smallest = f
+		}
+	}
+	return c.apply(ctx, apply, func(f *Files) bool { return f == smallest })
+}
+
 func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) bool) error {
 	var jobs []Job
 	var outs []string
@@ -126,6 +137,11 @@ func (c *Copy) Backup(ctx context.Context, apply Applier) (*archive.Backup, erro
 	if err := c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > 0 }); err != nil {
 		return nil, err
 	}
+	return c.Outline()
+}
+
+// Outline is [Copy.Backup] without the log applied. It has the same id and directory, so it will do to plan a restore. Never restore it.
+func (c *Copy) Outline() (*archive.Backup, error) {
 	id, err := strconv.ParseUint(c.Hash[:16], 16, 64)
 	if err != nil {
 		return nil, err

@@ -19,16 +19,50 @@ const readsAtOnce = 8
 
 // Last returns an archive's last cut, which may be its fence, or nil if it has none.
 func Last(ctx context.Context, store Store) (*Cut, error) {
-	names, err := store.List(ctx, cutsFolder)
+	number, err := lastNumber(ctx, store, nil)
+	if err != nil || number == 0 {
+		return nil, err
+	}
+	return ReadCut(ctx, store, number)
+}
+
+// lastNumber returns that of an archive's last cut, or 0. It first looks only from known on, unless that is nil, since a week's cuts take over a hundred requests to list.
+func lastNumber(ctx context.Context, store Store, known *Cut) (uint64, error) {
+	var after string
+	if known != nil {
+		after = cutName(known.Number - 1)
+	}
+	names, err := store.List(ctx, cutsFolder, after)
 	if err != nil {
-		return nil, fmt.Errorf("list the archive in %s: %w", store, err)
+		return 0, fmt.Errorf("list the archive in %s: %w", store, err)
 	}
 	for _, name := range slices.Backward(names) {
 		if number, ok := numberIn(name); ok && name == cutName(number) {
-			return ReadCut(ctx, store, number)
+			return number, nil
 		}
 	}
-	return nil, nil //nolint:nilnil // as documented
+	if known != nil {
+		return lastNumber(ctx, store, nil)
+	}
+	return 0, nil
+}
+
+// Newest returns the last cut that can be restored. known is nil, or a cut that the caller has read before. An archive that has lost that one is damaged.
+func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
+	number, err := lastNumber(ctx, store, known)
+	if err != nil {
+		return nil, err
+	} else if number == 0 {
+		return nil, fmt.Errorf("%w in %s", ErrEmpty, store)
+	}
+	last, err := ReadCut(ctx, store, number)
+	if err == nil {
+		last, err = last.before(ctx, store, time.Time{})
+	}
+	if err == nil && known != nil && known.ClusterID == last.ClusterID && known.Time.After(last.Time) {
+		return nil, damage(store, cutName(known.Number), fs.ErrNotExist)
+	}
+	return last, err
 }
 
 // Before returns the last restorable cut whose time is not after at. With the zero time, that is the last of all.
@@ -129,23 +163,30 @@ func readAhead[T any](ctx context.Context, n int, read func(context.Context, int
 	return all.Wait()
 }
 
-// Fence ends an archive, so that no archiver can add a cut, and returns the last one that can be restored. It may be called again.
-// It refuses an archive that has none.
-func Fence(ctx context.Context, store Store) (*Cut, error) {
+// Fence ends the archive that known is a cut of, so that no archiver can add another. It may be called again, and does not mind a damaged cut.
+// Call [Newest] afterwards, for any cut that has come meanwhile.
+func Fence(ctx context.Context, store Store, known *Cut) error {
 	for {
-		last, err := Last(ctx, store)
+		number, err := lastNumber(ctx, store, known)
 		if err != nil {
-			return nil, err
-		} else if last == nil {
-			return nil, fmt.Errorf("%w in %s", ErrEmpty, store)
+			return err
+		} else if number == 0 {
+			return fmt.Errorf("%w in %s", ErrEmpty, store)
 		}
-		restorable, err := last.before(ctx, store, time.Time{})
-		if err != nil || last.Fence {
-			return restorable, err
+		last, err := ReadCut(ctx, store, number)
+		switch {
+		case errors.Is(err, ErrDamaged):
+			last = &Cut{Number: number, Oldest: known.Oldest, Time: known.Time}
+		case err != nil:
+			return err
+		case last.ClusterID != known.ClusterID:
+			return fmt.Errorf("%s has the archive of cluster %s, and %s is of cluster %s", store, last.ClusterID, known, known.ClusterID)
+		case last.Fence:
+			return nil
 		}
-		err = Append(ctx, store, last, &Cut{Fence: true, Time: time.Now().UTC(), Cluster: last.Cluster, ClusterID: last.ClusterID})
+		err = Append(ctx, store, last, &Cut{Fence: true, Time: time.Now().UTC(), Cluster: known.Cluster, ClusterID: known.ClusterID})
 		if !errors.Is(err, fs.ErrExist) {
-			return restorable, err
+			return err
 		}
 	}
 }
@@ -194,7 +235,7 @@ func Prune(ctx context.Context, store Store, last *Cut) error {
 	}
 	needsAfter := oldest.needsAfter()
 	for _, folder := range []string{cutsFolder, dataFolder} {
-		names, err := store.List(ctx, folder)
+		names, err := store.List(ctx, folder, "")
 		if err == nil {
 			err = store.Delete(ctx, slices.DeleteFunc(names, func(name string) bool {
 				number, ok := numberIn(name)

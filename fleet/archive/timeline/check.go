@@ -87,19 +87,6 @@ func (s *Summary) countCut(c *Cut) {
 	s.Cuts, s.Last, s.LongestGap = s.Cuts+1, c, max(s.LongestGap, c.Time.Sub(s.Last.Time))
 }
 
-// CheckKey opens one of the objects that a restorable cut needs. opener may be nil.
-func (c *Cut) CheckKey(ctx context.Context, store Store, opener archive.Opener) error {
-	if len(c.Groups) == 0 {
-		return nil
-	}
-	base, err := ReadCut(ctx, store, c.Groups[0].Base)
-	if err != nil {
-		return err
-	}
-	parts := partsOf(base, base.Snapshots)
-	return readParts(ctx, store, opener, parts[max(len(parts)-1, 0):], func(uint64, record) error { return nil })
-}
-
 // nowhere is a sink that keeps nothing.
 type nowhere struct{}
 

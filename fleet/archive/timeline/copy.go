@@ -25,6 +25,8 @@ import (
 
 const (
 	contentsFile = "afloat-copy.json"
+	// wantedFile asks the process that has a copy to close it.
+	wantedFile = contentsFile + ".wanted"
 	// Each of a copy's other files is named by this and a number, which is never used twice.
 	filePrefix = "part-"
 	// bufferBytes is how much a copy gathers in memory, over all groups, before it writes to their files.
@@ -54,6 +56,8 @@ type contents struct {
 	Hash   string                    `json:"hash"`
 	Groups map[afloat.GroupID]*Files `json:"groups"`
 	Named  uint64                    `json:"named"`
+	// Promoted means that the cut is being put into service, so that no standby may move the copy on.
+	Promoted bool `json:"promoted,omitempty"`
 }
 
 // Files describes one group in a [Copy]. Builds of different ages exchange it, so no field may change its meaning.
@@ -93,6 +97,18 @@ func OpenCopy(dir string) (*Copy, error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
+}
+
+// AskForCopy asks the process that has a copy open to close it. That one learns of it from [Copy.IsAskedFor].
+func AskForCopy(dir string) error { return os.WriteFile(filepath.Join(dir, wantedFile), nil, 0o600) }
+
+// IsAskedFor reports whether [AskForCopy] was called since the last call. It may be called beside any other method.
+func (c *Copy) IsAskedFor() bool { return os.Remove(c.path(wantedFile)) == nil }
+
+// MarkPromoted sets Promoted.
+func (c *Copy) MarkPromoted() error {
+	c.Promoted = true
+	return c.save()
 }
 
 // checkEmpty keeps a copy from deleting what is not its own.
@@ -136,6 +152,7 @@ func (c *Copy) ClearIfDamaged() error {
 }
 
 // Update brings the copy to a restorable cut. It reads only what is new, unless the copy is of a later cut, of another archive, or from before the cut's snapshots.
+// If it fails, the folder still has the cut that it had.
 func (c *Copy) Update(ctx context.Context, store Store, opener archive.Opener, target *Cut) error {
 	if c.Cut != nil && c.Cut.Hash == target.Hash {
 		return nil
@@ -145,9 +162,8 @@ func (c *Copy) Update(ctx context.Context, store Store, opener archive.Opener, t
 		err = read(ctx, store, opener, c.Cut, target, c)
 	}
 	if errors.Is(err, errStaleCopy) {
-		if err = c.Clear(); err == nil {
-			err = read(ctx, store, opener, nil, target, c)
-		}
+		c.Groups = map[afloat.GroupID]*Files{}
+		err = read(ctx, store, opener, nil, target, c)
 	}
 	if err == nil {
 		err = c.flush()

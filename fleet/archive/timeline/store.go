@@ -24,8 +24,8 @@ type Store interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Read returns an object. If there is none, the error matches [fs.ErrNotExist].
 	Read(ctx context.Context, name string) ([]byte, error)
-	// List returns the whole names of the objects in a folder, in order.
-	List(ctx context.Context, folder string) ([]string, error)
+	// List returns the whole names of the objects in a folder, in order. It leaves out those up to the name after, which may be "".
+	List(ctx context.Context, folder, after string) ([]string, error)
 	// Delete deletes those of some objects that exist.
 	Delete(ctx context.Context, names []string) error
 	// String says where the objects are, for messages.
@@ -79,10 +79,12 @@ func (f Folder) Read(_ context.Context, name string) ([]byte, error) {
 }
 
 // List implements [Store].
-func (f Folder) List(_ context.Context, folder string) (names []string, err error) {
+func (f Folder) List(_ context.Context, folder, after string) (names []string, err error) {
 	entries, err := os.ReadDir(f.path(folder))
 	for _, e := range entries {
-		names = append(names, folder+"/"+e.Name())
+		if name := folder + "/" + e.Name(); name > after {
+			names = append(names, name)
+		}
 	}
 	return names, err
 }

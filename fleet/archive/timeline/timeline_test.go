@@ -249,6 +249,46 @@ func TestACopyMendsItselfAndDeletesNothingElse(t *testing.T) {
 	}
 }
 
+func TestAFenceGoesBehindADamagedCutAndACopyOutlivesAFailedUpdate(t *testing.T) {
+	w, ctx, dir := newWriter(t), t.Context(), t.TempDir()
+	known := w.cut(true)
+	check(t, w.restore(dir, nil, known.Number))
+	w.cut(false)
+	last := w.cut(true) // The copy is from before these snapshots, so it would begin anew.
+	check(t, os.Remove(w.store.path(last.Snapshots[0].name())))
+	if err := w.restore(dir, nil, last.Number); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("a missing snapshot gives %v", err)
+	}
+	check(t, os.Remove(w.store.path(known.Snapshots[0].name())))
+	check(t, w.restore(dir, nil, known.Number))
+
+	check(t, os.WriteFile(w.store.path(cutName(last.Number)), nil, 0o600))
+	check(t, errors.Join(Fence(ctx, w.store, known), Fence(ctx, w.store, known)))
+	if end, err := Last(ctx, w.store); err != nil || !end.Fence || end.Number != last.Number+1 {
+		t.Errorf("the archive ends with %+v (%v)", end, err)
+	}
+	if err := Append(ctx, w.store, last, new(Cut)); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("the archiver's next cut gives %v", err)
+	}
+	if err := Fence(ctx, w.store, &Cut{Number: 2, ClusterID: 7}); err == nil {
+		t.Error("the archive of another cluster is fenced")
+	}
+}
+
+func TestAnArchiveThatHasLostACutWhichWasReadIsDamaged(t *testing.T) {
+	w, ctx := newWriter(t), t.Context()
+	first, last := w.cut(true), w.cut(false)
+	for _, known := range []*Cut{nil, first, last, {Number: 99, ClusterID: 7}} {
+		if newest, err := Newest(ctx, w.store, known); err != nil || newest.Hash != last.Hash {
+			t.Errorf("after %+v, the newest is %+v (%v)", known, newest, err)
+		}
+	}
+	check(t, os.Remove(w.store.path(cutName(last.Number))))
+	if _, err := Newest(ctx, w.store, last); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func newKey(t *testing.T) (*keys.Public, string) {
 	identity, err := age.GenerateHybridIdentity()
 	check(t, err)

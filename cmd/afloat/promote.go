@@ -1,0 +1,194 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet/archive"
+	"github.com/afloat-raft/afloat/fleet/archive/timeline"
+)
+
+// This file has the command that puts a standby into service. It does all that may be refused before the fence, which cannot be undone.
+
+// archiveWait is how long a promotion waits for an archive to name its last cut, if the standby's folder has one to offer instead.
+const archiveWait = 15 * time.Second
+
+func promoteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "promote --from URL --dir DIR [--yes]",
+		Short: "End an archive, and put its last cut into service on the standby's hosts",
+		Long: `The cluster file is that of the standby's hosts, which were started empty. This
+brings the standby's folder up to the archive's last cut, and checks the hosts and
+the program. Only then does it fence the archive, so that the old fleet can never
+add to it, and restore the cut. The result is a new cluster.
+
+If the archive is damaged or out of reach, it names the cut that the folder has.
+Take that with --cut, or with --no-fence.
+
+It does not stop the old fleet: keep your clients away from that. If this is cut
+off, run it again. For a drill, use ` + "`afloat restore`" + `, which fences nothing.`,
+		Example: "  afloat promote --cluster standby.json --from s3://archives/pay --key archive.key --dir /var/lib/afloat-standby",
+	}
+	var p promotion
+	from, dir, open := archiveFlag(cmd), standbyDirFlag(cmd), readerFlags(cmd, keyFlag(cmd))
+	cmd.Flags().BoolVarP(&p.yes, "yes", "y", false, "do not ask")
+	cmd.Flags().Uint64Var(&p.number, "cut", 0, "take the cut with this `number`, and give up any later one")
+	// This lets a standby serve when the archive is lost with the region. It is off because the old fleet can then go on archiving, and the
+	// archive may have later cuts. See journal/design/continuous-archive.md.
+	cmd.Flags().BoolVar(&p.noFence, "no-fence", false, "take the cut that the folder has, and neither read nor fence the archive")
+	cmd.MarkFlagsMutuallyExclusive("cut", "no-fence")
+	return operate(cmd, func(ctx context.Context, op operator) (err error) {
+		if p.archiveReader, err = open(*from); err != nil {
+			return err
+		}
+		p.operator = op
+		if p.local, err = op.takeFolder(ctx, *dir); err != nil {
+			return err
+		}
+		defer p.local.Close()
+		return p.run(ctx)
+	})
+}
+
+// promotion is one run of the command.
+type promotion struct {
+	operator
+	archiveReader
+	local        *timeline.Copy
+	yes, noFence bool
+	// number is that of the cut to take, or 0 for the archive's last.
+	number uint64
+}
+
+// takeFolder has a running standby let go of its folder.
+func (op operator) takeFolder(ctx context.Context, dir string) (*timeline.Copy, error) {
+	for said := time.Now(); ; sleepFor(ctx, standbyPoll/10) {
+		local, err := timeline.OpenCopy(dir)
+		if !errors.Is(err, disk.ErrLocked) || ctx.Err() != nil {
+			return local, err
+		}
+		if time.Since(said) >= 5*time.Second {
+			said = time.Now()
+			op.cmd.PrintErrln(said.Format(time.TimeOnly), "waiting for the standby to let go:", err)
+		}
+		if err := timeline.AskForCopy(dir); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (p *promotion) run(ctx context.Context) error {
+	saved, err := p.prepare(ctx)
+	if err != nil {
+		return fmt.Errorf("%w\nThe archive was not fenced by this run, and no host was changed", err)
+	}
+	outcome := "The standby is promoted, as a new cluster, and every group serves. Point your clients at it, and archive it to a new place."
+	if p.noFence {
+		outcome += "\nThe archive is NOT fenced, so the old fleet can still add to it. Stop that fleet and its archiver. Once the archive answers, run this without --no-fence: that only fences it."
+	} else if saved, err = p.fence(ctx); err != nil {
+		return fmt.Errorf("%w\nNo host was changed", err)
+	}
+	if err := p.local.MarkPromoted(); err != nil {
+		return err
+	}
+	return p.conclude(p.Restore(ctx, saved, p.printCopying("restored")), outcome)
+}
+
+// prepare makes a backup of the cut, sees that the hosts would take it, and asks.
+func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
+	if p.local.Cut != nil && p.number == 0 && p.hostsHaveBegun(ctx) {
+		p.number = p.local.Cut.Number
+	}
+	if err := p.local.ClearIfDamaged(); err != nil {
+		return nil, err
+	}
+	if p.noFence && p.local.Cut == nil {
+		return nil, errors.New("the standby's folder has no whole cut, so a promotion needs the archive")
+	}
+	if err := p.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.local.TryApplier(ctx, p.apply); err != nil { // A cut that comes before the fence may have a log, though this one has none.
+		return nil, err
+	}
+	saved, err := p.local.Backup(ctx, p.apply)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := p.PlanRestore(ctx, saved)
+	if err != nil {
+		return nil, err
+	}
+	cut, question := p.local.Cut, "End the archive for good, and promote the standby?"
+	fmt.Fprintf(p.out, "The standby of cluster %q (%s) has %s. It goes into these folders.\n", cut.Cluster, cut.ClusterID, withAge(cut))
+	if p.printStores(plan.Hosts); p.yes {
+		return saved, nil
+	}
+	if p.noFence {
+		question = "The archive may have later cuts, and the old fleet can go on adding to it. Promote the standby even so?"
+	}
+	return saved, p.confirm(ctx, question)
+}
+
+// hostsHaveBegun reports whether an earlier run has founded the cluster from the folder's cut. No other cut will then do.
+func (p *promotion) hostsHaveBegun(ctx context.Context) bool {
+	outline, err := p.local.Outline()
+	if err != nil {
+		return false
+	}
+	plan, err := p.PlanRestore(ctx, outline)
+	return err == nil && plan.Begun
+}
+
+// catchUp brings the folder to the cut that is wanted. If the archive is to blame for a failure, the error says what can be had without it.
+func (p *promotion) catchUp(ctx context.Context) error {
+	had := p.local.Cut
+	if p.noFence || had != nil && had.Number == p.number {
+		return nil
+	}
+	cut, err := p.wantedCut(ctx)
+	if err == nil {
+		err = p.local.Update(ctx, p.store, p.opener, cut)
+	}
+	if err == nil || had == nil || ctx.Err() != nil || errors.Is(err, archive.ErrNeedsKey) {
+		return err
+	}
+	return fmt.Errorf("%w\nThe standby's folder has %s. To take that and give up any later writes, pass --cut %d, or --no-fence if the archive is out of reach", err, withAge(had), had.Number)
+}
+
+func (p *promotion) wantedCut(ctx context.Context) (*timeline.Cut, error) {
+	if p.number != 0 {
+		return timeline.ReadCut(ctx, p.store, p.number)
+	}
+	if p.local.Cut != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, archiveWait)
+		defer cancel()
+	}
+	return timeline.Newest(ctx, p.store, p.local.Cut)
+}
+
+// fence ends the archive, and returns the backup again, with any cut that the old fleet has added meanwhile.
+func (p *promotion) fence(ctx context.Context) (*archive.Backup, error) {
+	if err := timeline.Fence(ctx, p.store, p.local.Cut); err != nil {
+		return nil, fmt.Errorf("fence the archive: %w\nRun this again, or pass --no-fence to promote %s without a fence", err, withAge(p.local.Cut))
+	}
+	if err := p.catchUp(ctx); err != nil {
+		return nil, fmt.Errorf("the archive is fenced, but: %w", err)
+	}
+	if p.number == 0 {
+		fmt.Fprintf(p.out, "The archive is fenced, and ends with %s.\n", p.local.Cut)
+	} else {
+		fmt.Fprintf(p.out, "The archive is fenced. Any cut after %s is given up.\n", p.local.Cut)
+	}
+	return p.local.Backup(ctx, p.apply)
+}
+
+func withAge(cut *timeline.Cut) string {
+	return fmt.Sprintf("%s, which is %v old", cut, time.Since(cut.Time).Round(time.Second))
+}
