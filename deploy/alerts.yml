@@ -152,6 +152,12 @@ groups:
         annotations:
           summary: "The archive lacks more than a minute of writes. The fleet serves on."
           action: "See that `afloat archive` runs, and read what it prints. If it was ended on purpose, run `afloat archive forget`."
+      - alert: AfloatArchiveWaitsForGroup
+        expr: max by (job) (afloat_archive_waits_for_group) > 0 and min by (job) (afloat_archive_lag_seconds) > 60
+        labels: {severity: ticket}
+        annotations:
+          summary: 'Group {{ printf "%.0f" $value }} has no quorum, so the archive has no new cut of one instant. The log of the others is still copied.'
+          action: "`afloat status` names every such group, and says how to give it a quorum."
       - alert: AfloatStoreNotAccepted
         expr: afloat_store_accepted * on (job, instance) group_left (id) afloat_host_info == 0
         for: 5m

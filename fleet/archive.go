@@ -57,6 +57,8 @@ type archiver struct {
 	// restorable is the time of the last cut that can be restored, or that of the start.
 	restorable time.Time
 	pauseLimit time.Duration
+	// lackingSince is when the attempts began in which some group has had no quorum, or zero.
+	lackingSince time.Time
 	// floor is the pruner's choice of the oldest cut.
 	floor atomic.Uint64
 
@@ -162,13 +164,13 @@ func (a *archiver) cut(ctx context.Context) error {
 	if dir, err = a.directoryFor(ctx, last); err != nil { // It is from after the instant, so it has every group that any state can refer to.
 		return err
 	}
-	copies, err := at.planCopies(dir, last)
+	copies, behind, err := at.planCopies(dir, last)
 	if err != nil && at.late {
 		a.pauseLimit = min(2*a.pauseLimit, mostPauseLimit)
 	} else if at.took < a.pauseLimit/8 {
 		a.pauseLimit = max(a.pauseLimit/2, leastPauseLimit)
 	}
-	if err != nil {
+	if !a.goesOnWithout(behind) && err != nil {
 		return err
 	}
 	pack := timeline.NewPack(a.store, a.EncryptTo, last.Number)
@@ -179,6 +181,7 @@ func (a *archiver) cut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	leaveBehind(next, last, behind)
 	finished.addTo(next, last.Number+1)
 	next.Backend = dir.backendToRestore(next.Backend)
 	if err := timeline.Append(ctx, a.store, a.last.Load(), next); err != nil {
@@ -191,6 +194,27 @@ func (a *archiver) cut(ctx context.Context) error {
 	a.dropBatch(finished)
 	a.announce(ctx, at, dir, next)
 	return nil
+}
+
+// goesOnWithout reports whether the others' log should be stored without some groups. That waits for two turns, since a quorum is as a rule soon back.
+func (a *archiver) goesOnWithout(behind []afloat.GroupID) bool {
+	if len(behind) == 0 {
+		a.lackingSince = time.Time{}
+		return false
+	}
+	if a.lackingSince.IsZero() {
+		a.lackingSince = time.Now()
+	}
+	return time.Since(a.lackingSince) >= 2*max(a.Every, time.Second)
+}
+
+// leaveBehind has some groups stand where they stood in the last cut, so that their logs go on from there once they have a quorum.
+func leaveBehind(next, last *timeline.Cut, behind []afloat.GroupID) {
+	for _, group := range behind {
+		next.Groups = append(next.Groups, *last.Find(group))
+	}
+	slices.SortFunc(next.Groups, func(a, b timeline.Group) int { return cmp.Compare(a.Group, b.Group) })
+	next.Behind = behind
 }
 
 // directoryFor reads the directory, and checks that the fleet can go on from a cut.
@@ -212,7 +236,8 @@ func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Direc
 }
 
 // planCopies has one for each of the directory's groups, and for each of the application's own, in order.
-func (at *instant) planCopies(dir *Directory, last *timeline.Cut) ([]*logCopy, error) {
+// If all that is wrong is that some of the last cut's groups have no quorum, it returns those as behind, beside the others' copies and the error.
+func (at *instant) planCopies(dir *Directory, last *timeline.Cut) (copies []*logCopy, behind []afloat.GroupID, lack error) {
 	var groups []afloat.GroupID
 	for _, p := range dir.Groups {
 		groups = append(groups, p.Group)
@@ -231,15 +256,17 @@ func (at *instant) planCopies(dir *Directory, last *timeline.Cut) ([]*logCopy, e
 		}
 	}
 	slices.Sort(groups)
-	var copies []*logCopy
 	for _, group := range slices.Compact(groups) {
-		end, err := at.endOf(group)
-		if err != nil {
-			return nil, err
+		switch end, err := at.endOf(group); {
+		case err == nil:
+			copies = append(copies, at.newLogCopy(end, last.Find(group)))
+		case errors.Is(err, errNoPausedQuorum) && last.Find(group) != nil:
+			behind, lack = append(behind, group), cmp.Or(lack, err)
+		default:
+			return nil, nil, err
 		}
-		copies = append(copies, at.newLogCopy(end, last.Find(group)))
 	}
-	return copies, nil
+	return copies, behind, lack
 }
 
 // cutBacklogBytes is about what a restore could have read in the time that it spends on one more cut.
@@ -278,10 +305,13 @@ func (a *archiver) announce(ctx context.Context, at *instant, dir *Directory, st
 	if stored.Restorable() {
 		a.restorable = at.time
 	}
-	took := time.Since(at.time)
+	took, req := time.Since(at.time), archiveRequest{Pause: at.id, Lag: time.Since(a.restorable)}
+	if len(stored.Behind) > 0 {
+		req.Behind = stored.Behind[0]
+	}
 	fanOut(len(dir.Hosts), func(i int) { // A host that does not hear of it keeps more log, and reports a longer lag.
 		if h := dir.Hosts[i]; at.absent[h.ID] == nil {
-			_ = a.call(ctx, h, answerWait, "/v1/archive/stored", archiveRequest{Pause: at.id, Lag: time.Since(a.restorable)}, nil)
+			_ = a.call(ctx, h, answerWait, "/v1/archive/stored", req, nil)
 		}
 	})
 	if a.OnCut != nil {

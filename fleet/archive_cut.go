@@ -124,6 +124,8 @@ func (at *instant) add(host afloat.HostID, reply pausedHost, err error) {
 	}
 }
 
+var errNoPausedQuorum = errors.New("has no quorum of proven voters on the hosts that have paused")
+
 // endOf returns the end of a log that has all that a group had committed at the instant. It takes the shortest, whose last entry is the surest to be committed.
 func (at *instant) endOf(group afloat.GroupID) (*afloat.LogEnd, error) {
 	var found *afloat.LogEnd
@@ -138,7 +140,7 @@ func (at *instant) endOf(group afloat.GroupID) (*afloat.LogEnd, error) {
 		found = end
 	}
 	if found == nil {
-		return nil, errors.Join(fmt.Errorf("group %d has no quorum of proven voters on the hosts that have paused", group), at.whyAbsent())
+		return nil, errors.Join(fmt.Errorf("group %d %w", group, errNoPausedQuorum), at.whyAbsent())
 	}
 	return found, nil
 }

@@ -32,14 +32,17 @@ type archivePart struct {
 	pauseID uint64
 	// upTo is zero until the archiver has called. noted is when that was last written to the store.
 	upTo, noted time.Time
+	// behind is as in the last request that told of a stored cut.
+	behind afloat.GroupID
 }
 
 // archiveRequest is the body of each request of the archiver.
 type archiveRequest struct {
 	Pause uint64        `json:"pause,string,omitzero"`
 	Limit time.Duration `json:"limit_ns,omitzero"`
-	// Lag is the age of the last cut that can be restored.
-	Lag time.Duration `json:"lag_ns,omitzero"`
+	// Lag is the age of the last cut that can be restored. Behind, unless 0, is the first group for whose quorum a later one waits.
+	Lag    time.Duration  `json:"lag_ns,omitzero"`
+	Behind afloat.GroupID `json:"behind,omitzero"`
 	// Gap is the time between the beginnings of two of Logs.
 	Logs []logRange    `json:"logs,omitzero"`
 	Gap  time.Duration `json:"gap_ns,omitzero"`
@@ -91,7 +94,7 @@ func (a *Agent) mountArchive() {
 	mount("forget", func(http.ResponseWriter, *http.Request, *archiveRequest) error {
 		a.archive.mu.Lock()
 		defer a.archive.mu.Unlock()
-		a.archive.upTo, a.archive.noted = time.Time{}, time.Time{}
+		a.archive.upTo, a.archive.noted, a.archive.behind = time.Time{}, time.Time{}, 0
 		return a.host.Storage().SaveNote(archiveNote, []byte("none"))
 	})
 }
@@ -135,7 +138,7 @@ func (a *Agent) serveStored(_ http.ResponseWriter, r *http.Request, req *archive
 	part := &a.archive
 	part.mu.Lock()
 	upTo, due := time.Now().Add(-req.Lag), part.noted.IsZero() || time.Since(part.noted) >= archiveNoteGap
-	if part.upTo = upTo; due {
+	if part.upTo, part.behind = upTo, req.Behind; due {
 		part.noted = time.Now()
 	}
 	part.mu.Unlock()
@@ -155,6 +158,13 @@ func (a *Agent) ArchivedUpTo() time.Time {
 		upTo, _ = time.Parse(time.RFC3339Nano, string(note))
 	}
 	return upTo
+}
+
+// ArchiveWaitsFor returns a group whose lack of a quorum keeps the archive's new cuts from being restorable, or 0, as far as this host has heard.
+func (a *Agent) ArchiveWaitsFor() afloat.GroupID {
+	a.archive.mu.Lock()
+	defer a.archive.mu.Unlock()
+	return a.archive.behind
 }
 
 var errUncommitted = fmt.Errorf("the cut's last entry was not committed within %v", commitWait)

@@ -35,6 +35,9 @@ type snapshotBatch struct {
 // beginSnapshots begins what the last cut calls for. All are renewed once the log since is as long as they are, or they are to be pruned, or the keys have changed.
 func (a *archiver) beginSnapshots(ctx context.Context) {
 	last := a.last.Load()
+	if len(last.Behind) > 0 { // A batch would copy the other groups, fail at these, and begin again.
+		return
+	}
 	r := last.Renewal
 	if a.renewing == nil && (r.Backlog >= max(r.Bytes, leastBacklogBytes) || last.Time.Sub(r.Time) >= a.Keep || !slices.Equal(r.Keys, a.keys)) {
 		a.renewing = a.beginBatch(ctx, last, timeline.Renewal{Time: last.Time, Keys: a.keys}, func(*timeline.Group) bool { return true })

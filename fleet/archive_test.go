@@ -287,6 +287,49 @@ func TestNoCutIsTakenWithoutAQuorumOrFromReplicasOnProbation(t *testing.T) {
 	})
 }
 
+func TestAGroupWithoutAQuorumIsNamedAndTheOthersLogIsStillCopied(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		live := startFleet(t, 3, 3, 1, "v2") // Each host has one group, and the directory.
+		live.countUp(1, 2, 3)
+		dir, err := live.Directory(live.ctx)
+		live.must(err)
+		lost, kept := dir.Groups[0], dir.Groups[1]
+		store := live.newArchive()
+		a := live.archiveTo(store, 0)
+		a.awaitCut()
+		live.stop(lost.Hosts[0])
+		_, err = live.add(kept.Group, afloat.RequestID{Client: 8, Seq: 1})
+		live.must(err)
+		written := time.Now()
+		uneven := *a.await("a group is behind", func(c *timeline.Cut) bool { return len(c.Behind) > 0 && c.Time.After(written) })
+		if named := live.agent(kept.Hosts[0]).ArchiveWaitsFor(); named != lost.Group || uneven.Restorable() {
+			t.Errorf("group %d is lost, a host names %d, and the cut is %+v", lost.Group, named, uneven)
+		}
+		live.mustFail(live.newCopy().Update(live.ctx, store, nil, &uneven), timeline.ErrEmpty, "no quorum")
+		inStep, err := timeline.Newest(live.ctx, store, nil)
+		if live.must(err); inStep.Number != uneven.LastInStep {
+			t.Errorf("the newest is %s, and the last in step is cut %d", inStep, uneven.LastInStep)
+		}
+		following, want := live.newCopy(), []uint64{1, 2, 3}
+		live.backupAt(following, store, inStep)
+		want[kept.Group-1]++
+		uneven.Behind = nil
+		if _, counts := live.backupAt(live.newCopy(), store, &uneven); !slices.Equal(counts, want) {
+			t.Errorf("%s has %v, want %v", &uneven, counts, want)
+		}
+
+		live.must(live.start(lost.Hosts[0], "v2"))
+		_, err = live.add(lost.Group, afloat.RequestID{Client: 8, Seq: 1})
+		live.must(err)
+		want[lost.Group-1]++
+		cut := a.awaitCut()
+		if _, counts := live.backupAt(following, store, cut); !slices.Equal(counts, want) || cut.Find(kept.Group).Began != inStep.Find(kept.Group).Began {
+			t.Errorf("%+v has %v, want %v and no gap", cut, counts, want)
+		}
+	})
+}
+
 func TestAnArchiveIsPrunedByAgeAndAFenceEndsIt(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

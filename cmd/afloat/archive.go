@@ -137,7 +137,9 @@ func (d *archiveDiary) cut(c fleet.ArchivedCut) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	state := "can be restored"
-	if !c.Restorable() {
+	if len(c.Behind) > 0 {
+		state = fmt.Sprintf("is of no one instant: it lacks the newest log of %d groups that have no quorum, such as group %d", len(c.Behind), c.Behind[0])
+	} else if !c.Restorable() {
 		state = "cannot be restored, since some snapshots are not finished"
 	} else if len(c.Snapshots) > 0 {
 		state = "can be restored, and has new snapshots"
@@ -181,6 +183,9 @@ the last cut as a restore would.`,
 		}
 		cmd.Printf("The archive of cluster %q (%s) in %s is whole: %s in %d objects.\n", s.Last.Cluster, s.Last.ClusterID, store, humanize.IBytes(uint64(s.Bytes)), s.Objects)
 		cmd.Printf("It can restore %d cuts, at most %v apart, from %s to %s.\n", s.Cuts, s.LongestGap.Round(time.Millisecond), s.First, s.Last)
+		if c := s.Uneven; c != nil {
+			cmd.Printf("It has later log up to %s, except that of %d groups without a quorum, such as group %d. See `afloat restore --inconsistent`.\n", c, len(c.Behind), c.Behind[0])
+		}
 		for _, note := range []struct {
 			holds bool
 			text  string

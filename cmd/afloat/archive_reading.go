@@ -70,12 +70,22 @@ func cutFlags(cmd *cobra.Command) func(context.Context, timeline.Store) (*timeli
 	var at moment
 	cmd.Flags().Var(&at, "at", "take an archive's last cut before this `time`, such as 2027-01-08T14:03:00Z (default: its last)")
 	number := cmd.Flags().Uint64("cut", 0, "take the archive's cut with this `number`, which needs no later object")
+	// This saves what the other groups have written while one had no quorum. It is off because a payment between two groups may then be there at only one end.
+	// See journal/design/continuous-archive.md.
+	inconsistent := cmd.Flags().Bool("inconsistent", false, "let --cut be one in which groups without a quorum are behind the others, which can make or lose money")
 	cmd.MarkFlagsMutuallyExclusive("at", "cut")
 	return func(ctx context.Context, store timeline.Store) (*timeline.Cut, error) {
-		if cmd.Flags().Changed("cut") {
-			return timeline.ReadCut(ctx, store, *number)
+		if *inconsistent && !cmd.Flags().Changed("cut") {
+			return nil, errors.New("--inconsistent needs --cut; `afloat archive check` names the last")
+		} else if !cmd.Flags().Changed("cut") {
+			return timeline.Before(ctx, store, at.Time)
 		}
-		return timeline.Before(ctx, store, at.Time)
+		cut, err := timeline.ReadCut(ctx, store, *number)
+		if err == nil && *inconsistent && len(cut.Behind) > 0 {
+			cmd.Printf("The groups %v are behind the others, by up to the time since cut %d. What went between them meanwhile may be there at only one end.\n", cut.Behind, cut.LastInStep)
+			cut.Behind = nil
+		}
+		return cut, err
 	}
 }
 

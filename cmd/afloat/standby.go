@@ -153,4 +153,3 @@ func sleepFor(ctx context.Context, d time.Duration) {
 	case <-ctx.Done():
 	}
 }
-

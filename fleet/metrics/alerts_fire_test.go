@@ -71,3 +71,18 @@ func TestSomebodyIsPagedWhileRequestsKeepFailing(t *testing.T) {
 func TestGroupsThatStayNarrowRaiseAnAlert(t *testing.T) {
 	expectAlert(t, `alertname="AfloatGroupsNarrow"`, map[string]string{`afloat_groups_narrow{job="afloat",instance="host1"}`: "3x60"})
 }
+
+func TestTheAlertsOfTheArchiveAndTheKitFire(t *testing.T) {
+	const host, consumer, migration = `{job="afloat",instance="host1"}`, `{job="afloat",instance="host1",feed="f",consumer="c"}`, `{job="afloat",instance="host1",name="m"}`
+	for alert, series := range map[string]map[string]string{
+		"AfloatArchiveLags":          {"afloat_archive_lag_seconds" + host: "0+60x60", `afloat_archive_lag_seconds{job="afloat",instance="host2"}`: strings.Repeat(" NaN", 61)},
+		"AfloatArchiveWaitsForGroup": {"afloat_archive_lag_seconds" + host: "0+60x60", "afloat_archive_waits_for_group" + host: "7x60"},
+		"AfloatMessagesWait":         {"afloat_service_outbox_age_seconds" + host: "0+60x60"},
+		"AfloatTimersLate":           {"afloat_service_timers_late_seconds" + host: "0+60x60"},
+		"AfloatConsumerLags":         {"afloat_service_consumer_lag_seconds" + consumer: "0+60x60"},
+		"AfloatConsumerFellBehind":   {"afloat_service_consumer_lost_events" + consumer: "0x29 5x30"},
+		"AfloatMigrationStalled":     {"afloat_service_migrated_ratio" + migration: "0.5x60", "afloat_service_migrated_keys" + migration: "0+100x20 2000x39"},
+	} {
+		t.Run(alert, func(t *testing.T) { expectAlert(t, fmt.Sprintf("alertname=%q", alert), series) })
+	}
+}

@@ -85,7 +85,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.identity(&r.HostStatus)
 	s.certificate(r.Certificate)
 	s.backup(c.agent.LastBackup())
-	s.archive(c.agent.ArchivedUpTo())
+	s.archive(c.agent.ArchivedUpTo(), c.agent.ArchiveWaitsFor())
 	s.storage(r.Storage)
 	s.mirror(r.Storage)
 	s.rollout(r.Claim)
@@ -218,12 +218,13 @@ func (s scrape) backup(began time.Time) {
 	s.gauge("backup_age_seconds", "The time since the last good backup of the fleet began, or infinite if this host knows of none. Take the minimum over the fleet.", age)
 }
 
-func (s scrape) archive(upTo time.Time) {
+func (s scrape) archive(upTo time.Time, waitsFor afloat.GroupID) {
 	lag := math.NaN() // Prometheus leaves it out of a minimum, and no comparison holds for it.
 	if !upTo.IsZero() {
 		lag = time.Since(upTo).Seconds()
 	}
 	s.gauge("archive_lag_seconds", "The age of the last cut that the continuous archive can restore, or NaN if this host knows of no archive. Take the minimum over the fleet.", lag)
+	s.gauge("archive_waits_for_group", "The id of a group whose lack of a quorum holds the archive up, or 0.", float64(waitsFor))
 }
 
 func (s scrape) storage(st afloat.StorageStatus) {

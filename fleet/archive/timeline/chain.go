@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,12 +95,13 @@ func (c *Cut) before(ctx context.Context, store Store, at time.Time) (*Cut, erro
 		}
 	}
 	for found != nil && !found.Restorable() {
-		if found.Number <= c.Oldest {
+		earlier := cmp.Or(found.LastInStep, found.Number-1)
+		if earlier < c.Oldest {
 			found = nil
 			break
 		}
 		var err error
-		if found, err = ReadCut(ctx, store, found.Number-1); err != nil {
+		if found, err = ReadCut(ctx, store, earlier); err != nil {
 			return nil, err
 		}
 	}

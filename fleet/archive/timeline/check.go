@@ -16,6 +16,8 @@ type Summary struct {
 	// First and Last are the first and the last cut that can be restored, and Cuts is how many can.
 	First, Last *Cut
 	Cuts        int
+	// Uneven, unless nil, is the last cut after Last in which some groups are behind.
+	Uneven *Cut
 	// LongestGap is the longest time between two of those.
 	LongestGap time.Duration
 	Objects    int
@@ -53,6 +55,9 @@ func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, er
 		}
 		if c.Number >= oldest.Number && c.Restorable() {
 			s.countCut(c)
+			s.Uneven = nil
+		} else if len(c.Behind) > 0 {
+			s.Uneven = c
 		}
 		return nil
 	})

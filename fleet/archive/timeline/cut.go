@@ -49,6 +49,10 @@ type Cut struct {
 	Programs []string `json:"programs,omitempty"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups,omitempty"`
+	// Behind are those that had no quorum, and so stand where they stood in the cut before. Such a cut is of no one instant.
+	// LastInStep is then the last cut in which none was behind.
+	Behind     []afloat.GroupID `json:"behind,omitempty"`
+	LastInStep uint64           `json:"last_in_step,omitempty"`
 
 	// Log has each group's entries since the cut before, and Snapshots has those that were finished since. Keys are the public keys that both are encrypted to.
 	Log       []Object `json:"log,omitempty"`
@@ -106,9 +110,9 @@ func numberIn(name string) (number uint64, ok bool) {
 	return number, err == nil
 }
 
-// Restorable reports whether every group has a snapshot. The archive's first cuts are not, nor those just after a group was added or had a gap.
+// Restorable reports whether the cut is of one instant, and every group has a snapshot. The archive's first cuts lack those, as do the cuts just after a group was added or had a gap.
 func (c *Cut) Restorable() bool {
-	return !c.Fence && !slices.ContainsFunc(c.Groups, func(g Group) bool { return g.Base == 0 })
+	return !c.Fence && len(c.Behind) == 0 && !slices.ContainsFunc(c.Groups, func(g Group) bool { return g.Base == 0 })
 }
 
 // Find returns a group, or nil.
@@ -154,6 +158,9 @@ func Append(ctx context.Context, store Store, last, c *Cut) error {
 	c.Format, c.Number, c.Oldest = format, 1, max(c.Oldest, 1)
 	if last != nil {
 		c.Number, c.Previous, c.Oldest = last.Number+1, last.Hash, max(c.Oldest, last.Oldest)
+		if len(c.Behind) > 0 {
+			c.LastInStep = cmp.Or(last.LastInStep, last.Number)
+		}
 		if !c.Time.After(last.Time) {
 			c.Time = last.Time.Add(time.Nanosecond)
 		}

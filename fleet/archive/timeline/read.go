@@ -49,7 +49,9 @@ type progress struct {
 
 // read brings a sink up to target. The sink has all of from already, unless that is nil.
 func read(ctx context.Context, store Store, opener archive.Opener, from, target *Cut, to sink) error {
-	if !target.Restorable() {
+	if len(target.Behind) > 0 {
+		return fmt.Errorf("%w: in %s, group %d had no quorum and is behind the others; cut %d is the last of one instant", ErrEmpty, target, target.Behind[0], target.LastInStep)
+	} else if !target.Restorable() {
 		return fmt.Errorf("%w: %s in %s lacks the snapshot of some group", ErrEmpty, target, store)
 	}
 	r := &reading{store: store, opener: opener, target: target, to: to, groups: map[afloat.GroupID]*progress{}}
