@@ -186,7 +186,7 @@ func (a *archiver) cut(ctx context.Context) error {
 	next.Backend = dir.backendToRestore(next.Backend)
 	if err := timeline.Append(ctx, a.store, a.last.Load(), next); err != nil {
 		if a.inDoubt = true; errors.Is(err, fs.ErrExist) {
-			return errors.Join(errors.New("another writer has added a cut; run only one archiver"), a.catchUp(ctx))
+			return cmp.Or(a.catchUp(ctx), errors.New("another writer has added a cut; run only one archiver"))
 		}
 		return err
 	}

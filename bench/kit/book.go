@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -173,7 +174,24 @@ func (b *book) measure(ctx context.Context, phase string, duration time.Duration
 	fmt.Printf("%s %s: %.0f transfers/s for %.0f s, %.1f µs of CPU and %.0f bytes written each, %s, settled in %.2f s\n",
 		*system, phase, n/took.Seconds(), took.Seconds(), (after.cpu-before.cpu).Seconds()*1e6/n, float64(after.writtenBytes-before.writtenBytes)/n,
 		describe(all.waits, time.Duration(lasts.Load())), settling.Seconds())
+	if *stretch > 0 {
+		printStretches(all.waits)
+	}
 	return nil
+}
+
+// printStretches takes waits in the order of their lengths.
+func printStretches(waits []wait) {
+	stretches := map[time.Duration][]time.Duration{}
+	for _, w := range waits {
+		stretches[w.due.Truncate(*stretch)] = append(stretches[w.due.Truncate(*stretch)], w.took)
+	}
+	fmt.Printf("each %v, thousands of transfers/p99 in ms:", *stretch)
+	for _, from := range slices.Sorted(maps.Keys(stretches)) {
+		took := stretches[from]
+		fmt.Printf(" %d/%d", len(took)*sampleEvery/1000, took[(len(took)-1)*99/100].Milliseconds())
+	}
+	fmt.Println()
 }
 
 func describe(waits []wait, lasted time.Duration) string {

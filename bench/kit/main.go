@@ -33,7 +33,9 @@ var (
 	callers  = flag.Int("callers", 4096, "how many transfers are under way at once")
 	duration = flag.Duration("for", 8*time.Second, "how long a phase without a length lasts")
 	cacheMiB = flag.Int64("cache", 0, "the kit's cache on each host, in MiB (default: the kit's)")
+	keepIDs  = flag.Duration("keep-ids", 0, "how long the kit keeps an id, from a minute up (default: the kit's)")
 	parent   = flag.String("dir", "", "`folder` for the data (default: the temporary one)")
+	stretch  = flag.Duration("every", 0, "also print the p99 of each stretch of this length")
 	profile  = flag.String("cpuprofile", "", "`file` for a profile of the phases")
 )
 
@@ -57,6 +59,7 @@ func groupOf(name string) afloat.GroupID {
 func main() {
 	replay.Main(bank.Scratch)
 	flag.Parse()
+	bank.KeepIDs = *keepIDs
 	slog.SetLogLoggerLevel(slog.LevelError)
 	if spec := os.Getenv(hostVariable); spec != "" {
 		if err := serveHost(spec); err != nil {

@@ -138,7 +138,9 @@ func (l *processLedger) rollOut(ctx context.Context) error {
 func (l *processLedger) killEach(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
+	began := time.Now()
 	for _, p := range l.hosts {
+		fmt.Printf("host %d is killed after %.1f s\n", p.spec.ID, time.Since(began).Seconds())
 		retire(p.cmd.Process.Pid)
 		_, _ = p.cmd.Process.Kill(), p.cmd.Wait() // Wait only tells of the kill.
 		if err := p.start(); err != nil {

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Measures what an encrypted `afloat archive` costs under checked load, then kills every host and times `afloat promote`. All hosts run on this machine.
-# usage, in the project's root after make build: [TO=URL] [FOR=SECONDS] [FREEZE=1] time-an-archive.sh HOSTS GROUPS RATE ROUNDS [BASE_PORT]
+# usage, in the project's root after make build: [TO=URL] [FOR=SECONDS] [FREEZE=1] [KEYS=COUNT] [SIZE=BYTES] time-an-archive.sh HOSTS GROUPS RATE ROUNDS [BASE_PORT]
 # Without TO the archive is a folder. It needs jq, and builds age-keygen if that is missing.
 # With FREEZE the rounds are repeated with the last host frozen, in place of the promotion.
 set -eu
@@ -16,7 +16,7 @@ cleanup() {
 } >/dev/null 2>&1
 trap cleanup EXIT
 keygen() { if command -v age-keygen >/dev/null; then age-keygen "$@"; else go run filippo.io/age/cmd/age-keygen "$@"; fi; }
-load() { "$afloat" bench --cluster "$1" --name timed --keys 100000 --accounts 100000 --rate "$rate" --watch=false --quiet "${@:2}"; }
+load() { "$afloat" bench --cluster "$1" --name timed --keys "${KEYS:-100000}" --sizes "${SIZE:-256}" --accounts 100000 --rate "$rate" --watch=false --quiet "${@:2}"; }
 cpu_ms() { for pid; do cat "/proc/$pid/stat"; done | awk -v hz="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { print ticks * 1000 / hz }'; }
 host_pids() { awk 1 "$dir"/live/host-*.pid; }
 await() { until grep -q "$1" "$2"; do sleep 0.1; done; }
