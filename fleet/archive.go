@@ -79,7 +79,8 @@ func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOpt
 	if o.Every, o.Keep = cmp.Or(o.Every, DefaultCutEvery), cmp.Or(o.Keep, DefaultArchiveKeep); o.Every < 0 || o.Every > time.Minute || o.Keep < 0 {
 		return fmt.Errorf("%w: cuts must be at most a minute apart, and be kept for some time", ErrRefused)
 	}
-	a := &archiver{Client: c, ArchiveOptions: o, store: patientStore{store, c.patience}, restorable: time.Now(), pauseLimit: leastPauseLimit, batchEnded: make(chan struct{}, 1)}
+	a := &archiver{Client: c, ArchiveOptions: o, restorable: time.Now(), pauseLimit: leastPauseLimit, batchEnded: make(chan struct{}, 1)}
+	a.store = patientStore{store, c.patience, a.trouble}
 	if o.EncryptTo != nil {
 		a.keys = o.EncryptTo.Keys()
 	}
@@ -359,6 +360,7 @@ func (c *Client) ForgetArchive(ctx context.Context) error {
 type patientStore struct {
 	timeline.Store
 	patience time.Duration
+	trouble  func(error)
 }
 
 func (s patientStore) Create(ctx context.Context, name string, data []byte) error {
@@ -366,6 +368,8 @@ func (s patientStore) Create(ctx context.Context, name string, data []byte) erro
 	err := retry(ctx, s.patience, func() error {
 		if outcome = s.Store.Create(ctx, name, data); errors.Is(outcome, fs.ErrExist) {
 			return nil
+		} else if outcome != nil && ctx.Err() == nil {
+			s.trouble(fmt.Errorf("the archive is held up: %w", outcome))
 		}
 		return outcome
 	})

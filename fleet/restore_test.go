@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -339,5 +340,33 @@ func TestARestoreCanBeRunAgainAfterAGroupsOnlyVoterHasRebooted(t *testing.T) {
 		f.must(f.start(founder, "v1"))
 		f.must(f.Restore(f.ctx, saved, nil))
 		f.expectCountedUp(1)
+	})
+}
+
+func TestCopiesAreNotPacedDuringARestoreAndAreAfterIt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		saved := startFleet(t, 1, 1, 1, "v2").backUpFleet(t.TempDir())
+		f := startEmpty(t, 3, 3, "v2")
+		awaitHurried := func(want bool) error {
+			return retry(f.ctx, forever, func() error {
+				for _, h := range f.file.Hosts {
+					if f.agent(h.ID).Host().Storage().Budget().Hurried() != want {
+						return fmt.Errorf("host %d: hurried is not %v", h.ID, want)
+					}
+				}
+				return nil
+			})
+		}
+		var opened atomic.Int32
+		f.must(f.Restore(f.ctx, archive.Assemble(saved.Manifest, saved.Path, saved.ID, func(group afloat.GroupID) (io.ReadCloser, error) {
+			if opened.Add(1) > 1 { // The first time is for the check, before any host knows of the restore.
+				if err := awaitHurried(true); err != nil {
+					return nil, err
+				}
+			}
+			return saved.OpenGroup(group)
+		}), nil))
+		f.must(awaitHurried(false))
 	})
 }

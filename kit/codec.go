@@ -2,9 +2,12 @@ package kit
 
 import (
 	"encoding"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"reflect"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -91,9 +94,45 @@ func (c *codec[T]) encode(b []byte, value T) []byte { return must(c.marshal(b, v
 
 func (c *codec[T]) decode(data []byte) (value T, err error) {
 	if value, err = c.unmarshal(decoder, data); err != nil {
-		err = fmt.Errorf("this build's %v cannot hold what another has written: %w", c.shape.of, err)
+		err = fmt.Errorf("this build's %v cannot hold what another has written: %w", c.shape.of, c.nameField(data, err))
 	}
 	return value, err
+}
+
+// nameField adds the name of an unknown field to the library's error, which gives only its position.
+func (c *codec[T]) nameField(data []byte, err error) error {
+	if !errors.As(err, new(*cbor.UnknownFieldError)) {
+		return err
+	}
+	known, _ := c.unmarshal(clientDecoder, data)
+	kept, _ := c.marshal(nil, known) // If either fails, no name is found.
+	if name := lostField(data, kept); name != "" {
+		return fmt.Errorf("it has no field %.100q: %w", name, err)
+	}
+	return err
+}
+
+// lostField returns the name of a field, at any depth, that one encoding has and the other lacks, or "".
+func lostField(written, kept []byte) string {
+	var writtenFields, keptFields map[string]cbor.RawMessage
+	if decoder.Unmarshal(written, &writtenFields) == nil && decoder.Unmarshal(kept, &keptFields) == nil {
+		for _, name := range slices.Sorted(maps.Keys(writtenFields)) {
+			if keptFields[name] == nil {
+				return name
+			} else if inner := lostField(writtenFields[name], keptFields[name]); inner != "" {
+				return inner
+			}
+		}
+	}
+	var writtenItems, keptItems []cbor.RawMessage
+	if decoder.Unmarshal(written, &writtenItems) == nil && decoder.Unmarshal(kept, &keptItems) == nil {
+		for i := range min(len(writtenItems), len(keptItems)) {
+			if inner := lostField(writtenItems[i], keptItems[i]); inner != "" {
+				return inner
+			}
+		}
+	}
+	return ""
 }
 
 type selfEncoding interface {
