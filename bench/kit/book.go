@@ -124,6 +124,9 @@ func (b *book) measure(ctx context.Context, phase string, duration time.Duration
 	if processes, apart := b.ledger.(*processLedger); apart {
 		event = map[string]func(context.Context) error{"rollout": processes.rollOut, "kills": processes.killEach}[phase]
 	}
+	if inProcess, ok := b.ledger.(*kitLedger); ok && phase == "audits" {
+		event = func(ctx context.Context) error { return inProcess.auditFor(ctx, duration) }
+	}
 	paced, before := phase == "paced" || event != nil, usageNow()
 	var ending errgroup.Group
 	var lasts atomic.Int64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"sync"
@@ -89,6 +90,27 @@ func (l *kitLedger) settle(ctx context.Context) error {
 
 func (l *kitLedger) balance(ctx context.Context, name string) (int64, error) {
 	return balance.Ask(ctx, l.clientFor(name), name, struct{}{})
+}
+
+// auditFor adds up all accounts at one cut after another, without pause.
+func (l *kitLedger) auditFor(ctx context.Context, duration time.Duration) error {
+	audits, began := 0, time.Now()
+	for ; time.Since(began) < duration; audits++ {
+		cut, err := l.clientFor("").Cut(ctx)
+		if err != nil {
+			return err
+		}
+		var sum int64
+		err = errors.Join(
+			holdings.Scan(ctx, cut, func(_ string, a account) error { sum += a.Cents; return nil }),
+			credit.InFlight(ctx, cut, func(_ string, cents int64) error { sum += cents; return nil }),
+			cut.Close())
+		if err != nil || sum != 0 {
+			return errors.Join(fmt.Errorf("an audit adds up to %d", sum), err)
+		}
+	}
+	fmt.Printf("%d audits added up, in %.2f s each\n", audits, time.Since(began).Seconds()/float64(audits))
+	return nil
 }
 
 func (l *kitLedger) close() {

@@ -28,7 +28,7 @@ const hosts, groups = 3, 64
 
 var (
 	system   = flag.String("system", "kit", "kit, kit-processes for each host in a process of its own, or bbolt")
-	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), paced, which is within at half the last peak, and for kit-processes rollout and kills, which are paced while each host is upgraded, or killed and started again; each may have a length, as in within:1m")
+	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), paced, which is within at half the last peak, for kit audits, which is paced while all accounts are added up without pause, and for kit-processes rollout and kills, which are paced while each host is upgraded, or killed and started again; each may have a length, as in within:1m")
 	accounts = flag.Int("accounts", 1_000_000, "how many accounts the book has")
 	callers  = flag.Int("callers", 4096, "how many transfers are under way at once")
 	duration = flag.Duration("for", 8*time.Second, "how long a phase without a length lasts")
