@@ -29,11 +29,11 @@ type usage struct {
 	writtenBytes int64
 }
 
-// retired is what processes have used that have been killed.
+// retired is the CPU time of the processes that have been killed. Linux adds the bytes that they have written to this process's.
 var retired usage
 
 func retire(pid int) {
-	retired, processes = retired.plus(pid), slices.DeleteFunc(processes, func(other int) bool { return other == pid })
+	retired.cpu, processes = retired.plus(pid).cpu, slices.DeleteFunc(processes, func(other int) bool { return other == pid })
 }
 
 func usageNow() usage {
