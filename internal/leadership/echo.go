@@ -60,7 +60,7 @@ func (d *distance) note(clock *ticks.Clock, trip time.Duration) {
 func (p *Policy) EchoReturned(from backend.HostID, sentAt time.Duration, cost Cost) {
 	trip, longest := p.clock.Now-sentAt, p.clock.Span(longestTrip)
 	if trip < 0 || trip > p.clock.ElectionTimeout {
-		return // It is of an earlier boot, or was held up.
+		return // The echo was sent before a restart, or was held up.
 	}
 	d := &p.path(from).distance
 	if d.note(p.clock, min(max(trip, 1), longest)); cost.Trip != 0 {

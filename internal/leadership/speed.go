@@ -105,7 +105,7 @@ func (p *Policy) watchSpeed(v *View) (goal int, slow bool) {
 				gap = retimingGap // No successor has done better, and the path has no room to spare.
 			}
 			p.timePath(v.Origin, m.Host, leastQuickBytes/4, gap)
-			slow = slow || p.isSlow(m.Host) && !p.clock.Elapsed(ticks.PrepareTime, p.path(m.Host).timing.began) // One timing tries one successor.
+			slow = slow || p.isSlow(m.Host) && !p.clock.Elapsed(ticks.PrepareTime, p.path(m.Host).timing.began) // Each measurement leads to at most one attempt at a transfer.
 		}
 	}
 	return goal, slow

@@ -14,7 +14,7 @@ type Record struct {
 	// failed ranks the members that led last or have failed to take over: the higher the value, the more recent the
 	// failure. It is 0 for all other members.
 	failed uint64
-	// helpsUntil is when the member's last report expires that it can reach a partially partitioned member.
+	// helpsUntil is the time until which this member counts as able to reach a partially partitioned member.
 	helpsUntil time.Duration
 	// stays means that the member also reported that it would keep the leadership: see Report.WouldStay.
 	stays bool

@@ -249,7 +249,7 @@ func (m *Machine) flush(b *commandBatch) error {
 	// A result may be part of the state machine's state, or a constant that it returns to everyone. So each receiver
 	// gets its own copy.
 	for i, o := range b.owners {
-		if b.commands[i].Requests == nil { // Which results an export has depends on where batches have ended.
+		if b.commands[i].Requests == nil { // An export may differ between replicas, since it depends on where batches have ended.
 			m.results.add(b.commands[i].Index, b.commands[i].Result)
 		}
 		if o.session != nil {

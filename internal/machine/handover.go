@@ -38,7 +38,7 @@ func (q requests) Export() []byte {
 		t, _ = decodeSessions(t.appendTo(nil), t.limits) // This makes a copy.
 		t.reserves = q.machine.reserves()
 		t.dropResultsTo(exportedResultBytes, t.limits.ResultBytes/2/t.limits.Records)
-		t.dropResultsTo(exportedResultBytes, exportedResultBytes/t.limits.Records) // only if the reserved results alone are too many
+		t.dropResultsTo(exportedResultBytes, exportedResultBytes/t.limits.Records) // This drops more only if the reserved results alone are too large.
 	}
 	return t.appendTo(field.AppendUint(field.AppendUint(nil, q.machine.history.Group), t.base+q.index))
 }

@@ -213,7 +213,7 @@ func (t *sessions) drop(s *session, n int) {
 	t.records -= n
 	t.surplus -= min(n, t.surplusOf(s))
 	if len(s.records) <= 8 {
-		s.records = slices.Delete(s.records, 0, n) // keeps the space for the next
+		s.records = slices.Delete(s.records, 0, n) // This keeps the array for the next records.
 	} else {
 		clear(s.records[:n])
 		s.records = s.records[n:]
@@ -272,7 +272,7 @@ func (t *sessions) appendTo(b []byte) []byte {
 			}
 		}
 	}
-	if t.time != 0 || t.base != 0 { // That is never so below level 3.
+	if t.time != 0 || t.base != 0 { // Both are 0 below level 3, so the earlier format is unchanged.
 		b = field.AppendUint(b, t.time)
 	}
 	if t.base != 0 {

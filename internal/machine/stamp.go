@@ -134,7 +134,7 @@ func (m *Machine) SetFilesAside(why error) error {
 	if err := m.Close(false); err != nil || m.kind.Open == nil {
 		return err
 	}
-	if errors.Is(why, errUnstamped) { // That is so with every new replica.
+	if errors.Is(why, errUnstamped) { // Every new replica has unstamped files, so this is no warning.
 		m.log.Info("the state machine starts empty, as every new replica does; it has no stamp yet, so any files that it has are being set aside", "group", m.history.Group)
 	} else {
 		m.log.Warn("the state machine's files are being set aside, and will be refilled", "group", m.history.Group, "why", why)

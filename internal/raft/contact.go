@@ -79,7 +79,7 @@ func (h *Host) ForgetContacts(since time.Duration) {
 // KeepInTouch runs on each beat. It sends the pulses that are due, and notes which hosts have fallen silent.
 func (h *Host) KeepInTouch() {
 	for _, c := range h.contacts.all {
-		if !c.silent && h.Elapsed(Timeout-Beat, c.heardAt) { // A follower must be awake by the time that its timer fires.
+		if !c.silent && h.Elapsed(Timeout-Beat, c.heardAt) { // Act one beat early, so that a follower is awake when its election timer fires.
 			c.silent, h.contacts.news = true, true
 		}
 		leftToPeer := c.host < h.ID && !h.Elapsed(HeartbeatTime+Beat, c.pulsedAt)

@@ -116,7 +116,7 @@ func (n *Node) confirmReads() {
 	}
 	for i := 0; n.hasLate && i < len(waiting); i++ {
 		if p := n.peer(waiting[i].from); p != nil {
-			p.late = false // Its read will wait for the entries.
+			p.late = false // The follower's read waits for the entries, so stop holding them back.
 		}
 	}
 	if !n.Established() {

@@ -266,7 +266,7 @@ func (n *Node) mayOutgrow(target backend.Membership) (bool, error) {
 			}
 		}
 	}
-	if n.Levels().Active.Covers(LevelFences) { // That entry has taken the new voters off standby.
+	if n.Levels().Active.Covers(LevelFences) { // The voters also need the entry that took the new voters off standby.
 		newest = max(newest, n.log.lastMembersChange(), n.log.snapshot.Index)
 	}
 	if before < 3 || (after-1)/2 <= (before-1)/2 {

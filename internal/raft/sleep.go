@@ -286,7 +286,7 @@ func (n *Node) Recall() {
 // fell asleep, or has restarted since, counts as down until it replies itself.
 func (n *Node) recallPeer(p *peer, c *contact) {
 	if p.down = c.suspected || p.sleepsOn == 0 || c.boot != p.sleepsOn; p.sleepsOn != 0 && c.heardAt > p.heardAt {
-		if p.heardAt, p.credit = c.heardAt, c.credit; p.fitness < Damaged { // A worse fitness is the replica's own.
+		if p.heardAt, p.credit = c.heardAt, c.credit; p.fitness < Damaged { // Damaged and worse describe the replica, not its host, so keep those.
 			p.fitness = c.fitness
 		}
 	}

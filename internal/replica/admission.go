@@ -99,7 +99,7 @@ func (r *replica) shed() {
 		r.startQueueing()
 		return
 	}
-	if !overloaded && r.held[0].overdue { // the others wait behind a follower's backlog
+	if !overloaded && r.held[0].overdue { // The other writes wait behind a follower's backlog, which is not overload.
 		r.excuse(r.held[0])
 	}
 	if s.host.Policy.NoteQueue(); s.wall.Elapsed(raft.Beat, r.held[0].arrivedAt) {

@@ -17,7 +17,7 @@ import (
 type applier struct {
 	machine *machine.Machine
 	busy    bool          // a job has the machine, or is loading entries for it
-	applyBy time.Duration // unless 0, how long committed entries are being put off
+	applyBy time.Duration // unless 0, the time until which applying committed entries is delayed
 	job     applyJob
 	loaded  []backend.Entry
 	tails   []*Tail
@@ -34,8 +34,8 @@ type applier struct {
 
 	// queryable is zero unless queries may run concurrently with the state machine's other jobs.
 	queryable  machine.Querier
-	queries    []*queryJob // those that run so
-	overlapped []*queryJob // those that have returned, and wait for the job that ran beside them
+	queries    []*queryJob // the concurrent queries that are running
+	overlapped []*queryJob // the concurrent queries that have returned, and wait for the apply job that overlapped them
 	// costlyReads is nil unless reads have lately had to queue, or had large results.
 	costlyReads *costlyReads
 	reopening
@@ -79,11 +79,11 @@ type applyJob struct {
 func (r *replica) feedMachine() {
 	r.startQueries()
 	if r.busy || r.holdsDivergedState() || r.awaitsReopening() || r.node.BlankOnDisk() {
-		return // a founding may yet be thrown away, so it must leave no stamp
+		return // A bootstrap may yet be discarded, so a blank replica must stamp no files.
 	}
 	kind := r.machine.Kind()
 	if first := r.node.Snapshot(); r.applied < first.Index && first.Blob == 0 && kind.Open == nil && r.broken == nil {
-		r.machineReturned(r.machine.Restore(first, nil), first.Index) // there is nothing to read, so it waits for no turn at the disk
+		r.machineReturned(r.machine.Restore(first, nil), first.Index) // An empty snapshot needs no read, and so no background job.
 	}
 	if r.applied < r.node.Snapshot().Index || (!r.machine.IsOpen() && (kind.Open != nil || kind.ConcurrentQueries || r.broken != nil)) {
 		r.restore()
@@ -254,7 +254,7 @@ func (r *replica) giveUpOnMachine() {
 	replaced := r.leader != 0 && !r.node.Leads() && s.host.Elapsed(raft.Timeout, j.startedAt)
 	late := s.host.Now-j.startedAt >= s.config.RequestTimeout
 	if j.replica != nil && (replaced || late) {
-		if late || !j.answered.Load() { // a query that is only slow has all of its time on a follower too
+		if late || !j.answered.Load() { // A query that is merely slow gets the full request timeout.
 			j.abandon(ErrUnavailable)
 		}
 		r.failProposals(ErrUnavailable, func(p *Proposal) bool { return p.entry.Index != 0 })

@@ -60,7 +60,7 @@ func (r *replica) holdsMarker(index uint64) bool {
 	if !t.cancelled.Load() && (t.purpose == captureToWeigh || t.purpose == captureToStore) && !asked && r.yields < maxYields && r.shard.space.Pressure == 0 {
 		r.cancelSnapshot()
 		r.yields, r.heldUntil = r.yields+1, h.In(raft.MarkerTime)
-		r.freed = r.freed || t.afterDeletes // so that it is weighed again
+		r.freed = r.freed || t.afterDeletes // The cancelled measurement of the state must be repeated.
 	}
 	return h.Now < r.heldUntil
 }

@@ -52,9 +52,9 @@ type compaction struct {
 
 	// Only the state machine knows how much a delete has freed. To measure (weigh) its state, the replica has it write
 	// a snapshot whose bytes are counted, and not stored.
-	freed   bool          // a request that frees space was applied since the last weighing
-	reweigh bool          // that one came among writes, so another follows once they end
-	weighAt time.Duration // there is none before then
+	freed   bool          // a request that frees space was applied since the state was last measured
+	reweigh bool          // the last measurement was taken during writes, so another follows once they end
+	weighAt time.Duration // the earliest time for the next measurement
 }
 
 type mark struct {
@@ -118,7 +118,7 @@ func (r *replica) countLog(entries []backend.Entry) {
 		r.packedBytes += int64(machine.PackedBytes(e))
 		if !r.freed && machine.IsCommand(e) && machine.Frees(e.Data) {
 			r.freed = true
-			r.weighAt = max(r.weighAt, r.shard.host.Now+r.quietTime()) // more may follow
+			r.weighAt = max(r.weighAt, r.shard.host.Now+r.quietTime()) // More deletes may follow.
 		}
 	}
 	r.appliedAt = r.shard.host.Now

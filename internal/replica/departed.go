@@ -86,7 +86,7 @@ func (s *Shard) saveTombstone(group backend.GroupID, kind string) {
 	grave := s.grave(group)
 	state := &backend.State{Group: group, Incarnation: grave.Incarnation, Kind: kind, Removed: grave.Index}
 	s.next.write.Updates = append(s.next.write.Updates, backend.Update{Group: group, Erase: true, State: state})
-	s.afterSync(func() {}) // or the batch would wait for another write
+	s.afterSync(func() {}) // Without a callback, the batch would wait for another write.
 }
 
 // resumeDeletion schedules the deletion of the state machine's files that an earlier run has left behind with a
@@ -113,7 +113,7 @@ func (r *replica) jobEnded() {
 
 func (r *replica) closeDeparted(backOff raft.Ticks) {
 	s := r.shard
-	grave, removed := s.tombstones.Get(r.group) // without one, its files may be all that is left of some history
+	grave, removed := s.tombstones.Get(r.group) // Without a tombstone, keep the files: they may be the last copy of some history.
 	s.leaving[r.group] = true
 	// A group that continues from old disks keeps its incarnation. So its next replica here would take these files for
 	// its own, and overwrite them, unless they are quarantined.

@@ -31,7 +31,7 @@ func (r *replica) announce() {
 	if members := r.node.Members(); len(members) > 0 && (len(members) != len(r.latest) || &members[0] != &r.latest[0]) {
 		r.latest, r.uncommitted = members, true
 		r.countMembers(members)
-		r.shard.announceAddresses(members) // it takes effect at once, and so must its addresses
+		r.shard.announceAddresses(members) // A membership takes effect at once, and so must its addresses.
 	}
 	if r.uncommitted && r.node.MembersCommitted() {
 		r.uncommitted = false

@@ -185,7 +185,7 @@ func (r *replica) takeOff(p *Proposal) (_ flight, ok bool) {
 		r.node.TimeTrips(raft.Timeout) // A leader that is far from its quorum may give way to a nearer one.
 	}
 	if w.inFlight() == 0 {
-		r.timeDistance() // ahead of any queue
+		r.timeDistance() // An echo that is sent now waits behind no write.
 	}
 	return flight{f, w, r.aim(), f.window.enter(c, p.bytes, r.distance), w.enter(c, p.bytes, r.distance)}, true
 }
@@ -249,7 +249,7 @@ func (r *replica) land(f *flight, gotThrough bool) {
 	case f.flow == nil:
 		return
 	case gotThrough:
-		const mayHaveQueued = true // at the leader
+		const mayHaveQueued = true // A forwarded write may have queued at the leader.
 		f.flow.window.leave(c, &f.inFlow, 2*f.aim, f.flow.class, mayHaveQueued)
 		f.shared.leave(c, &f.inShared, f.aim, f.flow.class, mayHaveQueued)
 		r.shard.movedAt = c.Now

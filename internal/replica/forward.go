@@ -17,8 +17,8 @@ import (
 // forwarding is the state of a forwarded proposal, at the follower or at the leader.
 type forwarding struct {
 	// The follower uses number, seq and flight.
-	number uint64 // of its first attempt, which the answer to any attempt names
-	seq    uint64 // of the request id that this replica gave it, or 0
+	number uint64 // the number of the first attempt, which identifies the proposal in every answer
+	seq    uint64 // the Seq of the request id that this replica gave the proposal, or 0
 	flight flight
 
 	// term is set only at the leader. It is the term that the proposal was sent to, which is never 0.
@@ -178,7 +178,7 @@ func (r *replica) onForward(m *raft.Message) {
 			outcome := slices.IndexFunc(outcomes, func(o error) bool { return errors.Is(err, o) })
 			r.shard.env.Post(func() {
 				if delete(taken, id); outcome < 0 {
-					return // the follower sends it to the next leader, or gives up at about the same time
+					return // The follower sends the write to the next leader, or times out at about the same time.
 				}
 				reply := raft.ForwardReply{Proposal: id.number, AskerBoot: id.boot, Outcome: uint64(outcome), Index: result.Index, Result: result.Data}
 				reply.Pack(r.node.Envelope(from))
@@ -245,13 +245,13 @@ func (r *replica) onForwardReply(m *raft.Message) {
 	}
 	p, outcome := r.forwarded[i], outcomes[reply.Outcome]
 	if errors.Is(outcome, ErrRefused) && m.From != r.forwardedTo.leader {
-		return // it has been sent to the next leader since
+		return // The write has since been sent to the next leader, which may apply it.
 	}
-	copy(r.forwarded[1:], r.forwarded[:i]) // it is nearly always the first
+	copy(r.forwarded[1:], r.forwarded[:i]) // The answered proposal is nearly always the first, so this copies little.
 	r.forwarded = dropFront(r.forwarded, 1)
 	r.endAttempt(p, !errors.Is(outcome, ErrBusy))
 	if errors.Is(outcome, ErrTooOld) && p.forward.seq != 0 && !p.ambiguous {
-		r.takeBackID(p) // other clients have crowded this replica's session out; the next id has a later After
+		r.takeBackID(p) // Other clients have evicted this replica's session. A new id will have a later After.
 		r.held = append(r.held, p)
 		return
 	}

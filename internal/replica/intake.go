@@ -14,7 +14,7 @@ type Intake struct {
 
 	proposals []*Proposal
 	reads     []Read
-	bytes     int // of the proposals
+	bytes     int // the total size of proposals
 }
 
 // Take must be called in each round, with the requests that have arrived. peerBatch means that entries from a peer have

@@ -32,7 +32,7 @@ func (r *replica) compactForMirror() (done bool) {
 		return true // no snapshot will come while its state machine fails or hangs
 	case r.taking != nil || r.pendingNeed().urgent:
 		return false
-	case r.askedForMirror: // once, or a busy group would never be done
+	case r.askedForMirror: // Ask only once, or a busy group would never be done.
 	case r.logExceeds(store.LogWorthCopying):
 		r.requestSnapshot(need{index: r.applied, dropLog: true, urgent: true})
 		r.askedForMirror = true
@@ -42,7 +42,7 @@ func (r *replica) compactForMirror() (done bool) {
 	}
 	r.askedForMirror = false
 	if r.node.First() <= current.Index {
-		r.node.Compact(current, current.Index, true) // a follower's snapshot costs more than the entries that it lacks cost the mirror
+		r.node.Compact(current, current.Index, true) // Keep what followers lack: copying that to the mirror is cheaper than sending a snapshot.
 	}
 	return true
 }

@@ -23,7 +23,7 @@ func (r *replica) noteCatchUp() {
 // MakeStale is called when other hosts' notes show that this store is an old copy. It makes every replica stale that
 // has not caught up since the copy was made, and calls saved once that is durable.
 func (s *Shard) MakeStale(notes []runs.Point, saved func()) {
-	s.host.Accepted = s.store.Accepted() // this round may have begun before the store lost that
+	s.host.Accepted = s.store.Accepted() // This round may have begun before the store lost its acceptance.
 	for _, r := range s.ordered {
 		if r.alive() && (r.node.HasCaughtUp() || r.node.HasOtherVoters() && s.store.HasHealed(r.group, notes)) {
 			continue
@@ -35,7 +35,7 @@ func (s *Shard) MakeStale(notes []runs.Point, saved func()) {
 		s.deleted[r.group]++
 		r.boot = s.nextBoot(r.group)
 		r.node.MakeStale(r.boot)
-		s.save(r) // one that has stopped is not advanced any more
+		s.save(r) // Save it here, since a stopped replica is not advanced any more.
 		s.touch(r)
 	}
 	s.afterSync(saved)

@@ -40,7 +40,7 @@ type ChunkCounts struct {
 // pull is the receiver's state for one snapshot transfer.
 type pull struct {
 	from   backend.HostID
-	header backend.Snapshot // the sender's
+	header backend.Snapshot // the header as the sender has it
 	writer *store.SnapshotWriter
 	place  *background.Place
 	// inflow is nil unless the snapshot is a stream.
@@ -303,7 +303,7 @@ func (r *replica) endPull() {
 		r.endCoroutine(func(error) { r.busy = false })
 	}
 	r.shareWindow(0)
-	r.shard.afterSync(r.pull.writer.Release) // by then the state names the blob, or never will
+	r.shard.afterSync(r.pull.writer.Release) // By then the replica's stored state refers to the blob, or never will.
 	r.pull.place.Leave()
 	r.pull = nil
 	r.shard.touch(r)
@@ -328,7 +328,7 @@ func (r *replica) tickPull() {
 // may wait behind the chunks of every other pull from that host.
 func (r *replica) hopeless(p *pull) bool {
 	h := &r.shard.host
-	if p.from == r.node.Leader() { // on such a link it is also given up now and then, for a moment
+	if p.from == r.node.Leader() { // On a slow link the leader also times out briefly now and then.
 		p.offeredAt = h.Now
 	}
 	if chunks := r.shard.config.Chunks.add(p.from, 0); chunks != p.senderChunks {

@@ -17,7 +17,7 @@ import (
 // long, and from then on at once, unless the queue is short.
 
 const (
-	// A job stops running queries once its large results reach turnFactor times Limits.ApplyBytes.
+	// turnFactor times Limits.ApplyBytes is the size of large results at which a job stops running queries.
 	turnFactor = 4
 	// knownQueries bounds the queries with large results that a replica remembers.
 	knownQueries = 4096

@@ -74,7 +74,7 @@ func (rs Recoveries) Merge(other Recoveries) (merged Recoveries, grew bool) {
 		if len(both) == 0 {
 			continue
 		}
-		if both = append(both, rs[group]...); len(both) == len(theirs) { // theirs has all of ours, and knows the order
+		if both = append(both, rs[group]...); len(both) == len(theirs) { // The other list has all of ours, so keep its order.
 			both = theirs
 		} else {
 			slices.Sort(both)
@@ -186,7 +186,7 @@ func (r *replica) provisional() bool { return r.offRecord() && r.node.HoldsOnlyO
 // stop the sender. If the sender is a leader that has all of this replica's committed writes, the replica is
 // quarantined to make room for it. Any sender is listed as a stranger, for whoever would finish the recovery.
 func (r *replica) yieldTo(m *raft.Message) {
-	if m.Term == 0 || r.shard.recoveries.GaveUp(r.group, m.Incarnation) { // the first comes from a tombstone
+	if m.Term == 0 || r.shard.recoveries.GaveUp(r.group, m.Incarnation) { // A message without a term comes from a tombstone.
 		return
 	}
 	if r.noteStranger(m.From); r.node.IsOutlivedBy(m) {

@@ -80,7 +80,7 @@ func recoverTask(random uint64, departed []backend.HostID, choose func(*replica)
 			return raft.Done, nil
 		case started:
 			return raft.Waiting, nil
-		case r.diverged != nil: // since the probes began. The new incarnation would begin with that state.
+		case r.diverged != nil: // It has diverged since the probes began, and the new incarnation would begin with that state.
 			return raft.Waiting, r.refusal()
 		case r.node.Empty() || r.node.Blank():
 			return raft.Waiting, fmt.Errorf("this replica holds nothing to recover the group from: %w", ErrInvalid)
@@ -116,7 +116,7 @@ func (r *replica) probe() (needed bool, err error) {
 	rc.voters[h.ID] = r.node.Standing() != backend.Stale
 	r.noteLeaderForRecovery(r.node.Leader())
 	switch {
-	case r.unrecorded(): // it is its own majority, and serves nobody
+	case r.unrecorded(): // An unrecorded survivor is its own majority, but serves nobody.
 	case r.node.IsMajority(func(host backend.HostID) bool { return rc.voters[host] }), r.node.CouldElectOlder(rc.answers):
 		return false, fmt.Errorf("a majority of the group's voters answers, so it needs no recovery; "+
 			"if they elect nobody after a reboot, vouch for their hosts; if some run on old disks that the group has replaced, stop those instead: %w", ErrInvalid)
@@ -127,7 +127,7 @@ func (r *replica) probe() (needed bool, err error) {
 	case rc.better != 0:
 		return false, fmt.Errorf("host %d has a newer log, or has seen one; recover the group where that is, or stop that host first: %w", rc.better, ErrInvalid)
 	}
-	if !h.Accepted { // it may be the disk beneath a volume that holds more
+	if !h.Accepted { // The store may be the folder beneath an unmounted volume that holds more.
 		return false, raft.NotAccepted([]backend.HostID{h.ID})
 	}
 	return true, nil
@@ -214,7 +214,7 @@ func (r *replica) abortRecovery(why error) {
 
 // finishRecovery writes the new incarnation's snapshot, once a withdrawn replica has applied all that it will.
 func (r *replica) finishRecovery() {
-	if r.blocked() { // and no peer can be asked for a repair any more
+	if r.blocked() { // A withdrawn replica can ask no peer for a repair.
 		r.abortRecovery(r.damage.Err)
 	}
 	if !r.alive() || r.busy || r.broken != nil || r.applied < r.node.Commit() || r.taking != nil || r.pull != nil || !r.mayCreateSnapshot() {
@@ -235,7 +235,7 @@ func (r *replica) finishRecovery() {
 	r.busy = true
 	r.background(func() { err = writeOrigin(m, writer, &header, r.stream(nil, writer, place)) }, func() {
 		place.Leave()
-		r.shard.afterSync(writer.Release) // by then the state names the blob, or never will
+		r.shard.afterSync(writer.Release) // By then the replica's stored state refers to the blob, or never will.
 		switch r.busy = false; {
 		case !r.alive():
 		case machine.NeedsReopening(err):

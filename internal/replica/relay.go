@@ -58,7 +58,7 @@ func (r *replica) stepAtLeader(t *runningTask) (raft.Progress, error) {
 	if t.heardAt = h.Now; h.Now < t.sendAt && t.term == r.term {
 		return raft.Waiting, nil
 	}
-	t.started = t.started || t.attempt != 0 // the last one may have been taken, and only its answer lost
+	t.started = t.started || t.attempt != 0 // The last attempt may have taken effect, with only its answer lost.
 	r.lastAttempt++
 	t.attempt, t.term = r.lastAttempt, r.term
 	t.sendAt = h.In(raft.Patience)
@@ -126,7 +126,7 @@ func decodeTask(data []byte, from backend.HostID) (Task, error) {
 	switch r.UpTo(math.MaxInt8) {
 	case changeOfLevel:
 		to := backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))}
-		task = raiseLevel(to, func(leader *replica) backend.Level { return leader.node.PeerSupports(from) }) // earlier builds do not check for themselves
+		task = raiseLevel(to, func(leader *replica) backend.Level { return leader.node.PeerSupports(from) }) // Followers of earlier builds do not check their own level.
 	case changeOfMembers:
 		c := raft.Change{Addresses: map[backend.HostID]string{}}
 		for _, hosts := range [...]*[]backend.HostID{&c.Add, &c.Promote, &c.Demote, &c.Remove} {

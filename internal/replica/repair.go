@@ -43,7 +43,7 @@ func (s *Shard) pollDamage() {
 	}
 	for _, r := range before {
 		if r.lacks != nil && r.alive() {
-			r.noteDamage(*r.lacks) // which ignores it once the snapshot has been replaced
+			r.noteDamage(*r.lacks) // noteDamage ignores this once the snapshot has been replaced.
 		}
 	}
 	for _, d := range s.store.Damage() {
@@ -63,10 +63,10 @@ func (r *replica) noteDamage(d store.Damage) {
 	r.shard.touch(r)
 	switch current := *r.node.Snapshot(); {
 	case d.Blob == 0 && d.Index <= current.Index:
-		if d.Index >= r.node.First() { // all that can go does, since a bad sector seldom holds just one entry
+		if d.Index >= r.node.First() { // Drop all that the snapshot covers, since a bad sector seldom holds just one entry.
 			r.node.Compact(current, current.Index, false)
 		}
-	case d.Blob != 0 && d.Blob != current.Blob: // its replacement is being saved
+	case d.Blob != 0 && d.Blob != current.Blob: // The damaged snapshot's replacement is being stored.
 	case r.damage == nil:
 		r.damage = &d
 		r.shard.damaged = append(r.shard.damaged, r)
