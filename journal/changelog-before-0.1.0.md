@@ -9,6 +9,11 @@ Both releases are built from this tree. Builds are named by their commits, and h
 | v1 (`bin/afloat-v1`, `afloat.V1`) | Many Raft groups a host, exactly-once writes, linearizable reads and the fleet, on dialect v1, the flat backend and level 1. |
 | v2 (`bin/afloat`, `afloat.V2`) | Also dialect v2; Pebble, bbolt and live migration; protocol levels 2 (joint consensus, compressed entries) and 3 (sleeping groups, replicated time); and the reference service's levels 2 (`MSET`), 3 (batches), 4 (a reserve of results for each client) and 5 (slots that move). |
 
+## Smaller fixes after that commit
+
+- A group's creation goes on by itself if an initial member other than the first returns on a new disk.
+- A leadership transfer no longer refuses writes because of an overload that has ended.
+
 ## Since 4e5f285d
 
 Hosts of 4e5f285d and of this build serve together, in both releases, and roll to each other and back. Each imports the other's backups and exports.
