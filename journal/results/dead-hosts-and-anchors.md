@@ -18,3 +18,8 @@ All hosts shared four cores, and took 9.7 GiB. Forward with a death took 100 s, 
 
 **The stage failed,** since group 10 seemed to complete no write for 2.028 s, where 2 are allowed. The group was serving: in that time it answered four pipelines, each within 16 ms, and those do not count as the end of a pause.
 Its two other writers pick a host at random after a failure, and each spent the time on two dials of a second to dead hosts. No write of theirs reached a live host. The stage is unchanged, and was not run again.
+
+## The measure
+With 25 hosts and seed 90331, and a writer added at each member, the stage passed: the longest pause was 130 ms, and no attempt at a live host took a second.
+Judged by the two roaming clients alone, the same record has four gaps of 1.0 to 1.3 s. In each, those clients were dialling dead hosts, and the other writers completed 51 to 72 writes.
+Their own random choice took them there. Hosts that hold no replica of a group named a dead host in nine redirects, beside 4,161 failed dials: such a host goes by the directory, until the repair.

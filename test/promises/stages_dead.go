@@ -39,7 +39,8 @@ func peersOf(h *host, groups [][]int) (peers []int) {
 	return peers
 }
 
-// sparseLoad has a few clients for each group, where the ordinary load has some for each host and group.
+// sparseLoad has a few clients for each group, where the ordinary load has some for each host and group. As there, one writer stays
+// with each member. Those that roam can all be waiting for dead hosts, and a group that nobody asks would seem to have paused.
 func (r *run) sparseLoad() {
 	l, groups := r.connect(), r.placements()
 	for _, g := range l.groups {
@@ -48,6 +49,11 @@ func (r *run) sparseLoad() {
 		l.spawn(l.newClient(g, member(), true, streamPiped), (*client).runPiped)
 		l.spawn(l.newClient(g, member(), true, ""), (*client).runOrdinary)
 		l.spawn(l.newClient(g, member(), true, ""), (*client).runOrdinary)
+	}
+	for _, g := range l.groups {
+		for _, id := range groups[g.id-1] {
+			l.spawn(l.newClient(g, r.all[id-1], false, ""), (*client).runOrdinary)
+		}
 	}
 	sleep(1)
 }

@@ -163,7 +163,8 @@ func (p *process) awaitsDialFrom(before time.Duration) bool {
 	})
 }
 
-// isDue reports whether the operator now vouches for a host, which has an unproven replica in a group that pays the known price.
+// isDue reports whether the operator now vouches for a host, which has an unproven replica in a group that pays the known price,
+// or a replica whose status asks for that.
 func (v *vouchings) isDue(h *host) (due bool) {
 	w := h.world
 	isGiven := func(g *group, final bool) bool {
@@ -173,7 +174,7 @@ func (v *vouchings) isDue(h *host) (due bool) {
 	for _, g := range w.groups {
 		final := w.now >= max(v.settledAt, v.ledAt[g])+2*w.electionTimeout
 		st, _ := h.running.shard.Status(g.id)
-		if st.Standing == status.Unproven && h.deservesVouching() && (g.paysThePrice() || h.running.asksInVain(&st)) && !isGiven(g, true) && !isGiven(g, final) {
+		if h.deservesVouching() && (st.Standing == status.Unproven && g.paysThePrice() || h.running.asksInVain(&st)) && !isGiven(g, true) && !isGiven(g, final) {
 			if isGiven(g, false) {
 				w.reach("second vouching is needed")
 			}
