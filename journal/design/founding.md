@@ -54,6 +54,17 @@ The model's random schedules missed the old rule's fault in 300,000 tries, with 
 A third attack found two more. A call that was repeated while the first state was being written reported success with the earlier call's state, because each beat proposed again beside that job.
 And a call with other founders had a blank replica deleted without the word of that replica's own founders, one of whom had committed a write. It now ends with an error, unless this very process proposed that replica and never gave it an entry.
 
+## A founder that returns on a new disk
+A host was wiped while a split founded a group on it. The attempt failed, and the next could not delete its blank replicas, since that took every founder's store to be accepted. So the fleet did not heal by itself.
+
+| option | verdict |
+|---|---|
+| With `NeverServed`, a majority of accepted stores is enough. | The model refutes it. The missing volume may have the first entry, and is a stranger for good when it returns. |
+| The proposer's own blank replica shows that nothing was appended. | Refuted too (`UNOPENED_IF_BLANK`), for a proposer that sends the entry before it has synced it. |
+| **The process that proposed an attempt, and appended nothing, deletes that attempt's replicas.** | Chosen. No disk has an entry of it, so afterwards all is as before that attempt, when a majority was enough. |
+
+If it is the proposer that returns on a new disk, or it restarts too, the group still waits for `host accept`, and status now says so. The old disk may have the first entry.
+
 ## Recovery
 It asks every member for a whole election timeout, and refuses if a majority could vote or anyone hears a leader. We first took a peer with a newer log at its word, and counted it. The model showed
 a lagging survivor going ahead beside a replica that could be elected, so it now refuses, and names the better survivor.

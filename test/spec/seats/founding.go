@@ -39,6 +39,7 @@ type foundingRule struct {
 	countsUnaccepted bool // a round may be the first of two though some founder has answered from a disk that is not accepted
 	deleteAtOnce     bool // blank replicas are deleted before all have answered
 	deleteUnaccepted bool // blank replicas are deleted though some founder has answered from a disk that is not accepted
+	unopenedIfBlank  bool // a proposer takes any blank replica of its own for one that it has proposed, and never given an entry
 	deleteUnchecked  bool // a replica obeys that order even if it is no longer blank
 	anyBoot          bool // any boot of a founder may take its first seat
 	majorityShown    bool // index 2 is appended once a majority is proven
@@ -73,6 +74,7 @@ type replica struct {
 	voted       bool // in that term
 	full        bool // it has index 2
 	elected     bool // it has won a term after the first
+	proposed    bool // the process that runs has proposed it; only if some disks are not accepted
 }
 
 // enter moves a blank replica to a term, unless it is there or beyond.
@@ -106,6 +108,7 @@ type answer struct {
 	says uint8
 	sighting
 	accepted bool
+	unopened bool  // it has a blank replica of the attempt's unopened incarnation
 	ticket   uint8 // the incarnation of a blank replica that is proven, or 0
 	unseated uint8 // the incarnation whose seat it has just taken back unused, or 0; only if the model is synced
 }
@@ -116,6 +119,7 @@ type sighting struct{ boot, term uint8 }
 type attempt struct {
 	disk     uint8
 	running  bool
+	unopened uint8              // the incarnation that its process has proposed and given no entry, or 0
 	fence    uint8              // the term that its question has a blank replica enter
 	answers  [maxHosts]answer   // of this round
 	blanks   [maxHosts]sighting // of the last complete round
@@ -205,6 +209,7 @@ func (s *founding) addDisk(host uint8, accepted bool) {
 // reboot gives a disk's replica a new boot, and ends the attempt that runs there, which is only in memory.
 func (s *founding) reboot(d uint8) {
 	s.renew(&s.disks[d])
+	s.disks[d].proposed = false
 	s.abandon(d)
 }
 
@@ -212,7 +217,7 @@ func (s *founding) abandon(d uint8) {
 	for k := range s.nAttempts {
 		if a := &s.attempts[k]; a.disk == d {
 			a.running, a.answers, a.blanks, a.shown, a.unserved = false, [maxHosts]answer{}, [maxHosts]sighting{}, 0, 0
-			a.unseated = [maxHosts]uint8{}
+			a.unseated, a.unopened = [maxHosts]uint8{}, 0
 		}
 	}
 }
@@ -261,6 +266,9 @@ func (m *foundingModel) try(s *founding, x step) bool {
 	case x.kind == create && t.host == 0 && s.nAttempts < m.attempts:
 		s.abandon(x.d)
 		s.attempts[s.nAttempts] = attempt{disk: x.d, running: true, fence: firstFence}
+		if t.proposed && !s.attempts[t.incarnation-1].appended || m.unopenedIfBlank && !t.full {
+			s.attempts[s.nAttempts].unopened = t.incarnation
+		}
 		s.nAttempts++
 	case x.kind == crash && s.crashes < m.crashes:
 		s.crashes++
@@ -368,14 +376,14 @@ func (m *foundingModel) answer(s *founding, k uint8, t *disk) answer {
 				s.late = late
 			}
 		}
-		return answer{absent, sighting{boot: t.boot}, t.accepted, 0, unseated}
+		return answer{absent, sighting{boot: t.boot}, t.accepted, false, 0, unseated}
 	case t.full:
-		return answer{exists, sighting{boot: t.boot}, t.accepted, 0, 0}
+		return answer{exists, sighting{boot: t.boot}, t.accepted, false, 0, 0}
 	}
 	if !m.noFence {
 		t.enter(s.attempts[k].fence)
 	}
-	return answer{blank, sighting{t.boot, t.term + bit(t.voted && !m.hidesVote)}, t.accepted, t.incarnation * bit(t.proven), 0}
+	return answer{blank, sighting{t.boot, t.term + bit(t.voted && !m.hidesVote)}, t.accepted, t.incarnation == s.attempts[k].unopened, t.incarnation * bit(t.proven), 0}
 }
 
 // hear has an attempt act on an answer. After two equal rounds it deletes the blank replicas, and once all are absent it founds.
@@ -393,7 +401,7 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 	}
 	a.unseated[host], said.unseated = max(a.unseated[host], said.unseated), 0
 	a.answers[host] = said
-	var answered, blanks, accepted set
+	var answered, blanks, accepted, unopened set
 	var round [maxHosts]sighting
 	for h := range m.founders {
 		if a.answers[h].says != silent {
@@ -402,12 +410,16 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 		if a.answers[h].accepted {
 			accepted |= only(h)
 		}
+		if a.answers[h].unopened {
+			unopened |= only(h)
+		}
 		if a.answers[h].says == blank {
 			blanks, round[h] = blanks|only(h), a.answers[h].sighting
 		}
 	}
 	enough := answered == m.everyone()
 	switch {
+	case enough && accepted != answered && blanks != 0 && blanks == unopened: // no disk has an entry of theirs, so one round is enough
 	case !enough && !m.deleteAtOnce, enough && !accepted.majorityOf(answered):
 		return
 	case blanks != 0 && accepted != answered && !m.deleteUnaccepted && (!m.countsUnaccepted || m.settles(a, round)):
@@ -438,8 +450,8 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 			a.seats[h] = a.answers[h].boot
 		}
 		a.founded, a.shown, a.answers, a.blanks, a.unserved = true, only(0), [maxHosts]answer{}, [maxHosts]sighting{}, 0
-		a.unseated = [maxHosts]uint8{}
-		own.replica = replica{incarnation: k + 1, proven: true, term: 1}
+		a.unseated, a.unopened = [maxHosts]uint8{}, 0
+		own.replica = replica{incarnation: k + 1, proven: true, term: 1, proposed: m.unaccepted}
 	}
 }
 

@@ -16,7 +16,7 @@ func runFounding(words []string) (outcome, error) {
 	err := parse(words, map[string]*bool{
 		"late": &m.late, "return": &m.oldDisksRun, "unaccepted": &m.unaccepted, "alone": &m.alone, "accepts": &m.accepts, "heal": &m.heal, "always": &m.always,
 		"KEEPS_ANSWERS": &m.keepsAnswers, "KEEPS_BOOT": &m.keepsBoot, "NO_TOKEN": &m.noToken, "NO_FENCE": &m.noFence, "DELETE_AT_ONCE": &m.deleteAtOnce, "DELETE_UNCHECKED": &m.deleteUnchecked,
-		"DELETE_UNACCEPTED": &m.deleteUnaccepted, "ANY_BOOT": &m.anyBoot, "MAJORITY_SHOWN": &m.majorityShown,
+		"DELETE_UNACCEPTED": &m.deleteUnaccepted, "UNOPENED_IF_BLANK": &m.unopenedIfBlank, "ANY_BOOT": &m.anyBoot, "MAJORITY_SHOWN": &m.majorityShown,
 		"ELECTS_UNACCEPTED": &m.electsUnaccepted, "BLANK_CAMPAIGNS": &m.blankCampaigns, "STALE_TAKES_ENTRY": &m.staleTakesEntry,
 		"YIELDS_TO_ANYONE": &m.yieldsToAnyone, "NEVER_YIELDS": &m.neverYields,
 		"FENCE_STAYS": &m.fenceStays, "HIDES_VOTE": &m.hidesVote, "IGNORES_TERMS": &m.ignoresTerms, "IGNORES_BOOTS": &m.ignoresBoots, "FIRST_BLANK": &m.firstBlank,
