@@ -175,10 +175,7 @@ func (n *Node) withheld() string {
 			return n.awaitedAnswers()
 		}
 	case n.hearsay.lacksWitnessedLog(n.host, last) && !n.missesNewerLog(n.hearsay.witness.last):
-		if answers := n.awaitedAnswers(); answers != "" { // That wait also keeps this replica from electing the newer log.
-			return answers + ". Besides, " + newerLogAt(n.hearsay.witness.host)
-		}
-		return newerLogAt(n.hearsay.witness.host)
+		return n.besideAnswers(newerLogAt(n.hearsay.witness.host))
 	case n.missesNewerLog(last):
 		return fmt.Sprintf("host %d has shown a newer log, and may have saved writes that this disk lacks; start that host, and mend its links; "+
 			"to go on without that log, restart host %d", n.hearsay.newest.host, n.host.ID)
@@ -186,12 +183,20 @@ func (n *Node) withheld() string {
 		return fmt.Sprintf("host %d had entry %d and has forgotten it, as after its machine was put back with its memory; "+
 			"reboot that machine, and start the other voters", n.hearsay.shown.host, n.hearsay.shown.last.Index)
 	case n.hearsay.lacksCommit(last):
-		return fmt.Sprintf("entry %d was saved, as a leader has said, and this log ends at %d; start a host that has it, on the disk that it had; "+
-			"to go on without it, restart host %d", n.hearsay.commit.Index, last.Index, n.host.ID)
+		return n.besideAnswers(fmt.Sprintf("entry %d was saved, as a leader has said, and this log ends at %d; start a host that has it, on the disk that it had; "+
+			"to go on without it, restart host %d", n.hearsay.commit.Index, last.Index, n.host.ID))
 	default:
 		return cmp.Or(n.awaitedInRollCall(), n.awaitedAnswers())
 	}
 	return ""
+}
+
+// besideAnswers puts any wait for the hosts' answers before a wait for a newer log, since it keeps this replica from electing that log too.
+func (n *Node) besideAnswers(newerLog string) string {
+	if answers := n.awaitedAnswers(); answers != "" {
+		return answers + ". Besides, " + newerLog
+	}
+	return newerLog
 }
 
 // mostNamed bounds the hosts that each replica's status names.

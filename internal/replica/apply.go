@@ -232,6 +232,11 @@ func (j *applyJob) abandon(err error) {
 			p.done(Result{}, unknown(err))
 		}
 	}
+	j.abandonReads(err)
+}
+
+// abandonReads is abandon for the reads alone.
+func (j *applyJob) abandonReads(err error) {
 	for _, q := range j.reads[j.readsAnswered.Swap(int64(len(j.reads))):] {
 		j.replica.shard.failRead(&q, err)
 	}

@@ -31,7 +31,9 @@ func (s *Shard) MakeStale(notes []runs.Point, saved func()) {
 		if r.node.Withdrawn() {
 			r.abortRecovery(errOldDisk)
 		}
-		r.endRequests(fmt.Errorf("%w: %w", errOldDisk, ErrUnavailable))
+		err := fmt.Errorf("%w: %w", errOldDisk, ErrUnavailable)
+		r.endRequests(err)
+		r.job.abandonReads(err)
 		s.deleted[r.group]++
 		r.boot = s.nextBoot(r.group)
 		r.node.MakeStale(r.boot)

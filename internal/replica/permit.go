@@ -38,6 +38,8 @@ type permitHolder struct {
 	// permit is the queue whose permit the replica holds, or noLine. permittedAt is when it got that permit.
 	permit      line
 	permittedAt time.Duration
+	// ledThen means that the replica led when it got that permit, which is therefore for a transfer.
+	ledThen bool
 	// inLine says which queues the replica is in. It may no longer need a permit when its turn comes.
 	inLine [lines]bool
 	// searchedInVain means that the replica's last permit expired before it had found a leader.
@@ -83,7 +85,8 @@ func (r *replica) managePermit() {
 // isThrough reports whether a replica that has a leader has done the work that its permit was for.
 func (r *replica) isThrough() bool {
 	if r.inUse() {
-		return len(r.shard.permits.waiting[lineBusy]) == 0 || r.node.TookOver()
+		gaveWay := r.ledThen && !r.node.Leads() // It must not wait for its own state machine, which may be why it went.
+		return len(r.shard.permits.waiting[lineBusy]) == 0 || gaveWay || r.node.TookOver()
 	}
 	return r.node.Asleep() || !r.maySleep() && r.node.CaughtUp()
 }
@@ -127,7 +130,7 @@ func (l line) pool() line {
 func (s *Shard) hasPermit(l line) bool { return s.permits.held[l.pool()] < s.host.Limits.Permits }
 
 func (r *replica) takePermit(l line) {
-	r.permit, r.permittedAt = l.pool(), r.shard.host.Now
+	r.permit, r.permittedAt, r.ledThen = l.pool(), r.shard.host.Now, r.node.Leads()
 	r.shard.permits.held[r.permit]++
 }
 

@@ -5,6 +5,8 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/runs"
 )
 
 // paused is a host whose state machine's jobs wait until the test runs them.
@@ -86,6 +88,23 @@ func TestAQueryThatWaitsForAnApplyKeepsItsPlaceAndOneThatNeedNotGivesItUp(t *tes
 	apply.Finish()
 	if last := c.readThrough(1); !next.given || !last.given {
 		t.Fatalf("the next reads have ended with %+v and %+v", next, last)
+	}
+}
+
+func TestAReadIsNotAnsweredIfTheDiskTurnsOutToBeOldWhileItsJobWaits(t *testing.T) {
+	c := newTrio(t)
+	c.crash(t, 2) // a replica that has been proven anew is spared
+	c.pass(time.Second)
+	env := &paused{distant: c.hosts[1]}
+	env.shard.env = env
+	read := c.readThrough(2)
+	if c.pass(200 * time.Millisecond); read.given || len(env.jobs) != 1 {
+		t.Fatalf("the read has %+v, with %d jobs", read, len(env.jobs))
+	}
+	env.shard.MakeStale([]runs.Point{{Store: env.shard.store.ID(), Run: 99, Generation: 99}}, func() {})
+	env.jobs[0].Run()
+	if env.jobs[0].Finish(); !errors.Is(read.err, errOldDisk) {
+		t.Fatalf("the read has ended with %+v", read)
 	}
 }
 

@@ -110,3 +110,12 @@ func TestAReplicaThatIsToBeSetAsideTakesNoMoreEntries(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Each failed for a cause that journal/testing/the-last-seeds.md has traced.
+func TestSeedsThatOnceMissedTheirLimitsPass(t *testing.T) {
+	for _, seed := range []uint64{280000536, 280019310, 280035829, 280038985} {
+		if err := Run(seed, options).Err; err != nil {
+			t.Error(err)
+		}
+	}
+}
