@@ -9,7 +9,3 @@ import "testing"
 func TestOverloadOfFiveHostsCausesNoElectionAndFinishesWhatItAdmits(t *testing.T) {
 	overloadFiveHosts(t, nil)
 }
-
-func TestAFloodOfCostlyReadsIsRefusedAtOnceAndDelaysNoWrite(t *testing.T) {
-	floodWithCostlyReads(t, "large", "slow")
-}

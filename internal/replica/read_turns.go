@@ -15,6 +15,8 @@ import (
 //
 // If results are large, costly reads are refused as writes are (admission.go): the first after it has queued for too
 // long, and from then on at once, unless the queue is short.
+// If the queries are only slow, those that are queued keep their places, and new ones are refused once one has queued
+// for a quarter of the request timeout.
 
 const (
 	// turnFactor times Limits.ApplyBytes is the size of large results at which a job stops running queries.
@@ -165,17 +167,23 @@ func (r *replica) paceReads() {
 	}
 }
 
-// shedReads refuses the reads that have queued for too long, and returns how many costly ones are left.
+// shedReads acts on the reads that have queued for too long, and returns how many costly ones are left.
 func (r *replica) shedReads() (waiting int) {
-	h, limit := &r.shard.host, r.shard.pace(raft.QueueTime)
+	h, limit := &r.shard.host, r.shard.config.RequestTimeout/4
+	areLarge := r.costlyReads != nil && len(r.costlyReads.large) > 0
+	if areLarge {
+		limit = r.shard.pace(raft.QueueTime)
+	}
 	r.failReads(ErrBusy, func(w *waitingRead) bool {
-		late := w.queuedAt != 0 && r.costlyReads != nil && len(r.costlyReads.large) > 0 && h.Now-w.queuedAt >= limit
+		late := w.queuedAt != 0 && r.costlyReads != nil && h.Now-w.queuedAt >= limit
 		if late {
 			r.noteCostlyReads().overloadedUntil = h.In(raft.Timeout)
-		} else if w.costly {
+		}
+		refused := late && areLarge
+		if w.costly && !refused {
 			waiting++
 		}
-		return late
+		return refused
 	})
 	return waiting
 }

@@ -56,8 +56,8 @@ func (c *readTally) send(g *strained, through int, query string) {
 	}})
 }
 
-func TestAFloodOfLargeReadsIsRefusedAtOnceAndDelaysNoWrite(t *testing.T) {
-	floodWithCostlyReads(t, "large")
+func TestAFloodOfCostlyReadsIsRefusedAtOnceAndDelaysNoWrite(t *testing.T) {
+	floodWithCostlyReads(t, "large", "slow")
 }
 
 // Each costly query takes 3 ms, and one comes in each millisecond.

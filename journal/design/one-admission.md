@@ -83,3 +83,8 @@ Three Go clients, each at 3,000 requests a second with two bursts of thirty time
 - **One threshold for a disk's queue.** From 0.5 to 1 timeout, each left more unknown outcomes, or a handover among equal disks. Credit is cut at half a timeout, and large writes are held at a whole one.
   The five-host cases are sensitive to such details, so these figures are a fit, and not a law.
 - **Either half of that rule alone.** Cutting credit at a whole timeout changed nothing. Holding large writes alone left the handover, whose backlog had come from another leader.
+
+## A flood of slow reads
+Reads whose queries were slow, with small results, were never refused, so that 4e5f285d's programs had every queued read answered. In a lasting flood they all timed out instead.
+Refusing them as large ones are refused would fail a finite burst that used to be served. Now no queued read is refused, but new ones are, at once, when one has queued for a quarter of the request timeout.
+At three times the capacity the queue then holds three quarters of that timeout. `TestAFloodOfCostlyReadsIsRefusedAtOnceAndDelaysNoWrite` passes unchanged. A steeper flood still has timeouts among its first reads.
