@@ -6,3 +6,4 @@
 | The simulator's operator, `vouchings.isDue` | It follows a status that asks for a vouching, because two hosts are dead or belong to no cluster, also if the replica is proven under `TrustDisk`. The simulator's page had always said so, but the code did it only for unproven replicas. | No limit or assertion changed. It still vouches only when status asks, only for a store that is no old copy, and at most twice. |
 | The model of founding | It has the rule that a proposer may delete the blank replicas of an attempt that its own process has given up. | Every line of `checks.txt` is unchanged, and a new one refutes the looser rule `UNOPENED_IF_BLANK`. |
 | `TestAFloodOfCostlyReadsIsRefusedAtOnceAndDelaysNoWrite` | It was an expected failure, and is now an ordinary test. `TestAFloodOfLargeReadsIsRefusedAtOnceAndDelaysNoWrite`, which ran half of its cases, is gone. | Its body and cases are the same. |
+| The simulator's operator, `recoverFrom` | While a recovery that has outlasted its call goes on, it waits, and does not call again. Each refused repeat used to draw another crash, so a slow recovery was crashed for all of its 40 s. | The limit is the same, and each attempt is still crashed with the same chance as a first. Only seeds in which a call times out take another course. |

@@ -12,3 +12,19 @@ So we swept fresh seeds, and traced each failure. None lost a write or gave a wr
 | 280037869 | A replica answered a read after its disk had turned out to be old. | The read had been confirmed and handed to a slow job before that, so its answer was linearizable. Making a replica stale ended every request but those of a running job. | It ends that job's reads too. |
 | 280000536 | No leader. | A trusted disk waited for its keepers, and also lacked a committed entry. Status named only the second wait, whose remedy did not help. | Status names both. |
 | 280035829, 280038985 | No leader. | Under `TrustDisk` a replica waited for two hosts on empty folders, and status asked for a vouching. The simulated operator vouched only for unproven replicas. | The operator's: see [the changed checks](changed-checks-outages.md). |
+
+## The two other seeds on record, at their own commits
+
+| seed, commit | cause | fix |
+|---|---|---|
+| 270116452, bb21c80e2 | A replica that was to be set aside took one more entry in the same round, so the observer no longer saw the cause. | It had been mended since, for seed 271113420. |
+| 271202790, 648ecb60 | A busy group that had won its election kept the host's only permit for a timeout, since it never had applied all that was committed. The next group waited for that. | It had been mended since, by `TookOver`. With that alone, from the moment of the election, the seed passes. |
+
+## After those fixes: 39,674 seeds from 281000000, and 37,267 from 282000000: four fail
+
+| seed | what happened | cause | fix |
+|---|---|---|---|
+| 282003403 | A store stopped on a full disk. | It had started with no room for a reserve. The check that queued writes fit left out a pin, which rewrites `STORE`. A real host waits inside the write, but a store that is driven step by step cannot. | A pin counts. |
+| 282020858 | A recovery never ended. | It took longer than the operator's call. The operator repeated the call every 0.4 s, and drew a crash of the survivor for each, so it crashed every one of nine attempts. | The operator's: it waits while the recovery goes on. |
+| 282007699 | No leader. | A restored disk had voted and caught up, so the simulator took it for healed, and restored two more of five. Late news then made the first stale. That is [core-154](../bugs/core/core-154-a-vote-that-was-not-needed.md). | **None.** |
+| 282036620 | A group stopped when its leader could not send. | Under `TrustDisk` a follower still waited for two keepers on stores that were not accepted, though it had long caught up. | **None.** To end that wait on catching up would let a deposed leader end it too. It is a known issue. |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -185,6 +186,9 @@ func (g *group) recoverFrom(survivor *host) *group {
 		} else if w.group(g.id) != g {
 			return w.group(g.id).amiss()
 		}
+		if survivor.isRecovering(g) { // The last call has timed out, and its work goes on.
+			return fmt.Errorf("host %d is still recovering group %d", survivor.id, g.id)
+		}
 		if w.chance(0.3) {
 			survivor.crashOnceWithdrawn(g)
 		}
@@ -205,6 +209,14 @@ func (g *group) recoverFrom(survivor *host) *group {
 		return err
 	})
 	return w.group(g.id)
+}
+
+func (h *host) isRecovering(g *group) bool {
+	if h.running == nil {
+		return false
+	}
+	st, _ := h.running.shard.Status(g.id)
+	return strings.Contains(st.Stopped, "is being recovered from this replica")
 }
 
 // crashOnceWithdrawn ends the host's process at some step after its replica has left the old history.
