@@ -24,7 +24,7 @@ func TestABitInAShortEntryOfBoltIsPutRight(t *testing.T) {
 	r.open()
 	u := r.create(1, 3, 100)
 	r.write(u)
-	path := filepath.Join(r.current().authority.dir(r.options.Dir), "log.db")
+	path := filepath.Join(r.current().Authority.Dir(r.options.Dir), "log.db")
 	r.stopCleanly()
 	content, err := os.ReadFile(path)
 	r.must(err)

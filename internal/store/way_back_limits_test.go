@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
 // Nothing on this host has a sound copy of that entry. Yet only one group has lost anything, and all must go back stale.
@@ -27,7 +28,7 @@ func TestTheOldProgramGoesBackAfterAPowerLossWheneverTheMirrorWasAttached(t *tes
 		"in the moment before the witness is written": (*rig).awaitAttached,
 		"with no room for the witness": func(r *rig) {
 			r.disk.SetFault(func(op disk.Op) error {
-				if op.Kind == disk.OpWrite && op.Path == "/data/"+stagedName {
+				if op.Kind == disk.OpWrite && op.Path == "/data/"+record.StagedName {
 					return syscall.ENOSPC
 				}
 				return nil
