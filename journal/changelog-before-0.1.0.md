@@ -13,6 +13,7 @@ Both releases are built from this tree. Builds are named by their commits, and h
 
 - A group's creation goes on by itself if an initial member other than the first returns on a new disk.
 - A leadership transfer no longer refuses writes because of an overload that has ended.
+- A rollout does not take a slow host as its canary. A rehearsal says which hosts it waits for, and goes on without a starved host whose groups have another fork.
 
 ## Since 4e5f285d
 
