@@ -13,15 +13,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/runs"
 )
 
-// The hosts that know a store to be an old copy may be in none of its logs, and may not know where it now is. So its host asks all that it knows.
-// It calls its keepers and the members of its groups itself. The others answer through relays, unless those fail: see askTheRest.
+// A starting host asks its peers whether they have seen a later state of its store, which would show the store to be an
+// old copy. The hosts that know this may be in none of the store's logs, and may not know the host's current address,
+// so it asks every host that it knows. It asks its keepers (see [Answers]) and the members of its groups directly. All
+// other hosts answer through relays, which are a few hosts that ask on its behalf, unless the relays fail: see
+// askTheRest.
 
 const (
 	// longestAskPause bounds the wait before a silent host is asked again.
 	longestAskPause = time.Minute
 	// asksPerTimeout bounds how many silent hosts are asked again in an election timeout.
 	asksPerTimeout = 32
-	// relayPatience is for how many election timeouts the relays may bring no answer, before the host goes on without them.
+	// relayPatience is the number of election timeouts without an answer through the relays, after which the host asks
+	// directly.
 	relayPatience = 3
 )
 
@@ -51,11 +55,11 @@ func EnoughWouldAnswer(host HostID, others, peers, silent []HostID) bool {
 	return !raft.Unanswered(silent).TooMany() || runs.WouldMeetFences(host, others, peers, silent)
 }
 
-// inquiry is the state of the questions that a start has asked.
+// inquiry tracks which hosts have answered whether this store is an old copy, since this host started.
 type inquiry struct {
 	sync.Mutex
 	runs.Inquiry
-	// earlierBuild is closed once a host has answered whose build gives no answers to relays.
+	// earlierBuild is closed once a host has answered whose build is too old to answer through relays.
 	earlierBuild     chan struct{}
 	meetEarlierBuild func()
 }
@@ -95,8 +99,8 @@ func (q *inquiry) isSettled() bool {
 	return !raft.Unanswered(q.Unanswered()).TooMany() || q.MeetsFences()
 }
 
-// askPeers gives each known host that can be reached the chance to show that this store is an old copy.
-// If one does, every shard has that news ahead of any later call. It returns the hosts that could not be reached.
+// askPeers asks every known host whether this store is an old copy, and returns the hosts that could not be reached. If
+// a host shows that it is, every shard learns so before it runs any call that is made after askPeers returns.
 func (h *Host) askPeers(ctx context.Context) ([]HostID, error) {
 	peers := h.peersToAsk()
 	var up sync.Map
@@ -109,13 +113,14 @@ func (h *Host) askPeers(ctx context.Context) ([]HostID, error) {
 }
 
 func (h *Host) peersToAsk() []HostID {
-	if h.startedEmpty { // or the founding of a cluster would have every host dial every other
+	if h.startedEmpty { // otherwise bootstrapping a cluster would make every host dial every other
 		return nil
 	}
 	return h.transport.Known()
 }
 
-// askEach asks some hosts at once. The questions outlast ctx.
+// askEach calls ask for all peers concurrently, and waits for the calls. If ctx ends first, they go on in the
+// background.
 func askEach(ctx context.Context, peers []HostID, ask func(HostID)) error {
 	asked := make(chan struct{}, len(peers))
 	for _, peer := range peers {
@@ -134,8 +139,9 @@ func askEach(ctx context.Context, peers []HostID, ask func(HostID)) error {
 	return nil
 }
 
-// askPeersAtStart asks whenever a replica could come to serve from an old disk. The first round waits for the answers only if
-// a replica could serve at once. One that is unproven withholds its vote instead: see [raft.Unanswered].
+// askPeersAtStart starts asking the known hosts whether this store is an old copy, unless no replica could come to
+// serve from an old disk. It waits for the first answers only if a replica could serve at once. An unproven replica
+// needs no such wait, because it withholds its vote until enough hosts have answered: see [raft.Unanswered].
 func (h *Host) askPeersAtStart() {
 	servesAtOnce, unproven := h.store.TakenOnTrust(), false
 	for _, l := range h.loops {
@@ -212,8 +218,10 @@ func (h *Host) takeAnswers(answers []runs.HostAnswer) {
 	h.amendInquiry(func(q *runs.Inquiry) { q.Take(answers...) })
 }
 
-// askTheRest gets the answers of the hosts that are not near. While the relays bring none and a replica is waiting, it also asks a few
-// of those hosts itself in each election timeout. Once no replica waits, it leaves the relays, and asks the last ones rarely.
+// askTheRest collects, through the relays, the answers of the hosts that are not asked directly (those for which isNear
+// is false). While the relays bring no answers and a replica is waiting for some, it also asks a few of those hosts
+// directly in each election timeout. Once no replica waits, it stops using the relays, and asks the remaining silent
+// hosts only rarely.
 func (h *Host) askTheRest(relays []HostID, isNear func(HostID) bool) {
 	ctx, leaveRelays := context.WithCancel(context.Background())
 	defer leaveRelays()
@@ -274,7 +282,8 @@ func (h *Host) awaitsAnswers(ctx context.Context) bool {
 	})
 }
 
-// amendInquiry tells the shards of an answer. If that has shown the store to be old, they have been told so before.
+// amendInquiry updates the inquiry, and passes the new state of the answers to every shard. If an answer has shown the
+// store to be an old copy, the shards have already been told so.
 func (h *Host) amendInquiry(amend func(*runs.Inquiry)) {
 	h.inquiry.Lock()
 	defer h.inquiry.Unlock()

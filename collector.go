@@ -35,7 +35,7 @@ func TuneCollector(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	var live, scanned uint64
 	for current := 0; ; {
-		if metrics.Read(heap); heap[0].Value.Uint64() != live { // later in a cycle, the second counts garbage too
+		if metrics.Read(heap); heap[0].Value.Uint64() != live { // only after a collection: later, the scan metric counts garbage too
 			live, scanned = heap[0].Value.Uint64(), heap[1].Value.Uint64()
 		}
 		// Changing the setting stops the world, so small differences are ignored.

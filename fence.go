@@ -10,20 +10,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/runs"
 )
 
-// fenceAttempts is how often a fence tries the hosts that it has missed, before it fails.
+// fenceAttempts is how many times a fence tries the hosts that have not answered, before it fails.
 const fenceAttempts = 3
 
-// fences runs the fences that the host's leaders ask for, one at a time, so that many promotions share each: see package runs.
+// fences runs the fences that this host's leaders request. In a fence, most hosts of a large fleet durably note how far
+// this store has come, before a leader here promotes a learner. They can then recognise an older copy of the store: see
+// package runs. Fences run one at a time, so that many promotions share each.
 type fences struct {
 	sync.Mutex
-	// next, unless nil, has been asked for, and has not begun.
+	// next, unless nil, is the fence that has been requested and has not begun.
 	next    *fence
 	running bool
-	// dead is the last word of [Host.CountAsDead].
+	// dead is the list from the latest call of [Host.CountAsDead].
 	dead []HostID
 }
 
-// fence has its err set before done is closed.
+// fence is the outcome of one fence. err is set before done is closed.
 type fence struct {
 	done chan struct{}
 	err  error
@@ -51,7 +53,7 @@ func (h *Host) CountAsDead(hosts ...HostID) {
 	h.fences.dead = slices.Clone(hosts)
 }
 
-// beginFence is [raft.Host.BeginFence].
+// beginFence requests a fence, and returns a function that polls for its outcome. It implements [raft.Host.BeginFence].
 func (h *Host) beginFence() raft.Fence {
 	if h.rostersToFence().Unfenced(func(HostID) bool { return false }) == nil {
 		return func() error { return nil }
@@ -84,13 +86,14 @@ func (h *Host) runFences() {
 	}
 }
 
-// rostersToFence ends with the hosts that are known now.
+// rostersToFence returns the rosters that a fence must cover: those on record, and last the hosts that are known now.
 func (h *Host) rostersToFence() runs.Rosters {
 	all, _ := h.rosters.current().With(h.transport.Known())
 	return all
 }
 
-// fence reaches enough hosts of each roster, and begins with the newest.
+// fence runs one fence. It has enough hosts of each roster note this store's progress, beginning with the newest
+// roster.
 func (h *Host) fence() error {
 	point, rosters, counted := h.store.Point(), h.rostersToFence(), map[HostID]bool{}
 	for {
@@ -105,8 +108,9 @@ func (h *Host) fence() error {
 	}
 }
 
-// fenceRoster adds to the hosts that are counted, until enough are of one roster.
-// It counts a host that is up and empty, banned or dead for good only once it has tried all the others.
+// fenceRoster asks the hosts of one roster to note this store's progress, and marks them in counted, until enough of
+// that roster are counted. A host that is up with an empty store, banned or declared dead counts without a note, but
+// only once all the others have been tried.
 func (h *Host) fenceRoster(roster []HostID, counted map[HostID]bool) error {
 	hosts := len(roster) + 1
 	uncounted := func() []HostID {

@@ -85,7 +85,8 @@ func (h *Host) RestoreGroup(ctx context.Context, saved GroupBackup, r io.Reader,
 		return nil, fmt.Errorf("afloat: restore group %d: the description is none that Group.Backup has returned: %w", saved.Group, ErrInvalid)
 	}
 	h.store.LearnInMemory(saved.Kind, saved.InMemoryUpTo)
-	// A founding outlasts ctx, so it gets a pipe, and never r itself.
+	// The bootstrap may go on after ctx ends and this call has returned. So it reads from a pipe, and never from r
+	// itself.
 	from, to := io.Pipe()
 	g, founded := h.Group(saved.Group), make(chan error, 1)
 	go func() {

@@ -6,7 +6,8 @@ import (
 	"weak"
 )
 
-// handles gives out one *Group for each group. It keeps those of the host's replicas, and any other only while somebody else does.
+// handles makes sure that there is only one *Group for each group id. held keeps the handles of the host's replicas
+// alive. lent has weak pointers to all other handles, which last only while a caller refers to them.
 type handles struct {
 	held sync.Map // GroupID to *Group
 
@@ -37,7 +38,7 @@ func (t *handles) find(id GroupID, l *loop) *Group {
 	return g
 }
 
-// lend needs the lock.
+// lend adds a weak pointer to g, which is deleted once g has been garbage collected. The caller holds t.mu.
 func (t *handles) lend(g *Group) {
 	t.lent[g.id] = weak.Make(g)
 	// The cleanup must not keep the table alive, since the table may come to hold the handle again.
@@ -61,7 +62,9 @@ func (t *handles) forget(id GroupID) {
 	}
 }
 
-// noteLevel is given a replica's level from its start on, and the zero level when it leaves.
+// noteLevel records a replica's level in its handle. The shard calls it when the replica starts and when the level
+// changes, and with the zero level when the replica leaves this host. So it also decides whether the handle is kept
+// alive.
 func (h *Host) noteLevel(id GroupID, level Level) {
 	g, t := h.Group(id), &h.handles
 	g.level.Store(&level)

@@ -66,8 +66,9 @@ func StoreCluster(c Config) (ClusterID, error) {
 	return ClusterID(id), err
 }
 
-// forkCheckBits is how many of the low bits of a fork's id are a hash of the other bits and of the source's id. So an import refuses
-// a mistyped id, an invented one that two restores might share, and the backup of an unrelated cluster.
+// forkCheckBits is the number of low bits in a forked cluster id that are a checksum of its other bits and of the
+// source cluster's id. The checksum lets an import refuse a mistyped id, an invented id that two restores might share,
+// and the backup of an unrelated cluster.
 const forkCheckBits = 20
 
 // Fork returns a random id for a new cluster, into which [ImportStoreInto] can import this cluster's backups. Call it

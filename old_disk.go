@@ -13,7 +13,9 @@ import (
 // ErrOldDisk is the refusal of [Host.Accept] and [Host.Vouch] for a store that another host knows to be an old copy. It matches [ErrInvalid].
 var ErrOldDisk = fmt.Errorf("%w: the store is an old copy, since another host has seen a later state of it", ErrInvalid)
 
-// onBehind takes the steps that internal/store/runs.go describes. If one fails, the store stops, and so does the host.
+// onBehind handles a peer's notes, which may show that this store is an old copy. If they do, it records that durably,
+// makes every replica stale, and then has the store draw a new id: see internal/store/runs.go. If a step fails, the
+// store stops, and so does the host.
 func (h *Host) onBehind(peer HostID, notes []runs.Point) {
 	h.oldID.Lock()
 	defer h.oldID.Unlock()
@@ -22,13 +24,14 @@ func (h *Host) onBehind(peer HostID, notes []runs.Point) {
 		return
 	}
 	if h.oldID.handled == id {
-		h.oldID.notes[peer] = notes // the disk may have been put back twice, and the peers may know of different times
+		h.oldID.notes[peer] = notes // the disk may have been restored twice, and peers may know of different states
 		return
 	}
 	h.oldID.handled, h.oldID.notes = id, map[HostID][]runs.Point{peer: notes}
 	h.config.Logger.Warn("this store is an old copy, since a peer has seen a later state of it. Its replicas are stale until they have caught up, "+
 		"and it is no longer accepted; check that the right volume is mounted", "peer", peer)
-	// The news is recorded even without the note, so that the next start knows it, and writes the note before any log grows.
+	// RecordOld runs even if noteOldLogs fails. The next start then knows that the store is old, and notes where the
+	// logs end before any can grow.
 	if err := errors.Join(h.noteOldLogs(), h.store.RecordOld()); err != nil {
 		h.store.Fail(err)
 		return

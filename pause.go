@@ -13,7 +13,7 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// This file has what a continuous archive needs of a host. Package fleet builds one on it.
+// This file has the host's support for a continuous archive of the logs. Package fleet builds such an archive on it.
 
 // LogEnd is where a replica's log ended during a [Pause].
 type LogEnd = status.LogEnd

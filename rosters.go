@@ -8,17 +8,21 @@ import (
 	"github.com/afloat-raft/afloat/internal/runs"
 )
 
-// rosters keeps the store's [runs.Rosters] in step with the hosts that are known.
+// rosters keeps the store's [runs.Rosters] up to date. A roster is the list of the other hosts that the store had on
+// record at some time. A fence must reach enough hosts of each roster: see fence.go.
 type rosters struct {
-	// changed has an item when the known hosts may have changed, or the inquiry has settled.
+	// changed is signalled when the known hosts may have changed, or when enough hosts may have answered the start's
+	// inquiry (ask_peers.go).
 	changed chan struct{}
 	cancel  context.CancelFunc
 	saving  sync.WaitGroup
 
 	sync.Mutex
-	// all has every roster that a copy of the store may have, unless a fence shows that copy to be old.
+	// all has every roster that an old copy of this store may hold. A roster is dropped once a fence would expose any
+	// copy that holds it.
 	all runs.Rosters
-	// unsaved means that the disk may lack the last of those. Otherwise savedAt is the store's point after it was saved in this run, or zero.
+	// unsaved means that the disk may lack the last roster in all. Otherwise savedAt is how far the store had come just
+	// after that roster was saved, or zero if it was saved before this start.
 	unsaved bool
 	savedAt runs.Point
 }
@@ -41,8 +45,9 @@ func (rs *rosters) stop() {
 	rs.saving.Wait()
 }
 
-// passed notes that a fence which began at some point has reached enough hosts of some rosters. Any copy that has one of the
-// earlier rosters is behind that point, if the point is beyond the one at which the last roster was saved.
+// passed records that a fence, which began when the store was at point, has reached enough hosts of each roster in
+// fenced. If point is beyond the one at which the last roster was saved, any copy of the store with an earlier roster
+// is behind point. The fence exposes such a copy, so the earlier rosters are dropped.
 func (rs *rosters) passed(fenced runs.Rosters, point runs.Point) {
 	rs.Lock()
 	defer rs.Unlock()
@@ -87,7 +92,9 @@ func receive[T any](ctx context.Context, items <-chan T) bool {
 	}
 }
 
-// saveRoster waits for the inquiry, since an old copy must not replace the roster by which a fence would find it out.
+// saveRoster saves the known hosts as the newest roster, if they have changed. It does nothing until enough hosts have
+// answered whether this store is an old copy. An old copy must keep its roster, because those are the hosts that a
+// fence has told of the newer store.
 func (h *Host) saveRoster() error {
 	if !h.inquiry.isSettled() {
 		return nil

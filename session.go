@@ -16,7 +16,7 @@ const (
 	// sessionWindow is how many of a session's ids may be in use at once. Beyond that, the
 	// oldest is released. It is well within what a group remembers of one client.
 	sessionWindow = 8192
-	// freshFor is how long a session takes the index of its last answer for a recent one.
+	// freshFor is how long the index from a session's last answer is recent enough to serve as RequestID.After.
 	freshFor = 100 * time.Millisecond
 	// The pause before a retry doubles from minRetryPause to maxRetryPause.
 	minRetryPause, maxRetryPause = time.Millisecond, 100 * time.Millisecond
@@ -33,13 +33,14 @@ type Session struct {
 	client uint64
 
 	mu sync.Mutex
-	// Every Seq up to released is finished with. inUse[i] tells of Seq released+1+i.
+	// Every Seq up to released has been released. inUse[i] says whether Seq released+1+i is still in use.
 	released uint64
 	inUse    []bool
-	// index is one that the group had committed at indexAt.
+	// index is a log index that the group was seen to have committed, and indexAt is when it was seen.
 	index   uint64
 	indexAt time.Time
-	// base is the last that the group was known to have: see [statemachine.Requests].
+	// base is the offset that is added to an index to make RequestID.After, as last learned from the group: see
+	// [statemachine.Requests].
 	base atomic.Uint64
 }
 
@@ -70,7 +71,8 @@ func (s *Session) Do(ctx context.Context, req Request) (Result, error) {
 		if err == nil || uncertain {
 			return res, err
 		}
-		// No attempt has had any effect, so if the id was at fault, another one is safe.
+		// No attempt has had any effect. So if the id was refused as too old, or as ahead of the group's log, it is
+		// safe to retry with a new id.
 		afterIsAhead := res.Index != 0 && res.Index+s.base.Load() <= prepared.ID.After
 		if !errors.Is(err, ErrTooOld) && !afterIsAhead {
 			return res, replica.OfAllAttempts(err)
@@ -148,7 +150,8 @@ func (s *Session) release(seq uint64) {
 	}
 }
 
-// sawCommitted takes the latest index, not the highest: a forced recovery takes a group's log back.
+// sawCommitted records a committed index. It keeps the latest one seen, and not the highest, because a forced recovery
+// can shorten a group's log.
 func (s *Session) sawCommitted(index uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

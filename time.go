@@ -12,7 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// waitingBytes is about what a write takes, besides its command, while it waits for the time.
+// waitingBytes is roughly the memory that a timed write uses, besides its command, while it waits for the voters'
+// clocks.
 const waitingBytes = 256
 
 // Now returns the time that a write with [Request.Timed] would be given: the median of the wall clocks of a majority
@@ -29,7 +30,7 @@ func (g *Group) Now(ctx context.Context) (time.Time, error) {
 	return await(ctx, ErrUnavailable, g.awaitTime)
 }
 
-// time returns the group's clock, which only groups that use it have.
+// time returns the group's clock. It is created on first use, since most groups need none.
 func (g *Group) time() *clock.Group {
 	if g.clock.Load() == nil {
 		g.clock.CompareAndSwap(nil, new(clock.Group))

@@ -11,24 +11,30 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// With Config.DistrustFiles, a replica sets aside files that go beyond an old store: see internal/replica/unknown_files.go.
-// It may catch up first, and the store then no longer shows that. So the host notes where the old logs ended, before any can grow.
-// If it cannot, it does not run: its next start would take the files for the store's own.
+// oldLogsNote names the note in which the host records where each log ended when the store was found to be an old copy.
+//
+// With Config.DistrustFiles, a replica quarantines its state machine's files if they are ahead of an old store: see
+// internal/replica/unknown_files.go. But the log may catch up before the files are checked, which would hide that they
+// were ahead. So the note is written before any log can grow. If that fails, the host stops, because its next start
+// would trust the files.
 
 const oldLogsNote = "afloat-old-logs"
 
-// unknownFiles is about the replicas that this host has started with, and whose files are not yet known to be their store's own.
+// unknownFiles tracks the replicas that this host started with, and whose state machine's files are not yet known to
+// belong to this store.
 type unknownFiles struct {
 	// saving is held while the note is written.
 	saving sync.Mutex
 
 	mu sync.Mutex
-	// ends has the last entry that such a replica's files may hold. old has those whose store was found old, and is what the note says.
+	// ends has, for each of these replicas, the last index that its files may hold. old has the same for the replicas
+	// whose store was found to be an old copy, and is the content of the note.
 	ends, old map[GroupID]uint64
 	unsaved   bool
 }
 
-// recallOldLogs is called before any replica starts.
+// recallOldLogs fills in h.unknownFiles from the store and from the note, and saves the note again. It runs before any
+// replica starts.
 func (h *Host) recallOldLogs() error {
 	if !h.config.DistrustFiles || h.store.KeepsFormerAuthority() {
 		return nil
@@ -59,7 +65,8 @@ func (h *Host) recallOldLogs() error {
 	return nil // A note that is out of date costs only a refill.
 }
 
-// noteOldLogs is called when a peer has shown the store to be old, before its replicas are told.
+// noteOldLogs saves where each tracked log ended. It is called when a peer has shown the store to be an old copy,
+// before the replicas are told.
 func (h *Host) noteOldLogs() error {
 	u := &h.unknownFiles
 	u.mu.Lock()
@@ -72,7 +79,8 @@ func (h *Host) noteOldLogs() error {
 	return h.saveOldLogs()
 }
 
-// oldLogEnd is [replica.Config.OldLogEnd].
+// oldLogEnd returns where a group's log ended, if its store was found to be an old copy. It implements
+// [replica.Config.OldLogEnd].
 func (u *unknownFiles) oldLogEnd(group GroupID) (end uint64, isOld bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -80,7 +88,8 @@ func (u *unknownFiles) oldLogEnd(group GroupID) (end uint64, isOld bool) {
 	return end, isOld
 }
 
-// forget drops a replica whose files are its store's own, and reports whether the note must be saved. Until then a crash costs it a refill.
+// forget stops tracking a replica whose files are now known to belong to this store, and reports whether the note must
+// be saved again. A crash before that only makes the replica fetch its state from a peer.
 func (u *unknownFiles) forget(group GroupID) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -70,7 +70,8 @@ func (h *Host) vouch(ctx context.Context, covers func(GroupID) bool) error {
 	return nil
 }
 
-// checkNotOutdone refuses a vouching while a host that has shown a newer log is silent, since the others would then go on without that log.
+// checkNotOutdone refuses to vouch while a host that has shown a newer log is unreachable. The group would otherwise
+// elect a leader without that log, which may have acknowledged writes.
 func (h *Host) checkNotOutdone(ctx context.Context, silent []HostID, covers func(GroupID) bool) error {
 	for _, l := range h.loops {
 		_, err := ask(ctx, l, func(s *replica.Shard) (struct{}, error) {

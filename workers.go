@@ -7,14 +7,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
-// workers run a shard's state machines, so that no job ever waits for another.
+// workers run the jobs of a shard's state machines, so that a job that blocks never holds up another.
 //
-// A goroutine for each job would do that too, but starting one costs more than most
-// jobs. So a worker goes through the queue by itself, and only makes sure that another
-// is on its way whenever it leaves jobs waiting. If its own are quick, that one finds
-// nothing left to do. If one blocks, that one takes over the rest, in the same manner.
+// A goroutine for each job would do that too, but starting one costs more than most jobs. So one worker runs the queued
+// jobs in turn. Before it starts a job while others are queued, it makes sure that a second worker is on its way. If
+// the jobs are quick, the second worker finds nothing to do. If a job blocks, the second worker takes over the queue,
+// and follows the same rule.
 type workers struct {
-	// finish and finishAndRun give jobs back to the shard. The second may call add.
+	// finish and finishAndRun return finished jobs to the shard. finishAndRun may run the shard's round, and so may
+	// call add.
 	finish, finishAndRun func(...replica.Job)
 	running              *sync.WaitGroup
 
@@ -23,11 +24,11 @@ type workers struct {
 	queue   []replica.Job
 	next    int           // the first in queue that nobody has taken
 	done    []replica.Job // run, and not yet passed to finish
-	// parked means that one worker waits for jobs, and summoned that one is about to look for them.
+	// parked means that a worker is waiting for jobs. summoned means that a worker is about to look at the queue.
 	parked, summoned, stopped bool
 }
 
-// reportEvery bounds the jobs whose end the shard has yet to hear of.
+// reportEvery is the number of finished jobs at which a worker returns them to the shard, although more are queued.
 const reportEvery = 64
 
 func (w *workers) add(jobs []replica.Job) {
@@ -37,7 +38,7 @@ func (w *workers) add(jobs []replica.Job) {
 	w.summon()
 }
 
-// summon makes sure that a worker will look at the queue. It needs the lock.
+// summon makes sure that a worker will look at the queue, by waking one or starting one. The caller holds w.mu.
 func (w *workers) summon() {
 	switch {
 	case w.summoned:
@@ -76,7 +77,7 @@ func (w *workers) work() {
 	}
 }
 
-// runNext runs the first job in the queue. It needs the lock, and lets go of it meanwhile.
+// runNext runs the first job in the queue. The caller holds w.mu, which is released while the job runs.
 func (w *workers) runNext() {
 	job := w.queue[w.next]
 	if w.next++; w.next > len(w.queue)/2 {
@@ -101,7 +102,7 @@ func (w *workers) report() {
 	}
 }
 
-// stop has the workers leave once they have run the jobs that are left.
+// stop makes the workers exit once they have run the remaining jobs.
 func (w *workers) stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
