@@ -60,7 +60,9 @@ type archiver struct {
 	// restorable is the time of the last cut that can be restored, or the archiver's start time if it has stored none.
 	restorable time.Time
 	pauseLimit time.Duration
-	// floor is the number of the oldest cut to keep. The pruning goroutine sets it.
+	// lackingSince is when the attempts began in which some group has had no quorum, or zero.
+	lackingSince time.Time
+	// floor is the pruner's choice of the oldest cut.
 	floor atomic.Uint64
 
 	// renewing is the batch that snapshots all groups, and mending the batch for groups that have no snapshot in the
@@ -80,7 +82,8 @@ func (c *Client) Archive(ctx context.Context, store timeline.Store, o ArchiveOpt
 	if o.Every, o.Keep = cmp.Or(o.Every, DefaultCutEvery), cmp.Or(o.Keep, DefaultArchiveKeep); o.Every < 0 || o.Every > time.Minute || o.Keep < 0 {
 		return fmt.Errorf("%w: cuts must be at most a minute apart, and be kept for some time", ErrRefused)
 	}
-	a := &archiver{Client: c, ArchiveOptions: o, store: patientStore{store, c.patience}, restorable: time.Now(), pauseLimit: leastPauseLimit, batchEnded: make(chan struct{}, 1)}
+	a := &archiver{Client: c, ArchiveOptions: o, restorable: time.Now(), pauseLimit: leastPauseLimit, batchEnded: make(chan struct{}, 1)}
+	a.store = patientStore{store, c.patience, a.trouble}
 	if o.EncryptTo != nil {
 		a.keys = o.EncryptTo.Keys()
 	}
@@ -170,13 +173,13 @@ func (a *archiver) cut(ctx context.Context) error {
 	if dir, err = a.directoryFor(ctx, last); err != nil { // Read after the pause, so that it lists every group that any state can refer to.
 		return err
 	}
-	copies, err := at.planCopies(dir, last)
+	copies, behind, err := at.planCopies(dir, last)
 	if err != nil && at.late {
 		a.pauseLimit = min(2*a.pauseLimit, mostPauseLimit)
 	} else if at.took < a.pauseLimit/8 {
 		a.pauseLimit = max(a.pauseLimit/2, leastPauseLimit)
 	}
-	if err != nil {
+	if !a.goesOnWithout(behind) && err != nil {
 		return err
 	}
 	pack := timeline.NewPack(a.store, a.EncryptTo, last.Number)
@@ -187,11 +190,12 @@ func (a *archiver) cut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	leaveBehind(next, last, behind)
 	finished.addTo(next, last.Number+1)
 	next.Backend = dir.backendToRestore(next.Backend)
 	if err := timeline.Append(ctx, a.store, a.last.Load(), next); err != nil {
 		if a.inDoubt = true; errors.Is(err, fs.ErrExist) {
-			return errors.Join(errors.New("another writer has added a cut; run only one archiver"), a.catchUp(ctx))
+			return cmp.Or(a.catchUp(ctx), errors.New("another writer has added a cut; run only one archiver"))
 		}
 		return err
 	}
@@ -201,8 +205,28 @@ func (a *archiver) cut(ctx context.Context) error {
 	return nil
 }
 
-// directoryFor reads the directory, and checks that the fleet is bootstrapped and is the cluster whose archive ends
-// with last.
+// goesOnWithout reports whether the others' log should be stored without some groups. That waits for two turns, since a quorum is as a rule soon back.
+func (a *archiver) goesOnWithout(behind []afloat.GroupID) bool {
+	if len(behind) == 0 {
+		a.lackingSince = time.Time{}
+		return false
+	}
+	if a.lackingSince.IsZero() {
+		a.lackingSince = time.Now()
+	}
+	return time.Since(a.lackingSince) >= 2*max(a.Every, time.Second)
+}
+
+// leaveBehind has some groups stand where they stood in the last cut, so that their logs go on from there once they have a quorum.
+func leaveBehind(next, last *timeline.Cut, behind []afloat.GroupID) {
+	for _, group := range behind {
+		next.Groups = append(next.Groups, *last.Find(group))
+	}
+	slices.SortFunc(next.Groups, func(a, b timeline.Group) int { return cmp.Compare(a.Group, b.Group) })
+	next.Behind = behind
+}
+
+// directoryFor reads the directory, and checks that the fleet can go on from a cut.
 func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Directory, error) {
 	h, err := a.headOnce(ctx)
 	if err != nil {
@@ -220,9 +244,9 @@ func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Direc
 	return dir, nil
 }
 
-// planCopies returns a logCopy for each group that the directory lists, and for each group that the application created
-// itself, in the order of their ids.
-func (at *instant) planCopies(dir *Directory, last *timeline.Cut) ([]*logCopy, error) {
+// planCopies has one for each of the directory's groups, and for each of the application's own, in order.
+// If all that is wrong is that some of the last cut's groups have no quorum, it returns those as behind, beside the others' copies and the error.
+func (at *instant) planCopies(dir *Directory, last *timeline.Cut) (copies []*logCopy, behind []afloat.GroupID, lack error) {
 	var groups []afloat.GroupID
 	for _, p := range dir.Groups {
 		groups = append(groups, p.Group)
@@ -242,15 +266,17 @@ func (at *instant) planCopies(dir *Directory, last *timeline.Cut) ([]*logCopy, e
 		}
 	}
 	slices.Sort(groups)
-	var copies []*logCopy
 	for _, group := range slices.Compact(groups) {
-		end, err := at.endOf(group)
-		if err != nil {
-			return nil, err
+		switch end, err := at.endOf(group); {
+		case err == nil:
+			copies = append(copies, at.newLogCopy(end, last.Find(group)))
+		case errors.Is(err, errNoPausedQuorum) && last.Find(group) != nil:
+			behind, lack = append(behind, group), cmp.Or(lack, err)
+		default:
+			return nil, nil, err
 		}
-		copies = append(copies, at.newLogCopy(end, last.Find(group)))
 	}
-	return copies, nil
+	return copies, behind, lack
 }
 
 // cutBacklogBytes is what each cut adds to the backlog: about as many bytes as a restore could read in the time that it
@@ -291,10 +317,13 @@ func (a *archiver) announce(ctx context.Context, at *instant, dir *Directory, st
 	if stored.Restorable() {
 		a.restorable = at.time
 	}
-	took := time.Since(at.time)
+	took, req := time.Since(at.time), archiveRequest{Pause: at.id, Lag: time.Since(a.restorable)}
+	if len(stored.Behind) > 0 {
+		req.Behind = stored.Behind[0]
+	}
 	fanOut(len(dir.Hosts), func(i int) { // A host that does not hear of it keeps more log, and reports a longer lag.
 		if h := dir.Hosts[i]; at.absent[h.ID] == nil {
-			_ = a.call(ctx, h, answerWait, "/v1/archive/stored", archiveRequest{Pause: at.id, Lag: time.Since(a.restorable)}, nil)
+			_ = a.call(ctx, h, answerWait, "/v1/archive/stored", req, nil)
 		}
 	})
 	if a.OnCut != nil {
@@ -339,6 +368,7 @@ func (c *Client) ForgetArchive(ctx context.Context) error {
 type patientStore struct {
 	timeline.Store
 	patience time.Duration
+	trouble  func(error)
 }
 
 func (s patientStore) Create(ctx context.Context, name string, data []byte) error {
@@ -346,6 +376,8 @@ func (s patientStore) Create(ctx context.Context, name string, data []byte) erro
 	err := retry(ctx, s.patience, func() error {
 		if outcome = s.Store.Create(ctx, name, data); errors.Is(outcome, fs.ErrExist) {
 			return nil
+		} else if outcome != nil && ctx.Err() == nil {
+			s.trouble(fmt.Errorf("the archive is held up: %w", outcome))
 		}
 		return outcome
 	})

@@ -38,6 +38,9 @@ type snapshotBatch struct {
 // once.
 func (a *archiver) beginSnapshots(ctx context.Context) {
 	last := a.last.Load()
+	if len(last.Behind) > 0 { // A batch would copy the other groups, fail at these, and begin again.
+		return
+	}
 	r := last.Renewal
 	if a.renewing == nil && (r.Backlog >= max(r.Bytes, leastBacklogBytes) || last.Time.Sub(r.Time) >= a.Keep || !slices.Equal(r.Keys, a.keys)) {
 		a.renewing = a.beginBatch(ctx, last, timeline.Renewal{Time: last.Time, Keys: a.keys}, func(*timeline.Group) bool { return true })

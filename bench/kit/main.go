@@ -28,12 +28,14 @@ const hosts, groups = 3, 64
 
 var (
 	system   = flag.String("system", "kit", "kit, kit-processes for each host in a process of its own, or bbolt")
-	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), paced, which is within at half the last peak, and for kit-processes rollout and kills, which are paced while each host is upgraded, or killed and started again; each may have a length, as in within:1m")
+	phases   = flag.String("phases", "within", "a list of within, between (not for bbolt), paced, which is within at half the last peak, for kit audits, which is paced while all accounts are added up without pause, and for kit-processes rollout and kills, which are paced while each host is upgraded, or killed and started again; each may have a length, as in within:1m")
 	accounts = flag.Int("accounts", 1_000_000, "how many accounts the book has")
 	callers  = flag.Int("callers", 4096, "how many transfers are under way at once")
 	duration = flag.Duration("for", 8*time.Second, "how long a phase without a length lasts")
 	cacheMiB = flag.Int64("cache", 0, "the kit's cache on each host, in MiB (default: the kit's)")
+	keepIDs  = flag.Duration("keep-ids", 0, "how long the kit keeps an id, from a minute up (default: the kit's)")
 	parent   = flag.String("dir", "", "`folder` for the data (default: the temporary one)")
+	stretch  = flag.Duration("every", 0, "also print the p99 of each stretch of this length")
 	profile  = flag.String("cpuprofile", "", "`file` for a profile of the phases")
 )
 
@@ -57,6 +59,7 @@ func groupOf(name string) afloat.GroupID {
 func main() {
 	replay.Main(bank.Scratch)
 	flag.Parse()
+	bank.KeepIDs = *keepIDs
 	slog.SetLogLoggerLevel(slog.LevelError)
 	if spec := os.Getenv(hostVariable); spec != "" {
 		if err := serveHost(spec); err != nil {

@@ -16,6 +16,8 @@ type Summary struct {
 	// First and Last are the first and the last cut that can be restored, and Cuts is how many can.
 	First, Last *Cut
 	Cuts        int
+	// Uneven, unless nil, is the last cut after Last in which some groups are behind.
+	Uneven *Cut
 	// LongestGap is the longest time between two of those.
 	LongestGap time.Duration
 	Objects    int
@@ -53,6 +55,9 @@ func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, er
 		}
 		if c.Number >= oldest.Number && c.Restorable() {
 			s.countCut(c)
+			s.Uneven = nil
+		} else if len(c.Behind) > 0 {
+			s.Uneven = c
 		}
 		return nil
 	})
@@ -85,19 +90,6 @@ func (s *Summary) countCut(c *Cut) {
 		s.First, s.Last = c, c
 	}
 	s.Cuts, s.Last, s.LongestGap = s.Cuts+1, c, max(s.LongestGap, c.Time.Sub(s.Last.Time))
-}
-
-// CheckKey opens one of the objects that a restorable cut needs. opener may be nil.
-func (c *Cut) CheckKey(ctx context.Context, store Store, opener archive.Opener) error {
-	if len(c.Groups) == 0 {
-		return nil
-	}
-	base, err := ReadCut(ctx, store, c.Groups[0].Base)
-	if err != nil {
-		return err
-	}
-	parts := partsOf(base, base.Snapshots)
-	return readParts(ctx, store, opener, parts[max(len(parts)-1, 0):], func(uint64, record) error { return nil })
 }
 
 // nowhere is a sink that keeps nothing.
