@@ -5,10 +5,12 @@ import (
 	"time"
 )
 
-// A driver stands still while a call to its operator does not return, as when nobody reads its output. It must not hold the fleet meanwhile.
-// So it stops beating, and is then like one whose process is stopped: another may take over, and if none does, it goes on later.
+// A controller is stuck while one of the operator's callbacks blocks, for example because nobody reads its output. It
+// must not keep the fleet locked meanwhile. So it stops sending heartbeats, like a suspended process. Another
+// controller may then take over, and if none does, it continues later.
 
-// callOut makes a call to the operator's code.
+// callOut runs one of the operator's callbacks, and counts it in c.heldUp while it has been blocked for longer than
+// callTimeout.
 func (c *Client) callOut(call func()) {
 	overdue := time.AfterFunc(callTimeout, func() { c.heldUp.Add(1) })
 	defer func() {
@@ -19,7 +21,8 @@ func (c *Client) callOut(call func()) {
 	call()
 }
 
-// callOperator is callOut for a driver, which finds out what it has missed before it goes on.
+// callOperator is callOut for a controller. If heartbeats were skipped during the callback, it checks for a takeover or
+// a pause before it continues.
 func (d *driver) callOperator(call func()) {
 	if d.callOut(call); !d.silent.Load() {
 		return
@@ -31,7 +34,8 @@ func (d *driver) callOperator(call func()) {
 	}
 }
 
-// keepClaim beats. Whoever has paused a silent driver was told that it had stopped, so that one sees no step through.
+// keepClaim sends a heartbeat. If the controller was paused while it was silent, keepClaim returns [ErrPaused] so that
+// it stops at once, without finishing its step. The operator was already told that it had stopped.
 func (d *driver) keepClaim(ctx context.Context) error {
 	wasSilent := d.silent.Load()
 	if err := d.beat(ctx, func(*Claim) {}); err != nil || !wasSilent {

@@ -7,10 +7,11 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// After a forced recovery the hosts that it gave up may return, and lead the old history until they hear of the new.
-// A survey must neither take their leader for the group's, nor pass over it.
+// After a forced recovery, the hosts that it excluded may return, and lead the old history (incarnation) until they
+// learn of the new one. A survey must not mistake their leader for the group's, but must still report it.
 
-// outranks reports whether a leader's view is to be taken in place of another, which may be nil. Terms can be compared only within one history.
+// outranks reports whether the leader r should be preferred to other, which may be nil. A newer incarnation wins. Terms
+// are compared only within one incarnation.
 func (r *Replica) outranks(other *Replica) bool {
 	switch {
 	case other == nil, r.Incarnation.Replaces(other.Incarnation):
@@ -21,7 +22,8 @@ func (r *Replica) outranks(other *Replica) bool {
 	return r.Term > other.Term
 }
 
-// dropOutcasts judges by the survey's directory the reports that came before it: it leaves out retired hosts, and the leaders of what was given up.
+// dropOutcasts checks the reports again once the survey has its directory. It drops retired hosts, and leaders of
+// incarnations that a forced recovery has replaced.
 func (s *survey) dropOutcasts() {
 	for _, id := range s.dir.Retired {
 		if r := s.reports[id]; r != nil && len(r.Led) > 0 {
@@ -38,7 +40,7 @@ func (s *survey) dropOutcasts() {
 	}
 }
 
-// givenUpReplicas returns those of the hosts that answer.
+// givenUpReplicas returns the replicas, on hosts that answer, whose incarnation a forced recovery has replaced.
 func (s *survey) givenUpReplicas() replicaSet {
 	all := replicaSet{}
 	for id, report := range s.reports {
@@ -51,7 +53,7 @@ func (s *survey) givenUpReplicas() replicaSet {
 	return all
 }
 
-// splits returns a problem for each kind of sign that some group has two histories.
+// splits returns a problem for each kind of evidence that some group has two histories.
 func (s *survey) splits() (problems []string) {
 	problems = s.rivalries()
 	seen := map[afloat.GroupID]afloat.Incarnation{}
@@ -67,7 +69,7 @@ func (s *survey) splits() (problems []string) {
 				continue
 			}
 			if s.dir.awaitsRecord(&r) {
-				if r.Standing != standingStale || s.leads[r.Group] != nil { // a stale one is otherwise a backup like any other
+				if r.Standing != standingStale || s.leads[r.Group] != nil { // a stale replica of a leaderless group is just a backup
 					cutOff = append(cutOff, s.cutOffAdvice(id, r.Group))
 				}
 				continue
@@ -110,13 +112,14 @@ func (s *survey) splits() (problems []string) {
 	return problems
 }
 
-// isRemnant reports whether a replica, which may be nil, is of a history that was given up, and cannot lead it, while the group has a leader.
-// A restored backup is one, until a repair refills its host.
+// isRemnant reports whether r, which may be nil, is a harmless leftover: a stale, leaderless replica of a replaced
+// incarnation, in a group that has a leader. A restored backup is such a replica until a repair refills it.
 func (s *survey) isRemnant(r *Replica) bool {
 	return r != nil && r.Standing == standingStale && r.Leader == 0 && s.dir.gaveUp(r.Group, r.Incarnation) && s.leads[r.Group] != nil
 }
 
-// isInOneHistory reports whether a host shows now that it has no other history of a group than the leader's. A meeting of two is reported for a while afterwards.
+// isInOneHistory reports whether a host's current report shows no incarnation of a group other than the leader's. The
+// check is needed because hosts keep reporting an encounter with another incarnation for a while.
 func (s *survey) isInOneHistory(host afloat.HostID, group afloat.GroupID) bool {
 	lead, own := s.leads[group], s.adrift(host, group)
 	switch {
@@ -128,7 +131,7 @@ func (s *survey) isInOneHistory(host afloat.HostID, group afloat.GroupID) bool {
 	return slices.Contains(lead.Voters, host) && !slices.Contains(lead.Unhealthy, host)
 }
 
-// remnantNotices names the hosts that keep such replicas.
+// remnantNotices names the hosts that keep stale replicas of a replaced incarnation (see isRemnant).
 func (s *survey) remnantNotices() []string {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
 		return !slices.ContainsFunc(s.reports[id].Adrift, func(r Replica) bool { return s.isRemnant(&r) })
@@ -139,12 +142,13 @@ func (s *survey) remnantNotices() []string {
 	return []string{"stale replicas that a recovery has given up remain on " + listed("host", hosts) + "; `afloat repair` or `afloat group add-replica` refills them"}
 }
 
-// awaitsRecord reports whether a replica, which may be nil, is the survivor of a recovery that the record has neither listed nor given up.
+// awaitsRecord reports whether r, which may be nil, is the survivor of a forced recovery that the directory has neither
+// recorded nor replaced.
 func (d *Directory) awaitsRecord(r *Replica) bool {
 	return r != nil && len(r.Voters) == 1 && d.lacksRecovery(r.Group, r.Incarnation)
 }
 
-// cutOffAdvice says how to finish or abandon a recovery that is not on record.
+// cutOffAdvice says how to finish or abandon a forced recovery that was interrupted before it was recorded.
 func (s *survey) cutOffAdvice(survivor afloat.HostID, group afloat.GroupID) string {
 	if lead := s.leads[group]; lead != nil && lead.Leader != survivor {
 		return fmt.Sprintf("%s has gone on without a recovery on host %d that is not on record; that host sets its replica aside once the leader turns to it, "+
@@ -154,7 +158,8 @@ func (s *survey) cutOffAdvice(survivor afloat.HostID, group afloat.GroupID) stri
 		"Otherwise run `afloat group recover` on it again, which says what may be lost", groupName(group), survivor)
 }
 
-// isUnrecorded reports whether a group is led by the survivor of a recovery that was cut off.
+// isUnrecorded reports whether a group is led by the survivor of a forced recovery that was interrupted before it was
+// recorded.
 func (s *survey) isUnrecorded(group afloat.GroupID) bool {
 	return s.dir.awaitsRecord(s.leaderOf(group))
 }

@@ -8,11 +8,13 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A build can leave a host before anyone has compared its replicas: it crashes, and the supervisor falls back on the old one. Its snapshots
-// and files may be wrong. So a build that follows one which never passed holds its own answers back, as on probation. No driver knows of that,
-// so the host compares its replicas by itself, and refills those that have diverged.
+// A new build can leave a host before its replicas have been compared, if it crashes and the supervisor falls back to
+// the old build. The snapshots and files that it left may be wrong. So a build that follows one which never passed its
+// probation withholds its answers, as on probation. No controller knows of this, so the host compares its replicas
+// itself, and refills those that have diverged.
 
-// checkInheritedState returns once the host's replicas may answer.
+// checkInheritedState compares the replicas that this host inherited from a build on probation. It returns once they
+// may answer.
 func (a *Agent) checkInheritedState() {
 	if !a.probation.inherits {
 		return
@@ -37,7 +39,8 @@ func (a *Agent) checkInheritedState() {
 	_ = a.saveProbation(probationRecord{Build: a.identity, Passed: true, Withdrawn: true}) // If this fails, the next start checks again.
 }
 
-// checkInherited reports whether a replica can give no wrong answer: it matches the others, is set aside or gone, or is of a kind that cannot be compared.
+// checkInherited compares one inherited replica, and reports whether it can no longer give a wrong answer. That is so
+// if it matches the others, is quarantined or removed, or is of a kind that cannot be compared.
 func (a *Agent) checkInherited(group afloat.GroupID) bool {
 	c, err := a.compareOwn(a.ctx, group, forInheritedState)
 	if err != nil || c == nil {

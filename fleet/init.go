@@ -11,12 +11,13 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Init draws an id for the cluster, and proposes it to every host. Each host then takes that id and accepts its store. Last, the
-// host with the lowest id founds the directory's group, and puts the draft of its cluster file in that group's log.
-// Each step is skipped if it has been made, so an Init that was cut off goes on.
+// Init draws a random cluster id, and proposes it to every host. Each host then adopts the id and accepts its store.
+// Finally, the host with the lowest id bootstraps the directory's group, and writes the draft directory from its
+// cluster file to that group's log. Steps that are already done are skipped, so an interrupted Init can be rerun.
 //
-// An empty host also learns the id of a peer that connects to it. So an id alone may be that of a cluster whose volumes
-// are missing, and Init goes on under it only if some host remembers that it was proposed, or has accepted its store under it.
+// An empty host also learns the cluster id of any peer that connects to it. So a known id may belong to an existing
+// cluster whose volumes are not mounted. Init continues with such an id only if some host remembers that Init proposed
+// it, or has accepted its store under it.
 
 // Init bootstraps a cluster on hosts that were started empty, accepts their stores, and returns once every group has
 // a leader. Starting hosts never does this. If the cluster already exists, Init reports false, changes nothing, and
@@ -52,7 +53,8 @@ func (c *Client) Init(ctx context.Context, token ...string) (founded bool, err e
 	return true, c.awaitFleet(ctx, (*survey).founding)
 }
 
-// orderInit founds the directory on hosts that a survey has found empty. A host that has restarted since then refuses its order.
+// orderInit bootstraps the directory's group on hosts that a survey has found empty. A host that has restarted since
+// the survey refuses its order.
 func (c *Client) orderInit(ctx context.Context, s *survey, id afloat.ClusterID) error {
 	if err := c.orderJoin(ctx, s, id); err != nil {
 		return err
@@ -61,7 +63,7 @@ func (c *Client) orderInit(ctx context.Context, s *survey, id afloat.ClusterID) 
 	return c.order(ctx, first, "init", order{ClusterID: id, Boot: s.reports[first].Boot})
 }
 
-// orderJoin has such hosts take a new cluster's id, and accept their stores.
+// orderJoin orders the surveyed, empty hosts to adopt a new cluster's id, and to accept their stores.
 func (c *Client) orderJoin(ctx context.Context, s *survey, id afloat.ClusterID) error {
 	tell := func(what string, hosts ...afloat.HostID) error {
 		return forHosts(hosts, func(i int) error {
@@ -69,16 +71,17 @@ func (c *Client) orderJoin(ctx context.Context, s *survey, id afloat.ClusterID) 
 		})
 	}
 	hosts, first := s.dir.hostIDs(), s.dir.Own.Hosts[0]
-	// It is enough that one host remembers the id, so a host that does not hear of it is no reason to stop.
+	// Errors are ignored, since it is enough that one host remembers the proposed id.
 	_ = tell("init/propose", hosts...)
-	// The first host takes the id before any other, and so decides between Inits that run at once.
+	// The first host adopts the id before any other, so it picks the winner among concurrent calls of Init.
 	if err := tell("init/join", first); err != nil {
 		return err
 	}
 	return tell("init/join", except(hosts, first)...)
 }
 
-// founding says what keeps a new fleet from serving. Founding a group takes all of its hosts, and most of them on accepted stores.
+// founding says why a new fleet does not serve yet, in the form that awaitFleet expects. Bootstrapping a group needs
+// all of its hosts, and a majority of them on accepted stores.
 func (s *survey) founding() (pending, obstacle error) {
 	if pending = s.led(); pending == nil {
 		return nil, nil
@@ -93,8 +96,9 @@ func (s *survey) founding() (pending, obstacle error) {
 	return pending, cmp.Or(notAccepted(s.toAcceptForFounding(s.dir.Groups)), notAccepted(s.unaccepted(awaited)), obstacle)
 }
 
-// checkExisting returns nil if the cluster that some host holds is at work. One that is not may be an
-// earlier cluster's leftover, or this cluster with most of its volumes missing, and only the operator can say which.
+// checkExisting returns nil if the cluster that some host already belongs to is working. If it is not, it may be the
+// remains of an earlier cluster, or this cluster with most of its volumes missing, and only the operator can tell
+// which.
 func (c *Client) checkExisting(ctx context.Context, s *survey) error {
 	if err := s.otherClusters(); err != nil {
 		return err
@@ -130,7 +134,8 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 		if r.Directory > 0 {
 			return 0, fmt.Errorf("host %d belongs to cluster %s already", id, r.Cluster)
 		}
-		// Only a founder of the directory holds a replica before that has been written, and only of the directory.
+		// Before the directory is written, the only legitimate replica is one of the directory's group, on one of its
+		// initial members.
 		other := func(replica Replica) bool { return replica.Group != DirectoryGroup && replica.Kind != "" }
 		if n := r.Replicas.Total; n > 1 || (n == 1 && !s.dir.Own.Has(id)) || slices.ContainsFunc(slices.Concat(r.Led, r.Adrift), other) {
 			leaderless := slices.DeleteFunc(slices.Clone(r.Adrift), func(replica Replica) bool { return replica.Leader != 0 })
@@ -161,7 +166,7 @@ func (s *survey) restored() []afloat.HostID {
 	})
 }
 
-// beingFounded reports whether hosts that checkEmpty has found empty got a cluster's id from an Init.
+// beingFounded reports whether the empty hosts got the cluster id from a call of Init, and not from a peer.
 func (s *survey) beingFounded(id afloat.ClusterID) bool {
 	for _, r := range s.reports {
 		if slices.Contains(r.Proposed, id) || (r.Cluster == id && r.Accepted) {
@@ -171,7 +176,7 @@ func (s *survey) beingFounded(id afloat.ClusterID) bool {
 	return false
 }
 
-// proposedIDs are those that runs of Init have drawn for the cluster. A restart forgets them.
+// proposedIDs holds the cluster ids that calls of Init have proposed to this host. It is kept only in memory.
 type proposedIDs struct {
 	mu  sync.Mutex
 	ids []afloat.ClusterID
@@ -201,8 +206,8 @@ func (s *survey) otherClusters() error {
 	return nil
 }
 
-// joinNew makes this host a part of the cluster that Init is founding, and accepts its store.
-// It takes the id first, so a store that has meanwhile joined another cluster is not accepted.
+// joinNew makes this host part of the cluster that Init is bootstrapping, and accepts its store. It adopts the id
+// first, so that a store which has meanwhile joined another cluster is not accepted.
 func (a *Agent) joinNew(ctx context.Context, o order) error {
 	if err := a.checkBoot(ctx, o); err != nil {
 		return err
@@ -215,8 +220,8 @@ func (a *Agent) joinNew(ctx context.Context, o order) error {
 
 func (a *Agent) initialize(ctx context.Context, o order) error { return a.foundDirectory(ctx, o, nil) }
 
-// foundDirectory founds the directory on that of a restore, or with nil on the draft.
-// It checks the hosts of its own cluster file, since the operator's may list only some of them.
+// foundDirectory bootstraps the directory's group. The first directory is restored, or the draft if restored is nil. It
+// checks that all hosts of its own cluster file are empty, since the operator's file may list only some of them.
 func (a *Agent) foundDirectory(ctx context.Context, o order, restored *Directory) error {
 	if a.newest().Version > 0 {
 		return nil
@@ -237,7 +242,7 @@ func (a *Agent) foundDirectory(ctx context.Context, o order, restored *Directory
 	if _, err := s.checkEmpty(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // so that Init looks again, and names a host that has stopped
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // so that Init surveys again, and can name a host that has stopped
 	defer cancel()
 	a.meetPeers(draft)
 	if err := a.create(ctx, draft.Own, directoryKind); err != nil {

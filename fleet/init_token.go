@@ -8,9 +8,10 @@ import (
 	"slices"
 )
 
-// After a reboot, hosts whose volumes are all missing look just like new ones. But each store draws a random id when it is made, and
-// the folder beneath a volume holds another store than the volume does. A token is a hash of the ids of the stores that an operator has
-// looked at. So a command that was saved, as in a start script, founds nothing on any other stores. See journal/design/init-token.md.
+// After a reboot, hosts whose volumes are all missing look just like new hosts. But each store draws a random id when
+// it is created, so the folder beneath a mount point holds a different store than the volume does. An init token is a
+// hash of the ids of the stores that an operator has checked. So a saved init command, as in a start script, cannot
+// bootstrap a cluster on any other stores. See journal/design/init-token.md.
 
 // InitPlan describes the hosts and stores on which [Client.Init] would bootstrap a cluster.
 type InitPlan struct {
@@ -49,17 +50,17 @@ func (c *Client) PlanInit(ctx context.Context) (plan InitPlan, err error) {
 	return plan, err
 }
 
-// initToken names the stores of the draft's hosts, which must all have answered.
+// initToken returns the token for the stores of the draft's hosts, all of which must have answered.
 func (s *survey) initToken() string {
 	hash := sha256.New()
 	for _, id := range s.dir.hostIDs() {
 		r := s.reports[id]
-		fmt.Fprintln(hash, id, cmp.Or(r.StoreID, r.Boot)) // one start of a host has one store
+		fmt.Fprintln(hash, id, cmp.Or(r.StoreID, r.Boot)) // without a store id, the boot id also identifies one store
 	}
 	return fmt.Sprintf("%.10x", hash.Sum(nil))
 }
 
-// checkInitToken refuses to found a cluster unless the token of the surveyed stores is given.
+// checkInitToken refuses to bootstrap a cluster unless given includes the token of the surveyed stores.
 func (s *survey) checkInitToken(given []string) error {
 	const remedy = "If the cluster has run before, mount the hosts' volumes. " +
 		"If it is new, check the folders that `afloat init --dry-run` shows, and pass the token that it prints to `afloat init --token`"

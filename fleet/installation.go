@@ -50,7 +50,8 @@ func (in Installation) names() (names []string) {
 	return names
 }
 
-// ownSupervisor returns the supervisor that restarts this host, or nil if the application has put something else in its place.
+// ownSupervisor returns the supervisor that restarts this host, or nil if the application has set its own
+// [Options.Restart] and releases instead.
 func (a *Agent) ownSupervisor() *Supervisor {
 	if s := Supervised(); a.options.Restart != nil && slices.Equal(a.options.Releases, s.Releases()) {
 		return s
@@ -70,7 +71,7 @@ func (a *Agent) installed() []string {
 	}
 }
 
-// reportPrograms fills in what the host runs, and what it could restart on.
+// reportPrograms fills in which program the host runs, and which programs it could restart on.
 func (a *Agent) reportPrograms(r *Report) {
 	s := a.ownSupervisor()
 	r.Installed, r.Orphaned = a.installed(), s != nil && s.gone()
@@ -84,7 +85,7 @@ func (a *Agent) reportPrograms(r *Report) {
 	}
 }
 
-// orphanNotices names the hosts that nothing would start again.
+// orphanNotices names the hosts whose supervisor has died, so that nothing would start them again.
 func (s *survey) orphanNotices() []string {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return !s.reports[id].Orphaned })
 	if len(hosts) == 0 {

@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// A host that has lost its disk knows only its join addresses or its cluster file, and those hosts may all have been retired.
-// Its groups find it and refill it, but only it can fetch the directory. So every host now and then tells another where to ask.
+// A host that has lost its disk knows only its join addresses or its cluster file, and those hosts may all have been
+// retired. Its groups find it and refill it, but it must fetch the directory itself. So every host periodically sends
+// its own address to another host, as a place to ask for the directory.
 
 // introductionGap is how often a host introduces itself. In a fleet of any size, a host gets one introduction in that time, on average.
 const introductionGap = 3 * time.Second
@@ -25,8 +26,9 @@ func (a *Agent) keepIntroducing() {
 	}
 }
 
-// takeIntroduction keeps a caller's address for [Agent.sources]. The caller has named its cluster, and any other has been refused.
-// A host that belongs to no cluster cannot check that, so it goes only by what its operator has given it.
+// takeIntroduction stores a caller's address for [Agent.sources]. Callers from other clusters have already been
+// refused. A host that belongs to no cluster cannot make that check, so it ignores introductions, and uses only the
+// addresses from its operator.
 func (a *Agent) takeIntroduction(r *http.Request) (any, error) {
 	var caller Host
 	if err := readBody(r, maxOrderBytes, &caller); err != nil {

@@ -14,10 +14,11 @@ import (
 	"github.com/afloat-raft/afloat/certs"
 )
 
-// A store keeps the name of its cluster for good, and is made on one release's backend. So a host that joins learns
-// the cluster's name, and the release that the fleet is committed to, before it makes its store.
+// A store keeps its cluster's name permanently, and is created on a backend of one release. So before a joining host
+// creates its store, it learns the cluster's name, and the release that the fleet is committed to.
 
-// learnName finds the cluster's name for a host that has only join addresses. Unless that is given, it is in its certificate, in its store, or with those hosts.
+// learnName finds the cluster's name for a host that has only join addresses. It tries the host's certificate, the
+// options, the host's store, and finally the hosts at the join addresses.
 func (a *Agent) learnName(credential *certs.Credential) (name string, err error) {
 	switch given := a.options.Cluster.Name; {
 	case credential != nil && given != "" && given != credential.Identity().Cluster:
@@ -53,7 +54,8 @@ func (a *Agent) learnName(credential *certs.Credential) (name string, err error)
 	return name, nil
 }
 
-// clusterNameAt sends the one request that names no cluster.
+// clusterNameAt asks the host at an admin address for its cluster's name. It is the only request that does not name a
+// cluster itself.
 func (c *Client) clusterNameAt(ctx context.Context, admin string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -73,8 +75,9 @@ func (c *Client) clusterNameAt(ctx context.Context, admin string) (string, error
 	return dir.Cluster, nil
 }
 
-// settledProgram names the program on which a host without a store is to come up, or returns "" if the fleet has never chosen one.
-// While a rollout is open, that is the program to which it would go back. The host then needs no probation, and is rolled like any other.
+// settledProgram names the program on which a host without a store should start, or returns "" if the fleet has never
+// chosen one. While a rollout is open, that is the program to which a rollback would return. The host then needs no
+// probation, and is rolled like any other.
 func (d *Directory) settledProgram(id afloat.HostID) string {
 	switch {
 	case d == nil:
@@ -87,7 +90,8 @@ func (d *Directory) settledProgram(id afloat.HostID) string {
 	return ""
 }
 
-// yieldToSettledProgram has the supervisor start the fleet's program in place of one that nobody chose. It returns an error if this process is to end for that.
+// yieldToSettledProgram asks the supervisor to start the fleet's program, if this process runs another one that the
+// supervisor only guessed. It returns an error if this process must exit for that.
 func (a *Agent) yieldToSettledProgram(dir *Directory) error {
 	s, settled := a.ownSupervisor(), dir.settledProgram(a.config.ID)
 	if !s.guessed() || settled == s.running() || !slices.Contains(s.installed(), settled) {

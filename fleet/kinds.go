@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// kindsLevel is the protocol level of the directory's group from which it records further kinds, and read-only replicas.
+// kindsLevel is the protocol level from which the directory can record additional kinds, and read-only replicas.
 const kindsLevel = 3
 
 // KindRange says that the groups from First to Last, both included, have a kind.
@@ -47,7 +47,7 @@ func (c *Client) AddGroupsOf(ctx context.Context, kind string, total int, onEven
 	})
 }
 
-// checkOtherKind returns nil if the fleet can take groups of a kind that it was not founded with.
+// checkOtherKind returns nil if groups can be added of a kind other than the one that the fleet was bootstrapped with.
 func (s *survey) checkOtherKind(kind string) error {
 	lacking := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { _, has := s.reports[id].Supports[kind]; return has })
 	switch {
@@ -61,7 +61,8 @@ func (s *survey) checkOtherKind(kind string) error {
 	return s.checkKindsLevel("a second kind")
 }
 
-// checkKindsLevel refuses what a replica of the directory on 4e5f285d would drop.
+// checkKindsLevel refuses the feature what unless the directory's group is at kindsLevel. A replica of the directory on
+// version 0.0.6 (4e5f285d) would drop its fields.
 func (s *survey) checkKindsLevel(what string) error {
 	switch lead := s.leads[DirectoryGroup]; {
 	case lead == nil:

@@ -10,23 +10,26 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A latecomer is a host that holds no replica, and is still on a program or a backend that the fleet has left, as after it was dead
-// throughout a rollout. No group counts on it, so it needs no driver and no claim: it restarts and migrates by itself, and gets no replica meanwhile.
-// A host of 4e5f285d cannot do that, so it is given the same steps as orders.
+// A latecomer is a host that holds no replica, and is still on a program or backend that the fleet has left, for
+// example because it was dead throughout a rollout. No group depends on it, so it needs no controller and no fencing
+// lock. It restarts and migrates by itself, and gets no replica meanwhile. A host of version 0.0.6 (4e5f285d) cannot do
+// that, so it is sent the same steps as orders.
 //
-// A host that cannot be moved is still safe. If a commit has barred its release, no command gives it a replica, and no leader sends it an entry that it cannot read.
+// A latecomer that cannot be upgraded does no harm. If a commit has ruled out its release, no command gives it a
+// replica, and no leader sends it an entry that it cannot read.
 
-// latecomerGap is how often a host checks whether it is one.
+// latecomerGap is how often a host checks whether it is a latecomer.
 const latecomerGap = time.Second
 
-// The orders that move a latecomer.
+// These orders bring a latecomer up to date.
 const (
 	orderRestart = "restart"
 	orderMigrate = "storage/migrate"
 	orderShed    = "storage/shed"
 )
 
-// settledGoal returns where the last rollout or commit would have left a host. It is zero while a rollout is unfinished, whose driver takes the host along.
+// settledGoal returns the release and backend on which the last rollout or commit would have left a host. It is zero
+// while a rollout is unfinished, since that rollout's controller handles the host.
 func (d *Directory) settledGoal(id afloat.HostID) Goal {
 	switch e := d.Rollout; {
 	case e != nil && e.Stage == WentForward:
@@ -39,7 +42,8 @@ func (d *Directory) settledGoal(id afloat.HostID) Goal {
 	return Goal{}
 }
 
-// isLate reports whether a host is a latecomer. One that runs a program which the fleet has never met is not: an operator may be trying that there.
+// isLate reports whether a host is a latecomer. A host that runs a program which the directory has never recorded is
+// not, since an operator may be trying that program out.
 func (d *Directory) isLate(r *Report) bool {
 	goal := d.settledGoal(r.ID)
 	if goal == (Goal{}) || r.name() == goal.name() && settledOn(r.Storage, goal.Backend) && !d.leftBehind(r) && !d.keepsLeftMirror(r) {
@@ -52,7 +56,8 @@ func (d *Directory) isLate(r *Report) bool {
 	_, met := d.Releases[r.name()]
 	met = met || slices.ContainsFunc(ends, func(g Goal) bool { return g.name() == r.name() })
 	strays := r.name() != goal.name() || slices.ContainsFunc(ends, func(g Goal) bool { return g.Backend == r.Storage.Authority })
-	// A replica that hears a leader may be a learner, which the directory does not place. The others are left from before the host's absence.
+	// A replica that has a leader may be a learner, which the directory does not list. Leaderless and stopped replicas
+	// are only leftovers from before the host's absence.
 	return (met && (strays || d.keepsLeftMirror(r)) || d.leftBehind(r)) && r.Replicas.Total <= r.Replicas.Leaderless+r.Replicas.Stopped && !d.holders()[r.ID]
 }
 
@@ -61,8 +66,8 @@ func (d *Directory) keepsLeftMirror(r *Report) bool {
 	return d.Rollout == nil && r.Storage.Stage != afloat.StorageDropping && d.leftBackend(cmp.Or(r.Storage.Mirror, r.Storage.Evicted))
 }
 
-// nextStep returns the order that takes a latecomer nearer to the fleet, or "" if none can.
-// It never asks for a restart that may bring the same program up again, so no host restarts in a loop.
+// nextStep returns the next order that brings a latecomer up to date, or "" if there is none. It never asks for a
+// restart that may start the same program again, so no host restarts in a loop.
 func (d *Directory) nextStep(r *Report) (what string, o order) {
 	if !d.isLate(r) || (course{action: actionForward}).standIn(d, r) != nil {
 		return "", order{}
@@ -89,7 +94,8 @@ func (d *Directory) isOnItsWay(r *Report) bool {
 	return what != ""
 }
 
-// refuseNewReplica returns why a host may not be given a replica on what it runs, or nil. The refusal is not final if that is about to change.
+// refuseNewReplica returns an error if a host's current release or backend keeps it from getting a new replica. The
+// error is retryable if the host is about to upgrade itself.
 func (d *Directory) refuseNewReplica(r *Report) error {
 	switch {
 	case d.isOnItsWay(r):
@@ -100,7 +106,7 @@ func (d *Directory) refuseNewReplica(r *Report) error {
 	return nil
 }
 
-// followFleet runs for as long as the agent does.
+// followFleet restarts or migrates this host whenever it is a latecomer, until the agent stops.
 func (a *Agent) followFleet() {
 	actions := map[string]action{orderRestart: a.restart, orderMigrate: a.storageOrders["migrate"], orderShed: a.storageOrders["shed"]}
 	var said string
@@ -135,7 +141,8 @@ func (a *Agent) ownStep() (string, order) {
 	return e.dir.nextStep(&r)
 }
 
-// fetchLatecomers gives the next step to each latecomer of 4e5f285d in a survey. With certificates, those obey only an operator's client.
+// fetchLatecomers sends the next order to each surveyed latecomer of version 0.0.6 (4e5f285d). If the fleet uses
+// certificates, those hosts obey only an operator's client.
 func (c *Client) fetchLatecomers(ctx context.Context, s *survey) {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Compares || !s.dir.isOnItsWay(s.reports[id]) })
 	if len(hosts) == 0 {
@@ -147,12 +154,12 @@ func (c *Client) fetchLatecomers(ctx context.Context, s *survey) {
 	}
 	fanOut(len(hosts), func(i int) {
 		if what, o := dir.nextStep(s.reports[hosts[i]]); what != "" {
-			_ = c.order(ctx, hosts[i], what, o) // The next look shows the outcome, and status names the host until then.
+			_ = c.order(ctx, hosts[i], what, o) // The next survey shows the outcome, and status names the host until then.
 		}
 	})
 }
 
-// latecomerNotices names the latecomers. Those that a commit has barred are a problem as well.
+// latecomerNotices names the latecomers. Those whose release a commit has ruled out are also listed among the problems.
 func (s *survey) latecomerNotices() []string {
 	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return !s.dir.isLate(s.reports[id]) })
 	if len(hosts) == 0 {

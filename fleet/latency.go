@@ -81,7 +81,8 @@ func (h Histogram) Quantile(q float64) time.Duration {
 	return 0
 }
 
-// stopwatch is a Histogram that the write path adds to: two atomic additions, and no lock.
+// stopwatch is a Histogram that is cheap enough for the write path: adding a duration takes two atomic additions, and
+// no lock.
 type stopwatch struct {
 	counts [buckets]atomic.Uint64
 	sum    atomic.Int64
@@ -100,14 +101,14 @@ func (s *stopwatch) read() Histogram {
 	return h
 }
 
-// stopwatches keep a host's Latency.
+// stopwatches collects the measurements for a host's [Latency].
 type stopwatches struct {
 	commit, sync stopwatch
 	syncedBytes  atomic.Uint64
 	syncedAt     atomic.Int64 // in nanoseconds since processStart, or 0
 }
 
-// tap returns events that are counted here, and then passed on to the application's.
+// tap wraps events so that commits and syncs are measured before the application's callbacks run.
 func (s *stopwatches) tap(events afloat.Events) afloat.Events {
 	commit, sync := events.Commit, events.Sync
 	events.Commit = func(took time.Duration) {

@@ -11,17 +11,19 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A rebalance spreads load by having two hosts of a cell swap the leadership of a busy group and a quieter one. A swap leaves each host
-// with as many groups as it had. So whatever evens out those numbers finds nothing to undo, and the directory needs no record of loads.
-// See journal/design/leaders-by-load.md.
+// A rebalance spreads load by having two hosts of a cell swap the leadership of a busy group and a quieter one. After a
+// swap, each host leads as many groups as before. So the code that evens out those counts has nothing to undo, and the
+// directory need not record loads. See journal/design/leaders-by-load.md.
 
 const (
-	// leastGain is the share of its load that a cell's busiest host must lose for any leader of that cell to move.
+	// leastGain is the fraction by which the load of a cell's busiest host must drop for any leader in that cell to be
+	// moved.
 	leastGain = 0.1
-	// evenEnough is the difference between two hosts, as a share of the greater load, that is not worth a swap. It is far
-	// below leastGain, so that a cell which was spread has to change much before it is spread again.
+	// evenEnough is the difference between two hosts' loads, as a fraction of the greater, below which no swap is made.
+	// It is far below leastGain, so that a balanced cell must change a lot before it is balanced again.
 	evenEnough = 0.02
-	// measuredSeconds is the least time that a rate covers, and chanceDeviations is how many standard deviations of that count a gain must exceed.
+	// measuredSeconds is the shortest period over which a rate is measured. A gain must exceed chanceDeviations
+	// standard deviations of the request count in that period, so that noise moves no leader.
 	measuredSeconds, chanceDeviations = 5, 4
 )
 
@@ -69,7 +71,8 @@ func (l *LeaderLoads) String() string {
 	return b.String()
 }
 
-// spreadLoad changes the preferred leaders of some placements, whose numbers for each host are even already.
+// spreadLoad changes the preferred leaders in groups to even out the hosts' loads. The number of groups that each host
+// leads must already be even.
 func (s *survey) spreadLoad(groups []Placement) *LeaderLoads {
 	loads, rates, avoided := new(LeaderLoads), s.groupRates(), s.avoidedAsLeaders()
 	cellOf, cells := cellsOf(groups), map[afloat.HostID][]*leaderLoad{}
@@ -92,7 +95,7 @@ func (s *survey) spreadLoad(groups []Placement) *LeaderLoads {
 			preferred.load += load
 			preferred.groups = append(preferred.groups, ledGroup{&groups[i], load})
 		} else if lead := s.leads[p.Group]; lead != nil && hosts[lead.Leader] != nil {
-			hosts[lead.Leader].load += load // That host leads in another's place, and has no say in it.
+			hosts[lead.Leader].load += load // That host leads instead of the preferred one, so the group cannot be swapped.
 		}
 	}
 	for _, cell := range sortedKeys(cells) {
@@ -120,7 +123,8 @@ func (s *survey) avoidedAsLeaders() map[afloat.HostID]bool {
 	return avoided
 }
 
-// leaderLoad is what one host is to lead. During swaps, its groups are in the order of [byLoad].
+// leaderLoad has the groups that one host is to lead, and their total load. During swaps, the groups are sorted by
+// [byLoad].
 type leaderLoad struct {
 	host   afloat.HostID
 	load   float64
@@ -136,14 +140,16 @@ func byLoad(a, b ledGroup) int {
 	return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.Group, b.Group))
 }
 
-// swap passes a hot group from one host to another, and a cold one back. relief is what the busier of the two loses by it.
+// swap gives the leadership of a hot group to another host, and takes a cold group in return. relief is how much the
+// greater of the two hosts' loads drops.
 type swap struct {
 	from, to  *leaderLoad
 	hot, cold ledGroup
 	relief    float64
 }
 
-// spreadCell relieves a cell's busiest host, again and again. If that gains enough, it changes the placements.
+// spreadCell repeatedly makes the best swap for a cell's busiest host. It applies the swaps to the placements only if
+// the total gain is large enough.
 func spreadCell(cell []*leaderLoad) (gain CellGain) {
 	for _, h := range cell {
 		slices.SortFunc(h.groups, byLoad)
@@ -167,7 +173,7 @@ func spreadCell(cell []*leaderLoad) (gain CellGain) {
 	if before-best <= max(leastGain*before, chanceDeviations*math.Sqrt(before/measuredSeconds)) {
 		return CellGain{}
 	}
-	// The last swaps may be many, and gain next to nothing.
+	// Skip the last swaps, which may be many and gain almost nothing.
 	enough := slices.IndexFunc(peaks, func(peak float64) bool { return peak <= best*(1+evenEnough) })
 	leaders := map[*Placement]afloat.HostID{}
 	for _, s := range swaps[:enough] {
@@ -183,7 +189,8 @@ func spreadCell(cell []*leaderLoad) (gain CellGain) {
 	return gain
 }
 
-// bestSwap returns the swap that relieves a host most, or the zero value if none does. others has the idlest first.
+// bestSwap returns the swap that lowers the load of l the most, or the zero value if there is none. others must be
+// sorted by rising load.
 func (l *leaderLoad) bestSwap(others []*leaderLoad) swap {
 	best := swap{relief: l.load * 1e-9} // Less may be an error of rounding.
 	for _, to := range others {

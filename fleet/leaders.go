@@ -36,8 +36,8 @@ func (c *Client) Leaders(ctx context.Context) map[afloat.GroupID]afloat.HostID {
 	return leaders
 }
 
-// leaderPoll is a host's last poll. It is used for twice as long as it took, so
-// a host polls for a third of its time at most, however many ask.
+// leaderPoll caches a host's last poll of the groups' leaders. A poll is reused for twice as long as it took, so a host
+// spends at most a third of its time polling, however many callers ask.
 type leaderPoll struct {
 	sync.Mutex
 	leaders map[afloat.GroupID]afloat.HostID

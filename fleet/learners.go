@@ -12,21 +12,22 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A learner is either a replica that a move is copying or removing, or one that the application has added, such as to serve reads far away.
-// The two look alike, so a driver records each learner in the claim before it makes one, and every later driver inherits that record.
-// Any other learner that the directory does not place is the application's. The fleet neither removes it nor gives it a vote,
-// unless the operator names its host. A record that is lost can therefore leave a learner behind, but never deletes one.
-// See journal/design/whose-learner.md.
+// A learner is either a replica that a move is adding or removing, or one that the application added, for example to
+// serve reads far away. The two look alike, so a controller records each learner in the claim before creating it, and
+// every later controller inherits that record. Any other learner that the directory does not place belongs to the
+// application. The fleet neither removes nor promotes it, unless the operator names its host. So a lost record can
+// leave a learner behind, but never deletes one. See journal/design/whose-learner.md.
 
-// joiningPrefix begins the phase of a host on which a move has added learners. Their groups follow, separated by commas,
-// and then the phase that the host has besides, if any. Earlier builds read that as a group which does not exist.
-// The record is kept in [Claim.Working] because directory replicas of 4e5f285d would drop a new field.
+// joiningPrefix starts the phase string of a host on which a move has added learners. Their groups follow, separated by
+// commas, and then the host's real phase, if any. Earlier builds read that phase as a group which does not exist. The
+// record is encoded in [Claim.Working] because directory replicas of version 0.0.6 (4e5f285d) would drop a new field.
 const joiningPrefix = "joining groups "
 
 // replicaSet is a set of replicas.
 type replicaSet map[replicaID]bool
 
-// joining returns the learners that moves have added, and not yet placed. It may be called on a nil claim.
+// joining returns the learners that moves have added, and that the directory does not place yet. It may be called on a
+// nil claim.
 func (c *Claim) joining() replicaSet {
 	joining := replicaSet{}
 	for host, phase := range cmp.Or(c, &Claim{}).Working {
@@ -58,7 +59,7 @@ func (set replicaSet) byHost() map[afloat.HostID][]afloat.GroupID {
 	return groups
 }
 
-// withJoining returns a copy of a claim's phases that also records some learners.
+// withJoining returns a copy of a claim's Working map with the learners in joining encoded into it: see joiningPrefix.
 func withJoining(working map[afloat.HostID]Phase, joining replicaSet) map[afloat.HostID]Phase {
 	all := map[afloat.HostID]Phase{}
 	maps.Copy(all, working)
@@ -88,15 +89,15 @@ func (s *survey) applicationLearners() replicaSet {
 	return learners
 }
 
-// takers returns a test of whether the fleet may choose a host for new voters. It may not choose a host that holds only the
-// application's learners: that host is no spare, and may be far away.
+// takers returns a function that reports whether the fleet may put new voters on a host. A host that holds only the
+// application's learners is excluded, since it is not a spare, and may be far away.
 func (s *survey) takers() func(afloat.HostID) bool {
 	withLearners, cells := s.applicationLearners().byHost(), cellsOf(s.dir.all())
 	return func(id afloat.HostID) bool { return s.fit(id) && (len(withLearners[id]) == 0 || cells[id] != 0) }
 }
 
-// surplus returns the members that a move would remove from a group, though the directory does not place them there:
-// any such voter, the learners that earlier moves have added, and those on some hosts that are leaving.
+// surplus returns the members of a group that the directory does not place there, and that a move would remove. Those
+// are all such voters, the learners that earlier moves added, and the learners on the hosts in leaving.
 func (s *survey) surplus(lead *Replica, placed Placement, leaving []afloat.HostID) []afloat.HostID {
 	learners := except(lead.Learners, placed.Hosts...)
 	if len(learners) > 0 {
@@ -108,7 +109,7 @@ func (s *survey) surplus(lead *Replica, placed Placement, leaving []afloat.HostI
 	return append(except(lead.Voters, placed.Hosts...), learners...)
 }
 
-// learnerNotices names the read-only replicas, and the application's learners, since no command looks after them.
+// learnerNotices names the read-only replicas, and also the application's learners, which no fleet command maintains.
 func (s *survey) learnerNotices() []string {
 	learners := s.applicationLearners()
 	maps.DeleteFunc(learners, func(id replicaID, _ bool) bool { return s.dir.isReadOnly(id.host, id.group) })
@@ -121,7 +122,8 @@ func (s *survey) learnerNotices() []string {
 		"`afloat group add-replica` gives one a vote, and `afloat group remove-replica` deletes it", listed("host", hosts), hosts[0], listed("group", groups[hosts[0]])))
 }
 
-// mayDrop reports whether this driver may remove a learner.
+// mayDrop reports whether this controller may remove a learner, because the fleet added it or the operator named its
+// host.
 func (d *driver) mayDrop(id replicaID) bool {
 	return d.added(id) || slices.Contains(d.leaving, id.host)
 }
@@ -134,8 +136,9 @@ func (d *driver) added(id replicaID) bool {
 	return d.joining[id] && !d.known.Load().isReadOnly(id.host, id.group) || placed.Has(id.host)
 }
 
-// prepareLearners is the step before [driver.grow]. It removes the fleet's learners that a placement has no use for, refuses to
-// take over one of the application's, and records those that are about to be added, and the voters that will be learners on their way out.
+// prepareLearners runs before [driver.grow]. It removes the fleet's learners that the new placement does not need, and
+// refuses to take over one of the application's. It then records in the claim the learners that are about to be added,
+// and the voters that will become learners while they are removed.
 func (d *driver) prepareLearners(ctx context.Context, p Placement, st afloat.GroupStatus) error {
 	if err := d.dropLearnersBut(ctx, &st, p.Hosts); err != nil {
 		return err
@@ -173,7 +176,8 @@ func (d *driver) dropLearners(ctx context.Context, p Placement, st afloat.GroupS
 	return d.dropLearnersBut(ctx, &st, placed.Hosts)
 }
 
-// dropLearnersBut removes the next learner that is not to be kept. It returns nil once none is left that this driver may remove.
+// dropLearnersBut removes one learner that is not in keep, and returns errAgain. It returns nil once no learner is left
+// that this controller may remove.
 func (d *driver) dropLearnersBut(ctx context.Context, st *afloat.GroupStatus, keep []afloat.HostID) error {
 	for _, host := range except(briefly(st).Learners, keep...) {
 		if d.mayDrop(replicaID{host, st.Group}) {
@@ -183,7 +187,8 @@ func (d *driver) dropLearnersBut(ctx context.Context, st *afloat.GroupStatus, ke
 	return nil
 }
 
-// forgetLearners ends the record of the learners of groups whose moves are over. The next beat passes that on.
+// forgetLearners drops the record of the learners in groups whose moves are finished. The next heartbeat writes that to
+// the claim.
 func (d *driver) forgetLearners(groups []Placement) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

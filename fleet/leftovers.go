@@ -7,10 +7,11 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A replica that was removed while its host was away hears of that from the members that it knows. If those have all left too, only the
-// directory can say whom to ask. It is still the group that answers, so a copy of the directory that is old or wrong deletes nothing.
+// A replica that was removed while its host was away learns of its removal from the members that it knows. If those
+// have all left too, only the directory can say which hosts to ask. The group itself still gives the answer, so an old
+// or wrong copy of the directory deletes nothing.
 
-// leftoverGap is how often a host looks for such replicas.
+// leftoverGap is how often a host looks for leaderless replicas that the directory no longer places on it.
 const leftoverGap = 2 * time.Second
 
 func (a *Agent) shedLeftovers() {
@@ -23,13 +24,14 @@ func (a *Agent) shedLeftovers() {
 		for i := range groups {
 			g := &groups[i]
 			if p, ok := dir.placement(g.Group); ok && p.Founded && !p.Has(a.self.ID) && g.Leader == 0 && g.Stopped == "" {
-				_ = a.host.Group(g.Group).AskIfRemoved(a.ctx, p.Hosts) // it is asked again
+				_ = a.host.Group(g.Group).AskIfRemoved(a.ctx, p.Hosts) // the next round retries
 			}
 		}
 	}
 }
 
-// leftovers returns the hosts that keep a replica whose group has gone on without it, and without any voter that it knows.
+// leftovers returns the hosts that keep a replica which is no longer a member of its group, and none of whose known
+// voters are members either.
 func (s *survey) leftovers() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
 		return !slices.ContainsFunc(s.reports[id].Adrift, func(r Replica) bool {

@@ -9,25 +9,30 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// A replica of the old build that takes a peer's snapshot may get a state which the new build has computed. Its host may not have heard of the
-// rollout by then, and may crash a moment later. So a host keeps no record of such snapshots, and keeps evidence of the opposite, in memory.
+// A replica on the old build that receives a peer's snapshot may get a state that the new build computed. Its host may
+// not know of the rollout yet, and may crash a moment later. So a host cannot reliably record such snapshots. Instead
+// it keeps, in memory, evidence that a replica has received none.
 //
-// It notes the last snapshot that each replica has received, and then has the directory's quorum say that no rollout is open. A replica
-// that has received no other is original. A host that starts during a rollout has no such evidence, and so no original replica.
+// The host notes the last snapshot that each replica has received, and then confirms with a linearizable read that no
+// rollout is open. A replica that has received no snapshot since then is "original". A host that starts during a
+// rollout has no such evidence, and so has no original replica.
 
-// The pause between two such questions to the directory doubles from the least to the most, while they follow each other.
+// While these reads of the directory follow one another, the pause between them doubles from leastLineagePause to
+// mostLineagePause.
 const leastLineagePause, mostLineagePause = 5 * time.Millisecond, 5 * time.Second
 
 // lineage is what a host knows of where its replicas' states have come from.
 type lineage struct {
-	// settled has the snapshots that were received before a moment at which no rollout was open. It is nil until there has been one.
+	// settled has the last snapshot that each replica had received at a moment when no rollout was open. It is nil
+	// until such a moment has been confirmed.
 	settled atomic.Pointer[map[afloat.GroupID]status.Received]
-	// outdated means that a replica may have received another since. news follows that, and each directory without a rollout.
+	// outdated means that a replica may have received a snapshot since settled was stored. news is signaled when that
+	// happens, and again for each new directory without a rollout.
 	outdated atomic.Bool
 	news     chan struct{}
 }
 
-// watch is called before the host starts.
+// watch hooks into events to notice received snapshots. It must be called before the host starts.
 func (l *lineage) watch(events *afloat.Events) {
 	l.news = make(chan struct{}, 1)
 	l.outdated.Store(true)
@@ -49,7 +54,8 @@ func (l *lineage) follow(dir *Directory) {
 	}
 }
 
-// of says whether a replica is known to be original. If it is not, teacher is the peer whose snapshot it has last taken, or 0.
+// of reports whether a replica is known to be original. If it is not, teacher is the peer from which it last received a
+// snapshot, or 0.
 func (l *lineage) of(g *afloat.GroupStatus) (original bool, teacher afloat.HostID) {
 	if settled := l.settled.Load(); settled != nil && (*settled)[g.Group] == g.Received {
 		return true, 0
@@ -67,7 +73,7 @@ func (l *lineage) teachers(groups []afloat.GroupStatus) map[afloat.GroupID]afloa
 	return teachers
 }
 
-// keepLineage runs for as long as the agent does.
+// keepLineage calls settleLineage whenever the record is outdated and no rollout is open, until the agent stops.
 func (a *Agent) keepLineage() {
 	l := &a.lineage
 	for pause := leastLineagePause; sleep(a.ctx, pause) == nil; pause = min(2*pause, mostLineagePause) {
@@ -86,7 +92,8 @@ func (a *Agent) keepLineage() {
 	}
 }
 
-// settleLineage reports whether the directory's quorum has said that no rollout is open.
+// settleLineage records each replica's last received snapshot, if a linearizable read then shows that no rollout is
+// open. It reports whether it did.
 func (a *Agent) settleLineage() bool {
 	groups, err := a.host.Groups(a.ctx)
 	if err != nil {
@@ -106,13 +113,15 @@ func (a *Agent) settleLineage() bool {
 	return true
 }
 
-// isTouched reports whether a host runs the new build, or its replica is known to have taken a snapshot in the open rollout from a host that does.
+// isTouched reports whether a replica's state may come from the new build: its host runs that build, or it is known to
+// have received a snapshot during the open rollout from a host that does.
 func (s *survey) isTouched(id afloat.HostID, group afloat.GroupID) bool {
 	r := s.reports[id]
 	return r != nil && (s.hasLeftStart(id) || s.hasLeftStart(r.Teachers[group]))
 }
 
-// oldBuildFirst orders a group's hosts for a backup. A host that has passed on a new build may yet be wrong, so those that have nothing from one come first.
+// oldBuildFirst orders a group's hosts for a backup, with those whose state is free of the new build first. A new build
+// may be wrong even after it has passed its probation.
 func (s *survey) oldBuildFirst(p Placement) []afloat.HostID {
 	old := slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return s.isTouched(id, p.Group) })
 	return append(old, except(p.Hosts, old...)...)

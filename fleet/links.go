@@ -7,15 +7,17 @@ import (
 	"time"
 )
 
-// On some large networks the first packet between two machines that have been silent takes seconds, while a route or a tunnel is set up.
-// A client keeps no connection for that long a silence, so the delay falls on connecting. A host's time to answer therefore counts from
-// the moment that it is connected, and connecting may take wakeTime. A machine without power looks just the same, so
-// an address that has let a request time out is given no such time again until it has answered. See journal/design/wide-fleets.md.
+// On some large networks, the first packet between two machines after a long silence takes seconds, while a route or a
+// tunnel is set up. A client keeps no idle connection for that long, so the delay hits the next connect. A request's
+// timeout therefore starts only once it is connected, and connecting may take up to wakeTime. A machine without power
+// looks the same, so an address whose last request timed out gets no extra time until it has answered again. See
+// journal/design/wide-fleets.md.
 
 // wakeTime is how long connecting to an admin port may take.
 const wakeTime = 8 * time.Second
 
-// links is safe for concurrent use. A nil one gives no time for connecting.
+// links remembers which admin addresses timed out on their last request. It is safe for concurrent use. A nil *links
+// gives no extra time for connecting.
 type links struct {
 	mu     sync.Mutex
 	silent map[string]bool // by address
@@ -23,7 +25,8 @@ type links struct {
 
 func newLinks() *links { return &links{silent: map[string]bool{}} }
 
-// limit is [context.WithTimeout] for one request to an address. The cause of a context that has timed out is [context.DeadlineExceeded].
+// limit is like [context.WithTimeout] for one request to addr, but allows extra time for connecting. After a timeout,
+// the context's cause is [context.DeadlineExceeded].
 func (l *links) limit(ctx context.Context, addr string, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if l == nil {
 		return context.WithTimeout(ctx, timeout)

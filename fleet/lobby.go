@@ -10,7 +10,8 @@ import (
 
 type guestKey struct{}
 
-// withGuest is the server's ConnContext. Each connection is a stranger until it has made a request as an operator, a viewer or a host.
+// withGuest is the server's ConnContext. It attaches the connection's [lobby.Guest]. A connection counts as
+// unauthenticated until it has made a request as an operator, a viewer or a host.
 func withGuest(ctx context.Context, conn net.Conn) context.Context {
 	if guest := lobby.GuestOf(conn); guest != nil {
 		return context.WithValue(ctx, guestKey{}, guest)
@@ -18,8 +19,9 @@ func withGuest(ctx context.Context, conn net.Conn) context.Context {
 	return ctx
 }
 
-// receive serves any request. A stranger, such as a health probe, gets one answer, and cannot keep its connection.
-// No connection is admitted sooner than this, since a certificate is checked before its key is proved.
+// receive is the admin server's handler for all requests. An unauthenticated caller, such as a health probe, gets one
+// answer, and its connection is then closed. A connection is admitted only here, and not in the TLS handshake, because
+// the handshake checks a certificate before the peer has proved that it holds the key.
 func (a *Agent) receive(w http.ResponseWriter, r *http.Request) {
 	if guest, ok := r.Context().Value(guestKey{}).(*lobby.Guest); ok && a.admit(r, HostsAndViewers) == nil {
 		guest.Admit()

@@ -9,12 +9,12 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// markGap is how long one of the directory's hosts gathers marks of founded groups before it proposes them as one command.
-// Nearly every host of a new fleet sends marks, and each command costs the directory's replicas a pass over all groups.
-// So it waits as long again for every thousand groups, up to longestMarkGap.
+// markGap is how long a host of the directory collects the marks of bootstrapped groups before it proposes them as one
+// command. Nearly every host of a new fleet sends marks, and each command costs the directory's replicas a pass over
+// all groups. So the wait grows by markGap for every thousand groups, up to longestMarkGap.
 const markGap, longestMarkGap = 50 * time.Millisecond, time.Second
 
-// markBatches is safe for concurrent use.
+// markBatches batches the marks of bootstrapped groups. It is safe for concurrent use.
 type markBatches struct {
 	mu   sync.Mutex
 	open *markBatch // nil unless marks are being gathered
@@ -27,9 +27,11 @@ type markBatch struct {
 	err    error
 }
 
-// proposeMarks marks groups as founded, together with those that other hosts send meanwhile.
+// proposeMarks marks groups as bootstrapped in the directory, in one command with the marks that other hosts send
+// meanwhile.
 func (a *Agent) proposeMarks(ctx context.Context, groups []afloat.GroupID) (head, error) {
-	// The directory refuses a whole command for one unknown group, and that must not be other hosts' answer.
+	// One unknown group makes the directory refuse a whole command, so keep such a request out of the other hosts'
+	// batch.
 	dir := a.newest()
 	if slices.ContainsFunc(groups, func(g afloat.GroupID) bool { return dir.slot(g) == nil }) {
 		return a.propose(ctx, command{Op: opFounded, Groups: groups})

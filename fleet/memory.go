@@ -18,7 +18,7 @@ type Memory struct {
 	Kinds []string `json:"kinds,omitempty"`
 }
 
-// memoryLimit is the least of the machine's memory, the limit of the process's cgroup, and its limit on data.
+// memoryLimit is the smallest of the machine's memory, the limit of the process's cgroup, and its RLIMIT_DATA.
 var memoryLimit = sync.OnceValue(func() int64 {
 	least := uint64(math.MaxInt64)
 	for _, source := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup, dataLimit} {
@@ -38,7 +38,7 @@ func (a *Agent) memory() Memory {
 		m.MostBytes = max(m.MostBytes, soft)
 	}
 	for i := range a.config.Kinds {
-		if kind := &a.config.Kinds[i]; kind.Sync == nil && kind.Name != directoryKind { // the directory is small, and must find a place
+		if kind := &a.config.Kinds[i]; kind.Sync == nil && kind.Name != directoryKind { // the directory is small, and must never be refused a host
 			m.Kinds = append(m.Kinds, kind.Name)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// network stands in for TCP.
+// network replaces TCP in tests.
 type network struct {
 	listen func(address string) (net.Listener, error)
 	dial   func(ctx context.Context, address string) (net.Conn, error)

@@ -6,8 +6,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// 4e5f285d starts beside a viewer's certificate or a second password, and then refuses whoever shows one.
-// That narrows the way back to it. It holds up no rollback, which may be urgent.
+// Version 0.0.6 (4e5f285d) can start in a fleet that uses a viewer's certificate or a second password, but refuses the
+// callers that present one. Status reports that as a limit on the rollback path. It never blocks a rollback, which may
+// be urgent.
 
 // NewerCredentials lists the credentials in use on a host that would stop working after a rollback to version 0.0.6.
 type NewerCredentials struct {
@@ -25,7 +26,8 @@ func (a *Agent) newerCredentials() NewerCredentials {
 	return NewerCredentials{Viewer: a.viewerCalled.Load(), SecondPassword: a.options.SecondPassword != nil && a.options.SecondPassword()}
 }
 
-// foretellRefusedCredentials adds the hosts that would go back to 4e5f285d in the open rollout, and then refuse some caller.
+// foretellRefusedCredentials adds the hosts that a rollback would return to version 0.0.6 (4e5f285d), and that would
+// then refuse some current caller.
 func (s *survey) foretellRefusedCredentials(hosts map[hindrance][]afloat.HostID) {
 	for _, id := range sortedKeys(s.reports) {
 		if !s.hasLeftStart(id) || !strings.Contains(s.dir.Rollout.start(id).build(), "4e5f285") {

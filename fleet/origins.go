@@ -13,8 +13,10 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A recovery keeps the replica with the newest log. A rebuilt survivor has a later incarnation than its old peers, but until that is on
-// record it has acknowledged nothing, and they may have. So its host notes what it was rebuilt from, and it is ranked by that.
+// A forced recovery keeps the replica with the newest log, which is called the survivor. A survivor that has been
+// rebuilt has a later incarnation than its old peers. But until that incarnation is recorded, it has acknowledged
+// nothing, while they may have. So its host saves the position of the log that it was rebuilt from (its origin), and a
+// later recovery ranks it by that.
 
 // Origin describes the log from which a forced recovery rebuilt a group.
 type Origin struct {
@@ -29,12 +31,14 @@ type Origin struct {
 	Runs map[afloat.Incarnation]uint64 `json:"runs,omitempty"`
 }
 
-// isOffRecord reports whether a replica is the survivor of a recovery that was never recorded.
+// isOffRecord reports whether a replica is the survivor of a forced recovery that the directory never recorded.
 func (d *Directory) isOffRecord(st *afloat.GroupStatus) bool {
 	return len(st.Members) == 1 && st.Incarnation.Epoch() != 0 && !slices.Contains(d.Recoveries[st.Group], st.Incarnation)
 }
 
-// originOf returns the log that a replica counts for. That is its own, as far as its state machine's files have come, unless it is off the record. noted may be nil.
+// originOf returns the log by which a replica is ranked in a forced recovery. That is normally its own log, up to the
+// position of its state machine's files if it has any. For the survivor of an unrecorded recovery, it is the log that
+// the survivor was rebuilt from. noted is the origin that its host saved, or nil.
 func (d *Directory) originOf(st *afloat.GroupStatus, noted *Origin) Origin {
 	if !d.isOffRecord(st) {
 		view, last := briefly(st), cmp.Or(st.Files, backend.Position{Index: st.Last, Term: st.LastTerm})
@@ -51,7 +55,8 @@ func (d *Directory) originOf(st *afloat.GroupStatus, noted *Origin) Origin {
 	return origin
 }
 
-// presumedOrigin goes by a survivor's seat, which has the position of its first snapshot. That is one index and one term past all that it had.
+// presumedOrigin infers a survivor's origin from its seat, which has the position of its first snapshot. That position
+// is one index and one term past the end of its old log.
 func presumedOrigin(st *afloat.GroupStatus) Origin {
 	seat := st.Members[0].Seat
 	return Origin{Last: backend.Position{Index: max(seat.Index, 1) - 1, Term: max(seat.Term, 1) - 1}}
@@ -68,7 +73,8 @@ func (a *Agent) notedOrigin(group afloat.GroupID) *Origin {
 	return origin
 }
 
-// noteOrigin precedes the rebuilding of this host's replica. It keeps the earlier runs on the same log, since this one may be refused.
+// noteOrigin saves the origin of this host's replica, before the replica is rebuilt as the incarnation next. It keeps
+// the entries of earlier attempts on the same log, since this attempt may be refused.
 func (a *Agent) noteOrigin(ctx context.Context, group afloat.GroupID, next afloat.Incarnation) error {
 	st, err := a.host.Group(group).Status(ctx)
 	if err != nil {
@@ -87,7 +93,8 @@ func (a *Agent) noteOrigin(ctx context.Context, group afloat.GroupID, next afloa
 	return a.host.Storage().SaveNote(originNote(group), data)
 }
 
-// publish takes each version of the directory from this host's own replica. It does not block.
+// publish receives each version of the directory from this host's own replica. It does not block. After a forced
+// recovery on this host, it leaves the version for offerChecked.
 func (a *Agent) publish(dir *Directory) {
 	if !a.rebuiltDirectory.Load() {
 		a.offer(dir)
@@ -97,8 +104,9 @@ func (a *Agent) publish(dir *Directory) {
 	nudge(a.news)
 }
 
-// offerChecked drops a version that comes from an unfinished recovery. That applies entries which were not committed, under the old
-// history's name. If the old history goes on after all, it gives the same version to another directory.
+// offerChecked offers the version that publish has left, unless it comes from an unfinished forced recovery. Such a
+// recovery applies uncommitted entries under the old incarnation. If the old history continues after all, it gives the
+// same version number to a different directory.
 func (a *Agent) offerChecked() {
 	if dir := a.unchecked.Swap(nil); dir != nil {
 		st, err := a.host.Group(DirectoryGroup).Status(a.ctx)
@@ -116,10 +124,10 @@ type candidate struct {
 	offRecord bool
 }
 
-// history returns the one whose log the candidate counts for.
+// history returns the incarnation of the log by which the candidate is ranked.
 func (c *candidate) history() afloat.Incarnation { return cmp.Or(c.origin.From, c.status.Incarnation) }
 
-// doubt is 1 for a replica on probation, so that among equal logs a trusted state goes first.
+// doubt is 1 for a replica on probation, and otherwise 0, so that a trusted state is preferred among equal logs.
 func (c *candidate) doubt() int {
 	if c.status.OnProbation {
 		return 1
@@ -129,20 +137,23 @@ func (c *candidate) doubt() int {
 
 func (c *candidate) usable() bool { return isUsable(c.status) }
 
-// mayLack reports whether the origin of a survivor is unknown, and a replica of an earlier history may have gone beyond it.
-// The survivor may then have served too, before its record was lost, so neither can be preferred.
+// mayLack reports whether c is a survivor of unknown origin, and other is a replica of an earlier incarnation whose log
+// may go beyond c's. c may also have served writes before the record of its recovery was lost, so neither can be
+// preferred.
 func (c *candidate) mayLack(d *Directory, other *candidate) bool {
 	return c.origin.From == 0 && d.Recoveries.Replaces(c.status.Group, c.history(), other.history()) && other.goesBeyond(c) &&
 		!slices.Contains(d.Recoveries[reservations], other.outrankedBy(c.status.Incarnation))
 }
 
-// goesBeyond reports whether a log looks newer than another by its index or its term. That of a deposed leader may, and yet be older.
+// goesBeyond reports whether c's log has a higher last index or a higher last term than other's. A deposed leader's log
+// can be longer, and still be older.
 func (c *candidate) goesBeyond(other *candidate) bool {
 	return c.origin.Last.Index > other.origin.Last.Index || c.origin.Last.Term > other.origin.Last.Term
 }
 
-// outrankedBy returns the mark that a run leaves beside its reservation, if it has found this log older than its survivor's though it goes
-// beyond that. Later plans then need no note of the survivor's. The mark is a checksum with epoch 0, so it replaces no incarnation.
+// outrankedBy returns the marker that a recovery records beside its reserved incarnation, run, if it found c's log to
+// be longer than its survivor's, but older. Later plans then do not need the survivor's saved origin. The marker is a
+// checksum with epoch 0, so it replaces no incarnation.
 func (c *candidate) outrankedBy(run afloat.Incarnation) afloat.Incarnation {
 	return afloat.Incarnation(crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %d", run, c.history(), c.origin.Last.Term, c.origin.Last.Index)))
 }
@@ -160,12 +171,14 @@ func (d *Directory) compareLogs(a, b *candidate) int {
 	return 0
 }
 
-// rank returns the replicas that hold anything, the best first. Among equal logs, the survivor of the latest run goes first, and then a host that is placed.
+// rank returns the non-empty replicas of a group as candidates for a forced recovery, the best first. Among equal logs
+// it prefers the survivor of the latest recovery, then a replica that is not on probation, and then a host that the
+// directory places.
 func (s *survey) rank(p Placement, views map[afloat.HostID]afloat.GroupStatus) ([]*candidate, error) {
 	var ranked []*candidate
 	for _, id := range slices.Concat(slices.Sorted(slices.Values(p.Hosts)), except(sortedKeys(views), p.Hosts...)) {
 		st := views[id]
-		if st.Last <= 1 { // index 1 is only the snapshot that a founding begins with
+		if st.Last <= 1 { // index 1 is only the initial snapshot of a bootstrap
 			continue
 		}
 		reported := cmp.Or(s.adrift(id, p.Group), &Replica{Incarnation: st.Incarnation})

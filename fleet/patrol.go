@@ -12,8 +12,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Outside rollouts too, each host compares the groups that it leads, one after another. That finds rot, and code that is not deterministic.
-// No host takes another's word that it has diverged. It is only asked to compare the group for itself, and sets aside no replica but its own.
+// The patrol is a background comparison. Even outside rollouts, each host compares the replicas of the groups that it
+// leads, one group after another. That finds corruption, and nondeterministic code. A host never trusts another host's
+// claim that it has diverged. It can only be asked to compare the group itself, and quarantines only its own replica.
 
 const (
 	defaultCompareInterval = 10 * time.Minute
@@ -21,7 +22,8 @@ const (
 	patrolIdleFactor = 500
 )
 
-// patrol runs for as long as the agent does.
+// patrol first checks any inherited state, and then keeps comparing the groups that this host leads, until the agent
+// stops.
 func (a *Agent) patrol() {
 	a.checkInheritedState()
 	interval := cmp.Or(a.options.CompareInterval, defaultCompareInterval)
@@ -35,7 +37,7 @@ func (a *Agent) patrol() {
 				groups = append(groups, p.Group)
 			}
 		}
-		rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] }) // A dense host may restart before it is through.
+		rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] }) // A host with many groups may restart before it finishes a pass.
 		for _, group := range groups {
 			began := time.Now()
 			_, err := a.compareOwn(a.ctx, group, onPatrol)
@@ -43,7 +45,8 @@ func (a *Agent) patrol() {
 			if err != nil {
 				a.log.Debug("a group's replicas could not be compared", "group", group, "err", err)
 			}
-			// A comparison that has waited for a dead peer has cost nothing, so it must not put the next one off for hours.
+			// The pause is capped at interval. A comparison that only waited for a dead peer used no CPU, and must not
+			// delay the next one for hours.
 			if sleep(a.ctx, max(interval/time.Duration(len(groups)), min(interval, max(time.Second, patrolIdleFactor*took)))) != nil {
 				return
 			}
@@ -51,23 +54,25 @@ func (a *Agent) patrol() {
 	}
 }
 
-// occasion is why a host compares a group by itself.
+// occasion is the reason why a host compares a group without a controller.
 type occasion uint8
 
 const (
-	onPatrol occasion = iota // It has the other replicas that have diverged compare the group too.
+	onPatrol occasion = iota // The host also asks the other diverged replicas to compare the group.
 	forAPeer
-	forAPeersRecord // The peer has put the group on its record, or has taken it off.
+	forAPeersRecord // A peer has added the group to its record of differing groups, or removed it.
 	forInheritedState
 )
 
-// promisesEqualBytes reports whether a kind says that equal states give equal checksums. Without that promise, a replica that differs may only have restarted.
+// promisesEqualBytes reports whether a kind declares that equal states give equal checksums. Without that, a replica's
+// checksum may differ merely because it has restarted.
 func (a *Agent) promisesEqualBytes(kind string) bool {
 	return slices.ContainsFunc(a.config.Kinds, func(k afloat.Kind) bool { return k.Name == kind && (k.EqualSnapshots || k.Checksum != nil) })
 }
 
-// compareOwn compares one of this host's groups, and sets its own replica aside if that has diverged.
-// It returns no comparison for a replica that was set aside already. Hosts on probation are left to the driver, which may have been told not to compare them.
+// compareOwn compares one of this host's groups, and quarantines its own replica if that has diverged. It returns no
+// comparison if the replica is already quarantined. Hosts on probation are left to the controller, which may have been
+// told not to compare them.
 func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasion) (*comparison, error) {
 	own, orders := a.host.Group(group), a.setAsideOrders.Load()
 	st, err := own.Status(ctx)
@@ -84,7 +89,8 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 	if a.setAsideOrders.Load() != orders {
 		return nil, fmt.Errorf("host %d was told to set a replica aside meanwhile, so the state that it has compared may be gone", a.self.ID)
 	}
-	// An inherited state gets no benefit of the doubt. To refill it costs little, and it may itself be why another group's replicas differ.
+	// A difference in an inherited state is never put down to chance. Refilling it costs little, and the inherited
+	// state may itself be why another group's replicas differ.
 	if why != forInheritedState {
 		if a.findings.discountChance(c); c.state.agreement > incomparable && !a.promisesEqualBytes(c.kind) {
 			c.state = verdict{agreement: incomparable}
@@ -103,7 +109,7 @@ func (a *Agent) compareOwn(ctx context.Context, group afloat.GroupID, why occasi
 	wasRecorded := slices.Contains(*a.diverged.groups.Load(), group)
 	err = cmp.Or(err, a.heedDispute(ctx, c, err == nil), a.recordComparison(ctx, c, settled && err == nil))
 	if why == onPatrol && (wasRecorded && v.agreement == agreed || v.agreement >= disputed && !settled) {
-		for _, id := range except(sortedKeys(c.builds), a.self.ID) { // This host may be down when the record is needed.
+		for _, id := range except(sortedKeys(c.builds), a.self.ID) { // Have the peers update their records too, since this host may be down when one is needed.
 			_ = retry(ctx, callTimeout, func() error { return a.client.askToCompare(ctx, id, group, forAPeersRecord) })
 		}
 	}

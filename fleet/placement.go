@@ -59,7 +59,7 @@ func except(hosts []afloat.HostID, unwanted ...afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(h afloat.HostID) bool { return slices.Contains(unwanted, h) })
 }
 
-// layout counts the replicas on some hosts.
+// layout counts the replicas on each of some hosts, in order to choose hosts for more replicas.
 type layout struct {
 	hosts []Host
 	index map[afloat.HostID]int
@@ -104,7 +104,8 @@ func (l *layout) busiest(p Placement) int {
 	return most
 }
 
-// complete gives a group hosts until it has as many as it should, or there are no more. It counts nothing.
+// complete adds hosts to a placement until it has p.Replicas, or no host is left. It does not update the layout's
+// loads.
 func (l *layout) complete(p Placement, prefer preference) Placement {
 	for len(p.Hosts) < p.Replicas {
 		i := l.next(p, prefer)
@@ -127,15 +128,15 @@ func (l *layout) crowding(p Placement) []int {
 	return counts
 }
 
-// A preference ranks hosts for a replica, the best at 0, or returns unfit.
+// A preference ranks a host for a new replica. 0 is best, and unfit excludes the host.
 type preference func(afloat.HostID) int
 
 const unfit = -1
 
 func anyHost(afloat.HostID) int { return 0 }
 
-// next returns the index of the best further host for a group, or -1. It takes the zones that hold
-// least of the group, in those the preferred hosts, and of those the emptiest. A hash tells equals apart.
+// next returns the index of the best host to add to a group, or -1. It prefers the zones with the fewest of the group's
+// replicas, then the hosts that prefer ranks best, and then the least loaded. A hash breaks ties.
 func (l *layout) next(p Placement, prefer preference) int {
 	crowding := l.crowding(p)
 	best, bestRank := -1, uint64(0)
@@ -153,8 +154,9 @@ func (l *layout) next(p Placement, prefer preference) int {
 	return best
 }
 
-// fill moves replicas to a host from those that have most, until it has its share, and reports whether it moved any. No move leaves
-// a group in fewer zones. It takes from only one of cells, unless that is nil, and prefers the groups that give the host fewest new peers.
+// fill moves replicas to a host from the most loaded hosts until it has its share, and reports whether it moved any. No
+// move leaves a group in fewer zones. Unless cells is nil, all replicas come from one cell. It prefers the groups that
+// give the host the fewest new peers.
 func (l *layout) fill(placements []Placement, host afloat.HostID, cells map[afloat.HostID]afloat.HostID) (moved bool) {
 	to, peers := l.index[host], map[afloat.HostID]bool{}
 	for _, p := range placements {
@@ -188,8 +190,9 @@ func (l *layout) fill(placements []Placement, host afloat.HostID, cells map[aflo
 	}
 }
 
-// donor returns the index of the busiest host that could give its replica of a group to another, or -1.
-// It must hold two more than that one, and the move must not leave the group in fewer zones.
+// donor returns the index of the most loaded host that could give its replica of a group to the host at index to, or
+// -1. The donor must hold at least two more replicas than the receiver, and the move must not leave the group in fewer
+// zones.
 func (l *layout) donor(p Placement, to int) int {
 	best := -1
 	var crowding []int
@@ -208,16 +211,17 @@ func (l *layout) donor(p Placement, to int) int {
 	return best
 }
 
-// evenLeadersOfChanged takes new placements for all groups. Where leaders are spread, it evens them out again,
-// but only by groups whose hosts change, so that the others keep the leaders that the operator gave them.
+// evenLeadersOfChanged evens out the preferred leaders in groups, the new placements for all of d's groups, unless the
+// policy concentrates leaders. It changes only the groups whose hosts change, so the others keep the leaders that the
+// operator gave them.
 func (d *Directory) evenLeadersOfChanged(groups []Placement) {
 	if d.Policy.Leaders != LeadersConcentrated {
 		spreadLeaders(groups[:len(d.Groups)], func(i int) bool { return !groups[i].equal(d.Groups[i]) })
 	}
 }
 
-// spreadLeaders changes the preferred leaders of the groups that it may, until none has two groups more
-// than a host that could take one. Each change lowers the sum of squares, so it ends.
+// spreadLeaders changes the preferred leaders of the groups for which may is true, until no host leads two more groups
+// than a peer that could take one over. Each change lowers the sum of the squared counts, so the loop ends.
 func spreadLeaders(placements []Placement, may func(i int) bool) {
 	leads := map[afloat.HostID]int{}
 	for _, p := range placements {
@@ -236,7 +240,8 @@ func spreadLeaders(placements []Placement, may func(i int) bool) {
 	}
 }
 
-// scramble is SplitMix64's finaliser. Founders of every release must agree on it.
+// scramble hashes a group and a host with SplitMix64's finalizer. It must never change, since hosts of every release
+// must compute the same initial placement.
 func scramble(group afloat.GroupID, host afloat.HostID) uint64 {
 	x := uint64(group)*0x9e3779b97f4a7c15 + uint64(host)
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

@@ -37,8 +37,8 @@ func programFiles() (files map[string]ProgramFile) {
 	return files
 }
 
-// inspect says which of the supervisor's releases it could not start now, and which have another file than when it last started them.
-// Supervisors of 93481c62 name no files.
+// inspect returns the supervisor's releases that it could not start now, and those whose files have changed since it
+// last started them. A supervisor of 93481c62 does not report its files.
 func (s *Supervisor) inspect() (missing, replaced []string) {
 	if s == nil {
 		return nil, nil
@@ -62,14 +62,16 @@ func (r *Report) canStart(name string) bool {
 	return slices.Contains(r.Installed, name) && !slices.Contains(r.Missing, name)
 }
 
-// mayStray reports whether a restart on a program that the host has run before may well start another build. That is so
-// if its file has changed since, or if the name is that of what the host runs now, and its file has not.
+// mayStray reports whether restarting a host on the program former may start a different build than before. That is so
+// if the program's file has changed since. If the host now runs another build under the same name, it is so if the file
+// has not changed.
 func (r *Report) mayStray(former Goal) bool {
 	return !r.runs(former) && r.canStart(former.name()) && slices.Contains(r.Replaced, former.name()) != (r.name() == former.name())
 }
 
-// wouldStrayToo keeps a rollback from taking the whole fleet to a build that nobody has chosen. A changed file may still be the
-// right build, so it is tried. But once one host has come up as another, no further host is restarted on such a file.
+// wouldStrayToo keeps a rollback from putting the whole fleet on a build that nobody chose. A changed file may still
+// hold the right build, so it is tried. But once one host has come up as the wrong build, no other host is restarted on
+// a changed file.
 func (j *hostJob) wouldStrayToo() error {
 	if j.course.action != actionBack || j.command != nil || !j.report.mayStray(j.goal) || !slices.Contains(j.report.Replaced, j.goal.name()) {
 		return nil

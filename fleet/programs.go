@@ -10,13 +10,16 @@ import (
 	"strings"
 )
 
-// A rollout's two ends are programs. A program has a name, by which a supervisor or a restart command starts it, and an identity, which is
-// the release and the build that it reports of itself. The name is the release's as a rule, but a second build of one release needs another.
+// A rollout goes from one program to another. A program has a name, by which a supervisor or a restart command starts
+// it. It also has an identity, which is the release and build that it reports. The name is usually the release's, but a
+// second build of the same release needs another name.
 //
-// A rollout records each host's start with both, so going back can check what has come up. A host says its name if its supervisor has
-// told it. For other hosts, the directory remembers which identity came up under which name. See journal/design/ends-are-programs.md.
+// A rollout records both for each host's starting point, so that a rollback can check what has started. A host reports
+// its name if its supervisor has told it. For other hosts, the directory remembers which identity started under which
+// name. See journal/design/ends-are-programs.md.
 
-// buildWord joins a name and a build in [Goal.Release]. No name has a space, and the directory replicas of 4e5f285d would drop a field of its own.
+// buildWord separates the name from the build in [Goal.Release]. No name contains a space. The build has no field of
+// its own because directory replicas of version 0.0.6 (4e5f285d) would drop it.
 const buildWord = " build "
 
 // Program returns the name of the goal's program, and the build that it must be. The build is "" if any will do.
@@ -48,15 +51,16 @@ func (g Goal) describeProgram() string {
 	return fmt.Sprintf("%s (build %s)", name, strings.TrimPrefix(build, name+"/"))
 }
 
-// name returns the name under which a host was started, as far as that is known, and otherwise its release's.
+// name returns the name of the program that a host was started as, if that is known, and otherwise the name of its
+// release.
 func (r *Report) name() string { return cmp.Or(r.Program, r.recalled, r.Release) }
 
 func (r *Report) identity() string { return r.Release + "/" + r.Build }
 
-// place returns the name of what a host runs, and the backend that it serves from.
+// place returns the host's current program name and backend, as a Goal.
 func (r *Report) place() Goal { return Goal{Release: r.name(), Backend: r.Storage.Authority} }
 
-// exactPlace is place with the program's identity.
+// exactPlace is like place, but includes the program's release and build.
 func (r *Report) exactPlace() Goal { return r.place().withBuild(r.identity()) }
 
 // runs reports whether a host runs the goal's program.
@@ -69,7 +73,8 @@ func (h *HostStatus) Runs(g Goal) bool {
 
 var commitHash = regexp.MustCompile(`^[0-9a-f]{7,}$`)
 
-// isBuild reports whether an identity is that of a wanted build. An operator may give more of a commit's hash than a build's name has.
+// isBuild reports whether a program's identity matches the wanted build. An empty wanted matches any. An operator may
+// give a longer commit hash than the build's name has.
 func isBuild(identity, wanted string) bool {
 	_, build, _ := strings.Cut(identity, "/")
 	return wanted == "" || wanted == identity || wanted == build ||
@@ -86,7 +91,7 @@ func (s *survey) allRun(g Goal) bool {
 	return true
 }
 
-// programs returns those that the directory has on record with their identities, in order.
+// programs returns the programs that the directory has recorded with both name and identity, in sorted order.
 func (d *Directory) programs() (known []Goal) {
 	for _, key := range sortedKeys(d.Releases) {
 		if g := (Goal{Release: key}); g.build() != "" {
@@ -96,7 +101,8 @@ func (d *Directory) programs() (known []Goal) {
 	return known
 }
 
-// abilitiesOf returns what the goal's program can do. They are empty if no rollout has met it.
+// abilitiesOf returns the levels and backends that the goal's program supports. They are empty if no rollout has
+// recorded that program.
 func (d *Directory) abilitiesOf(g Goal) Abilities {
 	if g.build() == "" {
 		return d.Releases[g.Release]
@@ -109,7 +115,8 @@ func (d *Directory) abilitiesOf(g Goal) Abilities {
 	return Abilities{}
 }
 
-// recall returns the name that the directory has for a host's identity, or "". Of several, it prefers the one to which the fleet was last taken.
+// recall returns the program name that the directory has recorded for a host's identity, or "". If there are several,
+// it prefers the fleet's most recent goal.
 func (d *Directory) recall(r *Report, programs []Goal) string {
 	var names, preferred []string
 	for _, g := range programs {
@@ -133,7 +140,8 @@ func (d *Directory) recall(r *Report, programs []Goal) string {
 	return ""
 }
 
-// recallNames finds the names of the hosts that report none. otherwise, unless it is "", is the name of those that the directory has no name for.
+// recallNames fills in, from the directory, the program names of the hosts that report none. Hosts for which the
+// directory has no name get otherwise, unless that is "".
 func (s *survey) recallNames(otherwise string) *survey {
 	programs := s.dir.programs()
 	for id, r := range s.reports {
@@ -144,7 +152,7 @@ func (s *survey) recallNames(otherwise string) *survey {
 	return s
 }
 
-// recalledAs returns a copy of a report with a name, since other surveys may share the report.
+// recalledAs returns the report with its program name set. It makes a copy, since other surveys may share the report.
 func (r *Report) recalledAs(name string) *Report {
 	if name == r.recalled {
 		return r
@@ -154,8 +162,9 @@ func (r *Report) recalledAs(name string) *Report {
 	return &named
 }
 
-// doubtName returns an error if a host's name is only guessed from its release, and there is a reason to doubt the guess: its
-// supervisor has no such name, or another build of that release has been started under another. A restart would start the wrong program.
+// doubtName returns an error if a host's program name is only guessed from its release, and the guess is doubtful: its
+// supervisor has no such name, or another build of that release has been started under a different name. A restart
+// could then start the wrong program.
 func (s *survey) doubtName(r *Report) error {
 	renamed := func(g Goal) bool {
 		return g.name() != r.Release && strings.HasPrefix(g.build(), r.Release+"/") && slices.Contains(r.Installed, g.name())
@@ -168,7 +177,7 @@ func (s *survey) doubtName(r *Report) error {
 		ErrRefused, r.ID, r.Build, r.Release, strings.Join(r.Installed, ", "))
 }
 
-// errOtherBuild marks a host that has come up under the name that was asked for, as another build than it was to run.
+// errOtherBuild marks a host that started under the requested program name, but as the wrong build.
 var errOtherBuild = errors.New("another build is installed under that name")
 
 // strayed returns nil if a host that has restarted runs the goal's program, and otherwise says what it runs.
@@ -185,8 +194,9 @@ func (r *Report) strayed(goal Goal) error {
 	return final(fmt.Errorf("it %w on %s, after a crash or because %s failed", errRelapsed, r.name(), goal.name()))
 }
 
-// recognise judges j.report, the first since a restart on the goal's program. before is the last one until then, or nil.
-// If the restart has shown the name of a program whose hosts report none, the directory is told.
+// recognise checks that j.report, the first report after a restart, shows the goal's program. before is the last report
+// before the restart, or nil. If the restart reveals the name of a program whose hosts report none, it records that
+// name in the directory.
 func (j *hostJob) recognise(ctx context.Context, before *Report, goal Goal) error {
 	r := j.report
 	if r.name() == goal.name() || r.Program != "" || r.Failed != "" || before == nil || !isBuild(r.identity(), goal.build()) || !j.obeyed(before, r) {
@@ -196,7 +206,8 @@ func (j *hostJob) recognise(ctx context.Context, before *Report, goal Goal) erro
 	return j.recordProgram(ctx, j.report)
 }
 
-// obeyed reports whether a host that has restarted without a name must be running what it was told to, and has not crashed back to what it ran.
+// obeyed reports whether a restarted host that reports no program name must be running the requested program, and has
+// not crashed back to its previous one.
 func (j *hostJob) obeyed(before, after *Report) bool {
 	dir := j.known.Load()
 	switch {
@@ -207,19 +218,22 @@ func (j *hostJob) obeyed(before, after *Report) bool {
 	case after.identity() != before.identity():
 		return after.identity() != dir.Rollout.start(j.id).build()
 	}
-	// Every program that hosts ran when the goal was set is on record. So this one came up for an earlier driver, which was killed before it could record it.
+	// The identity is unchanged. But every program that hosts ran when the goal was set is recorded. So if this one is
+	// not, an earlier controller started it, and was killed before recording it.
 	start := dir.Rollout.start(j.id).build()
-	_, marked := dir.Releases[forerunner(j.goal, start)] // 93481c62 marks none, so any program on record may then be one
+	_, marked := dir.Releases[forerunner(j.goal, start)] // 93481c62 records no forerunners, so any recorded program may be one
 	if _, ranBefore := dir.Releases[forerunner(j.goal, after.identity())]; marked && !ranBefore {
 		return true
 	}
 	return start != "" && !slices.ContainsFunc(dir.programs(), func(g Goal) bool { return g.build() == after.identity() })
 }
 
-// forerunner is the key in [Directory.Releases] which says that hosts may have run an identity when a goal was set. Earlier builds would drop a field of its own.
+// forerunner returns the key in [Directory.Releases] which records that hosts may have run an identity when a goal was
+// set. It is encoded as a key because earlier builds would drop a new field.
 func forerunner(goal Goal, identity string) string { return goal.name() + " after " + identity }
 
-// markForerunners adds those keys for the hosts that say no name. A host that is silent may run any program on record.
+// markForerunners adds a forerunner key to releases for each host that reports no program name. If some host is silent,
+// it adds one for every recorded program, since that host may run any of them.
 func (s *survey) markForerunners(releases map[string]Abilities, goal Goal) {
 	for _, r := range s.reports {
 		if r.Program == "" {
@@ -233,7 +247,7 @@ func (s *survey) markForerunners(releases map[string]Abilities, goal Goal) {
 	}
 }
 
-// recordProgram adds a host's program to the directory. Only an open rollout can do that.
+// recordProgram adds a host's program to [Directory.Releases]. That is possible only while a rollout is open.
 func (r *roller) recordProgram(ctx context.Context, of *Report) error {
 	r.recording.Lock()
 	defer r.recording.Unlock()
@@ -249,14 +263,16 @@ func (r *roller) recordProgram(ctx context.Context, of *Report) error {
 	return nil
 }
 
-// abilities returns what a host's program can do, under its name and under its name and identity.
+// abilities returns the levels and backends that a host's program supports, under two keys: its name, and its name with
+// its identity.
 func (r *Report) abilities() map[string]Abilities {
 	can := Abilities{Supports: r.Supports, Backends: r.Backends}
 	return map[string]Abilities{r.name(): can, r.exactPlace().Release: can}
 }
 
-// undoUnseenChange is for a host that reports no name, and came up as the same build each time that it was told to start a program which no
-// rollout has met. That program may be a copy of the same build, and its supervisor would then go on starting it.
+// undoUnseenChange handles a host that reports no program name, and came up as the same build each time that it was
+// told to start an unrecorded program. That program may be a copy of the same build, which the supervisor would then
+// keep starting. So it restarts the host under its previous name. In any other case it just returns err.
 func (j *hostJob) undoUnseenChange(ctx context.Context, err error) error {
 	r := j.report
 	if !errors.Is(err, errRelapsed) || j.course.action != actionForward || j.command != nil || r == nil || r.Program != "" ||

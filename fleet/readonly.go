@@ -12,9 +12,10 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A read-only replica is a learner that the directory has on record. It is recorded before it is added, and deleted before it is struck off,
-// so no driver ever takes it for another learner. Moves treat it as one of the application's (learners.go), except that it gets no vote
-// even if the operator names its host. See journal/design/read-only-replicas.md.
+// A read-only replica is a learner that the directory records. It is recorded before it is added, and deleted before
+// its record is removed, so a controller never mistakes it for another kind of learner. Moves treat it like one of the
+// application's learners (learners.go), except that it is never promoted, even if the operator names its host. See
+// journal/design/read-only-replicas.md.
 
 // maxReadOnly is how many read-only replicas a group may have. Its leader sends every write to each.
 const maxReadOnly = 4
@@ -29,7 +30,7 @@ func (d *Directory) isReadOnly(host afloat.HostID, group afloat.GroupID) bool {
 	return found
 }
 
-// setReadOnly replaces a host's record, in a directory that is not published yet.
+// setReadOnly replaces the list of a host's read-only replicas. d must not be published yet.
 func (d *Directory) setReadOnly(host afloat.HostID, groups []afloat.GroupID) {
 	all := map[afloat.HostID][]afloat.GroupID{}
 	maps.Copy(all, d.ReadOnly)
@@ -41,7 +42,7 @@ func (d *Directory) setReadOnly(host afloat.HostID, groups []afloat.GroupID) {
 	}
 }
 
-// strikeOff ends the record of some of a host's read-only replicas, in a directory that is not published yet.
+// strikeOff removes groups from the list of a host's read-only replicas. d must not be published yet.
 func (d *Directory) strikeOff(host afloat.HostID, groups ...afloat.GroupID) {
 	if recorded := d.ReadOnly[host]; len(recorded) > 0 {
 		d.setReadOnly(host, slices.DeleteFunc(slices.Clone(recorded), func(g afloat.GroupID) bool { return slices.Contains(groups, g) }))
@@ -162,7 +163,8 @@ func (c *Client) RemoveReadOnly(ctx context.Context, host afloat.HostID, groups 
 	})
 }
 
-// handOverReadOnly gives a host that replaces another the same read-only replicas, except of the groups in which it votes.
+// handOverReadOnly gives the host with the same read-only replicas as the host old, except in the groups where it
+// votes.
 func (d *driver) handOverReadOnly(ctx context.Context, old, with afloat.HostID) error {
 	dir := d.known.Load()
 	return d.addReadOnly(ctx, with, slices.DeleteFunc(slices.Clone(dir.ReadOnly[old]), func(g afloat.GroupID) bool {
@@ -203,7 +205,8 @@ func (d *Directory) refuseReadOnly(host afloat.HostID, group afloat.GroupID) err
 	return fmt.Errorf("%w: the replica of group %d on host %d is read-only; `afloat group remove-read-only` deletes it", ErrRefused, group, host)
 }
 
-// readOnlyNotices names the hosts with read-only replicas, and the replicas that their groups lack, as after a forced recovery.
+// readOnlyNotices names the hosts with read-only replicas, and any such replica that is no longer a member of its
+// group, as after a forced recovery.
 func (s *survey) readOnlyNotices() (notices []string) {
 	for _, host := range sortedKeys(s.dir.ReadOnly) {
 		groups := s.dir.ReadOnly[host]

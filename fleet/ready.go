@@ -13,12 +13,16 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Tools that restart one host after another go on as soon as /readyz says 200. So it must not say that before the host's groups can count on it,
-// by the judgement of [Client.SafeToStop]. Only the leaders know whether it has caught up. They are asked until they have said so once,
-// and again after any trouble of the host's own, or if it lacks a committed entry, as after a freeze, or has lost or regained a link. So a probe of a sound host costs its peers nothing.
+// readiness caches whether this host's groups can count on it, for /readyz. Tools that restart one host after another
+// continue as soon as /readyz returns 200, so it must not do so before [Client.SafeToStop] would count on this host.
+//
+// Only the leaders know whether the host has caught up. They are asked until they have confirmed it once. They are
+// asked again after any problem of the host's own, if it lacks a committed entry, as after a freeze, or if it has lost
+// or regained a link. So probing a healthy host costs its peers nothing.
 
 type readiness struct {
-	// countedOn is nil until the leaders have said so. It has the peers that the host could not reach at the time.
+	// countedOn is nil until the leaders have confirmed that the host is caught up. It then lists the peers that the
+	// host could not reach at that time.
 	countedOn atomic.Pointer[[]afloat.HostID]
 	asking    singleflight.Group
 }
@@ -37,7 +41,7 @@ func (a *Agent) Ready(ctx context.Context) error {
 
 // ready fails unless the host is in the directory, knows a leader for each of its application groups, and can be counted on.
 func (a *Agent) ready() error {
-	ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // not the probe's, which may give up sooner than a silent peer is given up
+	ctx, cancel := context.WithTimeout(a.ctx, callTimeout) // not the probe's context, which may expire before a silent peer's timeout
 	defer cancel()
 	r, err := a.serving(ctx)
 	if known := a.readiness.countedOn.Load(); err != nil || !r.keepsUp() || known != nil && !slices.Equal(r.Unreachable, *known) {
@@ -56,10 +60,10 @@ func (a *Agent) ready() error {
 	return err
 }
 
-// keepsUp reports whether a host knows of nothing for which its leaders might not count on it.
+// keepsUp reports whether a host knows of no reason why its leaders should not count on it.
 func (r *Report) keepsUp() bool { return len(r.Adrift) == 0 && r.Replicas.Behind == 0 }
 
-// serving makes the checks that need no other host.
+// serving makes the readiness checks that need no other host.
 func (a *Agent) serving(ctx context.Context) (Report, error) {
 	if a.ctx.Err() != nil {
 		return Report{}, final(cmp.Or(a.Err(), afloat.ErrStopped))
@@ -94,7 +98,8 @@ func (a *Agent) serving(ctx context.Context) (Report, error) {
 	return r, nil
 }
 
-// askIfCountedOn judges the host by its fellow members' reports. A group without a leader is left out, unless clients are routed to it.
+// askIfCountedOn surveys the host's peers, and returns nil if its groups can count on it. It skips a group without a
+// leader, unless clients are routed to that group.
 func (a *Agent) askIfCountedOn(ctx context.Context) error {
 	held, err := a.host.Groups(ctx)
 	if err != nil {
@@ -122,7 +127,8 @@ func (a *Agent) askIfCountedOn(ctx context.Context) error {
 	return s.countedOn(self, groups)
 }
 
-// missedBy returns the sound voters that a host is cut from, if it would reach no majority once any other voter had stopped. lead may be nil.
+// missedBy returns the healthy voters that a host cannot reach, if it would reach no majority after one more voter
+// stopped. Otherwise it returns nil. lead may be nil.
 func (s *survey) missedBy(host afloat.HostID, lead *Replica) []afloat.HostID {
 	if lead == nil {
 		return nil

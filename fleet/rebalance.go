@@ -9,7 +9,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// maxReplicas leaves a group room for as many learners again, which it needs to move to another cell.
+// maxReplicas limits a group's voters so that it has room for as many learners, which it needs in order to move to
+// another cell.
 const maxReplicas = 15
 
 // Rebalance says what a rebalance changes besides where groups are. A field that is zero stays as the directory has it.
@@ -53,7 +54,7 @@ func (c *Client) planRebalance(ctx context.Context, r Rebalance) (Relocation, er
 // alone. Groups serve throughout. If it is interrupted, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 	outset := c.outset(ctx, &Plan{outset: cmp.Or(r.Planned, &Relocation{}).outset})
-	if plan, err := c.planRebalance(ctx, r); err != nil || plan.Blocked() != nil { // a refusal should not replace the claim
+	if plan, err := c.planRebalance(ctx, r); err != nil || plan.Blocked() != nil { // check first, so that a refusal leaves the claim untouched
 		return cmp.Or(err, plan.Blocked())
 	}
 	return c.driveSince(ctx, outset, "rebalance", Goal{}, r.OnEvent, func(ctx context.Context, d *driver) error {
@@ -74,7 +75,7 @@ func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 				return errNotAsPlanned
 			}
 		}
-		// The aim is recorded first, so that a second run has the same one without being told.
+		// Record the policy and the number of replicas first, so that a rerun without arguments has the same target.
 		if target.Policy != s.dir.Policy || r.Replicas != 0 {
 			if _, err := d.submit(ctx, command{Op: opPolicy, holder: d.holder, Policy: target.Policy, Replicas: r.Replicas}); err != nil {
 				return err
@@ -90,7 +91,8 @@ func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 	})
 }
 
-// rebalanced returns the directory that a rebalance aims at and what that does to the leaders' loads, or why there can be none now.
+// rebalanced returns the directory that a rebalance aims for, and its effect on the leaders' loads. It returns an error
+// if the fleet cannot be rebalanced now.
 func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
 	if groups := s.leaderless(); len(groups) > 0 {
 		return nil, nil, fmt.Errorf("%w: no leader: %s; mend that first", ErrRefused, listed("group", groups))
@@ -130,7 +132,7 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
 			if present.Replicas = p.Replicas; len(others) < p.wanted() {
 				return nil, nil, fmt.Errorf("%w: %s has too few hosts besides those of the application's learners", ErrRefused, groupName(p.Group))
 			}
-			*p = newLayout(others, nil).settle(present, others) // which keeps the hosts that it has
+			*p = newLayout(others, nil).settle(present, others) // settle keeps the group's current hosts
 		}
 	}
 	if policy.Leaders == LeadersConcentrated {
@@ -139,8 +141,9 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
 	return target, s.spreadLoad(target.Groups), nil
 }
 
-// preferAsIn gives each group the preferred leader that it has in a plan, or else in the present directory, unless its hosts are others.
-// The loads by which leaders are chosen change all the time, and that is no reason to refuse a plan.
+// preferAsIn gives each group the preferred leader that it has in planned, or else in present, provided that the group
+// has the same hosts there. The loads by which leaders are chosen change all the time, and that should not invalidate a
+// plan.
 func (d *Directory) preferAsIn(planned []Placement, present *Directory) {
 	for i, p := range d.Groups {
 		agreed, _ := present.placement(p.Group)
@@ -153,7 +156,8 @@ func (d *Directory) preferAsIn(planned []Placement, present *Directory) {
 	}
 }
 
-// following returns the next version, with another policy and, unless that is 0, another number of replicas. No group has moved yet.
+// following returns the next version of d with a new policy and, unless replicas is 0, a new number of replicas. It
+// moves no group.
 func (d *Directory) following(policy Policy, replicas int) *Directory {
 	next := d.next()
 	next.Policy = policy
@@ -174,9 +178,10 @@ func mostWanted(groups []Placement) int {
 	return most
 }
 
-// rebalance changes the placements of a directory that is not yet published. Where a cell is wide and its groups are few, they do not show
-// which hosts belong to it, and a second pass may choose others. So passes are made until one gives a placement that was
-// seen before, usually the second. A later rebalance then comes back to that same placement, and has nothing to do.
+// rebalance changes the placements in d, which must not be published yet. If a cell has many hosts and few groups, the
+// placements do not reveal which hosts belong to it, so a second pass may choose other hosts. It therefore repeats
+// passes until one gives a placement that it has seen before, which is usually the second. A later rebalance then
+// arrives at the same placement, and has nothing to do.
 func (d *Directory) rebalance(hosts []Host) {
 	mostPasses := max(32, 32_000/max(1, len(hosts))) // Forty hosts have needed 60. A large fleet's passes are slow, so it gets fewer.
 	var seen [][]Placement

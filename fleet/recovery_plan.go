@@ -43,7 +43,7 @@ func (c *Client) planRecoveryNow(ctx context.Context, group afloat.GroupID, dead
 		p, holders = Placement{Group: group}, s.unlistedGroups()[group]
 	}
 	switch {
-	case s.dir.Version == 0 && group != DirectoryGroup: // the draft says where to look for the directory, and no more
+	case s.dir.Version == 0 && group != DirectoryGroup: // the draft only says where to look for the directory
 		return Recovery{}, fmt.Errorf("%w: no host that answers has the directory; recover that first, as group %d", ErrRefused, DirectoryGroup)
 	case !isListed && len(holders) == 0:
 		return Recovery{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
@@ -53,7 +53,7 @@ func (c *Client) planRecoveryNow(ctx context.Context, group afloat.GroupID, dead
 		return Recovery{}, err
 	}
 	knowers := slices.Concat(s.dir.Own.Hosts, sortedKeys(views))
-	if s.leads[DirectoryGroup] == nil { // then nobody may have been there to hand a record to
+	if s.leads[DirectoryGroup] == nil { // ask every host, since the directory's hosts may have missed a record
 		knowers = sortedKeys(s.reports)
 	}
 	s.dir = c.gatherRecord(ctx, s.dir, except(knowers, sortedKeys(s.down)...))
@@ -86,8 +86,9 @@ func (r *Recovery) keep(c *candidate) {
 	r.Undoes = r.survey.dir.gaveUp(r.Group, c.history())
 }
 
-// keepCopy chooses where the directory is made anew from the hosts' newest copy: on one of its own hosts if it can, and on an accepted store.
-// A host on an empty folder will not do, since it joins its cluster only once the directory has a quorum.
+// keepCopy chooses the host on which the directory's group is recreated from the newest cached copy. It prefers a host
+// with an accepted store, and then one of the directory's own hosts. A host on an empty folder cannot be used, since it
+// joins its cluster only once the directory has a quorum.
 func (r *Recovery) keepCopy() {
 	s := r.survey
 	hosts := slices.DeleteFunc(slices.Concat(s.dir.Own.Hosts, s.dir.hostIDs()), func(id afloat.HostID) bool {
@@ -98,14 +99,15 @@ func (r *Recovery) keepCopy() {
 	}
 }
 
-// sortHosts says what becomes of each host that holds a replica, or may. best is nil if there is no survivor.
-// If a move was cut off, the survivor's log has other members than the directory places, and the claim may have a learner that the log lacks.
+// sortHosts divides the hosts that hold a replica, or may hold one, into Others, Lost and LeftOut, and fills in Accept.
+// best is the survivor, or nil. After an interrupted move, the survivor's log has other members than the directory
+// places, and the claim may record a learner that the log lacks.
 func (r *Recovery) sortHosts(p Placement, best *candidate) {
 	s, origin := r.survey, Origin{}
 	if best != nil {
 		origin = best.origin
 	}
-	if s.dir.Version == 0 && len(origin.Voters) > 0 && (best.offRecord || !r.Rebuilt) { // the draft knows of no move since the founding
+	if s.dir.Version == 0 && len(origin.Voters) > 0 && (best.offRecord || !r.Rebuilt) { // the draft knows of no move since the bootstrap
 		p.Hosts = slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return !slices.Contains(origin.Voters, id) })
 	}
 	wanted := p.wanted()
@@ -142,13 +144,15 @@ func (r *Recovery) sortHosts(p Placement, best *candidate) {
 	}
 }
 
-// awaitsRefill reports whether a host has a voter's backup from before a history, whose recovery was cut off before it had refilled that host.
-// A learner of the directory was about to be a voter. That of another group may be the application's.
+// awaitsRefill reports whether a host holds a voter's stale backup from before the incarnation history, because that
+// recovery was interrupted before it refilled the host. A learner counts only in the directory's group, where it was
+// about to become a voter. In another group it may be the application's.
 func awaitsRefill(id afloat.HostID, st *afloat.GroupStatus, history afloat.Incarnation) bool {
 	return st.Standing == standingStale && (st.Group == DirectoryGroup || history.Replaces(st.Incarnation) && slices.Contains(briefly(st).Voters, id))
 }
 
-// checkUnheard stands in for the probe of a survivor that has been rebuilt, and so has no peers to ask.
+// checkUnheard refuses if an already rebuilt survivor has recently heard from hosts of another history that do not
+// answer the survey. It replaces the survivor's own check for a leader, since a rebuilt survivor has no peers to ask.
 func (r *Recovery) checkUnheard(best *candidate) error {
 	if best == nil || !best.offRecord {
 		return nil
@@ -196,7 +200,8 @@ func (r *Recovery) checkNewest(ranked []*candidate, best *candidate) error {
 	return nil
 }
 
-// checkNoMajority refuses if the history that would be given up can elect a leader. A rebuilt survivor has left that history, so the next best replica says who its voters are.
+// checkNoMajority refuses if the history that would be replaced can still elect a leader. An already rebuilt survivor
+// has left that history, so the voters are then taken from the next best replica.
 func (r *Recovery) checkNoMajority(ranked []*candidate, best *candidate) error {
 	judge := firstOf(ranked, func(c *candidate) bool { return c.usable() && !c.offRecord })
 	if judge == nil || judge == best && r.Rebuilt || best.origin.From.Replaces(judge.status.Incarnation) && judge != best {
@@ -221,7 +226,8 @@ func (s *survey) holders(p Placement) []afloat.HostID {
 	})
 }
 
-// isCutOff reports whether a host's replica is the survivor of a recovery that is unfinished, and that no later one has given up.
+// isCutOff reports whether a host's replica is the survivor of an unfinished forced recovery that no later recovery has
+// replaced.
 func (d *Directory) isCutOff(id afloat.HostID, st *afloat.GroupStatus) bool {
 	p, _ := d.placement(st.Group)
 	unfinished := len(except(p.Hosts, id)) > 0 || d.lacksRecovery(st.Group, st.Incarnation) || st.Group == DirectoryGroup && st.Incarnation != d.Incarnation
@@ -233,8 +239,8 @@ func leadsAlone(id afloat.HostID, st *afloat.GroupStatus) bool {
 	return len(st.Members) == 1 && (st.Leader == id || st.Members[0].Host == id && st.Standing == standingProven && isUsable(st))
 }
 
-// survivors returns the replicas that some hosts hold of a group. Every one of
-// the hosts must answer, since the one that does not might have the longest log.
+// survivors returns the status of each replica that hosts hold of a group. Every host must answer, since a silent one
+// might have the longest log.
 func (c *Client) survivors(ctx context.Context, group afloat.GroupID, hosts []afloat.HostID) (map[afloat.HostID]afloat.GroupStatus, error) {
 	views := map[afloat.HostID]afloat.GroupStatus{}
 	for _, id := range hosts {
@@ -249,7 +255,8 @@ func (c *Client) survivors(ctx context.Context, group afloat.GroupID, hosts []af
 	return views, nil
 }
 
-// survivorsAndMembers also asks the members that those replicas name. A learner that still believes in a dead leader is in no report.
+// survivorsAndMembers is like survivors, but also asks the members that those replicas name. That finds a learner which
+// still believes in a dead leader, and so appears in no report.
 func (c *Client) survivorsAndMembers(ctx context.Context, s *survey, group afloat.GroupID, hosts []afloat.HostID) (map[afloat.HostID]afloat.GroupStatus, error) {
 	views, err := c.survivors(ctx, group, hosts)
 	if err != nil {
@@ -268,7 +275,8 @@ func (c *Client) survivorsAndMembers(ctx context.Context, s *survey, group afloa
 	return views, err
 }
 
-// needless refuses to recover a group that has a leader, whether or not the operator can reach that, or that is about to have one.
+// needless refuses to recover a group that has a leader, even one that the operator cannot reach, or that is about to
+// have one.
 func (r *Recovery) needless(s *survey, views map[afloat.HostID]afloat.GroupStatus) error {
 	other := func(leader afloat.HostID) bool { return leader != 0 && (!r.Rebuilt || leader != r.Survivor) }
 	if lead := s.leads[r.Group]; lead != nil && other(lead.Leader) {
@@ -291,7 +299,7 @@ func (r *Recovery) needless(s *survey, views map[afloat.HostID]afloat.GroupStatu
 	return nil
 }
 
-// declaredDead checks that the operator has named every host that the recovery gives up, and none that answers.
+// declaredDead checks that dead includes every host that the recovery excludes, and no host that answers.
 func (s *survey) declaredDead(r Recovery, dead []afloat.HostID) error {
 	for _, id := range dead {
 		if _, err := s.dir.member(id); err != nil && !errors.Is(err, ErrRetired) && !slices.Contains(r.Lost, id) {
@@ -322,7 +330,7 @@ func (s *survey) declaredDead(r Recovery, dead []afloat.HostID) error {
 	return nil
 }
 
-// isUsable reports whether a replica runs, or only waits for the record.
+// isUsable reports whether a replica is running, or is stopped only until its recovery is recorded.
 func isUsable(st *afloat.GroupStatus) bool {
 	return st.Stopped == "" || st.Recovery == status.Unrecorded
 }

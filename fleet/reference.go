@@ -10,15 +10,18 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// This file decides, from one checksum of each replica, which of them have the right value. It asks no host anything.
+// This file decides, from one checksum per replica, which replicas have the right value, called the reference. It does
+// no I/O.
 //
-// The reference is the value that at least two replicas of the old build have, if they are most of that build's. Failing that, it is the value of a
-// majority of the voters, as long as that majority does not go against the old build. One replica alone is never a reference. See docs/internals/comparing.md.
+// The reference is the value shared by at least two replicas of the old build, if they are most of that build's
+// replicas. Failing that, it is the value of a majority of the voters, as long as that majority does not contradict the
+// old build. One replica alone is never a reference. See docs/internals/comparing.md.
 //
-// The build that a host runs does not say which build has computed its state. So no replica that may have the last of the old build's states is
-// set aside, unless the reference has a replica that is known to have one too. lineage.go is how a host knows that.
+// The build that a host runs now may not be the build that computed its state. So a replica that may hold the last
+// state computed by the old build is never quarantined, unless some reference replica is known to hold such a state
+// too. lineage.go shows how a host knows that.
 
-// agreement is how a group's replicas stand to each other.
+// agreement classifies the outcome of a comparison. The values are in order of rising severity.
 type agreement uint8
 
 const (
@@ -28,13 +31,14 @@ const (
 	diverged               // Some replicas differ from the reference.
 )
 
-// verdict is the judgement on one set of values. In a dispute, reference has the replicas that may have the old build's state.
+// verdict is the outcome of comparing one value from each replica. In a dispute, reference has the replicas that may
+// hold the old build's state.
 type verdict struct {
 	agreement
 	reference, dissenters []afloat.HostID
 }
 
-// panel is what is known of a group's replicas, apart from their values.
+// panel describes the replicas in a comparison: their builds, and where their states came from.
 type panel struct {
 	voters []afloat.HostID
 	// builds has the identity of each replica's program, as in [Report.identity]. It lacks the replicas that have not answered.
@@ -43,15 +47,17 @@ type panel struct {
 	ends *Ends
 	// returned has the hosts that have run the new build, and may be back on the old one with the state that the new one has computed.
 	returned []afloat.HostID
-	// uncertain has the replicas that are not known to have computed their state by themselves since before the rollout.
+	// uncertain has the replicas that may have received a peer's snapshot since before the rollout began.
 	uncertain []afloat.HostID
-	// teachers has, for those of them that know it, the peer whose snapshot they have taken.
+	// teachers maps each uncertain replica to the peer from which it last received a snapshot, or to 0 if that is
+	// unknown.
 	teachers map[afloat.HostID]afloat.HostID
-	// unpassed has the hosts on which the new build has not passed. Until that build started, the old one computed their state.
+	// unpassed has the hosts on which the new build has not passed its probation. The old build computed their state
+	// until the new one started.
 	unpassed []afloat.HostID
 }
 
-// note takes in what a replica says of where its state has come from.
+// note records what a replica has reported about where its state came from.
 func (p *panel) note(sum ReplicaChecksum) {
 	if sum.Returned {
 		p.returned = append(p.returned, sum.Host)
@@ -69,14 +75,14 @@ func (p panel) isOld(id afloat.HostID) bool {
 	return p.ends != nil && p.builds[id] != "" && p.builds[id] == p.ends.start(id).build()
 }
 
-// mayHaveOld reports whether some voter runs the old build, or may do so unseen.
+// mayHaveOld reports whether some voter runs the old build, or has not answered and might run it.
 func (p panel) mayHaveOld() bool {
 	return slices.ContainsFunc(p.voters, func(id afloat.HostID) bool {
 		return p.isOld(id) || p.builds[id] == "" && p.ends != nil && p.ends.Stage != WentForward
 	})
 }
 
-// commonest returns the largest set of some hosts that have one value.
+// commonest returns the largest subset of hosts that share one value.
 func commonest(hosts []afloat.HostID, values map[afloat.HostID]string) (most []afloat.HostID) {
 	holders := map[string][]afloat.HostID{}
 	for _, id := range hosts {
@@ -87,7 +93,8 @@ func commonest(hosts []afloat.HostID, values map[afloat.HostID]string) (most []a
 	return most
 }
 
-// consensus returns those of some hosts that have one value, if they are at least two and more than half.
+// consensus returns the hosts that share one value, if they are at least two and more than half of hosts. Otherwise it
+// returns nil.
 func consensus(hosts []afloat.HostID, values map[afloat.HostID]string) []afloat.HostID {
 	if most := commonest(hosts, values); len(most) >= 2 && 2*len(most) > len(hosts) {
 		return most
@@ -95,12 +102,12 @@ func consensus(hosts []afloat.HostID, values map[afloat.HostID]string) []afloat.
 	return nil
 }
 
-// hasRunNew reports whether a host runs the new build, has run it, or may do so unseen.
+// hasRunNew reports whether a host runs the new build, has run it, or has not answered and might run it.
 func (p panel) hasRunNew(id afloat.HostID) bool {
 	return !p.isOld(id) || slices.Contains(p.returned, id)
 }
 
-// isOriginal reports whether a replica's state is known to be the old build's work alone.
+// isOriginal reports whether a replica's state is known to have been computed only by the old build.
 func (p panel) isOriginal(id afloat.HostID) bool {
 	return !p.hasRunNew(id) && !slices.Contains(p.uncertain, id)
 }
@@ -110,7 +117,8 @@ func (p panel) isTouched(id afloat.HostID) bool {
 	return p.hasRunNew(id) || p.teachers[id] != 0 && p.hasRunNew(p.teachers[id])
 }
 
-// judge lets no number of replicas whose state may be the new build's outvote one whose state may be the old build's.
+// judge returns the verdict on the replicas' values. Replicas whose state may come from the new build can never outvote
+// one whose state may come from the old build, however many they are. That case becomes a dispute.
 func (p panel) judge(values map[afloat.HostID]string) verdict {
 	v := p.count(values)
 	if v.agreement != diverged || p.ends == nil || slices.ContainsFunc(v.reference, p.isOriginal) {
@@ -118,7 +126,8 @@ func (p panel) judge(values map[afloat.HostID]string) verdict {
 	}
 	witnesses := slices.DeleteFunc(slices.Clone(v.dissenters), p.hasRunNew)
 	if len(witnesses) == 0 && slices.ContainsFunc(v.reference, p.isTouched) {
-		// The new build gives the reference's value, so a newcomer to that build may differ only by what the old one has left it.
+		// The new build produces the reference's value. So a dissenter that has only just started on that build may
+		// differ because of the state that the old build left it.
 		witnesses = except(v.dissenters, except(v.dissenters, p.unpassed...)...)
 	}
 	if len(witnesses) == 0 {
@@ -149,7 +158,8 @@ func (p panel) count(values map[afloat.HostID]string) verdict {
 	return verdict{agreement: incomparable}
 }
 
-// judgeStates compares the replicas that give the same sort of checksum as the first.
+// judgeStates compares the state checksums. It uses only the replicas whose checksum was made in the same way (ByKind)
+// as the first one's.
 func (p panel) judgeStates(sums []markedChecksum) verdict {
 	values := map[afloat.HostID]string{}
 	for _, sum := range sums {
@@ -170,7 +180,8 @@ func (p panel) trustedBuildDiffers(sums []markedChecksum) bool {
 	})
 }
 
-// trails has the marks of results of some replicas, cut down to the entries for which all of them have a mark.
+// trails has each replica's running checksums of command results (marks), reduced to the log indexes at which all of
+// the replicas have a mark.
 type trails map[afloat.HostID][]status.ResultMark
 
 func sharedTrails(sums []markedChecksum) trails {
@@ -187,14 +198,15 @@ func sharedTrails(sums []markedChecksum) trails {
 	return shared
 }
 
-// upTo returns the sum of a replica's results from the first shared mark to the one at an index.
+// upTo returns the checksum of a replica's results from the first shared mark to the mark at index.
 func (t trails) upTo(id afloat.HostID, index uint64) uint32 {
 	i, _ := slices.BinarySearchFunc(t[id], index, func(m status.ResultMark, index uint64) int { return cmp.Compare(m.Index, index) })
 	return t[id][min(i, len(t[id])-1)].Sum - t[id][0].Sum
 }
 
-// judgeResults compares the results of the commands that all replicas with a trail have run. A result cannot be asked for again, so a
-// chance difference cannot be told from a lasting one. Results therefore count only between builds, and only if the reference's build agrees with itself.
+// judgeResults compares the results of the commands that all replicas in t have run. Results cannot be computed again,
+// so a chance difference cannot be told from a lasting one. A difference therefore counts only between builds, and only
+// if the replicas of the reference's build agree with each other.
 func (p panel) judgeResults(t trails) verdict {
 	values := map[afloat.HostID]string{}
 	for id, marks := range t {
@@ -215,7 +227,8 @@ func (p panel) judgeResults(t trails) verdict {
 	return v
 }
 
-// firstDifference says where a verdict's two sides began to differ, as nearly as is known. They differ at index.
+// firstDifference describes, as exactly as the trails allow, the log entry at which a verdict's two sides began to
+// differ. They are known to differ at index.
 func (t trails) firstDifference(v verdict, index uint64) string {
 	hasTrail := func(id afloat.HostID) bool { return len(t[id]) > 0 }
 	right, wrong := slices.IndexFunc(v.reference, hasTrail), slices.IndexFunc(v.dissenters, hasTrail)

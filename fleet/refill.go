@@ -16,7 +16,7 @@ import (
 // host whose state the operator takes to be right. If from is 0, at least two other replicas must agree on the state.
 func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from afloat.HostID) error {
 	s, p, err := c.surveyGroup(ctx, group)
-	if err == nil && s.leaderOf(group) == nil { // The refill before this one may have made the leader hand over.
+	if err == nil && s.leaderOf(group) == nil { // A previous refill may have caused a leadership transfer.
 		_ = c.insist(ctx, c.patience, func() error {
 			_, err := c.leaderOf(ctx, group, p.Hosts)
 			return err
@@ -41,7 +41,7 @@ func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from af
 		return err
 	}
 	for err = errSlow; errors.Is(err, errSlow); {
-		c.tellEach(ctx, holder{}, sources, "group/trust", group) // In a dispute they would give out no state.
+		c.tellEach(ctx, holder{}, sources, "group/trust", group) // Replicas in a dispute would not send their state.
 		if err = c.order(ctx, host, "group/refill", order{Group: group, From: sources}); errors.Is(err, errSlow) && c.onWait != nil {
 			c.onWait(fmt.Errorf("host %d waits for the state of %s", host, listed("host", sources)))
 		}
@@ -57,7 +57,8 @@ func (c *Client) Refill(ctx context.Context, group afloat.GroupID, host, from af
 	return err
 }
 
-// sourcesOfRefill returns the replicas from which a host's may be refilled.
+// sourcesOfRefill returns the hosts from which a host's replica may be refilled: from, if it is given and healthy, or
+// else the hosts with the reference state.
 func (c *Client) sourcesOfRefill(ctx context.Context, s *survey, p Placement, host, from afloat.HostID) ([]afloat.HostID, error) {
 	lead := s.leaderOf(p.Group)
 	sound := slices.DeleteFunc(except(lead.members(), host), func(id afloat.HostID) bool {
@@ -80,7 +81,7 @@ func (c *Client) sourcesOfRefill(ctx context.Context, s *survey, p Placement, ho
 	return nil, fmt.Errorf("%w: %s has no reference without host %d; name the replica that is right with --from", ErrRefused, groupName(p.Group), host)
 }
 
-// setAside returns once a replica's state is durably set aside.
+// setAside orders a host to quarantine its replica's state, and returns once that is durable.
 func (c *Client) setAside(ctx context.Context, by holder, host afloat.HostID, group afloat.GroupID, reason string) error {
 	return retry(ctx, c.patience, func() error {
 		if r := c.surveyOf(ctx, []afloat.HostID{host}).reports[host]; r != nil && !r.Compares {
@@ -102,12 +103,16 @@ func (a *Agent) obeySetAside(ctx context.Context, o order) error {
 	return a.withhold(ctx, false, o.Group) // The disputed state is gone.
 }
 
-// Going back needs no refill of its own. The old build refills every replica that the new one has set aside, as soon as it starts.
+// A rollback needs no refill step. As soon as the old build starts, it refills every replica that the new build has
+// quarantined.
 
-// setAsideBeforeGoingBack compares a host's replicas with the old build's, where any of those are left, and sets aside the ones that have diverged.
-// A dispute keeps the host where it is: the old build would take the disputed state for its own, and could not always be refilled.
-// A build that is known to be faulty may spoil any other replica between its comparison and the restart. So all of those are then set aside.
-// A comparison that fails holds nothing up, since going back must work whatever the new build has broken.
+// setAsideBeforeGoingBack runs before a host is restarted in a rollback. It compares the host's replicas with those of
+// the old build, where any are left, and quarantines the ones that have diverged.
+//
+// A dispute keeps the host on the new build, since the old build would trust the disputed state, and could not always
+// be refilled. A build that is known to be faulty may corrupt any replica between its comparison and the restart, so
+// all of its replicas are then quarantined. A comparison that fails does not block the rollback, which must work
+// whatever the new build has broken.
 func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) error {
 	s := j.spared
 	if j.course.action != actionBack || j.NoCompare || !j.report.Compares || !s.hasLeftStart(j.id) {
@@ -148,7 +153,8 @@ func (j *hostJob) setAsideBeforeGoingBack(ctx context.Context) error {
 	return j.untilSpare(ctx, j.objection)
 }
 
-// setAllAside sets aside each of the host's replicas that two replicas of the old build can refill.
+// setAllAside drains the host, and quarantines each of its replicas for which two replicas of the old build hold the
+// reference state.
 func (j *hostJob) setAllAside(ctx context.Context, results []*comparison) error {
 	if err := j.drain(ctx); err != nil {
 		return err
@@ -164,7 +170,8 @@ func (j *hostJob) setAllAside(ctx context.Context, results []*comparison) error 
 	return cmp.Or(errs...)
 }
 
-// awaitRefilled waits until a host that has restarted serves the groups whose replicas were set aside. It gives up if they get nowhere for long.
+// awaitRefilled waits until a restarted host serves the groups whose replicas were quarantined. It gives up after
+// StartTimeout without progress.
 func (j *hostJob) awaitRefilled(ctx context.Context, groups []afloat.GroupID) error {
 	var last [2]int64
 	for began, moved := time.Now(), time.Now(); len(groups) > 0; {

@@ -9,15 +9,16 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A build can compute the right state, and still serve badly. So going forward, the driver holds the hosts that are done against those
-// that it has not touched. One host can be unlucky, and so can one moment. The rollout therefore halts only if most of the
-// hosts that are done are far worse, in two periods in a row. A period lasts at least the patience. Hosts that are being worked on are left out.
+// A build can compute the right state, and still serve badly. So in a forward rollout, the controller compares the
+// latency and failures of the finished hosts with those of the untouched hosts. One host can be unlucky, and so can one
+// moment. The rollout therefore halts only if most finished hosts are far worse, in two periods in a row. A period
+// lasts at least [ClientOptions.Patience]. Hosts that are being worked on are left out.
 
 // ErrRegression means that the hosts which a rollout has moved serve much worse than the rest.
 var ErrRegression = errors.New("the hosts that were rolled serve much worse than the rest")
 
 const (
-	// fewestWrites is how many batches and failures a host must have counted in a period, to be judged.
+	// fewestWrites is how many batches and failures a host must have counted in a period for its numbers to be used.
 	fewestWrites = 200
 	// A latency is far worse if it is slowerFactor times as long, and longer by a margin that users would notice.
 	slowerFactor             = 3
@@ -26,7 +27,7 @@ const (
 	failingFactor, failingMargin = 10, 0.01
 )
 
-// service is how some hosts have served writes in a period.
+// service has the commit latencies and the failed writes of some hosts in one period.
 type service struct {
 	commits Histogram
 	failed  uint64
@@ -51,7 +52,8 @@ func (s service) worseThan(rest service) string {
 	return ""
 }
 
-// regression compares two sets of hosts between two surveys. It returns nil unless most of those that are done were far worse.
+// regression compares the finished hosts with the untouched hosts, over the time between two surveys. It returns
+// [ErrRegression] if most finished hosts were far worse.
 func regression(before, after *survey, ends *Ends) error {
 	var rest service
 	done := map[afloat.HostID]service{}
@@ -82,11 +84,11 @@ func regression(before, after *survey, ends *Ends) error {
 		ErrRegression, listed("host", worse), worse[0], done[worse[0]].worseThan(rest), ends.To))
 }
 
-// periods is what a run remembers of how the fleet has served.
+// periods is a run's state for detecting regressions.
 type periods struct {
 	// start is the survey with which the present period began, or nil.
 	start *survey
-	// lastWasWorse means that the period before it showed a regression.
+	// lastWasWorse means that the previous period showed a regression.
 	lastWasWorse bool
 }
 

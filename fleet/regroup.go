@@ -11,7 +11,8 @@ import (
 // A rebalance is planned in three steps, each of which keeps what it can: hosts are divided
 // into cells, groups among the cells, and each cell's replicas among its hosts.
 
-// regroup divides hosts into cells that have the same zones as some model cells, and puts hosts that share groups together.
+// regroup divides hosts into cells, each with the same number of hosts per zone as one of models. It keeps hosts that
+// share groups together.
 func regroup(hosts []Host, models [][]Host, groups []Placement) [][]Host {
 	vacancies := make([]map[string]int, len(models)) // how many hosts each cell still needs, by zone
 	for i, model := range models {
@@ -24,7 +25,7 @@ func regroup(hosts []Host, models [][]Host, groups []Placement) [][]Host {
 		free = slices.DeleteFunc(free, func(other Host) bool { return other.ID == h.ID })
 	}
 
-	// A cell that is like a model stays as it is.
+	// An existing cell whose zones match a model stays as it is.
 	for _, present := range presentCells(hosts, groups) {
 		zones := countZones(present)
 		if i := slices.IndexFunc(vacancies, func(v map[string]int) bool { return maps.Equal(v, zones) }); i >= 0 {
@@ -34,7 +35,7 @@ func regroup(hosts []Host, models [][]Host, groups []Placement) [][]Host {
 		}
 	}
 
-	// Each other cell grows from the busiest free host, by the host that shares most groups with it so far.
+	// Each other cell starts with the busiest free host, and keeps adding the host that shares the most groups with it.
 	held := map[afloat.HostID][]Placement{}
 	for _, p := range groups {
 		for _, id := range p.Hosts {
@@ -66,7 +67,7 @@ func regroup(hosts []Host, models [][]Host, groups []Placement) [][]Host {
 		}
 	}
 
-	// Vacancies that no such host fits are filled last, so that no cell takes a host which another has a use for.
+	// The remaining vacancies are filled last, so that no cell takes a host that shares groups with another cell.
 	for _, h := range slices.Clone(free) {
 		join(slices.IndexFunc(vacancies, func(v map[string]int) bool { return v[h.Zone] > 0 }), h)
 	}
@@ -82,7 +83,7 @@ func countZones(hosts []Host) map[string]int {
 	return counts
 }
 
-// presentCells lists the cells that [cellsOf] finds.
+// presentCells returns the hosts of each cell that [cellsOf] finds.
 func presentCells(hosts []Host, groups []Placement) [][]Host {
 	cellOf, members := cellsOf(groups), map[afloat.HostID][]Host{}
 	for _, h := range hosts {
@@ -106,8 +107,8 @@ func overlap(hosts []Host, p Placement) int {
 	return n
 }
 
-// assignGroups returns the indexes of the groups that each cell is to hold. A cell gets as many as
-// it would in a new fleet, and first those of which it has the most replicas already.
+// assignGroups returns, for each cell, the indexes of the groups that it is to hold. A cell gets as many groups as it
+// would in a new fleet, starting with those of which it already has the most replicas.
 func assignGroups(cells [][]Host, groups []Placement, replicas int) [][]int {
 	type candidate struct{ group, cell, overlap int }
 	var candidates []candidate
@@ -129,7 +130,7 @@ func assignGroups(cells [][]Host, groups []Placement, replicas int) [][]int {
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return b.overlap - a.overlap })
 
-	// Where the groups do not divide evenly the first cells get one more, so those that hold most come first.
+	// If the groups do not divide evenly, the first cells get one more, so put the fullest cells first.
 	fullestFirst := slices.Clone(cells)
 	slices.SortStableFunc(fullestFirst, func(a, b []Host) int { return cmp.Compare(present[cellOf[b[0].ID]], present[cellOf[a[0].ID]]) })
 	room := make([]int, len(cells))
@@ -172,8 +173,8 @@ func evenOut(cell []Host, groups []Placement) {
 	}
 }
 
-// settle gives a group as many hosts as it should have, in as many zones as it can be. Within that
-// it prefers the hosts of a cell, and of those its present ones, which also keep their order.
+// settle chooses the wanted number of hosts for a group, spread over as many zones as possible. Within that rule it
+// prefers the hosts of cell, and then the group's current hosts, which keep their order.
 func (l *layout) settle(p Placement, cell []Host) Placement {
 	inCell := map[afloat.HostID]bool{}
 	for _, h := range cell {

@@ -16,7 +16,8 @@ import (
 
 const rehearsalPath = "/v1/rehearsal"
 
-// mountRehearsal gives the host a stage, until the agent stops.
+// mountRehearsal adds the admin endpoint that runs rehearsals on this host. Its [rehearsal.Stage] is closed when the
+// agent stops.
 func (a *Agent) mountRehearsal() {
 	kinds := slices.DeleteFunc(slices.Clone(a.config.Kinds), func(k afloat.Kind) bool { return k.Name == directoryKind })
 	stage := rehearsal.NewStage(a.host, kinds)
@@ -29,7 +30,7 @@ func (a *Agent) mountRehearsal() {
 		if err := readBody(r, maxOrderBytes, &req); err != nil {
 			return nil, err
 		}
-		noteOrder(r, mountedOrder(fmt.Sprint("rehearsal ", req.Session))) // So its rounds are repeats of one line.
+		noteOrder(r, mountedOrder(fmt.Sprint("rehearsal ", req.Session))) // All rounds of a session then share one line in the audit log.
 		return stage.Serve(r.Context(), req)
 	}))
 }
@@ -63,7 +64,8 @@ func (c *Client) rehearse(ctx context.Context, s *survey, o rehearsal.Options, p
 	return report, err
 }
 
-// rehearseCommit returns no report unless the commit raises an application's level. Its error keeps the commit from being made.
+// rehearseCommit runs a rehearsal if the commit would raise an application level, and otherwise returns no report. An
+// error blocks the commit.
 func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, paused func() error) (*rehearsal.Report, error) {
 	levels := s.commonLevels()
 	raises := slices.ContainsFunc(s.dir.Groups, func(p Placement) bool {
@@ -80,7 +82,7 @@ func (c *Client) rehearseCommit(ctx context.Context, s *survey, r Rollout, pause
 	return &report, err
 }
 
-// rehearsePlan ends the plan of a commit whose replicas agree.
+// rehearsePlan completes the plan of a commit with a rehearsal, once the replicas have been found equal.
 func (c *Client) rehearsePlan(ctx context.Context, s *survey, r Rollout, p *Plan) {
 	var err error
 	if p.Rehearsal, err = c.rehearseCommit(ctx, s, r, nil); err != nil {
@@ -90,7 +92,7 @@ func (c *Client) rehearsePlan(ctx context.Context, s *survey, r Rollout, p *Plan
 	}
 }
 
-// rehearseBeforeCommit is for a commit whose plan has not rehearsed.
+// rehearseBeforeCommit runs the rehearsal for a commit whose plan did not include one.
 func (d *driver) rehearseBeforeCommit(ctx context.Context, s *survey, r Rollout) error {
 	report, err := d.rehearseCommit(ctx, s, r, d.paused)
 	if report != nil && (err == nil || report.Err() != nil) {

@@ -33,7 +33,7 @@ type Relocation struct {
 	// Blockers say what else the plan has to leave undone.
 	Blockers []string `json:"blockers,omitempty"`
 
-	whole  bool   // it set out to replace every host that was lost, as an automatic repair does not
+	whole  bool   // the plan replaces every lost host, which an automatic repair's plan does not
 	outset *Claim // the claim as it was when the plan was begun, or nil
 }
 
@@ -44,7 +44,8 @@ type LoadChange struct {
 	After  int           `json:"after"`
 }
 
-// relocation compares a directory with new placements for all its groups, in the order of [Directory.all].
+// relocation returns the plan that takes d to the wanted placements. wanted must cover all groups, in the order of
+// [Directory.all].
 func (d *Directory) relocation(wanted []Placement) Relocation {
 	var r Relocation
 	present, z := d.all(), newZoning(d.Hosts)
@@ -66,7 +67,8 @@ func (d *Directory) relocation(wanted []Placement) Relocation {
 	return r
 }
 
-// relocation is [Directory.relocation], with the changes that earlier commands left unfinished, and the learners of some hosts that are leaving.
+// relocation is like [Directory.relocation], but also includes the membership changes that earlier commands left
+// unfinished, and the removal of learners from the hosts in leaving.
 func (s *survey) relocation(wanted []Placement, leaving []afloat.HostID) Relocation {
 	r, removals := s.dir.relocation(wanted), replicaSet{}
 	for i, placed := range s.dir.all() {
@@ -94,12 +96,14 @@ func (r *Relocation) covers(p Placement) bool {
 		slices.ContainsFunc(r.Placements, func(planned Placement) bool { return planned.Group == p.Group })
 }
 
-// finishes reports whether a plan allows a group's unfinished change to be finished, by the removal of some members.
+// finishes reports whether the plan allows finishing a group's unfinished membership change by removing the members in
+// surplus.
 func (r *Relocation) finishes(p Placement, surplus []afloat.HostID) bool {
 	return r.covers(p) || len(surplus) > 0 && len(except(surplus, slices.Concat(r.Dead, r.DeadInUse)...)) == 0
 }
 
-// gives reports whether a plan lets a host take new replicas. One that has yet to find a place for a dead host's replicas lets any.
+// gives reports whether the plan lets a host take new replicas. A plan that has not yet found a place for a dead host's
+// replicas allows any host.
 func (r *Relocation) gives(host afloat.HostID) bool {
 	return r == nil || len(r.DeadInUse) > 0 || len(r.Loads) == 0 && len(r.Dead) > 0 ||
 		slices.ContainsFunc(r.Loads, func(l LoadChange) bool { return l.Host == host && l.After > l.Before })
@@ -109,7 +113,7 @@ func unplannedChange(groups []afloat.GroupID) string {
 	return fmt.Sprintf("left alone, since the plan did not foresee their change: %s; run this again, for a new plan", listed("group", groups))
 }
 
-// over returns all of a directory's groups, with the plan's placements in place of theirs.
+// over returns the placements of all groups in dir, with the plan's changes applied.
 func (r Relocation) over(dir *Directory) []Placement {
 	next := dir.next()
 	for _, p := range r.Placements {

@@ -10,10 +10,12 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A leader knows only its own links, and calls a follower healthy that has all of its log. Neither shows that the voters
-// which remain when a host stops can elect a leader, and store the next write. This file judges that by the hosts' own reports.
+// A leader knows only its own links, and considers any follower healthy that has its whole log. That does not show
+// that, after a host stops, the remaining voters can elect a leader and store the next write. This file checks that
+// from the hosts' own reports.
 
-// commitsWithout returns nil if a group can take writes without a host, on the given voters, which are otherwise fit.
+// commitsWithout returns nil if the remaining voters of a group, which are otherwise healthy, have the disk space and
+// the links to commit writes without host.
 func (s *survey) commitsWithout(host afloat.HostID, lead *Replica, remaining []afloat.HostID) error {
 	refuse := func(format string, args ...any) error {
 		return fmt.Errorf("host %d cannot be spared: without it, %s %s", host, groupName(lead.Group), fmt.Sprintf(format, args...))
@@ -22,8 +24,9 @@ func (s *survey) commitsWithout(host afloat.HostID, lead *Replica, remaining []a
 	if full := except(remaining, able...); len(full) > 0 && !lead.isMajority(able) {
 		return refuse("needs %s, whose disk is full; free some space there", listed("host", full))
 	}
-	// A candidate needs a majority whose logs are no newer than its own, and the logs may be in any order. So there must be some
-	// voters of which each reaches a majority among them. The one of those with the newest log can then be elected.
+	// A candidate needs a majority whose logs are no newer than its own, and the logs may be in any order. So there
+	// must be a set of voters in which each can reach a majority within the set. Whichever of them has the newest log
+	// can then be elected.
 	var first error
 	for len(able) > 0 {
 		i := slices.IndexFunc(able, func(id afloat.HostID) bool {
@@ -41,22 +44,24 @@ func (s *survey) commitsWithout(host afloat.HostID, lead *Replica, remaining []a
 	return first
 }
 
-// cutFrom returns those of some hosts that are cut from one.
+// cutFrom returns the hosts whose link to id is broken.
 func (s *survey) cutFrom(id afloat.HostID, hosts []afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(other afloat.HostID) bool { return !s.isCut(id, other) })
 }
 
-// guarded returns the groups that a rollout keeps serving: the directory's, and those of the application's own that have a leader and can spare a voter at all.
+// guarded returns the groups that a rollout must keep serving. Those are all groups that the directory lists, and the
+// application's own groups that have a leader and at least three voters.
 func (s *survey) guarded() []Placement {
 	return append(s.groups(), slices.DeleteFunc(s.unlistedWithLeaders(), func(p Placement) bool { return len(p.Hosts) < 3 })...)
 }
 
-// withRoom returns those of some hosts that have not reported a full disk.
+// withRoom returns the hosts that have not reported a full disk.
 func (s *survey) withRoom(hosts []afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(id afloat.HostID) bool { return s.reports[id] != nil && s.reports[id].Storage.DiskFull })
 }
 
-// isCut reports whether two hosts are up, and one of them fails to connect to the other. An empty host refuses its peers until it has joined.
+// isCut reports whether two hosts are up, but one of them cannot connect to the other. Hosts with different cluster ids
+// do not count, since an empty host refuses its peers until it has joined.
 func (s *survey) isCut(a, b afloat.HostID) bool {
 	if s.presumedCut[link{min(a, b), max(a, b)}] {
 		return true
@@ -68,7 +73,7 @@ func (s *survey) isCut(a, b afloat.HostID) bool {
 // link is a pair of hosts, the lower id first.
 type link [2]afloat.HostID
 
-// cutLinks returns the pairs of hosts that vote in the same group, and are cut from each other.
+// cutLinks returns the pairs of hosts that vote in the same group, but cannot connect to each other.
 func (s *survey) cutLinks() []link { return s.linksThat(s.isCut) }
 
 // linksThat returns, in order, the pairs of hosts that vote in the same group and meet a condition.

@@ -10,8 +10,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A repair is an ordinary change of membership, which each group's own quorum makes. So it loses nothing, even if a host
-// that it takes for lost is not. Groups without a quorum are left to [Client.Recover].
+// A repair is an ordinary membership change, which each group's own quorum commits. So it loses nothing, even if it
+// wrongly treats a host as lost. Groups without a quorum need [Client.Recover].
 
 // PlanRepair says how every group would get its full number of replicas again, and changes nothing. It moves the
 // replicas of all hosts that neither answer nor are heard by their leaders. dead are hosts that are gone for good,
@@ -91,8 +91,8 @@ func (s *survey) checkNoneLeftBehind() error {
 	return fmt.Errorf("replicas cannot serve on a release that the commit left behind: %s; upgrade it as `afloat status` says, or stop it and repair again", listed("host", hosts))
 }
 
-// surveySettled gives the groups of a host that has only just died a moment to miss it, and to elect new leaders.
-// That is time for a second look even if the first had to wait for a silent machine.
+// surveySettled surveys the fleet, and retries briefly so that the groups of a host that has just died can notice that
+// and elect new leaders. The time allows for a second survey even if the first had to wait for a silent machine.
 func (c *Client) surveySettled(ctx context.Context) (s *survey, err error) {
 	unsettled := retry(ctx, callTimeout+c.reportTimeout()/2, func() error {
 		if s, err = c.surveyCurrent(ctx); err == nil && (len(s.leaderless()) > 0 || len(s.lost()) < len(s.down)) {
@@ -106,7 +106,8 @@ func (c *Client) surveySettled(ctx context.Context) (s *survey, err error) {
 	return s, err
 }
 
-// lost returns the hosts that do not answer, and that no leader relies on. A silent admin port alone does not show that a host is down.
+// lost returns the hosts that do not answer, and that no leader considers healthy. A silent admin port alone does not
+// prove that a host is down.
 func (s *survey) lost() []afloat.HostID {
 	heard := map[afloat.HostID]bool{}
 	for _, lead := range s.leads {
@@ -125,11 +126,12 @@ func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
 	return s.planRepairWithin(nil, lost, dead)
 }
 
-// planRepairWithin plans nothing that goes beyond an earlier plan, unless that is nil.
+// planRepairWithin plans a repair. Unless shown is nil, the repair changes only the groups and hosts that the earlier
+// plan shown covers.
 func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID) Relocation {
 	takes := s.takers()
 	heirs, groups := s.successionAmong(func(id afloat.HostID) bool { return takes(id) && shown.gives(id) }, lost), s.dir.all()
-	var afresh Relocation // it tells why a group that the earlier plan does not cover lacks replicas
+	var afresh Relocation // an unrestricted plan, which explains why a group outside shown lacks replicas
 	if shown != nil {
 		afresh = s.planRepair(lost, dead)
 	}
@@ -142,7 +144,7 @@ func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID)
 		}
 		unaccepted := s.toAcceptForMoves(groups[i])
 		switch lacking := len(groups[i].without(lost...).Hosts) < p.wanted(); {
-		case s.isForked(p): // the relocation names it
+		case s.isForked(p): // s.relocation adds a blocker for it
 		case len(unaccepted) > 0:
 			groups[i] = p
 			mark(accept, unaccepted)
@@ -185,7 +187,8 @@ func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID)
 	return r
 }
 
-// underReplicated reports whether fewer of a group's voters are up than it should have. A stale one that its release cannot refill does not count.
+// underReplicated reports whether a group has fewer voters up than it should. A stale voter does not count if its
+// release is too old to be refilled.
 func (s *survey) underReplicated(p Placement) bool {
 	voters := p.Hosts
 	if lead := s.leads[p.Group]; lead != nil {

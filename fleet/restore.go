@@ -17,18 +17,22 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive"
 )
 
-// A restore founds a new cluster, as Init does, on a directory that is marked as Restoring. While that mark stands, no host founds
-// a group or routes a client, and no driver can change the fleet. The first host of each placement is sent the group's backup, and
-// adds the other voters. Once every group has all of its voters, one command of the directory puts them into service together.
+// A restore bootstraps a new cluster, as Init does, but with a directory that is marked as Restoring. While it has that
+// mark, no host bootstraps a group or routes a client, and no controller can change the fleet. The first host of each
+// placement is sent the group's backup, and then adds the other voters. Once every group has all of its voters, one
+// directory command puts them all into service.
 //
-// The new cluster's id is a fork of the backup's id. So it is never the live cluster's, and a second run can tell its own work from anything else.
-// Nothing in the new directory or in any membership comes from the old hosts' addresses. See journal/design/fleet-backups.md.
+// The new cluster's id is derived (forked) from the backup's id. So it never equals the live cluster's id, and a rerun
+// can recognize its own work. Neither the new directory nor any membership uses the old hosts' addresses. See
+// journal/design/fleet-backups.md.
 
 const (
-	// A restore works on so many groups at once, and on so many of those that one host is to lead.
+	// A restore works on at most restoresAtOnce groups at a time, and on at most restoresPerHost of the groups that one
+	// host is to lead.
 	restoresAtOnce, restoresPerHost = 512, 128
-	// A host is sent at most uploadUnits at once. A group takes one for each uploadUnitBytes, and at most a quarter of them,
-	// since a host may store no more than four snapshots at a time, and the others would stand still.
+	// Concurrent uploads to one host are limited to uploadUnits. A group takes one unit for each uploadUnitBytes, and
+	// at most a quarter of the units. A host may store only four snapshots at a time, so further large uploads would
+	// stall.
 	uploadUnits, uploadUnitBytes = 64, 64 << 10
 )
 
@@ -105,12 +109,13 @@ func (s *survey) planRestore(saved *archive.Backup, replicas int) (plan RestoreP
 	return plan, nil
 }
 
-// canChangeTo reports whether a host's supervisor has another program of that name, which has not just failed.
+// canChangeTo reports whether a host's supervisor can start the named program, which must be neither the running one
+// nor one that has just failed.
 func (r *Report) canChangeTo(program string) bool {
 	return r.canStart(program) && r.name() != program && r.Failed != program
 }
 
-// canRestore says why a host's build cannot take a backup, or returns nil.
+// canRestore returns the reason why a host's build cannot restore a backup, or nil if it can.
 func (r *Report) canRestore(saved *archive.Backup, commit *Commit) error {
 	switch {
 	case !r.BacksUpGroups:
@@ -128,8 +133,9 @@ func (r *Report) canRestore(saved *archive.Backup, commit *Commit) error {
 	return nil
 }
 
-// restoredDirectory returns the saved directory, moved to the hosts of a draft. It keeps every fact that names no host.
-// replicas is the cluster file's. If that is 0, groups get as many as they had, or else one on each host.
+// restoredDirectory returns the backup's directory with its groups placed on the hosts of draft. It keeps every field
+// that names no host. replicas is the number from the cluster file. If that is 0, groups get as many replicas as they
+// had, limited to one on each host.
 func restoredDirectory(saved *archive.Backup, draft *Directory, replicas int) (*Directory, error) {
 	d, decoder := new(Directory), json.NewDecoder(bytes.NewReader(saved.Directory))
 	decoder.DisallowUnknownFields()
@@ -180,7 +186,8 @@ func (c *Client) Restore(ctx context.Context, saved *archive.Backup, progress fu
 	return c.awaitFleet(ctx, (*survey).founding)
 }
 
-// beginRestore puts the empty hosts on the backup's program and backend, and founds the directory.
+// beginRestore verifies the backup, puts the empty hosts on its program and backend, and bootstraps the directory's
+// group.
 func (c *Client) beginRestore(ctx context.Context, saved *archive.Backup) error {
 	if err := saved.Check(ctx); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
@@ -204,7 +211,8 @@ func (c *Client) beginRestore(ctx context.Context, saved *archive.Backup) error 
 	})
 }
 
-// orderRestarts addresses only the processes that the plan found empty, so it stops no replica.
+// orderRestarts restarts the hosts in plan.Restarts on the committed program. Each order names the process that the
+// plan found empty, so it cannot stop a replica.
 func (c *Client) orderRestarts(ctx context.Context, plan *RestorePlan) error {
 	return forHosts(plan.Restarts, func(i int) error {
 		host, _ := plan.Directory.Host(plan.Restarts[i])
@@ -212,7 +220,7 @@ func (c *Client) orderRestarts(ctx context.Context, plan *RestorePlan) error {
 	})
 }
 
-// moveEmptyStore leaves a host on a backend, and without a mirror, unless the backend is "".
+// moveEmptyStore migrates a host's empty store to backend, and drops its mirror. It does nothing if backend is "".
 func (c *Client) moveEmptyStore(ctx context.Context, host *Report, backend string) error {
 	if backend == "" || settledOn(host.Storage, backend) && host.Storage.Mirror == "" {
 		return nil
@@ -223,7 +231,7 @@ func (c *Client) moveEmptyStore(ctx context.Context, host *Report, backend strin
 	return c.DropMirror(ctx, host.ID)
 }
 
-// restoreRun is the part of a call of Restore that brings the groups back.
+// restoreRun holds the state of [Client.Restore] while it uploads the groups and adds their voters.
 type restoreRun struct {
 	*Client
 	saved   *archive.Backup
@@ -237,7 +245,8 @@ func (r *restoreRun) restoreAll(ctx context.Context, hosts []Report) error {
 	if err != nil || !dir.Restoring() {
 		return err
 	}
-	// The directory's quorum has just said that no group has served, so no disk can lack a write. A sole voter that has rebooted would wait for ever.
+	// Vouch for the hosts that have rebooted, or a sole voter would wait forever. That is safe because the directory's
+	// quorum has just confirmed that no group has served, so no disk can lack a write.
 	fanOut(len(hosts), func(i int) {
 		if hosts[i].Replicas.Unproven > 0 {
 			_ = r.Vouch(ctx, hosts[i].ID) // It fails for replicas that are still being filled. Any other failure shows below.
@@ -283,7 +292,7 @@ func (r *restoreRun) restore(ctx context.Context, p Placement) error {
 		return err
 	}
 	err := r.insist(ctx, r.patience, func() error {
-		if len(r.views(ctx, p.Group, p.Hosts[:1])) > 0 { // A replica that a restore has founded is whole.
+		if len(r.views(ctx, p.Group, p.Hosts[:1])) > 0 { // A replica that a restore has created is always complete.
 			return nil
 		}
 		return r.upload(ctx, req)
@@ -317,7 +326,8 @@ func (r *restoreRun) upload(ctx context.Context, req restoreRequest) error {
 	return errors.Join(err, resp.Body.Close())
 }
 
-// addVoters waits for as long as all of a group's hosts answer, and some group of the restore gets further. Groups take turns at being copied.
+// addVoters has a restored group's first host add the other voters. It keeps waiting while all of the group's hosts
+// answer and any group of the restore makes progress, since groups take turns at being copied.
 func (r *restoreRun) addVoters(ctx context.Context, req restoreRequest) error {
 	to, _ := r.known.Load().Host(req.Hosts[0])
 	for slow := true; slow; {

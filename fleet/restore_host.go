@@ -12,7 +12,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// This file is a host's part in [Client.Restore].
+// This file has the host's side of [Client.Restore].
 
 var errRestoring = errors.New("the cluster is being restored from a backup; if `afloat restore` was cut short, run it again")
 
@@ -22,10 +22,10 @@ type restoreRequest struct {
 	Hosts []afloat.HostID    `json:"hosts"`
 }
 
-// restoreHeader has the restoreRequest of a request whose body is the group's backup.
+// restoreHeader is the HTTP header that carries the restoreRequest when the body is the group's backup.
 const restoreHeader = "Afloat-Restore"
 
-// restoreOrder has the first host found the directory of a restore.
+// restoreOrder orders the first host to bootstrap the directory's group with a restored directory.
 type restoreOrder struct {
 	Boot      uint64     `json:"boot,string"`
 	Directory *Directory `json:"directory"`
@@ -69,7 +69,8 @@ func (a *Agent) mountRestores() {
 	}))
 }
 
-// steadyReader lets a request take any time, as long as its sender keeps sending.
+// steadyReader extends the read deadline before each read, so a request may take any time as long as its sender keeps
+// sending.
 type steadyReader struct {
 	r       io.Reader
 	control *http.ResponseController
@@ -82,7 +83,8 @@ func (s steadyReader) Read(p []byte) (int, error) {
 	return s.r.Read(p)
 }
 
-// restoring returns the directory, if its quorum says that a restore is under way. No group has then served.
+// restoring returns the directory if a linearizable read shows that a restore is in progress, which means that no group
+// has served yet.
 func (a *Agent) restoring(ctx context.Context) (*Directory, error) {
 	dir, err := a.currentDirectory(ctx)
 	if err == nil && !dir.Restoring() {
@@ -109,7 +111,7 @@ func (a *Agent) hurryWhileRestoring(e *edition) {
 	}()
 }
 
-// restoreGroup founds a group on its backup, with this host as the only voter.
+// restoreGroup bootstraps a group from its backup, with this host as the only voter.
 func (a *Agent) restoreGroup(ctx context.Context, req restoreRequest, body io.Reader) error {
 	_, err := a.restoring(ctx)
 	if err == nil {

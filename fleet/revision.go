@@ -7,9 +7,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A version orders the directories of one log, and says nothing about those of two. So every
-// directory also names its cluster and the incarnation of the directory's group, and a copy
-// replaces another only if it is later in the same log, or comes from a later recovery.
+// Versions order the directories of one log, but cannot be compared between two logs. So every directory also names its
+// cluster and the incarnation of the directory's group. A copy replaces another only if it is later in the same log, or
+// comes from a later forced recovery.
 
 // revision says which log a directory came from, and where in that log. The zero value is before all others.
 type revision struct {
@@ -18,7 +18,7 @@ type revision struct {
 	version     uint64
 }
 
-// revision may be called on a nil directory.
+// revision returns the directory's revision, or the zero revision if d is nil.
 func (d *Directory) revision() revision {
 	if d == nil {
 		return revision{}
@@ -30,7 +30,7 @@ func (h head) revision() revision { return revision{h.ClusterID, h.Incarnation, 
 
 func (r *Report) revision() revision { return revision{r.Cluster, r.DirectoryIncarnation, r.Directory} }
 
-// replaces reports whether r is to be acted on in place of old.
+// replaces reports whether a directory at r supersedes one at old.
 func (r revision) replaces(old revision) bool {
 	switch {
 	case old.version == 0:
@@ -43,20 +43,22 @@ func (r revision) replaces(old revision) bool {
 	return r.version > old.version
 }
 
-// query asks a host for a copy that replaces r: see [Agent.awaitEdition].
+// query returns the URL query that long-polls for a copy newer than r: see [Agent.awaitEdition].
 func (r revision) query() string {
 	return fmt.Sprintf("?after=%d&incarnation=%d", r.version, r.incarnation)
 }
 
-// errOtherCluster marks a host whose cluster has our name and another id. Like a host that is down, it halts nothing at once.
+// errOtherCluster marks a host whose cluster has the same name as this one, but another id. It is retryable, so such a
+// host is treated like one that is down.
 var errOtherCluster = errors.New("it belongs to another cluster of the same name")
 
 func otherClusterError(theirs, ours afloat.ClusterID) error {
 	return fmt.Errorf("%w (id %s, not %s), so it was started on the wrong folder", errOtherCluster, theirs, ours)
 }
 
-// prevailing returns the cluster that most of some hosts belong to, or 0 if none belongs to any.
-// It is how a client, which has no store to remember its cluster, keeps one stray host from deciding that.
+// prevailing returns the most common nonzero cluster id in ids, or 0 if there is none. A tie is an error. A client has
+// no store in which to remember its cluster, and uses this so that one stray host cannot decide which cluster it talks
+// to.
 func prevailing(ids []afloat.ClusterID) (afloat.ClusterID, error) {
 	counts := map[afloat.ClusterID]int{}
 	for _, id := range ids {

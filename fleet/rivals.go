@@ -11,12 +11,15 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Two recoveries of one group are rivals if neither knew of the other, as when the directory was restored in between. Only clocks have ordered
-// their incarnations, which may even be equal, and both histories may have acknowledged writes. So each recovery leaves its ancestry.
-// A host whose replica is of a rival of the last recovery adds a veto: an incarnation above both, which no replica has. That stops
-// both histories, on every build, and deletes nothing. The operator then recovers the group from the one that is to count.
+// Two forced recoveries of one group are rivals if neither knew of the other, as when the directory was restored in
+// between. Only clocks have ordered their incarnations, which may even be equal, and both histories may have
+// acknowledged writes. So each recovery records its ancestry, which lists the recoveries that it knew of.
 //
-// A rival that is only remembered stops nothing, since no host has shown a write of it.
+// A host whose replica belongs to a rival of the last recovery adds a veto to the record: an incarnation above both,
+// which no replica has. That stops both histories, on every build, and deletes nothing. The operator then recovers the
+// group from the history that should count.
+//
+// A rival that is in the record, but has no replica, stops nothing, since no host has shown a write of it.
 
 // Ancestry records which earlier recoveries a forced recovery knew of, so that two recoveries that knew nothing of
 // each other can be detected. It spreads between the hosts' copies of the directory.
@@ -28,14 +31,14 @@ type Ancestry struct {
 	Knew []uint32 `json:"knew,omitempty"`
 }
 
-// ancestries are in the order of their incarnations, and then of their names.
+// ancestries is a list that is sorted by incarnation, and then by name.
 type ancestries []Ancestry
 
 func (a Ancestry) compare(b Ancestry) int {
 	return cmp.Or(cmp.Compare(a.Made, b.Made), cmp.Compare(a.Name, b.Name))
 }
 
-// withAncestries returns d itself if it has all of some ancestries, and otherwise a copy that does.
+// withAncestries returns d itself if it already has every ancestry in more, and otherwise a copy with them added.
 func (d *Directory) withAncestries(more ...Ancestry) *Directory {
 	all := slices.SortedStableFunc(slices.Values(slices.Concat(d.Ancestries, more)), Ancestry.compare)
 	if all = slices.CompactFunc(all, func(a, b Ancestry) bool { return a.compare(b) == 0 }); len(all) == len(d.Ancestries) {
@@ -46,7 +49,7 @@ func (d *Directory) withAncestries(more ...Ancestry) *Directory {
 	return &merged
 }
 
-// ancestries may be called on a nil directory.
+// ancestries returns d.Ancestries, or nil if d is nil.
 func (d *Directory) ancestries() ancestries {
 	if d == nil {
 		return nil
@@ -59,8 +62,8 @@ func (as ancestries) of(made afloat.Incarnation) ancestries {
 	return as[first:sort.Search(len(as), func(i int) bool { return as[i].Made > made })]
 }
 
-// knew reports whether a recovery, or one that it knew of, has known of an earlier one.
-// One without an ancestry counts as having known of all. It is a veto, or was made by version 0.0.6.
+// knew reports whether the recovery made knew of the recovery earlier, directly or through another recovery. A recovery
+// without an ancestry counts as knowing of all earlier ones. It is a veto, or was made by version 0.0.6.
 func (as ancestries) knew(made, earlier afloat.Incarnation) bool {
 	own := as.of(made)
 	return made.Replaces(earlier) && (len(own) == 0 || slices.ContainsFunc(own, func(a Ancestry) bool { return as.leadTo(a, earlier) }))
@@ -81,7 +84,8 @@ func (as ancestries) areRivals(i, j afloat.Incarnation) bool {
 	return !as.knew(max(i, j), min(i, j))
 }
 
-// withAncestryOf adds a recovery's ancestry, unless an earlier run has done so. shown are the incarnations of the replicas that it has seen.
+// withAncestryOf returns d with the ancestry of the recovery made, unless an earlier run has added it. shown are the
+// incarnations of the replicas that the recovery saw.
 func (d *Directory) withAncestryOf(group afloat.GroupID, made afloat.Incarnation, shown []afloat.Incarnation) *Directory {
 	as, own := d.ancestries(), Ancestry{Made: made, Name: rand.Uint64()}
 	if len(as.of(made)) > 0 {
@@ -95,8 +99,10 @@ func (d *Directory) withAncestryOf(group afloat.GroupID, made afloat.Incarnation
 	return d.withAncestries(own)
 }
 
-// spreadAncestry comes before a recovery is recorded, so that no host hears of that alone. The directory's log cannot hold it:
-// a replica on version 0.0.6 would drop the field, and so differ. The survivor must have it, and hands it to any host of the directory that lacks it.
+// spreadAncestry sends a recovery's ancestry to the survivor and the directory's hosts. It runs before the recovery is
+// recorded, so that no host learns of the recovery without its ancestry. The directory's log cannot hold ancestries,
+// since a replica on version 0.0.6 would drop the field, and so diverge. Only the survivor must get it, and passes it
+// on to any host of the directory that lacks it.
 func (d *driver) spreadAncestry(ctx context.Context, plan Recovery, made afloat.Incarnation) error {
 	dir := d.learn(d.known.Load().withAncestryOf(plan.Group, made, plan.shown()))
 	others := slices.DeleteFunc(except(dir.Own.Hosts, plan.Survivor), func(id afloat.HostID) bool { return plan.survey.reports[id] == nil })
@@ -104,7 +110,7 @@ func (d *driver) spreadAncestry(ctx context.Context, plan Recovery, made afloat.
 	return d.insist(ctx, d.patience, func() error { return d.tell(ctx, plan.survey, plan.Survivor, dir) })
 }
 
-// contenders returns the recorded incarnations of a group that are rivals of the last.
+// contenders returns the recorded incarnations of a group that are rivals of its last recovery.
 func (d *Directory) contenders(group afloat.GroupID) []afloat.Incarnation {
 	made := slices.DeleteFunc(slices.Clone(d.Recoveries[group]), d.Recoveries.IsStruck)
 	if len(made) == 0 {
@@ -116,8 +122,9 @@ func (d *Directory) contenders(group afloat.GroupID) []afloat.Incarnation {
 	})
 }
 
-// withVetoes adds a veto for each group of which this host has a replica that the record would otherwise give up by the clocks alone.
-// It comes before the host acts on a record, so no leader of the other history can have that replica set aside.
+// withVetoes returns dir with a veto for each group in which this host's replica would otherwise be replaced by a
+// rival, merely because of the clocks. It runs before the host acts on the record, so that no leader of the rival
+// history can get that replica quarantined.
 func (a *Agent) withVetoes(dir *Directory) *Directory {
 	for group, made := range dir.Recoveries {
 		if group == reservations {
@@ -135,7 +142,8 @@ func (a *Agent) withVetoes(dir *Directory) *Directory {
 	return dir
 }
 
-// heedRecord has the host stop the replicas that a directory's record gives up. It returns that directory with this host's vetoes.
+// heedRecord makes the host stop the replicas that the recoveries in dir have replaced. It returns dir with this host's
+// vetoes added.
 func (a *Agent) heedRecord(dir *Directory) *Directory {
 	if len(dir.Recoveries) == 0 {
 		return dir
@@ -148,7 +156,8 @@ func (a *Agent) heedRecord(dir *Directory) *Directory {
 	return dir
 }
 
-// rivalry tells the operator to choose, if some hosts' replicas of a group are of rival recoveries. Otherwise it is "".
+// rivalry returns a message that asks the operator to choose a history, if the hosts' replicas of a group belong to
+// rival recoveries. Otherwise it returns "".
 func (d *Directory) rivalry(group afloat.GroupID, histories map[afloat.HostID]afloat.Incarnation) string {
 	a, holders := d.ancestries(), map[afloat.Incarnation][]afloat.HostID{}
 	for _, id := range sortedKeys(histories) {
@@ -176,7 +185,8 @@ func (d *Directory) rivalry(group afloat.GroupID, histories map[afloat.HostID]af
 	return ""
 }
 
-// checkNoRivals refuses to choose between rivals.
+// checkNoRivals refuses a recovery if its candidates belong to rival recoveries, since only the operator can choose
+// between those.
 func (r *Recovery) checkNoRivals(ranked []*candidate) error {
 	histories := map[afloat.HostID]afloat.Incarnation{}
 	for _, c := range ranked {
@@ -204,7 +214,8 @@ func (s *survey) leaderlessRecovered() map[afloat.GroupID]map[afloat.HostID]aflo
 	return histories
 }
 
-// gatherVetoes brings the survey's record up to date if a veto may have stopped a group, since that makes no new version of the directory.
+// gatherVetoes fetches the hosts' records of recoveries if a veto may have stopped a group. The survey's copy may lack
+// the veto, since adding one creates no new version of the directory.
 func (s *survey) gatherVetoes(ctx context.Context, c *Client) {
 	hosts := map[afloat.HostID]bool{}
 	for _, histories := range s.leaderlessRecovered() {

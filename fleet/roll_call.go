@@ -9,10 +9,11 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Every host asks the directory's hosts for news, each in turn, for as long as it runs. So each of those knows who is alive with
-// no message of its own, and asks only the hosts that have fallen quiet.
+// This file is the failure detector for automatic repair. Every host long-polls the directory's hosts in turn, for as
+// long as it runs. So each of those knows which hosts are alive without sending any message, and contacts only the
+// hosts that have fallen silent.
 
-// rollCall is what one of the directory's hosts knows of the others. It is safe for concurrent use.
+// rollCall is what one of the directory's hosts knows about which hosts are alive. It is safe for concurrent use.
 type rollCall struct {
 	mu    sync.Mutex
 	hosts map[afloat.HostID]*presence
@@ -20,13 +21,13 @@ type rollCall struct {
 
 // presence is what is known of one host.
 type presence struct {
-	heard   time.Time // its last sign of life, or else when it was first looked for
+	heard   time.Time // its last sign of life, or else when this record was created
 	missed  time.Time // when it first failed to answer after that, or zero
 	wishing time.Time // since when it has asked for a share of the replicas, or zero
-	boot    uint64    // that of its last report
+	boot    uint64    // the boot id in its last report
 }
 
-// of needs the lock.
+// of returns a host's record, and creates it if necessary. The caller must hold c.mu.
 func (c *rollCall) of(id afloat.HostID) *presence {
 	if c.hosts == nil {
 		c.hosts = map[afloat.HostID]*presence{}
@@ -45,15 +46,17 @@ func (p *presence) hear(wantsShare bool) {
 	}
 }
 
-// signOfLife returns what a host adds to the query of a long poll.
+// signOfLife returns the query parameters with which a long poll names this host, and says whether it wants its share
+// of replicas.
 func (a *Agent) signOfLife() string {
 	return "&from=" + strconv.FormatUint(uint64(a.self.ID), 10) + "&share=" + strconv.FormatBool(a.wantsShare())
 }
 
-// takeSignOfLife notes a long poll that has ended. One whose caller has gone meanwhile does not count, so a host that keeps crashing gives no sign.
+// takeSignOfLife records that the caller of a finished long poll is alive. A poll whose caller has disconnected does
+// not count, so a host that keeps crashing gives no sign of life.
 func (a *Agent) takeSignOfLife(r *http.Request) {
 	query := r.URL.Query()
-	id, _ := strconv.ParseUint(query.Get("from"), 10, 64) // A host of 4e5f285d does not say, and is asked instead.
+	id, _ := strconv.ParseUint(query.Get("from"), 10, 64) // A host of version 0.0.6 sends no id, and is surveyed instead.
 	if _, known := a.newest().Host(afloat.HostID(id)); known && r.Context().Err() == nil && !a.isOnlooker(r) {
 		a.rollCall.mu.Lock()
 		defer a.rollCall.mu.Unlock()
@@ -61,7 +64,8 @@ func (a *Agent) takeSignOfLife(r *http.Request) {
 	}
 }
 
-// observe takes the answers of hosts that were asked. It takes two of one process to show that a host is not crashing again and again.
+// observe records the outcome of a survey. A host counts as alive only after two reports from the same process, which
+// shows that it is not in a crash loop.
 func (c *rollCall) observe(s *survey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -79,7 +83,7 @@ func (c *rollCall) observe(s *survey) {
 	}
 }
 
-// forgive has the absence of some hosts begin anew.
+// forgive resets the time for which the hosts have been missing.
 func (c *rollCall) forgive(ids []afloat.HostID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -88,7 +92,8 @@ func (c *rollCall) forgive(ids []afloat.HostID) {
 	}
 }
 
-// quietFor, missedFor and wishingFor return those of some hosts that have been so for at least a time.
+// quietFor, missedFor and wishingFor return the hosts in ids that, for at least long, have given no sign of life,
+// failed to answer, or asked for a share of replicas, respectively.
 func (c *rollCall) quietFor(long time.Duration, ids []afloat.HostID) []afloat.HostID {
 	return c.since(long, ids, func(p *presence) time.Time { return p.heard })
 }

@@ -46,7 +46,7 @@ func (s *survey) courseOfRestart(r Rollout) (course, error) {
 	return c, nil
 }
 
-// isOver reports whether no host is left. To go on with such a restart would restart nothing.
+// isOver reports whether every host has been restarted, so that resuming this restart would do nothing.
 func (r *RollingRestart) isOver(s *survey) bool {
 	return !slices.ContainsFunc(s.present(), func(id afloat.HostID) bool {
 		_, listed := r.Boots[id]
@@ -54,7 +54,8 @@ func (r *RollingRestart) isOver(s *survey) bool {
 	})
 }
 
-// awaits reports whether a host is still in the start that is to be ended. It may be called on nil.
+// awaits reports whether a host still has its recorded boot id, and so has not been restarted yet. It may be called on
+// nil.
 func (r *RollingRestart) awaits(report *Report) bool {
 	return r != nil && report != nil && r.Boots[report.ID] == report.Boot
 }
@@ -69,7 +70,7 @@ func (r *roller) restartAll(ctx context.Context, plan Plan) error {
 	return r.recordRestart(ctx, nil)
 }
 
-// recordRestart writes a restart into the directory, or with nil closes it.
+// recordRestart writes a rolling restart to the directory, or clears it if r is nil.
 func (d *driver) recordRestart(ctx context.Context, r *RollingRestart) error {
 	for dir := d.known.Load(); !r.equal(dir.Restart); {
 		_, err := d.submit(ctx, command{Op: opRestart, holder: d.holder, Version: dir.Version, Restart: r})

@@ -9,19 +9,21 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host that is filled fails its own groups too, so a replica goes only where it fits. Sizes are estimates,
-// and do not count a state machine's own files. So a move also takes its learners back if their host fills all the same.
+// A host that fills up fails its existing groups too, so a replica is placed only where it fits. Sizes are estimates,
+// and omit a state machine's own files. So a move also removes its learners again if their host fills up anyway.
 
-// spareBytes is what a host is to have left beside the room for compaction: the margin at which it calls itself full, and a file of log that it cannot yet delete.
+// spareBytes is the free space that a host must keep in addition to the room for compaction. It covers the margin at
+// which the host reports a full disk, and one log file that it cannot delete yet.
 const spareBytes = 96 << 20
 
-// maxHeapPerStoredByte keeps a heap that is mostly something else from being put down to small replicas.
+// maxHeapPerStoredByte caps the estimated ratio of heap to stored bytes, so that a heap which mostly holds other data
+// is not attributed to small replicas.
 const maxHeapPerStoredByte = 8
 
-// size is what a new replica is sent.
+// size has the bytes of snapshot and log that a new replica is sent.
 type size struct{ snapshot, log int64 }
 
-// sizeOf goes by a group's leader.
+// sizeOf returns a group's size as its leader reports it, or zero if it has no leader.
 func (s *survey) sizeOf(group afloat.GroupID) size {
 	lead := s.leads[group]
 	if lead == nil {
@@ -30,14 +32,14 @@ func (s *survey) sizeOf(group afloat.GroupID) size {
 	return size{lead.SnapshotBytes, lead.LogBytes}
 }
 
-// unpackedBytes is the size of all that a replica's state was made from.
+// unpackedBytes is the uncompressed size of the snapshot and log that a replica's state was built from.
 func (r *Replica) unpackedBytes() int64 { return r.SnapshotBytes + r.LogBytes + r.PackedBytes }
 
-// room has what a plan has promised each host so far.
+// room tracks how much disk and memory a plan has reserved on each host so far.
 type room struct {
 	*survey
 	promised, promisedMemory map[afloat.HostID]int64
-	// stored has the size of the snapshots and logs of each host's replicas, but for those whose state it keeps on disk.
+	// stored has the total size of the snapshots and logs of each host's replicas whose state is in memory.
 	stored map[afloat.HostID]int64
 }
 
@@ -59,8 +61,9 @@ func (s *survey) room() room {
 	return r
 }
 
-// needs returns what a new replica may come to on a host. A host's groups share the files of its log, so it writes
-// the snapshots of all before it can drop much of that. A mirror has a copy of the log, and shares the snapshots.
+// needs estimates the disk space that a new replica may take on a host. The log counts twice, because a host's groups
+// share its log files, so it must snapshot all groups before it can delete much. A mirror adds another copy of the log,
+// and shares the snapshots.
 func (r room) needs(host afloat.HostID, group afloat.GroupID) int64 {
 	size := r.sizeOf(group)
 	needed := size.snapshot + 2*size.log - r.copied(host, group)
@@ -70,7 +73,8 @@ func (r room) needs(host afloat.HostID, group afloat.GroupID) int64 {
 	return max(0, needed)
 }
 
-// copied returns how much of a group an earlier run has put on a host, whose free space is the less for it.
+// copied returns how many bytes of a group an earlier run has already copied to a host. The host's free space already
+// reflects them.
 func (r room) copied(host afloat.HostID, group afloat.GroupID) int64 {
 	if lead := r.leads[group]; lead == nil || !slices.Contains(slices.Concat(lead.Voters, lead.Learners), host) {
 		return 0
@@ -82,9 +86,10 @@ func (r room) copied(host afloat.HostID, group afloat.GroupID) int64 {
 	return size.snapshot + size.log
 }
 
-// needsMemory estimates what a new replica's state adds to a host's heap. That is its snapshot, and whatever its log has added
-// since. Most of a log may only overwrite, so it raises the estimate to no more than a replica takes on the leader's host, on average.
-// A state may also be several times its snapshot. So if that host's heap is larger than all it has stored, the estimate grows in proportion.
+// needsMemory estimates how much a new replica's state adds to a host's heap. That is its snapshot, plus whatever its
+// log has added since. Much of a log may only overwrite data, so the log raises the estimate to at most the average
+// heap per replica on the leader's host. A state may also be several times larger than its snapshot. So if the leader's
+// heap is larger than all that it stores, the estimate is scaled up by that ratio.
 func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 	lead := r.leads[group]
 	if lead == nil || !slices.Contains(r.reports[host].Memory.Kinds, lead.Kind) {
@@ -98,12 +103,13 @@ func (r room) needsMemory(host afloat.HostID, group afloat.GroupID) int64 {
 		if perByte := float64(leader.Memory.LiveBytes) / float64(max(1, r.stored[lead.Leader])); perByte > 1 {
 			return int64(min(perByte, maxHeapPerStoredByte) * float64(most))
 		}
-		most = min(most, leader.Memory.LiveBytes/int64(max(1, leader.Replicas.Total-1))) // one may be the directory's
+		most = min(most, leader.Memory.LiveBytes/int64(max(1, leader.Replicas.Total-1))) // one replica may be the directory's
 	}
 	return max(lead.SnapshotBytes, most)
 }
 
-// fits reports whether a host that answers can take one more replica, and still write that one's next snapshot.
+// fits reports whether a host, which must have answered, has the memory and disk for a replica of a group, and for that
+// replica's next snapshot.
 func (r room) fits(host afloat.HostID, group afloat.GroupID) bool {
 	if m, more := r.reports[host].Memory, r.needsMemory(host, group); more > 0 && m.LiveBytes+r.promisedMemory[host]+more > m.MostBytes {
 		return false
@@ -111,7 +117,8 @@ func (r room) fits(host afloat.HostID, group afloat.GroupID) bool {
 	return r.reports[host].holds(r.promised[host] + r.needs(host, group) + r.sizeOf(group).snapshot + spareBytes)
 }
 
-// holds reports whether a host has so many bytes free. One that gives no figure, and is not full, could not measure its disk, and must not block a repair.
+// holds reports whether a host has at least bytes of free disk. A host that is not full and reports no figure could not
+// measure its disk. It passes, so that it cannot block a repair.
 func (r *Report) holds(bytes int64) bool {
 	return !r.Storage.DiskFull && (r.Storage.FreeBytes == 0 || bytes <= r.Storage.FreeBytes)
 }
@@ -121,8 +128,9 @@ func (r room) take(host afloat.HostID, group afloat.GroupID) {
 	r.promisedMemory[host] += r.needsMemory(host, group)
 }
 
-// checkRoom refuses a batch whose new members could not even hold what they would be sent. That is less than a repair asks
-// of the hosts that it chooses, since an estimate must not keep an operator from replacing a host with one of the same size.
+// checkRoom refuses a batch if a new member lacks the disk even for the data that it would be sent. This is less strict
+// than fits, which a repair uses to choose hosts, since an estimate must not keep an operator from replacing a host
+// with one of the same size.
 func (d *driver) checkRoom(ctx context.Context, s *survey, batch []Placement) error {
 	sent := map[afloat.HostID]int64{}
 	for _, p := range batch {

@@ -8,15 +8,16 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// reportGap is how long the next round waits, for each report that the last one asked for.
+// reportGap limits the rate of requests: the next round waits this long for each report that the previous round
+// requested.
 const reportGap = time.Millisecond
 
-// rounds lets surveys that overlap share their reports. In a fleet of 600, each of a
-// wave's 120 jobs polls some 110 hosts. Asked one by one, that is 13,000 reports a poll,
-// and healthy hosts then look down. In rounds, it is 600, and at most 1,000 a second.
+// rounds batches the requests of concurrent surveys, so that they share reports. In a fleet of 600 hosts, each of a
+// wave's 120 jobs polls some 110 hosts. Without sharing, that is 13,000 reports for each poll, and healthy hosts then
+// look down. With rounds it is 600, and at most 1,000 a second.
 //
-// Nothing is cached: a survey joins only a round that has not begun, so each report
-// is made after it was asked for. A slow host delays only those who asked for it.
+// Nothing is cached. A survey joins only a round that has not begun, so each report is made after it was requested. A
+// slow host delays only the surveys that asked for it.
 type rounds struct {
 	mu        sync.Mutex
 	next      map[afloat.HostID]*inquiry // nil unless a round is due
@@ -33,7 +34,7 @@ type inquiry struct {
 	err    error
 }
 
-// join has the next round ask some hosts. fetch must bound its own time.
+// join adds hosts to the next round, and returns the inquiry for each. fetch must have its own timeout.
 func (r *rounds) join(hosts []Host, fetch func(Host) (*Report, error)) []*inquiry {
 	r.mu.Lock()
 	defer r.mu.Unlock()

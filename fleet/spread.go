@@ -8,8 +8,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A repair uses another zone when the dead host's has no taker, and hosts can change their zones. So how well groups are spread
-// is computed from their voters as they are, and never taken from how they were placed. See journal/design/spread-over-zones.md.
+// A repair uses another zone if no host in the dead host's zone can take its replicas, and hosts can change their
+// zones. So the spread of groups over zones is always computed from their current voters, and never assumed from how
+// they were placed. See journal/design/spread-over-zones.md.
 
 // Spread says how well the groups, the directory's too, are spread over the zones.
 type Spread struct {
@@ -23,7 +24,7 @@ type Spread struct {
 	Narrow []afloat.GroupID `json:"narrow,omitempty"`
 }
 
-// zoning judges sets of voters among some hosts.
+// zoning evaluates how well a set of voters is spread over the zones of some hosts.
 type zoning struct {
 	hosts []Host
 	zone  map[afloat.HostID]string
@@ -38,7 +39,7 @@ func newZoning(hosts []Host) zoning {
 	return z
 }
 
-// spreadOf returns the [zoneSpread] of some voters. Its length is the most that one zone has of them.
+// spreadOf returns the [zoneSpread] of some voters. Its length is the largest number of them in one zone.
 func (z zoning) spreadOf(voters []afloat.HostID) []int {
 	members := make([]Host, len(voters))
 	for i, id := range voters {
@@ -79,7 +80,8 @@ func (d *Directory) SpreadOf(leads []Replica) Spread {
 	return spread
 }
 
-// spread judges each group by the voters that its leader reports, and one without a leader by its placement. The application's own groups count too.
+// spread computes the fleet's [Spread], including the application's own groups. It uses the voters that each leader
+// reports, or the placement for a group without a leader.
 func (s *survey) spread() Spread {
 	var leads []Replica
 	for _, p := range append(s.dir.all(), s.unlistedWithLeaders()...) {
@@ -92,7 +94,7 @@ func (s *survey) spread() Spread {
 	return s.dir.SpreadOf(leads)
 }
 
-// spreadNotices names the narrow groups, and what would widen them.
+// spreadNotices names the groups that use fewer zones than they could, and says how to fix that.
 func (s *survey) spreadNotices(spread Spread) []string {
 	if len(spread.Narrow) == 0 || !s.dir.founded() {
 		return nil
@@ -111,11 +113,13 @@ func (s *survey) spreadNotices(spread Spread) []string {
 	return []string{notice + "; unless automatic repair widens them, run `afloat rebalance`"}
 }
 
-// mostWidenedLoad bounds what widening gives a host, as a multiple of what the busiest had. A zone that needs more is too small to take
-// a replica of every group, as when one host has joined under a new name. Nothing is then moved unasked.
+// mostWidenedLoad limits the replicas that widening may put on one host, as a multiple of the busiest host's load
+// before. If a host would get more, its zone is too small to hold a replica of every group, as when one host has joined
+// under a new zone name. Nothing is then moved automatically.
 const mostWidenedLoad = 3
 
-// widen changes the placements of narrow groups that are sound, so that they use the zones of the hosts that take replicas.
+// widen changes groups, in place, so that healthy groups which use fewer zones than they could are spread over more. It
+// uses only the hosts for which takes is true.
 func (s *survey) widen(groups []Placement, doubts map[afloat.GroupID]string, takes, deaf func(afloat.HostID) bool) error {
 	heirs, z, widened := s.successionAmong(takes, nil), newZoning(s.dir.Hosts), slices.Clone(groups)
 	busiest := slices.Max(heirs.load)
@@ -136,7 +140,8 @@ func (s *survey) widen(groups []Placement, doubts map[afloat.GroupID]string, tak
 	return nil
 }
 
-// widen moves a group's replicas out of its most crowded zone, for as long as one with at least two fewer has a taker.
+// widen keeps moving a group's replicas out of its most crowded zone, while a zone with at least two fewer of them has
+// a host that can take one. The replica on stays is never moved.
 func (s *succession) widen(p Placement, stays afloat.HostID) Placement {
 	takes := s.fit
 	defer func() { s.fit = takes }()

@@ -11,10 +11,10 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host is restarted only on a program that can start. The order to restart asks [Options.Check] itself. For plans and
-// status, the host keeps asking of its own program, and of those at the ends of an open rollout.
+// A host is restarted only on a program that can start. The restart order calls [Options.Check] itself. For plans and
+// status, the host also keeps checking its own program, and the old and new programs of an open rollout.
 
-// startCheckGap is the pause between two such rounds.
+// startCheckGap is the pause between two rounds of those checks.
 const startCheckGap = 2 * time.Second
 
 // Check returns the error with which [Start] would refuse its arguments, or the files that they name. It opens no store and no port,
@@ -31,7 +31,7 @@ func Check(config afloat.Config, o Options) error {
 	defer a.client.Close()
 	self := a.options.Self
 	for _, address := range []string{cmp.Or(config.Listen, self.Raft), cmp.Or(o.Listen, self.Admin)} {
-		if address == "" { // The directory has it.
+		if address == "" { // The address will come from the directory.
 			continue
 		}
 		addr, err := net.ResolveTCPAddr("tcp", address)

@@ -10,7 +10,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A store of format 2 takes one sync for a write, and 4e5f285d refuses it. See [afloat.Storage.Upgrade].
+// storeRefused is the obstacle for a store of format 2. That format needs only one sync for a write, but version 0.0.6
+// (4e5f285d) cannot open it. See [afloat.Storage.Upgrade].
 
 var storeRefused = hindrance{WayBackBlocked, "the store has format 2 on %s: the old build refuses it, so empty the folder there, and let the host catch up on that build"}
 
@@ -19,13 +20,15 @@ func (c *Client) UpgradeStorage(ctx context.Context, host afloat.HostID) error {
 	return c.order(ctx, host, "storage/upgrade", order{})
 }
 
-// knowsFormats reports whether no host that has answered runs 4e5f285d.
+// knowsFormats reports whether every answering host reports a store format, which version 0.0.6 (4e5f285d) does not.
 func (s *survey) knowsFormats() bool {
 	return !slices.ContainsFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Storage.Format == 0 })
 }
 
-// upgradeStores is part of a commit. A release without protocol level 3 raises no floor that would do it.
-// While some host answers on 4e5f285d, the others may have left that build by hand, and keep their way back. A host that is down waits for the next commit.
+// upgradeStores upgrades the hosts' stores to format 2, as part of a commit. It is needed because a release without
+// protocol level 3 raises no floor that would trigger the upgrade. It does nothing while some host runs version 0.0.6
+// (4e5f285d), since the others may have left that build by hand, and must still be able to return. A host that is down
+// is upgraded by the next commit.
 func (d *driver) upgradeStores(ctx context.Context) error {
 	s, err := d.surveyPatiently(ctx)
 	if err != nil || !s.knowsFormats() {
@@ -42,7 +45,8 @@ func (d *driver) upgradeStores(ctx context.Context) error {
 	return nil
 }
 
-// foretellRefusedStores adds the hosts that would go back to 4e5f285d in the open rollout, and cannot.
+// foretellRefusedStores adds the hosts that a rollback would return to version 0.0.6 (4e5f285d), which cannot open
+// their stores.
 func (s *survey) foretellRefusedStores(hosts map[hindrance][]afloat.HostID) {
 	for _, id := range sortedKeys(s.reports) {
 		if s.reports[id].Storage.Format > 1 && s.hasLeftStart(id) && strings.Contains(s.dir.Rollout.start(id).build(), "4e5f285") {

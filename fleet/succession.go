@@ -6,8 +6,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// cellsOf finds the cells that a placement has in fact: the sets of hosts that groups connect. It maps each
-// host that holds a group to one that stands for its cell. Cells are not stored, so they cannot be out of date.
+// cellsOf derives the actual cells from the placements: a cell is a set of hosts that are connected by shared groups.
+// It maps each host that holds a group to a representative host of its cell (union-find). Cells are not stored, so they
+// cannot be out of date.
 func cellsOf(groups []Placement) map[afloat.HostID]afloat.HostID {
 	cells := map[afloat.HostID]afloat.HostID{}
 	find := func(id afloat.HostID) afloat.HostID {
