@@ -32,31 +32,33 @@ func cellsOf(groups []Placement) map[afloat.HostID]afloat.HostID {
 	return cells
 }
 
-// succession finds other hosts for the replicas of those that leave. Zones come first: a replica goes to a zone that holds
-// least of its group. There it goes to the leaver's successor, else to a host of the group's cell, else to the emptiest
-// host, which thereby joins that cell. A host that has its share comes last, since twice its usual replicas could exhaust
-// its memory. So a cell that loses a host borrows as few others as can bear that host's load.
+// succession chooses new hosts for the replicas of hosts that leave. Zones come first: a replica goes to a zone with
+// the fewest replicas of its group. Within that zone it goes to the leaving host's successor, else to a host of the
+// group's cell, else to the least loaded host, which thereby joins that cell. A host that already has its share comes
+// last, since twice its usual replicas could exhaust its memory. So a cell that loses a host borrows only as many other
+// hosts as it takes to carry that host's load.
 type succession struct {
 	*layout
 	leaving []afloat.HostID
 	// fit reports whether a host can take more replicas.
 	fit func(afloat.HostID) bool
-	// room, unless it is nil, says which of those have room for a group.
+	// room, unless it is nil, checks that a host has the disk and memory for a group.
 	room *room
-	// learners are the application's. None of them is chosen to become a voter.
+	// learners are the application's learners, which are never chosen to become voters.
 	learners replicaSet
-	// givenUp are the replicas that a recovery has left behind. Their hosts come first, since one that was cut off meant to refill them.
+	// givenUp are the replicas that a forced recovery has replaced. Their hosts are chosen first, since an interrupted
+	// recovery meant to refill them.
 	givenUp replicaSet
-	// successors are hosts that held nothing, each in the zone of the leaver whose place it takes.
+	// successors maps a leaving host to an empty host in the same zone, which takes its place.
 	successors map[afloat.HostID]afloat.HostID
 	cells      map[afloat.HostID]afloat.HostID
-	// borrowed has the pairs of a cell and a host that has joined it.
+	// borrowed has a pair {cell, host} for each host that this plan has added to a cell.
 	borrowed map[[2]afloat.HostID]bool
-	// share is how many replicas a host is given before any other host of its zone is preferred to it.
+	// share is the number of replicas beyond which a host is chosen only if no other host in its zone fits.
 	share int
 }
 
-// overloadDivisor says by what part of the mean load a host's share exceeds that load.
+// overloadDivisor sets a host's share to the mean load plus 1/overloadDivisor of it.
 const overloadDivisor = 8
 
 func newSuccession(dir *Directory, leaving []afloat.HostID, fit func(afloat.HostID) bool) *succession {
@@ -82,7 +84,7 @@ func newSuccession(dir *Directory, leaving []afloat.HostID, fit func(afloat.Host
 	return s
 }
 
-// succession finds hosts for the replicas of some that leave, by what the others have reported.
+// succession returns a succession for the leaving hosts, which chooses among the surveyed hosts that can take replicas.
 func (s *survey) succession(leaving ...afloat.HostID) *succession {
 	return s.successionAmong(s.takers(), leaving)
 }
@@ -94,7 +96,8 @@ func (s *survey) successionAmong(takers func(afloat.HostID) bool, leaving []aflo
 	return heirs
 }
 
-// replace puts another host in the place of each leaver, or none if the group has enough without. A leaver for which there is none stays.
+// replace replaces each leaving host in a placement, or just removes it if the group has enough replicas without it. A
+// leaving host stays if there is no replacement.
 func (s *succession) replace(p Placement) Placement {
 	for _, leaver := range s.leaving {
 		if !p.Has(leaver) {
@@ -109,7 +112,7 @@ func (s *succession) replace(p Placement) Placement {
 	return p
 }
 
-// topUp adds hosts until a group has as many as it should, or there are no more.
+// topUp adds hosts to a placement until it has the wanted number, or no host is left.
 func (s *succession) topUp(p Placement) Placement {
 	for len(p.Hosts) < p.wanted() {
 		heir, ok := s.heir(p.without(s.leaving...), 0)
@@ -121,7 +124,8 @@ func (s *succession) topUp(p Placement) Placement {
 	return p
 }
 
-// heir chooses one more host for a group, and counts the replica. The leaver is 0 if it replaces none.
+// heir chooses one more host for a group, and adds the replica to that host's load. leaver is the host that it
+// replaces, or 0.
 func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostID, bool) {
 	cell := s.cells[leaver]
 	if len(staying.Hosts) > 0 && cell == 0 {
@@ -143,7 +147,7 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 		return 3
 	}
 	i := -1
-	if leaver == 0 && len(s.givenUp) > 0 { // A group that a recovery has left short goes back to its hosts, whatever their zones.
+	if leaver == 0 && len(s.givenUp) > 0 { // After a forced recovery, a group regrows onto its former hosts, whatever their zones.
 		i = s.next(staying, func(id afloat.HostID) int {
 			if !s.givenUp[replicaID{id, staying.Group}] {
 				return unfit

@@ -53,10 +53,10 @@ const (
 // Supervisor is a host's connection to the `afloat supervise` process that started it. A nil Supervisor means that
 // there is none.
 type Supervisor struct {
-	releases     []string     // as they were when this process started
+	releases     []string     // the installed releases when this process started
 	installation Installation // zero if the supervisor has not said
 	pipe         *os.File
-	parent       int // its process id. A host whose supervisor has died has another parent
+	parent       int // the supervisor's process id; a host whose supervisor has died has another parent
 }
 
 // Supervised returns this process's supervisor, or nil if it has none.
@@ -82,7 +82,7 @@ func (s *Supervisor) Releases() []string {
 	return slices.Clone(s.releases)
 }
 
-// installed names the releases that the supervisor has now. Some may not start: see inspect.
+// installed names the releases that the supervisor has now. Some of them may be unable to start: see inspect.
 func (s *Supervisor) installed() []string {
 	if in := s.installation; len(in.Listed) > 0 || in.Folder != "" {
 		return in.names()
@@ -103,7 +103,7 @@ func (s *Supervisor) Path(release string) string {
 	return programFiles()[release].Path
 }
 
-// guessed reports whether this release runs only because it is the first of the supervisor's list.
+// guessed reports whether nobody chose this release, so that it runs only because it is first in the supervisor's list.
 func (s *Supervisor) guessed() bool { return s != nil && os.Getenv(SupervisorGuessedEnv) == "true" }
 
 // Failed returns the value for [Options.Failed].
@@ -170,7 +170,7 @@ func (s *Supervisor) NotStarted(err error) error {
 	return err
 }
 
-// ask chooses the release to run next.
+// ask tells the supervisor which release to start after this process exits.
 func (s *Supervisor) ask(release string) error {
 	switch {
 	case s == nil:

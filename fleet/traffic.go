@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// hottestListed is how many groups a [Status] names.
+// hottestListed is how many of the busiest groups a [Status] lists.
 const hottestListed = 5
 
 // Traffic is what clients have asked of a host, or of the fleet, in the last five to ten seconds. The rates leave the directory out.
@@ -74,7 +74,7 @@ func (c *Client) GroupLoads(ctx context.Context) ([]GroupLoad, error) {
 	return s.loadsOf(s.dir.Groups, s.groupRates()), nil
 }
 
-// groupRates has the groups that are not idle.
+// groupRates returns the request rates of each group that is not idle, summed over its replicas.
 func (s *survey) groupRates() map[afloat.GroupID]status.Rates {
 	rates := map[afloat.GroupID]status.Rates{}
 	for _, r := range s.reports {

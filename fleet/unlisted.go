@@ -8,15 +8,17 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// An application may found groups of its own on a fleet's hosts, and a restored directory may have forgotten some. The fleet moves
-// or recovers such an unlisted group only when the operator names it. But it retires no host until the group has shown that the host is no member.
+// An unlisted group is one that the directory does not list. An application may create such groups on a fleet's hosts,
+// and a directory that was restored from a backup may have forgotten some. The fleet moves or recovers an unlisted
+// group only when the operator names it. But it retires a host only after every unlisted group has shown that the host
+// is not a member.
 
 // unlistedGroups returns the groups that hosts hold and the directory lacks, each with the hosts that report it.
 func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
 	holders := map[afloat.GroupID][]afloat.HostID{}
 	for _, host := range sortedKeys(s.reports) {
 		r := s.reports[host]
-		groups := slices.Clone(r.Unrouted) // which goes by the host's own copy of the directory
+		groups := slices.Clone(r.Unrouted) // according to the host's own copy of the directory
 		for _, replica := range slices.Concat(r.Led, r.Adrift) {
 			groups = append(groups, replica.Group)
 		}
@@ -29,13 +31,13 @@ func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
 	return holders
 }
 
-// holdsUnlisted reports whether this host has a replica of a group that a directory lacks. A store
-// that is not accepted may have replaced one that had such a replica, so it withdraws no announcement.
+// holdsUnlisted reports whether this host has a replica of a group that dir does not list. An unaccepted store may have
+// replaced one that had such a replica, so it never withdraws an earlier announcement.
 func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
 	if dir.Announced[a.self.ID].HoldsUnlisted && !st.Accepted {
 		return true
 	}
-	if st.Replicas.Total == len(a.heldIn(dir)) && !dir.Announced[a.self.ID].HoldsUnlisted { // as is usual, so it spares the shards a list
+	if st.Replicas.Total == len(a.heldIn(dir)) && !dir.Announced[a.self.ID].HoldsUnlisted { // the usual case, which avoids listing every replica
 		return false
 	}
 	groups, err := a.host.Groups(a.ctx)
@@ -45,7 +47,7 @@ func (a *Agent) holdsUnlisted(dir *Directory, st *afloat.HostStatus) bool {
 	return slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return dir.lacks(g.Group) })
 }
 
-// heldIn returns the groups that a directory places on this host. As a rule those have been found already.
+// heldIn returns the groups that dir places on this host. It uses the current edition's list if it can.
 func (a *Agent) heldIn(dir *Directory) []Placement {
 	if e := a.edition.Load(); e.dir == dir {
 		return e.held
@@ -62,7 +64,7 @@ func (a *Agent) unlistedToAnnounce(dir *Directory, holdsAny bool) ([]afloat.Grou
 			return nil, err
 		}
 		for i := range groups {
-			if groups[i].Commit > 1 { // a founding that fails leaves no tombstone
+			if groups[i].Commit > 1 { // skip unfinished bootstraps, since a failed one leaves no tombstone
 				ids = append(ids, groups[i].Group)
 			}
 		}
@@ -72,7 +74,8 @@ func (a *Agent) unlistedToAnnounce(dir *Directory, holdsAny bool) ([]afloat.Grou
 	return slices.Compact(ids), nil
 }
 
-// unlistedNotLeft returns the groups that this host has announced, less those that its store or a leader has shown it to have left.
+// unlistedNotLeft returns the unlisted groups that this host has announced, except those that it has left according to
+// its store or the group's leader.
 func (a *Agent) unlistedNotLeft(ctx context.Context, dir *Directory) []afloat.GroupID {
 	return slices.DeleteFunc(slices.Clone(dir.Announced[a.self.ID].Unlisted), func(group afloat.GroupID) bool {
 		shown := a.shownLeft.Load()
@@ -80,7 +83,8 @@ func (a *Agent) unlistedNotLeft(ctx context.Context, dir *Directory) []afloat.Gr
 	})
 }
 
-// unlistedMissing returns those of them that the host does not hold, and does not merely expect.
+// unlistedMissing returns the groups of unlistedNotLeft that the host neither holds nor expects. Their replicas may
+// have been lost.
 func (a *Agent) unlistedMissing(ctx context.Context, dir *Directory) []afloat.GroupID {
 	return slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), func(group afloat.GroupID) bool {
 		_, err := a.host.Group(group).Status(ctx)
@@ -93,8 +97,9 @@ func (a *Agent) hasLeft(ctx context.Context, group afloat.GroupID) bool {
 	return left
 }
 
-// unlistedMemberships returns the unlisted groups that this host should hold, which it cannot know if it has lost its disk.
-// Those are the ones that other hosts report it to be a member of, and those that it has announced and no host reports. It notes those that it has left.
+// unlistedMemberships returns the unlisted groups that this host should hold. A host that has lost its disk cannot know
+// them, so it asks other hosts. The result has the groups in which they report it as a member, and those that it has
+// announced and no host reports. It also records the groups that the host turns out to have left.
 func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) []afloat.GroupID {
 	groups := slices.DeleteFunc(a.unlistedNotLeft(ctx, dir), a.expected.has)
 	holders := slices.DeleteFunc(dir.hostIDs(), func(id afloat.HostID) bool { return !dir.Announced[id].HoldsUnlisted })
@@ -122,7 +127,8 @@ func (a *Agent) unlistedMemberships(ctx context.Context, dir *Directory) []afloa
 	return groups
 }
 
-// doubtOfUnlisted says why the host's store may lack unlisted groups that an earlier one had, or returns "". No other host need know of those.
+// doubtOfUnlisted explains why the host's store may lack unlisted groups that its previous store had, or returns "". It
+// is possible that no other host knows of those groups.
 func (a *Agent) doubtOfUnlisted(ctx context.Context, dir *Directory) string {
 	if st, _ := a.host.Status(ctx); dir.Announced[a.self.ID].HoldsUnlisted && !st.Accepted {
 		return "this host has held some of the application's own groups, and its store is not accepted, so it may lack them. " +
@@ -145,8 +151,9 @@ func (s *survey) silentWithUnlisted() []afloat.HostID {
 	return slices.DeleteFunc(sortedKeys(s.down), func(id afloat.HostID) bool { return !s.dir.Announced[id].HoldsUnlisted })
 }
 
-// checkUnseen refuses to retire a silent host that may share an unlisted group with other silent hosts, so that no report shows
-// the group. It goes by what they have announced. The hosts that leave together have been given up together.
+// checkUnseen refuses to retire a silent host that may share an unlisted group with other silent hosts, since no report
+// would show that group. It relies on the hosts' announcements. Hosts in leaving do not count, since the operator has
+// given them up together.
 func (s *survey) checkUnseen(host afloat.HostID, leaving []afloat.HostID) error {
 	unseen := s.silentWithUnlisted()
 	if others := except(unseen, leaving...); len(others) > 0 && slices.Contains(unseen, host) {
@@ -168,8 +175,8 @@ func (s *survey) unlistedWithLeaders() (groups []Placement) {
 
 func (r *Replica) members() []afloat.HostID { return slices.Concat(r.Voters, r.Learners) }
 
-// mayCountOn reports whether an unlisted group without a leader may have a host among its members. It cannot if that
-// host does not hold the group, and every member that any of the replicas names is among those that have answered.
+// mayCountOn reports whether a host may be a member of a leaderless unlisted group. It is not if it holds no replica of
+// the group, and every member that any replica names has answered.
 func (s *survey) mayCountOn(host afloat.HostID, group afloat.GroupID, holders []afloat.HostID) bool {
 	return slices.ContainsFunc(holders, func(holder afloat.HostID) bool {
 		view := s.adrift(holder, group)
@@ -177,7 +184,8 @@ func (s *survey) mayCountOn(host afloat.HostID, group afloat.GroupID, holders []
 	})
 }
 
-// unlistedOn returns the unlisted groups that have a host among their members, or may have. leads are their leaders' views.
+// unlistedOn returns the unlisted groups of which a host is, or may be, a member. leads has the status of their
+// leaders.
 func (s *survey) unlistedOn(host afloat.HostID, leads map[afloat.GroupID]*Replica) (groups []afloat.GroupID) {
 	holders := s.unlistedGroups()
 	for _, group := range sortedKeys(holders) {
@@ -193,7 +201,8 @@ func unlistedError(host afloat.HostID, groups []afloat.GroupID) error {
 		"See that each has a leader, move it with `afloat group add-replica` and `afloat group remove-replica`, and run this again", host, listed("group", groups))
 }
 
-// confirmUnlisted returns nil once the unlisted groups have shown that none of some hosts is their member. A leader's word counts only with a quorum's.
+// confirmUnlisted returns nil once every unlisted group has shown that none of hosts is a member. A leader's answer
+// counts only if a quorum confirms it.
 func (d *driver) confirmUnlisted(ctx context.Context, hosts []afloat.HostID) error {
 	return d.insist(ctx, min(d.patience, confirmTime), func() error {
 		s, err := d.surveyPatiently(ctx)
@@ -218,7 +227,8 @@ func (d *driver) confirmUnlisted(ctx context.Context, hosts []afloat.HostID) err
 
 var errNoGroup = fmt.Errorf("%w: the fleet has no group", ErrRefused)
 
-// giveUpUnlisted has a host withdraw its announcement of a group that no host reports. It returns unknown if there is no such announcement.
+// giveUpUnlisted orders a host to withdraw its announcement of a group that no host reports. It returns the error
+// unknown if there is no such announcement.
 func (d *driver) giveUpUnlisted(ctx context.Context, group afloat.GroupID, host afloat.HostID, unknown error) error {
 	s, err := d.surveyPatiently(ctx)
 	switch {
@@ -268,7 +278,8 @@ func (d *driver) unlistedPlacement(ctx context.Context, group afloat.GroupID) (p
 	return p, err
 }
 
-// moveUnlisted takes such a group from some hosts to others, as [driver.moveBatch] does, and records nothing in the directory.
+// moveUnlisted changes the members of an unlisted group, like [driver.moveBatch], but records no placement in the
+// directory.
 func (d *driver) moveUnlisted(ctx context.Context, from, to Placement) error {
 	way := newHeadway()
 	for _, step := range []func(context.Context, Placement, afloat.GroupStatus) error{

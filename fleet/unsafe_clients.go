@@ -21,7 +21,7 @@ func (a *Agent) reportUnsafeClients(r *Report) {
 	}
 }
 
-// unsafeClients has each once, the latest first.
+// unsafeClients merges the hosts' lists of unsafe clients, without duplicates, the most recent first.
 func (s *survey) unsafeClients() (clients []UnsafeClient) {
 	for _, r := range s.reports {
 		clients = append(clients, r.UnsafeClients...)

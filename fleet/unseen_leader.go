@@ -8,19 +8,21 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A host that only the driver cannot reach may go on leading, and only a leader's report says which voters are fit. So going
-// back past such a host, the driver finds that out from the followers. It counts only on those, as if the leader were dead.
+// A host that only the controller cannot reach may still be leading groups, and only a leader's report says which
+// voters are healthy. So when a rollback continues without such a host, the controller infers the voters' health from
+// the followers. It counts only on the followers, as if the leader were dead.
 
-// followTime is how long a follower has to apply what the furthest of them had.
+// followTime is how long a follower gets to apply the entries that the most advanced follower had.
 const followTime = 250 * time.Millisecond
 
-// replicaViews has what each host says of each of its replicas.
+// replicaViews has the status of each replica, as its own host reports it.
 type replicaViews map[replicaID]*afloat.GroupStatus
 
-// inferLeads fills in the views of the leaders that are taken for dead, and that their followers still hear.
+// inferLeads adds an inferred report to s.leads for each leader whose host counts as dead, but whose followers still
+// hear it.
 func (c *Client) inferLeads(ctx context.Context, s *survey, groups []Placement) {
 	groups = slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool {
-		return len(s.dead) == 0 || s.leaderOf(p.Group) != nil || s.hasNoLeader(p) // after a move that was cut off, the leader need not be placed in the group
+		return len(s.dead) == 0 || s.leaderOf(p.Group) != nil || s.hasNoLeader(p) // after an interrupted move, the leader may not be in the group's placement
 	})
 	if len(groups) == 0 {
 		return
@@ -42,7 +44,7 @@ func (c *Client) inferLeads(ctx context.Context, s *survey, groups []Placement) 
 
 func (c *Client) viewsOf(ctx context.Context, hosts []afloat.HostID) replicaViews {
 	answers := make([][]afloat.GroupStatus, len(hosts))
-	fanOut(len(hosts), func(i int) { answers[i], _ = c.Groups(ctx, hosts[i]) }) // one that does not answer is unfit
+	fanOut(len(hosts), func(i int) { answers[i], _ = c.Groups(ctx, hosts[i]) }) // a host that does not answer counts as unhealthy
 	views := replicaViews{}
 	for i, groups := range answers {
 		for g := range groups {
@@ -52,8 +54,9 @@ func (c *Client) viewsOf(ctx context.Context, hosts []afloat.HostID) replicaView
 	return views
 }
 
-// inferLead returns what a group's leader would report, or nil. A majority of the voters has every committed entry in
-// one of its logs. So if a majority has since reached the furthest log, it has caught up, though none of it leads.
+// inferLead returns what a group's leader would report, or nil, from two successive readings of its followers. Every
+// committed entry is in the log of some voter in any majority. So if a majority has since applied the longest of the
+// earlier logs, it has caught up, although none of its members leads.
 func inferLead(p Placement, earlier, later replicaViews) *Replica {
 	var furthest *afloat.GroupStatus
 	for _, id := range p.Hosts {

@@ -14,18 +14,20 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// An idle link shows no fault, so a report that names none proves nothing. Status therefore has each link between two voters tried, by one of its ends,
-// and in a rollout each host's route to the directory. What has not lately passed is unknown. That is one request for each host, whatever the size of the fleet.
-// See journal/design/untried-links.md.
+// An idle link shows no fault, so a report without faults proves nothing about it. Status therefore has one end of each
+// link between two voters test that link. During a rollout, each host also tests its route to the directory. Anything
+// that has not passed a test recently is reported as unknown. This takes one request per host, whatever the size of the
+// fleet. See journal/design/untried-links.md.
 
 const (
-	// lately is for how long a trial that has passed stands for a link. It bounds the traffic that any number of watchers can cause.
+	// lately is how long a passed test of a link stays valid. It bounds the traffic that any number of status callers
+	// can cause.
 	lately = 5 * time.Second
-	// trialWait is how long status waits for a trial.
+	// trialWait is how long status waits for the test of a link.
 	trialWait = time.Second
 )
 
-// untried is what is neither known to work nor known to be cut.
+// untried has the links and routes that are neither known to work nor known to be broken.
 type untried struct {
 	links  []link
 	routes []afloat.HostID // from these hosts to the directory
@@ -41,13 +43,13 @@ func (u untried) lines() (lines []string) {
 	return lines
 }
 
-// linkCheck is a host's answer about the links that it was asked to try.
+// linkCheck is a host's reply to a request to test links. It lists those that did not pass.
 type linkCheck struct {
 	Untried     []afloat.HostID `json:"untried,omitempty"`
 	NoDirectory bool            `json:"no_directory,omitempty"`
 }
 
-// tryLinks has the hosts that have reported try what status relies on.
+// tryLinks asks the hosts that have reported to test the links between voters, and returns those that did not pass.
 func (c *Client) tryLinks(ctx context.Context, s *survey) (u untried) {
 	if !s.dir.founded() {
 		return u
@@ -55,7 +57,7 @@ func (c *Client) tryLinks(ctx context.Context, s *survey) (u untried) {
 	links := s.linksThat(func(a, b afloat.HostID) bool { return s.reports[a] != nil && s.reports[b] != nil && !s.isCut(a, b) })
 	peers := map[afloat.HostID][]afloat.HostID{}
 	for _, l := range links {
-		if !s.reports[l[0]].Compares { // 4e5f285d does not remember its trials, so the other end is the cheaper one to ask
+		if !s.reports[l[0]].Compares { // version 0.0.6 does not cache its tests, so it is cheaper to ask the other end
 			l[0], l[1] = l[1], l[0]
 		}
 		peers[l[0]] = append(peers[l[0]], l[1])
@@ -77,7 +79,8 @@ func (c *Client) tryLinks(ctx context.Context, s *survey) (u untried) {
 	return u
 }
 
-// checkLinks asks one host. Without an answer, all that it was asked about is unknown.
+// checkLinks asks one host to test its links to peers, and its route to the directory if withRoute is set. If it does
+// not answer, none of them has passed.
 func (c *Client) checkLinks(ctx context.Context, h Host, peers []afloat.HostID, withRoute bool) (check linkCheck) {
 	query := url.Values{}
 	for _, peer := range peers {
@@ -90,7 +93,7 @@ func (c *Client) checkLinks(ctx context.Context, h Host, peers []afloat.HostID, 
 		return check
 	}
 	err := c.call(ctx, h, trialWait+c.timeout, "/v1/links?"+query.Encode(), nil, &check)
-	if errors.Is(err, errNoEndpoint) { // 4e5f285d answers this order once the trials have passed, or else after callTimeout. It cannot try its route.
+	if errors.Is(err, errNoEndpoint) { // Version 0.0.6 answers a probe order once the tests have passed, or after callTimeout. It cannot test its route.
 		if withRoute, err = false, nil; len(peers) > 0 {
 			err = c.call(ctx, h, trialWait, "/v1/storage/probe", probeOrder{peers}, nil)
 		}
@@ -123,13 +126,14 @@ func (a *Agent) serveLinks(r *http.Request) (any, error) {
 	return check, nil
 }
 
-// reachesDirectory reports whether the host has lately read the directory in the way that it must before it obeys a driver's order.
+// reachesDirectory reports whether the host has recently read the directory linearizably, as it must before it obeys a
+// controller's order.
 func (a *Agent) reachesDirectory(ctx context.Context) bool {
 	if read := a.readDirectory.Load(); read != nil && time.Since(*read) < lately {
 		return true
 	}
 	read := make(chan bool, 1)
-	go func() { // It outlasts ctx, so that it gets past a replica that is silent, and the next look finds the outcome.
+	go func() { // The read outlives ctx, so that it can get past a silent replica, and the next call sees its result.
 		_, err := a.head(a.ctx)
 		if err == nil {
 			a.readDirectory.Store(new(time.Now()))
@@ -144,7 +148,7 @@ func (a *Agent) reachesDirectory(ctx context.Context) bool {
 	}
 }
 
-// neededIfUntriedAreCut returns the hosts that going back would pass over, if every link of which nothing is known were cut.
+// neededIfUntriedAreCut returns the hosts that a rollback would skip if every untested link were broken.
 func (s *survey) neededIfUntriedAreCut() []afloat.HostID {
 	if len(s.untried.links) == 0 {
 		return nil

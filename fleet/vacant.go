@@ -9,10 +9,12 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A large fleet always has a few dead hosts. One that holds no replica is vacant: no group counts on it, so no rollout or commit
-// waits for it. When it returns it follows the fleet by itself (latecomer.go). See journal/design/dead-hosts-in-rollouts.md.
+// A large fleet always has a few dead hosts. A dead host that holds no replica is called vacant. No group depends on
+// it, so no rollout or commit waits for it. When it returns, it upgrades itself to match the fleet (latecomer.go). See
+// journal/design/dead-hosts-in-rollouts.md.
 
-// holders returns the hosts that the directory knows to have a replica of any sort.
+// holders returns the hosts that, according to the directory, hold a voter, a read-only replica, or a replica of a
+// pending or unlisted group.
 func (d *Directory) holders() map[afloat.HostID]bool {
 	holders := map[afloat.HostID]bool{}
 	for _, p := range slices.Concat(d.all(), d.Pending) {
@@ -39,7 +41,7 @@ func (s *survey) vacant() []afloat.HostID {
 	return slices.DeleteFunc(s.dir.hostIDs(), func(id afloat.HostID) bool { return s.down[id] == nil || holders[id] })
 }
 
-// present returns the fleet's hosts but for the vacant ones. Those are the hosts that a rollout has to take to its goal.
+// present returns the fleet's hosts except the vacant ones. A rollout must take all of these to its goal.
 func (s *survey) present() []afloat.HostID { return except(s.dir.hostIDs(), s.vacant()...) }
 
 // problemsForRollouts returns the problems that the fleet would have without its vacant hosts.
@@ -51,8 +53,9 @@ func (s *survey) problemsForRollouts() []string {
 	return rest.problems(rest.summary())
 }
 
-// hastyWithVacant returns how long a survey waits for each host. A machine without power says nothing, and a command surveys
-// the fleet many times. So a host that has been silent before, and holds nothing, gets no longer than status gives it. dir may be nil.
+// hastyWithVacant returns a function that gives a survey's timeout for each host. A machine without power never
+// replies, and a command surveys the fleet many times. So a host that missed the last survey, and holds no replica,
+// gets only the short timeout that status uses. dir may be nil.
 func (c *Client) hastyWithVacant(dir *Directory, timeout time.Duration) func(afloat.HostID) time.Duration {
 	holders := sync.OnceValue(dir.holders)
 	return func(id afloat.HostID) time.Duration {

@@ -16,10 +16,12 @@ func (a *Agent) vouch(ctx context.Context, o order) error {
 	return a.host.Vouch(ctx)
 }
 
-// A false vouching can lose writes, so status advises one only where it knows of nothing against it, and of no safer way.
+// To vouch for a host is to declare that its disk is current. Doing so wrongly can lose writes, so status advises it
+// only if it knows of no evidence against it, and of no safer way.
 
-// lacksOnlyProof returns a group's unproven voters, if it has no quorum as they are, and would have one were they proven.
-// Such a group may have a leader, kept in office by a voter that answers but gets nothing onto its disk.
+// lacksOnlyProof returns a group's unproven voters, if the group lacks a quorum now, but would have one if their disks
+// were known to be current. Such a group may still have a leader, which is kept in office by a voter that answers but
+// writes nothing to its disk.
 func (s *survey) lacksOnlyProof(p Placement) []afloat.HostID {
 	lead := s.leads[p.Group]
 	view := cmp.Or(lead, s.anyView(p))
@@ -46,7 +48,8 @@ func (s *survey) lacksOnlyProof(p Placement) []afloat.HostID {
 	return unproven
 }
 
-// wantsVouching is lacksOnlyProof, unless one of those hosts is suspect.
+// wantsVouching returns the hosts to vouch for so that a group regains its quorum. It is like lacksOnlyProof, but
+// returns nil if one of them is suspect.
 func (s *survey) wantsVouching(p Placement) []afloat.HostID {
 	if unproven := s.lacksOnlyProof(p); !slices.ContainsFunc(unproven, s.isSuspect) {
 		return unproven
@@ -54,8 +57,9 @@ func (s *survey) wantsVouching(p Placement) []afloat.HostID {
 	return nil
 }
 
-// isSuspect reports whether a host waits for proof in a group that has a known old copy. Disks are restored together, and
-// only some are found out. A vouching holds for all of a host's groups, so none is advised for that host.
+// isSuspect reports whether a host is unproven in a group in which another disk is known to be an old copy. Disks are
+// often restored together, and only some of them are detected. Vouching applies to all of a host's groups, so it is not
+// advised for such a host.
 func (s *survey) isSuspect(host afloat.HostID) bool {
 	isOld := func(id afloat.HostID) bool { return s.reports[id] != nil && s.reports[id].OldDisk }
 	return slices.ContainsFunc(s.reports[host].Adrift, func(r Replica) bool {
@@ -64,7 +68,8 @@ func (s *survey) isSuspect(host afloat.HostID) bool {
 	})
 }
 
-// suspicions returns a problem for the groups to which no vouching is advised for that reason, or none.
+// suspicions returns one problem that names the groups for which vouching is not advised because a host is suspect, or
+// nil.
 func (s *survey) suspicions() []string {
 	var groups []afloat.GroupID
 	for _, p := range s.dir.all() {
@@ -80,7 +85,8 @@ func (s *survey) suspicions() []string {
 		listed("group", groups), listed("host", s.oldDisks()))}
 }
 
-// toAcceptInstead returns the hosts on new stores, if the groups that lack proof have all their voters, and wait only for the answers of those.
+// toAcceptInstead returns the hosts on new, unaccepted stores, if accepting those would make vouching unnecessary. That
+// is so if the groups that lack proof have all of their voters, and wait only for answers from those hosts.
 func (s *survey) toAcceptInstead() []afloat.HostID {
 	if len(s.down) > 1 {
 		return nil
@@ -95,7 +101,8 @@ func (s *survey) toAcceptInstead() []afloat.HostID {
 	return fresh
 }
 
-// vouchingAdvice names the one command that gives every group a quorum which lacks it only for want of vouching, and the directory too.
+// vouchingAdvice gives the single command that restores the quorum of every group, including the directory, that lacks
+// it only because of unproven disks.
 func (s *survey) vouchingAdvice(sum GroupSummary) string {
 	if fresh := s.toAcceptInstead(); len(fresh) > 0 {
 		return "let the new stores answer, which needs no vouching: " + acceptAdvice(fresh)
@@ -105,7 +112,8 @@ func (s *survey) vouchingAdvice(sum GroupSummary) string {
 		listed("host", hosts), commaList(hosts), s.vouchingScope(sum))
 }
 
-// vouchingScope returns the flag that keeps a vouching to the groups that it would revive, or "" if the hosts are unproven in no other.
+// vouchingScope returns the --group flag that limits a vouch command to the groups that it would revive. It returns ""
+// if the hosts are unproven in no other group.
 func (s *survey) vouchingScope(sum GroupSummary) string {
 	groups := slices.Clone(sum.NeedVouching)
 	if len(s.wantsVouching(s.dir.Own)) > 0 {
@@ -130,7 +138,8 @@ func (s *survey) vouchingScope(sum GroupSummary) string {
 	return " --group " + commaList(groups)
 }
 
-// keepersNotices says what speaks for the disks that status advises to vouch for.
+// keepersNotices says how well the keepers have confirmed the disks that status advises vouching for. A keeper is a
+// host that remembers how far another host's store had come.
 func (s *survey) keepersNotices(sum GroupSummary) []string {
 	if len(sum.VouchFor) == 0 {
 		return nil
@@ -147,7 +156,8 @@ func (s *survey) keepersNotices(sum GroupSummary) []string {
 		listed("host", sum.VouchFor), fewest, a.KeepersAnswered, a.Keepers)}
 }
 
-// vouchingCaveat explains why a host is to be vouched for though its store is old: each group replaces a store by itself, and some have not.
+// vouchingCaveat explains why status advises vouching for a host whose replicas are stale in some groups. Each group
+// replaces a member's store independently, and some groups have not done so.
 func (s *survey) vouchingCaveat(sum GroupSummary) string {
 	old := map[afloat.HostID]bool{}
 	for _, id := range sum.NeedVouching {

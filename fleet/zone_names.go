@@ -7,10 +7,12 @@ import (
 	"unicode"
 )
 
-// A slip in a zone's name makes one more zone, and groups then get a majority in the real one. So a name that is only another spelling of
-// a zone in use is refused: in a cluster file, at a join, and when a host changes its zone. The directory does not check it, since builds must agree on its commands.
+// A typo in a zone's name creates an extra zone, and groups may then get a majority of their voters in one real zone.
+// So a name that is only another spelling of an existing zone is refused: in a cluster file, at a join, and when a host
+// changes its zone. The directory's state machine does not check this, since all builds must accept the same commands.
 
-// foldZone keeps what tells real zones apart: letters without their case, digits, and where one number ends and the next begins.
+// foldZone normalizes a zone's name, so that different spellings compare equal. It keeps only the letters, in lower
+// case, the digits, and the boundaries between numbers.
 func foldZone(name string) string {
 	var folded strings.Builder
 	var last rune
@@ -29,8 +31,8 @@ func foldZone(name string) string {
 	return folded.String()
 }
 
-// checkZoneAmong returns an error if a host's zone is new among some hosts, and is missing or another spelling of one of theirs.
-// An entry without a Raft address only tells an operator's commands where to call, and needs no zone.
+// checkZoneAmong returns an error if no other host is in h's zone, and that zone is empty or another spelling of one of
+// theirs. An entry without a Raft address only tells an operator's commands where to call, and needs no zone.
 func (h Host) checkZoneAmong(hosts []Host) error {
 	isPeer := func(other Host) bool { return other.ID != h.ID && other.Raft != "" }
 	if h.Raft == "" || slices.ContainsFunc(hosts, func(other Host) bool { return isPeer(other) && other.Zone == h.Zone }) {
@@ -48,7 +50,8 @@ func (h Host) checkZoneAmong(hosts []Host) error {
 	return nil
 }
 
-// checkZoneNames checks the first host of each zone against those of the other zones. It returns the index of the one at fault.
+// checkZoneNames checks the first host of each zone against those of the other zones. With an error, it returns the
+// index of the host at fault.
 func checkZoneNames(hosts []Host) (int, error) {
 	var firsts []Host
 	for i, h := range hosts {
@@ -66,7 +69,7 @@ func checkZoneNames(hosts []Host) (int, error) {
 	return 0, nil
 }
 
-// checkOwnZone refuses the zone that this host was given, if it would join the fleet with that, or change to it.
+// checkOwnZone checks the spelling of this host's zone, if the host is about to join the fleet or change its zone.
 func (a *Agent) checkOwnZone(dir *Directory) error {
 	if listed, isMember := dir.Host(a.self.ID); isMember && listed.Zone == a.self.Zone {
 		return nil
@@ -80,7 +83,7 @@ func (a *Agent) checkOwnZone(dir *Directory) error {
 	return nil
 }
 
-// zoneNameNotices names a slip that a fleet has from an earlier build.
+// zoneNameNotices reports a misspelled zone that an earlier build has let into the directory.
 func (s *survey) zoneNameNotices() []string {
 	if _, err := checkZoneNames(s.dir.Hosts); err != nil {
 		return []string{err.Error() + ", and restart that host"}

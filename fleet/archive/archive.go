@@ -1,6 +1,8 @@
-// Package archive keeps the backups of a fleet in a folder, and checks them. docs/internals/formats/backup.md gives the format.
+// Package archive keeps the backups of a fleet in a folder, and verifies them. docs/internals/formats/backup.md gives
+// the format.
 //
-// Each backup is a folder of its own, which gets its name only once all of it is durable. A backup that has its name is never changed or deleted.
+// Each backup is a folder of its own, which gets its final name only once all of it is durable. After that, this
+// package never changes or deletes it.
 package archive
 
 import (
@@ -24,7 +26,7 @@ import (
 )
 
 const (
-	// A backup in the clear has the first format, and an encrypted one the second.
+	// format is the format version of an unencrypted backup, and sealedFormat that of an encrypted one.
 	format, sealedFormat = 1, 2
 
 	manifestFile = "manifest.json"
@@ -39,15 +41,17 @@ type Manifest struct {
 	Format    int              `json:"format"`
 	Cluster   string           `json:"cluster"`
 	ClusterID afloat.ClusterID `json:"cluster_id"`
-	// Began is a moment before which every acknowledged write is in the backup.
+	// Began is when the backup started. Every write that was acknowledged before then is in the backup.
 	Began time.Time `json:"began"`
-	// Backend is the one that a restore puts the stores on. It is "" if the fleet had never committed, and its hosts differed.
+	// Backend is the backend on which a restore creates the stores. It is "" if the fleet had never committed, and its
+	// hosts used different backends.
 	Backend string `json:"backend,omitempty"`
-	// Directory is the fleet's, as package fleet encodes it.
+	// Directory is the fleet's directory, as package fleet encodes it.
 	Directory json.RawMessage `json:"directory,omitempty"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups,omitempty"`
-	// Traffic describes the samples of some groups' later entries, which only a replay reads. Index is the entry before a sample's first.
+	// Traffic describes the samples of log entries that follow some groups' states. Only a replay reads them. Each
+	// sample's Index is that of the entry before its first.
 	Traffic []afloat.GroupBackup `json:"traffic,omitempty"`
 	// Keys are the public keys that the backup is encrypted to, and Sealed describes its files as they are stored.
 	Keys   []string     `json:"keys,omitempty"`
@@ -57,7 +61,7 @@ type Manifest struct {
 // Group describes the file of one group.
 type Group struct {
 	afloat.GroupBackup
-	// Host is the one whose replica was saved, and Voters is how many voters the group had.
+	// Host is the host whose replica was saved, and Voters is how many voters the group had.
 	Host   afloat.HostID `json:"host"`
 	Voters int           `json:"voters"`
 }
@@ -65,23 +69,25 @@ type Group struct {
 // Backup is a finished backup.
 type Backup struct {
 	Manifest
-	// Path is its own folder.
+	// Path is the backup's own folder.
 	Path string
-	// ID tells it from every other backup. It is the beginning of its manifest's SHA-256.
+	// ID identifies the backup. It is the first eight bytes of its manifest's SHA-256.
 	ID uint64
 
-	// opener is nil unless the backup is encrypted and unlocked. openGroup is nil unless it was assembled.
+	// opener is nil unless the backup is encrypted and unlocked. openGroup is nil unless the backup was made by
+	// [Assemble].
 	opener    Opener
 	openGroup func(afloat.GroupID) (io.ReadCloser, error)
 }
 
-// Assemble returns a backup that has no folder of its own. name stands for its path in messages.
+// Assemble returns a backup that has no folder, and whose groups are read through openGroup. name replaces its path in
+// messages.
 func Assemble(m Manifest, name string, id uint64, openGroup func(afloat.GroupID) (io.ReadCloser, error)) *Backup {
 	return &Backup{Manifest: m, Path: name, ID: id, openGroup: openGroup}
 }
 
-// Open reads the manifest of a backup. path is that backup's own folder, or a folder of backups, of which Open takes the last.
-// If that is encrypted, the error matches [ErrNeedsKey]: use [Inspect] and [Backup.Unlock].
+// Open reads the manifest of a backup. path is the backup's own folder, or a folder of backups, of which Open takes the
+// latest. If the backup is encrypted, the error matches [ErrNeedsKey]: use [Inspect] and [Backup.Unlock].
 func Open(path string) (*Backup, error) {
 	b, err := Inspect(path)
 	if err == nil {
@@ -93,7 +99,8 @@ func Open(path string) (*Backup, error) {
 	return b, nil
 }
 
-// Inspect is [Open] for a backup that may be encrypted. Until that is unlocked, it has no directory and no groups, and can only be checked.
+// Inspect is like [Open], but also accepts an encrypted backup. Until it is unlocked, such a backup shows no directory
+// and no groups, and can only be checked.
 func Inspect(path string) (*Backup, error) {
 	last, _, err := lastIn(path)
 	if err != nil {
@@ -121,7 +128,7 @@ func Inspect(path string) (*Backup, error) {
 	return b, nil
 }
 
-// sumLine is what sha256sum prints for the manifest.
+// sumLine returns the line that sha256sum prints for the manifest.
 func sumLine(manifest []byte) []byte {
 	return fmt.Appendf(nil, "%x  %s\n", sha256.Sum256(manifest), manifestFile)
 }
@@ -163,7 +170,8 @@ func (b *Backup) OpenGroup(group afloat.GroupID) (io.ReadCloser, error) {
 	return b.openFile(groupFile(b.Path, group))
 }
 
-// Check reads every file, and holds it against the manifest. For an encrypted backup that takes no key. Once that is unlocked, it is decrypted too.
+// Check reads every file, and verifies it against the manifest. An encrypted backup can be checked without a key. If it
+// is unlocked, its decrypted contents are verified too.
 func (b *Backup) Check(ctx context.Context) error {
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(max(8, runtime.GOMAXPROCS(0)))
@@ -192,7 +200,7 @@ func (b *Backup) Check(ctx context.Context) error {
 	return nil
 }
 
-// discardUntil takes all bytes, until the function returns an error.
+// discardUntil is an io.Writer that discards its input, and fails once the function returns an error.
 type discardUntil func() error
 
 func (failure discardUntil) Write(p []byte) (int, error) { return len(p), failure() }

@@ -21,17 +21,18 @@ const draftPrefix = ".unfinished-backup-"
 type Draft struct {
 	folder string
 	work   *disk.Draft
-	// earlier are the drafts that were being written when this one began.
+	// earlier has the paths of the unfinished backups that existed when this one began.
 	earlier []string
 
-	// sealer is nil unless the backup is encrypted. sealed then has its files so far, by their names.
+	// sealer is nil unless the backup is encrypted. sealed has the encrypted files that are written so far, by name.
 	sealer Sealer
 	mu     sync.Mutex
 	sealed map[string]SealedFile
 }
 
-// Begin starts a backup in a folder of backups, which it makes if need be. It refuses if the last backup there is of another
-// cluster: a restore takes the last, and neither a drill nor a cluster that was founded by mistake may put its own in that place.
+// Begin starts a backup in a folder of backups, and creates that folder if necessary. It refuses if the latest backup
+// there is of another cluster. A restore takes the latest backup, so a test restore, or a cluster that was bootstrapped
+// by mistake, must not add its own.
 func Begin(folder string, cluster afloat.ClusterID) (*Draft, error) {
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return nil, err
@@ -39,7 +40,7 @@ func Begin(folder string, cluster afloat.ClusterID) (*Draft, error) {
 	if _, err := os.Stat(filepath.Join(folder, sumFile)); err == nil {
 		return nil, fmt.Errorf("%s is itself a backup; name the folder above it", folder)
 	}
-	// A damaged backup must not prevent the next.
+	// Ignore an error here, since a damaged backup must not prevent the next one.
 	if last, err := Inspect(folder); err == nil && last.ClusterID != cluster {
 		return nil, fmt.Errorf("%s has backups of cluster %s, and this is cluster %s; choose another folder", folder, last.ClusterID, cluster)
 	}
@@ -66,12 +67,14 @@ func (d *Draft) WriteGroup(group afloat.GroupID, write func(io.Writer) error) er
 	return d.writeSealed(groupFile(d.work.Path, group), write)
 }
 
-// LinkGroup makes a file on the same file system that of a group, in a backup that is not encrypted.
+// LinkGroup hard-links path, which must be on the same file system, as a group's file. The backup must not be
+// encrypted.
 func (d *Draft) LinkGroup(group afloat.GroupID, path string) error {
 	return os.Link(path, groupFile(d.work.Path, group))
 }
 
-// WriteSynced durably writes data to a new file, in steps that stall no host which shares the disk.
+// WriteSynced writes data to a new file, and syncs it in small steps, so that it does not stall a host that shares the
+// disk.
 func WriteSynced(f *os.File, data []byte) error {
 	w := &syncingFile{file: f}
 	for step := range slices.Chunk(data, syncBytes) {
@@ -109,7 +112,8 @@ func (s *syncingFile) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// Finish writes the manifest, and gives the backup its name. It then deletes the drafts of runs that began earlier, and were overtaken.
+// Finish writes the manifest, and gives the backup its final name. It then deletes the unfinished backups that began
+// before this one.
 func (d *Draft) Finish(m Manifest) (*Backup, error) {
 	m.Format = format
 	public, err := d.publish(m)
@@ -137,7 +141,8 @@ func (d *Draft) Finish(m Manifest) (*Backup, error) {
 		return nil, err
 	}
 	for _, earlier := range d.earlier {
-		// A run that is still at work then fails, and cannot finish a folder that has lost files.
+		// Rename the draft before deleting it. A run that is still writing it then fails, and cannot finish a backup
+		// that has lost files.
 		if doomed := earlier + "0"; os.Rename(earlier, doomed) == nil {
 			_ = os.RemoveAll(doomed) // The next backup tries again.
 		}
@@ -146,5 +151,5 @@ func (d *Draft) Finish(m Manifest) (*Backup, error) {
 	return &Backup{Manifest: m, Path: path, ID: idOf(data)}, nil
 }
 
-// Discard deletes the draft. After Finish it only gives up the lock.
+// Discard deletes the draft. After Finish it only releases the draft's lock.
 func (d *Draft) Discard() { d.work.Close() }

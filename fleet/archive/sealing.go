@@ -14,20 +14,21 @@ import (
 	"slices"
 )
 
-// An encrypted backup has the files of one in the clear, each encrypted by itself. Its manifest is among them, since a hash of
-// a small state would give that away. A second manifest in the clear has the hashes of the encrypted files.
+// sealedManifestFile is the encrypted manifest. An encrypted (sealed) backup has the same files as a plain one, each
+// encrypted separately. The manifest is encrypted too, since the hash of a small state would reveal that state. A
+// second, plain manifest has the hashes of the encrypted files.
 
 const sealedManifestFile = "manifest.age"
 
-// Sealer encrypts to some public keys. Package keys has one.
+// Sealer encrypts data to a set of public keys. Package keys implements it.
 type Sealer interface {
-	// Seal returns a writer that encrypts into w. What it has written can be opened only once it is closed.
+	// Seal returns a writer that encrypts into w. The output can be decrypted only after the writer is closed.
 	Seal(w io.Writer) (io.WriteCloser, error)
 	// Keys names the public keys, in a fixed order.
 	Keys() []string
 }
 
-// Opener decrypts what a [Sealer] has written. Its reader fails at any change to that.
+// Opener decrypts what a [Sealer] has written. Its reader fails if the encrypted data has been changed.
 type Opener interface {
 	Open(r io.Reader) (io.Reader, error)
 }
@@ -41,10 +42,10 @@ type SealedFile struct {
 	SHA256 string `json:"sha256"`
 }
 
-// EncryptTo has all of the backup encrypted. Call it before anything is written.
+// EncryptTo makes the draft encrypt all of its files with sealer. Call it before anything is written.
 func (d *Draft) EncryptTo(sealer Sealer) { d.sealer, d.sealed = sealer, map[string]SealedFile{} }
 
-// writeSealed is writeFile for a file that is encrypted if the backup is.
+// writeSealed is like writeFile, but encrypts the file if the backup is encrypted.
 func (d *Draft) writeSealed(path string, write func(io.Writer) error) error {
 	if d.sealer == nil {
 		return writeFile(path, write)
@@ -66,7 +67,8 @@ func (d *Draft) writeSealed(path string, write func(io.Writer) error) error {
 	return err
 }
 
-// publish returns the manifest to write in the clear.
+// publish returns the manifest to store unencrypted. For an encrypted backup, it first writes m encrypted, and returns
+// a reduced manifest.
 func (d *Draft) publish(m Manifest) (Manifest, error) {
 	if d.sealer == nil {
 		return m, nil
@@ -82,7 +84,8 @@ func (d *Draft) publish(m Manifest) (Manifest, error) {
 // Locked reports whether the backup is encrypted, and has not been unlocked.
 func (b *Backup) Locked() bool { return len(b.Keys) > 0 && b.opener == nil }
 
-// Unlock reads the manifest of an encrypted backup, and has its files decrypted from then on. It does nothing to any other. opener may be nil.
+// Unlock decrypts the manifest of an encrypted backup, and makes later reads decrypt its files. It does nothing for a
+// backup that is not locked. opener may be nil.
 func (b *Backup) Unlock(opener Opener) error {
 	if !b.Locked() {
 		return nil
@@ -105,7 +108,7 @@ func (b *Backup) Unlock(opener Opener) error {
 	return nil
 }
 
-// Decrypt writes an unlocked backup as one in the clear, in another folder of backups.
+// Decrypt writes an unencrypted copy of an unlocked backup into another folder of backups.
 func (b *Backup) Decrypt(folder string) error {
 	draft, err := Begin(folder, b.ClusterID)
 	if err != nil {

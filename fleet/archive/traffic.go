@@ -26,7 +26,8 @@ func trafficFile(folder string, group afloat.GroupID) string {
 	return filepath.Join(folder, fmt.Sprint("traffic-", group))
 }
 
-// WriteTraffic durably writes a sample of a group's entries, which must not be empty, and returns its element of [Manifest.Traffic].
+// WriteTraffic durably writes a sample of a group's entries, which must not be empty. It returns the sample's
+// description for [Manifest.Traffic].
 func (d *Draft) WriteTraffic(group afloat.GroupID, level afloat.Level, entries []Entry) (afloat.GroupBackup, error) {
 	data, err := json.Marshal(entries)
 	if err != nil {
@@ -37,7 +38,7 @@ func (d *Draft) WriteTraffic(group afloat.GroupID, level afloat.Level, entries [
 	return sample, d.writeSealed(trafficFile(d.work.Path, group), func(w io.Writer) error { _, err := w.Write(data); return err })
 }
 
-// ReadTraffic returns the entries of an element of [Manifest.Traffic], and checks them.
+// ReadTraffic reads and verifies the entries of one sample in [Manifest.Traffic].
 func (b *Backup) ReadTraffic(sample afloat.GroupBackup) (entries []Entry, err error) {
 	f, err := b.openFile(trafficFile(b.Path, sample.Group))
 	if err != nil {

@@ -14,18 +14,18 @@ import (
 )
 
 const (
-	// minRest is how long any answer is reused. It is a little less than the page waits between requests.
+	// minRest is the minimum time for which an answer is cached. It is a little less than the page's polling interval.
 	minRest = 900 * time.Millisecond
-	// maxAnswers bounds the different questions that are put to the fleet in that time.
+	// maxAnswers limits how many different queries are sent to the fleet in that time.
 	maxAnswers = 32
 	askTimeout = 10 * time.Second
 )
 
-// question asks the fleet something, and says for how long the answer will do.
+// question queries the fleet, and returns the answer and how long it may be cached.
 type question func(context.Context) (value any, rest time.Duration, err error)
 
-// cache shares answers among viewers: those that are being fetched, and those
-// that are fresh. A failure is shared too, so a fleet in trouble is asked no harder.
+// cache shares answers among viewers, both while they are being fetched and while they are fresh. Failures are cached
+// too, so a fleet in trouble gets no extra requests.
 type cache struct {
 	now     func() time.Time
 	mu      sync.Mutex
@@ -56,7 +56,7 @@ func (c *cache) serve(w http.ResponseWriter, r *http.Request, key string, ask qu
 	}
 }
 
-// find returns nil if there is no room for another question.
+// find returns the cache entry for key, or nil if the cache is full. If first is true, the caller must fill the entry.
 func (c *cache) find(key string) (e *entry, first bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -68,8 +68,8 @@ func (c *cache) find(key string) (e *entry, first bool) {
 	return c.entries[key], first
 }
 
-// fill goes on if its viewer leaves, since others wait too. It runs within
-// that viewer's request, where a panic costs one page and not the host.
+// fill fetches the answer for an entry. It continues if its viewer disconnects, since others may be waiting. It runs
+// within that viewer's request, so a panic fails one page, and does not crash the host.
 func (c *cache) fill(ctx context.Context, e *entry, ask question) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 	defer cancel()
@@ -89,8 +89,8 @@ func (c *cache) fill(ctx context.Context, e *entry, ask question) {
 	}
 }
 
-// answer is a reply that was encoded once for all viewers. Only a page is also
-// compressed: a compressor takes a megabyte, and a refusal must be cheap.
+// answer is a reply that is encoded once for all viewers. Only a successful reply is also compressed, since a
+// compressor takes a megabyte, and an error must be cheap.
 type answer struct {
 	status         int
 	plain, gzipped []byte
@@ -123,5 +123,5 @@ func (a answer) write(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(a.status)
-	_, _ = w.Write(body) // a viewer that has gone away needs no telling
+	_, _ = w.Write(body) // a write error only means that the viewer has gone
 }

@@ -1,10 +1,9 @@
-// Package console is a read-only web page that shows a fleet: where each host
-// stands in a rollout, the latency meanwhile, and whether the way back is open.
+// Package console is a read-only web page that shows a fleet: each host's progress in a rollout, the latency meanwhile,
+// and whether a rollback is possible.
 //
-// It is plain files, embedded, and fetches nothing from elsewhere. It can only
-// look: a [Source] has no method that changes anything. It asks the fleet only
-// while somebody is looking, and all viewers share each answer, so that a
-// thousand of them cost the fleet no more than a few.
+// It consists of embedded static files, and loads nothing from other sites. It cannot change the fleet, since a
+// [Source] has only methods that read. It queries the fleet only while somebody is viewing it, and all viewers share
+// each answer, so a thousand viewers cost the fleet no more than a few.
 package console
 
 import (
@@ -20,7 +19,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// Source is what the console asks. A [fleet.Client] is one.
+// Source supplies the console's data. A [fleet.Client] implements it.
 type Source interface {
 	Status(context.Context) (fleet.Status, error)
 	Report(context.Context, afloat.HostID) (fleet.Report, error)
@@ -28,16 +27,15 @@ type Source interface {
 	Replicas(context.Context, afloat.GroupID) (map[afloat.HostID]afloat.GroupStatus, error)
 }
 
-// Mount serves the console at the root of an agent's admin port, to operators and viewers.
-// It gathers with the host's own credential, which may read other hosts'
-// reports and give no order, so no host ever needs the operator's key.
+// Mount serves the console at the root of an agent's admin port, to operators and viewers. It collects its data with
+// the host's own certificate, which may read other hosts' reports, so no host ever needs the operator's key.
 func Mount(agent *fleet.Agent) {
 	h := Handler(agent.Client())
 	agent.Mount("GET /{$}", fleet.ViewersToo, h)
 	agent.Mount("GET /console/", fleet.ViewersToo, h)
 }
 
-// Handler serves the console at / and /console/. It admits anybody.
+// Handler serves the console at / and /console/. It does no access control.
 func Handler(source Source) http.Handler { return newConsole(source, time.Now) }
 
 //go:embed static
@@ -82,7 +80,8 @@ func (c *console) page(noun string, describe func(context.Context, uint64) (any,
 }
 
 func (c *console) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	// The page runs on the admin port, where a script could give orders. So only ours may run.
+	// The page is served from the admin port, where a script could send orders. So allow only the console's own
+	// scripts.
 	w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")

@@ -12,11 +12,14 @@ import (
 )
 
 const (
-	// restPerHost has a large fleet asked less often: at most 300 reports a second.
+	// restPerHost caches the overview for longer in a larger fleet, so that the console requests at most 300 reports a
+	// second.
 	restPerHost = time.Second / 300
-	// maxSilence is many times the gap between a live driver's beats.
+	// maxSilence is how long a controller may send no heartbeat before the page warns of it. It is many times the usual
+	// interval.
 	maxSilence = 10 * time.Second
-	// maxObstacles keeps the worst in view when hundreds of hosts have the same trouble.
+	// maxObstacles limits the list of obstacles, so that the worst stay visible when hundreds of hosts have the same
+	// problem.
 	maxObstacles = 6
 )
 
@@ -24,7 +27,7 @@ const (
 type overview struct {
 	fleet.Status
 	Hosts []tile `json:"hosts"`
-	// Obstacles stand in the way of the next step.
+	// Obstacles are the problems that block the next step.
 	Obstacles []string `json:"obstacles"`
 	Latency   []sample `json:"latency"`
 }
@@ -33,18 +36,18 @@ type tile struct {
 	ID    afloat.HostID `json:"id"`
 	Zone  string        `json:"zone"`
 	Stage stage         `json:"stage"`
-	// Runs is the host's release and backend, and Doing is what is out of the ordinary.
+	// Runs is the host's release and backend. Doing describes any unusual state or activity.
 	Runs  string `json:"runs,omitempty"`
 	Doing string `json:"doing,omitempty"`
-	// Percent is how far its copy has come.
+	// Percent is the progress of the host's storage migration.
 	Percent int64 `json:"percent,omitempty"`
-	// Measured means that it reports its traffic.
+	// Measured means that the host reports its traffic.
 	Measured bool `json:"measured,omitempty"`
-	// Arrived means that it is where the last rollout was to take it, and the driver has done with it.
+	// Arrived means that the host has reached the last rollout's goal, and the controller has finished with it.
 	Arrived bool `json:"arrived,omitempty"`
 }
 
-// stage is a tile's colour. A host is old or new whichever way the fleet is going.
+// stage selects a tile's color. "Old" and "new" mean the same releases in a rollout and in a rollback.
 type stage string
 
 const (
@@ -71,10 +74,10 @@ func (c *console) overview(ctx context.Context) (any, time.Duration, error) {
 	return o, time.Duration(len(st.Hosts)) * restPerHost, nil
 }
 
-// course is where the fleet is going, or where most of it is if it is going nowhere.
+// course is the goal of the last rollout, or without one, the release and backend that most hosts have.
 type course struct {
 	goal fleet.Goal
-	// toOld means that the goal is not a new one. driven means that a driver holds the claim.
+	// toOld means that the goal is the old release. driven means that a controller holds the fencing lock.
 	toOld, driven bool
 }
 
@@ -124,8 +127,8 @@ func (c course) tile(h *fleet.HostStatus) tile {
 	return t
 }
 
-// resting places a host that nothing is being done to. Going forward it gets
-// the new release first, and going back it gets the old backend first.
+// resting returns the stage of a host that is not being worked on. A rollout changes the release first, and a rollback
+// changes the backend first.
 func (c course) resting(h *fleet.HostStatus) stage {
 	release, backend := h.Runs(c.goal), h.Authority == c.goal.Backend
 	switch {

@@ -17,13 +17,13 @@ type hostPage struct {
 	afloat.HostStatus
 	Installed []string         `json:"installed"`
 	Store     fleet.StorePlace `json:"store"`
-	// Traffic is nil if its build measures none.
+	// Traffic is nil if the host's build does not measure traffic.
 	Traffic *fleet.Traffic `json:"traffic"`
-	// The quantiles are of all the time since it started.
+	// The quantiles cover the whole time since the host started.
 	CommitP50 time.Duration `json:"commit_p50_ns"`
 	CommitP99 time.Duration `json:"commit_p99_ns"`
 	SyncP99   time.Duration `json:"sync_p99_ns"`
-	// Groups has those in trouble first, and then the busiest.
+	// Groups lists the replicas with problems first, and then the busiest.
 	Groups []replicaRow `json:"groups"`
 }
 
@@ -78,9 +78,9 @@ func rowOf(g afloat.GroupStatus) replicaRow {
 }
 
 type groupPage struct {
-	// Best is the view of the newest leader, or failing that of the newest term. It is nil if no replica answers.
+	// Best is the status from the replica with the highest term, preferring a leader. It is nil if no replica answers.
 	Best *afloat.GroupStatus `json:"best"`
-	// Views has what each host that answers says itself.
+	// Views has the status that each answering host reports for its own replica.
 	Views map[afloat.HostID]replicaRow `json:"views"`
 }
 

@@ -11,12 +11,12 @@ import (
 const (
 	// historySpan is how far back the latency is kept.
 	historySpan = 2 * time.Minute
-	// maxGap is the longest time that one sample may stand for. After that, nobody was looking.
+	// maxGap is the longest time that one sample may cover. A longer gap means that nobody was viewing the page.
 	maxGap = 15 * time.Second
 )
 
-// watch keeps what no single status can tell. It needs no lock, since the
-// cache asks for one overview at a time, and encodes it before the next.
+// watch keeps the history that a single status cannot give: latency samples, and the controller's last heartbeat. It
+// needs no lock, since the cache requests one overview at a time, and encodes it before the next.
 type watch struct {
 	now      func() time.Time
 	seen     time.Time
@@ -27,13 +27,13 @@ type watch struct {
 	beatSeen    time.Time
 }
 
-// reading is a host's latency, which counts from that boot.
+// reading is a host's cumulative latency since the start that boot identifies.
 type reading struct {
 	boot uint64
 	fleet.Latency
 }
 
-// sample is the whole fleet's latency between two looks. A quantile of nothing is 0.
+// sample is the whole fleet's latency between two status requests. A quantile is 0 if nothing was measured.
 type sample struct {
 	AtMillis  int64         `json:"at_ms"`
 	CommitP50 time.Duration `json:"commit_p50_ns"`
@@ -71,5 +71,6 @@ func (w *watch) see(st *fleet.Status) {
 	w.seen, w.readings = now, readings
 }
 
-// driverSilence goes by our own clock, since the driver's may be wrong.
+// driverSilence returns how long the controller has sent no heartbeat. It uses this process's clock, since the
+// controller's may be wrong.
 func (w *watch) driverSilence() time.Duration { return w.seen.Sub(w.beatSeen) }

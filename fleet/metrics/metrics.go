@@ -1,8 +1,8 @@
-// Package metrics shows a host to Prometheus, and its profiles to an operator.
+// Package metrics exports a host's metrics to Prometheus, and its pprof profiles to an operator.
 //
-// It keeps no state: each scrape reads the host's [fleet.Report]. No label names
-// a group or a peer, so the number of series depends on neither. Nothing that an
-// application stores appears in a metric, but for the names of a service's consumers.
+// It keeps no state: each scrape reads the host's [fleet.Report]. No label names a group or a peer, so the number of
+// series does not grow with either. Nothing that an application stores appears in a metric, except the names of a
+// service's consumers.
 package metrics
 
 import (
@@ -40,8 +40,9 @@ func Mount(agent *fleet.Agent, scrapers fleet.Access) *prometheus.Registry {
 	return registry
 }
 
-// sharedScrapes has scrapes that overlap share one reading. So any number cost the host little, and none is refused,
-// which would let strangers have it reported as down. Answers are not compressed, since that takes a MiB for each.
+// sharedScrapes returns a handler in which concurrent scrapes share one reading. Any number of scrapes then cost the
+// host little, and none has to be refused, which would let an unauthorized caller make the host look down. Replies are
+// not compressed, since that takes a MiB for each.
 func sharedScrapes(registry prometheus.Gatherer) http.Handler {
 	var reading singleflight.Group
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -49,7 +50,7 @@ func sharedScrapes(registry prometheus.Gatherer) http.Handler {
 		case read := <-reading.DoChan("", func() (any, error) { return registry.Gather() }):
 			shared := prometheus.GathererFunc(func() ([]*model.MetricFamily, error) { return read.Val.([]*model.MetricFamily), read.Err })
 			promhttp.HandlerFor(shared, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
-		case <-r.Context().Done(): // a stranger that was closed gives up its place at once
+		case <-r.Context().Done(): // a caller whose connection was closed frees its place at once
 		}
 	})
 }
@@ -137,7 +138,7 @@ func (s scrape) replicas(c afloat.ReplicaCounts) {
 	}
 }
 
-// groups counts those that this host leads, so that a sum over the fleet counts each once.
+// groups counts only the groups that this host leads, so that a sum over the fleet counts each group once.
 func (s scrape) groups(led []fleet.Replica) {
 	levels := map[afloat.Level]int{}
 	var degraded, short, raising float64
@@ -156,7 +157,7 @@ func (s scrape) groups(led []fleet.Replica) {
 	s.gauge("groups_raising", "Groups that this host leads, with a raise of their level under way.", raising)
 }
 
-// spread counts, like groups, those that this host leads. dir may be nil.
+// spread counts the groups that this host leads, and that are badly spread over the zones. dir may be nil.
 func (s scrape) spread(dir *fleet.Directory, led []fleet.Replica) {
 	var spread fleet.Spread
 	if dir != nil {
@@ -189,7 +190,8 @@ func (s scrape) peers(peers []afloat.PeerStatus) {
 	s.counter("peer_dropped_messages_total", "Messages dropped because a peer was away or slow.", float64(sum.MessagesDropped))
 }
 
-// identity shows whether the store is known to be the right one, and whether the host has met others that are not.
+// identity exports whether the store is accepted, and whether the host has met hosts of another cluster or replicas of
+// another history.
 func (s scrape) identity(h *afloat.HostStatus) {
 	s.gauge("store_accepted", "1 if an operator has accepted the store.", truth(h.Accepted))
 	s.gauge("replicas_awaiting_acceptance", "Replicas that wait until the stores of other hosts are accepted.", float64(h.Replicas.Waiting))
@@ -259,7 +261,8 @@ func (s scrape) mirror(st afloat.StorageStatus) {
 	s.gauge("switch_hold_seconds", "How long the last switch held writes.", st.SwitchHold.Seconds())
 }
 
-// rollout is zero on a host that holds no replica of the directory: take the maximum over the fleet.
+// rollout exports the state of the fencing lock. The metrics are zero on a host without a replica of the directory, so
+// take the maximum over the fleet.
 func (s scrape) rollout(c *fleet.Claim) {
 	if c == nil {
 		c = new(fleet.Claim)

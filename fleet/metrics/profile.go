@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// maxProfileSeconds stays within the admin API's limit on a reply.
+// maxProfileSeconds keeps a profile within the admin API's timeout for a reply.
 const maxProfileSeconds = 100
 
 // recording admits one timed profile at a time, since their settings belong to the process.
@@ -28,7 +28,7 @@ func serveProfile(w http.ResponseWriter, r *http.Request) {
 	start, stop := recorder(name, debug)
 	if start == nil {
 		if p := pprof.Lookup(name); p != nil {
-			_ = p.WriteTo(w, debug) // a caller that has gone away needs no telling
+			_ = p.WriteTo(w, debug) // a write error only means that the caller has gone
 			return
 		}
 		http.Error(w, "ask for profile, trace, block or mutex with ?seconds=N, or for heap, allocs or goroutine", http.StatusNotFound)
@@ -55,8 +55,8 @@ func serveProfile(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// recorder returns how to record a profile that costs something while it is on, or nil for any other.
-// Those of blocking and contention add up over all the times that they were on.
+// recorder returns the functions that start and stop a profile which has a cost while it is on, or nil for any other
+// profile. The block and mutex profiles accumulate over all the periods in which they were on.
 func recorder(name string, debug int) (start func(io.Writer) error, stop func(io.Writer)) {
 	sampled := func(setRate func(int), rate int) (func(io.Writer) error, func(io.Writer)) {
 		return func(io.Writer) error { setRate(rate); return nil },

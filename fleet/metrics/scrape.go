@@ -6,7 +6,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// scrape takes the series of one scrape. Labels come as names and values in turn.
+// scrape receives the series of one scrape. Its methods take labels as alternating names and values.
 type scrape chan<- prometheus.Metric
 
 func (s scrape) gauge(name, help string, value float64, labels ...string) {

@@ -2,7 +2,8 @@ package metrics
 
 import "github.com/afloat-raft/afloat/fleet"
 
-// service shows a service of the kit. But for the disk, a host speaks of the groups that it leads, so that a sum over the fleet counts each once.
+// service exports the metrics of a service that is built with package kit. Except for disk space, they cover only the
+// groups that this host leads, so that a sum over the fleet counts each group once.
 func (s scrape) service(r *fleet.ServiceReport) {
 	if r == nil {
 		return

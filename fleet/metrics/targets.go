@@ -14,8 +14,9 @@ type targetGroup struct {
 	Labels  map[string]string `json:"labels"`
 }
 
-// serveTargets lists the hosts in this one's copy of the directory, and asks nobody. A host that is down stays
-// listed until it is retired, so that it raises an alert. After an error Prometheus keeps the list that it has.
+// serveTargets lists the hosts in this host's copy of the directory, without contacting any other host. A host that is
+// down stays listed until it is retired, so that it raises an alert. After an error, Prometheus keeps its previous
+// list.
 func serveTargets(agent *fleet.Agent) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		dir := agent.Directory()
@@ -30,6 +31,6 @@ func serveTargets(agent *fleet.Agent) http.HandlerFunc {
 			}}
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(groups) // a caller that has gone away needs no telling
+		_ = json.NewEncoder(w).Encode(groups) // a write error only means that the caller has gone
 	}
 }

@@ -1,5 +1,5 @@
-// Package keys encrypts backups and archives with age (https://age-encryption.org), so that the program age opens them too.
-// It is a package of its own so that hosts need not link that library. Whoever writes needs only public keys.
+// Package keys encrypts backups and archives with age (https://age-encryption.org), so the age command can decrypt them
+// too. Writing needs only public keys. This is a separate package so that hosts need not link that library.
 package keys
 
 import (
@@ -13,10 +13,12 @@ import (
 	"filippo.io/age"
 )
 
-// Public is some public keys. It implements archive.Sealer: any one of their private keys opens what it has written.
+// Public is a set of public keys. It implements archive.Sealer. Any one of the matching private keys can decrypt what
+// it writes.
 type Public struct{ recipients []age.Recipient }
 
-// ReadPublic reads a file with one public key on each line, as for `age -R`. It takes only post-quantum keys, as age advises: a stolen archive stays valuable for years.
+// ReadPublic reads a file with one public key on each line, as for `age -R`. It accepts only post-quantum keys, as age
+// advises, because a stolen archive stays valuable for years.
 func ReadPublic(path string) (*Public, error) {
 	text, err := readText(path)
 	if err != nil {
@@ -35,7 +37,7 @@ func ReadPublic(path string) (*Public, error) {
 // Seal implements archive.Sealer.
 func (p *Public) Seal(w io.Writer) (io.WriteCloser, error) { return age.Encrypt(w, p.recipients...) }
 
-// Keys implements archive.Sealer. A key has two thousand letters, so it gives the beginning of each.
+// Keys implements archive.Sealer. It returns only the start of each key, since a key has two thousand characters.
 func (p *Public) Keys() (names []string) {
 	for _, r := range p.recipients {
 		names = append(names, fmt.Sprintf("%.62s", fmt.Sprint(r)))
@@ -44,7 +46,7 @@ func (p *Public) Keys() (names []string) {
 	return slices.Compact(names)
 }
 
-// Private is some private keys. It implements archive.Opener.
+// Private is a set of private keys. It implements archive.Opener.
 type Private struct{ identities []age.Identity }
 
 // ReadPrivate reads files with private keys, as `age-keygen` writes them.
@@ -73,7 +75,7 @@ func (p *Private) Open(r io.Reader) (io.Reader, error) {
 	return opened, err
 }
 
-// readText drops what editors and clipboards add: a byte order mark, and blanks around lines.
+// readText reads a file without what editors and clipboards add: a byte order mark, and white space around lines.
 func readText(path string) (text []byte, err error) {
 	data, err := os.ReadFile(path)
 	for line := range bytes.Lines(bytes.TrimPrefix(data, []byte("\uFEFF"))) {

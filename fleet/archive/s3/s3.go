@@ -23,13 +23,13 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// Scheme begins the URL of a bucket.
+// Scheme is the prefix of a bucket's URL.
 const Scheme = "s3://"
 
-// requestTime ends a request for one object that hangs. The largest object takes that long at 2 Mbit/s.
+// requestTime is the timeout of a request for one object. The largest object takes that long at 2 Mbit/s.
 const requestTime = 90 * time.Second
 
-// Server says how to reach a server.
+// Server has the address and credentials of an S3 server.
 type Server struct {
 	// Endpoint is its URL, such as https://s3.eu-west-1.amazonaws.com. It has no default.
 	Endpoint string
@@ -38,7 +38,7 @@ type Server struct {
 	AccessKey, SecretKey, SessionToken string
 }
 
-// FromEnvironment reads the variables that Amazon's own programs read.
+// FromEnvironment returns the Server that the standard AWS_* environment variables describe.
 func FromEnvironment() Server {
 	return Server{
 		Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
@@ -52,7 +52,7 @@ type Bucket struct {
 	bucket, prefix string
 }
 
-// Open takes a URL of the form s3://bucket/prefix. It sends no request.
+// Open returns the bucket at a URL of the form s3://bucket/prefix. It sends no request.
 func (s Server) Open(location string) (*Bucket, error) {
 	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(location, Scheme), "/")
 	endpoint, err := url.Parse(s.Endpoint)
@@ -115,7 +115,7 @@ func (b *Bucket) List(ctx context.Context, folder, after string) (names []string
 		names = append(names, folder+"/"+strings.TrimPrefix(o.Key, prefix))
 	}
 	slices.Sort(names)
-	return names, ctx.Err() // The library ends a listing in silence when ctx does.
+	return names, ctx.Err() // The library ends a listing without an error when ctx is canceled.
 }
 
 // Delete implements timeline.Store.

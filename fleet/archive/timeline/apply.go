@@ -18,18 +18,21 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive"
 )
 
-// Job has a state machine restore a group's snapshot, apply its log, and write the snapshot that results to the file Out. Its files have whole paths.
+// Job asks a state machine to restore a group's snapshot, apply its log, and write the resulting snapshot to the file
+// Out. All of its paths are absolute.
 type Job struct {
 	Files
 	Out string `json:"out"`
-	// Programs, unless it is empty, has the only ones that may do the job, as in [Cut].
+	// Programs, unless it is empty, lists the only programs that may run the job, as in [Cut].
 	Programs []string `json:"programs,omitempty"`
 }
 
-// Applier does jobs, and describes what each has written. scratch is an empty folder for it. Package replay has one.
+// Applier runs jobs, and describes the snapshot that each has written. scratch is an empty folder that it may use.
+// Package replay provides one.
 type Applier func(ctx context.Context, scratch string, jobs []Job) ([]afloat.GroupBackup, error)
 
-// WithAnyProgram returns an applier that does not demand a program which the fleet has run.
+// WithAnyProgram returns an applier that ignores [Job.Programs], so that a program which the fleet has never run may
+// apply the log.
 func (apply Applier) WithAnyProgram() Applier {
 	return func(ctx context.Context, scratch string, jobs []Job) ([]afloat.GroupBackup, error) {
 		for i := range jobs {
@@ -43,7 +46,8 @@ func appendPage(b, encoded []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(encoded))), encoded...)
 }
 
-// ReadLog gives take the entries of the log, a page at a time. It fails, perhaps only at the end, if the file has changed.
+// ReadLog calls take with the log's entries, one page at a time. It fails if the file has changed, which it may detect
+// only at the end.
 func (f *Files) ReadLog(take func([]backend.Entry) error) error {
 	if f.LogBytes == 0 {
 		return nil
@@ -84,8 +88,8 @@ func (c *Copy) withPaths(f *Files) Files {
 	return whole
 }
 
-// Shorten applies the logs that have grown long beside their snapshots. So a copy that follows an archive never has much left to apply,
-// and writes a few times the bytes of the log at most.
+// Shorten applies each log that has grown long relative to its snapshot, and replaces both with a new snapshot. A copy
+// that follows an archive therefore never has much left to apply, and writes at most a few times the log's size.
 func (c *Copy) Shorten(ctx context.Context, apply Applier) error {
 	const leastBytes = 256 << 10
 	return c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > max(f.Saved.Bytes/4, leastBytes) })
@@ -131,8 +135,9 @@ func (c *Copy) apply(ctx context.Context, apply Applier, chosen func(*Files) boo
 	return c.save()
 }
 
-// Backup applies all of the log, and returns the cut as a backup to restore. That can be used until the copy is changed or closed.
-// Its id is that of the cut, whatever bytes the state machines write.
+// Backup applies all remaining log entries, and returns the copy's cut as a backup that can be restored. The backup is
+// valid until the copy is changed or closed. Its id comes from the cut, and does not depend on the bytes that the state
+// machines write.
 func (c *Copy) Backup(ctx context.Context, apply Applier) (*archive.Backup, error) {
 	if err := c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > 0 }); err != nil {
 		return nil, err
@@ -159,7 +164,8 @@ func (c *Copy) manifest() archive.Manifest {
 	return m
 }
 
-// Export writes the snapshots as a backup in a folder, and up to maxBytes of each group's log as its traffic. That is for a replay: the snapshots are of no one instant.
+// Export writes the copy's snapshots as a backup in folder, with up to maxBytes of each group's log as its traffic
+// sample. The result is only for a replay, since the snapshots are not from one consistent cut.
 func (c *Copy) Export(folder string, maxBytes int) error {
 	draft, err := archive.Begin(folder, c.Cut.ClusterID)
 	if err != nil {

@@ -18,7 +18,7 @@ var ErrEmpty = errors.New("there is no cut that can be restored")
 // readsAtOnce is how many objects are read ahead.
 const readsAtOnce = 8
 
-// Last returns an archive's last cut, which may be its fence, or nil if it has none.
+// Last returns an archive's last cut, or nil if it has none. For a fenced archive that is the fence: see [Fence].
 func Last(ctx context.Context, store Store) (*Cut, error) {
 	number, err := lastNumber(ctx, store, nil)
 	if err != nil || number == 0 {
@@ -66,7 +66,8 @@ func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
 	return last, err
 }
 
-// Before returns the last restorable cut whose time is not after at. With the zero time, that is the last of all.
+// Before returns the last restorable cut whose time is not after at. If at is zero, it returns the last restorable cut
+// of all.
 func Before(ctx context.Context, store Store, at time.Time) (*Cut, error) {
 	last, err := Last(ctx, store)
 	if err != nil {
@@ -113,8 +114,8 @@ func (c *Cut) before(ctx context.Context, store Store, at time.Time) (*Cut, erro
 	return found, nil
 }
 
-// walk visits in order the cuts after one number up to another, and checks that each follows the one before.
-// previous is the hash of the cut at after, or "" if that is not known. It returns the hash of the last.
+// walk visits the cuts numbered after+1 to upTo in order, and checks the chain of hashes between them. previous is the
+// hash of the cut numbered after, or "" if that is unknown. It returns the hash of the last cut.
 func walk(ctx context.Context, store Store, after uint64, previous string, upTo uint64, visit func(*Cut) error) (string, error) {
 	err := readAhead(ctx, int(upTo-after), func(ctx context.Context, i int) (*Cut, error) { return ReadCut(ctx, store, after+1+uint64(i)) }, func(c *Cut) error {
 		if previous != "" && c.Previous != previous {
@@ -126,7 +127,7 @@ func walk(ctx context.Context, store Store, after uint64, previous string, upTo 
 	return previous, err
 }
 
-// readAhead reads n things, several at a time, and visits them in order.
+// readAhead calls read for 0 to n-1, several at a time, and passes the results to visit in order.
 func readAhead[T any](ctx context.Context, n int, read func(context.Context, int) (T, error), visit func(T) error) error {
 	all, ctx := errgroup.WithContext(ctx)
 	queue := make(chan chan T, readsAtOnce)
@@ -193,7 +194,8 @@ func Fence(ctx context.Context, store Store, known *Cut) error {
 	}
 }
 
-// CheckExclusive fails unless a store refuses to create an object twice. Fences and rival archivers rest on that, and some S3 servers ignore the condition.
+// CheckExclusive fails unless the store refuses to create the same object twice. Fencing, and safety against concurrent
+// archivers, depend on that, and some S3 servers ignore conditional writes.
 func CheckExclusive(ctx context.Context, store Store) error {
 	const name = dataFolder + "/exclusive"
 	err := store.Create(ctx, name, []byte(name))
@@ -209,8 +211,8 @@ func CheckExclusive(ctx context.Context, store Store) error {
 	return fmt.Errorf("write to %s: %w", store, err)
 }
 
-// Floor returns the cut that should be the oldest, so that the archive which ends with last can be restored as of any time within keep.
-// It also leaves at least so many cuts, so that a clock which jumps ahead prunes nothing early.
+// Floor returns the number of the oldest cut to keep, so that the archive which ends with last can be restored to any
+// time within keep. It also keeps at least leastCuts cuts, so that a clock which jumps ahead prunes nothing early.
 func Floor(ctx context.Context, store Store, last *Cut, keep time.Duration, leastCuts uint64) (uint64, error) {
 	if last.Number <= last.Oldest+leastCuts {
 		return last.Oldest, nil
@@ -229,7 +231,8 @@ func Floor(ctx context.Context, store Store, last *Cut, keep time.Duration, leas
 	return floor.Number, nil
 }
 
-// Prune deletes all that no cut from the oldest of a stored cut on needs.
+// Prune deletes every cut and object that is not needed to restore the cuts from last.Oldest on. last must already be
+// stored.
 func Prune(ctx context.Context, store Store, last *Cut) error {
 	oldest, err := ReadCut(ctx, store, last.Oldest)
 	if err != nil {

@@ -11,18 +11,18 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive"
 )
 
-// Summary describes an archive that [Check] has found whole.
+// Summary describes an archive that [Check] has found intact.
 type Summary struct {
 	// First and Last are the first and the last cut that can be restored, and Cuts is how many can.
 	First, Last *Cut
 	Cuts        int
 	// Uneven, unless nil, is the last cut after Last in which some groups are behind.
 	Uneven *Cut
-	// LongestGap is the longest time between two of those.
+	// LongestGap is the longest time between two consecutive restorable cuts.
 	LongestGap time.Duration
 	Objects    int
 	Bytes      int64
-	// Keys are all the public keys that some object is encrypted to, and Clear means that some is encrypted to none.
+	// Keys lists every public key that some object is encrypted to. Clear means that some object is not encrypted.
 	Keys   []string
 	Clear  bool
 	Fenced bool
@@ -30,8 +30,9 @@ type Summary struct {
 	Opened bool
 }
 
-// Check reads all that any cut needs, and holds it against the chain of hashes. That takes no key. If opener is not nil, or if the last
-// cut needs none, it also reads that cut as a restore would, and checks that the entries of each group lead from its snapshot to the cut.
+// Check reads every object that any cut needs, and verifies it against the chain of hashes. That needs no key. If
+// opener is not nil, or the last cut is not encrypted, it also reads that cut as a restore would, and checks that each
+// group's entries lead from its snapshot to the cut.
 func Check(ctx context.Context, store Store, opener archive.Opener) (Summary, error) {
 	var s Summary
 	last, err := Last(ctx, store)

@@ -27,24 +27,24 @@ const (
 	contentsFile = "afloat-copy.json"
 	// wantedFile asks the process that has a copy to close it.
 	wantedFile = contentsFile + ".wanted"
-	// Each of a copy's other files is named by this and a number, which is never used twice.
+	// filePrefix and a number, which is never reused, make the name of each data file in a copy.
 	filePrefix = "part-"
 	// bufferBytes is how much a copy gathers in memory, over all groups, before it writes to their files.
 	bufferBytes = 64 << 20
 )
 
-// errStaleCopy means that a copy must begin anew.
+// errStaleCopy means that a copy cannot be updated, and must be rebuilt from the archive.
 var errStaleCopy = errors.New("the local copy cannot be used")
 
-// Copy is a private folder with every group as of one cut, in the clear: a snapshot, and the log from there.
+// Copy is a local, unencrypted folder that holds every group as of one cut, as a snapshot and the log that follows it.
 //
-// It is only a cache, and so is never synced. Its list of contents is replaced last, and has a hash of each file.
-// After any error it must be closed, and can be opened again.
+// It is only a cache, and so is never synced. Its list of contents has a hash of each file, and is replaced last. After
+// any error the Copy must be closed, and can then be opened again.
 type Copy struct {
 	dir  string
 	lock io.Closer
 	contents
-	// buffers has what is yet to be appended to some files, and sizes how much those have already.
+	// buffers has the data that is yet to be appended to each file, and sizes has the offset at which it goes.
 	buffers       map[string][]byte
 	sizes         map[string]int64
 	bufferedBytes int
@@ -60,18 +60,20 @@ type contents struct {
 	Promoted bool `json:"promoted,omitempty"`
 }
 
-// Files describes one group in a [Copy]. Builds of different ages exchange it, so no field may change its meaning.
+// Files describes one group in a [Copy]. Different builds exchange it, so no field may change its meaning.
 type Files struct {
-	// Saved describes the file State.
+	// Saved describes the snapshot in the file State.
 	Saved afloat.GroupBackup `json:"saved"`
 	State string             `json:"state"`
-	// The first LogBytes of the file Log are the later entries, in pages that each follow their length. LogCRC is their CRC-32. The file may be missing if there are none.
+	// The first LogBytes of the file Log hold the entries after the snapshot, in pages that are each prefixed with
+	// their length. LogCRC is the CRC-32 of those bytes. The file may be missing if LogBytes is 0.
 	Log      string `json:"log"`
 	LogBytes int64  `json:"log_bytes"`
 	LogCRC   uint32 `json:"log_crc"`
 }
 
-// OpenCopy locks a copy's folder, which it makes if need be. If another process has it, the error matches [disk.ErrLocked].
+// OpenCopy opens and locks a copy's folder, and creates it if necessary. If another process holds the lock, the error
+// matches [disk.ErrLocked].
 func OpenCopy(dir string) (*Copy, error) {
 	dir, err := filepath.Abs(dir)
 	if err == nil {
@@ -111,7 +113,7 @@ func (c *Copy) MarkPromoted() error {
 	return c.save()
 }
 
-// checkEmpty keeps a copy from deleting what is not its own.
+// checkEmpty refuses a folder that holds other files, so that a copy never deletes files that are not its own.
 func (c *Copy) checkEmpty() error {
 	entries, err := os.ReadDir(c.dir)
 	if err == nil && slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
@@ -122,7 +124,7 @@ func (c *Copy) checkEmpty() error {
 	return err
 }
 
-// Close gives up the folder, and leaves its files.
+// Close unlocks the folder, and leaves its files.
 func (c *Copy) Close() error { return c.lock.Close() }
 
 // Clear empties the copy.
@@ -216,7 +218,8 @@ func (c *Copy) sweep() error {
 	return err
 }
 
-// write appends to a file of so many bytes. Anything beyond those is from an update that was cut off.
+// write appends data to a file whose valid length is size. Any bytes beyond size are from an interrupted update, and
+// are overwritten.
 func (c *Copy) write(name string, size int64, data []byte) error {
 	if _, begun := c.buffers[name]; !begun {
 		c.sizes[name] = size

@@ -23,11 +23,12 @@ const format = 1
 var (
 	// ErrDamaged means that an object is missing or has changed. The error names it.
 	ErrDamaged = errors.New("the archive is damaged")
-	// ErrFenced means that a standby was promoted from the archive, which has ended it.
+	// ErrFenced means that a standby was promoted from the archive, so that the archive accepts no more cuts.
 	ErrFenced = errors.New("a standby was promoted from this archive, so it takes no more cuts")
 )
 
-// Cut says where each group's log ended at one instant, and where the archive has what leads there. It is never encrypted, and holds no application's data.
+// Cut records where each group's log ended at one instant, and which objects of the archive lead up to that point. It
+// is never encrypted, and holds none of the application's data.
 type Cut struct {
 	Format int `json:"format"`
 	// Number is 1 for an archive's first cut. Previous is the Hash of the cut before.
@@ -37,7 +38,7 @@ type Cut struct {
 	Time time.Time `json:"time"`
 	// Oldest is the first cut that pruning has left restorable.
 	Oldest uint64 `json:"oldest"`
-	// Fence means that this is no cut, but the end of the archive.
+	// Fence means that this record is not a real cut, but marks the end of the archive.
 	Fence bool `json:"fence,omitempty"`
 
 	Cluster   string           `json:"cluster"`
@@ -45,7 +46,8 @@ type Cut struct {
 	// Backend and Directory are as in a backup's manifest.
 	Backend   string          `json:"backend,omitempty"`
 	Directory json.RawMessage `json:"directory,omitempty"`
-	// Programs has the release and build of each that served, and was not on probation. Only those are known to compute the fleet's state.
+	// Programs has the release and build of each program that was serving, and was not on probation. Only those
+	// programs are known to compute the fleet's state correctly.
 	Programs []string `json:"programs,omitempty"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups,omitempty"`
@@ -54,11 +56,12 @@ type Cut struct {
 	Behind     []afloat.GroupID `json:"behind,omitempty"`
 	LastInStep uint64           `json:"last_in_step,omitempty"`
 
-	// Log has each group's entries since the cut before, and Snapshots has those that were finished since. Keys are the public keys that both are encrypted to.
+	// Log has the objects with each group's entries since the previous cut. Snapshots has the objects with the
+	// snapshots that were finished since then. Keys are the public keys that both are encrypted to.
 	Log       []Object `json:"log,omitempty"`
 	Snapshots []Object `json:"snapshots,omitempty"`
 	Keys      []string `json:"keys,omitempty"`
-	// Renewal describes the last snapshots of all groups.
+	// Renewal describes the last time that all groups were snapshotted.
 	Renewal Renewal `json:"renewal,omitzero"`
 
 	// Hash is the SHA-256 of the cut's object, in hexadecimal.
@@ -73,28 +76,29 @@ type Group struct {
 	Index  uint64 `json:"index"`
 	Term   uint64 `json:"term"`
 	Voters int    `json:"voters"`
-	// Began is the cut from which the archive has its log without a gap.
+	// Began is the number of the cut from which the archive has the group's log without a gap.
 	Began uint64 `json:"began"`
-	// Base is the cut with its last snapshot, or 0 if it has none since Began. That snapshot has all of the cut Since, and perhaps more.
+	// Base is the number of the cut that holds the group's last snapshot, or 0 if it has none since Began. That
+	// snapshot includes every entry up to the cut numbered Since, and perhaps more.
 	Base  uint64 `json:"base,omitempty"`
 	Since uint64 `json:"since,omitempty"`
 }
 
-// Position returns that of the group's last entry.
+// Position returns the position of the group's last entry.
 func (g *Group) Position() backend.Position { return backend.Position{Index: g.Index, Term: g.Term} }
 
-// Renewal is what the archiver decides by when to take new snapshots.
+// Renewal describes the last full set of snapshots. The archiver uses it to decide when to take new ones.
 type Renewal struct {
 	Time time.Time `json:"time"`
 	Keys []string  `json:"keys,omitempty"`
-	// Bytes is their size, and Backlog is about how much a restore must read besides.
+	// Bytes is the size of the snapshots, and Backlog is about how much a restore must read in addition.
 	Bytes   int64 `json:"bytes"`
 	Backlog int64 `json:"backlog"`
 }
 
 // Object describes a data object as it is stored, so that it can be checked without a key.
 type Object struct {
-	// After is the last cut when its data began to be gathered.
+	// After is the number of the archive's last cut when this object's data began to be collected.
 	After  uint64 `json:"after"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
@@ -104,9 +108,9 @@ func (o Object) name() string { return fmt.Sprintf("%s/%012d-%.32s", dataFolder,
 
 func cutName(number uint64) string { return fmt.Sprintf("%s/%012d", cutsFolder, number) }
 
-// numberIn returns the number with which an object's name begins. Other files have none.
+// numberIn returns the number at the start of an object's file name. ok is false for a file that is not an object.
 func numberIn(name string) (number uint64, ok bool) {
-	_, err := fmt.Sscanf(name[len(cutsFolder)+1:], "%12d", &number) // Both folders' names are as long.
+	_, err := fmt.Sscanf(name[len(cutsFolder)+1:], "%12d", &number) // Both folders' names have the same length.
 	return number, err == nil
 }
 
@@ -123,7 +127,8 @@ func (c *Cut) Find(group afloat.GroupID) *Group {
 	return nil
 }
 
-// needsAfter returns the cut such that only later ones, and objects that were begun after it, are needed for this one and for its successors.
+// needsAfter returns the number of the oldest cut that matters for restoring c or any later cut. Only the cuts after
+// that number, and the objects begun after that cut, are needed.
 func (c *Cut) needsAfter() uint64 {
 	after := c.Number
 	for i := range c.Groups {
@@ -142,7 +147,7 @@ func compress(data []byte) []byte {
 }
 
 func decompress(data []byte) ([]byte, error) {
-	d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30), zstd.WithDecoderConcurrency(1)) // So are these.
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30), zstd.WithDecoderConcurrency(1)) // These options are valid.
 	defer d.Close()
 	return d.DecodeAll(data, nil)
 }
@@ -152,8 +157,8 @@ func hashOf(data []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// Append stores c as the successor of last, which is nil in an empty archive. If the archive has another such cut, the error matches [fs.ErrExist].
-// It sets the fields that chain the two.
+// Append stores c as the successor of last, which is nil in an empty archive, and sets the fields that chain the two.
+// If last already has a successor, the error matches [fs.ErrExist].
 func Append(ctx context.Context, store Store, last, c *Cut) error {
 	c.Format, c.Number, c.Oldest = format, 1, max(c.Oldest, 1)
 	if last != nil {
@@ -174,7 +179,7 @@ func Append(ctx context.Context, store Store, last, c *Cut) error {
 	return store.Create(ctx, cutName(c.Number), data)
 }
 
-// ReadCut reads a cut. If that is missing, the error matches both [ErrDamaged] and [fs.ErrNotExist].
+// ReadCut reads a cut. If the cut is missing, the error matches both [ErrDamaged] and [fs.ErrNotExist].
 func ReadCut(ctx context.Context, store Store, number uint64) (*Cut, error) {
 	data, err := readObject(ctx, store, cutName(number))
 	if err != nil {

@@ -16,16 +16,17 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive"
 )
 
-// objectBytes is how many bytes of records end an object.
+// objectBytes is the amount of records at which an object is full, and is stored.
 const objectBytes = 16 << 20
 
-// sort says what a record holds.
+// sort is the type of a record in an object.
 type sort byte
 
 const (
-	// entries are some of a group's next, in their canonical form.
+	// entries marks a record with a group's next log entries, in their canonical encoding.
 	entries sort = iota + 1
-	// A snapshot is a beginning, its bytes, and an end with its description. Another beginning drops what came before.
+	// A snapshot is stored as a snapshotBegins record, snapshotBytes records, and a snapshotEnds record with its
+	// description. Another snapshotBegins for the same group discards the earlier attempt.
 	snapshotBegins
 	snapshotBytes
 	snapshotEnds
@@ -37,7 +38,8 @@ type record struct {
 	data  []byte
 }
 
-// Pack gathers the log or the snapshots of many groups in few objects. It is safe for concurrent use, by one goroutine for each group.
+// Pack combines the log entries or snapshots of many groups into a few objects. It is safe for concurrent use, with one
+// goroutine for each group.
 type Pack struct {
 	store  Store
 	sealer archive.Sealer
@@ -47,11 +49,11 @@ type Pack struct {
 	records []byte
 	objects []Object
 	bytes   int64
-	// failure is that of the first object that was not stored. The pack then has a hole.
+	// failure is the error of the first object that could not be stored. The pack is then incomplete.
 	failure error
 }
 
-// NewPack begins a pack for a cut that follows the given one. With a nil sealer it is not encrypted.
+// NewPack begins a pack for a cut that follows the cut numbered after. If sealer is nil, the pack is not encrypted.
 func NewPack(store Store, sealer archive.Sealer, after uint64) *Pack {
 	return &Pack{store: store, sealer: sealer, after: after}
 }
@@ -61,7 +63,7 @@ func (p *Pack) AddEntries(ctx context.Context, group afloat.GroupID, encoded []b
 	return p.add(ctx, record{group, entries, encoded})
 }
 
-// AddSnapshot adds what write writes as a group's snapshot, in place of any earlier attempt.
+// AddSnapshot adds the output of write as a group's snapshot, replacing any earlier attempt.
 func (p *Pack) AddSnapshot(ctx context.Context, group afloat.GroupID, write func(io.Writer) (afloat.GroupBackup, error)) error {
 	if err := p.add(ctx, record{group: group, sort: snapshotBegins}); err != nil {
 		return err
@@ -81,7 +83,7 @@ type writerFunc func([]byte) error
 
 func (f writerFunc) Write(data []byte) (int, error) { return len(data), f(data) }
 
-// add has the caller that fills an object store it, while others fill the next.
+// add appends a record. The caller that fills an object stores it, while other callers fill the next.
 func (p *Pack) add(ctx context.Context, r record) error {
 	p.mu.Lock()
 	p.records = append(binary.AppendUvarint(p.records, uint64(r.group)), byte(r.sort))
@@ -123,7 +125,7 @@ func (p *Pack) storeObject(ctx context.Context, records []byte) (Object, error) 
 		data = sealed.Bytes()
 	}
 	o := Object{After: p.after, Bytes: int64(len(data)), SHA256: hashOf(data)}
-	if err := p.store.Create(ctx, o.name(), data); !errors.Is(err, fs.ErrExist) { // Its name has its hash.
+	if err := p.store.Create(ctx, o.name(), data); !errors.Is(err, fs.ErrExist) { // The name includes the hash, so an existing object has the same bytes.
 		return o, err
 	}
 	return o, nil
@@ -136,7 +138,8 @@ func (p *Pack) Err() error {
 	return p.failure
 }
 
-// Finish stores the rest, once all other calls have returned. It returns the objects for the cut, and the size of what was added.
+// Finish stores the remaining records, and may be called only after all other calls have returned. It returns the
+// objects to list in the cut, and the total size of the data that was added.
 func (p *Pack) Finish(ctx context.Context) (objects []Object, bytes int64, err error) {
 	p.mu.Lock()
 	err = p.flushAndUnlock(ctx, 1)
@@ -157,7 +160,7 @@ func partsOf(c *Cut, objects []Object) (parts []part) {
 	return parts
 }
 
-// readStored returns a part's bytes as they are stored, and checks them.
+// readStored returns a part's bytes as they are stored, after verifying their hash.
 func readStored(ctx context.Context, store Store, p part) ([]byte, error) {
 	data, err := readObject(ctx, store, p.name())
 	if err == nil && hashOf(data) != p.SHA256 {
@@ -215,7 +218,7 @@ func unseal(data []byte, keys []string, opener archive.Opener) ([]byte, error) {
 	return io.ReadAll(r)
 }
 
-// cutRecord takes the first record off some bytes.
+// cutRecord decodes the first record in *b, and advances *b past it.
 func cutRecord(b *[]byte) (r record, ok bool) {
 	group, n := binary.Uvarint(*b)
 	if n <= 0 || n == len(*b) {

@@ -18,16 +18,17 @@ import (
 
 var errMisfit = errors.New("it does not fit the other objects")
 
-// sink takes what a [reading] finds. Each group's snapshot comes before its entries.
+// sink receives the snapshots and entries that a [reading] finds. Each group's snapshot comes before its entries.
 type sink interface {
-	// beginSnapshot drops all that the sink has of a group.
+	// beginSnapshot starts a group's snapshot, and discards everything that the sink has of that group.
 	beginSnapshot(afloat.GroupID)
 	addToSnapshot(group afloat.GroupID, data []byte) error
 	endSnapshot(afloat.GroupBackup)
 	addEntries(group afloat.GroupID, encoded []byte) error
 }
 
-// reading brings the groups of a sink up to a cut. It checks that each gets one whole snapshot, and then just the entries from there to the cut.
+// reading is one pass over an archive that brings a sink up to a cut. It checks that each group gets one complete
+// snapshot, followed by exactly the entries from there to the cut.
 type reading struct {
 	store  Store
 	opener archive.Opener
@@ -38,16 +39,17 @@ type reading struct {
 
 // progress is how far one group has been read.
 type progress struct {
-	// base, unless 0, is the cut with the snapshot that the group needs. Its entries are taken from the cuts after since.
+	// base, unless 0, is the number of the cut that holds the snapshot which the group needs. The group's entries are
+	// taken from the cuts after since.
 	base, since uint64
-	// at is the last entry that the sink has. It is zero until that has a snapshot.
+	// at is the position of the last entry that the sink has. It is zero until the sink has a snapshot.
 	at backend.Position
-	// hash and bytes are those of the snapshot so far.
+	// hash and bytes are the hash and length of the part of the snapshot that has been read.
 	hash  hash.Hash
 	bytes int64
 }
 
-// read brings a sink up to target. The sink has all of from already, unless that is nil.
+// read brings a sink up to the cut target. from is the cut that the sink already has, or nil.
 func read(ctx context.Context, store Store, opener archive.Opener, from, target *Cut, to sink) error {
 	if len(target.Behind) > 0 {
 		return fmt.Errorf("%w: in %s, group %d had no quorum and is behind the others; cut %d is the last of one instant", ErrEmpty, target, target.Behind[0], target.LastInStep)

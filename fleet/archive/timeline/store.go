@@ -1,10 +1,11 @@
-// Package timeline keeps the continuous archive of a fleet in a folder or a bucket: a chain of consistent cuts, with the
-// snapshots and the log that lead to each. It writes, checks, prunes and fences one, and brings a local copy up to any cut.
-// docs/internals/formats/archive.md gives the format.
+// Package timeline keeps the continuous archive of a fleet in a folder or a bucket. An archive is a chain of consistent
+// cuts, with the snapshots and the log that lead to each. The package writes, checks, prunes and fences an archive, and
+// brings a local copy up to any cut. docs/internals/formats/archive.md gives the format.
 //
-// It assumes of a [Store] only that creating an object is atomic, durable and exclusive. No object is ever changed. A cut is written
-// after all that it names, and under the next number, so the chain has one writer at a time and never refers to what is not there.
-// A reader holds every byte against a hash in the chain, and every entry against the one before, and refuses whatever does not fit.
+// It assumes only that a [Store] creates an object atomically, durably and exclusively. No object is ever changed. A
+// cut is written after all objects that it names, and under the next number. So the chain has one writer at a time, and
+// never refers to a missing object. A reader verifies every byte against a hash in the chain, and every entry against
+// the previous one, and refuses anything that does not match.
 package timeline
 
 import (
@@ -18,15 +19,16 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive"
 )
 
-// Store holds an archive's objects, whose names are a folder, a slash and a file's name. It is safe for concurrent use.
+// Store holds an archive's objects, which have names of the form "folder/file". It is safe for concurrent use.
 type Store interface {
-	// Create durably makes an object, whole or not at all. If there is one of that name, it changes nothing, and the error matches [fs.ErrExist].
+	// Create creates an object atomically and durably. If the name exists, it changes nothing, and the error matches
+	// [fs.ErrExist].
 	Create(ctx context.Context, name string, data []byte) error
 	// Read returns an object. If there is none, the error matches [fs.ErrNotExist].
 	Read(ctx context.Context, name string) ([]byte, error)
 	// List returns the whole names of the objects in a folder, in order. It leaves out those up to the name after, which may be "".
 	List(ctx context.Context, folder, after string) ([]string, error)
-	// Delete deletes those of some objects that exist.
+	// Delete deletes the named objects, and ignores names that do not exist.
 	Delete(ctx context.Context, names []string) error
 	// String says where the objects are, for messages.
 	String() string
@@ -37,7 +39,8 @@ const cutsFolder, dataFolder = "cuts", "data"
 // Folder is a [Store] in a folder, on a file system with hard links.
 type Folder string
 
-// MakeFolder makes the folders of an archive, unless they exist. No later call does, so an archive that is deleted or unmounted fails its writer.
+// MakeFolder creates the folders of an archive, unless they exist. No other call creates them, so a writer fails if its
+// archive is deleted or unmounted.
 func MakeFolder(path string) (Folder, error) {
 	err := errors.Join(os.MkdirAll(filepath.Join(path, cutsFolder), 0o700), os.MkdirAll(filepath.Join(path, dataFolder), 0o700))
 	if err == nil {
@@ -56,7 +59,8 @@ func (f Folder) String() string { return string(f) }
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
-// Create implements [Store]. Its unfinished file begins with the object's number, so that pruning deletes what a crash has left.
+// Create implements [Store]. Its temporary file's name begins with the object's number, so that pruning also deletes
+// the files that a crash has left.
 func (f Folder) Create(_ context.Context, name string, data []byte) error {
 	draft, err := os.CreateTemp(f.path(dataFolder), filepath.Base(name)+".unfinished-")
 	if err != nil {

@@ -21,9 +21,10 @@ type socket interface {
 	io.Closer
 }
 
-// callers are the processes that have a line to a door.
+// callers tracks the processes that are connected to the proxy's Unix socket: hosts, supervisors, and earlier proxy
+// processes (predecessors).
 type callers struct {
-	name string // under which they call
+	name string // the name of the Unix socket
 
 	mu     sync.Mutex
 	lines  []caller // oldest first
@@ -37,7 +38,8 @@ type caller struct {
 	as   handoff.Kind
 }
 
-// add reports false after hangUp. An old process that calls during a stop is asked to stop too.
+// add registers a caller, and reports false if hangUp has been called. A predecessor that calls while the proxy is
+// stopping is asked to stop too.
 func (c *callers) add(line *handoff.Line, as handoff.Kind) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -56,7 +58,7 @@ func (c *callers) remove(line *handoff.Line) {
 	c.lines = slices.DeleteFunc(c.lines, func(have caller) bool { return have.line == line })
 }
 
-// hangUp ends every line, now and from now on.
+// hangUp closes every caller's line, and makes add refuse new ones.
 func (c *callers) hangUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -66,7 +68,8 @@ func (c *callers) hangUp() {
 	c.lines, c.closed = nil, true
 }
 
-// stopPredecessors passes a supervisor's request on to the door's old processes, which may still serve TLS connections.
+// stopPredecessors forwards a request to stop to the proxy's earlier processes, which may still be serving TLS
+// connections.
 func (c *callers) stopPredecessors() {
 	c.mu.Lock()
 	c.stopBy = time.Now().Add(StopTime)
@@ -79,7 +82,8 @@ func (c *callers) stopPredecessors() {
 	}
 }
 
-// awaitPredecessors returns once those that were asked to stop have ended. A service manager kills what the supervisor leaves behind.
+// awaitPredecessors waits until the predecessors that were asked to stop have exited, or StopTime has passed. Otherwise
+// a service manager would kill them when the supervisor exits.
 func (c *callers) awaitPredecessors() {
 	waits := func() bool {
 		c.mu.Lock()
@@ -91,7 +95,7 @@ func (c *callers) awaitPredecessors() {
 	}
 }
 
-// recipient returns the line to the newest host, or nil.
+// recipient returns the line to the host that connected last, or nil.
 func (c *callers) recipient() *handoff.Line {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -103,15 +107,15 @@ func (c *callers) recipient() *handoff.Line {
 	return nil
 }
 
-// deserted reports whether the door still takes calls, and has neither a host nor a supervisor.
+// deserted reports whether the proxy still accepts callers, but has neither a host nor a supervisor.
 func (c *callers) deserted() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return !c.closed && !slices.ContainsFunc(c.lines, func(have caller) bool { return have.as != callPredecessor })
 }
 
-// giveDirect hands a marked connection on, and closes this process's descriptor. If nobody takes the connection,
-// that closes it, and its caller goes to another host.
+// giveDirect passes a marked connection to the host, and closes this process's descriptor. If no host receives it, the
+// connection is thereby closed, and its client tries another host.
 func (c *callers) giveDirect(conn socket) {
 	defer conn.Close()
 	if line := c.recipient(); line != nil {
@@ -119,7 +123,7 @@ func (c *callers) giveDirect(conn socket) {
 	}
 }
 
-// answer serves a caller in the background.
+// answer serves a new connection to the proxy's Unix socket, in the background.
 func (p *process) answer(conn *net.UnixConn) {
 	line, err := handoff.Admit(conn)
 	if err != nil {
@@ -171,7 +175,7 @@ func (p *process) heed(m handoff.Message) {
 func (p *process) askUpgrade(u upgrade) {
 	select {
 	case p.upgrades <- u:
-	default: // one is asked for already, and the host repeats itself to the successor
+	default: // an upgrade is already pending, and the host will repeat its message to the successor
 	}
 }
 

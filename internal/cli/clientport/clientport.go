@@ -1,14 +1,18 @@
-// Package clientport decides which process serves a connection to a client port, and keeps a door's process on that port.
+// Package clientport decides which process serves each connection to a client port, and keeps the Redis proxy running
+// on that port. The code calls the proxy the door.
 //
-// Whoever accepts a connection looks at its first bytes without reading them. One with the mark of a kv.Client is the
-// host's, and any other is the door's. Three kinds of process take part:
+// The process that accepts a connection peeks at its first bytes. A "marked" connection, which begins with the mark of
+// a kv.Client, goes to the host. Any other goes to the proxy. Three kinds of process take part:
 //
-//   - A door's process ([RunDoor]) holds the port and a Unix socket, on which the others call it. It hands marked connections
-//     on as descriptors. To upgrade itself, it gives its sockets to a successor.
-//   - A host ([Port]) calls the door's process and takes those connections. If there is none, it holds the port, with a door inside.
-//   - A supervisor ([Keeper]) starts the door's process, and revives it.
+//   - The proxy's process ([RunDoor]) holds the port, and a Unix socket on which the other processes call it. It passes
+//     marked connections to the host as file descriptors. To upgrade itself, it passes its sockets to a successor
+//     process.
+//   - A host ([Port]) calls the proxy's process, and receives those connections. If there is no such process, the host
+//     holds the port, and runs the proxy inside itself.
+//   - A supervisor ([Keeper]) starts the proxy's process, and restarts it if it dies.
 //
-// A caller whose line ends calls again, and so finds the successor or the revived door. Only processes of one user talk to each other.
+// A caller whose Unix connection (line) ends calls again, and so finds the successor or the restarted proxy. Only
+// processes of the same user talk to each other.
 package clientport
 
 import (
@@ -22,21 +26,23 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/handoff"
 )
 
-// Processes of different builds exchange these messages, so a value never changes its meaning. Unknown ones are ignored.
+// These are the kinds of message on a line. Processes of different builds exchange them, so a value never changes its
+// meaning. Unknown kinds are ignored.
 const (
-	// A caller begins with one of these.
+	// A caller's first message is one of these, and says who is calling.
 	callHost        handoff.Kind = 'H'
 	callSupervisor  handoff.Kind = 'S' // answered by sayPID
 	callPredecessor handoff.Kind = 'P'
-	callStats       handoff.Kind = 'M' // answered in kind, with kv.Stats as JSON
+	callStats       handoff.Kind = 'M' // answered by callStats, with kv.Stats as JSON
 
-	sayPID     handoff.Kind = 'p' // in decimal
+	sayPID     handoff.Kind = 'p' // the proxy's process id, in decimal
 	sayCluster handoff.Kind = 'i' // the id of the host's cluster, as text
 	askUpgrade handoff.Kind = 'u'
 	askStop    handoff.Kind = 'x'
 	giveDirect handoff.Kind = 'd' // a marked connection
 
-	// A door sends its successor the listeners, and then sayBequest. The successor answers sayReady, and gets sayGo and the connections.
+	// In an upgrade, the proxy sends its successor the listeners, and then sayBequest. The successor answers sayReady,
+	// and then receives sayGo and the connections.
 	giveListener handoff.Kind = 'l' // the body names its purpose
 	sayBequest   handoff.Kind = 'b'
 	sayReady     handoff.Kind = 'r'
@@ -46,23 +52,25 @@ const (
 )
 
 const (
-	// sendTime is how long a process that does not read its line is waited for, as when it is frozen.
+	// sendTime is the timeout for sending to a process that does not read its line, as when it is frozen.
 	sendTime = time.Second
-	// startTime is how long a door's process may take to start.
+	// startTime is how long the proxy's process may take to start.
 	startTime = 20 * time.Second
-	// StopTime is a little more than it takes to give any request its answer.
+	// StopTime is how long a stopping proxy gets to answer its requests. It is a little more than the longest that a
+	// request can take.
 	StopTime = 13 * time.Second
-	// callPause is how soon a door that is not there is called again.
+	// callPause is the pause between attempts to call a proxy that is not running.
 	callPause = 10 * time.Millisecond
 )
 
-// Name returns the name under which a host's door is called. addr is the address on which that door listens.
+// Name returns the name of the Unix socket of a host's proxy. addr is the TCP address on which that proxy listens.
 func Name(cluster string, id afloat.HostID, addr string) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d %q %d %q", os.Geteuid(), cluster, id, addr))
 	return fmt.Sprintf("afloat-door-%x", sum[:10])
 }
 
-// call opens a line to a door, and says who calls. It does not wait for the door to answer.
+// call connects to the proxy's Unix socket, and sends a first message, of the kind as, that says who is calling. It does not wait for an
+// answer.
 func call(name string, as handoff.Kind) (*handoff.Line, error) { return callBy(handoff.Dial, name, as) }
 
 func callBy(dial func(string) (*handoff.Line, error), name string, as handoff.Kind) (*handoff.Line, error) {
@@ -77,7 +85,7 @@ func callBy(dial func(string) (*handoff.Line, error), name string, as handoff.Ki
 	return line, nil
 }
 
-// listen gives each message to take, until the line or ctx ends. It closes the line.
+// listen passes each message on a line to take, until the line or ctx ends. It closes the line.
 func listen(ctx context.Context, line *handoff.Line, take func(handoff.Message)) {
 	defer line.Close()
 	defer context.AfterFunc(ctx, func() { _ = line.Close() })()
@@ -90,7 +98,7 @@ func listen(ctx context.Context, line *handoff.Line, take func(handoff.Message))
 	}
 }
 
-// pause reports false if ctx ends first.
+// pause sleeps for d, and reports false if ctx ends first.
 func pause(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

@@ -15,16 +15,17 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// A host's door must serve that host's cluster. The addresses of its cluster file may lead to another, as in a restore drill.
-// So until the door knows the cluster's id, it asks only its own host. It then keeps the id in a file, with which
-// it can serve through the other hosts when it is started while its own is down.
+// A host's proxy must serve that host's cluster. The addresses in its cluster file may lead to another cluster, as in a
+// test restore. So until the proxy knows the cluster's id, it contacts only its own host. It then saves the id in a
+// file, so that it can serve through the other hosts if it is started while its own host is down.
 
 var errHostDown = errors.New("the door's own host is down")
 
-// ClusterIDFile returns where a supervised door remembers its cluster: beside its supervisor's state file.
+// ClusterIDFile returns the file in which a supervised proxy saves its cluster's id, beside its supervisor's state
+// file.
 func ClusterIDFile(stateFile string) string { return stateFile + ".cluster" }
 
-// aim chooses the cluster to serve. inherited is the predecessor's, or 0.
+// aim chooses the cluster that the proxy serves. inherited is the cluster id from the proxy's previous process, or 0.
 func (p *process) aim(inherited afloat.ClusterID) {
 	hosts := &p.Door.Hosts
 	if hosts.Cluster = inherited; p.Name == "" {
@@ -38,11 +39,11 @@ func (p *process) aim(inherited afloat.ClusterID) {
 	}
 }
 
-// cluster returns the id of the cluster that the door serves, or 0 while that is open.
+// cluster returns the id of the cluster that the proxy serves, or 0 if that is not known yet.
 func (p *process) cluster() afloat.ClusterID { return cmp.Or(p.door.Cluster(), p.Door.Hosts.Cluster) }
 
-// dial reaches the door's own host without the network, on which its address may lead elsewhere.
-// It may be called before p.door is set.
+// dial connects the proxy to a host. It reaches the proxy's own host through a socket pair, since on the network that
+// host's address may lead to another machine. It may be called before p.door is set.
 func (p *process) dial(ctx context.Context, addr string) (net.Conn, error) {
 	knowsCluster := p.Door.Hosts.Cluster != 0 || p.reached.Load()
 	switch {
@@ -59,7 +60,8 @@ func (p *process) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return ours, nil
 }
 
-// awaitHosts notes when the door has reached its cluster. It fails only if a door beside an application has the wrong password.
+// awaitHosts waits until the proxy has reached its cluster, and then saves the cluster's id. It fails only if a
+// standalone proxy, which has no host of its own, has the wrong password.
 func (p *process) awaitHosts(ctx context.Context) error {
 	for {
 		err := p.door.Ready(ctx)
@@ -84,7 +86,8 @@ func (p *process) awaitHosts(ctx context.Context) error {
 	return nil
 }
 
-// heedCluster replaces the door if its host belongs to another cluster, as after the fleet was emptied and initialized again.
+// heedCluster handles the cluster id that the host has sent. It replaces the proxy's process if the host belongs to
+// another cluster, as after the fleet was emptied and bootstrapped again.
 func (p *process) heedCluster(text []byte) {
 	var theirs afloat.ClusterID
 	if ours := p.cluster(); theirs.UnmarshalText(text) == nil && ours != 0 && theirs != ours {

@@ -19,22 +19,24 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// DoorOptions describe a door's process. Listen, Program and Door.Logger are required.
+// DoorOptions configure the process of a Redis proxy (door). Listen, Program and Door.Logger are required.
 type DoorOptions struct {
 	Door kv.DoorOptions
 	// Listen is the address for clients.
 	Listen string
-	// Name, from [Name], puts the door on a host's client port. A door without one serves marked connections itself.
+	// Name, from [Name], attaches the proxy to a host, which then gets the marked connections. A proxy without a name
+	// is standalone, and serves those connections itself.
 	Name string
-	// Attended has the door stop once its host and its supervisor are both gone.
+	// Attended makes the proxy stop once its host and its supervisor are both gone.
 	Attended bool
-	// ClusterIDFile, if set, remembers which cluster a host's door serves.
+	// ClusterIDFile, if set, is where a host's proxy saves the id of its cluster.
 	ClusterIDFile string
-	// Outdated, if set, is asked whenever a host calls. If it says that the settings have changed, the door upgrades itself.
-	// A process that has handed over asks it every second, and then stops.
+	// Outdated, if set, reports whether the proxy's settings have changed. It is called whenever a host connects, and
+	// if it returns true, the proxy upgrades itself. A process that has already handed over calls it every second, and
+	// stops if it returns true.
 	Outdated func() bool
 
-	// Program is started with this process's arguments at each value from Upgrade, to take over.
+	// Each signal on Upgrade starts Program, with this process's arguments, to take over the port.
 	Program string
 	Upgrade <-chan os.Signal
 	// PIDFile, if set, holds the id of the process that accepts clients.
@@ -45,10 +47,10 @@ type DoorOptions struct {
 	MetricsOf func(*kv.Door) http.Handler
 }
 
-// These are the purposes of a door's listeners.
+// These are the keys of process.listeners, and name each listener's purpose in an upgrade.
 const forClients, forCalls, forMetrics = "clients", "calls", "metrics"
 
-// process is one process of a door.
+// process is the state of one process of the proxy. During an upgrade, two such processes run.
 type process struct {
 	DoorOptions
 	log       *slog.Logger
@@ -57,24 +59,26 @@ type process struct {
 	listeners map[string]net.Listener
 	accepting sync.WaitGroup
 	callers   callers
-	reached   atomic.Bool // the door has learned the topology from a host
+	reached   atomic.Bool // the proxy has learned the topology from a host
 
 	stop     context.CancelFunc
 	upgrades chan upgrade
 	replaced bool // it has handed over because it could no longer serve
 
-	// leaving is held for reading while a connection from the predecessor is taken in, so that none is taken in too late.
+	// leaving is read-locked while a connection from the predecessor is adopted, so that none is adopted after this
+	// process has stopped accepting.
 	leaving   sync.RWMutex
 	left      bool
 	successor *handoff.Line // nil unless there is one
 }
 
-// RunDoor serves until ctx ends, or until a successor has taken over and the last connection has moved or closed.
+// RunDoor runs the proxy until ctx ends, or until a successor has taken over and the last connection has moved or
+// closed.
 func RunDoor(ctx context.Context, o DoorOptions) (err error) {
 	p := &process{DoorOptions: o, log: o.Door.Logger, listeners: map[string]net.Listener{}, upgrades: make(chan upgrade, 1)}
 	ctx, p.stop = context.WithCancel(ctx)
 	defer p.stop()
-	defer p.callers.hangUp() // last, so that a supervisor knows that the door has stopped
+	defer p.callers.hangUp() // runs last, so that a supervisor sees its line close only once the proxy has stopped
 	defer p.callers.awaitPredecessors()
 	defer p.closeListeners()
 
@@ -93,7 +97,8 @@ func RunDoor(ctx context.Context, o DoorOptions) (err error) {
 	if err := p.door.Check(p.listeners[forClients]); err != nil {
 		return fmt.Errorf("listen for clients: %w", err)
 	}
-	// Scrapers give the clients' password, so that would cross the network in the clear, and could be guessed from there.
+	// Scrapers send the clients' password, so the metrics port needs the same check as the client port. Otherwise the
+	// password could cross the network unencrypted, or be guessed there.
 	if l := p.listeners[forMetrics]; l != nil && (p.Door.Passwords != nil || p.Door.Password != "") {
 		if err := p.door.Check(l); err != nil {
 			return fmt.Errorf("listen for metrics, which ask for the door's password: %w", err)
@@ -151,7 +156,8 @@ func (p *process) openListeners() error {
 	return nil
 }
 
-// openForCalls is the last step that can fail, so a door that can be called has started.
+// openForCalls opens the proxy's Unix socket. It is the last step that can fail, so a proxy that can be called has
+// started successfully.
 func (p *process) openForCalls() error {
 	p.callers.name = p.Name
 	if p.Name == "" { // only its predecessors call it
@@ -188,7 +194,8 @@ func (p *process) serve() {
 	p.log.Info("the door serves", "address", p.listeners[forClients].Addr(), "build", buildinfo.Name(), "pid", os.Getpid())
 }
 
-// leave stops accepting. Connections that the door has not begun to serve go to the successor, or are closed if that is nil.
+// leave stops accepting connections. Those that the proxy has not begun to serve go to successor, or are closed if that
+// is nil.
 func (p *process) leave(successor *handoff.Line) {
 	p.leaving.Lock()
 	p.left, p.successor = true, successor
@@ -212,7 +219,8 @@ func (p *process) shutDown() {
 	}
 }
 
-// notePID fails only for a door beside an application. A host's must serve on a full disk too.
+// notePID writes the pidfile. A failure is an error only for a standalone proxy, since a host's proxy must serve even
+// on a full disk.
 func (p *process) notePID() error {
 	if p.PIDFile == "" {
 		return nil

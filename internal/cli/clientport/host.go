@@ -17,32 +17,34 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// Env holds the name of the door that a host's supervisor keeps on the client port. Such a host opens no port itself.
+// Env is the environment variable with the name of the proxy that a host's supervisor runs on the client port. If it is
+// set, the host opens no client port itself.
 const Env = "AFLOAT_DOOR"
 
-// clusterPoll is how often a host looks whether it has joined a cluster yet.
+// clusterPoll is how often a host checks whether it has joined a cluster yet.
 const clusterPoll = 100 * time.Millisecond
 
 // Port is a host's side of its client port. Addr, Name, Door.Local and Door.Logger are required.
 type Port struct {
-	// Addr is the address to listen on. If a door that is called Name has it, as after `afloat local stop`, the host uses that door.
+	// Addr is the address to listen on. If a proxy whose socket is called Name already holds it, as after `afloat local
+	// stop`, the host uses that proxy.
 	Addr, Name string
-	// Door describes the door inside the host, which runs unless another process has the port.
+	// Door configures the proxy inside the host, which runs unless another process holds the port.
 	Door kv.DoorOptions
 
 	host    atomic.Pointer[afloat.Host] // nil until Attach
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	// polled is what a door in another process has last reported, or nil.
+	// polled has the last statistics from a proxy in another process, or nil.
 	polled atomic.Pointer[kv.Stats]
 
-	// These are nil unless the door is inside.
+	// These are nil unless the proxy runs inside the host.
 	listener net.Listener
 	door     atomic.Pointer[kv.Door]
 	split    *splitter
 }
 
-// Attach serves a running host's replicas. It opens the port, unless a door's process has that.
+// Attach starts serving clients from a running host's replicas. It opens the port, unless the proxy's process holds it.
 func (p *Port) Attach(host *afloat.Host) error {
 	p.Door.Local.Attach(host)
 	p.host.Store(host)
@@ -55,9 +57,9 @@ func (p *Port) Attach(host *afloat.Host) error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
-	go p.pollStats(ctx) // A shutdown does not wait for this, since a frozen door would hold it up.
+	go p.pollStats(ctx) // Shutdown does not wait for this goroutine, since a frozen proxy would delay it.
 
-	line, _ := call(p.Name, callHost) // before the host says that it serves
+	line, _ := call(p.Name, callHost) // connect before the host reports that it is up
 	p.running.Go(func() {
 		for {
 			if line != nil {
@@ -74,7 +76,7 @@ func (p *Port) Attach(host *afloat.Host) error {
 	return nil
 }
 
-// IsOpen reports whether a door can be called under a name.
+// IsOpen reports whether a proxy is listening on the Unix socket name.
 func IsOpen(name string) bool {
 	line, err := handoff.Dial(name)
 	return err == nil && line.Close() == nil
@@ -99,7 +101,8 @@ func (p *Port) serve(l net.Listener) error {
 	return nil
 }
 
-// takeConnections serves what a door hands on, until the line or ctx ends.
+// takeConnections sends the proxy the host's cluster id, and serves the connections that the proxy passes over line,
+// until the line or ctx ends.
 func (p *Port) takeConnections(ctx context.Context, line *handoff.Line) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -121,7 +124,7 @@ func (p *Port) takeConnections(ctx context.Context, line *handoff.Line) {
 	})
 }
 
-// DoorStats returns the figures of the door on the port, whichever process it is in.
+// DoorStats returns the statistics of the port's proxy, whichever process it runs in.
 func (p *Port) DoorStats() (stats kv.Stats, err error) {
 	if door := p.door.Load(); door != nil {
 		return door.Stats(), nil
@@ -139,7 +142,7 @@ func (p *Port) DoorStats() (stats kv.Stats, err error) {
 	return stats, err
 }
 
-// Shutdown takes no more connections, and answers the requests that were read.
+// Shutdown stops accepting connections, and answers the requests that were already read.
 func (p *Port) Shutdown(ctx context.Context) (err error) {
 	if p.stop != nil {
 		p.stop()

@@ -15,24 +15,25 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/handoff"
 )
 
-// A door that keeps dying is revived after pauses that grow between these two.
+// A proxy that keeps dying is restarted after a pause that doubles from minRevivePause to maxRevivePause.
 const minRevivePause, maxRevivePause = 10 * time.Millisecond, 5 * time.Second
 
-// ErrNoDoor means that a door's process ended before it served. It has printed the reason.
+// ErrNoDoor means that the proxy's process exited before it served. That process has printed the reason.
 var ErrNoDoor = errors.New("the door did not start")
 
-// KeeperOptions say how a supervisor runs a door.
+// KeeperOptions say how a supervisor runs the proxy (door).
 type KeeperOptions struct {
-	// Name is the one under which the door is called.
+	// Name is the name of the proxy's Unix socket.
 	Name string
-	// Start runs a program as the door. Programs are tried in order, until one of them serves.
+	// Start runs a program as the proxy. Programs are tried in order, until one of them serves.
 	Start    func(program string) (*exec.Cmd, error)
 	Programs []string
 	Logger   *slog.Logger
 }
 
-// Keeper is a supervisor's hold on a door. The door need not be the supervisor's child: it may be
-// a successor, or have been left by an earlier supervisor. The end of the line to it shows that it is gone.
+// Keeper keeps a proxy running on behalf of a supervisor. The proxy need not be the supervisor's child: it may be a
+// successor, or have been left by an earlier supervisor. So the Keeper detects the proxy's exit by the closing of its
+// Unix connection.
 type Keeper struct {
 	KeeperOptions
 
@@ -42,7 +43,7 @@ type Keeper struct {
 	running sync.WaitGroup
 }
 
-// Keep returns once a door has the port, and from then on revives it.
+// Keep returns once a proxy holds the port, and from then on restarts it whenever it dies.
 func Keep(ctx context.Context, o KeeperOptions) (*Keeper, error) {
 	k := &Keeper{KeeperOptions: o}
 	if err := k.find(ctx); err != nil {
@@ -54,7 +55,8 @@ func Keep(ctx context.Context, o KeeperOptions) (*Keeper, error) {
 	return k, nil
 }
 
-// follow attends the door until life ends. Once reviving has ended, it starts no other.
+// follow stays connected to the proxy, and restarts it when it dies, until life ends. Once the context reviving has
+// ended, it starts no new proxy.
 func (k *Keeper) follow(life, reviving context.Context) {
 	wait := minRevivePause
 	for {
@@ -88,13 +90,13 @@ func (k *Keeper) attend(ctx context.Context, line *handoff.Line) {
 			pid, _ := strconv.ParseInt(string(m.Body), 10, 32)
 			k.pid.Store(pid)
 			k.Logger.Info("following the door", "pid", pid)
-		case giveDirect: // A door of 4e5f285d sends these while its host is down. Closing one sends its caller to another host.
+		case giveDirect: // A proxy of version 0.0.6 sends these while its host is down. Closing one sends its client to another host.
 			_ = m.Socket.Close()
 		}
 	})
 }
 
-// find calls the door, which it first starts if there is none.
+// find connects to the proxy, and first starts one if none is running.
 func (k *Keeper) find(ctx context.Context) (failure error) {
 	line, err := call(k.Name, callSupervisor)
 	for i := 0; err != nil && i < len(k.Programs); i++ {
@@ -118,7 +120,7 @@ func (k *Keeper) start(ctx context.Context, program string) (*handoff.Line, erro
 	defer end()
 	ended := make(chan struct{})
 	go func() {
-		_ = cmd.Wait() // ProcessState tells the same
+		_ = cmd.Wait() // the outcome is read from ProcessState
 		close(ended)
 		end()
 	}()
@@ -137,23 +139,26 @@ func (k *Keeper) start(ctx context.Context, program string) (*handoff.Line, erro
 	return nil, fmt.Errorf("%w: it ended with %v", ErrNoDoor, cmd.ProcessState)
 }
 
-// Upgrade asks the door to hand over to a fresh process of its program.
+// Upgrade asks the proxy to hand over to a new process of its program.
 func (k *Keeper) Upgrade() error { return k.line.Load().Send(askUpgrade, nil, nil, sendTime) }
 
-// Release lets go of the door. One that is attended then stops, unless its host still runs.
+// Release disconnects from the proxy, and stops restarting it. A proxy with [DoorOptions.Attended] then stops, unless
+// its host is still running.
 func (k *Keeper) Release() {
 	k.release()
 	k.running.Wait()
 }
 
-// Stop returns once the door has answered what it has read, and has ended. It kills a door that takes too long.
+// Stop stops the proxy, and returns once it has answered the requests that it has read, and has exited. It kills a
+// proxy that takes too long.
 func (k *Keeper) Stop() {
-	// The door is called afresh, since a successor may be taking over. This line keeps it from stopping before it is asked to.
+	// Connect again, since a successor may be taking over. The new line also keeps an attended proxy from stopping
+	// before it is asked to.
 	line, err := call(k.Name, callSupervisor)
 	k.pid.Store(k.releaseAndTellPID())
 	late := time.AfterFunc(StopTime+sendTime, func() {
 		if pid := k.pid.Load(); pid > 1 {
-			_ = syscall.Kill(int(pid), syscall.SIGKILL) // its line is open, so the id is still the door's
+			_ = syscall.Kill(int(pid), syscall.SIGKILL) // its line is still open, so the id cannot have been reused
 		}
 	})
 	defer late.Stop()
@@ -165,7 +170,8 @@ func (k *Keeper) Stop() {
 	}
 }
 
-// releaseAndTellPID remembers the door's process id, which a frozen door would not tell again.
+// releaseAndTellPID calls Release, and returns the process id that the proxy had. A frozen proxy would not send its id
+// again.
 func (k *Keeper) releaseAndTellPID() int64 {
 	defer k.Release()
 	return k.pid.Load()

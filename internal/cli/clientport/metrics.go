@@ -12,7 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// guardMetrics has a door's metrics ask for what its clients must show, under the same TLS. A door that admits anyone shows them to anyone.
+// guardMetrics makes the proxy's metrics require the same password or certificate as its clients, under the same TLS.
+// If the proxy requires neither, the metrics are open too.
 func guardMetrics(door kv.DoorOptions, l net.Listener, metrics http.Handler) (net.Listener, http.Handler) {
 	const scrapers, descriptorShare = 64, 16
 	l = lobby.New(scrapers, descriptorShare).Listener(l)

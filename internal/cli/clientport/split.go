@@ -16,18 +16,19 @@ import (
 )
 
 const (
-	// peekTime is how long a connection's first bytes are waited for. A kv.Client gives up connecting after as long.
+	// peekTime is how long to wait for a connection's first bytes. It equals a kv.Client's timeout for connecting.
 	peekTime = 10 * time.Second
-	// At most maxPeeks connections wait for their first bytes, on one in peekShare of the process's descriptors.
+	// At most maxPeeks connections may wait for their first bytes, and they may use at most 1/peekShare of the
+	// process's file descriptors.
 	maxPeeks, peekShare = 1024, 16
 
 	// A TLS record begins with its type, a version, and its length in two bytes.
 	tlsHandshake, tlsHeaderBytes = 22, 5
-	// maxPeekBytes holds the greeting of a kv.Client, which has about 1,500 bytes.
+	// maxPeekBytes is enough for the TLS ClientHello of a kv.Client, which has about 1,500 bytes.
 	maxPeekBytes = 4 << 10
 )
 
-// destination is where a connection belongs, by its first bytes.
+// destination says whether the host or the proxy should serve a connection, judging by its first bytes.
 type destination int
 
 const (
@@ -36,8 +37,9 @@ const (
 	toHost
 )
 
-// classify judges the bytes that have arrived so far. It searches a TLS greeting without parsing it: a caller that shows
-// the mark in the wrong place only reaches the host, which asks for the same credential as the door.
+// classify chooses a destination from the bytes that have arrived so far. It searches a TLS ClientHello for the mark
+// without parsing it. That is safe, since a caller that puts the mark in the wrong place only reaches the host, which
+// requires the same credential as the proxy.
 func classify(first []byte) destination {
 	switch {
 	case bytes.HasPrefix(first, []byte(kv.DirectMark)):
@@ -54,14 +56,15 @@ func classify(first []byte) destination {
 	return toDoor
 }
 
-// splitter sends each connection to the host or to the door, with none of its bytes read. It closes none: a connection
-// that stays silent, or is the oldest of too many that do, is the door's, which has its own limits.
+// splitter routes each connection to the host or to the proxy (door), without consuming any of its bytes. It never
+// closes a connection. One that stays silent, or is the oldest of too many silent ones, goes to the proxy, which has
+// its own limits.
 type splitter struct {
 	host, door func(*net.TCPConn)
 	// unsorted takes the connections that are still silent when stop is called.
 	unsorted func(*net.TCPConn)
 
-	// places has a token for each connection until host or door has taken it. So a door that is full holds up accepting.
+	// places holds a token for each connection until host or door has taken it. So a full proxy slows down accepting.
 	places  chan struct{}
 	running sync.WaitGroup
 
@@ -74,7 +77,7 @@ func newSplitter(host, door, unsorted func(*net.TCPConn)) *splitter {
 	return &splitter{host: host, door: door, unsorted: unsorted, places: make(chan struct{}, lobby.New(maxPeeks, peekShare).Limit())}
 }
 
-// accept returns when l is closed.
+// accept passes each connection from l to take, until l is closed.
 func accept[C net.Conn](l net.Listener, log *slog.Logger, take func(C)) {
 	for {
 		switch conn, err := l.Accept(); {
@@ -89,7 +92,7 @@ func accept[C net.Conn](l net.Listener, log *slog.Logger, take func(C)) {
 	}
 }
 
-// add must not be called after stop.
+// add routes a new connection in the background. It must not be called after stop.
 func (s *splitter) add(conn *net.TCPConn) {
 	select {
 	case s.places <- struct{}{}:
@@ -120,7 +123,7 @@ func (s *splitter) add(conn *net.TCPConn) {
 	})
 }
 
-// interrupt ends the wait for the oldest silent connections.
+// interrupt stops waiting for the first bytes of the count oldest silent connections.
 func (s *splitter) interrupt(count int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -129,7 +132,7 @@ func (s *splitter) interrupt(count int) {
 	}
 }
 
-// stop returns when every connection has been passed on.
+// stop ends all waits for first bytes, and returns when every connection has been passed on.
 func (s *splitter) stop() {
 	s.mu.Lock()
 	s.stopped = true
@@ -150,7 +153,7 @@ func peek(conn *net.TCPConn) (to destination) {
 		case n > 0:
 			to = classify(first[:n])
 		case !errors.Is(err, syscall.EAGAIN):
-			to = toDoor // it has ended, as the door will find
+			to = toDoor // the connection has ended, which the proxy will notice
 		}
 		return to != undecided
 	}

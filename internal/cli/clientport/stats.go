@@ -8,20 +8,22 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// statsPoll is how often a host asks a door in another process for its figures.
+// statsPoll is how often a host asks a proxy in another process for its statistics.
 const statsPoll = 2 * time.Second
 
-// Connections returns how many are open on the port, to its door or straight to its host. It does not block.
+// Connections returns how many client connections are open on the port, to the proxy or directly to the host. It does
+// not block.
 func (p *Port) Connections() int {
 	return p.lastDoorStats().Connections + p.Door.Local.Stats().Connections
 }
 
-// UnmarkedWriters returns those of the door and of the host. It does not block.
+// UnmarkedWriters returns the unmarked writers that the proxy and the host have seen. It does not block.
 func (p *Port) UnmarkedWriters() []kv.UnmarkedWriter {
 	return slices.Concat(p.lastDoorStats().UnmarkedWriters, p.Door.Local.Stats().UnmarkedWriters)
 }
 
-// lastDoorStats never waits for the door's process, which may be frozen.
+// lastDoorStats returns the proxy's latest known statistics. It never waits for the proxy's process, which may be
+// frozen.
 func (p *Port) lastDoorStats() kv.Stats {
 	if door := p.door.Load(); door != nil {
 		return door.Stats()
@@ -34,7 +36,7 @@ func (p *Port) lastDoorStats() kv.Stats {
 
 func (p *Port) pollStats(ctx context.Context) {
 	for more := true; more; more = pause(ctx, statsPoll) {
-		stats, _ := p.DoorStats() // A door that does not answer serves nobody.
+		stats, _ := p.DoorStats() // A proxy that does not answer serves nobody, so its statistics are zero.
 		p.polled.Store(&stats)
 	}
 }

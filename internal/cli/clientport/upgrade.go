@@ -15,36 +15,41 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/handoff"
 )
 
-// A door is upgraded by starting a successor, which gets the listeners. The port is never closed, and the old process
-// accepts until the successor has said that it can serve. Then unencrypted connections move, each between two commands.
-// The state of a TLS connection cannot leave its process, so the old one serves those until their clients close them.
+// The proxy is upgraded by starting a successor process, which receives the listeners. The port is never closed, and
+// the old process keeps accepting until the successor has said that it can serve. Each unencrypted connection then
+// moves to the successor, between two commands. The state of a TLS connection cannot leave its process, so the old
+// process serves those until their clients close them.
 
 const (
-	// predecessorEnv is set if descriptor 3 is a line to the door's previous process.
+	// predecessorEnv is set if descriptor 3 is a connection to the proxy's previous process.
 	predecessorEnv, predecessorFD = "AFLOAT_DOOR_PREDECESSOR", 3
-	// orphanTime is how long a door that has handed over goes on serving while no door has the port. A revival takes less.
+	// orphanTime is how long a process that has handed over keeps serving while no proxy holds the port. Restarting a
+	// proxy takes less.
 	orphanTime = time.Second
 )
 
-// bequest is what a door tells its successor, as JSON.
+// bequest is the state that a proxy's process passes to its successor, as JSON.
 type bequest struct {
-	// Name is the one under which the door is called.
+	// Name is the name of the proxy's Unix socket.
 	Name string `json:"name"`
-	// Cluster is the one to serve, or 0 if that is open.
+	// Cluster is the id of the cluster to serve, or 0 if that is not known yet.
 	Cluster afloat.ClusterID `json:"cluster,omitempty"`
-	// Reached says that the door serves that cluster. Its successor must then reach the hosts before it takes over.
+	// Reached means that the proxy is serving that cluster. The successor must then reach the hosts before it takes
+	// over.
 	Reached bool `json:"reached"`
 }
 
-// upgrade is a request for a successor.
+// upgrade is a request to start a successor process.
 type upgrade struct {
-	// outdated says that this process can no longer serve its host, so the successor need not prove that it can.
+	// outdated means that this process can no longer serve its host, so the successor need not reach the hosts before
+	// it takes over.
 	outdated bool
-	// cluster is the one that the successor is to serve, or 0 for the same.
+	// cluster is the cluster that the successor is to serve, or 0 for the current one.
 	cluster afloat.ClusterID
 }
 
-// awaitSuccessor starts one at each request, and returns the first that is ready. It returns nil once ctx has ended.
+// awaitSuccessor starts a successor process for each request to upgrade, and returns the line to the first that becomes
+// ready. It returns nil once ctx has ended.
 func (p *process) awaitSuccessor(ctx context.Context) *handoff.Line {
 	for {
 		var u upgrade
@@ -78,7 +83,7 @@ func (p *process) startSuccessor(ctx context.Context, b bequest) (*handoff.Line,
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTime)
 	defer cancel()
-	giveUp := func() { _, _ = cmd.Process.Kill(), line.Close() } // it has accepted nothing
+	giveUp := func() { _, _ = cmd.Process.Kill(), line.Close() } // safe, since the successor has accepted no connection yet
 	keep := context.AfterFunc(ctx, giveUp)
 	err = p.bequeath(line, b)
 	if !keep() {
@@ -96,7 +101,7 @@ func (p *process) startSuccessor(ctx context.Context, b bequest) (*handoff.Line,
 	return line, nil
 }
 
-// bequeath returns nil once the successor is ready.
+// bequeath sends the listeners and b to the successor, and returns nil once the successor is ready.
 func (p *process) bequeath(successor *handoff.Line, b bequest) error {
 	for purpose, l := range p.listeners {
 		if err := successor.Send(giveListener, []byte(purpose), l.(socket), sendTime); err != nil {
@@ -113,7 +118,7 @@ func (p *process) bequeath(successor *handoff.Line, b bequest) error {
 	return nil
 }
 
-// inherit takes the listeners of the door's previous process. It returns a nil line if there is none.
+// inherit receives the listeners of the proxy's previous process. It returns a nil line if there is no such process.
 func (p *process) inherit() (_ *handoff.Line, b bequest, _ error) {
 	if os.Getenv(predecessorEnv) == "" {
 		return nil, b, nil
@@ -142,7 +147,7 @@ func (p *process) inherit() (_ *handoff.Line, b bequest, _ error) {
 	}
 }
 
-// takeOver returns nil once this process may accept.
+// takeOver tells the previous process that this one is ready, and returns nil once this process may accept connections.
 func (p *process) takeOver(ctx context.Context, predecessor *handoff.Line, b bequest) error {
 	if b.Reached {
 		ctx, cancel := context.WithTimeout(ctx, startTime/2)
@@ -161,7 +166,7 @@ func (p *process) takeOver(ctx context.Context, predecessor *handoff.Line, b beq
 	return nil
 }
 
-// takeIn serves a connection from the predecessor, or passes it on if this process has handed over in its turn.
+// takeIn serves a connection from the previous process, or forwards it if this process has already handed over too.
 func (p *process) takeIn(m handoff.Message) {
 	if m.Kind != giveClient && m.Kind != giveUnsorted {
 		return
@@ -186,7 +191,7 @@ func (p *process) takeIn(m handoff.Message) {
 	}
 }
 
-// passOn may be called only after leave has begun.
+// passOn sends a connection and its state to the successor. It may be called only after leave has begun.
 func (p *process) passOn(kind handoff.Kind, state []byte, conn socket) error {
 	if p.successor == nil {
 		return errors.New("the door has no successor")
@@ -194,24 +199,26 @@ func (p *process) passOn(kind handoff.Kind, state []byte, conn socket) error {
 	return p.successor.Send(kind, state, conn, startTime)
 }
 
-// handOver returns when this process has no connection left, and its predecessor will send none.
+// handOver moves this process's connections to the successor. It returns when none is left, and its own predecessor
+// will send no more.
 func (p *process) handOver(ctx context.Context, inherited <-chan struct{}) {
-	p.callers.hangUp() // they call again, and reach the successor
+	p.callers.hangUp() // the callers reconnect, and reach the successor
 	go p.stopWithLastDoor(ctx)
-	// No connection moves under TLS. So the line ends early, and the successor need not outlive this process.
+	// TLS connections cannot move. So close the line early, and the successor need not outlive this process.
 	if p.Door.TLS != nil {
 		go p.stopOnceOutdated(ctx)
 		<-inherited
 		_ = p.successor.Close()
-	} else { // A connection that reads no replies cannot move either.
+	} else { // A connection whose client reads no replies cannot move either.
 		defer time.AfterFunc(StopTime, func() { p.stopOnceOutdated(ctx) }).Stop()
 	}
 	_ = p.door.HandOver(ctx, func(conn net.Conn, state []byte) error { return p.passOn(giveClient, state, conn.(socket)) })
 	<-inherited
 }
 
-// stopOnceOutdated stops a process that has handed over, once its settings no longer hold. The hosts would
-// refuse it for good, or it would serve those whom the new settings shut out. Its clients then connect to the successor.
+// stopOnceOutdated stops a process that has handed over, once its settings have changed. The hosts would otherwise
+// refuse it permanently, or it would serve clients that the new settings exclude. Its clients then reconnect to the
+// successor.
 func (p *process) stopOnceOutdated(ctx context.Context) {
 	for !p.replaced && (p.Outdated == nil || !p.Outdated()) {
 		if !pause(ctx, orphanTime) {
@@ -222,11 +229,12 @@ func (p *process) stopOnceOutdated(ctx context.Context) {
 	p.stop()
 }
 
-// stopWithLastDoor stops this process once no door has had the port for orphanTime. Nobody else knows of it any more.
+// stopWithLastDoor stops this old process once no proxy has held the port for orphanTime. By then no other process
+// knows of it, so nothing else would stop it.
 func (p *process) stopWithLastDoor(ctx context.Context) {
 	for absent := time.Duration(0); absent < orphanTime && pause(ctx, callPause); absent += callPause {
 		if line, err := call(p.callers.name, callPredecessor); err == nil {
-			listen(context.Background(), line, p.heed) // the line lasts as long as this process, so that a door that stops can wait for it
+			listen(context.Background(), line, p.heed) // stay connected, so that a stopping proxy can wait for this process
 			absent = 0
 		}
 	}

@@ -18,7 +18,7 @@ import (
 const (
 	// A message begins with its kind, and the length of its body in four bytes.
 	headerBytes = 5
-	// maxBodyBytes is more than a door holds for one connection.
+	// maxBodyBytes limits a message's body. It is more than the proxy buffers for one connection.
 	maxBodyBytes = 256 << 20
 )
 
@@ -76,7 +76,7 @@ func Open[T, S io.Closer](file *os.File, open func(*os.File) (S, error)) (socket
 	return socket, nil
 }
 
-// NewLine takes over conn.
+// NewLine returns a Line that owns conn.
 func NewLine(conn *net.UnixConn) *Line { return &Line{conn: conn} }
 
 // Close ends the line. Sockets that were sent and not yet received can still be received at the other end.
@@ -85,8 +85,8 @@ func (l *Line) Close() error { return l.conn.Close() }
 // SetReadDeadline bounds calls of Receive.
 func (l *Line) SetReadDeadline(t time.Time) error { return l.conn.SetReadDeadline(t) }
 
-// Send sends a message with a duplicate of socket, which may be nil. It waits for room no longer than patience.
-// After an error the other end gets neither the message nor the socket.
+// Send sends a message with a duplicate of socket, which may be nil. It waits at most patience for room in the buffer.
+// After an error, the other end receives neither the message nor the socket.
 func (l *Line) Send(kind Kind, body []byte, socket syscall.Conn, patience time.Duration) error {
 	if socket == nil {
 		return l.send(kind, body, nil, patience)
@@ -116,7 +116,7 @@ func (l *Line) send(kind Kind, body, rights []byte, patience time.Duration) erro
 		return err
 	}
 	if _, err := l.conn.Write(message[n:]); err != nil {
-		return errors.Join(err, l.Close()) // no message can follow half of one
+		return errors.Join(err, l.Close()) // the stream is unusable after a partial message
 	}
 	return nil
 }

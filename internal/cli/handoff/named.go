@@ -9,7 +9,8 @@ import (
 	"syscall"
 )
 
-// Listen opens a Unix socket that processes of the same user find by name. If a stranger holds the name, it adds a suffix that nobody can guess.
+// Listen opens a Unix socket that processes of the same user can find by name. If another user's process holds the
+// name, it adds a random suffix.
 func Listen(name string) (*net.UnixListener, error) {
 	l, err := listenAt(address(name))
 	if !errors.Is(err, syscall.EADDRINUSE) {
@@ -49,7 +50,8 @@ func Dial(name string) (*Line, error) {
 	return line, err
 }
 
-// DialUsual is Dial for a socket whose name no stranger held. It is for polling, since Dial reads the list of all the machine's sockets when it fails.
+// DialUsual is like Dial, but tries only the name without a suffix. Use it for polling, since a failing Dial reads the
+// list of all sockets on the machine.
 func DialUsual(name string) (*Line, error) { return dialAt(address(name)) }
 
 func dialAt(addr string) (*Line, error) {
@@ -60,7 +62,7 @@ func dialAt(addr string) (*Line, error) {
 	return Admit(conn)
 }
 
-// Admit returns a line if the process at the other end is this user's. Otherwise it closes conn.
+// Admit returns a Line for conn if the process at the other end belongs to this user. Otherwise it closes conn.
 func Admit(conn *net.UnixConn) (*Line, error) {
 	user, err := userOf(conn)
 	if err == nil && user != os.Geteuid() {

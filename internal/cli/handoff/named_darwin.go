@@ -11,10 +11,11 @@ import (
 
 func address(name string) string { return filepath.Join(os.TempDir(), name) }
 
-// removeStale is safe because the caller holds the TCP port that the name stands for.
+// removeStale deletes an old socket file. That is safe because the caller holds the TCP port that the name belongs to.
 func removeStale(addr string) error { return os.RemoveAll(addr) }
 
-// addressesThatBegin finds none, since the folder is the user's own, and no stranger can hold a name.
+// addressesThatBegin returns nothing. The folder is private to this user, so no other user can take a name, and no
+// suffix is ever needed.
 func addressesThatBegin(string) []string { return nil }
 
 func userOf(conn *net.UnixConn) (int, error) {

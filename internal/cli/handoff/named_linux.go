@@ -8,12 +8,13 @@ import (
 	"syscall"
 )
 
-// address is in the abstract namespace. Like a TCP port, it belongs to a network namespace, and ends with its last holder.
+// address returns a socket address in Linux's abstract namespace. Like a TCP port, it belongs to a network namespace,
+// and is freed when its last holder exits.
 func address(name string) string { return "@" + name }
 
 func removeStale(string) error { return nil }
 
-// addressesThatBegin searches the kernel's list of sockets.
+// addressesThatBegin returns the addresses of the machine's Unix sockets that begin with prefix.
 func addressesThatBegin(prefix string) (addrs []string) {
 	list, _ := os.ReadFile("/proc/self/net/unix") // Without it, only the plain name is tried.
 	for word := range strings.FieldsSeq(string(list)) {

@@ -21,7 +21,7 @@ func (b *Buckets) record(latency time.Duration) {
 	(*b)[(micros+step-1)/step*step]++
 }
 
-// plus changes neither histogram.
+// plus returns the sum of two histograms, and modifies neither.
 func (b Buckets) plus(other Buckets) Buckets {
 	if b == nil {
 		return other

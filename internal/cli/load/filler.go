@@ -6,8 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// Filler stores values and overwrites them, as fast as they are taken, and can
-// check them all afterwards. It is for one goroutine at a time.
+// Filler writes and overwrites values as fast as the service accepts them, and can verify them all afterwards. It is
+// not safe for concurrent use.
 type Filler struct {
 	generator *Generator
 	// next is the key that is written next.
@@ -31,7 +31,7 @@ func (f *Filler) Write(ctx context.Context, count int) error {
 	return f.generator.setKeys(ctx, first, count)
 }
 
-// Check reads back every key that was written. The verdict is the report's Err.
+// Check reads back every key that was written. The report's Err says whether all values were right.
 func (f *Filler) Check(ctx context.Context) *Report {
 	return &Report{Checks: f.generator.readBack(ctx)}
 }

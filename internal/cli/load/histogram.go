@@ -34,7 +34,8 @@ func (m *Millis) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// Histogram holds durations to the microsecond, or to three digits. Its zero value is empty.
+// Histogram records durations with a precision of one microsecond, or three significant digits. Its zero value is
+// empty.
 type Histogram struct{ micros *hdrhistogram.Histogram }
 
 const longestMicros = int64(time.Hour / time.Microsecond)

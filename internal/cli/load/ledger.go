@@ -11,12 +11,11 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// maxExamples is how many wrong answers are described.
+// maxExamples is how many wrong answers a report describes.
 const maxExamples = 20
 
-// ledger knows what was sent and acknowledged, and so which answers are possible.
-// It may miss a rare anomaly among requests that overlap, but it never calls a
-// linearizable history wrong.
+// ledger records which requests were sent and acknowledged, and checks each answer against the answers that are
+// possible. It may miss a rare anomaly among concurrent requests, but it never rejects a linearizable history.
 type ledger struct {
 	name string
 	run  uint32
@@ -30,12 +29,12 @@ type ledger struct {
 // account is a counter that starts at 0 and only grows.
 type account struct {
 	acknowledged int64 // the sum of the adds that succeeded
-	possible     int64 // and of those in flight or of unknown outcome too
+	possible     int64 // acknowledged, plus the adds that are in flight or of unknown outcome
 	seen         int64 // the most that any answer has shown
 	used         bool  // an add was sent, even if it was refused
 }
 
-// promise is what was known when a request began.
+// promise records what was known when a request began, which bounds the answers that it may get.
 type promise struct {
 	request
 	key   string
@@ -47,7 +46,7 @@ func newLedger(o Options) *ledger {
 	return &ledger{name: o.Name, run: rand.Uint32(), accounts: make([]account, o.Accounts), values: newValues(o.Keys)}
 }
 
-// begin is for one goroutine at a time.
+// begin records the start of a request, and returns the operation to send. It must not be called concurrently.
 func (l *ledger) begin(r request) (kv.Op, promise) {
 	p := promise{request: r}
 	if r.kind == add || r.kind == balance {
@@ -138,7 +137,8 @@ func (a *account) checkRead(reply kv.Reply, floor int64) error {
 	return a.check(sum, floor)
 }
 
-// check leaves exactly one right answer once nothing is in flight or unknown.
+// check verifies that a balance lies between floor and the sum of all adds that may have been applied. Once no add is
+// in flight or of unknown outcome, only one value passes.
 func (a *account) check(sum, floor int64) error {
 	switch {
 	case sum < floor:
@@ -150,7 +150,7 @@ func (a *account) check(sum, floor int64) error {
 	return nil
 }
 
-// written lists a read of everything that this run may have changed.
+// written returns a read request for every key that this run may have changed.
 func (l *ledger) written() (reads []request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -1,11 +1,10 @@
-// Package load puts an open-loop load on the reference service, checks every
-// answer, and measures what a rollout does to latency.
+// Package load puts an open-loop load on the reference key-value service, checks every answer, and measures how a
+// rollout affects latency.
 //
-// Requests fall due on a schedule that no answer can delay, and latency counts
-// from when they were due. So a stall is charged to every request that it held
-// up, and the generator's own lateness makes a result worse, never better.
+// Requests are due on a schedule that no answer can delay, and latency counts from when they were due. So a stall is
+// charged to every request that it delayed, and the generator's own lateness can only make a result worse.
 //
-// It assumes that nothing else writes to keys that begin with its name.
+// It assumes that nothing else writes to the keys that begin with [Options.Name].
 package load
 
 import (
@@ -20,9 +19,9 @@ import (
 )
 
 const (
-	// longestSleep is how soon a slow load notices that it was stopped.
+	// longestSleep limits each sleep between requests, so that a slow load notices quickly that it was stopped.
 	longestSleep = 50 * time.Millisecond
-	// watchTimeout bounds one look at the fleet, and so the samples that wait for it.
+	// watchTimeout limits one call of Options.Watch, and so also the samples that queue up while it runs.
 	watchTimeout = 5 * time.Second
 	// sweepRequests and sweepBytes bound what a preload or the final check has in flight.
 	sweepRequests = 512
@@ -77,12 +76,12 @@ func newGenerator(client *kv.Client, options Options) (*Generator, error) {
 	return &Generator{options: o, client: client, workload: newWorkload(o), ledger: newLedger(o), settled: make(chan struct{})}, nil
 }
 
-// Enter says what is being done to the fleet from now on. It is the alternative
-// to Options.Watch, for a caller that does the work itself.
+// Enter records what is being done to the fleet from now on. A caller that does that work itself can use it instead of
+// Options.Watch.
 func (g *Generator) Enter(s Situation) { g.recorder.enter(s, time.Now()) }
 
-// Stop ends the load, waits for the requests in flight, and reads back every key
-// that was written, for as long as ctx allows. The verdict is the report's Err.
+// Stop ends the load, waits for the requests in flight, and reads back every key that was written, for as long as ctx
+// allows. The report's Err says whether all answers were right.
 func (g *Generator) Stop(ctx context.Context) *Report {
 	g.halt()
 	g.running.Wait()
@@ -129,7 +128,7 @@ func (g *Generator) issue(r request, due time.Time) {
 	})
 }
 
-// observe looks at the fleet, and has the samples since the last look booked.
+// observe polls the fleet's situation until the load has ended, and after each poll adds the new samples to the report.
 func (g *Generator) observe() {
 	tick := time.NewTicker(g.options.WatchEvery)
 	defer tick.Stop()
@@ -145,7 +144,7 @@ func (g *Generator) observe() {
 	}
 }
 
-// look returns nil if nothing new is known.
+// look calls Options.Watch. It returns nil if that is not set, or fails.
 func (g *Generator) look() *Situation {
 	if g.options.Watch == nil {
 		return nil

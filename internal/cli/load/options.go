@@ -18,12 +18,12 @@ type Options struct {
 	Rate  float64
 	Burst Burst
 	Mix   Mix
-	// Sizes are those of the values that are set. The default is 256 bytes.
+	// Sizes are the sizes of the values that are written. The default is 256 bytes.
 	Sizes []Size
 
 	// Keys and Accounts are how many values and counters there are. Each defaults to 10,000.
 	Keys, Accounts int
-	// Zipf skews the choice among them: 0 is even, and 0.99 is usual.
+	// Zipf is the exponent that skews the choice of keys and accounts: 0 is uniform, and 0.99 is a common choice.
 	Zipf float64
 	// HotShare, from 0 to 1, of the requests for accounts go to the first HotAccounts.
 	HotShare    float64
@@ -31,12 +31,12 @@ type Options struct {
 
 	// Preload sets every key before the load begins.
 	Preload bool
-	// Name begins every key. The default is random. A later run may take over a
-	// name and its values, but two generators must never use one at the same time.
+	// Name is the prefix of every key. The default is random. A later run may reuse a name and its values, but two
+	// generators must never use the same name at once.
 	Name string
 	// Seed decides the requests and their schedule. The default is random.
 	Seed uint64
-	// Timeout is how long after it was due a request is given up. The default is 30 s.
+	// Timeout is how long after its due time a request is abandoned. The default is 30 s.
 	Timeout time.Duration
 
 	// Watch, if set, is polled for what is being done to the fleet. WatchEvery defaults to 250 ms.
@@ -49,7 +49,7 @@ type Options struct {
 	SecondHistograms bool
 }
 
-// Mix weighs the operations. The default is 6, 1, 2 and 1.
+// Mix gives the relative weights of the operations. The default is 6 for Add, 1 for Balance, 2 for Set and 1 for Get.
 type Mix struct {
 	// Add adds to an account, and Balance reads one.
 	Add, Balance int
@@ -72,11 +72,12 @@ type Situation struct {
 	Phase string
 	// Hosts are being worked on. A group with a replica on one of them is touched.
 	Hosts []afloat.HostID
-	// Elections is a running count, from any origin. Without one, leave it 0.
+	// Elections is a cumulative count of elections, from any starting value. Leave it 0 if there is no such count.
 	Elections uint64
 }
 
-// Rest is the phase in which nothing is being done, or the beginning of its name.
+// Rest names the phase in which nothing is being done to the fleet. Any phase whose name begins with it counts as rest
+// too.
 const Rest = "rest"
 
 func (o Options) withDefaults() (Options, error) {

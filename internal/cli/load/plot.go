@@ -104,7 +104,7 @@ func (p *plot) drawAxes() {
 	}
 }
 
-// drawLine leaves a gap for a second without such writes, and a dot for one that stands alone.
+// drawLine draws one series. It leaves a gap for a second without a value, and draws a dot for an isolated value.
 func (p *plot) drawLine(colour string, of func(Second) Millis) {
 	fmt.Fprintf(p, `<path fill="none" stroke="%s" stroke-width="1.8" stroke-linecap="round" stroke-linejoin="round" d="`, colour)
 	drawing := false

@@ -16,22 +16,22 @@ type sample struct {
 	group      int // its position in the topology
 	due, ended time.Time
 	late       time.Duration
-	pause      time.Duration // of its group, up to its end
+	pause      time.Duration // how long its group had completed no write when it ended
 	err        error
 }
 
 // recorder turns samples into a report.
 //
-// Work on a host is noticed only some time after it began. So a sample is booked
-// after the next look at the fleet, and counts as touched if either of the looks
-// around it says so. Otherwise the first and worst moments would count as rest.
+// Work on a host is noticed only some time after it began. So a sample is added to the report (booked) only after the
+// next poll of the fleet. It counts as touched, meaning that its group has a replica on a host being worked on, if the
+// poll before or after it says so. Otherwise the first and worst moments of the work would count as rest.
 type recorder struct {
 	timeout  time.Duration
 	topology func() *kv.Topology
 
 	secondHistograms bool
 
-	// mu is all that a request waits for.
+	// mu guards waiting and pending. It is the only lock that a request waits for.
 	mu      sync.Mutex
 	waiting []waitingWrites
 	pending []sample
@@ -39,7 +39,7 @@ type recorder struct {
 	booking   sync.Mutex
 	spare     []sample
 	situation Situation
-	counting  bool      // the count of elections has an origin
+	counting  bool      // a first count of elections has been seen
 	booked    time.Time // everything that ended before this is in the report
 	touches   []touch
 	report    *Report
@@ -48,7 +48,7 @@ type recorder struct {
 	announced int // how many of the report's seconds book has returned
 }
 
-// waitingWrites are those of one group, which has completed none of them since some time.
+// waitingWrites counts one group's writes in flight. since is the time from which the group has completed none of them.
 type waitingWrites struct {
 	count int
 	since time.Time
@@ -60,7 +60,7 @@ type touch struct {
 	phase *Phase
 }
 
-// windows follow the worst ten seconds of one phase.
+// windows track the worst ten seconds of one phase, for all writes and for touched writes.
 type windows struct{ writes, touched worstWindow }
 
 // openSecond is a Second that is still being filled.
@@ -111,7 +111,8 @@ func (r *recorder) missedLook() {
 	r.report.MissedLooks++
 }
 
-// enter changes the situation at a moment that is known exactly.
+// enter books the samples so far under the old situation, and switches to s. Unlike a poll, it gives the exact time of
+// the change.
 func (r *recorder) enter(s Situation, now time.Time) {
 	r.booking.Lock()
 	defer r.booking.Unlock()
@@ -119,7 +120,8 @@ func (r *recorder) enter(s Situation, now time.Time) {
 	r.change(s, phase)
 }
 
-// book takes the latest look at the fleet, if any. It returns the seconds that have ended.
+// book adds the pending samples to the report. look is the latest poll of the fleet, or nil. It returns the seconds
+// that have ended since the last call.
 func (r *recorder) book(look *Situation, now time.Time) []Second {
 	r.booking.Lock()
 	defer r.booking.Unlock()

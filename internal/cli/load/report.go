@@ -26,7 +26,7 @@ type Report struct {
 	FirstFailure string `json:"first_failure,omitempty"`
 	// Behind is how far the generator lagged at the end. What fell due in that time was never sent.
 	Behind Millis `json:"behind_ms"`
-	// MissedLooks counts the times that the fleet's state could not be had, so that the last one known was used.
+	// MissedLooks counts the failed polls of the fleet's state, after each of which the last known state was used.
 	MissedLooks int `json:"missed_looks"`
 }
 
@@ -54,10 +54,11 @@ type Phase struct {
 	Reads           Histogram `json:"reads"`
 	// Late is how long after they were due the generator sent its requests.
 	Late Histogram `json:"late"`
-	// Failed counts the requests that got an error. Unknown of them are writes that may be applied.
+	// Failed counts the requests that got an error. Unknown counts the writes among them that may still have been
+	// applied.
 	Failed  int64 `json:"failed"`
 	Unknown int64 `json:"unknown"`
-	// LongestPause is the longest that one group, PausedGroup, had a write waiting and completed none.
+	// LongestPause is the longest time for which one group, PausedGroup, had a write waiting and completed none.
 	LongestPause Millis         `json:"longest_pause_ms"`
 	PausedGroup  afloat.GroupID `json:"paused_group"`
 	Elections    uint64         `json:"elections"`
@@ -94,7 +95,8 @@ func (s Second) String() string {
 	return text
 }
 
-// Err is the verdict on the answers. A request that failed is not a wrong answer: see Total.
+// Err returns an error if some answer was wrong, or the answers could not be checked. A request that failed is not a
+// wrong answer: see Total.
 func (r *Report) Err() error {
 	switch c := r.Checks; {
 	case c.Wrong > 0:
@@ -161,7 +163,7 @@ func Merge(reports ...*Report) *Report {
 		for _, from := range r.Phases {
 			p := all.phase(from.Name)
 			p.addRequests(from)
-			// All of them saw the same time pass, and the same elections.
+			// The generators ran over the same time, and saw the same elections, so these are not summed.
 			p.Seconds, p.Elections = max(p.Seconds, from.Seconds), max(p.Elections, from.Elections)
 		}
 		for _, s := range r.Seconds {
@@ -196,7 +198,7 @@ func (s *Second) notePause(pause Millis, group afloat.GroupID) {
 	}
 }
 
-// WriteText writes a table of the phases, and the verdict if that is good. Otherwise see Err.
+// WriteText writes a table of the phases, and says so if all answers were right. Otherwise Err has the verdict.
 func (r *Report) WriteText(w io.Writer) error {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sleep may return early. It asks the kernel directly, because an idle Go
-// program's timers fire up to a millisecond late, which would count as latency.
+// sleep waits for up to d, and may return early. It calls nanosleep for short waits, because an idle Go program's
+// timers fire up to a millisecond late, which would count as latency.
 func sleep(d time.Duration) {
 	if d > 2*time.Millisecond {
 		time.Sleep(d - 2*time.Millisecond)

@@ -8,15 +8,16 @@ import (
 	"slices"
 )
 
-// stampBytes begin every value: a checksum of the key and the rest, and a stamp.
+// stampBytes is the length of every value's header, which has a checksum of the key and the rest of the value, and a
+// stamp.
 const stampBytes = 16
 
 // stamp says which write a value came from.
 type stamp struct {
 	run     uint32
 	version uint32 // counts the writes to its key, from 1, in the order they began
-	// replaces says that every lower version had ended before this one began.
-	// Versions that overlap may take effect in either order, but these may not.
+	// replaces is the lowest version that was still in flight when this write began. Concurrent writes may take effect
+	// in either order, but every version below replaces must take effect before this one.
 	replaces uint32
 }
 

@@ -5,14 +5,14 @@ import "time"
 // windowSeconds is the length of the window in which the worst p99 is sought.
 const windowSeconds = 10
 
-// worstWindow finds the highest p99 of any windowSeconds in a row. A percentile of
-// a whole phase would hide a bad moment, and the better the longer the phase took.
-// Seconds without a sample do not count, so a phase may be interrupted.
+// worstWindow finds the highest p99 over any windowSeconds consecutive seconds. A percentile over a whole phase would
+// hide a bad moment, and more so the longer the phase took. Seconds without a sample do not count, so a phase may be
+// interrupted.
 type worstWindow struct {
-	// recent is a ring of the latest seconds. The open one is at (opened-1) modulo its length.
+	// recent is a ring of the latest seconds. The second that is being filled is at (opened-1) modulo its length.
 	recent [windowSeconds]Histogram
 	opened int
-	// second is the open one, in Unix time.
+	// second is the second that is being filled, in Unix time.
 	second int64
 	sum    Histogram
 	// worst is the highest p99 of the full windows that have been closed.
@@ -32,7 +32,7 @@ func (w *worstWindow) record(ended time.Time, latency time.Duration) {
 	w.recent[(w.opened-1)%windowSeconds].Record(latency)
 }
 
-// p99 returns the worst so far. If there has been less than one window, that is of all samples.
+// p99 returns the highest p99 of any window so far. If less than one window has passed, it is the p99 of all samples.
 func (w *worstWindow) p99() Millis {
 	w.sum.reset()
 	for i := range w.recent {

@@ -25,7 +25,7 @@ type request struct {
 
 func (r request) writes() bool { return r.kind == add || r.kind == set }
 
-// workload decides what is asked, and when. It never sees an answer.
+// workload generates the requests and their schedule. It never sees an answer, so the load is open-loop.
 type workload struct {
 	options     Options
 	random      *rand.Rand
@@ -82,8 +82,8 @@ func (w *workload) choose(weights []int) int {
 	return i
 }
 
-// zipf inverts the continuous form of the distribution. rand.Zipf would not do:
-// it needs an exponent above 1.
+// zipf draws an index below n from a Zipf distribution, by inverting its continuous form. rand.Zipf cannot be used,
+// since it needs an exponent above 1.
 func (w *workload) zipf(n int) int {
 	u, top, power := w.random.Float64(), float64(n)+0.5, 1-w.options.Zipf
 	rank := 0.5 * math.Pow(top/0.5, u)

@@ -1,21 +1,20 @@
 // Package local runs a cluster of real processes on this machine.
 //
-// It owns one folder, in which it keeps everything but the hosts' marks:
+// It owns one folder, in which it keeps everything except the hosts' watermarks:
 //
 //	cluster.json    every host, for operators
-//	founding.json   the hosts that founded the cluster, for hosts
+//	founding.json   the hosts that bootstrapped the cluster, for hosts
 //	local.json      how hosts are started
 //	founded         an empty file, once `afloat init` has run
 //	host-N          the store, and nothing else
 //	host-N.pid      the host's process id
 //	host-N.log      what the host and its supervisor print
-//	door-N.pid      the process id of the door on the host's client port
-//	door-N.log      what that door prints
+//	door-N.pid      the process id of the Redis proxy (door) on the host's client port
+//	door-N.log      what that proxy prints
 //
-// All state is in that folder, so any process may open a cluster that another
-// started, and the hosts outlive both. A host that is killed stays down until it
-// is started. Its door serves on through the other hosts, until the cluster is taken down.
-// No signal is ever sent to a process that is not the cluster's.
+// All state is in that folder, so any process may open a cluster that another started, and the hosts outlive both. A
+// host that is killed stays down until it is started. Its proxy keeps serving through the other hosts, until the
+// cluster is taken down. No signal is ever sent to a process that is not the cluster's.
 package local
 
 import (
@@ -49,18 +48,18 @@ type Options struct {
 	Policy fleet.Policy
 	// Releases are installed on every host: see [FindReleases] and [Build].
 	Releases []supervise.Release
-	// Release is the one to start on. The default is the first of Releases.
-	// A cluster that is born on [New] is committed, as if it had been rolled.
+	// Release is the release to start on. The default is the first of Releases. A cluster that is created on [New] is
+	// committed, as if it had been rolled.
 	Release string
 	// BasePort plus a host's id is its client port. With 0, free ports are found.
 	BasePort int
 	// HostArgs are added to every `afloat host`, and Env to its environment.
 	HostArgs, Env []string
-	// ArgsByHost are added to one host's.
+	// ArgsByHost are added to the `afloat host` command of one host.
 	ArgsByHost map[afloat.HostID][]string
 	// Prepare, if set, may change a new cluster's file before it is written, such as to give it certificates.
 	Prepare func(*fleet.Cluster)
-	// Tied makes the hosts and doors that this handle starts stop when this process ends, however it does.
+	// Tied makes the hosts and proxies that this handle starts stop when this process ends, even if it is killed.
 	Tied bool
 }
 
@@ -141,7 +140,8 @@ func (c *Cluster) bringUp(ctx context.Context, hosts []fleet.Host) error {
 	return nil
 }
 
-// initOnce founds the cluster, unless an earlier Up has. Stores that have gone since then are not replaced by an empty cluster.
+// initOnce bootstraps the cluster, unless an earlier Up has done so. If the stores have disappeared since, it fails
+// instead of creating an empty cluster.
 func (c *Cluster) initOnce(ctx context.Context) error {
 	done := filepath.Join(c.Dir, "founded")
 	if _, err := os.Stat(done); err != nil {
@@ -166,7 +166,8 @@ func (c *Cluster) initOnce(ctx context.Context) error {
 
 var errUnproven = errors.New("the machine has rebooted, or the folder is a copy, and groups of fewer than three replicas cannot tell whether their disks are old")
 
-// outvotesOldDisks reports whether the groups have enough replicas to serve after a reboot without a vouching.
+// outvotesOldDisks reports whether the groups have enough replicas to serve after a reboot, without an operator
+// vouching for their disks.
 func (c *Cluster) outvotesOldDisks() bool { return cmp.Or(c.Spec().Replicas, c.setup.Founders) >= 3 }
 
 // Open finds the cluster in a folder, whether or not its hosts are running.
@@ -219,7 +220,7 @@ func Create(o Options) (*Cluster, error) {
 }
 
 func layOut(dir string, s setup, o Options) (*Cluster, error) {
-	// A name of its own keeps this cluster's hosts and marks apart from every other's.
+	// A random name keeps this cluster's hosts and watermarks apart from those of any other cluster.
 	spec := fleet.Cluster{Name: "local-" + strings.ToLower(rand.Text()[:10]), Groups: cmp.Or(o.Groups, 64), Replicas: o.Replicas}
 	spec.Placement.Policy = o.Policy
 	spec.FirstRollout = &fleet.Ends{From: fleet.Goal{Release: Old, Backend: "flat"}, To: fleet.Goal{Release: New, Backend: "pebble"}}
@@ -248,7 +249,7 @@ func layOut(dir string, s setup, o Options) (*Cluster, error) {
 	return Open(dir)
 }
 
-// matches refuses to pass off the cluster that is here as a different one.
+// matches returns an error if the existing cluster in the folder differs from the one that o asks for.
 func (c *Cluster) matches(o Options) error {
 	differs := func(asked, is int) bool { return asked != 0 && asked != is }
 	if differs(o.Hosts, c.setup.Founders) || differs(o.Groups, c.spec.Groups) || differs(o.Zones, c.setup.Zones) ||
@@ -323,15 +324,15 @@ func (c *Cluster) enlist(zone string) (afloat.HostID, error) {
 	return id, spec.Save(c.File())
 }
 
-// Down stops every host and door, and removes the marks. The stores stay, and to a later
-// Up it is as if the machine had rebooted.
+// Down stops every host and proxy, and removes the hosts' watermarks. The stores stay, so a later Up sees the same
+// state as after a reboot.
 func (c *Cluster) Down(ctx context.Context) error {
 	if err := c.takeDown(ctx, c.Hosts()); err != nil {
 		return err
 	}
 	var errs []error
 	for _, h := range c.Hosts() {
-		// A folder whose store is gone or unreadable has no mark that could vouch for it.
+		// A folder whose store is gone or unreadable has no watermark to remove.
 		err := afloat.ForgetMark(afloat.Config{Cluster: c.Spec().Name, ID: h.ID, Dir: h.Data})
 		if !errors.Is(err, afloat.ErrNotStore) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, afloat.ErrStoreDamaged) && !errors.Is(err, afloat.ErrStoreTooOld) {
 			errs = append(errs, err)
@@ -340,7 +341,8 @@ func (c *Cluster) Down(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// DownForNow is Down for a cluster that may be started again. It keeps the marks if the groups would need a vouching without them.
+// DownForNow is Down for a cluster that may be started again. It keeps the watermarks if, without them, an operator
+// would have to vouch for the disks.
 func (c *Cluster) DownForNow(ctx context.Context) error {
 	if c.outvotesOldDisks() {
 		return c.Down(ctx)
@@ -365,7 +367,7 @@ func (c *Cluster) takeDown(ctx context.Context, hosts []fleet.Host) error {
 	return stops.Wait()
 }
 
-// Close lets go of the handle. The hosts run on.
+// Close releases the handle. The hosts keep running.
 func (c *Cluster) Close() {
 	c.Fleet().Close()
 	c.releasePorts()

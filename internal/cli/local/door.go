@@ -14,16 +14,17 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/clientport"
 )
 
-// KeepDoorEnv tells a supervisor to leave its door running when it ends, for the next supervisor to find. The value is a path,
-// to which ".pid" and ".log" are added for the door's files.
+// KeepDoorEnv tells a supervisor to leave its proxy (door) running when it exits, for the next supervisor to find. The
+// value is a path, to which ".pid" and ".log" are added for the proxy's files.
 const KeepDoorEnv = "AFLOAT_KEEP_DOOR"
 
-// UnmarkedWritesEnv stands in for --unmarked-writes. Unlike that flag, it does not keep a program of 4e5f285d from starting.
-// A cluster remembers the value that it was made with, for the commands that are given none.
+// UnmarkedWritesEnv is an environment variable with the same effect as --unmarked-writes. Unlike that flag, it does not
+// keep a program of version 0.0.6 (4e5f285d) from starting. A cluster remembers the value that it was created with, for
+// commands that are run without it.
 const UnmarkedWritesEnv = "AFLOAT_UNMARKED_WRITES"
 
-// OpenDoorLog opens the output of a door that is kept. It holds a lock, which the door's
-// successors inherit. So the lock lasts as long as any of those processes, and no longer.
+// OpenDoorLog opens the log of a proxy that outlives its supervisor, and takes a shared lock on it. The proxy's
+// successors inherit the lock, so it is held exactly as long as any of those processes lives.
 func OpenDoorLog(path string) (*os.File, error) {
 	log, err := os.OpenFile(path+".log", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err != nil {
@@ -35,14 +36,14 @@ func OpenDoorLog(path string) (*os.File, error) {
 	return log, nil
 }
 
-// DoorLogFile returns the path of the log of a host's door.
+// DoorLogFile returns the path of the log of a host's proxy.
 func (c *Cluster) DoorLogFile(id afloat.HostID) string { return c.doorFile(id, ".log") }
 
 func (c *Cluster) doorFile(id afloat.HostID, suffix string) string {
 	return filepath.Join(c.Dir, fmt.Sprint("door-", id, suffix))
 }
 
-// doorRuns tells whether any process of a host's door is alive, one that has handed over included.
+// doorRuns reports whether any process of a host's proxy is alive, including one that has handed over to a successor.
 func (c *Cluster) doorRuns(id afloat.HostID) bool {
 	return isLocked(c.DoorLogFile(id), syscall.LOCK_EX)
 }
@@ -56,8 +57,8 @@ func (c *Cluster) DoorPID(id afloat.HostID) (int, error) {
 	return pid, nil
 }
 
-// awaitDoors waits until the doors of some hosts know their cluster, and so can serve without those hosts.
-// It waits only briefly, since a door on a full disk cannot show that.
+// awaitDoors waits until the hosts' proxies have saved their cluster's id, and so can serve while those hosts are down.
+// It waits only briefly, since a proxy on a full disk cannot write that file.
 func (c *Cluster) awaitDoors(ctx context.Context, hosts []fleet.Host) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
@@ -70,8 +71,8 @@ func (c *Cluster) awaitDoors(ctx context.Context, hosts []fleet.Host) {
 	}
 }
 
-// StopDoor stops the door of a host that is down, and returns once all of the door's processes are gone.
-// A client sends again what has no answer, so the door is killed only if it overruns its time to stop.
+// StopDoor stops the proxy of a host that is down, and returns once all of the proxy's processes have exited. Clients
+// resend requests that get no answer, so the proxy is killed only if it takes longer than [clientport.StopTime].
 func (c *Cluster) StopDoor(ctx context.Context, id afloat.HostID) error {
 	for told, began := 0, time.Now(); c.doorRuns(id); {
 		signals, overdue := []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT}, time.Since(began) > clientport.StopTime+time.Second

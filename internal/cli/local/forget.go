@@ -2,7 +2,8 @@ package local
 
 import "github.com/afloat-raft/afloat/fleet"
 
-// ForgetCluster replaces the operator's client, which believes only the cluster that it first reached. Call it once the hosts' stores are another cluster's.
+// ForgetCluster replaces the operator's client, which talks only to the cluster that it first reached. Call it once the
+// hosts' stores belong to another cluster.
 func (c *Cluster) ForgetCluster() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

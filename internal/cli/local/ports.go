@@ -16,14 +16,13 @@ type Ports struct {
 	Stride int `json:"stride"`
 }
 
-// Free ports are sought in blocks, below the range from which the system gives
-// ports to outgoing connections.
+// Free ports are searched for in blocks of blockPorts, below the system's range of ephemeral ports.
 const lowestPort, highestPort, blockPorts = 10000, 32000, 60
 
-// ChoosePorts checks that the hosts' ports are free, or with base 0 finds some.
+// ChoosePorts checks that the hosts' ports from base on are free. If base is 0, it finds free ports.
 //
-// A port is free while its host is starting or down, so the check alone would let
-// two clusters pick the same. Found ports therefore stay reserved until release.
+// A port is free while its host is starting or down, so the check alone would let two clusters pick the same ports. The
+// ports that it finds therefore stay reserved until release is called.
 func ChoosePorts(base, hosts int) (p Ports, release func(), err error) {
 	if base != 0 {
 		p = Ports{Base: base, Stride: (hosts/100 + 1) * 100}
@@ -43,7 +42,7 @@ func ChoosePorts(base, hosts int) (p Ports, release func(), err error) {
 	return p, nil, fmt.Errorf("found no free range of ports; stop some other clusters: %w", err)
 }
 
-// reserve holds the first port of each block. It does so for UDP, which no host uses.
+// reserve marks each block as taken by binding its first port for UDP, which no host uses.
 func (p Ports) reserve(blocks int) (release func(), err error) {
 	var held []net.PacketConn
 	release = func() {

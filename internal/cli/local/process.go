@@ -21,19 +21,18 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
-// StopAtOnce makes a host stop without handing its leadership over, which is
-// what to do when all the others stop too.
+// StopAtOnce is the signal that makes a host stop without transferring its leaderships. Use it when all other hosts
+// stop too.
 const StopAtOnce = syscall.SIGUSR2
 
 const pollInterval = 10 * time.Millisecond
 
-// lastWordsBytes is how much of the end of a log is searched for why its host stopped.
+// lastWordsBytes is how much of the end of a log is searched for the reason why its host stopped.
 const lastWordsBytes = 1 << 20
 
-// Start starts a host, and returns when it serves. With release "" the host keeps
-// its last one. If it runs another release it is stopped first; if it runs that
-// one, nothing changes. If it refuses to start, the error is its own reason, and a
-// host that was running is put back on its last release.
+// Start starts a host, and returns when it serves. If release is "", the host keeps its last release. A host that runs
+// another release is stopped first, and one that already runs this release is left alone. If the host refuses to start,
+// the error has the reason from its log, and a host that was running is restarted on its previous release.
 func (c *Cluster) Start(ctx context.Context, id afloat.HostID, release string) error {
 	if _, err := c.Host(id); err != nil {
 		return err
@@ -71,8 +70,8 @@ func (c *Cluster) Start(ctx context.Context, id afloat.HostID, release string) e
 	return fmt.Errorf("%w\nHost %d serves again, on release %s", err, id, c.Release(id))
 }
 
-// AwaitCaughtUp waits until each of a host's replicas is proven and knows a
-// leader. That takes a quorum of the other hosts. If the host ends, the error is its own reason.
+// AwaitCaughtUp waits until each of a host's replicas is proven and knows a leader. That needs a quorum of the other
+// hosts. If the host exits, the error has the reason from its log.
 func (c *Cluster) AwaitCaughtUp(ctx context.Context, id afloat.HostID) error {
 	for {
 		report, err := c.Fleet().Report(ctx, id)
@@ -97,11 +96,10 @@ func (c *Cluster) Release(id afloat.HostID) string {
 	return cmp.Or(name, c.setup.Release)
 }
 
-// launch starts a host's supervisor, and returns how long its log was until then.
+// launch starts a host's supervisor, and returns the length that its log had before.
 //
-// The log is locked before it becomes the supervisor's output. The host inherits
-// it, so the lock lasts exactly as long as either of them lives. That is how we
-// know that a process id in a file is still ours.
+// The log is locked before it becomes the supervisor's output. The host inherits the lock, so it is held exactly as
+// long as either process lives. That shows whether the process id in a pidfile still belongs to this cluster.
 func (c *Cluster) launch(ctx context.Context, id afloat.HostID, release string) (logged int64, err error) {
 	log, err := os.OpenFile(c.LogFile(id), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
 	if err != nil {
@@ -133,7 +131,7 @@ func (c *Cluster) launch(ctx context.Context, id afloat.HostID, release string) 
 	return logged, os.WriteFile(c.file(id, ".supervisor"), fmt.Appendln(nil, cmd.Process.Pid), 0o644)
 }
 
-// tie returns a pipe that ends when this process does, since nothing closes the descriptor of its other end.
+// tie returns the read end of a pipe that reaches EOF when this process exits, since nothing else closes its write end.
 var tie = sync.OnceValues(func() (*os.File, error) {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
@@ -177,7 +175,7 @@ func (c *Cluster) command(id afloat.HostID, release string) (*exec.Cmd, error) {
 func (c *Cluster) awaitServing(ctx context.Context, id afloat.HostID, logged int64) error {
 	for {
 		log := c.logSince(id, logged)
-		// The log tells our host from a stranger that has its ports.
+		// Check the log too, since an unrelated process on the same ports could be answering.
 		if strings.Contains(log, supervise.CameUp) && c.serves(ctx, id) {
 			return nil
 		}
@@ -206,7 +204,7 @@ func (c *Cluster) logSince(id afloat.HostID, offset int64) string {
 	return readSince(c.LogFile(id), offset)
 }
 
-// readSince counts a negative offset from the end.
+// readSince returns a file's contents from offset on. A negative offset counts from the end.
 func readSince(path string, offset int64) string {
 	f, err := os.Open(path)
 	if err != nil {
@@ -220,7 +218,7 @@ func readSince(path string, offset int64) string {
 	return string(b)
 }
 
-// reason picks a host's last words out of its log. The supervisor's follow them.
+// reason extracts the host's panic or final error from its log. It cuts off the supervisor's own error, which follows.
 func reason(log string) string {
 	for _, marker := range []string{"\npanic: ", "\nError: "} {
 		if _, words, ok := strings.Cut("\n"+log, marker); ok {
@@ -235,7 +233,8 @@ func reason(log string) string {
 // Running tells whether the host, or its supervisor, is alive.
 func (c *Cluster) Running(id afloat.HostID) bool { return isLocked(c.LogFile(id), syscall.LOCK_SH) }
 
-// isLocked reports whether a log cannot be locked in some way, because a process still has it as its output.
+// isLocked reports whether flock with the mode how fails on a log, which means that a process still has it as its
+// output.
 func isLocked(path string, how int) bool {
 	log, err := os.Open(path)
 	if err != nil {
@@ -245,7 +244,7 @@ func isLocked(path string, how int) bool {
 	if err := syscall.Flock(int(log.Fd()), how|syscall.LOCK_NB); err != nil {
 		return true
 	}
-	_ = syscall.Flock(int(log.Fd()), syscall.LOCK_UN) // at once, though a fork may hold the descriptor
+	_ = syscall.Flock(int(log.Fd()), syscall.LOCK_UN) // unlock explicitly, since a forked child may hold the descriptor
 	return false
 }
 
@@ -260,7 +259,7 @@ func (c *Cluster) readPID(id afloat.HostID, suffix string) (int, error) {
 	return pid, nil
 }
 
-// pidIn returns 0 if the file holds no number.
+// pidIn returns the process id in a file, or 0 if the file holds no number.
 func pidIn(path string) int {
 	b, _ := os.ReadFile(path)
 	pid, _ := strconv.Atoi(strings.TrimSpace(string(b)))
@@ -276,15 +275,16 @@ func (c *Cluster) Signal(id afloat.HostID, sig syscall.Signal) error {
 	return syscall.Kill(pid, sig)
 }
 
-// Stop drains a host, and returns once it has exited. One that is down stays so. Its door serves on.
+// Stop drains a host, and returns once it has exited. It does nothing if the host is down. The host's proxy keeps
+// serving.
 func (c *Cluster) Stop(ctx context.Context, id afloat.HostID) error {
 	return c.end(ctx, id, syscall.SIGTERM, syscall.SIGCONT)
 }
 
 // Kill is kill -9, and returns once the host is gone. It stays down until it is started.
 func (c *Cluster) Kill(ctx context.Context, id afloat.HostID) error {
-	// The host first, so that its supervisor reaps it. It may be between two
-	// releases, and then the supervisor must be stopped too.
+	// Kill the host first, so that its supervisor reaps it. The host may be between two releases, so the supervisor
+	// must be stopped too.
 	_ = c.Signal(id, syscall.SIGKILL)
 	return c.end(ctx, id, StopAtOnce, syscall.SIGTERM)
 }

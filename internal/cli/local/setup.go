@@ -15,7 +15,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
-// The two releases that `make build` makes.
+// Old and New name the two releases that `make build` makes.
 const Old, New = "v1", "v2"
 
 // builds says what each release's program is called, and how it is built.
@@ -69,8 +69,8 @@ func (s setup) program(release string) (string, error) {
 	return "", fmt.Errorf("there is no release %q; choose %s or %s", release, Old, New)
 }
 
-// FindReleases lists the running program, which is release self, and then the
-// other release, which is expected beside it. Those that are named take their place.
+// FindReleases lists the running program as the release self, followed by the other release, whose program is expected
+// in the same folder. Each of named replaces the release of the same name, or is added.
 func FindReleases(self string, named ...supervise.Release) ([]supervise.Release, error) {
 	program, err := os.Executable()
 	if err != nil {

@@ -17,13 +17,13 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// CameUp is logged each time that a host has come up, and its release is remembered.
+// CameUp is the log message for a host that has come up, after which its release is saved.
 const CameUp = "the host came up"
 
 // ending says how one run of a host ended.
 type ending struct {
 	cameUp  bool
-	next    Release // what it asked for, if anything
+	next    Release // the release that it asked to be restarted on, if any
 	again   bool    // it asked for a fresh start
 	unfit   bool    // it said that only another release can open the store
 	retired bool    // it said that it is retired
@@ -32,9 +32,8 @@ type ending struct {
 	err     error   // nil if it exited with status 0
 }
 
-// run starts a release and waits for it to exit. One that is on trial is killed
-// if it does not come up in time; any other has nothing better to yield to.
-// failed names the release that has last failed, if any.
+// run starts a release, and waits for it to exit. A release that is on trial is killed if it does not come up in time.
+// Any other is not, since there is no release to fall back to. failed names the release that failed last, if any.
 func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed string) ending {
 	cmd, pipe, err := o.start(ctx, r, failed)
 	if err != nil {
@@ -53,7 +52,7 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 		_ = cmd.Process.Kill() // fails only if it has exited
 	}
 	stopNoting()
-	_ = cmd.Wait() // ProcessState tells the same, without ctx's error mixed in
+	_ = cmd.Wait() // ProcessState has the outcome, without ctx's error mixed in
 
 	status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus)
 	switch {
@@ -68,7 +67,7 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 	return end
 }
 
-// start returns the running host and the pipe on which it speaks.
+// start starts the host's process, and returns it with the pipe on which it reports to the supervisor.
 func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cmd, *os.File, error) {
 	var more Additions
 	if o.Prepare != nil {
@@ -99,7 +98,7 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	return cmd, ours, nil
 }
 
-// listen records what the host says, until it exits or the pipe's deadline passes.
+// listen records the host's messages in end, until the host exits or the pipe's deadline passes.
 func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
 	stopRemembering := func() {}
 	defer func() { stopRemembering() }()

@@ -14,8 +14,9 @@ import (
 // retryPause is how soon a file that could not be written is tried again.
 const retryPause = time.Second
 
-// writeLine makes a short line all that a file says. If no new file can be made, as on a full disk, it writes over the
-// old one, which takes no room. Spaces cover the rest of that, and the whole is within one sector.
+// writeLine replaces a file's contents with one short line. If no new file can be created, as on a full disk, it
+// overwrites the old file in place, which needs no space. The line is then padded with spaces to the old length, and
+// fits in one sector.
 func writeLine(path, line string) error {
 	refusal := disk.ReplaceFile(disk.OS(), path, []byte(line+"\n"))
 	if refusal == nil {
@@ -35,7 +36,7 @@ func writeLine(path, line string) error {
 	return nil
 }
 
-// insist calls write, and if that fails, again and again in the background. It has ended when stop returns.
+// insist calls write, and if that fails, keeps retrying in the background. The retries have ended once stop returns.
 func (o *Options) insist(complaint string, write func() error) (stop func()) {
 	err := write()
 	if err == nil {
