@@ -150,8 +150,10 @@ func (p *Policy) considerTransfer(v *View) Verdict {
 	if !v.Votes || lags && !p.isUsualStall(v, ticks.Memory) || p.leaving && v.Fitness >= Full || v.Fitness >= Damaged {
 		terms = Terms{}
 	}
-	if v.Terms.Contacts != AnyQuorum && terms.Contacts == AnyQuorum {
-		return Verdict{Action: Transfer, Reason: Urgent, To: v.Successor, Terms: Terms{QuickBytes: v.Terms.QuickBytes}}
+	// A transfer that is under way must not hold the leader to stricter terms than one that began now.
+	if v.Terms.Contacts > terms.Contacts && (lags || terms.Contacts == AnyQuorum) {
+		terms.QuickBytes = v.Terms.QuickBytes
+		return Verdict{Action: Transfer, Reason: Urgent, To: v.Successor, Terms: terms}
 	}
 	if !p.mayBeginTransfer(v) {
 		return Verdict{}

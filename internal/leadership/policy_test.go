@@ -154,6 +154,8 @@ func TestVerdictsOnALeader(t *testing.T) {
 			s.HostFitness, s.member(2).Fitness, s.member(3).Fitness = Stalled, Stalled, Stalled
 		}, transfer(2, Lags), beat + timeout*3/2},
 		"it is behind in a usual stall, and all copy": {func(s *scene) { s.stallInCopy(Copying) }, transfer(2, Lags), beat + 8*timeout},
+		"it is behind in a usual stall, and a transfer with stricter terms is under way": {
+			func(s *scene) { s.stallInCopy(Fit); s.Successor, s.Terms.Contacts = 3, MoreQuick }, transfer(3, Urgent, Terms{Contacts: AsMany}), beat + timeout/2},
 		"it is behind in a usual stall, and a voter is fit": {
 			func(s *scene) { s.stallInCopy(Fit) }, transfer(3, Unfit, Terms{Contacts: AsMany}), beat},
 		"it is always one beat behind": {given: func(s *scene) {

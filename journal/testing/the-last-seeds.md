@@ -28,3 +28,9 @@ So we swept fresh seeds, and traced each failure. None lost a write or gave a wr
 | 282020858 | A recovery never ended. | It took longer than the operator's call. The operator repeated the call every 0.4 s, and drew a crash of the survivor for each, so it crashed every one of nine attempts. | The operator's: it waits while the recovery goes on. |
 | 282007699 | No leader. | A restored disk had voted and caught up, so the simulator took it for healed, and restored two more of five. Late news then made the first stale. That is [core-154](../bugs/core/core-154-a-vote-that-was-not-needed.md). | **None.** |
 | 282036620 | A group stopped when its leader could not send. | Under `TrustDisk` a follower still waited for two keepers on stores that were not accepted, though it had long caught up. | **None.** To end that wait on catching up would let a deposed leader end it too. It is a known issue. |
+
+## After those: 39,023 seeds from 283000000: one fails
+
+| seed | what happened | cause | fix |
+|---|---|---|---|
+| 283012812 | A group paused for 2.4 timeouts under a stalled disk. | The leader had just begun a transfer that needed a better connected successor, and found none. Its disk then stalled, for no longer than it had before, so it would have given way to an equal. But only a leader that had to go at any price could ease the terms of a transfer, so it waited two timeouts for that one to fail. | A leader that lags eases them too. |
