@@ -8,28 +8,31 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// An attempt at a command can be held up for any time, as in the socket of a frozen host, and its group may have forgotten its id by then.
-// So each attempt says until when it is valid, by the group's time, and an id is kept that much longer than [Service.KeepIDs].
-// An attempt that was made within KeepIDs of the command's run then either finds the id, or is refused as late.
+// An attempt to run a command can be delayed for any time, as in the socket of a frozen host, and by then its group may
+// have forgotten the command's idempotency key. So each attempt carries a deadline in the group's time
+// (state.Call.Until), and the group keeps each idempotency key that much longer than [Service.KeepIDs]. An attempt that
+// was made within KeepIDs of the command's run then either finds the key, or is refused as late.
 //
-// That needs a client whose idea of the group's time is not ahead. One that is behind only costs a refusal, which tells it the time.
-// So a client never trusts its own clock alone: its very first attempt is late on purpose.
+// This is safe only if the client's estimate of the group's time is not ahead. An estimate that is behind only costs a
+// refusal, which carries the group's time. So a client never trusts its own clock alone: its very first attempt is late
+// on purpose, to learn the time.
 
 const (
 	// attemptLife is how long an attempt is valid. A call that takes longer makes another.
 	attemptLife = 30 * time.Second
-	// alwaysLate is the Until of an attempt that only asks for the time.
+	// alwaysLate is a deadline that has always passed, for an attempt that only asks for the group's time.
 	alwaysLate = 1
 )
 
-// reading is a group's time, and when the client heard it.
+// reading is a time that a group has reported (shown), and the client's own time when the report arrived (heard).
 type reading struct{ shown, heard time.Time }
 
 func (r *reading) at(now time.Time) time.Time { return r.shown.Add(now.Sub(r.heard)) }
 
-// groupClocks has what a client knows of the groups' times.
+// groupClocks holds a client's readings of the groups' times.
 type groupClocks struct {
-	// first is the first reading of any group, and byGroup has the last of each group that has refused an attempt.
+	// first is the client's first reading, from whichever group. byGroup has the latest reading of each group that has
+	// refused an attempt as late.
 	first   atomic.Pointer[reading]
 	byGroup sync.Map // afloat.GroupID to *reading
 }
@@ -40,8 +43,9 @@ func (c *groupClocks) heard(group afloat.GroupID, shown time.Time) {
 	c.byGroup.Store(group, r)
 }
 
-// until returns the Until of an attempt that is made now. It trusts a group's reading for a while only, since a time that has jumped
-// ahead then stands still. Otherwise it takes the earlier of two independent clocks: the client's own, and that of the first group.
+// until returns the deadline for an attempt that is made now. It uses the group's own reading only while that is
+// younger than trust, because a group's time that has jumped ahead then stands still. Otherwise it takes the earlier of
+// two independent clocks: the client's own, and the first reading.
 func (c *groupClocks) until(group afloat.GroupID, now time.Time, trust time.Duration) uint64 {
 	first := c.first.Load()
 	if first == nil {

@@ -10,14 +10,16 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// cuts implements [fleet.Cuts], so that a backup of the fleet has the service's groups at one consistent cut. Each message that was
-// sent in it has either arrived in it, or arrives after the restore, and no other has arrived. So a restore neither makes nor loses money.
+// cuts implements [fleet.Cuts], so that a backup of the fleet has all of the service's groups at one consistent cut.
+// Every message that was sent before the cut has either arrived in the backup, or is delivered after the restore. No
+// message that was sent after the cut has arrived. So a restore neither creates nor loses money.
 type cuts struct {
 	// client is nil until the host has started.
 	client atomic.Pointer[Client]
 }
 
-// Begin has group 1 number the cut and pass it first, so no group has passed it before the call.
+// Begin starts a cut. Group 1 assigns its number and is the first to capture its state, so no group's capture is older
+// than this call.
 func (c *cuts) Begin(ctx context.Context) (uint64, error) {
 	return state.Passed(c.write(ctx, 1, newCut, 0))
 }
@@ -29,7 +31,7 @@ func (c *cuts) Pass(ctx context.Context, group afloat.GroupID, cut uint64) error
 	return err
 }
 
-// Release may be left out. The group then drops its capture after a day.
+// Release drops a group's capture of a cut. Without this call, the group drops it after a day.
 func (c *cuts) Release(ctx context.Context, group afloat.GroupID, cut uint64) error {
 	_, err := state.Outcome(c.write(ctx, group, state.Release, cut))
 	return err
@@ -44,6 +46,6 @@ func (c *cuts) write(ctx context.Context, group afloat.GroupID, entry func(route
 	if err != nil {
 		return nil, err
 	}
-	// These entries add no data, and a fleet whose disks are full needs its backups too.
+	// Frees is set because these entries add no data, and a fleet whose disks are full needs its backups too.
 	return client.groups.Write(ctx, group, afloat.Request{Command: entry(slots, cut), Timed: cut == 0, Frees: true})
 }

@@ -19,14 +19,15 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// groupsAtOnce is how many groups a client works on at a time, when it needs them all.
+// groupsAtOnce is how many groups a client calls concurrently in an operation on all groups.
 const groupsAtOnce = 16
 
 // Client sends commands and queries to any key of a service. It is safe for concurrent use, and need not be closed.
 type Client struct {
 	groups groups
 	admin  *fleet.Client // nil in a sandbox
-	// moves has what refusals have told of moved slots. Two calls may overwrite each other's news, which costs one more refusal.
+	// moves has the moved slots that the client has learned of from refusals. Concurrent calls may overwrite each
+	// other's updates, which only costs one more refusal.
 	moves  atomic.Pointer[route.Moves]
 	clocks groupClocks
 	lanes  sync.Map // laneID to *lane
@@ -59,11 +60,13 @@ func Dial(ctx context.Context, cluster fleet.Cluster) (*Client, error) {
 	return &Client{groups: groups, admin: admin}, nil
 }
 
-// The pause before a group is asked again is a quarter of the time for which it has refused, within these bounds.
+// Before a client retries a refused call, it pauses for a quarter of the time that it has waited so far, within these
+// bounds.
 const minRefusedPause, maxRefusedPause = 2 * time.Millisecond, 250 * time.Millisecond
 
-// atKey sends a call to the group that has a key, and returns its outcome. It follows the key's slot if that has moved,
-// waits while the slot is frozen or an outbox is full, and makes a new attempt after a late one. If ctx ends meanwhile, the error matches gaveUp.
+// atKey sends a call to the group that serves a key, and returns its outcome. It follows the key's slot if that has
+// moved, waits while the slot is frozen for a move or the group's outbox is full, and retries an attempt that was
+// refused as late. If ctx ends meanwhile, the error matches gaveUp.
 func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp error, send func(afloat.GroupID) ([]byte, error)) ([]byte, error) {
 	slot, wasLate := route.SlotOf(key), false
 	for waited := time.Duration(0); ; {
@@ -81,7 +84,7 @@ func (c *Client) atKey(ctx context.Context, slots route.Map, key string, gaveUp 
 				slots.Moves = learned
 			}
 		case errors.Is(err, state.ErrLate):
-			if !wasLate { // The first such refusal as a rule only tells the client the time.
+			if !wasLate { // The first late attempt usually just tells the client the time, so retry at once.
 				wasLate = true
 				continue
 			}

@@ -14,14 +14,16 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Equal values have equal bytes. All that can be encoded can be decoded, and nothing is dropped silently.
+// The kit stores values as deterministic CBOR, so equal values have equal bytes. The decoder accepts all that the
+// encoder can write, and fails on an unknown field instead of dropping it.
 var (
 	encoder = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339NanoUTC}.EncMode())
 	decoder = must(cbor.DecOptions{
 		ExtraReturnErrors: cbor.ExtraDecErrorUnknownField, FieldNameMatching: cbor.FieldNameMatchingCaseSensitive, UTF8: cbor.UTF8DecodeInvalid,
 		MaxNestedLevels: 1024, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32,
 	}.DecMode())
-	// clientDecoder lets a client that is older than the hosts read their results and events.
+	// clientDecoder ignores unknown fields, so that a client which is older than the hosts can read their results and
+	// events.
 	clientDecoder = func() cbor.DecMode {
 		o := decoder.DecOptions()
 		o.ExtraReturnErrors = cbor.ExtraDecErrorNone
@@ -39,11 +41,11 @@ func must[T any](value T, err error) T {
 // codec encodes the values of one type.
 type codec[T any] struct {
 	shape shape
-	// spares has values to work on, since one that reflection sees would otherwise be allocated each time.
+	// spares pools the values that are passed to reflection, which would otherwise escape to the heap on every call.
 	spares sync.Pool
 }
 
-// newCodec panics unless every value of a type comes back whole from its encoding.
+// newCodec returns the codec for T. It panics if some value of T would not survive encoding and decoding.
 func newCodec[T any]() *codec[T] {
 	if err := storable(reflect.TypeFor[T](), map[reflect.Type]bool{}); err != nil {
 		panic(fmt.Sprintf("kit: %v cannot be stored: %v", reflect.TypeFor[T](), err))
@@ -53,7 +55,7 @@ func newCodec[T any]() *codec[T] {
 
 func (c *codec[T]) borrow() *T { return c.spares.Get().(*T) } //nolint:forcetypeassert // nothing else is put there
 
-// giveBack returns what a spare held.
+// giveBack zeroes a borrowed value, puts it back in the pool, and returns what it held.
 func (c *codec[T]) giveBack(spare *T) (value T) {
 	value, *spare = *spare, value
 	c.spares.Put(spare)
@@ -71,7 +73,8 @@ func (c *codec[T]) marshal(b []byte, value T) ([]byte, error) {
 	return b, err
 }
 
-// unmarshal returns a value that shares nothing with the data.
+// unmarshal decodes a value that shares no memory with data. It tries the fast path of shape.go first, and then the
+// CBOR library.
 func (c *codec[T]) unmarshal(library cbor.DecMode, data []byte) (T, error) {
 	isWhole := func(rest []byte) bool { return rest != nil && len(rest) == 0 }
 	var value T
@@ -89,7 +92,7 @@ func (c *codec[T]) unmarshal(library cbor.DecMode, data []byte) (T, error) {
 	return c.giveBack(spare), err
 }
 
-// encode appends a value.
+// encode appends a value's encoding to b, and panics on an error.
 func (c *codec[T]) encode(b []byte, value T) []byte { return must(c.marshal(b, value)) }
 
 func (c *codec[T]) decode(data []byte) (value T, err error) {
@@ -112,7 +115,8 @@ func (c *codec[T]) nameField(data []byte, err error) error {
 	return err
 }
 
-// lostField returns the name of a field, at any depth, that one encoding has and the other lacks, or "".
+// lostField returns the name of a field, at any depth, that the encoding written has and the encoding kept lacks, or
+// "".
 func lostField(written, kept []byte) string {
 	var writtenFields, keptFields map[string]cbor.RawMessage
 	if decoder.Unmarshal(written, &writtenFields) == nil && decoder.Unmarshal(kept, &keptFields) == nil {

@@ -25,7 +25,7 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
-// wrappedRefusal is a handler's error that has said more than the refusal in it.
+// wrappedRefusal is the client's form of a handler's error that wraps a [Refusal] in more text.
 type wrappedRefusal struct {
 	text    string
 	refusal Refusal
@@ -57,13 +57,14 @@ func (c *codec[R]) decodeResult(data []byte, err error) (result R, _ error) {
 	return result, &wrappedRefusal{text, refusal}
 }
 
-// newCall encodes a command or a query. It makes sure that the replicas can decode it, since one that they cannot would stop them all.
+// newCall encodes a command or a query. It checks that the payload can be decoded, since a command that cannot would
+// stop every replica.
 func (c *codec[T]) newCall(name, key, id string, value T) (state.Call, error) {
 	payload, err := c.marshal(make([]byte, 0, 48), value)
 	if size := len(key) + len(id) + len(payload); size > MaxCallBytes {
 		err = fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxCallBytes)
 	}
-	if err == nil && !c.shape.plain { // A plain shape reads all that it writes.
+	if err == nil && !c.shape.plain { // A plain shape can always decode what it has encoded.
 		_, err = c.decode(payload)
 	}
 	if err != nil {
@@ -131,7 +132,7 @@ func (c *Command[C, R]) Do(ctx context.Context, client *Client, key, id string, 
 	return c.do(ctx, client, key, id, command, nil)
 }
 
-// do sets at, unless that is nil.
+// do implements Do. Unless at is nil, it also stores there the position at which the command was answered.
 func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, command C, at *Position) (result R, err error) {
 	slots, err := client.groups.Map(ctx)
 	if err != nil {
@@ -142,7 +143,7 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 		return result, err
 	}
 	call.Payload = traced(ctx, call.Payload)
-	// No attempt may be made so late that the group has forgotten an earlier one.
+	// The call is limited to half of KeepIDs, so that no attempt is made after the group has forgotten an earlier one.
 	limit, began := c.service.keepIDs()/2, time.Now()
 	if deadline, has := ctx.Deadline(); !has || deadline.Sub(began) > limit {
 		var cancel context.CancelFunc
@@ -163,7 +164,8 @@ func (c *Command[C, R]) do(ctx context.Context, client *Client, key, id string, 
 		if outcome, refusal := state.Outcome(answer.Data, err); errors.Is(refusal, state.ErrLate) {
 			client.clocks.heard(group, state.TimeIn(outcome))
 		} else if mayHaveRun && errors.Is(err, afloat.ErrNotApplied) {
-			// An answer speaks of one attempt, so an earlier write may have left others on the way. The caller must not find this refusal with errors.Is.
+			// ErrNotApplied holds for this attempt only, and an earlier attempt may still be on its way. So the refusal
+			// is kept as text, where errors.Is cannot find it.
 			return nil, errors.Join(ctx.Err(), fmt.Errorf("%w, since an earlier attempt may run; a later one got: %s", afloat.ErrUnknown, err.Error()))
 		}
 		mayHaveRun = call.Until != alwaysLate

@@ -29,7 +29,8 @@ type Cut struct {
 	client *Client
 	slots  route.Map
 	number uint64
-	// layout has the groups' parts in moves at the cut, and holders the group that has each slot's rows there.
+	// layout has each group's state of slot moves at the cut. holders has, for each slot, the group that holds its rows
+	// at the cut.
 	layout  move.Layout
 	holders [route.Slots]afloat.GroupID
 }
@@ -46,7 +47,7 @@ func (c *Client) Cut(ctx context.Context) (*Cut, error) {
 	if err != nil {
 		return nil, err
 	}
-	// With a request id, a retry leaves no second cut behind that nobody would release.
+	// Do adds a request id, so that a retry does not begin a second cut, which nobody would release.
 	begun, err := c.groups.Do(ctx, 1, afloat.Request{Command: state.NewCut(slots), Timed: true, Frees: true})
 	cut := &Cut{client: c, slots: slots}
 	if cut.number, err = state.Passed(begun.Data, err); err != nil {
@@ -62,7 +63,8 @@ func (c *Client) Cut(ctx context.Context) (*Cut, error) {
 	return cut, nil
 }
 
-// groupsAtCut has each group pass a cut when it is asked for its state, and returns its state there.
+// groupsAtCut lets [move.Operator.Survey] see the groups as they are at a cut. Its State has the group capture the cut
+// first, and then reads from that capture.
 type groupsAtCut struct {
 	movingGroups
 	cut *Cut
@@ -75,8 +77,9 @@ func (g groupsAtCut) State(ctx context.Context, group afloat.GroupID) ([]byte, e
 	return state.Outcome(g.cut.read(ctx, group, state.MovesAt(g.cut.slots, g.cut.number)))
 }
 
-// findHolders gives each slot to its owner. One that its giver has given up and its taker does not own yet is whole in the taker's sealed copy,
-// since no group has taken a step of a move whose cause the cut lacks.
+// findHolders fills in c.holders. A slot is normally held by its owner. In the middle of a move, the giver may have
+// given a slot up before the taker owns it. The taker's sealed copy then has all of the slot's rows, because a cut that
+// includes a step of a move also includes the steps that caused it.
 func (c *Cut) findHolders() error {
 	for group, s := range c.layout {
 		held := s.Owned
@@ -105,7 +108,8 @@ func (c *Cut) findHolders() error {
 func (c *Cut) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTime)
 	defer cancel()
-	// A group that was added since the cut may have passed it too. And one that is down must not keep the others from their release.
+	// A group that was added since the cut may have captured it too. All groups are called concurrently, so that one
+	// that is down does not keep the others from releasing the cut.
 	all, _ := c.client.groups.Groups(ctx)
 	all = slices.AppendSeq(all, maps.Keys(c.layout))
 	slices.Sort(all)
@@ -129,7 +133,8 @@ func (c *Cut) read(ctx context.Context, group afloat.GroupID, query []byte) ([]b
 	return result, err
 }
 
-// pages reads all groups side by side, and calls visit with the items of the slots that they hold, one page at a time.
+// pages reads a paged query from all groups concurrently, and calls visit with one page at a time. It leaves out the
+// items of slots that the group does not hold at the cut.
 func (c *Cut) pages(ctx context.Context, query func(cursor []byte) []byte, visit func([]state.Item) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	pages := make(chan []state.Item)
@@ -162,7 +167,7 @@ func (c *Cut) pages(ctx context.Context, query func(cursor []byte) []byte, visit
 	return readErr
 }
 
-// decodeItem leaves out a field that this build's T lacks.
+// decodeItem decodes a value or a message that was read at a cut. It ignores fields that this build's T lacks.
 func (c *codec[T]) decodeItem(item state.Item) (T, error) {
 	value, err := c.unmarshal(clientDecoder, state.Untraced(item.Payload))
 	if err != nil {
@@ -195,7 +200,8 @@ func (x *Value[V]) Scan(ctx context.Context, cut *Cut, visit func(key string, va
 	return x.table.Scan(ctx, cut, func(key, _ string, value V) error { return visit(key, value) })
 }
 
-// The messages of many outboxes are gathered up to these bounds, so that each receiver is asked about them all at once.
+// InFlight collects messages from many outboxes up to these bounds, so that it can ask each receiver about many
+// messages in one query.
 const gatheredMessages, gatheredBytes = 64 << 10, 16 << 20
 
 // InFlight calls visit with every message of this kind that was sent but had not arrived at a cut, in no particular
@@ -230,7 +236,8 @@ func (m *Message[M]) InFlight(ctx context.Context, cut *Cut, visit func(to strin
 	return flush()
 }
 
-// notArrived leaves out the messages that had run at the cut, and whose senders had not yet heard of that.
+// notArrived returns those of the messages that their receivers had not run at the cut. A message that has run stays in
+// its sender's outbox until the sender hears of that.
 func (c *Cut) notArrived(ctx context.Context, messages []state.Item) (inFlight []state.Item, _ error) {
 	byReceiver := map[afloat.GroupID][]state.Item{}
 	for _, message := range messages {

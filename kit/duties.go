@@ -11,7 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/move"
 )
 
-// duties does what a host owes the groups that it leads.
+// duties runs a host's background work for the groups that it leads. The courier delivers their messages and fires
+// their timers, and the mover moves their slots.
 type duties struct {
 	courier *courier.Courier
 	mover   *move.Mover
@@ -30,13 +31,13 @@ func (d duties) setLeads(group afloat.GroupID, leads bool) {
 	d.mover.SetLeads(group, leads)
 }
 
-// dutiesFleet is the way to the groups that both the courier and the mover need.
+// dutiesFleet is the access to the groups that the courier and the mover need between them.
 type dutiesFleet interface {
 	courier.Fleet
 	groups
 }
 
-// run works until ctx ends.
+// run runs the courier and the mover until ctx ends.
 func (d duties) run(ctx context.Context, f dutiesFleet) {
 	var moving sync.WaitGroup
 	moving.Go(func() { d.mover.Run(ctx, movingGroups{f}) })

@@ -20,7 +20,8 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// scratchCacheBytes is small, since a host's forks share its memory.
+// scratchCacheBytes is the cache size of a throwaway copy. It is small, since a rehearsal's copies share the machine's
+// memory with the host.
 const scratchCacheBytes = 16 << 20
 
 // Scratch opens a throwaway copy of the service in an empty folder, for rehearsals and `afloat replay`. Pass the
@@ -29,12 +30,14 @@ func (s *Service) Scratch(dir string) (afloat.Kind, io.Closer, error) {
 	return s.Kind(Storage{Dir: dir, CacheBytes: scratchCacheBytes})
 }
 
-// explainer runs a service's handlers, and describes each while [afloat.Kind.Explain] runs. A fork's process explains one command at a time.
+// explainer wraps a service's handlers in a rehearsal, which tries the next application level on copies of live groups,
+// called forks. While [afloat.Kind.Explain] runs, it reports what each handler does. It needs no lock, because a fork's
+// process explains one command at a time.
 type explainer struct {
 	rules
 	// narrator is nil unless a command is being explained.
 	narrator statemachine.Narrator
-	// migrationSteps counts those that each fork has taken.
+	// migrationSteps counts the migration steps that each fork has taken.
 	migrationSteps map[afloat.StateMachine]int
 }
 
@@ -59,7 +62,8 @@ func (s *Service) explained(kind afloat.Kind, db *state.DB) afloat.Kind {
 	return kind
 }
 
-// migrationStep returns the step, if any, that a fork at the next level takes after a live entry. No host writes one before the commit.
+// migrationStep returns the entry, if any, with which a fork at the next level takes one migration step after a live
+// entry. The fork must make up these entries, because no host writes one before the rollout is committed.
 func (e *explainer) migrationStep(sm afloat.StateMachine, after *afloat.Command) []*afloat.Command {
 	next := e.migrationsUpTo(after.Level)[len(e.migrationsUpTo(min(e.narrator.LiveLevel(), after.Level))):]
 	if len(next) == 0 || e.migrationSteps[sm] == rehearsedSteps {
@@ -100,7 +104,8 @@ func (e *explainer) Migration(tx *state.Tx, name string) error {
 	return e.watch(&Trace{tx: tx, sort: migrationSort, name: name}, func() ([]byte, error) { return nil, e.rules.Migration(tx, name) })
 }
 
-// watch runs a handler, which returns a result only if it is a command's.
+// watch runs a handler. If a command is being explained, it also checks the invariants, and reports the handler's
+// effects to the narrator. run returns a result only for a command's handler.
 func (e *explainer) watch(step *Trace, run func() ([]byte, error)) error {
 	if e.narrator == nil {
 		_, err := run()
@@ -133,7 +138,8 @@ func (e *explainer) watch(step *Trace, run func() ([]byte, error)) error {
 	return nil
 }
 
-// netEffects keeps only what has come of each row and timer in the end, so that the order and number of a handler's writes do not count.
+// netEffects reduces a handler's effects to the final state of each row and timer, so that the order and number of its
+// writes do not matter. Messages and events are all kept.
 func netEffects(all []state.Effect) (net []state.Effect) {
 	slices.SortStableFunc(all, func(a, b state.Effect) int {
 		if a.Verb != b.Verb || a.Verb >= state.Sends {

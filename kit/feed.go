@@ -19,7 +19,7 @@ import (
 // ErrFellBehind means that a group has dropped events of a feed which a consumer had not handled. See [Feed.Skip].
 var ErrFellBehind = errors.New("the consumer has fallen off the feed")
 
-// What has failed or is not ready is tried again after a pause, which doubles from minPoll to maxPoll.
+// A consumer that must poll pauses between tries. The pause doubles from minPoll to maxPoll.
 const minPoll, maxPoll = 10 * time.Millisecond, time.Second
 
 // Feed is a log of events that handlers publish, and that consumers outside the service follow. Each group keeps the
@@ -123,8 +123,10 @@ func (f *Feed[E]) Follow(ctx context.Context, client *Client, consumer string, h
 
 var errEnrolled = errors.New("the consumer has a cursor")
 
-// enrol starts a consumer that no founded group knows at the oldest events that are kept. From then on the consumer is owed every event
-// of a group that has no cursor for it, such as one that a split adds. So it is told of a loss there, and no cursor needs to move with a slot.
+// enrol starts a new consumer at the oldest events that are kept. A consumer is new if none of the service's initial
+// groups has a cursor for it. Once it is enrolled, it is owed every event of any group that has no cursor for it, such
+// as a group that a split adds. So it is told if such a group has dropped events, and no cursor needs to move with a
+// slot.
 func (f *Feed[E]) enrol(ctx context.Context, client *Client, slots route.Map, consumer string) error {
 	all, asking := errgroup.WithContext(ctx)
 	for group := range afloat.GroupID(slots.Founded) {
@@ -162,12 +164,14 @@ func (c cursor) advance(ctx context.Context, past, origin uint64) error {
 	return err
 }
 
-// await returns once the consumer has handled the events of other groups that come before its next ones here.
+// await returns once the consumer has handled the events in other groups that must come before its next events in this
+// group. Such waits keep a key's events in order across a move.
 func (c cursor) await(ctx context.Context, waits []state.Wait) error {
 	for pause := minPoll; len(waits) > 0; {
 		c.group = waits[0].Group
 		u, err := c.unread(ctx)
-		// A group that a forced recovery has taken back may no longer have the events, and then all that it has is enough.
+		// After a forced recovery, the other group may have lost the awaited events. It is then enough to have handled
+		// all the events that it still has.
 		if err == nil && (u.After-u.Lost >= waits[0].Number || u.Lost == 0 && len(u.Events) == 0) {
 			waits = waits[1:]
 		} else if err = cmp.Or(err, rest(ctx, &pause)); err != nil {
@@ -177,13 +181,14 @@ func (c cursor) await(ctx context.Context, waits []state.Wait) error {
 	return nil
 }
 
-// rest waits for a pause, and doubles it.
+// rest sleeps for *pause, and then doubles *pause, up to maxPoll.
 func rest(ctx context.Context, pause *time.Duration) error {
 	defer func() { *pause = min(2**pause, maxPoll) }()
 	return sleep(ctx, *pause)
 }
 
-// awaitNews returns once the group may have more events. A sandbox has no hosts to tell of that.
+// awaitNews returns once the group may have more events. In a sandbox, which has no hosts to announce new events, it
+// just pauses.
 func (c cursor) awaitNews(ctx context.Context, news <-chan struct{}, pause *time.Duration) error {
 	if c.client.admin == nil {
 		return rest(ctx, pause)

@@ -13,11 +13,12 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// gate says what the holders of clients' and consumers' certificates may do. docs/operating/security.md has the rules.
+// gate authorises the requests that are made with a client's or a consumer's certificate. docs/operating/security.md
+// has the rules.
 type gate struct {
 	// groups is nil until the host has started.
 	groups atomic.Pointer[route.Client]
-	// begun is a cut that group 1 was seen to have passed.
+	// begun is the number of a cut that is known to have begun in group 1.
 	begun atomic.Uint64
 }
 
@@ -46,7 +47,8 @@ func (g *gate) permit(ctx context.Context, caller certs.Identity, write *afloat.
 	case p.Use == state.Following && p.Consumer != caller.Name && !strings.HasPrefix(p.Consumer, caller.Name+"/"):
 		return fmt.Errorf("%w: the certificate of %s may follow only as %q, or under a name that begins %q", fleet.ErrDenied, caller, caller.Name, caller.Name+"/")
 	case p.Passes > g.begun.Load():
-		// A group that had passed a cut before it began would give a later backup an old state.
+		// Only a cut that has begun may be captured. A group that captured a future cut now would give an old state to
+		// the backup that later gets that number.
 		last, err := state.Number(groups.Read(ctx, 1, state.LastCut(slots)))
 		if g.begun.Store(last); err == nil && p.Passes > last {
 			err = fmt.Errorf("%w: cut %d has not begun", fleet.ErrDenied, p.Passes)

@@ -31,7 +31,7 @@ type Storage struct {
 	FS disk.FS
 }
 
-// protocolWithTime is the protocol level that brings [afloat.Request.Timed].
+// protocolWithTime is the protocol level that [afloat.Request.Timed] needs.
 const protocolWithTime = 3
 
 func (s *Service) open(storage Storage, log *slog.Logger, report func(afloat.GroupID, state.Work)) (afloat.Kind, *state.DB, error) {
@@ -139,7 +139,8 @@ func Start(s *Service, storage Storage, config afloat.Config, options fleet.Opti
 	return h, nil
 }
 
-// scrub has each replica whose rows are wrong answer a query. That fails, so the host refills even a replica that is idle.
+// scrub runs the database's scrub, and sends a query to each replica whose rows it finds wrong. The query fails, which
+// makes the host fetch the state from a peer even if the replica is idle.
 func (h *Host) scrub(ctx context.Context, interval time.Duration) {
 	h.db.Scrub(ctx, interval, func(group afloat.GroupID) { _, _ = h.agent.Host().Group(group).Peek(ctx, nil) })
 }
@@ -149,7 +150,7 @@ func (h *Host) levelOf(ctx context.Context, group afloat.GroupID) uint16 {
 	return st.Level.App
 }
 
-// hostFleet is the courier's view of a host.
+// hostFleet implements dutiesFleet for a running host.
 type hostFleet struct {
 	*route.Client
 	*state.DB

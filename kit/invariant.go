@@ -25,7 +25,7 @@ func NewInvariant(s *Service, name string, check func(*Trace) error) *Invariant 
 // [Feed.Published]. It is also a [View] of the key's state after the run. It is valid only during the check.
 type Trace struct {
 	tx *state.Tx
-	// sort and name are the handler's, and payload is what it was given.
+	// sort and name identify the handler, and payload is its argument.
 	sort, name string
 	payload    []byte
 	// effects has one element for each row or timer that has changed, and then the messages and events in their order.
@@ -43,7 +43,7 @@ func (trace *Trace) Level() uint16 { return trace.tx.Level() }
 
 func (trace *Trace) view() *state.View { return &trace.tx.View }
 
-// each yields the run's effects on one part of the service.
+// each yields the handler's effects of one type on the named table, timer, kind of message or feed.
 func (trace *Trace) each(verb state.Verb, name string) iter.Seq[state.Effect] {
 	return func(yield func(state.Effect) bool) {
 		for _, e := range trace.effects {

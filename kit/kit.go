@@ -67,7 +67,7 @@ type Service struct {
 	invariants    map[string]*Invariant
 	switches      map[string]*Switch
 	migrations    map[string]*Migration
-	// counted has the handlers in the order of their counters.
+	// counted lists the handlers whose runs are counted, in the order of their counters: see newCounter.
 	counted []fleet.HandlerRuns
 	// inUse is set once a database has been opened for the service.
 	inUse atomic.Bool
@@ -82,7 +82,8 @@ func (s *Service) keepIDs() time.Duration {
 	return min(max(cmp.Or(s.KeepIDs, 24*time.Hour), time.Minute), state.MaxKeep)
 }
 
-// declare adds a part to one of a service's lists.
+// declare registers a part of a service under a name. It panics if the name is empty or taken, or if the service has
+// started.
 func declare[T any](s *Service, parts *map[string]T, what, name string, part T) {
 	if s.inUse.Load() {
 		panic(fmt.Sprintf("kit: the %s %q is declared after its service has started", what, name))
@@ -104,7 +105,7 @@ func find[T any](parts map[string]T, what, name string) (T, error) {
 	return part, nil
 }
 
-// rules is a service, as the state machine calls it.
+// rules adapts a Service to [state.Rules].
 type rules struct{ *Service }
 
 func (r rules) Command(tx *state.Tx, name string, payload []byte) ([]byte, bool, error) {
@@ -142,7 +143,8 @@ func (r rules) Timer(tx *state.Tx, name, id string) error {
 	return cmp.Or(err, tx.Err())
 }
 
-// admit refuses another process's command if this build could not run it, since that would stop the group.
+// admit checks an entry from another process before it is proposed. It refuses a command that this build could not run,
+// since that would stop the group.
 func (s *Service) admit(entry []byte) error {
 	for call := range state.CommandsIn(entry) {
 		handler, err := find(s.commands, "command", call.Name)

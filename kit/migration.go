@@ -61,21 +61,24 @@ func (s *Service) migrationsUpTo(level uint16) (names []string) {
 	return names
 }
 
-// migrator takes the steps of migrations for the groups that a host leads, one step at a time. It rests in proportion to how long each step
-// has taken, so it slows down when the groups are busy. Nothing here bears on safety: see the state's migration.go.
+// migrator writes the entries that advance migrations in the groups that a host leads, one step at a time. It rests in
+// proportion to how long each step took, so it slows down when the groups are busy. Safety does not depend on it: see
+// kit/internal/state/migration.go.
 type migrator struct {
 	service *Service
 	groups  groups
-	// behind returns the groups with a slot in which a migration of their level is unfinished, each with that level.
+	// behind returns the groups that have an unfinished migration at their current level or below, each with that
+	// level.
 	behind func() map[afloat.GroupID]uint16
 }
 
 const (
-	// stepPatience is how long a step may take before the next group has its turn.
+	// stepPatience is the timeout of one step. After it, the migrator goes on to the next group.
 	stepPatience = 5 * time.Second
-	// restFactor leaves the payments four fifths of the time.
+	// restFactor is how many times a step's duration the migrator rests after it. That leaves four fifths of the time
+	// to the application's commands.
 	restFactor = 4
-	// migratorPause is the rest after a turn of all groups.
+	// migratorPause is the pause between two passes over the groups.
 	migratorPause = 500 * time.Millisecond
 )
 
@@ -87,7 +90,8 @@ func (m migrator) run(ctx context.Context) {
 	}
 }
 
-// finish takes a group's steps until none is left, this host no longer leads it, or one fails. The group is then still behind in the next turn.
+// finish takes steps in one group until none is left, this host no longer leads the group, or a step fails. After a
+// failure, the next pass tries the group again.
 func (m migrator) finish(ctx context.Context, slots route.Map, group afloat.GroupID) {
 	for level := m.behind()[group]; level != 0; level = m.behind()[group] {
 		began := time.Now()
@@ -114,8 +118,9 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// SetLevel puts a sandbox's groups at an application level, and returns once the migrations up to that level have visited every key.
-// To test one, begin with the level before it, store data by the old rules, and then set its level.
+// SetLevel puts a sandbox's groups at an application level, and returns once the migrations up to that level have
+// visited every key. To test a migration, set the level below it, store data by the old rules, and then set the
+// migration's level.
 func (b *Sandbox) SetLevel(level uint16) {
 	b.fleet.mu.Lock()
 	b.fleet.level = level

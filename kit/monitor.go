@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// samplePause is the time between two looks at the groups. rateSamples of them make a rate.
+	// samplePause is the time between two samples of the groups. Rates are computed over the last rateSamples samples.
 	samplePause, rateSamples = time.Second, 5
-	// maxConsumers bounds those that a host reports, since callers choose their names.
+	// maxConsumers is the most feed consumers that a host reports. There must be a limit, since callers choose the
+	// consumers' names.
 	maxConsumers = 100
 )
 
@@ -29,30 +30,33 @@ func (s *Service) newCounter(sort, name string) int {
 	return 2 * (len(s.counted) - 1)
 }
 
-// monitor looks at the groups that a host leads, for its reports and its migrator. It works in the background, so that no report waits for a busy group.
+// monitor samples the groups that a host leads, for the host's status reports and its migrator. It works in the
+// background, so that no report waits for a busy group.
 type monitor struct {
 	service    *Service
 	migrations []string
 	db         *state.DB
 	leads      sync.Map // of afloat.GroupID
 	report     atomic.Pointer[fleet.ServiceReport]
-	// lagging is for [migrator.behind].
+	// lagging has the groups with unfinished migrations: see [migrator.behind].
 	lagging atomic.Pointer[map[afloat.GroupID]uint16]
 
-	// The rest belongs to run's goroutine. runs adds up the groups' counters while this host has led them.
+	// The remaining fields belong to the goroutine of run. runs has each counter's total over the groups, for the time
+	// in which this host led them.
 	groups map[afloat.GroupID]*groupSample
 	runs   []uint64
 	recent []commandCount
 }
 
-// groupSample is the last look at a group.
+// groupSample is the latest sample of one group.
 type groupSample struct {
 	state.Stats
-	// timeSeen is when the group's time was first seen to be what it is.
+	// timeSeen is when the monitor first saw the current value of Stats.Time.
 	timeSeen time.Time
 }
 
-// age returns how long ago a time of the group's was. An idle group's time stands still, so this adds for how long that has been seen. It trusts no wall clock.
+// age returns how long ago a moment in the group's time was. An idle group's time stands still, so age adds the time
+// since the monitor first saw its current value. It does not use the wall clock.
 func (g *groupSample) age(then uint64) time.Duration {
 	now := g.Time + uint64(time.Since(g.timeSeen))
 	return time.Duration(now - min(then, now))
@@ -83,7 +87,7 @@ func (m *monitor) behind() map[afloat.GroupID]uint16 { return *m.lagging.Load() 
 // levelOf returns a group's application level, or 0 if that is not known now.
 type levelOf func(context.Context, afloat.GroupID) uint16
 
-// run works until ctx ends.
+// run takes samples and updates the report until ctx ends.
 func (m *monitor) run(ctx context.Context, level levelOf) {
 	for err := ctx.Err(); err == nil; err = sleep(ctx, samplePause) {
 		m.sample()
@@ -170,7 +174,7 @@ func (m *monitor) summary() *fleet.ServiceReport {
 	return r
 }
 
-// printable quotes a name that a terminal or a metric's label could not take as it is. Different names stay different.
+// printable quotes a name if it is not safe for a terminal or a metric's label. Different names stay different.
 func printable(name string) string {
 	if quoted := strconv.Quote(name); quoted[1:len(quoted)-1] != name || name == "" {
 		return quoted

@@ -14,18 +14,20 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/state"
 )
 
-// A consumer asks no quiet group for events. It keeps one request open at each host, which answers when a replica there has published.
-// Every replica tells, so a host that is down or cut off delays nothing. News is only a hint: the consumer then reads the group as ever.
+// Consumers do not poll quiet groups for events. Instead a consumer keeps one long-polling request open at each host,
+// which answers with the groups whose replicas there have published events. Every replica reports, so a host that is
+// down or cut off delays nothing. This news is only a hint: the consumer then reads the group in the usual way.
 
 const (
 	newsPath = "/v1/kit/news"
 	// newsWait is how long a host keeps a request open, and newsPause the least time between two of a consumer's requests to one host.
 	newsWait, newsPause = 30 * time.Second, 20 * time.Millisecond
-	// longestQuiet is how long a group goes unasked without news.
+	// longestQuiet is the longest that a consumer goes without reading a group of which it has had no news.
 	longestQuiet = 5 * time.Minute
 )
 
-// newsMark is how much a consumer has heard from one host. Run tells the host's processes apart.
+// newsMark is a consumer's position in one host's news. Run identifies the host's process, since Count begins again
+// after a restart.
 type newsMark struct {
 	Run   uint64 `json:"run,string"`
 	Count uint64 `json:"count"`
@@ -41,7 +43,8 @@ type newsReply struct {
 	Mark   newsMark         `json:"mark"`
 }
 
-// newsDesk is a host's part. It notes nothing until a consumer has asked.
+// newsDesk records which of a host's groups have published events, and answers consumers' requests for that news. It
+// records nothing until the first consumer has asked.
 type newsDesk struct {
 	run   uint64
 	asked atomic.Bool
@@ -50,10 +53,11 @@ type newsDesk struct {
 
 type feedNews struct {
 	mu sync.Mutex
-	// count numbers the batches that have published, and latest has each group's last.
+	// count counts the batches that have published to the feed. latest has, for each group, the count at its latest
+	// such batch.
 	count  uint64
 	latest map[afloat.GroupID]uint64
-	// more is closed at the next. It is nil while nobody waits.
+	// more is closed when the next batch publishes. It is nil while nobody waits.
 	more chan struct{}
 }
 
@@ -81,7 +85,8 @@ func (d *newsDesk) report(group afloat.GroupID, w state.Work) {
 	}
 }
 
-// since returns the groups that have published after a count, the present count, and a channel that is closed at the next.
+// since returns the groups that have published after the given count, the current count, and a channel that is closed
+// when another batch publishes.
 func (f *feedNews) since(count uint64) (groups []afloat.GroupID, now uint64, more <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -96,11 +101,12 @@ func (f *feedNews) since(count uint64) (groups []afloat.GroupID, now uint64, mor
 	return groups, f.count, f.more
 }
 
-// await waits for news. A consumer that has not heard from this process yet is told of every group that it holds.
+// await waits until some group has new events, or ctx ends. A consumer that has not heard from this process before is
+// told at once of every group that the host holds.
 func (d *newsDesk) await(ctx context.Context, req newsRequest, held func() []afloat.GroupID) (reply newsReply) {
 	d.asked.Store(true)
 	f, known := d.feeds[req.Feed]
-	if !known { // A later build has it.
+	if !known { // Only a later build has this feed, so there is no news of it.
 		f = new(feedNews)
 	}
 	for reply.Mark.Run = d.run; ; {
@@ -136,7 +142,7 @@ func (h *Host) mountNews(d *newsDesk) {
 			}
 		}()
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(d.await(ctx, req, h.db.Held)) // A caller that has gone away needs no telling.
+		_ = json.NewEncoder(w).Encode(d.await(ctx, req, h.db.Held)) // It fails only if the caller has gone away.
 	}))
 }
 
@@ -147,7 +153,7 @@ func (c *Client) hearNews(ctx context.Context, feed string, wake func(afloat.Gro
 	stops := map[fleet.Host]context.CancelFunc{}
 	for pause := minPoll; ctx.Err() == nil; {
 		dir, err := c.admin.Directory(ctx)
-		if err != nil { // The hosts that are known still tell.
+		if err != nil { // Keep listening to the hosts that are already known.
 			_ = rest(ctx, &pause)
 			continue
 		}

@@ -11,13 +11,15 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// An entry costs far more than a command. So once a client has a few writes to a group under way, its further commands gather in a pack,
-// which goes as one entry when one of those writes ends. No command waits for a timer, and one that finds its group idle goes alone.
+// A log entry costs far more than running a command, so clients batch commands. Once a client has a few writes to a
+// group under way, its further commands collect in a pack, which is sent as one entry when one of those writes ends. No
+// command waits for a timer, and a command for an idle group is sent alone.
 
 const (
-	// writesUnderWay is how many writes a lane has before commands gather.
+	// writesUnderWay is the number of writes in flight in a lane at which commands begin to collect in a pack.
 	writesUnderWay = 2
-	// A pack that has packCommands or packBytes goes at once. A command that is larger than that goes alone.
+	// A pack that reaches packCommands or packBytes is sent at once. A command that is larger than packBytes is sent
+	// alone.
 	packCommands, packBytes = 256, 64 << 10
 )
 
@@ -29,29 +31,31 @@ type laneID struct {
 	indexed bool
 }
 
-// lane is a client's way to one group.
+// lane batches a client's commands to one group.
 type lane struct {
 	laneID
 	groups groups
 	slots  route.Map
 
 	mu sync.Mutex
-	// underWay counts the writes, and packsUnderWay those that are packs.
+	// underWay counts the writes in flight, and packsUnderWay those among them that are packs.
 	underWay, packsUnderWay int
-	// open is the pack that gathers, or nil. A write is under way while there is one.
+	// open is the pack that is collecting commands, or nil. While there is one, some write is in flight, whose end will
+	// send it.
 	open *pack
 }
 
-// pack is some commands for one entry. Its lane's lock guards it until it is sent.
+// pack is a batch of commands that is sent as one entry. Its lane's lock guards it until it is sent.
 type pack struct {
-	// commands has nil for one whose caller has left before the pack was sent.
+	// commands has nil in place of a command whose caller gave up before the pack was sent.
 	commands [][]byte
 	bytes    int
-	// waiting counts the callers that have not left. The last to leave calls cancel, which is nil until the pack is sent.
+	// waiting counts the callers that have not given up. The last one to give up calls cancel, which is nil until the
+	// pack is sent.
 	waiting int
 	cancel  context.CancelFunc
 
-	// The rest is set when answered is closed.
+	// The remaining fields are set before answered is closed.
 	answered chan struct{}
 	answers  [][]byte
 	index    uint64
@@ -96,7 +100,8 @@ func (l *lane) send(ctx context.Context, entry []byte) (res afloat.Result, err e
 	return res, err
 }
 
-// join adds a command to the open pack. If it returns nil, the caller must send the command itself, and then call ended.
+// join adds a command to the open pack, and returns the pack and the command's place in it. If it returns nil instead,
+// the caller must send the command itself, and then call ended.
 func (l *lane) join(command []byte) (_ *pack, place int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -115,7 +120,8 @@ func (l *lane) join(command []byte) (_ *pack, place int) {
 	return p, len(p.commands) - 1
 }
 
-// leave is for a caller that gives up. It returns what has become of that caller's command.
+// leave withdraws a caller that has given up. It returns ErrNotApplied if the caller's command was not sent, and
+// otherwise ErrUnknown.
 func (l *lane) leave(p *pack, place int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -131,7 +137,8 @@ func (l *lane) leave(p *pack, place int) error {
 	return afloat.ErrUnknown
 }
 
-// hasRoom reports whether another write may go. A lane that is busy enough for packs sends one at a time, so that each takes more commands.
+// hasRoom reports whether another write may be sent now. Once a lane is busy enough to use packs, it sends one at a
+// time, so that each collects more commands.
 func (l *lane) hasRoom() bool { return l.underWay < writesUnderWay && l.packsUnderWay == 0 }
 
 func (l *lane) ended(packs int) {

@@ -30,7 +30,8 @@ func (c *Command[C, R]) DoWithPosition(ctx context.Context, client *Client, key,
 func (q *Query[Q, R]) Peek(ctx context.Context, client *Client, key string, atLeast Position, query Q) (result R, at Position, err error) {
 	at, refused := atLeast, false
 	result, err = q.ask(ctx, client, key, query, func(ctx context.Context, group afloat.GroupID, query []byte) ([]byte, error) {
-		// An index of another group says nothing here, and a replica that lags may not know where the key is. A linearizable read covers both.
+		// If the key has moved, the position's index belongs to another group's log, and a lagging replica may not know
+		// where the key is. A linearizable read solves both.
 		minIndex := atLeast.Index
 		if refused || atLeast.Group != group && atLeast.Group != 0 {
 			minIndex = route.Latest

@@ -22,7 +22,7 @@ type Sandbox struct {
 	fleet   *memoryFleet
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	// settings counts those of switches. It needs the fleet's lock.
+	// settings counts the calls of Set, and gives each setting its version. fleet.mu guards it.
 	settings uint64
 }
 
@@ -41,7 +41,8 @@ func NewSandbox(s *Service, now time.Time) *Sandbox {
 // Client returns a client of the sandbox.
 func (b *Sandbox) Client() *Client { return &Client{groups: b.fleet} }
 
-// Advance moves the clock on, and returns once every message has arrived and every timer that is due has fired. With 0 it only waits for that.
+// Advance moves the clock forward by d, and returns once every message has arrived and every timer that is due has
+// fired. Pass 0 just to wait for that.
 func (b *Sandbox) Advance(d time.Duration) {
 	f := b.fleet
 	f.mu.Lock()
@@ -72,7 +73,7 @@ const sandboxGroups = 8
 
 var sandboxSlots = route.Map{Founded: sandboxGroups}
 
-// memoryFleet has one replica of each group, and applies every write at once.
+// memoryFleet is a sandbox's stand-in for a fleet. It has one replica of each group, and applies every write at once.
 type memoryFleet struct {
 	*state.DB
 	service  *Service
@@ -128,7 +129,8 @@ func (f *memoryFleet) Write(_ context.Context, group afloat.GroupID, req afloat.
 	return f.apply(group, bytes.Clone(req.Command)), nil
 }
 
-// apply panics where a replica would stop, since nothing would start this one again.
+// apply applies one entry to a group. It panics on an error that would stop a real replica, since nothing would restart
+// this one.
 func (f *memoryFleet) apply(group afloat.GroupID, entry []byte) []byte {
 	defer f.applied.Broadcast()
 	c := &afloat.Command{Time: f.now, Level: f.level, Stamp: afloat.Stamp{1}, Data: entry}
@@ -143,7 +145,7 @@ func (f *memoryFleet) Read(ctx context.Context, group afloat.GroupID, query []by
 	return f.machines[group].Query(ctx, query)
 }
 
-// Do and Peek need no index, since a group's only replica is never behind.
+// Do and Peek return no index and ignore the minimum one, since a group's only replica is never behind.
 func (f *memoryFleet) Do(ctx context.Context, group afloat.GroupID, req afloat.Request) (res afloat.Result, err error) {
 	res.Data, err = f.Write(ctx, group, req)
 	return res, err

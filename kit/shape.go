@@ -10,9 +10,10 @@ import (
 	"unsafe"
 )
 
-// Most of what a service stores is numbers, strings and structs of them. The CBOR library spends several times as long on finding
-// its way through such a value as on its bytes. So each type gets a shape when it is declared, which writes the very bytes that the
-// library would. A shape reads only those bytes. Whatever else there is, in a type or in some input, is left to the library.
+// This file is a fast path for CBOR. Most of what a service stores is numbers, strings and structs of them, and on
+// those the CBOR library spends several times as long on reflection as on the bytes. So each type gets a shape when it
+// is declared: a precomputed plan that writes exactly the bytes that the library would. A shape reads only that exact
+// encoding. Any other type, and any other input, is left to the library.
 
 // These are the major types of CBOR, and its two booleans.
 const (
@@ -20,10 +21,11 @@ const (
 	cborFalse, cborTrue                       = 0xf4, 0xf5
 )
 
-// shape says where a part of a value is, and how it is encoded. Its kind is Bool, Int, Uint, String or Struct, or else Invalid for the library's.
+// shape says where one part of a value lies in memory, and how it is encoded. Its kind is Bool, Int, Uint, String or
+// Struct, or Invalid for a part that is left to the library.
 //
-// Its methods are given the whole value's address, so that the value can stay on the stack, which one that reflection sees cannot.
-// Unless the shape is plain, they get the same address again as onHeap, for the library.
+// Its methods take the address of the whole value, as whole. They pass it to no reflection, so the value can stay on
+// the stack. Unless the shape is plain, they also need the same address as onHeap, which they pass to the library.
 type shape struct {
 	kind         reflect.Kind
 	of           reflect.Type
@@ -36,7 +38,7 @@ type shape struct {
 
 type shapedField struct {
 	shape
-	// name is encoded.
+	// name is the field's name, encoded as a CBOR text string.
 	name     string
 	omitZero bool
 }
@@ -47,7 +49,7 @@ func (s *shape) reflected(onHeap unsafe.Pointer) reflect.Value {
 	return reflect.NewAt(s.of, unsafe.Add(onHeap, s.offset))
 }
 
-// bits returns those of a number or a boolean, at the top of the result.
+// bits returns the bits of a number or a boolean, shifted to the top of the result.
 func (s *shape) bits(whole unsafe.Pointer) uint64 {
 	switch s.size {
 	case 8:
@@ -61,7 +63,7 @@ func (s *shape) bits(whole unsafe.Pointer) uint64 {
 	}
 }
 
-// setNumber keeps as many low bits as the number has.
+// setNumber stores n in a number or a boolean, truncated to that part's size.
 func (s *shape) setNumber(whole unsafe.Pointer, n uint64) {
 	switch s.size {
 	case 8:
@@ -75,10 +77,10 @@ func (s *shape) setNumber(whole unsafe.Pointer, n uint64) {
 	}
 }
 
-// spareBits is how many bits a number has fewer than 64.
+// spareBits returns 64 minus the width of the number in bits.
 func (s *shape) spareBits() uintptr { return 64 - 8*s.size }
 
-// ownWays are the methods by which a type takes a hand in its encoding.
+// ownWays are the methods by which a type customises its encoding. A type with any of them is left to the library.
 var ownWays = []string{"MarshalCBOR", "UnmarshalCBOR", "MarshalBinary", "UnmarshalBinary", "IsZero"}
 
 func shapeOf(t reflect.Type, offset uintptr) shape {
@@ -131,7 +133,8 @@ func appendHead(b []byte, major byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(b, major|27), n)
 }
 
-// readHead returns a nil rest if there is no head with a number.
+// readHead reads the head of a CBOR item: its major type and its argument. rest is nil if b does not begin with a
+// complete head that has an argument.
 func readHead(b []byte) (major byte, n uint64, rest []byte) {
 	if len(b) == 0 {
 		return 0, 0, nil
@@ -205,7 +208,8 @@ func (s *shape) isZero(whole, onHeap unsafe.Pointer) bool {
 	return true
 }
 
-// read sets a part that was zero, and returns the bytes that follow it. It returns nil unless it has found what it would have written.
+// read decodes one part, which must be zero beforehand, and returns the bytes that follow it. It returns nil if the
+// input is not in the form that appendTo writes.
 func (s *shape) read(b []byte, whole, onHeap unsafe.Pointer) (rest []byte) {
 	if s.kind == reflect.Invalid {
 		rest, err := decoder.UnmarshalFirst(b, s.reflected(onHeap).Interface())

@@ -82,7 +82,7 @@ func (c *Client) operator(slots route.Map) move.Operator {
 	return move.Operator{Groups: movingGroups{c.groups}, Founded: slots.Founded}
 }
 
-// survey finds every group that has or has had slots.
+// survey returns the map of slots, and the state of moves in every group that has or has had slots.
 func (c *Client) survey(ctx context.Context) (route.Map, move.Layout, error) {
 	slots, err := c.groups.Map(ctx)
 	if err != nil {

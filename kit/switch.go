@@ -60,7 +60,8 @@ func (b *Sandbox) Set(w *Switch, slots int) {
 }
 
 const (
-	// A group that does not answer in switchTime is called silent, so that it holds up no other.
+	// switchTime is how long a group has to answer. After that it is reported as silent, so that it holds up no other
+	// group.
 	switchTime = time.Second
 	// switchesAtOnce is how many groups are asked at a time.
 	switchesAtOnce = 512
@@ -80,7 +81,7 @@ func (h *Host) mountSwitches(s *Service) {
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(reply) // A caller that has gone away needs no telling.
+		_ = json.NewEncoder(w).Encode(reply) // It fails only if the caller has gone away.
 	}))
 }
 
@@ -111,8 +112,9 @@ func (c *Client) answerSwitch(ctx context.Context, s *Service, req switches.Requ
 	return round.reply, err
 }
 
-// switchRound asks every group about one switch. This host may not have heard of a new group yet, so it also asks those that
-// any other has given slots to, or is giving them to. A later move carries the setting by itself.
+// switchRound reads or sets one switch in every group. This host may not have heard of a new group yet, so it also asks
+// every group that another has given slots to, or is giving them to. A move that begins later carries the setting
+// along.
 type switchRound struct {
 	client *Client
 	slots  route.Map
@@ -126,7 +128,7 @@ type switchRound struct {
 	reply switches.Reply
 }
 
-// ask needs the lock.
+// ask starts asking each of the groups that has not been asked yet. The caller holds r.mu.
 func (r *switchRound) ask(ctx context.Context, groups []afloat.GroupID) {
 	for _, group := range groups {
 		if group == 0 || r.asked[group] {

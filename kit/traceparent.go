@@ -29,7 +29,7 @@ func WithTraceParent(ctx context.Context, header string) context.Context {
 	return context.WithValue(ctx, traceKey{}, must(hex.AppendDecode([]byte{state.TraceMark}, []byte(f[2]+f[3]+f[4]))))
 }
 
-// traced puts a context's trace, if it has one, before a command's payload.
+// traced prefixes a command's payload with the trace context in ctx, if there is one.
 func traced(ctx context.Context, payload []byte) []byte {
 	if trace, has := ctx.Value(traceKey{}).([]byte); has {
 		return slices.Concat(trace, payload)
@@ -41,7 +41,8 @@ func traced(ctx context.Context, payload []byte) []byte {
 // It is the same on every replica. A timer's handler has none.
 func (tx *Tx) TraceParent() string { return formatTrace(tx.tx.Trace) }
 
-// tracedBuffer is room for a message or an event, which begins with the handler's trace.
+// tracedBuffer returns a buffer for encoding a message or an event. It begins with the handler's trace context, if
+// there is one.
 func (tx *Tx) tracedBuffer() []byte { return append(tx.tx.Buffer(), tx.tx.Trace...) }
 
 func formatTrace(trace []byte) string {

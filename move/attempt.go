@@ -13,11 +13,14 @@ import (
 )
 
 const (
-	// patience is how long one entry is tried for. frozenPatience is how long the taker may keep frozen slots waiting before they are thawed.
+	// patience is the timeout for writing one entry. frozenPatience is the timeout for the steps during which the slots
+	// are frozen. If those take longer, the attempt fails, and the giver serves the slots again.
 	patience, frozenPatience = 10 * time.Second, time.Second
-	// catchUpBytes is the size of a page of changes. It is larger than that of scanned rows, so that the copy gains on the writes.
+	// catchUpBytes is the size of a page of changed rows. It is larger than a page of scanned rows, so that the copy
+	// catches up with the writes.
 	catchUpBytes = 8 * PageBytes
-	// The slots are frozen once no more than freezeBytes of changes wait, or after maxRounds pages that each took all the changes there were.
+	// The slots are frozen once at most freezeBytes of changes are left to copy, or else after maxRounds pages that
+	// each took all the changes that were waiting.
 	freezeBytes, maxRounds = PageBytes / 4, 8
 )
 
@@ -26,8 +29,8 @@ var (
 	errRefused = errors.New("it has refused a step of the move")
 )
 
-// writer writes entries, and passes on to each the highest cut and level that an earlier answer has named.
-// So a taker is never at a lower application level than the rows that it is given.
+// writer writes the entries of moves. Each entry carries the highest cut and application level that any earlier answer
+// has reported. So a taker is never at a lower level than the rows that it is given.
 type writer struct {
 	groups Groups
 	cut    uint64
@@ -58,7 +61,7 @@ func (w *writer) write(ctx context.Context, group afloat.GroupID, e entry) (a an
 	return a, fmt.Errorf("group %d: %w", group, err)
 }
 
-// attempt is one try at a giver's move, by the host that leads it. protocol.go has its steps.
+// attempt is one try at carrying out a move, by the host that leads the giver. protocol.go lists its steps.
 type attempt struct {
 	writer
 	replica *Replica
@@ -81,7 +84,8 @@ func (a *attempt) toTaker(ctx context.Context, e entry) error {
 	return err
 }
 
-// run takes the move from wherever it is to its end. If undoFor is not nil and the move is not committed, that end is an undo.
+// run takes the move from its current phase to its end. If undoFor is not nil and the move is not yet committed, run
+// undoes the move, and records undoFor as the reason.
 func (a *attempt) run(ctx context.Context, undoFor error) error {
 	giver, err := a.write(ctx, a.replica.group, entry{Step: claim})
 	switch a.out, a.founded, a.number = giver.State.Out, giver.State.Founded, giver.State.Attempt; {
@@ -112,7 +116,8 @@ func (a *attempt) run(ctx context.Context, undoFor error) error {
 	return err
 }
 
-// copyAndSeal returns nil once the slots are frozen, and the taker has all that belongs to them.
+// copyAndSeal copies the slots to the taker, freezes them, and sends the last changes. It returns nil once the taker's
+// copy is sealed, which means complete.
 func (a *attempt) copyAndSeal(ctx context.Context) error {
 	if err := a.toTaker(ctx, entry{Step: open, Slots: a.out.Slots}); errors.Is(err, errBusy) {
 		a.dropAbandonedCopy(ctx, a.out.To)
@@ -153,7 +158,8 @@ func (a *attempt) copyAndSeal(ctx context.Context) error {
 	return err
 }
 
-// awaitClaim waits until this host's replica has applied the claim, which another may have answered. Until then it may lack rows of the slots.
+// awaitClaim waits until this host's replica has applied the attempt's claim step, which another replica may have
+// answered. Until then it may lack some of the slots' rows.
 func (a *attempt) awaitClaim(ctx context.Context) error {
 	for ; ctx.Err() == nil; sleep(ctx, minPause) {
 		if s := a.replica.written.Load(); s == nil {
@@ -165,8 +171,9 @@ func (a *attempt) awaitClaim(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// copy sends the slots' rows, and their changes until few are left. Pages take effect in order, and a row
-// that changes after the tap was opened is sent again after that change. So the taker ends with each row's last value.
+// copy sends the slots' rows, and then the changes that the tap has collected, until few are left. Pages take effect in
+// order, and a row that changes after the tap was opened is sent again after that change. So the taker ends up with
+// each row's latest value.
 func (a *attempt) copy(ctx context.Context, t *tap) error {
 	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
 		rows, next, err := a.replica.store.Scan(a.out.Slots, cursor)

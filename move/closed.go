@@ -11,13 +11,17 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A forced recovery loses its group's last entries, and the operator has agreed to that. But those entries may have brought rows of any age
-// from another group, or one end of a message whose other end stands. So such slots and messages wait until the operator gives those up too.
+// A forced recovery loses its group's latest entries, and the operator has agreed to that. But those entries may have
+// carried rows of any age from another group. They may also have sent or run a message that the other group still
+// remembers. That is more than the operator agreed to lose. So such slots are closed, and messages are held, until the
+// operator accepts the further loss with `afloat group reopen`.
 
-// ErrClosed means that a group gives no slots away, since it waits for `afloat group reopen`.
+// ErrClosed means that a forced recovery has closed some of a group's slots, or stopped its messages. The group gives
+// no slots away until `afloat group reopen` is run.
 var ErrClosed = errors.New("a forced recovery has closed a part of it; see `afloat status`")
 
-// HoldMessages adds [State.HoldsMessages] to what [Doubt] has returned. It is for a machine whose groups exchange messages.
+// HoldMessages sets [State.HoldsMessages] in an encoded state that [Doubt] has returned. Use it for a machine whose
+// groups exchange messages.
 func HoldMessages(encoded []byte) []byte {
 	s, _ := Decode(encoded) // Doubt has written it.
 	s.HoldsMessages = true
@@ -26,7 +30,7 @@ func HoldMessages(encoded []byte) []byte {
 
 func (s *State) awaitsOperator() bool { return len(s.Closed) > 0 || s.HoldsMessages }
 
-// closure says what waits for the operator, or is "" if nothing does.
+// closure describes, for an operator, what the group has closed. It returns "" if nothing is closed.
 func (s *State) closure() string {
 	var parts, ranges []string
 	for _, r := range s.Closed {
@@ -41,7 +45,8 @@ func (s *State) closure() string {
 	return strings.Join(parts, ", and ")
 }
 
-// reopen serves the slots that the entry names, with such rows as the group has. It gives up those that are known to be another group's.
+// reopen takes the step of that name. The group serves the closed slots that the entry names, with whatever rows it
+// has, and releases its messages. It gives up those of the slots that are known to belong to another group.
 func (s *State) reopen(self afloat.GroupID, e *entry) verdict {
 	if e.Recovery != s.Recovery {
 		return refused
@@ -98,14 +103,15 @@ func (m *Mover) Reopen(ctx context.Context, group afloat.GroupID, closure string
 	if err != nil || len(route.Minus(s.Closed, a.State.Owned)) == 0 {
 		return err
 	}
-	// The group has left slots to another, which may have been recovered since the survey.
+	// The group has given up slots in favour of another group. That group may have been recovered since the survey, and
+	// lost its record of them, so make sure that every slot has an owner.
 	if layout, err = w.agree(ctx, o, layout.Groups()); err != nil {
 		return err
 	}
 	return w.houseOrphans(ctx, o, layout)
 }
 
-// settledState reads a group's state once it is not in doubt.
+// settledState waits until a group is not in doubt (see recovery.go), and returns its state.
 func (m *Mover) settledState(ctx context.Context, group afloat.GroupID) (o Operator, s State, _ error) {
 	m.mu.Lock()
 	o.Groups = m.groups

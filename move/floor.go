@@ -10,16 +10,20 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A history that a recovery has lost may have used attempts and epochs that no other group has heard of. They can return, in a late entry or
-// with a second recovery from one of its replicas. So the new history must use higher ones, whatever the clocks say.
+// The entries that a forced recovery has lost may have used attempt numbers and epochs that no other group has heard
+// of. Those numbers can reappear, in a delayed entry or through a second recovery from a replica of the old history. So
+// the new history must use higher numbers, without relying on clocks.
 //
-// All of those numbers grow by one at a time, except when a recovered group settles. It then leaps to a floor, which every group has
-// stored first, as with the ballots of Paxos. The next floor is a leap above all that any group knows, and so above all that was lost.
+// These numbers grow by one at a time, except when a recovered group settles (recovery.go). That group then jumps to a
+// floor, which every group has stored beforehand, as with the ballots of Paxos. Each new floor is a large leap above
+// every number that any group knows, and so above every number that was lost.
 
-// leap is more steps than a group takes while no other hears of one.
+// leap is the distance from the highest known number to the next floor. It is more than the steps that a group can take
+// without any other group hearing of one.
 const leap = 1 << 20
 
-// nextFloor returns a number above all attempts and epochs, also those of lost histories. The clock matters only if every group has lost the last floor.
+// nextFloor returns a number above all attempts and epochs, including those of lost histories. The clock matters only
+// if every group has lost the last floor.
 func (l Layout) nextFloor(now time.Time) uint64 {
 	var highest uint64
 	for _, s := range l {
@@ -44,8 +48,11 @@ func (w *writer) raiseFloors(ctx context.Context, o Operator, layout Layout, flo
 	return all.Wait()
 }
 
-// movesFor returns the moves by which a group settles. If every group has lost a floor, a move of a lost history may outrank a later one.
-// Even then the group takes no slot that another has, and waits for one that another may be about to activate.
+// movesFor returns the list of moves from which a recovered group learns which slots are its own.
+//
+// If every group has lost a floor, a move from a lost history may have a higher epoch than a later move. Even then, the
+// group must not take a slot that another group owns, so movesFor adds moves that give such slots to their owners. It
+// fails while another group has a sealed copy of one of the slots, and so may be about to serve it.
 func (l Layout) movesFor(self afloat.GroupID) (route.Moves, error) {
 	known := l.moves()
 	own, epoch := route.Map{Founded: l[self].Founded, Moves: known}.RangesOf(self), nextEpoch(known)

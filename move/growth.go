@@ -17,19 +17,22 @@ import (
 // takersAtOnce is how many groups are given slots at a time.
 const takersAtOnce = 4
 
-// Growth spreads the slots of a fleet's founding kind over more groups.
+// Growth spreads a service's slots over more groups. The service is the kind of state machine that the fleet was
+// bootstrapped with.
 type Growth struct {
 	Operator
 	Fleet *fleet.Client
 }
 
-// Plan is the groups to add to a fleet, and the moves to make then. A plan that was cut off is finished by planning again.
+// Plan is the groups to add to a fleet, and the moves to make afterwards. If a plan is interrupted, plan again to
+// finish it.
 type Plan struct {
 	Add   []afloat.GroupID
 	Moves []Move
 }
 
-// settle returns the layout of all groups of the service, and the id that a new group would get.
+// settle waits until no move is under way. It returns the layout of all groups of the service, and the id that a new
+// group would get.
 func (g Growth) settle(ctx context.Context) (_ Layout, next afloat.GroupID, _ error) {
 	dir, err := g.Fleet.Directory(ctx)
 	if err != nil {
@@ -39,7 +42,8 @@ func (g Growth) settle(ctx context.Context) (_ Layout, next afloat.GroupID, _ er
 	return layout, afloat.GroupID(len(dir.Groups) + 1), err
 }
 
-// GroupsIn returns the groups of a fleet that can have slots, which are those of the kind that it was founded with.
+// GroupsIn returns the groups of a fleet that can have slots, which are those of the kind that the fleet was
+// bootstrapped with.
 func GroupsIn(dir *fleet.Directory) (groups []afloat.GroupID) {
 	for _, p := range dir.GroupsOf(dir.Kind) {
 		groups = append(groups, p.Group)
@@ -62,7 +66,8 @@ func (g Growth) PlanSplit(ctx context.Context, group afloat.GroupID) (Plan, erro
 	return Plan{[]afloat.GroupID{next}, layout.Halve(group, next)}, nil
 }
 
-// PlanEven plans to spread the slots evenly over so many groups, which must be no fewer than the service has.
+// PlanEven plans to spread the slots evenly over the given number of groups, which must be at least as many as the
+// service has.
 func (g Growth) PlanEven(ctx context.Context, groups int) (plan Plan, _ error) {
 	layout, next, err := g.settle(ctx)
 	if err != nil {
@@ -77,7 +82,8 @@ func (g Growth) PlanEven(ctx context.Context, groups int) (plan Plan, _ error) {
 	return plan, nil
 }
 
-// Run carries a plan out. If onMoved is not nil, it is called after each move, and never twice at once, with what [Operator.Do] has returned.
+// Run carries out a plan. Unless onMoved is nil, it is called after each move, with the time for which the slots were
+// frozen. Its calls never overlap.
 func (g Growth) Run(ctx context.Context, plan Plan, onMoved func(m Move, frozen time.Duration)) error {
 	if len(plan.Add) > 0 {
 		if err := g.Fleet.AddGroups(ctx, int(slices.Max(plan.Add)), nil); err != nil {

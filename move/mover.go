@@ -11,9 +11,10 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Groups is the way to a service's groups.
+// Groups is how movers and operators reach a service's groups.
 type Groups interface {
-	// Step writes a request to a group, in such a way that its state machine gives the command to [Replica.Apply]. It may do so more than once.
+	// Step writes a request to a group, wrapped so that the group's state machine passes the command to
+	// [Replica.Apply]. The command may be applied more than once.
 	Step(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error)
 	// State reads a group's [Replica.Encoded] linearizably.
 	State(ctx context.Context, group afloat.GroupID) ([]byte, error)
@@ -23,14 +24,15 @@ type Groups interface {
 }
 
 const (
-	// The pause after an attempt that has failed doubles from minPause to maxPause.
+	// After a failed attempt, the mover pauses. The pause doubles from minPause to maxPause.
 	minPause, maxPause = 5 * time.Millisecond, time.Second
 	// maxFailures is how many attempts one host makes before it undoes a move.
 	maxFailures = 6
 )
 
-// Mover carries out the moves of the groups that its host leads, and has them delete the rows that they no longer own.
-// Nothing in it bears on safety but the order of the steps in an attempt. It is safe for concurrent use.
+// Mover carries out the moves in which a group that its host leads is the giver, and makes those groups delete the rows
+// that they no longer own. The only thing in it that safety depends on is the order of the steps in an attempt. It is
+// safe for concurrent use.
 type Mover struct {
 	log     *slog.Logger
 	running sync.WaitGroup
@@ -39,15 +41,17 @@ type Mover struct {
 	// ctx and groups are set by Run.
 	ctx    context.Context
 	groups Groups
-	// pending has the replicas with a move or a sweep under way, and working has a way to stop the work on each of those that this host leads.
+	// pending has the replicas that have work for a mover, such as a move or rows to delete. working has the function
+	// that cancels the work on each of those groups that this host leads.
 	pending map[afloat.GroupID]*Replica
 	leads   map[afloat.GroupID]bool
 	working map[afloat.GroupID]context.CancelFunc
-	// closed has the state of each replica that is in doubt, or waits for an operator.
+	// closed has the state of each replica that is in doubt after a forced recovery, or waits for an operator to reopen
+	// it.
 	closed map[afloat.GroupID]*State
 }
 
-// NewMover returns a mover that only takes notes until [Mover.Run] is called.
+// NewMover returns a mover. Until [Mover.Run] is called, it only records what is reported to it.
 func NewMover(log *slog.Logger) *Mover {
 	return &Mover{
 		log: log, pending: map[afloat.GroupID]*Replica{}, leads: map[afloat.GroupID]bool{},
@@ -55,7 +59,7 @@ func NewMover(log *slog.Logger) *Mover {
 	}
 }
 
-// Run works until ctx ends, and returns once all of its goroutines have.
+// Run carries out moves until ctx ends. It returns once all of its goroutines have exited.
 func (m *Mover) Run(ctx context.Context, groups Groups) {
 	m.mu.Lock()
 	m.ctx, m.groups = ctx, groups
@@ -70,7 +74,8 @@ func (m *Mover) Run(ctx context.Context, groups Groups) {
 	m.running.Wait()
 }
 
-// Report takes note of a replica on this host that was opened or closed, or whose [Replica.Written] has asked for that. It does not block.
+// Report tells the mover to look at a replica on this host. Call it when the replica has been opened or closed, and
+// when [Replica.Written] returns true. It does not block.
 func (m *Mover) Report(r *Replica) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -90,7 +95,8 @@ func (m *Mover) Report(r *Replica) {
 	m.attend(r.group)
 }
 
-// SetLeads is for [afloat.Events.Leads], since the mover copies rows straight from this host's replica. It does not block.
+// SetLeads records whether this host leads a group. Call it from [afloat.Events.Leads], which implies a trusted state,
+// because the mover copies rows directly from this host's replica. It does not block.
 func (m *Mover) SetLeads(group afloat.GroupID, leads bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -100,7 +106,8 @@ func (m *Mover) SetLeads(group afloat.GroupID, leads bool) {
 	m.attend(group)
 }
 
-// attend starts or stops the work on a group.
+// attend starts a group's goroutine if the group has work and this host leads it, and otherwise stops that goroutine.
+// The caller holds m.mu.
 func (m *Mover) attend(group afloat.GroupID) {
 	r, stop := m.pending[group], m.working[group]
 	switch wanted := m.ctx != nil && r != nil && m.leads[group]; {
@@ -114,7 +121,7 @@ func (m *Mover) attend(group afloat.GroupID) {
 	}
 }
 
-// work takes a group's steps until ctx ends, which it does once there are no more.
+// work takes a group's steps until ctx ends. attend cancels ctx once there is nothing left to do.
 func (m *Mover) work(ctx context.Context, r *Replica) {
 	failures, pause := 0, minPause
 	var undoFor error
@@ -140,7 +147,7 @@ func (m *Mover) work(ctx context.Context, r *Replica) {
 				undoFor = err
 			}
 		}
-		if s = r.written.Load(); s != nil && s.Out.Phase == Frozen { // The next attempt thaws the slots.
+		if s = r.written.Load(); s != nil && s.Out.Phase == Frozen { // Retry soon, since the next attempt unfreezes the slots.
 			pause = minPause
 		}
 		sleep(ctx, pause)

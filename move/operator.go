@@ -14,22 +14,22 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// ErrUndone means that a move has failed so often that its giver has kept the slots.
+// ErrUndone means that a move has failed so often that it was abandoned, and its giver has kept the slots.
 var ErrUndone = errors.New("the move was undone")
 
 const (
 	// groupsAtOnce is how many groups a survey asks at a time.
 	groupsAtOnce = 16
-	// pollPause is the pause between two looks at a move that is under way.
+	// pollPause is the pause between two polls of a move that is under way.
 	pollPause = 20 * time.Millisecond
-	// statePatience is how long a group may fail to answer such a look.
+	// statePatience is the timeout for reading a group's state.
 	statePatience = 30 * time.Second
 )
 
 // Operator asks for moves, and waits for them. The hosts carry a move out whether or not anybody waits.
 type Operator struct {
 	Groups Groups
-	// Founded is how many groups the service was founded with.
+	// Founded is the number of groups that the service was bootstrapped with.
 	Founded int
 }
 
@@ -39,7 +39,8 @@ type Layout map[afloat.GroupID]State
 // Groups returns the layout's groups, in order.
 func (l Layout) Groups() []afloat.GroupID { return slices.Sorted(maps.Keys(l)) }
 
-// Survey reads the state of every group that has or has had slots, and of some more. It reads each at another moment.
+// Survey reads the state of every group that has or has had slots, and of the groups in more. The groups are read at
+// different moments, so the result is not a consistent snapshot.
 func (o Operator) Survey(ctx context.Context, more ...afloat.GroupID) (Layout, error) {
 	layout, next := Layout{}, slices.Clone(more)
 	for group := range afloat.GroupID(o.Founded) {
@@ -71,7 +72,8 @@ func (o Operator) Survey(ctx context.Context, more ...afloat.GroupID) (Layout, e
 	return layout, nil
 }
 
-// surveyAll is [Operator.Survey] for every group of the service, and one that the directory may not have shown yet.
+// surveyAll is [Operator.Survey] for every group of the service. It includes the given group, even if the fleet's
+// directory does not list it yet.
 func (o Operator) surveyAll(ctx context.Context, group afloat.GroupID) (Layout, error) {
 	all, err := o.Groups.Groups(ctx)
 	if err != nil {
@@ -80,7 +82,8 @@ func (o Operator) surveyAll(ctx context.Context, group afloat.GroupID) (Layout, 
 	return o.Survey(ctx, append(all, group)...)
 }
 
-// Settled is [Operator.Survey], once no move is under way. Every slot is then in exactly one group of the layout.
+// Settled repeats [Operator.Survey] until two surveys in a row agree, and no move is under way. Every slot is then in
+// exactly one group of the layout.
 func (o Operator) Settled(ctx context.Context, more ...afloat.GroupID) (Layout, error) {
 	for before := Layout(nil); ; sleep(ctx, pollPause) {
 		layout, err := o.Survey(ctx, more...)
@@ -110,7 +113,7 @@ func (o Operator) state(ctx context.Context, group afloat.GroupID) (s State, err
 	return s, nil
 }
 
-// Move is some slots, the group that has them, and the group that is to have them.
+// Move names a range of slots, the group that has them, and the group that is to get them.
 type Move struct {
 	Slots    route.Range
 	From, To afloat.GroupID

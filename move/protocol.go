@@ -8,24 +8,29 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A move is these entries, each written once the one before it is answered:
+// A move is the following entries. Each is written to the log of the giver or the taker, once the one before it has
+// been answered:
 //
 //	giver  give      records the move, so that whoever leads the giver carries it out
-//	giver  claim     begins a new attempt, and thaws the slots if an earlier attempt has frozen them
+//	giver  claim     begins a new attempt, and serves the slots again if an earlier attempt froze them
 //	taker  open      makes room for this attempt's rows
 //	taker  page ...  stores rows that it does not serve, while the giver still serves them
 //	giver  freeze    stops serving the slots
-//	taker  page      stores the last changes and the baggage, and is then sealed
+//	taker  page      stores the last changes and the baggage, which seals its copy
 //	giver  commit    gives the slots up for good
 //	taker  activate  begins to serve them
 //	giver  finish    forgets the move, and begins to delete its rows
 //
-// The giver's log alone decides. An attempt commits only if it is still the latest, so its slots have been frozen ever since the taker
-// was sent their last change. The taker serves them only once told of that commit. So no two groups serve a slot at once, and none serves an old copy.
-// The taker drops a sealed copy only for a later attempt or an undo of the same giver, either of which shows that the copy's attempt can never commit.
+// The giver's log alone decides the outcome. An attempt commits only if it is still the latest, so its slots have been
+// frozen ever since the taker was sent their last change. The taker serves them only once it is told of that commit. So
+// no two groups serve a slot at once, and none serves an old copy. The taker drops a sealed copy only for a later
+// attempt or an undo by the same giver. Either shows that the copy's attempt can never commit.
 //
-// Any entry may come late, twice, or from a host that no longer leads. Each names its attempt, and does nothing to another.
-// Each also carries the highest cut that its mover has heard of, as a message between groups does. So at any cut, a group has taken no step whose cause the other lacks.
+// Any entry may arrive late, twice, or from a host that no longer leads. Each names its attempt, and has no effect on
+// another attempt.
+//
+// Each entry also carries the highest cut (see [Store.Pass]) that its mover has heard of. So a cut that includes a step
+// in one group also includes the steps in the other group that caused it.
 
 // step is what an entry does. The numbers are stored.
 type step uint8
@@ -60,11 +65,13 @@ type Row struct {
 type entry struct {
 	Step step
 	Cut  uint64 `cbor:",omitempty"`
-	// Peer is the other group. In a raise, Attempt is the new floor. In a settle, it is the least epoch.
+	// Peer is the move's other group. Attempt is the attempt's number, except after a forced recovery: in a raise step
+	// it is the new floor, and in a settle step the least epoch to use (floor.go).
 	Peer    afloat.GroupID `cbor:",omitempty"`
 	Attempt uint64         `cbor:",omitempty"`
 	Slots   route.Range    `cbor:",omitzero"`
-	// Founded is how many groups the service was founded with, which tells a group its first slots.
+	// Founded is the number of groups that the service was bootstrapped with, from which a group derives its initial
+	// slots.
 	Founded int `cbor:",omitempty"`
 
 	Page    uint64      `cbor:",omitempty"`
@@ -74,13 +81,14 @@ type entry struct {
 	Moves   route.Moves `cbor:",omitempty"`
 	Ending  Ending      `cbor:",omitzero"`
 
-	// These are for the steps after a forced recovery. In a settle, Seal means that the group's sealed copy is the one that was committed.
+	// These fields are for the steps after a forced recovery (recovery.go). In a settle step, Seal means that the
+	// group's sealed copy is the one whose move was committed.
 	Takers   []afloat.GroupID `cbor:",omitempty"`
 	Recovery uint64           `cbor:",omitempty"`
 	Ranges   []route.Range    `cbor:",omitempty"`
 }
 
-// verdict says whether a step was taken, now or earlier.
+// verdict says whether a step was taken, by this entry or by an earlier copy of it.
 type verdict uint8
 
 const (
@@ -92,14 +100,14 @@ const (
 // answer is the result of an entry.
 type answer struct {
 	Verdict verdict
-	// Cut and Level are the group's last cut and its application level.
+	// Cut is the latest cut that the group has passed, and Level is its application level.
 	Cut     uint64
 	Level   uint16
 	State   State
 	Baggage []byte `cbor:",omitempty"`
 }
 
-// take takes a step. The caller keeps the changed state unless the verdict is refused.
+// take applies one step to the state. The caller must discard the changed state if the verdict is refused.
 func (s *State) take(self afloat.GroupID, e *entry, store Store) (verdict, error) {
 	if s.InDoubt && !slices.Contains([]step{claim, drop, sweep, settle, reclaim, learn, raise}, e.Step) {
 		return busy, nil
@@ -191,7 +199,7 @@ func (s *State) advance(e *entry) verdict {
 			s.Last = e.Ending
 			s.discard(out.Slots)
 		}
-		// A late freeze or commit of this attempt must not meet the next move under the same number.
+		// The attempt number is raised, so that a delayed freeze or commit of this attempt cannot act on the next move.
 		s.Out, s.Attempt = Giving{}, s.Attempt+1
 	default:
 		return refused
@@ -206,7 +214,7 @@ func nextEpoch(moves route.Moves) (epoch uint64) {
 	return epoch + 1
 }
 
-// discard has the rows of some slots deleted, but for those that the group owns.
+// discard schedules the deletion of the rows of some slots, except for slots that the group owns.
 func (s *State) discard(slots ...route.Range) {
 	for _, owned := range s.Owned {
 		slots = route.Without(slots, owned)
@@ -214,7 +222,8 @@ func (s *State) discard(slots ...route.Range) {
 	s.Trash = slices.Concat(s.Trash, slots)
 }
 
-// hear notes that no attempt of a giver up to the entry's will open any more, and drops the copy of such an attempt.
+// hear records, in a taker, that the giver's attempts up to the entry's may not be opened any more. If the taker has a
+// copy from such an attempt, it drops that copy.
 func (s *State) hear(e *entry) {
 	if s.In.From == e.Peer && s.In.Attempt <= e.Attempt {
 		if s.In.Pages > 0 {
@@ -239,7 +248,8 @@ func (s *State) open(e *entry) verdict {
 	case e.Attempt <= s.Heard[e.Peer] || !e.Slots.Valid() || slices.ContainsFunc(s.Owned, e.Slots.Overlaps):
 		return refused
 	}
-	// The group must have no row of the slots, from an earlier attempt or from when they were its own.
+	// The taker must first be rid of all rows of these slots, whether from an earlier attempt or from a time when it
+	// owned them.
 	if s.hear(e); s.In.From != 0 || slices.ContainsFunc(s.Trash, e.Slots.Overlaps) || s.Out.Phase != Idle && s.Out.Slots.Overlaps(e.Slots) {
 		return busy
 	}
@@ -263,7 +273,8 @@ func (s *State) page(e *entry, store Store) (verdict, error) {
 	return taken, store.Unpack(s.In.From, e.Baggage)
 }
 
-// hasLost reports whether a forced recovery has lost the group's copy for an attempt that is committed.
+// hasLost reports whether this taker has lost, in a forced recovery, its copy for the entry's attempt. The caller must
+// know that the attempt was committed.
 func (s *State) hasLost(e *entry) bool {
 	return s.isTaking(e) && !s.In.Sealed || s.Heard[e.Peer] < e.Attempt
 }
@@ -273,7 +284,8 @@ func (s *State) activate(self afloat.GroupID, e *entry) verdict {
 	case s.isTaking(e) && s.In.Sealed:
 		slots := s.In.Slots
 		s.Owned, s.Moves, s.In = route.With(s.Owned, slots), s.Moves.Merge(e.Moves), Taking{}
-		// The group may know of a move that a forced recovery has lost, and that would outrank this one.
+		// The group may know of a move that a forced recovery has since lost, and whose epoch is higher than this
+		// move's. If so, record this move again with a higher epoch.
 		if slices.ContainsFunc(within(s.Moves, []route.Range{slots}), func(m route.Moved) bool { return m.Group != self }) {
 			s.Moves = s.Moves.Merge(route.Moves{{Slots: slots, Group: self, Epoch: nextEpoch(s.Moves)}})
 		}

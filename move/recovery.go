@@ -11,30 +11,36 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A forced recovery may take a group back behind any step of any move. So the group begins its new history in doubt: it serves
-// no slot, and takes no step that brings a move nearer to its commit. Its mover then settles the doubt in two rounds.
+// A forced recovery may take a group back to before any step of any move. So the group begins its new history in doubt:
+// it serves no slot, and takes no step that brings a move nearer to its commit. Its mover then settles the doubt, which
+// means finding out which slots are the group's, in two rounds.
 //
-// The first round decides each move that the group has a part in, so that no late entry can give it a slot or take one from it.
-// The second reads the moves that all groups know of. A group that serves a slot knows the move that brought it, and a group that
-// has given one up knows where to. So the last known move of a slot says whether it is the recovered group's.
+// The first round (decideMoves) decides each move that the group has a part in, so that no delayed entry can give it a
+// slot or take one from it. The second round (agree) reads the moves that all groups know of. A group that serves a
+// slot knows the move that brought it, and a group that has given a slot up knows where it went. So the last known move
+// of a slot says whether the slot is the recovered group's.
 //
-// The only group that knew of a move may be recovered before the settle step arrives. So the mover has every group in doubt record what it has
-// learned, and surveys again until nothing is new. A group that settles later then sees a record, and one that has settled is seen with its slots.
+// The only group that knew of a move may itself be recovered before the settle step is applied. So the mover has every
+// group that is in doubt record the moves that it has found, and surveys again until nothing is new. A group that
+// settles later then sees such a record, and a group that has already settled is seen with its slots.
 //
-// But the move's taker may have been recovered and have settled, all before any record was made. It knows nothing of the move, and its giver would
-// leave the slots to it. So the mover also has such a taker adopt them.
+// One case remains. A move's taker may have been recovered, and have settled, before any record was made. It knows
+// nothing of the move, while the giver leaves the slots to it. Such slots are orphans, and the mover has the taker
+// adopt them.
 //
-// Whenever a group learns from others that slots have come to it, it lacks the entries that brought their rows. It closes them: see closed.go.
+// Whenever a group learns only from other groups that slots have moved to it, it lacks the entries that brought their
+// rows. So it closes those slots: see closed.go.
 
-// Doubt returns the state that a machine must put in place of [Replica.Encoded] in a snapshot that is [afloat.Point.Recovering].
-// founded is how many groups the service was founded with, or 0 if the machine does not know.
+// Doubt returns an encoded state that is marked as [State.InDoubt]. A machine must store it in place of
+// [Replica.Encoded] in a snapshot that is [afloat.Point.Recovering]. founded is the number of groups that the service
+// was bootstrapped with, or 0 if the machine does not know.
 func Doubt(encoded []byte, founded int) []byte {
 	s, _ := Decode(encoded) // Open has read it already.
 	s.InDoubt, s.Founded, s.Recovery = true, max(s.Founded, founded), rand.Uint64()
 	return encode(&s)
 }
 
-// within returns the moves of some slots.
+// within returns the parts of moves that concern the given slots.
 func within(moves route.Moves, slots []route.Range) (theirs route.Moves) {
 	for _, moved := range moves {
 		for _, common := range route.Common([]route.Range{moved.Slots}, slots) {
@@ -45,7 +51,8 @@ func within(moves route.Moves, slots []route.Range) (theirs route.Moves) {
 	return theirs
 }
 
-// unheardOf returns the slots whose last move has brought them to the group, if the group has no record of that move.
+// unheardOf returns the slots whose latest known move has brought them to this group, although the group has no record
+// of that move.
 func (s *State) unheardOf(self afloat.GroupID, known route.Moves) (slots []route.Range) {
 	for _, moved := range s.Moves.Merge(known) {
 		if moved.Group != self {
@@ -66,7 +73,9 @@ func (s *State) learn(self afloat.GroupID, known route.Moves) {
 	s.Closed, s.Moves = route.Union(s.Closed, s.unheardOf(self, known)), s.Moves.Merge(known)
 }
 
-// orphans returns the slots that have moved to a group which has no trace of that. In any move that it has not lost, it has a sealed copy, or the record.
+// orphans returns the slots that have moved to this group, although it has no trace of the move. That happens only if a
+// forced recovery has lost the move. Otherwise the group would have a sealed copy of the slots, or a record of the
+// move.
 func (s *State) orphans(self afloat.GroupID, known route.Moves) []route.Range {
 	slots := route.Minus(s.unheardOf(self, known), s.Owned)
 	if s.In.Sealed {
@@ -75,7 +84,8 @@ func (s *State) orphans(self afloat.GroupID, known route.Moves) []route.Range {
 	return slots
 }
 
-// adopt has a group that is not in doubt own its orphans, and keep them closed.
+// adopt takes the step of that name, in a group that is not in doubt. The group comes to own its orphans, and keeps
+// them closed.
 func (s *State) adopt(self afloat.GroupID, e *entry) verdict {
 	slots := s.orphans(self, e.Moves)
 	if s.In.From != 0 && route.Touched(slots, s.In.Slots) { // That attempt is of a lost history, since its giver does not have the slots.
@@ -88,7 +98,8 @@ func (s *State) adopt(self afloat.GroupID, e *entry) verdict {
 	return taken
 }
 
-// settle ends the doubt. The group gives up the slots that have moved on. It takes those that have come, and closes them unless it has their whole copy.
+// settle takes the step that ends the doubt. The group gives up the slots that have moved elsewhere. It takes the slots
+// that have moved to it, and closes them unless it has a complete copy.
 func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 	switch {
 	case !s.InDoubt:
@@ -111,7 +122,8 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 	if s.discard(held...); s.Out.Phase == Copying && (!s.owns(s.Out.Slots) || route.Touched(s.Closed, s.Out.Slots)) {
 		s.Out.Phase = Undone
 	}
-	// A client may know of a commit that was lost. The floor makes the group's slots outrank it.
+	// A client may know of a committed move that the recovery has lost. Record the group's slots as moved here, with an
+	// epoch of at least the floor, so that they outrank that move.
 	var kept route.Moves
 	for _, slots := range s.Owned {
 		kept = append(kept, route.Moved{Slots: slots, Group: self, Epoch: max(nextEpoch(known), e.Attempt)})
@@ -120,7 +132,8 @@ func (s *State) settle(self afloat.GroupID, e *entry) verdict {
 	return taken
 }
 
-// reclaim undoes a committed move whose taker has lost its copy. The giver has all of the rows until it has finished.
+// reclaim undoes a committed move whose taker has lost its copy. That is possible because the giver keeps all of the
+// rows until the finish step.
 func (s *State) reclaim(self afloat.GroupID, e *entry) verdict {
 	if s.Out.Phase != Given || s.Attempt != e.Attempt || s.Outrun {
 		return refused
@@ -130,7 +143,8 @@ func (s *State) reclaim(self afloat.GroupID, e *entry) verdict {
 	return taken
 }
 
-// settle ends a group's doubt, and returns its state before and after. Every group of the service must answer, since any might have its slots.
+// settle runs both rounds for a group that is in doubt, and returns the group's state before and after. Every group of
+// the service must answer, since any of them might have its slots.
 func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time) (before, after State, _ error) {
 	slots, err := w.groups.Map(ctx)
 	if err != nil {
@@ -172,7 +186,8 @@ func (w *writer) settle(ctx context.Context, self afloat.GroupID, now time.Time)
 	return before, a.State, err
 }
 
-// hasWholeCopy reports whether a group's sealed copy is that of its giver's last attempt, and whether the slots have not moved since.
+// hasWholeCopy reports whether a taker's sealed copy is current: it belongs to the giver's latest attempt, that attempt
+// was committed, and the slots have not moved since.
 func (l Layout) hasWholeCopy(self afloat.GroupID) bool {
 	in := l[self].In
 	giver, slots := l[in.From], []route.Range{in.Slots}
@@ -180,12 +195,14 @@ func (l Layout) hasWholeCopy(self afloat.GroupID) bool {
 	return in.Sealed && committed && slices.Equal(within(giver.Moves, slots), within(l.moves(), slots))
 }
 
-// maxSurveys bounds the second round, since other groups may go on moving slots.
+// maxSurveys limits the surveys of the second round, which might otherwise never end while other groups keep moving
+// slots.
 const maxSurveys = 4
 
 var errDisagreement = errors.New("slots have kept moving while a recovered group learned of their moves")
 
-// agree is the second round. It returns a survey in which every group in doubt has on record which group has each slot.
+// agree is the second round. It surveys the groups, and has each group that is in doubt record all known moves, until a
+// survey shows that they all have. It returns that survey.
 func (w *writer) agree(ctx context.Context, o Operator, groups []afloat.GroupID) (Layout, error) {
 	for range maxSurveys {
 		layout, err := o.Survey(ctx, groups...)
@@ -208,7 +225,8 @@ func (w *writer) agree(ctx context.Context, o Operator, groups []afloat.GroupID)
 	return nil, errDisagreement
 }
 
-// houseOrphans gives each slot of a survey that has no group to the one that its last move names. A giver that has not finished decides for itself.
+// houseOrphans gives each slot that no group in the layout holds to the group that the slot's last move names. It
+// leaves out slots whose giver has not finished the move, since that giver will resolve them itself.
 func (w *writer) houseOrphans(ctx context.Context, o Operator, layout Layout) error {
 	known := layout.moves()
 	for group, s := range layout {
@@ -236,9 +254,11 @@ func (w *writer) houseOrphans(ctx context.Context, o Operator, layout Layout) er
 	return nil
 }
 
-// decideMoves is the first round. It does nothing if another mover has settled the doubt.
+// decideMoves is the first round. It decides each unfinished move that involves the recovered group or its slots. It
+// does nothing if another mover has already settled the doubt.
 func (w *writer) decideMoves(ctx context.Context, o Operator, self afloat.GroupID, layout Layout) error {
-	// The group is read after all others, so no attempt in the layout can have begun since its doubt ended.
+	// The group is read after the layout was. If it is still in doubt, no attempt in the layout can have begun after
+	// its doubt ended.
 	if s, err := o.state(ctx, self); err != nil || !s.InDoubt {
 		return err
 	}
@@ -250,7 +270,8 @@ func (w *writer) decideMoves(ctx context.Context, o Operator, self afloat.GroupI
 				return err
 			}
 		}
-		// A third group may be giving the group's slots away in a history that another recovery has lost, with its activation still on its way.
+		// Another group's copy also matters if it is of this group's slots. A third group may have given them away in a
+		// history that another recovery has lost, and the activate step may still be in flight.
 		concerned := s.In.From == self || s.In.From != 0 && route.Touched(own, s.In.Slots)
 		e := entry{Step: drop, Peer: s.In.From, Attempt: s.In.Attempt}
 		switch committed := known.GroupOf(s.In.Slots.First) == group; {
@@ -266,8 +287,11 @@ func (w *writer) decideMoves(ctx context.Context, o Operator, self afloat.GroupI
 	return nil
 }
 
-// dropAbandonedCopy frees a taker that a late entry has left with an attempt which its giver has lost in a forced recovery. Nothing else would end that.
-// A giver that is not in doubt, and is not at that attempt, can never commit it, or has had it activated. If this fails, the next try does it.
+// dropAbandonedCopy frees a taker that is stuck on an attempt which its giver has lost in a forced recovery. A delayed
+// entry can open such an attempt, and nothing else would end it.
+//
+// Dropping the copy is safe if the giver is not in doubt, and is not at that attempt: the attempt can then never
+// commit, or has been activated already. Errors are ignored, since the mover's next attempt calls this again.
 func (w *writer) dropAbandonedCopy(ctx context.Context, taker afloat.GroupID) {
 	o := Operator{Groups: w.groups}
 	s, err := o.state(ctx, taker)
@@ -280,7 +304,8 @@ func (w *writer) dropAbandonedCopy(ctx context.Context, taker afloat.GroupID) {
 	}
 }
 
-// decideGiving keeps a giver's attempt from committing. If it has committed, and its taker has lost the copy, the giver takes the slots back.
+// decideGiving makes sure that a giver's current attempt cannot commit, unless it already has. If it has committed and
+// the taker has lost its copy, the giver takes the slots back, unless they have moved on since.
 func (w *writer) decideGiving(ctx context.Context, group afloat.GroupID, known route.Moves) error {
 	a, err := w.write(ctx, group, entry{Step: claim})
 	giver := a.State
@@ -299,7 +324,8 @@ func (w *writer) decideGiving(ctx context.Context, group afloat.GroupID, known r
 	return err
 }
 
-// noteOutrun follows each step. Once a later move has replaced the record of the group's own, nothing else would show that there was one.
+// noteOutrun updates [State.Outrun] after each step. The flag is needed because a later move of the given slots
+// replaces the record of the group's own move, and nothing else would then show that there were two.
 func (s *State) noteOutrun(before *State) {
 	slots := []route.Range{s.Out.Slots}
 	s.Outrun = s.Out.Phase == Given && before.Out.Phase == Given && (s.Outrun || !slices.Equal(within(s.Moves, slots), within(before.Moves, slots)))

@@ -13,35 +13,39 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Store is a state machine, as a move needs it. All methods but Scan are called from [Replica.Apply], and must be deterministic.
-// A cursor is empty at the beginning, and at the end.
+// Store is what a move needs of a state machine. All methods except Scan are called from [Replica.Apply], and must be
+// deterministic. A cursor is a position in the rows. It is empty before the first row, and after the last.
 type Store interface {
-	// Scan returns the next rows of some slots as they are now, about [PageBytes] at most, and the cursor behind them.
-	// It is called on another goroutine, while the machine goes on.
+	// Scan returns the next rows of some slots as they are now, up to about [PageBytes], and the cursor after them. It
+	// is called on another goroutine, while the machine goes on applying entries.
 	Scan(slots route.Range, cursor []byte) (rows []Row, next []byte, err error)
 	// Put stores or deletes rows of slots that the machine does not serve.
 	Put(slots route.Range, rows []Row) error
-	// Sweep deletes the next few thousand rows of such slots, and returns the cursor behind them.
+	// Sweep deletes the next few thousand rows of slots that the machine does not serve, and returns the cursor after
+	// them.
 	Sweep(slots route.Range, cursor []byte) (next []byte, err error)
-	// Pack returns the baggage of frozen slots: whatever goes with them and is no row, in 4 MiB at most.
+	// Pack returns the baggage of frozen slots: all state other than rows that must move with them. It may have up to 4
+	// MiB.
 	Pack(slots route.Range) (baggage []byte, err error)
-	// Unpack takes another group's baggage in. That must do no harm if the slots never follow.
+	// Unpack merges in the baggage from another group. That must be harmless even if the move is then undone.
 	Unpack(from afloat.GroupID, baggage []byte) error
-	// Pass has the machine pass a backup's cut, and returns the last that it has passed. A machine without cuts returns 0.
+	// Pass tells the machine of a cut, which is a consistent snapshot across groups, as for a backup. If the cut is new
+	// to the machine, it must capture its state before the step takes effect. Pass returns the latest cut that the
+	// machine has passed. A machine without cuts returns 0.
 	Pass(cut uint64) uint64
 }
 
 // PageBytes is about how many bytes of rows one entry carries.
 const PageBytes = 256 << 10
 
-// rowOverheadBytes is counted for each row beside its key and value, so that small rows too make a page of bounded work.
+// rowOverheadBytes is added to each row's size, so that a page of tiny rows is still a bounded amount of work.
 const rowOverheadBytes = 64
 
 // Bytes is what the row counts towards [PageBytes].
 func (r Row) Bytes() int { return rowOverheadBytes + len(r.Key) + len(r.Value) }
 
-// Replica is one state machine's part in moves. The machine calls its methods one at a time.
-// A machine that restores a snapshot closes its replica, and opens another.
+// Replica is the part of a state machine that takes part in moves. The machine must not call its methods concurrently.
+// When the machine restores a snapshot, it closes its Replica and opens a new one.
 type Replica struct {
 	group   afloat.GroupID
 	store   Store
@@ -53,7 +57,8 @@ type Replica struct {
 	tap     atomic.Pointer[tap]
 }
 
-// Open returns the replica of a machine that has stored what [Replica.Encoded] returned, or nothing.
+// Open returns a machine's Replica. encoded is what the machine has stored from [Replica.Encoded], or empty for a new
+// machine.
 func Open(group afloat.GroupID, store Store, encoded []byte) (*Replica, error) {
 	s, err := Decode(encoded)
 	r := &Replica{group: group, store: store, state: &s, encoded: encoded}
@@ -61,13 +66,15 @@ func Open(group afloat.GroupID, store Store, encoded []byte) (*Replica, error) {
 	return r, err
 }
 
-// State returns the group's part in moves, which must not be changed.
+// State returns the group's state of moves, which the caller must not modify.
 func (r *Replica) State() *State { return r.state }
 
-// Encoded returns the state for the machine to store, and to refuse a slot with. It is empty until the group takes part in a move.
+// Encoded returns the encoded [State]. The machine stores it, and sends it to a client whose slot it refuses: see
+// [Learn]. It is empty until the group takes part in a move.
 func (r *Replica) Encoded() []byte { return r.encoded }
 
-// Apply applies an entry that a [Mover] or an [Operator] has written, at the group's application level. An error is the store's.
+// Apply applies an entry that a [Mover] or an [Operator] has written. level is the group's application level. Apply
+// fails only if the [Store] does.
 func (r *Replica) Apply(level uint16, data []byte) (result []byte, err error) {
 	a, e, next := answer{Verdict: refused, Level: level}, entry{}, *r.state
 	if cbor.Unmarshal(data, &e) == nil {
@@ -86,18 +93,19 @@ func (r *Replica) Apply(level uint16, data []byte) (result []byte, err error) {
 	return encode(&a), err
 }
 
-// Watched reports whether a mover on this host is copying slots. Otherwise the machine may leave out its calls of [Replica.Changed].
-// The machine must ask after a change is where [Store.Scan] would find it.
+// Watched reports whether a mover on this host is copying slots. If not, the machine may skip [Replica.Changed] for a
+// change. It must call Watched only after that change is visible to [Store.Scan].
 func (r *Replica) Watched() bool { return r.tap.Load() != nil }
 
-// Changed says that a row of a slot has changed, and that [Store.Scan] would find that. It copies the row.
+// Changed reports a changed row, once the change is visible to [Store.Scan]. It copies the key and the value.
 func (r *Replica) Changed(slot route.Slot, key, value []byte) {
 	if t := r.tap.Load(); t != nil && t.slots.Has(slot) {
 		t.note(Row{Key: key, Value: bytes.Clone(value)})
 	}
 }
 
-// Written says that [Replica.Changed] has been called for all entries so far. It reports whether the machine should call [Mover.Report].
+// Written tells the replica that [Replica.Changed] has been called for all entries so far. It reports whether the state
+// has changed, in which case the machine should call [Mover.Report].
 func (r *Replica) Written() (news bool) {
 	if r.written.Load() == r.state {
 		return false
@@ -126,12 +134,12 @@ var (
 	errTooFast = errors.New("the slots change faster than they can be copied")
 )
 
-// tap gathers the changes to some slots, from before their rows are scanned until they are frozen. It is no part of the
-// replicated state: if its host or its replica stops, the next attempt copies everything again.
+// tap collects the changes to some slots, from before their rows are scanned until they are frozen. It is not
+// replicated: if its host or its replica stops, the next attempt copies everything again.
 type tap struct {
 	slots   route.Range
 	attempt uint64
-	// life ends with errFrozen once the tap has every change, and with another cause if it has missed any.
+	// life ends with the cause errFrozen once the tap has every change, and with another cause if it has missed any.
 	life context.Context
 	end  context.CancelCauseFunc
 
@@ -166,7 +174,7 @@ func (t *tap) note(row Row) {
 	t.bytes += row.Bytes()
 }
 
-// take removes changed rows until it has so many bytes, and says how many bytes are left.
+// take removes and returns changed rows of about the given total size, and returns how many bytes are left.
 func (t *tap) take(bytes int) (rows []Row, left int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,11 +1,18 @@
-// Package move moves slots from one group to another while both serve. Packages kit and kv are built on it,
-// and only the author of another sharded state machine needs it.
+// Package move moves slots from one group to another while both serve. Packages kit and kv are built on it, and only
+// the author of another sharded state machine needs it.
 //
-// A state machine keeps a [Replica], to which it hands the entries of moves and tells what changes. Each host runs a [Mover], which
-// carries out the moves of the groups that the host leads. An [Operator] asks for moves, and need not outlive its request.
+// A state machine keeps a [Replica], to which it passes the entries of moves and reports changed rows. Each host runs a
+// [Mover], which carries out the moves of the groups that the host leads. An [Operator] asks for moves, and need not
+// outlive its request.
+//
+// The group that has the slots is the giver, and the one that gets them is the taker. The giver's leader copies the
+// slots' rows into the taker's log, in pages. It then freezes the slots, so that nobody serves them, and sends the last
+// changes with the baggage, which is all state that is not a row. That seals the taker's copy. The giver commits the
+// move, and the taker begins to serve. protocol.go has the steps, and why they are safe.
 //
 // The package assumes that each group is linearizable. It guarantees that at most one group serves a slot at any time,
-// that a group begins to serve a slot with all that the last one had, and that a move which is cut off is finished or undone.
+// that a group begins to serve a slot with all that the previous one had, and that an interrupted move is either
+// finished or undone.
 package move
 
 import (
@@ -18,55 +25,64 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// State is a group's part in moves. It is replicated, as CBOR under the names of its fields. Its lists are replaced, and never changed.
+// State is one group's state of moves: the slots that it owns, and the moves that it takes part in. It is replicated,
+// and stored as CBOR under the names of its fields. Its slices and maps are replaced, and never modified in place.
 type State struct {
-	// Version counts the steps that the group has taken, but for pages and sweeps.
-	// While it is 0 the group has the slots that it was founded with, and the other fields are empty.
+	// Version counts the steps that the group has taken, except pages and sweeps. While it is 0, the group has its
+	// initial slots, and the other fields are empty.
 	Version uint64
-	// Founded is how many groups the service was founded with.
+	// Founded is the number of groups that the service was bootstrapped with.
 	Founded int
 	// Owned are the group's slots, in order. They include those that are frozen.
 	Owned []route.Range `cbor:",omitempty"`
-	// Moves has the last move that the group knows of, for at least each slot that it has given or taken.
+	// Moves has the latest move of each slot, as far as the group knows. It covers at least the slots that the group
+	// has given or taken.
 	Moves route.Moves `cbor:",omitempty"`
-	// Takers are all the groups that it has ever given slots to.
+	// Takers are all the groups that this group has ever given slots to.
 	Takers []afloat.GroupID `cbor:",omitempty"`
 
-	// A group gives one range at a time, and takes one at a time.
+	// Out is the move in which the group is the giver, and In the one in which it is the taker. It has at most one of
+	// each.
 	Out Giving `cbor:",omitzero"`
 	In  Taking `cbor:",omitzero"`
-	// Outrun means that the group has given the slots of Out, and has since heard of a later move of them. Its rows of them are then old.
+	// Outrun means that the group has given away the slots of Out, and has since heard of a later move of them. Its own
+	// rows of those slots are then out of date.
 	Outrun bool `cbor:",omitempty"`
-	// Attempt numbers the group's latest attempt to give slots, and Heard the latest that it has heard of from each other group.
+	// Attempt is the number of the group's latest attempt to give slots. Heard has the latest attempt that it has heard
+	// of from each other group.
 	Attempt uint64                    `cbor:",omitempty"`
 	Heard   map[afloat.GroupID]uint64 `cbor:",omitempty"`
-	// Last is how the group's last giving has ended.
+	// Last is how the last move in which the group was the giver has ended.
 	Last Ending `cbor:",omitzero"`
 
-	// Trash are slots that the group does not own, and still has rows of. Swept is how far those of the first range are deleted.
+	// Trash are slots that the group does not own, but still has rows of. Swept is the cursor up to which the rows of
+	// Trash[0] have been deleted.
 	Trash []route.Range `cbor:",omitempty"`
 	Swept []byte        `cbor:",omitempty"`
 
-	// InDoubt means that a forced recovery may have taken the group back, so that it serves no slot. It and Founded can be set while Version is 0.
+	// InDoubt means that a forced recovery may have lost steps of moves, so the group serves no slot until it has asked
+	// the other groups: see recovery.go. InDoubt and Founded can be set while Version is 0.
 	InDoubt bool `cbor:",omitempty"`
-	// Recovery is a random name for the last such recovery, so that an entry which was meant for one does nothing after another.
+	// Recovery is a random id of the latest forced recovery, so that an entry which was meant for one recovery has no
+	// effect after another.
 	Recovery uint64 `cbor:",omitempty"`
-	// Closed are slots that the group owns, and may lack rows of. HoldsMessages means that it takes no message from another
-	// group, and lets none go. Both last until an operator reopens the group: see closed.go.
+	// Closed are slots that the group owns but does not serve, because it may lack some of their rows. HoldsMessages
+	// means that it neither accepts nor delivers messages between groups. Both last until an operator reopens the
+	// group: see closed.go.
 	Closed        []route.Range `cbor:",omitempty"`
 	HoldsMessages bool          `cbor:",omitempty"`
 	// Floor is the least number of a new attempt. It is raised in every group before a recovered one settles: see floor.go.
 	Floor uint64 `cbor:",omitempty"`
 }
 
-// Phase is how far a giver has come.
+// Phase is how far a move has come, as its giver sees it.
 type Phase uint8
 
 // The phases. The numbers are stored.
 const (
 	Idle    Phase = iota
 	Copying       // The giver serves the slots.
-	Frozen        // Nobody serves them, and the giver may yet again.
+	Frozen        // Nobody serves them, but the giver still owns them.
 	Given         // They are the taker's, which may not know that yet.
 	Undone        // The giver keeps them, and the taker may not know that yet.
 )
@@ -83,20 +99,23 @@ type Taking struct {
 	From    afloat.GroupID
 	Slots   route.Range
 	Attempt uint64
-	// Pages counts those that are stored. Sealed means that the last is among them.
+	// Pages counts the pages of rows that the taker has stored. Sealed means that it has stored the last one, so its
+	// copy is complete.
 	Pages  uint64
 	Sealed bool
 }
 
 // Ending is how a move has ended.
 type Ending struct {
-	// Frozen is how long nobody served the slots, by the mover's clock. It is 0 if another mover had frozen them.
+	// Frozen is how long nobody served the slots, by the mover's clock. It is 0 if the mover that finished the move was
+	// not the one that froze them.
 	Frozen time.Duration `cbor:",omitempty"`
 	// Undone, unless it is empty, says why the giver has kept the slots.
 	Undone string `cbor:",omitempty"`
 }
 
-// Serving returns the slots for which the group runs commands, queries and timers. It means nothing while Version is 0.
+// Serving returns the slots for which the group runs commands, queries and timers. It is valid only once Version is
+// above 0.
 func (s *State) Serving() []route.Range {
 	if s.InDoubt {
 		return nil
@@ -120,7 +139,8 @@ func Decode(encoded []byte) (s State, err error) {
 	return s, err
 }
 
-// Learn adds to the moves that a client knows those in the encoded state with which a group has refused it.
+// Learn updates a client's list of known moves after a group has refused a request. encoded is the [Replica.Encoded]
+// that came with the refusal.
 func Learn(known route.Moves, refuser afloat.GroupID, encoded []byte) route.Moves {
 	s, err := Decode(encoded)
 	if err != nil {

@@ -16,11 +16,12 @@ import (
 )
 
 const (
-	// patience and maxInFlight are those of [dispatch.Options].
+	// patience and maxInFlight are the client's values for [dispatch.Options].
 	patience, maxInFlight = 250 * time.Millisecond, 1 << 16
-	// refreshGap is the least time between two readings of the directory, and refreshTime how long one that a caller waits for may take.
+	// refreshGap is the least time between two reads of the fleet's directory. refreshTime is the timeout of a read
+	// that a caller waits for.
 	refreshGap, refreshTime = 250 * time.Millisecond, 2 * time.Second
-	// foundingPoll is how often a host that does not know its fleet yet looks again.
+	// foundingPoll is how often a host checks for the directory while its fleet is not bootstrapped yet.
 	foundingPoll = 20 * time.Millisecond
 )
 
@@ -31,7 +32,7 @@ const (
 type Client struct {
 	admin *fleet.Client
 	calls *dispatch.Dispatcher[op, afloat.Result]
-	// agent is nil in a process that is no host. Such a client keeps its own copy of the directory.
+	// agent is nil in a process that is not a host. Such a client keeps its own copy of the directory.
 	agent      *fleet.Agent
 	directory  atomic.Pointer[fleet.Directory]
 	refreshing atomic.Bool
@@ -61,7 +62,8 @@ func Dial(ctx context.Context, admin *fleet.Client) (*Client, error) {
 // SetZone says where the client is, so that [Client.Peek] prefers the replicas in that zone. A host's client knows its own.
 func (c *Client) SetZone(zone string) { c.zone.Store(&zone) }
 
-// Map says which group was founded with which slots. On a host that does not know its fleet yet, it waits for that.
+// Map returns the initial division of the slots among the groups, without any later moves. On a host that does not know
+// its fleet yet, it waits until the host does.
 func (c *Client) Map(ctx context.Context) (Map, error) {
 	dir, err := c.awaitDirectory(ctx)
 	if err != nil {
@@ -74,7 +76,7 @@ func (c *Client) Map(ctx context.Context) (Map, error) {
 	return Map{Founded: founded}, nil
 }
 
-// Groups is [Client.GroupsOf] for the kind that the fleet was founded with.
+// Groups is [Client.GroupsOf] for the kind that the fleet was bootstrapped with.
 func (c *Client) Groups(ctx context.Context) ([]afloat.GroupID, error) { return c.GroupsOf(ctx, "") }
 
 // GroupsOf returns the groups of a kind, in order. It may lack those that were added a moment ago, or since the directory last answered.
@@ -82,7 +84,7 @@ func (c *Client) GroupsOf(ctx context.Context, kind string) (groups []afloat.Gro
 	if c.agent == nil {
 		brief, cancel := context.WithTimeout(ctx, refreshTime)
 		defer cancel()
-		_ = c.refresh(brief) // The last copy stays.
+		_ = c.refresh(brief) // On failure, the last copy of the directory stays in use.
 	}
 	dir, err := c.awaitDirectory(ctx)
 	if err != nil {
@@ -102,7 +104,8 @@ func (c *Client) Do(ctx context.Context, group afloat.GroupID, req afloat.Reques
 	return c.write(ctx, group, req, false)
 }
 
-// Write is [Client.Do] for a write that the state machine recognises again. It adds no request id, so the write may be committed more than once.
+// Write is [Client.Do] for a write that the state machine deduplicates by itself. It adds no request id, so the write
+// may be committed more than once.
 func (c *Client) Write(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {
 	res, err := c.write(ctx, group, req, true)
 	return res.Data, err
@@ -119,7 +122,8 @@ func (c *Client) Read(ctx context.Context, group afloat.GroupID, query []byte) (
 	return res.Data, err
 }
 
-// Latest in place of an index makes [Client.Peek] linearizable. The nearest replica then asks the leader how much it must have applied.
+// Latest, passed as the minIndex of [Client.Peek], makes the read linearizable. The nearest replica then asks the
+// leader how far it must have applied the log.
 const Latest = math.MaxUint64
 
 // Peek is [afloat.Group.PeekAfter] on the nearest replica: this host's own, else one in the client's zone, else a read-only one, else the leader.
@@ -128,7 +132,7 @@ func (c *Client) Peek(ctx context.Context, group afloat.GroupID, minIndex uint64
 	return c.calls.Do(ctx, &request{Op: op{ctx, call{Group: group, Query: bytes.Clone(query), Peek: true, MinIndex: minIndex}}})
 }
 
-// knownDirectory returns nil on a host that does not know its fleet yet.
+// knownDirectory returns the client's latest copy of the directory, or nil on a host that does not know its fleet yet.
 func (c *Client) knownDirectory() *fleet.Directory {
 	if c.agent == nil {
 		return c.directory.Load()

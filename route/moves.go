@@ -15,7 +15,8 @@ type Moved struct {
 	Epoch uint64         `json:"epoch"`
 }
 
-// Moves has the latest known move of each slot that has moved. Its ranges are in order, and do not overlap. It is never changed.
+// Moves has the latest known move of each slot that has moved. Its ranges are sorted, and do not overlap. It is never
+// modified in place.
 type Moves []Moved
 
 // GroupOf returns the group to which a slot has last moved, or 0 if no move of it is known.
@@ -28,7 +29,8 @@ func (m Moves) find(s Slot) Moved {
 	return Moved{}
 }
 
-// Merge returns the later of each slot's moves in two lists. Only forced recoveries can give two moves one epoch, and the higher group's then counts.
+// Merge returns, for each slot, the later of its moves in the two lists. If two moves have the same epoch, which only
+// forced recoveries can cause, the move to the higher group id wins.
 func (m Moves) Merge(other Moves) (merged Moves) {
 	var edges []Slot
 	for _, moved := range slices.Concat(m, other) {
@@ -55,7 +57,7 @@ func (m Moves) Merge(other Moves) (merged Moves) {
 	return merged
 }
 
-// RangesOf returns a group's slots in order, given those that it was founded with.
+// RangesOf returns a group's slots, sorted. founding are the slots that it had before any move.
 func (m Moves) RangesOf(group afloat.GroupID, founding []Range) []Range {
 	var come, gone []Range
 	for _, moved := range m {
@@ -68,7 +70,7 @@ func (m Moves) RangesOf(group afloat.GroupID, founding []Range) []Range {
 	return Union(Minus(founding, gone), come)
 }
 
-// Without returns a copy of some ranges that lacks the slots of one.
+// Without returns a copy of ranges without the slots in gone.
 func Without(ranges []Range, gone Range) (left []Range) {
 	for _, r := range ranges {
 		if r.First < gone.First {
@@ -81,7 +83,7 @@ func Without(ranges []Range, gone Range) (left []Range) {
 	return left
 }
 
-// With returns a copy of some ranges that has the slots of one more. It is in order, and ranges that touch are joined.
+// With returns a copy of ranges with the slots in added. The result is sorted, and adjacent ranges are joined.
 func With(ranges []Range, added Range) (joined []Range) {
 	all := append(Without(ranges, added), added)
 	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.First, b.First) })

@@ -16,7 +16,8 @@ import (
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
-// Package dispatch follows the leaders, numbers the writes and retries. This file tells it where the groups are, and what their errors mean.
+// Package dispatch follows the leaders, numbers the writes and retries them. This file implements its Protocol: it says
+// where the groups are, and what their errors mean.
 
 type (
 	request   = dispatch.Request[op, afloat.Result]
@@ -30,14 +31,15 @@ type op struct {
 	call
 }
 
-// way is how a client reaches one group. Peeks have a way of their own, since they go to other replicas.
+// way is a client's routing state for one group. Peeks have a separate way, since they go to other replicas.
 type way struct {
 	*dispatch.Group[op, afloat.Result]
 	wayID
-	// laid is what the members and the favourite were last taken from. It changes only while mu is held.
+	// laid is the directory and zone from which the members and the favourite were last computed. It changes only while
+	// mu is held.
 	laid atomic.Pointer[layout]
 	mu   sync.Mutex
-	// relaying means that a goroutine is about to bring laid up to date.
+	// relaying means that a goroutine has been started to update laid.
 	relaying atomic.Bool
 }
 
@@ -53,7 +55,7 @@ type layout struct {
 	nearest *wire
 }
 
-// protocol is the client, as its dispatcher sees it.
+// protocol implements [dispatch.Protocol] for a Client.
 type protocol struct{ *Client }
 
 func (p protocol) GroupOf(o *op) *dispatch.Group[op, afloat.Result] {
@@ -72,7 +74,7 @@ func (p protocol) GroupOf(o *op) *dispatch.Group[op, afloat.Result] {
 func (c *Client) newWay(id wayID) *way {
 	w := &way{wayID: id}
 	w.Group = c.calls.NewGroup(dispatch.GroupOptions[op, afloat.Result]{Favourite: func(leader afloat.HostID) *host {
-		// This host's replica can pass a request on only while it hears the leader.
+		// This host's replica can forward a request only while it knows the current leader. A peek needs no leader.
 		if nearest := w.laid.Load().nearest; nearest != nil && (id.peek || c.agent.Host().Group(id.group).Leader() == leader) {
 			return nearest.Host
 		}
@@ -82,7 +84,7 @@ func (c *Client) newWay(id wayID) *way {
 	return w
 }
 
-// lay takes a way's members from the directory.
+// lay recomputes a way's members and its nearest replica from the current directory.
 func (c *Client) lay(w *way) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -104,7 +106,8 @@ func (c *Client) lay(w *way) {
 	w.SetMembers(members)
 }
 
-// nearest returns the host to use in place of a group's leader, or 0. Among equals it draws lots, so that clients share the load.
+// nearest returns the host to use in place of a group's leader, or 0. It picks at random among equally near hosts, so
+// that clients share the load.
 func (c *Client) nearest(l *layout, id wayID) afloat.HostID {
 	voters, readOnly := l.dir.Groups[id.group-1].Hosts, l.dir.ReadOnlyHosts(id.group)
 	if c.agent != nil && slices.Contains(slices.Concat(voters, readOnly), c.agent.Self().ID) {
@@ -138,7 +141,7 @@ func (p protocol) Doubt() {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), attemptTime)
 		defer cancel()
-		_ = p.refresh(ctx) // The last copy stays.
+		_ = p.refresh(ctx) // On failure, the last copy of the directory stays in use.
 		time.AfterFunc(refreshGap, func() { p.refreshing.Store(false) })
 	}()
 }

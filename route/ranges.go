@@ -2,15 +2,15 @@ package route
 
 import "sort"
 
-// The lists of ranges here are in order, and none of a list's ranges overlap. No function changes its arguments.
+// In this file, every list of ranges is sorted, and its ranges do not overlap. No function modifies its arguments.
 
-// Covered reports whether one of some ranges has every slot of another.
+// Covered reports whether a single one of ranges includes all of slots.
 func Covered(ranges []Range, slots Range) bool {
 	i := firstReaching(ranges, slots.First)
 	return i < len(ranges) && ranges[i].Covers(slots)
 }
 
-// Touched reports whether one of some ranges has any slot of another.
+// Touched reports whether any of ranges overlaps slots.
 func Touched(ranges []Range, slots Range) bool {
 	i := firstReaching(ranges, slots.First)
 	return i < len(ranges) && ranges[i].Overlaps(slots)
@@ -35,7 +35,7 @@ func Common(a, b []Range) (both []Range) {
 	return both
 }
 
-// Minus returns the slots of one list that are not in another.
+// Minus returns the slots that are in a and not in b.
 func Minus(a, b []Range) []Range { return Common(a, complement(b)) }
 
 // Union returns the slots that are in either of two lists. Ranges that touch are joined.

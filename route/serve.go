@@ -20,7 +20,7 @@ type call struct {
 	Group afloat.GroupID  `json:"group"`
 	Write *afloat.Request `json:"write,omitempty"`
 	Query []byte          `json:"query,omitempty"`
-	// Peek has the query answered once MinIndex is applied, and needs no leader.
+	// Peek makes the query a stale read, which needs no leader, and is answered once the replica has applied MinIndex.
 	Peek     bool   `json:"peek,omitempty"`
 	MinIndex uint64 `json:"min_index,omitempty"`
 	// Probe asks only for the leader, and for an index that is committed.
@@ -49,7 +49,7 @@ func (c *call) run(ctx context.Context, g *afloat.Group) (res afloat.Result, err
 	return res, err
 }
 
-// answer is what came of a call.
+// answer is a host's reply to a call.
 type answer struct {
 	Data    []byte        `json:"data,omitempty"`
 	Index   uint64        `json:"index,omitempty"`
@@ -58,7 +58,8 @@ type answer struct {
 	Message string        `json:"message,omitempty"`
 }
 
-// failure is as much of an error as a client acts on.
+// failure is the code under which an error travels to a client. It distinguishes only the errors that a client handles
+// differently.
 type failure string
 
 const (
@@ -67,15 +68,16 @@ const (
 	failed  failure = "failed" // The state machine has failed a query.
 )
 
-// cause is the error that a failure stands for, and what a client does about it.
+// cause links a failure code to the error that it stands for, and to what a client does about it.
 type cause struct {
 	failure failure
 	is      error
 	verdict dispatch.Verdict
 }
 
-// Of causes, the first that matches counts. The refusal of a write with a request id matches ErrUnknown too, for the sake of earlier attempts.
-// The client keeps its own account of those, so refusals come first.
+// causes is searched in order, and the first match wins. The refusal of a write with a request id also matches
+// ErrUnknown, because an earlier attempt may have run. But the client tracks its earlier attempts itself, so refusals
+// are listed first.
 var causes = []cause{
 	{invalid, afloat.ErrInvalid, dispatch.Invalid},
 	{denied, errors.Join(afloat.ErrInvalid, fleet.ErrDenied), dispatch.Invalid},
@@ -109,7 +111,8 @@ type hostError struct {
 
 func (e *hostError) Error() string { return e.message }
 
-// Is leaves it to the dispatcher to say whether the outcome is unknown.
+// Is matches the error that the failure stands for, but never ErrUnknown. Only the dispatcher, which knows of all
+// attempts, decides whether the outcome is unknown.
 func (e *hostError) Is(target error) bool {
 	return target != afloat.ErrUnknown && errors.Is(e.is, target)
 }
@@ -129,18 +132,22 @@ func (a *answer) err() error {
 	return &hostError{a.Message, cause{verdict: dispatch.Unknown}} // A later build may know more failures.
 }
 
-// Serve has a host answer other processes' clients on its admin port, and returns the host's own client. Call it once on every host.
-// Hosts and operators can then write and read the application's groups. admit, unless nil, is given their commands for the kind that the fleet
-// was founded with. One for which it returns an error is refused with [afloat.ErrInvalid], and never reaches the log.
+// Serve makes a host answer other processes' clients on its admin port, and returns the host's own client. Call it once
+// on every host. Hosts and operators can then write and read the application's groups.
+//
+// admit, unless nil, checks their commands for the kind that the fleet was bootstrapped with. A command for which it
+// returns an error is refused with [afloat.ErrInvalid], and never reaches the log.
 func Serve(agent *fleet.Agent, admit func(command []byte) error) *Client {
 	return ServeClients(agent, admit, nil)
 }
 
-// Permit returns an error unless the holder of a client's or a consumer's certificate may make a write, or else, if that is nil, a query.
+// Permit authorises a call that is made with a client's or a consumer's certificate, and returns an error to refuse it.
+// The call is write, or query if write is nil.
 type Permit func(ctx context.Context, caller certs.Identity, write *afloat.Request, query []byte) error
 
-// ServeClients is [Serve], but also answers clients and consumers, for the groups of the kind that the fleet was founded with.
-// A call that permit refuses with [fleet.ErrDenied] fails with that error, and is logged. After any other error, the client tries again.
+// ServeClients is [Serve], but also answers clients and consumers, for the groups of the kind that the fleet was
+// bootstrapped with. A call that permit refuses with [fleet.ErrDenied] fails with that error, and is logged. After any
+// other error, the client tries again.
 func ServeClients(agent *fleet.Agent, admit func(command []byte) error, permit Permit) *Client {
 	c, who := newClient(agent.Client(), agent), fleet.HostsToo
 	if c.SetZone(agent.Self().Zone); permit != nil {
@@ -160,7 +167,7 @@ func ServeClients(agent *fleet.Agent, admit func(command []byte) error, permit P
 			a = c.answer(r.Context(), &call, admit)
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(a) // A caller that has gone away needs no telling.
+		_ = json.NewEncoder(w).Encode(a) // It fails only if the caller has gone away.
 	}))
 	return c
 }
@@ -179,7 +186,8 @@ func (c *Client) permitted(ctx context.Context, caller certs.Identity, call *cal
 	return permit(ctx, caller, call.Write, call.Query)
 }
 
-// answer runs a call on this host. It lets none through to the directory's group, which has rules of its own for who may write. admit may be nil.
+// answer runs a call on this host. It refuses calls to the directory's group, which has its own rules for who may
+// write. admit may be nil.
 func (c *Client) answer(ctx context.Context, call *call, admit func([]byte) error) (a answer) {
 	var err error
 	switch dir := c.knownDirectory(); {

@@ -42,10 +42,11 @@ func (r Range) Covers(other Range) bool { return r.First <= other.First && other
 
 // Map says which group has which slots.
 //
-// Only the groups know where a slot is. A group that has given slots away refuses their keys, and says where they went.
-// So a map may be stale: that costs a refusal, and never a wrong answer.
+// Only the groups know for certain where a slot is. A group that has given slots away refuses their keys, and says
+// where they went. So a map may be stale: that costs a refusal, and never a wrong answer.
 type Map struct {
-	// Founded is how many groups the fleet was founded with, from 1 to Slots. They begin with equal ranges, in the order of their ids.
+	// Founded is the number of groups that the fleet was bootstrapped with, from 1 to Slots. They begin with equal
+	// ranges, in the order of their ids.
 	Founded int
 	// Moves has the slots that are known to have moved since.
 	Moves Moves

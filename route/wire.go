@@ -15,7 +15,8 @@ import (
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
-// attemptTime is how long another host may take to answer, and pingTime how long for a ping. A request does not wait that long if other members serve.
+// attemptTime is the timeout of a call to another host, and pingTime that of a ping. A request does not wait that long
+// if other members serve.
 const attemptTime, pingTime = 16 * time.Second, 2 * time.Second
 
 // Each call to another host takes a connection, so a burst must queue, or it would use up the file descriptors of both ends.
@@ -24,7 +25,7 @@ const connectionsPerHost, connectionsPerGroup = 128, 64
 
 var errQueued = errors.New("every connection to the host was busy")
 
-// wire is a client's way to one host: its admin port, or a direct call if that is this host.
+// wire sends a client's calls to one host: through its admin port, or by a direct call if that is this host.
 type wire struct {
 	*dispatch.Host[op, afloat.Result]
 	client  *Client
@@ -36,7 +37,8 @@ type wire struct {
 	shares      sync.Map // afloat.GroupID to *semaphore.Weighted
 }
 
-// wireTo relies on the directory never changing a host's address.
+// wireTo returns the wire to a host, and creates it on first use. Wires are kept for good, since the directory never
+// changes a host's address.
 func (c *Client) wireTo(dir *fleet.Directory, id afloat.HostID) *wire {
 	found, ok := c.wires.Load(id)
 	if !ok {
@@ -58,7 +60,7 @@ func (w *wire) Send(o *op, id afloat.RequestID, waiter dispatch.Waiter[op, afloa
 	return nil
 }
 
-// Ping asks about no group, which a host refuses at once.
+// Ping sends a call for group 0, which does not exist, so the host refuses it at once.
 func (w *wire) Ping() {
 	if !w.pinging.Swap(true) {
 		go func() {

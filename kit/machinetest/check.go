@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// check is the work on one history.
+// check runs all trials on one random history of commands.
 type check struct {
 	Suite
 	dir    string
@@ -21,14 +21,14 @@ type check struct {
 	running map[*replica]bool
 }
 
-// entry is a command or a rise of the level, with what the reference has made of it.
+// entry is a command or a raise of the level, with the result and the state that the reference run had after it.
 type entry struct {
 	afloat.Command
 	isCommand bool
 	state     state
 }
 
-// broken is the value of the panic that ends a check.
+// broken is the panic value with which failf ends a check.
 type broken struct{ error }
 
 func failf(format string, args ...any) { panic(broken{fmt.Errorf(format, args...)}) }
@@ -82,7 +82,7 @@ func (c *check) run() (err error) {
 	return nil
 }
 
-// begin ends the last trial.
+// begin starts a named trial, and stops the replicas of the previous one.
 func (c *check) begin(trial string) {
 	for r := range c.running {
 		r.stop()
@@ -90,15 +90,16 @@ func (c *check) begin(trial string) {
 	c.doing = trial
 }
 
-// maxBatch is the longest of the batches that trials cut at random, and maxStride the most entries between two of their faults.
+// maxBatch is the largest random batch of commands. maxStride is the most entries between two faults in a trial.
 const maxBatch, maxStride = 16, 24
 
 func (c *check) last() int { return len(c.log) - 1 }
 
-// ahead draws an index after the given one, or else returns the last.
+// ahead returns a random index after the given one, and no later than the end of the log.
 func (c *check) ahead(index int) int { return min(index+1+c.random.IntN(maxStride), c.last()) }
 
-// record draws a history that rises evenly from one level to another, and has a build make the reference.
+// record generates a history whose level rises evenly from one level to another. It then runs build on it, and keeps
+// the results and states as the reference.
 func (c *check) record(build Build, from, to uint16) {
 	from, to = max(from, 1), max(to, 1)
 	c.log = []entry{{}, {Command: afloat.Command{Index: 1, Level: from, Stamp: stampAt(1)}}}
@@ -148,7 +149,7 @@ func (c *check) leapfrog(first, second Build) {
 	}
 }
 
-// alternate stops a replica in good order every so often, and starts the other build on its files.
+// alternate stops a replica cleanly at random points, and each time starts the other build on its files.
 func (c *check) alternate(running, other Build) {
 	for r, goal := c.start(running), 1; goal < c.last(); running, other = other, running {
 		goal = c.ahead(goal)
@@ -178,7 +179,8 @@ func (c *check) cutPower() {
 	}
 }
 
-// cutPowerAfterSync leaves nothing but what a Sync has made durable. A cut at random seldom comes just then.
+// cutPowerAfterSync cuts the power right after a Sync, and keeps only what that has made durable. A random cut seldom
+// hits that moment.
 func (c *check) cutPowerAfterSync() {
 	r := c.start(c.Build)
 	r.advance(c.ahead(1), maxBatch)
@@ -189,7 +191,8 @@ func (c *check) cutPowerAfterSync() {
 	c.reopen(c.Build, left, r.applied).stop()
 }
 
-// cutPowerInRestore cuts it at the first steps of a Restore over an older state, and keeps all that was written.
+// cutPowerInRestore cuts the power during the first steps of a Restore over an older state, and keeps all that was
+// written.
 func (c *check) cutPowerInRestore() {
 	for _, steps := range []int{1, 2, 3, 5, 8, 13} {
 		r := c.start(c.Build)

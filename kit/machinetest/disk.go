@@ -9,16 +9,17 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// device is a real folder and a simulated one. A power cut copies both as the cut would leave them.
-// The process does not notice, and is later stopped in good order, and the next one starts on the copy.
+// device is a replica's disk: a real folder and a simulated one. A simulated power cut copies both, as the cut would
+// leave them. The replica does not notice, and is later stopped cleanly. The next replica starts on the copy.
 type device struct {
 	dir string
-	// memory counts its changes as steps. An engine may make those on goroutines of its own.
+	// memory is the simulated disk. Each change to it counts as a step. A storage engine may make changes on goroutines
+	// of its own.
 	memory *disk.Sim
 
 	mu     sync.Mutex
 	random *rand.Rand
-	// durable is the entry that Sync has promised.
+	// durable is the index up to which Sync has promised that the state survives a power cut.
 	durable int
 	// If armed, the power fails after stepsLeft more steps, and keptPercent of what was not synced survives.
 	armed                  bool
@@ -26,7 +27,7 @@ type device struct {
 	left                   image
 }
 
-// image is what a disk holds at one moment, and the entry that its files must have.
+// image is a disk's contents at one moment. durable is the least index whose state its files must have.
 type image struct {
 	// copied, unless "", is a copy of the real folder dir.
 	dir, copied string
@@ -43,7 +44,7 @@ func (c *check) newDisk() *device {
 	return c.mount(dir, memory)
 }
 
-// putBack makes a disk of an image. The process that ran on the original must have stopped.
+// putBack makes a device from an image. The replica that ran on the original device must have stopped.
 func (c *check) putBack(i image) *device {
 	must("copying a folder", i.err)
 	if i.copied != "" {
@@ -76,7 +77,7 @@ func (d *device) cutAfter(steps, keptPercent int) {
 	d.armed, d.stepsLeft, d.keptPercent = true, steps, keptPercent
 }
 
-// step is a moment at which the power may fail.
+// step counts one point at which the power may fail.
 func (d *device) step() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -85,7 +86,7 @@ func (d *device) step() {
 	}
 }
 
-// cut returns what the power cut has left, and lets it happen now if it has not yet.
+// cut returns the image that the power cut has left. If the cut has not happened yet, it happens now.
 func (d *device) cut() image {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -93,7 +94,7 @@ func (d *device) cut() image {
 	return d.left
 }
 
-// asItIs returns the disk of a process that has stopped, without a power cut.
+// asItIs returns the image of a disk whose replica has stopped without a power cut.
 func (d *device) asItIs() image { return image{dir: d.dir, memory: d.memory, durable: d.durable} }
 
 func (d *device) fail() {

@@ -30,10 +30,11 @@ type Suite struct {
 	Build Build
 	// Old, unless nil, is the build that Build replaces in a rollout. The two must agree at Old's highest level.
 	Old Build
-	// Command draws a command, from nothing but its argument. One whose Level is not active yet is left out.
-	// Use few keys and ids, so that commands meet.
+	// Command generates a random command, using no randomness but its argument. A command whose Level is not active yet
+	// is skipped. Use few keys and ids, so that commands affect each other.
 	Command func(*rand.Rand) afloat.Request
-	// Histories is how many are drawn, and Length how many commands each has. The defaults are 5 and 200.
+	// Histories is the number of random histories, and Length the number of commands in each. The defaults are 5 and
+	// 200.
 	Histories, Length int
 	// MaxPause is the most time that passes between two timed commands. The default is an hour. Most pauses are much shorter.
 	MaxPause time.Duration
@@ -47,8 +48,9 @@ type Build func(Disk) (afloat.Kind, io.Closer, error)
 type Disk struct {
 	// Dir is an existing folder, both in FS and on the real disk.
 	Dir string
-	// FS is simulated, and a power cut takes from it some or all of what was not synced. A build that uses the real disk instead loses only its memory,
-	// and only between calls or while Restore reads. That finds a stamp that is ahead of the state or behind it, but not a missing fsync.
+	// FS is a simulated disk, which loses some or all unsynced writes in a power cut. A build that uses the real disk
+	// instead loses only its memory, and only between calls or while Restore reads. The check then still finds a stamp
+	// that is ahead of the state or behind it, but not a missing fsync.
 	FS disk.FS
 }
 

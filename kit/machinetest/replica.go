@@ -13,7 +13,7 @@ import (
 
 const group afloat.GroupID = 1
 
-// stampAt stands in for the stamp of an entry.
+// stampAt returns a fake stamp from which the entry's index can be read back.
 func stampAt(index int) (s afloat.Stamp) {
 	for i := range s {
 		s[i] = byte(index + i)
@@ -55,7 +55,8 @@ func (c *check) open(build Build, d *device) (r *replica, stamp afloat.Stamp) {
 	return r, stamp
 }
 
-// reopen starts a build on files that must have the state after some entry, from the one that was durable up to most.
+// reopen starts a build on an image. It checks that the files have the state after some entry from files.durable to
+// most.
 func (c *check) reopen(build Build, files image, most int) *replica {
 	r, stamp := c.open(build, c.putBack(files))
 	least, at := files.durable, int(binary.BigEndian.Uint64(stamp[:]))
@@ -88,7 +89,8 @@ func (r *replica) point(index int) afloat.Point {
 	return afloat.Point{Index: uint64(index), Level: r.log[index].Level, Stamp: stampAt(index)}
 }
 
-// apply gives the machine one batch that ends at an index or before, or else tells it of a rise of the level.
+// apply gives the machine one batch of commands, up to index upTo at most. If the next entry raises the level, it calls
+// Sync at that level instead.
 func (r *replica) apply(upTo int) (batch []*afloat.Command) {
 	for ; r.applied < upTo && r.log[r.applied+1].isCommand; r.applied++ {
 		command := r.log[r.applied+1].Command
@@ -159,7 +161,7 @@ func (s *steppingReader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// state is what a machine shows of itself. Its checksum is nil unless its kind has one.
+// state is a machine's snapshot and checksum. The checksum is nil unless the kind has a Checksum function.
 type state struct{ snapshot, checksum []byte }
 
 func collect(call string, write func(io.Writer) error) []byte {
@@ -176,7 +178,8 @@ func (r *replica) state() state {
 	return s
 }
 
-// expectState compares as replicas do: by their checksums if both have one, and otherwise by their snapshots.
+// expectState compares the replica's state with the reference, as real replicas are compared: by their checksums if
+// both have one, and otherwise by their snapshots.
 func (r *replica) expectState(origin string) {
 	got, want := r.state(), r.log[r.applied].state
 	if got.checksum != nil && want.checksum != nil {

@@ -2,31 +2,33 @@ package dispatch
 
 import "github.com/afloat-raft/afloat"
 
-// Answer is what came of one attempt.
+// Answer is the outcome of one attempt at a request.
 type Answer[R any] struct {
 	Reply R
 	// Refusal is an error that the host has answered with.
 	Refusal error
-	// Index is one that the group has committed, and Leader is whom the host takes for its leader. Either may be 0.
+	// Index is a log index that the group has committed, and Leader is the host that the answering host believes to
+	// lead. Either may be 0.
 	Index  uint64
 	Leader afloat.HostID
 
-	// Lost is why there was no answer. Unless Sent, the operation never left the client.
+	// Lost, unless nil, is why no answer came. If Sent is false, the operation never left the client.
 	Lost error
 	Sent bool
 }
 
-// Judgement is what a [Protocol] makes of an attempt that has failed.
+// Judgement is a [Protocol]'s classification of a failed attempt.
 type Judgement[O, R any] struct {
 	Verdict Verdict
-	// Err is what the caller is told, if the request ends here.
+	// Err is the error for the caller, if the request ends with this attempt.
 	Err error
-	// Reply goes with [Answered], and To may go with [Misrouted].
+	// Reply is the reply for the verdict [Answered]. To may name the host to try next for the verdict [Misrouted].
 	Reply R
 	To    *Host[O, R]
 }
 
-// Verdict says how a request goes on. All but Unknown and Answered mean that the attempt had no effect, unless it was Lost after it was Sent.
+// Verdict says what to do after a failed attempt. Every verdict except Unknown and Answered also means that the attempt
+// had no effect, unless it was Lost after it was Sent.
 type Verdict int
 
 // The verdicts.

@@ -11,18 +11,20 @@ import (
 )
 
 const (
-	// quickRetries covers a walk over a group's members without any pause, since
-	// a new leader is usually there sooner than any backoff would end.
+	// quickRetries is how many retries are made without a pause. That is enough to try each member of a group, and a
+	// new leader is usually there sooner than any backoff would end.
 	quickRetries = 4
 	maxBackoff   = 50 * time.Millisecond
 	// A busy host must read a whole request before it can refuse it. So the wait after such a refusal is
 	// multiplied by the request's size in units of busyUnitBytes, up to maxBusyBackoff. See journal/design/client-recovery.md.
 	busyUnitBytes, maxBusyBackoff = 2 << 10, 2 * time.Second
-	// After a refusal as overload, the backoff begins at leastOverloadBackoff, and may grow to maxOverloadBackoff.
+	// After the verdict Overloaded, the backoff begins at leastOverloadBackoff, and may double up to
+	// maxOverloadBackoff.
 	leastOverloadBackoff, maxOverloadBackoff = 16 * time.Millisecond, 600 * time.Millisecond
 	// retryByteTime holds a client's retries at an overloaded group to about 100 KB a second.
 	retryByteTime = 10 * time.Microsecond
-	// forgottenPatience is how long a write waits for a silent host, once no other can say whether it ran.
+	// forgottenPatience is how long a write waits for a silent host's answer, once the group has refused a retry as too
+	// old, and so only that host can say whether it ran.
 	forgottenPatience = 2 * time.Second
 )
 
@@ -40,8 +42,8 @@ type call[O, R any] struct {
 	afterAt        time.Time // when after was heard
 	previous, next *call[O, R]
 
-	// An attempt is open until it is answered. If it is lost instead, or answered
-	// as unknown, the call is uncertain, which only the group's own answer can settle.
+	// open counts the attempts that have not been answered. uncertain is set once an attempt is lost, or is answered as
+	// unknown. Only an answer from the group itself can then say whether the write ran.
 	open      int
 	uncertain bool
 	forgotten time.Time // when the group first called this number too old, while an attempt was open
@@ -54,16 +56,18 @@ type call[O, R any] struct {
 	moves      int           // how often it left a host that had not answered
 	cause      error         // why the last attempt failed
 
-	// reusable means that the caller keeps no pointer to the call. Once the call has ended, it means that nobody does.
+	// reusable means that the caller keeps no pointer to the call. After the call has ended, it means that nothing else
+	// does either, so the call can go back to the pool.
 	reusable bool
 	ended    bool
 	reply    R
 	err      error
-	// successor is the group to which the call goes on, if its key has moved.
+	// successor, unless nil, is the group to which the call's key has moved, and at which the request continues.
 	successor *Group[O, R]
 }
 
-// finish tells the caller of a call that has ended. The group must not be locked.
+// finish passes an ended call's outcome to its caller, or continues the request at its successor. The group must not be
+// locked.
 func (c *call[O, R]) finish() {
 	if c.successor != nil {
 		c.goOn()
@@ -77,7 +81,7 @@ func (c *call[O, R]) finish() {
 	}
 }
 
-// step runs f under the lock, unless the call has ended.
+// step runs f with the group locked, unless the call has ended.
 func (c *call[O, R]) step(f func()) {
 	c.group.mu.Lock()
 	if !c.ended {
@@ -104,7 +108,8 @@ func (c *call[O, R]) start() {
 
 func (c *call[O, R]) giveUp(why error) { c.step(func() { c.expire(why) }) }
 
-// attempt makes any attempt but the first.
+// attempt makes a retry. If the key has moved to another group, it ends this call instead, and finish continues the
+// request there.
 func (c *call[O, R]) attempt() {
 	if now := c.group.protocol.GroupOf(&c.Op); now != c.group {
 		if c.successor = now; c.mayBeApplied() && c.Numbered() {
@@ -117,7 +122,8 @@ func (c *call[O, R]) attempt() {
 	c.attemptAt(time.Now())
 }
 
-// goOn starts a call in the place of one whose key has moved. A write gets a new id there only if no attempt did or can take effect.
+// goOn continues a request as a new call to the group to which its key has moved. A write keeps its request id if any
+// attempt has or may yet take effect. Otherwise it gets a new id from that group.
 func (c *call[O, R]) goOn() {
 	next := &call[O, R]{group: c.successor, ctx: c.ctx, Request: c.Request, done: c.done, uncertain: c.mayBeApplied(), failures: c.failures, cause: c.cause}
 	if next.uncertain && c.Numbered() {
@@ -166,17 +172,19 @@ func (c *call[O, R]) backoff() time.Duration {
 	return min(maxBackoff, time.Millisecond<<min((c.failures+1)/2, 6))
 }
 
-// missedTurn reports whether a call that an overload has kept back is to be refused, while that is still possible.
+// missedTurn reports whether the call's [Request.LastTurn] has passed, and it can still be refused cleanly because no
+// attempt can have taken effect.
 func (c *call[O, R]) missedTurn() bool {
 	return !c.LastTurn.IsZero() && !c.mayBeApplied() && time.Until(c.LastTurn) <= 0
 }
 
-// longestBusyWait is long for large calls, or many, whose retries would feed an overload. A few small ones stay quick, so as to find a gap in it.
+// longestBusyWait returns the cap on the backoff under overload. It is long if the group's calls are large or many,
+// since their retries would feed the overload. A few small calls retry quickly, so that they find a gap in it.
 func (c *call[O, R]) longestBusyWait() time.Duration {
 	return min(max(maxBackoff, time.Duration(c.group.calls*c.Bytes)*retryByteTime), maxOverloadBackoff)
 }
 
-// backoffAfter is backoff for an attempt that has been judged.
+// backoffAfter returns the wait before the next attempt, given the verdict on the last one.
 func (c *call[O, R]) backoffAfter(verdict Verdict) time.Duration {
 	switch {
 	case verdict == Overloaded:
@@ -197,13 +205,13 @@ func (c *call[O, R]) retry(cause error, backoff time.Duration) {
 		return
 	}
 	jitter := backoff / 2
-	if c.busyWait > maxBackoff { // it limits the bytes that a busy host must read, so chance may not halve it
+	if c.busyWait > maxBackoff { // this wait limits the bytes that a busy host must read, so jitter must not halve it
 		jitter = backoff / 4
 	}
 	time.AfterFunc(backoff-jitter+rand.N(jitter), func() { c.step(c.attempt) })
 }
 
-// Answered takes the outcome of one attempt.
+// Answered implements [Waiter]. It handles the outcome of one attempt.
 func (c *call[O, R]) Answered(from *Host[O, R], a Answer[R]) {
 	c.step(func() {
 		if c.open--; c.Heard != nil {
@@ -272,7 +280,7 @@ func (c *call[O, R]) failed(from *Host[O, R], a *Answer[R]) {
 		c.reply = j.Reply
 		c.end(j.Err)
 	}
-	// The failure of an earlier attempt starts nothing while a later one is under way.
+	// If an earlier attempt fails while a later one is under way, there is no need to retry yet.
 	if !c.ended && c.latest != nil && (from == c.latest || c.open == 0) {
 		c.retry(j.Err, c.backoffAfter(j.Verdict))
 	}
@@ -289,8 +297,9 @@ func (c *call[O, R]) renumber() bool {
 	return true
 }
 
-// awaitsOpenAttempt reports whether a write that its group has forgotten should wait a little longer. Only the
-// answer to the open attempt can tell whether it ran. But that host may be gone, and later writes may be waiting.
+// awaitsOpenAttempt reports whether a write that was refused as too old should wait a little longer for an earlier
+// attempt that is still open. Only that attempt's answer can tell whether the write ran. The wait is limited, because
+// that host may be gone, and later writes may be held behind this one.
 func (c *call[O, R]) awaitsOpenAttempt() bool {
 	if c.forgotten.IsZero() {
 		c.forgotten = time.Now()
@@ -298,7 +307,8 @@ func (c *call[O, R]) awaitsOpenAttempt() bool {
 	return time.Since(c.forgotten) < forgottenPatience
 }
 
-// aheadOf reports whether a write claims to follow an index that its group had not reached, as after a forced recovery.
+// aheadOf reports whether a write's After is an index that the group has not reached, as can happen after a forced
+// recovery.
 func (c *call[O, R]) aheadOf(index uint64) bool { return c.Write && index != 0 && index <= c.after }
 
 func (c *call[O, R]) mayBeApplied() bool { return c.Write && (c.uncertain || c.open > 0) }
@@ -317,7 +327,8 @@ func (c *call[O, R]) expire(why error) {
 func (c *call[O, R]) fail(why error) {
 	switch name, refusal := c.group.options.Name, errors.Is(why, afloat.ErrNotApplied); {
 	case c.mayBeApplied() && refusal:
-		// The refusal speaks of one attempt only, so the caller must not find it with errors.Is.
+		// ErrNotApplied holds for the last attempt only. So the refusal is kept as text, where errors.Is cannot find
+		// it.
 		c.end(fmt.Errorf("%s: %w, since an earlier attempt got no answer; a later one got: %s", name, afloat.ErrUnknown, why.Error()))
 	case c.mayBeApplied():
 		c.end(fmt.Errorf("%s: %w: %w", name, why, afloat.ErrUnknown))

@@ -19,15 +19,16 @@ import (
 
 // Protocol is what differs between clients. Its methods must not block, and must not call a [Group], since its lock may be held.
 type Protocol[O, R any] interface {
-	// GroupOf returns the group that an operation is for. It is asked again before each retry, so a request follows a key that moves.
-	// A write that may have run keeps its request id there, with a Done of 0.
+	// GroupOf returns the group that an operation is for. It is called again before each retry, so a request follows a
+	// key that moves. A write that may have run keeps its request id at the new group, with a Done of 0.
 	GroupOf(op *O) *Group[O, R]
-	// Probe returns a read of no consequence, for the same group as another operation. Its answer must name the leader and an index.
-	// It is sent for the sake of that index, or else to find out who leads.
+	// Probe returns a cheap read without effects, for the same group as the operation near. Its answer must name the
+	// leader and a committed index. forIndex says whether the dispatcher needs the index, or only wants to find out who
+	// leads.
 	Probe(near *O, forIndex bool) O
-	// Judge says what to make of an answer that has a Refusal, or was Lost.
+	// Judge classifies an answer that has a Refusal, or was Lost.
 	Judge(*Request[O, R], Answer[R]) Judgement[O, R]
-	// Doubt asks for the groups' members to be fetched again.
+	// Doubt tells the protocol that the groups' members may have changed, so that it fetches them again.
 	Doubt()
 	// Closed returns an error once the client is closed.
 	Closed() error
@@ -37,21 +38,22 @@ type Protocol[O, R any] interface {
 type Options struct {
 	// Name begins every error.
 	Name string
-	// Patience is how long a group may serve nothing before its other members are asked who leads.
-	// A host that answers nothing at all is given a quarter of it.
+	// Patience is how long a group may go without serving a request before the dispatcher asks its other members who
+	// leads. If the host answers nothing at all, for any group, the dispatcher waits only a quarter of that.
 	Patience time.Duration
 	// MaxInFlight bounds the requests under way. Beyond it they fail with [afloat.ErrBusy].
 	MaxInFlight int
 }
 
-// Dispatcher sees requests through. It is safe for concurrent use.
+// Dispatcher routes and retries a client's requests until they end. It is safe for concurrent use.
 type Dispatcher[O, R any] struct {
 	options  Options
 	protocol Protocol[O, R]
-	// spareCalls spares the collector, which is what limits a client with a small heap.
+	// spareCalls reuses calls, because garbage collection is what limits a client with a small heap.
 	spareCalls sync.Pool
 
-	// Every request changes inFlight twice, so it shares no cache line with the fields that every request reads.
+	// Every request writes inFlight twice, so the padding keeps it off the cache line of the fields that every request
+	// reads.
 	_        cpu.CacheLinePad
 	inFlight atomic.Int64
 }
@@ -65,17 +67,20 @@ func New[O, R any](p Protocol[O, R], o Options) *Dispatcher[O, R] {
 type Request[O, R any] struct {
 	Op    O
 	Write bool
-	// Repeatable says that a write needs no request id, since the state machine recognises it again.
+	// Repeatable means that a write needs no request id, because the state machine deduplicates it by itself.
 	Repeatable bool
-	// ID is a request id of the caller's own. The write is then neither numbered nor held.
+	// ID, unless zero, is the caller's own request id. The dispatcher then assigns none, and never holds the write back
+	// (hold.go).
 	ID afloat.RequestID
 	// Bytes is about the size of the operation. A large one waits longer before it is sent to a busy host again.
 	Bytes int
-	// ResultBytes is the most that the result can take, if that is much. It slows the writes, so that their group can keep every result.
+	// ResultBytes is the largest possible size of the result. Set it if that is large. It reduces how many writes are
+	// in flight, so that the group can keep every result for retries.
 	ResultBytes int
-	// Heard, if set, is given each answer as it comes.
+	// Heard, unless nil, is overwritten with the answer to each attempt as it arrives.
 	Heard *Answer[R]
-	// LastTurn, if set, is when an overload that still keeps the request back ends it with [afloat.ErrBusy].
+	// LastTurn, unless zero, is a deadline for overload. If the request is still being held back or refused as overload
+	// then, it fails with [afloat.ErrBusy].
 	LastTurn time.Time
 }
 
@@ -118,7 +123,7 @@ func (d *Dispatcher[O, R]) Submit(ctx Lifetime, req *Request[O, R], done func(R,
 // InFlight counts the requests under way.
 func (d *Dispatcher[O, R]) InFlight() int { return int(d.inFlight.Load()) }
 
-// newCall returns nil if it has refused the request, and told done.
+// newCall returns the call for a request. If it refuses the request, it calls done with the error, and returns nil.
 func (d *Dispatcher[O, R]) newCall(ctx Lifetime, req *Request[O, R], done func(R, error)) *call[O, R] {
 	var err error
 	switch inFlight := d.inFlight.Add(1); {

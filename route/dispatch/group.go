@@ -10,8 +10,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Group is a client's dealings with one group: where to send, how its requests
-// are numbered, and which are under way. Its mutex also guards those calls.
+// Group is a client's state for one Raft group: where to send requests, how writes are numbered, and which calls are
+// under way. Its mutex also guards those calls.
 type Group[O, R any] struct {
 	dispatcher *Dispatcher[O, R]
 	options    *Options
@@ -30,31 +30,36 @@ type Group[O, R any] struct {
 	indexLife time.Duration // how long after that a write may give index as its After
 	indexRead *call[O, R]   // under way to hear it again, or nil
 
-	// When the group last ran a request, through which host, and which leader that named.
+	// served is when the group last ran one of this client's requests. servedBy is the host that answered, and leader
+	// the leader that it named.
 	served           time.Time
 	servedBy, leader *Host[O, R]
-	// pause is how long calls have lately waited while it ran none, and backlogUntil is as long after the end of that.
+	// pause is the length of a recent stall, in which calls waited and the group ran none. backlogUntil is that long
+	// after the stall ended: see servedOthersPast.
 	pause        time.Duration
 	backlogUntil time.Time
 
-	// favoured is the favourite that was last made the target. Once that has not served, none is until shunnedUntil.
+	// favoured is the last [GroupOptions.Favourite] that became the target. If it fails to serve, no favourite is used
+	// until shunnedUntil.
 	favoured     *Host[O, R]
 	shunnedUntil time.Time
 
 	scouting  []*Host[O, R] // the members that owe a scout its answer
 	scoutTurn int
 
-	// Calls are listed in the order of their Seq, so that the first tells which are done.
+	// first and last are the ends of the list of calls under way. It is sorted by Seq, so every Seq below the first
+	// call's is done.
 	first, last *call[O, R]
 	calls       int
 	watchdog    *time.Timer
-	// departed has, in order, the Seq of each write that is under way in another group with this group's id.
+	// departed has, sorted, the Seq of each write that has followed its key to another group, and is still under way
+	// there with an id from this group.
 	departed []uint64
-	// ended lists, by their next, the calls whose callers unlock has yet to tell.
+	// ended is the list, linked by next, of the calls that have ended, and whose callers unlock has yet to notify.
 	ended *call[O, R]
 }
 
-// shunTime is how long a favourite that has not served is passed over.
+// shunTime is how long the favourite is not used after it has failed to serve.
 const shunTime = 5 * time.Second
 
 // Member is a host that holds a group.
@@ -65,8 +70,9 @@ type Member[O, R any] struct {
 
 // GroupOptions describe a [Group]. Zero means the default.
 type GroupOptions[O, R any] struct {
-	// IndexLife is how long the index of an answer serves as the After of new request ids. The default is [FreshFor].
-	// An old index cannot make a write run twice. It can only bring [TooOld], after which the group's index is trusted for less long.
+	// IndexLife is how long the index in an answer is used as the After of new request ids. The default is [FreshFor].
+	// An old index cannot make a write run twice. It can only cause the verdict [TooOld], after which the dispatcher
+	// shortens this time for the group.
 	IndexLife time.Duration
 	// Favourite may name a host to use in place of the leader, such as a nearer one. It is asked after each answer, and must not block.
 	Favourite func(leader afloat.HostID) *Host[O, R]
@@ -89,8 +95,8 @@ func (g *Group[O, R]) ClientID() uint64 { return g.clientID }
 // Close ends the requests under way. Call it once [Protocol.Closed] returns an error.
 func (g *Group[O, R]) Close() { g.watch() }
 
-// unlock follows every change to the group's calls. It starts the writes whose
-// turn has come, and then, without the lock, tells the callers of those that have ended.
+// unlock must follow every change to the group's calls. It starts the held writes whose turn has come, and releases
+// g.mu. It then notifies the callers of the calls that have ended.
 func (g *Group[O, R]) unlock() {
 	g.release()
 	ended := g.ended
@@ -133,7 +139,8 @@ func (g *Group[O, R]) pick() *Host[O, R] {
 	return g.target
 }
 
-// moveOn leaves a target that did not serve.
+// moveOn changes the target to the next usable member after from has failed to serve. It does nothing if from is no
+// longer the target.
 func (g *Group[O, R]) moveOn(from *Host[O, R]) {
 	if g.target != from {
 		return
@@ -154,7 +161,7 @@ func (g *Group[O, R]) moveOn(from *Host[O, R]) {
 	}
 }
 
-// follow notes that a host served the group, and which leader it named.
+// follow updates the target after a host has served the group and named a leader.
 func (g *Group[O, R]) follow(from *Host[O, R], leader afloat.HostID) {
 	g.noteServed()
 	g.servedBy, g.leader, g.target = from, nil, from
@@ -181,14 +188,15 @@ func (g *Group[O, R]) done() uint64 {
 	return g.first.seq
 }
 
-// noteEnded notes the end of a write that had departed.
+// noteEnded removes a write from g.departed, once it has ended at the other group.
 func (g *Group[O, R]) noteEnded(seq uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.departed = slices.DeleteFunc(g.departed, func(s uint64) bool { return s == seq })
 }
 
-// enter numbers a call, and lists it. A read takes the number of the next write, and does not send it.
+// enter gives a call its sequence number, and appends it to the list of calls under way. A call that needs no request
+// id takes the number of the next write, only to keep the list sorted.
 func (g *Group[O, R]) enter(c *call[O, R]) {
 	if c.Numbered() {
 		g.seq += 1 + uint64(c.ResultBytes/resultBytesPerNumber)
@@ -225,8 +233,8 @@ func (g *Group[O, R]) leave(c *call[O, R]) {
 	}
 }
 
-// watch runs while calls are under way. It ends those whose time is up, and
-// moves those that are stranded.
+// watch runs on a timer while calls are under way. It ends the calls whose contexts have ended, retries those that are
+// stuck at a host (see stranded), and sends a scout if the group has stalled.
 func (g *Group[O, R]) watch() {
 	g.mu.Lock()
 	defer g.unlock()

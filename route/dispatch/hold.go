@@ -8,22 +8,27 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A group refuses a write as too old if it cannot tell that the id is new. That is costly. The write needs a new
-// number, which it must not take while a silent host has an attempt under the old one, and which puts it behind
-// all later writes. So writes are held, in order and without a number, until the group will know them for new.
+// A group refuses a write as too old if it cannot tell that the request id is new. That is costly. The write then needs
+// a new sequence number, which it must not take while a silent host has an attempt under the old one, and which puts it
+// behind all later writes. So the client holds writes back, in order and without a number, until the group is sure to
+// recognise their ids as new. That takes a recent index for After, and a number within WriteWindow.
 
 const (
-	// WriteWindow is how far a write's number may be ahead of the oldest call's. It is half of what a group remembers of one client.
+	// WriteWindow is how far a write's sequence number may be ahead of that of the oldest call under way. It is half of
+	// what a group remembers of one client.
 	WriteWindow = 8192
-	// A write skips a number for every so many bytes that its result can have. So the window also bounds the results that a group
-	// must keep for this client to 1 MiB. A group keeps 8 MiB for all, and a retry whose result is gone cannot be answered.
+	// resultBytesPerNumber makes writes with large results use up more of the window: a write skips one sequence number
+	// for each resultBytesPerNumber of its [Request.ResultBytes]. So the window also limits the results that a group
+	// must keep for this client to 1 MiB. A group keeps 8 MiB for all clients, and cannot answer a retry whose result
+	// is gone.
 	resultBytesPerNumber = 128
-	// FreshFor is how long the group's index is taken for a recent one. For an older one to
-	// be of no use, 4,096 other clients must have written to the group since.
+	// FreshFor is how long an index of the group counts as recent enough for After, by default. An older index fails
+	// only if 4,096 other clients have written to the group since.
 	FreshFor = time.Second
 )
 
-// release starts the held writes whose turn has come. While any is left, a call is under way whose end brings us here again.
+// release starts the held writes whose turn has come. If any stays held, some call is under way, and release runs again
+// when that call ends.
 func (g *Group[O, R]) release() {
 	for len(g.held) > 0 {
 		switch c := g.held[0]; {
@@ -55,8 +60,9 @@ func (g *Group[O, R]) release() {
 	}
 }
 
-// servedOthersPast reports whether a held write has missed its last turn because the group was busy. A pause, as for an
-// election, is no overload. So it does not count against the backlog that it leaves, for as long again as it lasted.
+// servedOthersPast reports whether the group was serving other requests after a held write's last turn, which shows
+// that the write missed it because of overload. A stall, as for an election, is not overload. So while the backlog from
+// a stall drains, for as long again as the stall lasted, the last turn is extended by the stall's length.
 func (g *Group[O, R]) servedOthersPast(lastTurn time.Time) bool {
 	if g.served.Before(g.backlogUntil) {
 		lastTurn = lastTurn.Add(g.pause)
@@ -64,7 +70,7 @@ func (g *Group[O, R]) servedOthersPast(lastTurn time.Time) bool {
 	return g.served.After(lastTurn)
 }
 
-// noteServed says that the group has just run a request.
+// noteServed records that the group has just run a request, and how long a stall that has ended.
 func (g *Group[O, R]) noteServed() {
 	now := time.Now()
 	if g.first != nil {
@@ -75,20 +81,23 @@ func (g *Group[O, R]) noteServed() {
 	g.served = now
 }
 
-// readIndex starts a call like any other, which so finds its way round hosts that are down or silent.
+// readIndex fetches a recent index for the held writes. The read is an ordinary call, so it too finds its way around
+// hosts that are down or silent.
 func (g *Group[O, R]) readIndex(near *O) {
 	g.indexRead = &call[O, R]{group: g, ctx: context.Background(), Request: Request[O, R]{Op: g.protocol.Probe(near, true)}}
 	g.indexRead.start()
 }
 
-// indexReadEnded lets the writes go even if the read failed. They then meet that failure themselves.
+// indexReadEnded lets the held writes start, even if the read of the index has failed. They then meet that failure
+// themselves.
 func (g *Group[O, R]) indexReadEnded() {
 	if g.indexRead = nil; len(g.held) > 0 {
 		g.indexAt = time.Now()
 	}
 }
 
-// sawIndex takes the latest index, not the highest: a forced recovery takes a group's log back.
+// sawIndex records a committed index. It keeps the latest one seen, and not the highest, because a forced recovery can
+// shorten a group's log.
 func (g *Group[O, R]) sawIndex(index uint64) {
 	if index != 0 {
 		g.index, g.indexAt = index, time.Now()
@@ -102,14 +111,16 @@ func (g *Group[O, R]) Index() uint64 {
 	return g.index
 }
 
-// SetIndex gives an index that the group had committed at some time. That spares the next write a read, if it is recent.
+// SetIndex records an index that the group had committed at the given time. If that time is recent, the next write need
+// not read an index first.
 func (g *Group[O, R]) SetIndex(index uint64, at time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.index, g.indexAt = index, at
 }
 
-// distrustIndex notes that the group has forgotten this client, within the time for which its index was trusted.
+// distrustIndex shortens the time for which an index counts as recent, after the group has refused a write as too old.
+// age is how old that write's index was.
 func (g *Group[O, R]) distrustIndex(age time.Duration) {
 	g.indexLife = max(FreshFor, min(g.indexLife, age/2))
 }

@@ -15,11 +15,11 @@ type Wire[O, R any] interface {
 	// Send sends an operation, and keeps no pointer to it. After an error, nothing was sent and w is not called.
 	// Otherwise w is called once, on another goroutine.
 	Send(op *O, id afloat.RequestID, w Waiter[O, R]) error
-	// Ping sends anything that the host will answer.
+	// Ping sends any request that the host will answer, to find out whether it is reachable again.
 	Ping()
 }
 
-// Waiter is told what came of an operation.
+// Waiter receives the outcome of an operation that was sent.
 type Waiter[O, R any] interface {
 	Answered(from *Host[O, R], a Answer[R])
 }
@@ -44,7 +44,7 @@ func (h *Host[O, R]) Wire() Wire[O, R] { return h.wire }
 // Heard notes that the host has answered something.
 func (h *Host[O, R]) Heard() {
 	h.heard.Store(int64(time.Since(h.epoch)))
-	if h.suspect.Load() { // A store would take the line of memory from every sender.
+	if h.suspect.Load() { // An unconditional store would invalidate the cache line that every sender reads.
 		h.suspect.Store(false)
 	}
 }
@@ -58,7 +58,8 @@ func (h *Host[O, R]) Failed() {
 // Suspect reports whether the host has failed or fallen silent since it last answered.
 func (h *Host[O, R]) Suspect() bool { return h.suspect.Load() }
 
-// Usable reports whether the host is not suspect. It gives a suspect host the chance to clear itself, at no cost to any request.
+// Usable reports whether the host is not suspect. It pings a suspect host, at most once in each [PingGap], so that the
+// host can recover without any request being risked on it.
 func (h *Host[O, R]) Usable() bool {
 	if !h.suspect.Load() {
 		return true
@@ -73,12 +74,12 @@ func (h *Host[O, R]) Usable() bool {
 // untried reports whether the host has neither answered nor failed yet.
 func (h *Host[O, R]) untried() bool { return h.heard.Load() == 0 && !h.suspect.Load() }
 
-// silentSince reports whether the host has said nothing since then, not even for other groups.
+// silentSince reports whether the host has answered nothing, for any group, since the given time.
 func (h *Host[O, R]) silentSince(then time.Time) bool {
 	return time.Duration(h.heard.Load()) < then.Sub(h.epoch)
 }
 
-// doubt suspects a host that has been silent.
+// doubt marks the host as suspect if it has answered nothing since the given time.
 func (h *Host[O, R]) doubt(since time.Time) {
 	if h.silentSince(since) {
 		h.suspect.Store(true)

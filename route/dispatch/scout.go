@@ -7,15 +7,15 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A write that is sent twice is applied once, but logged twice. So the client does not
-// send one again merely because it is slow, which would feed an overload. When a group
-// has served nothing for a while, it sends its other members a scout: a read of no
-// consequence, which costs the log nothing. A member holds a read until the group has
-// a leader, so the answer comes just as an election ends, and names the winner.
-// Only such news moves a call.
+// A write that is sent twice is applied once, but logged twice. So the client does not resend a write merely because it
+// is slow, which would feed an overload. Instead, when a group has served nothing for a while, the client sends the
+// other members a scout: a cheap read ([Protocol.Probe]) that adds nothing to the log. A member holds a read until the
+// group has a leader, so the answer comes just as an election ends, and names the winner. A call is resent to another
+// host only once such an answer has shown that the group serves without its current host.
 
-// patienceWith is how long to wait for a host. One that has answered nothing at all for a while gets less.
-// One that is being reached for the first time does not: that takes several round trips, and each scout would need a connection of its own too.
+// patienceWith returns how long to wait for a host. A host that has answered nothing at all for a while gets a quarter
+// of the usual time. That does not apply on first contact, because connecting takes several round trips, and each scout
+// would need a new connection too.
 func (g *Group[O, R]) patienceWith(host *Host[O, R], now time.Time) time.Duration {
 	patience := g.options.Patience
 	if host != nil && !host.untried() && host.silentSince(now.Add(-patience/4)) {
@@ -24,7 +24,7 @@ func (g *Group[O, R]) patienceWith(host *Host[O, R], now time.Time) time.Duratio
 	return patience
 }
 
-// scout sends one more, if the group is stalled, to the next member that has none.
+// scout sends a scout if the group has stalled. It goes to the next member that has none outstanding.
 func (g *Group[O, R]) scout(now time.Time) {
 	patience := g.patienceWith(g.first.latest, now)
 	if now.Sub(g.first.began) < patience || now.Sub(g.served) < patience {
@@ -58,15 +58,16 @@ func (s scoutOf[O, R]) Answered(from *Host[O, R], a Answer[R]) {
 	}
 	g.follow(from, a.Leader)
 	if g.first != nil {
-		// Not at once: a follower that held calls through the election is about to answer them.
+		// Run watch soon, but not at once: a follower that held calls during the election is about to answer them.
 		g.watchdog.Reset(g.options.Patience / 25)
 	}
 }
 
-// stranded reports whether the group has been working, but not through the host that has the call.
+// stranded reports whether the call should be resent, because the group has been serving requests, but not through the
+// host that has this call.
 func (c *call[O, R]) stranded(now time.Time) bool {
 	g := c.group
-	// The wait doubles, so that hosts that are all slow do not pass a call to and fro.
+	// The wait doubles with each resend, so that a call does not bounce between hosts that are all slow.
 	patience := g.options.Patience << min(c.moves, 2)
 	if c.moves == 0 && g.leader != c.latest {
 		patience = g.patienceWith(c.latest, now)
@@ -79,11 +80,11 @@ func (c *call[O, R]) stranded(now time.Time) bool {
 	case now.Sub(c.sent) < patience:
 		return false
 	}
-	// A leader that we still hear is only slow, and any other member would pass the call back to it.
+	// A leader that still answers is only slow, and any other member would forward the call back to it.
 	return g.leader != c.latest || c.latest.silentSince(now.Add(-patience))
 }
 
-// move makes another attempt. The earlier one stays open, and may yet answer first.
+// move resends a stranded call to another host. The earlier attempt stays open, and may yet be answered first.
 func (c *call[O, R]) move(now time.Time) {
 	g := c.group
 	c.moves++

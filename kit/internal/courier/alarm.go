@@ -9,20 +9,23 @@ import (
 )
 
 const (
-	// longestSleep bounds how late a timer is if this host's monotonic clock stands still for a while.
-	// To wake costs a question to the voters' hosts, which all groups share, and nothing in the log.
+	// longestSleep is the longest that an alarm waits before it checks the group's time again. It bounds how late a
+	// timer fires if this host's monotonic clock stands still for a while. A check writes nothing to the log, and costs
+	// one request to the voters' hosts, which all groups share.
 	longestSleep = time.Minute
-	// shortestSleep lets timers that are close together share a tick.
+	// shortestSleep is the least that an alarm waits, so that timers with close deadlines are fired by one tick.
 	shortestSleep = 10 * time.Millisecond
 )
 
-// alarm writes a tick to a group when the voters' clocks have reached a deadline.
+// alarm waits until a group's time has reached a deadline, and then writes a tick: an entry that makes the group run
+// whatever is due.
 type alarm struct {
 	due   uint64
 	timer *time.Timer
 }
 
-// setAlarm leaves an alarm that is earlier than needed, since that one looks at the group's deadline again when it rings.
+// setAlarm makes sure that the group's alarm rings no later than due. An earlier alarm is kept, since it looks up the
+// group's deadline again when it rings.
 func (c *Courier) setAlarm(group afloat.GroupID, due uint64) {
 	if a := c.alarms[group]; due == state.Never || (a != nil && a.due <= due) {
 		return
@@ -33,7 +36,8 @@ func (c *Courier) setAlarm(group afloat.GroupID, due uint64) {
 	c.ringAfter(0, group, a)
 }
 
-// ringAfter makes no timer that is due at once. On a fake clock those run in the caller, and two at a time crash Go's race detector.
+// ringAfter has the alarm ring after a wait. For a wait of 0 it starts a goroutine, and no timer. On a test's fake
+// clock, a timer that is due at once runs in the caller, and two of those at a time crash Go's race detector.
 func (c *Courier) ringAfter(wait time.Duration, group afloat.GroupID, a *alarm) {
 	if wait == 0 {
 		c.spawn(func() { c.ring(group, a) })

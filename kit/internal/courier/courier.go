@@ -1,7 +1,10 @@
-// Package courier does what a host owes the groups that it leads: it delivers their messages, and writes a tick when something is due.
+// Package courier does a host's background work for the kit groups that it leads. It delivers the messages in their
+// outboxes to other groups. It also writes a tick, an entry that advances a group's time, when a timer or the expiry of
+// idempotency keys is due.
 //
-// All that it writes may be repeated, late or from a former leader without harm, so nothing here bears on safety but the order within a [lane].
-// It runs a goroutine only while there is something to write, and keeps nothing for a group that has no work.
+// Every entry that it writes is harmless if it is repeated, late or from a former leader. So the only thing here that
+// safety depends on is the order of the messages within a [lane]. The courier runs a goroutine only while there is
+// something to write, and keeps nothing for a group that has no work.
 package courier
 
 import (
@@ -20,17 +23,18 @@ import (
 )
 
 const (
-	// patience is how long one write is tried for, before the courier looks whether it is still needed.
+	// patience is the timeout of one write. After it, the courier checks whether the write is still needed.
 	patience = 10 * time.Second
-	// retryPause follows a write that has failed.
+	// retryPause is the pause after a failed write.
 	retryPause = 100 * time.Millisecond
-	// movePause follows one that has met a move of slots.
+	// movePause is the pause after a write that was refused because slots are moving.
 	movePause = 5 * time.Millisecond
-	// closedPause is added after one to a group that waits for an operator, since each refused delivery takes room in its log.
+	// closedPause is a further pause after a write to a group that waits for an operator after a forced recovery. It is
+	// long because each refused delivery takes room in that group's log.
 	closedPause = 2 * time.Second
 )
 
-// Fleet is the courier's way to the groups.
+// Fleet is the courier's access to the service's groups.
 type Fleet interface {
 	Map(context.Context) (route.Map, error)
 	Write(context.Context, afloat.GroupID, afloat.Request) ([]byte, error)
@@ -40,21 +44,22 @@ type Fleet interface {
 	Outbox(group afloat.GroupID, tenure, after, upTo uint64, visit func(state.Message) bool) error
 }
 
-// Courier is one host's. It is safe for concurrent use.
+// Courier delivers messages and fires timers for the groups that one host leads. It is safe for concurrent use.
 type Courier struct {
 	log      *slog.Logger
 	running  sync.WaitGroup
 	complain rate.Sometimes
 
-	// mu guards the rest, and every source, lane and destination.
+	// mu guards the fields below, and every source, lane and destination.
 	mu sync.Mutex
-	// ctx, fleet and slots are set once Run has begun to work. The lanes of every source were filled by the present slots.
+	// ctx, fleet and slots are set once Run has started. slots maps slots to groups. When it changes, every source is
+	// rebuilt, so all lanes always follow the current map.
 	ctx   context.Context
 	fleet Fleet
 	slots route.Map
-	// sets has what the present slots give each group that was delivered to.
+	// sets caches the slots that each receiving group has according to the current map.
 	sets map[afloat.GroupID]state.SlotSet
-	// work has the last report of each replica with any, and leads the groups that this host leads.
+	// work has the latest report of each replica that has work to do. leads has the groups that this host leads.
 	work         map[afloat.GroupID]state.Work
 	leads        map[afloat.GroupID]bool
 	sources      map[afloat.GroupID]*source
@@ -62,7 +67,7 @@ type Courier struct {
 	alarms       map[afloat.GroupID]*alarm
 }
 
-// New returns a courier that only takes notes until [Courier.Run] is called.
+// New returns a courier. Until [Courier.Run] is called, it only records what is reported to it.
 func New(log *slog.Logger) *Courier {
 	return &Courier{
 		log: log, complain: rate.Sometimes{Interval: patience}, work: map[afloat.GroupID]state.Work{}, leads: map[afloat.GroupID]bool{},
@@ -71,7 +76,7 @@ func New(log *slog.Logger) *Courier {
 	}
 }
 
-// Run works until ctx ends, and returns once all of its goroutines have.
+// Run delivers messages and writes ticks until ctx ends. It returns once all of its goroutines have exited.
 func (c *Courier) Run(ctx context.Context, fleet Fleet) {
 	slots, err := fleet.Map(ctx)
 	if err != nil { // No command can have run in a fleet that has no slots.
@@ -94,7 +99,8 @@ func (c *Courier) Run(ctx context.Context, fleet Fleet) {
 	c.running.Wait()
 }
 
-// Report takes what a replica on this host has to be done, whether or not it leads.
+// Report records the work that a replica on this host has for its leader, and starts on it if this host leads the
+// group. Followers report too, so that the work is known if they are elected.
 func (c *Courier) Report(group afloat.GroupID, w state.Work) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -107,7 +113,8 @@ func (c *Courier) Report(group afloat.GroupID, w state.Work) {
 	c.attend(group, w)
 }
 
-// SetLeads is for [afloat.Events.Leads], since the courier takes messages straight from this host's replica.
+// SetLeads records whether this host leads a group. Call it from [afloat.Events.Leads], which implies a trusted state,
+// because the courier reads messages directly from this host's replica.
 func (c *Courier) SetLeads(group afloat.GroupID, leads bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -133,7 +140,7 @@ func (c *Courier) attend(group afloat.GroupID, w state.Work) {
 	}
 }
 
-// spawn runs f on a goroutine of its own, with the lock held.
+// spawn runs f on a new goroutine, with c.mu held.
 func (c *Courier) spawn(f func()) {
 	c.running.Go(func() {
 		c.mu.Lock()
@@ -142,14 +149,15 @@ func (c *Courier) spawn(f func()) {
 	})
 }
 
-// unlocked runs f without the lock, which the caller holds.
+// unlocked releases c.mu, which the caller holds, while it runs f.
 func (c *Courier) unlocked(f func()) {
 	c.mu.Unlock()
 	defer c.mu.Lock()
 	f()
 }
 
-// try runs f without the lock, and reports whether it has succeeded. After a failure it pauses.
+// try runs f with a timeout and without c.mu, and reports whether it succeeded. After a failure it pauses before it
+// returns.
 func (c *Courier) try(what string, group afloat.GroupID, f func(context.Context) error) (succeeded bool) {
 	c.unlocked(func() {
 		ctx, cancel := context.WithTimeout(c.ctx, patience)

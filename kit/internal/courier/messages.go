@@ -12,46 +12,55 @@ import (
 )
 
 const (
-	// A lane takes no more messages beyond laneBytes, and a delivery no more lanes beyond deliveryBytes.
+	// laneBytes is the size at which a lane's queue is full. deliveryBytes is the size at which one delivery takes no
+	// more lanes.
 	laneBytes, deliveryBytes = 32 << 10, 256 << 10
-	// forgetPause is how long delivered messages are gathered, and maxForgotten how many one entry takes out of an outbox.
+	// Delivered messages are removed from their outbox in batches. forgetPause is how long a batch is collected, and
+	// maxForgotten is the most messages that one entry removes.
 	forgetPause, maxForgotten = 50 * time.Millisecond, 4096
 )
 
-// source is a group that this host leads, and whose outbox is not empty.
+// source is the courier's state for a sending group: one that this host leads, and whose outbox is not empty.
 type source struct {
 	group afloat.GroupID
-	// seq and cut are from the group's last report.
+	// seq is the number of the group's last message, and cut is the last cut that it has passed, as of its latest
+	// report.
 	seq, cut uint64
-	// A source lasts for one tenure at most, so owned never changes.
+	// owned are the slots that the group serves, and tenure counts their changes. Both are constant, because a new
+	// tenure gets a new source.
 	tenure uint64
 	owned  state.SlotSet
-	// Every message up to dealt has been offered to its lane.
+	// dealt is the number up to which every message has been offered to its lane.
 	dealt uint64
 	lanes map[afloat.GroupID]*lane
-	// hungry are the lanes that are empty, and have turned messages away.
+	// hungry are the lanes that are now empty, but have skipped messages while they were full. They must be refilled
+	// from the outbox.
 	hungry []*lane
-	// delivered has the messages that may leave the outbox, and receiversCut is the highest cut that a receiver has answered with.
+	// delivered has the messages that may be removed from the outbox. receiversCut is the highest cut that any of their
+	// receivers had passed.
 	delivered    []state.Ref
 	receiversCut uint64
 
 	reading, forgetting, dropped bool
 }
 
-// lane has the next messages from a source to one group. Its queue never skips a message that is undelivered, and never ends between two with one number.
+// lane queues the next messages from a source to one receiving group. Receivers deduplicate by the highest number that
+// they have run. So the queue must never skip an undelivered message, and never end between two messages with the same
+// number.
 type lane struct {
 	source *source
 	to     afloat.GroupID
 	queue  []state.Message
 	bytes  int
-	// last is the last message that the lane has taken. If it is behind, it has turned a later one away, and must read on from the outbox.
+	// last is the number of the last message that the lane has queued. behind means that the lane was too full for a
+	// later one, so it must read on from the outbox.
 	last   uint64
 	behind bool
-	// listed means that its destination has it, waiting or on its way.
+	// listed means that the lane is waiting at its destination, or is part of a delivery in progress.
 	listed bool
 }
 
-// destination has the lanes that wait for a delivery to one group, in their turns.
+// destination has the lanes that wait for a delivery to one group, in the order in which they will be served.
 type destination struct{ waiting []*lane }
 
 func (c *Courier) dropSource(group afloat.GroupID) {
@@ -84,7 +93,8 @@ func (c *Courier) takeMessages(group afloat.GroupID, w state.Work) {
 	s.dealt = w.Seq
 }
 
-// deal offers a message to its lane.
+// deal offers a message to the lane for its receiver. A lane that is full or behind skips it, and reads it from the
+// outbox later.
 func (c *Courier) deal(s *source, m state.Message) {
 	to := c.slots.GroupOf(m.To)
 	l := s.lanes[to]
@@ -111,8 +121,8 @@ func (c *Courier) enqueue(l *lane, m state.Message) {
 	l.listed, d.waiting = true, append(d.waiting, l)
 }
 
-// startReading has one goroutine read from the outbox what no report has brought, and what lanes have turned away.
-// Nothing else deals messages meanwhile.
+// startReading starts the one goroutine that reads a source's outbox. It reads the messages that came with no report,
+// and those that full lanes have skipped. While it runs, nothing else deals this source's messages.
 func (c *Courier) startReading(s *source) {
 	if s.reading {
 		return
@@ -135,7 +145,7 @@ func (c *Courier) startReading(s *source) {
 	})
 }
 
-// feed fills the lane that has been hungry for longest.
+// feed refills, from the outbox, the lane that has been in s.hungry for longest.
 func (c *Courier) feed(s *source) {
 	l := s.hungry[0]
 	messages, reached := c.read(s, l.last, s.dealt, l.to)
@@ -147,8 +157,8 @@ func (c *Courier) feed(s *source) {
 	}
 }
 
-// read returns about a lane's worth of the messages between two numbers, and how far it has come.
-// It takes only those for one group, unless that is 0.
+// read returns about laneBytes of the outbox's messages with numbers above after and at most upTo, and the number up to
+// which it has read. Unless only is 0, it returns only the messages for that group.
 func (c *Courier) read(s *source, after, upTo uint64, only afloat.GroupID) (messages []state.Message, reached uint64) {
 	reached, bytes, slots := upTo, 0, c.slots
 	if !c.try("read the outbox", s.group, func(context.Context) error {
@@ -170,7 +180,8 @@ func (c *Courier) read(s *source, after, upTo uint64, only afloat.GroupID) (mess
 	return messages, reached
 }
 
-// serve makes one delivery to a group at a time. Each takes what has gathered meanwhile, from all of this host's sources.
+// serve makes deliveries to one group, one at a time, until no lane is waiting. Each delivery combines the lanes of all
+// of this host's sources that have messages by then.
 func (c *Courier) serve(to afloat.GroupID, d *destination) {
 	for len(d.waiting) > 0 {
 		var lanes []*lane
@@ -245,7 +256,8 @@ func (c *Courier) slotsOf(group afloat.GroupID) state.SlotSet {
 	return set
 }
 
-// learn takes a group's refusal of a delivery. If slots have moved, every outbox is dealt to its lanes again.
+// learn updates the map of slots from a group's refusal of a delivery. If slots have moved, it rebuilds every source,
+// so that all messages are sorted into lanes again.
 func (c *Courier) learn(refuser afloat.GroupID, refusal []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -261,7 +273,7 @@ func (c *Courier) learn(refuser afloat.GroupID, refusal []byte) {
 	}
 }
 
-// forget takes delivered messages out of their outbox.
+// forget writes the entries that remove a source's delivered messages from its outbox.
 func (c *Courier) forget(s *source) {
 	for !s.dropped && len(s.delivered) > 0 {
 		if len(s.delivered) < maxForgotten {

@@ -12,35 +12,40 @@ import (
 
 const (
 	suffix = ".run"
-	// maxOpen is how many runs of a folder have a file descriptor.
+	// maxOpen is the most runs of a folder whose files are open at once.
 	maxOpen = 4096
-	// BulkBytes is the size from which a run should be written within the budget for bulk work, and from which it is deleted so.
+	// BulkBytes is the size from which a run counts as bulk I/O. The caller should write such a run within the host's
+	// I/O budget, and Delete removes it within that budget.
 	BulkBytes = 16 << 20
 )
 
-// Folder has runs beside the files of a Pebble database. They share its fuse, so a failed write stops all others, and they are closed with it.
+// Folder keeps runs in the folder of a Pebble database. They share that database's fuse, which stops all writes once
+// one has failed or the database is closed.
 type Folder struct {
 	files         *pebbledb.Files
 	failed        func(error)
 	guides, opens queue
 }
 
-// NewFolder returns a folder that keeps up to so many bytes of guides in memory. It calls failed when a run is wrong, or cannot be read.
+// NewFolder returns a folder that caches up to guideBytes of its runs' guides in memory. It calls failed when a run is
+// corrupt or cannot be read.
 func NewFolder(files *pebbledb.Files, guideBytes int, failed func(error)) *Folder {
 	return &Folder{files: files, failed: failed, guides: queue{limit: guideBytes}, opens: queue{limit: maxOpen}}
 }
 
-// Run returns a run that was written before. Nobody holds a reference to it yet.
+// Run returns a handle on an existing run. Its reference count is 0.
 func (f *Folder) Run(info Info) *Run { return &Run{Info: info, folder: f} }
 
 func nameOf(number uint64) string { return fmt.Sprintf("%016x%s", number, suffix) }
 
 func (r *Run) path() string { return filepath.Join(r.folder.files.Dir, nameOf(r.Number)) }
 
-// Sync makes the names of new runs durable. A failure blows the fuse.
+// Sync syncs the folder, which makes the names of new runs durable. A failure is recorded in the fuse, and stops the
+// database.
 func (f *Folder) Sync() { f.files.Fuse.Change(func() error { return f.files.FS.SyncDir(f.files.Dir) }) }
 
-// Sweep is for a start. It fails unless each of some runs has a file of the right size. It then deletes all others, unless the folder is only read.
+// Sweep checks the folder at startup. It fails unless each of the given runs has a file of the right size. It then
+// deletes the files of all other runs, unless the folder is read-only.
 func (f *Folder) Sweep(runs []*Run) error {
 	list, err := f.files.FS.List(f.files.Dir)
 	if err != nil {
@@ -73,7 +78,8 @@ func (r *Run) Hold() { r.refs.Add(1) }
 // Release drops a reference, and reports whether that was the last.
 func (r *Run) Release() bool { return r.refs.Add(-1) == 0 }
 
-// Delete is for a run that nobody holds, and that no crash can make the caller need again. It may wait for the budget.
+// Delete removes the run's file. Nobody may hold the run, and no state that a crash could return to may need it. Delete
+// may wait for the I/O budget.
 func (r *Run) Delete() {
 	r.close()
 	files := r.folder.files
@@ -118,7 +124,8 @@ func (r *Run) close() {
 	}
 }
 
-// queue bounds something that runs keep, by dropping the oldest. What is still in use is soon fetched again, and what belonged to a deleted run is not.
+// queue limits a resource that runs hold, such as open files or cached guides, by dropping the oldest item first. An
+// item that is still in use is soon fetched again, and the items of deleted runs age out.
 type queue struct {
 	mu          sync.Mutex
 	limit, used int

@@ -5,8 +5,9 @@ import (
 	"math/bits"
 )
 
-// A page is a series of rows. A row is three numbers, the end of its key, and its value. The numbers say how many bytes its key
-// shares with the one before it in the page, how many more it has, and one more than the value's length, or 0 for a deletion.
+// A page is a series of prefix-compressed rows. A row is three varints, the suffix of its key, and its value. The
+// varints are the length of the prefix that the key shares with the page's previous key, the length of the suffix, and
+// the value's length plus one, or 0 for a deletion.
 
 func appendRow(page []byte, shared int, key, value []byte) []byte {
 	length := 0
@@ -17,7 +18,8 @@ func appendRow(page []byte, shared int, key, value []byte) []byte {
 	return append(append(page, key[shared:]...), value...)
 }
 
-// readRow reads the first row of a page whose checksum was right.
+// readRow decodes the first row of page, and returns the remaining rows in rest. The page's checksum must have been
+// verified.
 func readRow(page []byte) (shared int, suffix, value, rest []byte) {
 	numbers, at := [3]int{int(page[0]), int(page[1]), int(page[2])}, 3
 	if numbers[0]|numbers[1]|numbers[2] >= 0x80 {
@@ -47,9 +49,11 @@ func sharedBytes(a, b []byte) (n int) {
 	return n
 }
 
-// findInPage compares a key with few rows, and puts none of theirs together.
+// findInPage looks up a key in a page. It rebuilds no row's key, and skips most rows by the length of their shared
+// prefix alone.
 func findInPage(page, key []byte) (value []byte, found bool) {
-	// matched is how much of the key the last row has, which was below it. A row that shares more with that row is below it too.
+	// matched is the length of the prefix that key shares with the previous row, which sorts below key. A row that
+	// shares a longer prefix with that row sorts below key too.
 	for matched := 0; len(page) > 0; {
 		var shared int
 		var suffix []byte

@@ -8,21 +8,24 @@ import (
 
 // Rows yields rows in the order of their keys, each key once.
 type Rows interface {
-	// Next moves to the next row, or at first to the first. It returns false at the end, and after an error.
+	// Next moves to the next row; the first call moves to the first row. It returns false at the end, and after an
+	// error.
 	Next() bool
-	// Row is valid until Next. A nil value is a deletion.
+	// Row returns the current row, which is valid until the next call of Next. A nil value is a deletion.
 	Row() (key, value []byte)
 	Err() error
 }
 
-// cursor reads a run. It reads one page at first, and twice as many each time, up to readPages.
+// cursor iterates over a run. Its first read takes one page, and each later read twice as many, up to readPages.
 type cursor struct {
 	run  *Run
 	from []byte
-	// The next read begins at a page of a section. guide is that section's, or nil at the start.
+	// section and page are where the next read begins, and ahead is how many pages it takes. guide is that section's
+	// guide, or nil before the first read.
 	guide                *index
 	section, page, ahead int
-	// buffer has the last read. Its pages from verified on are in unverified, and rest is what is left of the one before.
+	// buffer holds the pages of the last read. unverified is the part of it whose checksums are yet to be checked, and
+	// begins at page number verified. rest has the remaining rows of the current page.
 	buffer, unverified, rest []byte
 	verified                 int
 
@@ -64,7 +67,7 @@ func (c *cursor) nextPage() bool {
 	return c.err == nil
 }
 
-// read reads nothing at the end of the run.
+// read reads the next pages into the buffer, or nothing at the end of the run.
 func (c *cursor) read() error {
 	top, err := c.run.loadRoot()
 	switch {
@@ -96,7 +99,7 @@ func (c *cursor) read() error {
 	return c.run.readAt(c.buffer, first.offset)
 }
 
-// source is one of a merge's inputs, at a row.
+// source is one of a merge's inputs, with its current row. age is its position among the inputs.
 type source struct {
 	Rows
 	key, value []byte
@@ -109,14 +112,15 @@ func (s *source) before(other *source) bool {
 }
 
 type merge struct {
-	// waiting has the sources until the first Next. heap then has those that have a row, and the first has the present one.
+	// waiting has the inputs until the first call of Next. After that, heap has those that are not exhausted, and
+	// heap[0] has the current row.
 	waiting []Rows
 	heap    []*source
 	last    []byte
 	err     error
 }
 
-// Merge returns the rows of several sources. Where some have the same key, the first of those counts.
+// Merge merges several sorted sources. If more than one has a key, the row of the earliest source wins.
 func Merge(sources ...Rows) Rows {
 	if len(sources) == 1 {
 		return sources[0]
@@ -159,7 +163,7 @@ func (m *merge) step(s *source) bool {
 	return true
 }
 
-// advance moves the first source on, and down to its place.
+// advance moves the source at the top of the heap to its next row, and restores the heap's order.
 func (m *merge) advance() {
 	if last := len(m.heap) - 1; !m.step(m.heap[0]) {
 		m.heap[0], m.heap = m.heap[last], m.heap[:last]

@@ -1,10 +1,13 @@
-// Package sorted keeps rows in runs, which are files that are sorted by key and never change. docs/internals/formats/kit.md has their bytes.
+// Package sorted keeps rows in runs, which are immutable files sorted by key, like the tables of an LSM tree.
+// docs/internals/formats/kit.md has their format.
 //
-// Pebble spends microseconds on each row that it stores, and tens of them on each that it reads back. A run is written in one pass, and a
-// row is found in it by one read of a small page. The caller records which runs exist, and in which order they hide each other's rows.
+// It exists because Pebble spends microseconds on each row that it stores, and tens of microseconds on each that it
+// reads back. A run is written in one pass, and a lookup reads one small page. The caller records which runs exist, and
+// which of them takes precedence for a key.
 //
-// A run is a series of sections, and then its root. A section is some pages of rows, and then its guide. The root is an index of the
-// guides. A guide is an index of its section's pages, and a Bloom filter of their keys. Each of these blocks ends with a checksum.
+// A run is a series of sections, followed by its root. A section is some pages of rows, followed by its guide. A guide
+// is an index of the section's pages, and a Bloom filter of their keys. The root is an index of the guides. Pages,
+// guides and the root are all blocks, and each block ends with a checksum.
 package sorted
 
 import (
@@ -21,7 +24,8 @@ import (
 )
 
 const (
-	// A page takes no more rows beyond pageBytes. A section takes no more pages beyond sectionPages, or once its fences have fenceBytes.
+	// A page ends once it has pageBytes. A section ends once it has sectionPages pages, or once the separator keys in
+	// its guide (the fences) take fenceBytes.
 	pageBytes, sectionPages, fenceBytes = 1 << 10, 128, 4 << 10
 	checksumBytes                       = 4
 )
@@ -36,38 +40,42 @@ type Info struct {
 	Number uint64
 	// Bytes is the file's size, and Root is where its root begins.
 	Bytes, Root uint64
-	// Rows counts the deletions too.
+	// Rows includes the Deletions.
 	Rows, Deletions uint64
 }
 
-// checksum also covers where a block belongs, so that a write which the disk has misplaced does not pass.
+// checksum returns a block's CRC. It is seeded with the run's number and the block's offset, so that a write which the
+// disk has misplaced is detected.
 func (i *Info) checksum(offset uint64, block []byte) uint32 {
 	return crc32.Update(uint32(i.Number+offset), castagnoli, block)
 }
 
-// Run is safe for concurrent use by whoever holds a reference to it.
+// Run is one immutable sorted file. It is safe for concurrent use by whoever holds a reference to it.
 type Run struct {
 	Info
 	folder *Folder
 	refs   atomic.Int64
 	root   atomic.Pointer[root]
 
-	// mu is held for reading while the file is read. The file is nil until that is needed, and when other runs need its descriptor.
+	// mu is held for reading while the file is read. file is opened on demand, and is closed and set to nil when other
+	// runs need its descriptor.
 	mu   sync.RWMutex
 	file vfs.File
 }
 
-// root stays in memory once it is read. guides has those that the folder keeps.
+// root is a run's top-level index, which stays in memory once it is read. guides has each section's guide while it is
+// cached.
 type root struct {
 	index
 	guides []atomic.Pointer[index]
 }
 
-// extent is where a block is, with its checksum.
+// extent is a block's position and size in the file, including its checksum.
 type extent struct{ offset, bytes uint64 }
 
-// index is a count, that many entries, their fences, and a filter. An entry is an extent, and where its fence ends.
-// A block's fence is above every key of the blocks before it, and above none of its own.
+// index is a guide or a root. It is stored as a count, that many entries, their fences, and a filter. An entry is a
+// block's extent, and the offset at which its fence ends. A fence is a separator key: it is above every key of the
+// earlier blocks, and no greater than any key of its own block.
 type index struct {
 	entries, fences []byte
 	filter          Filter
@@ -106,14 +114,14 @@ func (x *index) find(key []byte) int {
 	return low
 }
 
-// failed tells the folder's owner of an error, and returns it with the run's name.
+// failed adds the run's name to an error, reports it to the folder's owner, and returns it.
 func (r *Run) failed(err error) error {
 	err = fmt.Errorf("read %s: %w", nameOf(r.Number), err)
 	r.folder.failed(err)
 	return err
 }
 
-// verify returns a block without its checksum.
+// verify checks the checksum at the end of a block, and returns the block without it.
 func (r *Run) verify(offset uint64, b []byte) ([]byte, error) {
 	block := b[:len(b)-checksumBytes]
 	if r.checksum(offset, block) != binary.LittleEndian.Uint32(b[len(block):]) {
@@ -122,7 +130,7 @@ func (r *Run) verify(offset uint64, b []byte) ([]byte, error) {
 	return block, nil
 }
 
-// readBlock uses the buffer if that has room.
+// readBlock reads and verifies a block. It reads into buffer if that is large enough.
 func (r *Run) readBlock(at extent, buffer []byte) ([]byte, error) {
 	if uint64(cap(buffer)) < at.bytes {
 		buffer = make([]byte, at.bytes)
@@ -146,7 +154,7 @@ func (r *Run) loadRoot() (*root, error) {
 	return r.root.Load(), nil
 }
 
-// guide returns a section's guide. With keep, that stays in memory for as long as there is room.
+// guide returns a section's guide. If keep is set, the guide is cached until the folder needs the memory.
 func (r *Run) guide(top *root, section int, keep bool) (*index, error) {
 	slot := &top.guides[section]
 	if known := slot.Load(); known != nil {
@@ -165,7 +173,8 @@ func (r *Run) guide(top *root, section int, keep bool) (*index, error) {
 
 var pageBuffers = sync.Pool{New: func() any { return new([2 * pageBytes]byte) }}
 
-// Get returns a copy of a key's value in the first run that knows the key. It is nil if that has a deletion, or none does.
+// Get returns a copy of a key's value from the first of the runs that has the key. It returns nil if that run has a
+// deletion, or if no run has the key.
 func Get(runs []*Run, key []byte) ([]byte, error) {
 	hash := xxhash.Sum64(key)
 	buffer := pageBuffers.Get().(*[2 * pageBytes]byte) //nolint:forcetypeassert // nothing else is put there
@@ -179,7 +188,7 @@ func Get(runs []*Run, key []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// pageFor returns nil if the filter rules the key out.
+// pageFor reads the only page that can have a key. It returns nil if the Bloom filter rules the key out.
 func (r *Run) pageFor(key []byte, hash uint64, buffer []byte) ([]byte, error) {
 	top, err := r.loadRoot()
 	if err != nil {

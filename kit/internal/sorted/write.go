@@ -12,16 +12,18 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Placing says where a new run is to lie.
+// Placing has the options for writing a run.
 type Placing struct {
-	// Oldest means that no run will lie below it. It then needs no deletions, and no filter, since a lookup ends there anyway.
+	// Oldest means that no older run lies below this one. It then needs no deletions, and no filter, since a lookup
+	// ends there anyway.
 	Oldest bool
-	// Paced has it written within the budget for bulk work.
+	// Paced writes the run within the budget for bulk I/O.
 	Paced bool
 }
 
-// Write returns a run with some rows, or nil if there are none to keep. Nobody holds a reference to it yet.
-// Its bytes are durable, and its name is after [Folder.Sync]. After an error, its file stays until [Folder.Sweep].
+// Write writes rows to a new run, and returns it with a reference count of 0, or nil if there are no rows to keep. The
+// file's contents are durable on return, but its name only after [Folder.Sync]. After an error, the file stays until
+// [Folder.Sweep].
 func (f *Folder) Write(rows Rows, placing Placing) (*Run, error) {
 	w := writers.Get().(*writer) //nolint:forcetypeassert // nothing else is put there
 	defer writers.Put(w)
@@ -46,12 +48,12 @@ func (f *Folder) Write(rows Rows, placing Placing) (*Run, error) {
 	return w.run, nil
 }
 
-// indexWriter gathers an [index].
+// indexWriter builds an [index].
 type indexWriter struct{ entries, fences []byte }
 
 func (x *indexWriter) reset() { x.entries, x.fences = x.entries[:0], x.fences[:0] }
 
-// add follows the appending of the block's fence.
+// add adds the entry for a block. The block's fence must already have been appended to x.fences.
 func (x *indexWriter) add(block extent) {
 	x.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(x.entries, block.offset), uint32(block.bytes))
 	x.entries = binary.LittleEndian.AppendUint32(x.entries, uint32(len(x.fences)))
@@ -64,12 +66,13 @@ func (x *indexWriter) appendTo(b []byte) []byte {
 type writer struct {
 	run     *Run
 	placing Placing
-	// file is nil until the first section is written. out has the present section, and the present page begins at pageAt in that.
+	// file is nil until the first section is written. out buffers the current section, in which the current page begins
+	// at pageAt.
 	file    disk.File
 	written uint64
 	out     []byte
 	pageAt  int
-	// last is the last key, and hashes has those of the section's keys.
+	// last is the last key added. hashes has the hashes of the current section's keys, for its filter.
 	last        []byte
 	hashes      []uint64
 	guide, root indexWriter
@@ -120,7 +123,7 @@ func (w *writer) endSection() {
 	w.guide.reset()
 }
 
-// flush leaves a failure in the fuse.
+// flush writes w.out to the file, which it creates if need be. A failure is recorded in the fuse.
 func (w *writer) flush() {
 	files, path := w.run.folder.files, w.run.path()
 	files.Fuse.Change(func() (err error) {

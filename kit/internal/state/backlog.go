@@ -2,26 +2,31 @@ package state
 
 import "github.com/afloat-raft/afloat/route"
 
-// An outbox that is beyond outboxBytes takes no command that sends to a crowded slot, which is one for which more than slotBytes wait.
-// So a group that is down holds up only the commands that send to it, and each of its slots adds about slotBytes to the bound.
+// These limits apply backpressure to senders. A receiving slot is crowded if more than slotBytes of messages wait for
+// it in the outbox. Once an outbox is larger than outboxBytes, the group refuses commands that send to a crowded slot.
+// So a group that is down holds up only the commands that send to it, and each of its slots adds about slotBytes to the
+// outbox's bound.
 //
-// The handler of a message cannot be refused. So beyond relayBytes a delivery stops behind the first message whose handler sends to a
-// crowded slot, and the rest waits in its sender's outbox. Each delivery still runs one message, so groups that wait for each other go on.
+// A message's handler cannot be refused like that. Instead, once the outbox is larger than relayBytes, a delivery stops
+// after the first message whose handler sends to a crowded slot. The later messages stay in their sender's outbox. Each
+// delivery still runs one message, so groups that wait for each other do not deadlock.
 //
-// These bounds decide what an entry does, so they are part of the format.
+// These limits decide what an entry does, so they are part of the format.
 const (
 	outboxBytes, relayBytes, slotBytes = 16 << 20, 64 << 20, 16 << 10
 	// messageOverheadBytes is counted for each message beside its row.
 	messageOverheadBytes = 64
 )
 
-// backlog counts what waits in an outbox. It follows from the rows, and is only in memory.
+// backlog has counts of the messages that wait in an outbox. It is derived from the rows, and kept only in memory.
 type backlog struct {
 	bytes int
-	// bytesFor is by the receiving slot, and between counts messages by the sending and the receiving slot. Neither has a zero.
+	// bytesFor counts bytes by receiving slot. between counts messages by sending and receiving slot. A count that
+	// falls to zero is deleted.
 	bytesFor map[route.Slot]int
 	between  map[[2]route.Slot]int
-	// sentIn counts messages by their numbers, which are times, to about a second.
+	// sentIn counts messages by the time at which they were sent, in buckets of about a second. A message's number
+	// serves as that time.
 	sentIn map[uint64]int
 }
 
@@ -40,7 +45,7 @@ func (b *backlog) has(from, to route.Slot) bool { return b.between[[2]route.Slot
 
 func (b *backlog) crowded(to route.Slot) bool { return b.bytesFor[to] > slotBytes }
 
-// count adds a message, or with a sign of -1 takes it away.
+// count adds a message to the counts if sign is 1, and removes it if sign is -1.
 func (b *backlog) count(m Message, sign int) {
 	if b.between == nil {
 		b.bytesFor, b.between, b.sentIn = map[route.Slot]int{}, map[[2]route.Slot]int{}, map[uint64]int{}

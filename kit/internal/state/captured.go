@@ -10,8 +10,9 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// These queries read a group's capture of a cut. A capture also has rows of slots that are on their way to or from another group.
-// Only all groups' states together say whose those are, so the caller picks the rows by their slots.
+// This file has the queries that read a group's captured state at a cut (cut.go). A capture may include rows of slots
+// that are moving to or from another group. Only the states of all groups together say which group holds such a slot,
+// so the caller filters the rows by slot.
 
 // part is what a query at a cut asks for.
 type part byte
@@ -54,7 +55,7 @@ func (m *Machine) readAtCut(r *field.Reader) (answer []byte, _ error) {
 	return answer, err
 }
 
-// MovesAt returns the query for a group's encoded part in moves at a cut.
+// MovesAt returns the query for a group's encoded [move.State] at a cut.
 func MovesAt(m route.Map, cut uint64) []byte { return movesPart.at(m, cut) }
 
 // ValuesAt returns the query for a page of a table's values at a cut, whichever keys they belong to. The first page's cursor is empty. [PageIn] reads the outcome.
@@ -69,7 +70,7 @@ func OutboxAt(m route.Map, cut uint64, message string, cursor []byte) []byte {
 
 // Item is a value or a message at a cut.
 type Item struct {
-	// Slot is a value's own, or a message's sender's. Key is the value's, or the receiver's.
+	// For a value, Slot and Key are its own. For a message, Slot is the sender's and Key is the receiver's.
 	Slot route.Slot
 	Key  string
 	// A value has an ID, and a message a Seq.
@@ -82,7 +83,8 @@ func appendItem[T string | []byte](b []byte, slot route.Slot, key, id T, seq uin
 	return field.AppendBytes(field.AppendUint(field.AppendBytes(field.AppendBytes(field.AppendUint(b, slot), key), id), seq), payload)
 }
 
-// PageIn returns a page's items, and the next page's cursor, which is empty after the last. It passes an error on.
+// PageIn decodes the answer to [ValuesAt] or [OutboxAt]. It returns the page's items, and the next page's cursor, which
+// is empty after the last page. If err is not nil, it returns err.
 func PageIn(result []byte, err error) (items []Item, next []byte, _ error) {
 	if result, err = Outcome(result, err); err != nil {
 		return nil, nil, err
@@ -94,7 +96,8 @@ func PageIn(result []byte, err error) (items []Item, next []byte, _ error) {
 	return items, next, r.Err()
 }
 
-// page has pick append what it wants of the rows of a space, from a cursor on.
+// page returns one page of a scan over a space, beginning at cursor. It calls pick for each row, to append the row to
+// the page if it is wanted.
 func page(from reader, in space, cursor []byte, pick func(items, key, value []byte) []byte) ([]byte, error) {
 	var items, next []byte
 	seen := 0
@@ -129,7 +132,8 @@ func outboxPage(from reader, message string, cursor []byte) ([]byte, error) {
 	})
 }
 
-// HaveRun returns the query that asks the receiver of some messages which of them it had run at a cut. Its outcome has a byte for each, which is 1 if so.
+// HaveRun returns the query that asks the receiver of some messages which of them it had run at a cut. The outcome has
+// one byte for each message, which is 1 if it had run.
 func HaveRun(m route.Map, cut uint64, messages []Item) []byte {
 	b := marksPart.at(m, cut)
 	for _, message := range messages {
@@ -149,7 +153,8 @@ func whichHaveRun(from reader, r *field.Reader) ([]byte, error) {
 	return answer, err
 }
 
-// Place is an event's number in its group's part of a feed, and its origin. The zero place is before the first event.
+// Place is a position in one group's part of a feed: an event's number, and its origin (see feed.go). The zero Place is
+// before the first event.
 type Place struct{ Number, Origin uint64 }
 
 // LastEventAt returns the query for the last event of a feed at a cut. [PlaceIn] reads its outcome.
@@ -163,7 +168,8 @@ func lastEvent(from reader, feed string) ([]byte, error) {
 	return field.AppendUint(field.AppendUint(done.result(), e.last), origin), errors.Join(err, originErr)
 }
 
-// originOf returns the origin of an event that is kept, or was the last to be dropped.
+// originOf returns the origin of the event with the given number. That is known only if the event is still kept, or was
+// the last to be dropped.
 func (e extent) originOf(from reader, feed string, number uint64) (origin uint64, known bool, _ error) {
 	if number == e.dropped {
 		return e.droppedOrigin, true, nil
@@ -184,8 +190,9 @@ func PlaceIn(result []byte, err error) (Place, error) {
 	return Place{r.Uint(), r.Uint()}, r.End()
 }
 
-// Seek returns the entry that puts a consumer's cursor behind an event, even if that moves it back. So the entry must not be repeated later.
-// Its outcome is read by [Number]. That is 0 if the group has gone back and lacks the event, and the cursor then stays.
+// Seek returns the entry that sets a consumer's cursor to just after an event. It can move the cursor back, so the
+// entry must not be applied a second time later. [Number] reads its outcome, which is 0 if the group has lost the event
+// in a restore or a forced recovery. The cursor is then unchanged.
 func Seek(m route.Map, feed, consumer string, past Place) []byte {
 	return append(field.AppendUint(field.AppendUint(field.AppendBytes(opSeek.begin(m), feed), past.Number), past.Origin), consumer...)
 }
@@ -196,7 +203,8 @@ func (m *Machine) seek(r *field.Reader) ([]byte, error) {
 	if err != nil || r.Err() != nil {
 		return malformed.result(), err
 	}
-	// Before the last event that was dropped nothing can be compared, but a cursor there has fallen behind in any case.
+	// The origin of an event before the last dropped one is unknown, so it cannot be checked. But a cursor there is
+	// reported as having fallen behind in any case.
 	origin, known, err := e.originOf(m, feed, past.Number)
 	found := past.Number < e.dropped || known && origin == past.Origin
 	if found && err == nil {

@@ -15,19 +15,23 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// series is one group's commits to the database. Each group has its own chain and its own lock, so groups commit side by side.
-// A chain goes on when its group's state is deleted, so that the loss of a deletion shows too.
+// series tracks one group's commits to the database. Each commit adds a record to the group's chain, in which a lost
+// commit shows as a gap. Each group has its own chain and its own lock, so groups commit concurrently. A chain
+// continues when its group's state is deleted, so that a lost deletion shows too.
 type series struct {
 	chain pebbledb.Chain
-	// machine is the last that was opened for the group, or nil.
+	// machine is the group's most recently opened Machine, or nil.
 	machine atomic.Pointer[Machine]
-	// mu is held across a commit, but not across a sync. Whoever reads beside the group's machine takes a snapshot under it: see package pebbledb.
+	// mu is held across a commit, but not across a sync. Readers that run concurrently with the group's machine take
+	// their Pebble snapshot while they hold it: see package pebbledb.
 	mu      sync.RWMutex
 	commits uint64
-	// shelving is as of the last commit, and merging has the runs that a merge has taken.
+	// shelving is the group's shelves as of the last commit. merging has the runs that are inputs of a merge in
+	// progress.
 	shelving *shelving
 	merging  map[*sorted.Run]bool
-	// clears counts the deletions of the state. isWrong means that a scrub has found the rows wrong since the last. It can be read without the lock.
+	// clears counts how often the group's state has been deleted. isWrong means that a scrub has found the rows corrupt
+	// since the last deletion, and can be read without mu.
 	clears  uint64
 	isWrong atomic.Bool
 }
@@ -39,7 +43,7 @@ func (s *series) damaged() error {
 	return nil
 }
 
-// chainOf puts the chains under the id 0, which no group has.
+// chainOf returns the key prefix of a group's chain. All chains are stored under group id 0, which no group has.
 func chainOf(group afloat.GroupID) pebbledb.Chain {
 	return binary.BigEndian.AppendUint64(make([]byte, numberBytes), uint64(group))
 }
@@ -52,7 +56,7 @@ func (db *DB) seriesOf(group afloat.GroupID) *series {
 	return found.(*series) //nolint:forcetypeassert // nothing else is put there
 }
 
-// loadSeries reads every chain and every list of shelves. It fails if a chain has a hole, or a run is missing.
+// loadSeries reads every group's chain and list of shelves. It fails if a chain has a gap, or a run's file is missing.
 func (db *DB) loadSeries() (err error) {
 	db.series.Clear()
 	it, err := db.engine.NewIter(nil)
@@ -96,8 +100,11 @@ func (s stored) loadShelves() error {
 	return pebbledb.Classify(err)
 }
 
-// commit writes a group's batch, and closes it. Pebble's log keeps batches in order, so a crash loses only the last ones.
-// edit is given the present shelves, which it must not change. It returns the new ones, or nil for a group without state, and whether to go on.
+// commit writes a group's batch without a sync, and closes it. Pebble's log keeps batches in order, so a crash loses
+// only the latest ones.
+//
+// edit is given the current shelves, which it must not modify. It returns the new shelves, or nil for a group without
+// state, and false to abandon the commit.
 func (s stored) commit(b *pebble.Batch, edit func([]shelf) ([]shelf, bool)) error {
 	db, series := s.db, s.series
 	files := db.guard.Files
@@ -127,7 +134,8 @@ func (s stored) commit(b *pebble.Batch, edit func([]shelf) ([]shelf, bool)) erro
 	})
 }
 
-// retire releases the shelving that a commit has replaced. If that has dropped a run, it must be durable first.
+// retire releases the shelving that a commit has replaced. If the commit has dropped a run, retire first syncs in the
+// background, so that the run's file is deleted only once the commit is durable.
 func (db *DB) retire(old *shelving, present []shelf) {
 	kept := runsOn(present)
 	if !slices.ContainsFunc(runsOn(old.shelves), func(r *sorted.Run) bool { return !slices.Contains(kept, r) }) {

@@ -13,22 +13,27 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A cut is one state of each group, such that together they neither make nor lose a message. It is found as by Lai and Yang.
+// A cut is a consistent global snapshot: one state of each group, such that no message between them is lost or
+// duplicated. The algorithm is Lai and Yang's.
 //
-// Cuts have rising numbers. A group passes a cut when it first sees the number, and captures its state before it does anything
-// else. Every delivery carries its senders' cut, and every entry that forgets messages carries their receivers'. Therefore:
+// Cuts have increasing numbers. A group passes a cut when it first sees the cut's number, and captures its state before
+// it does anything else. Every delivery of messages carries the senders' latest cut, and every entry that removes
+// delivered messages from an outbox carries their receivers'. Therefore:
 //
-//   - A message that the receiver's capture has run was sent before the sender's capture.
-//   - A message that the sender's capture has forgotten was run before the receiver's capture.
+//   - A message that has run in the receiver's capture was sent before the sender's capture.
+//   - A message that has left the outbox in the sender's capture was run before the receiver's capture.
 //
-// Any other message that was sent is in the sender's captured outbox. It is delivered after a restore, and the receiver's
-// marks say whether it has run. A capture lasts only as long as its machine, but every replica makes the same one.
+// Any other message that was sent is in the sender's captured outbox. It is delivered after a restore, and the
+// receiver's marks (marks.go) say whether it has already run. A capture lasts only until its machine is closed, but
+// every replica makes the same one.
 //
-// Cuts may overlap. A group that goes from one cut straight to a later one has the same state at all cuts in between, so one capture
-// serves them all. The low 16 bits of a cut's number count the cuts, so the group knows how many releases to wait for.
-// If a forced recovery upsets that count, a capture ends early or late, but is never wrong.
+// Cuts may overlap. A group that skips from one cut to a later one has the same state at all cuts in between, so one
+// capture serves them all. The low 16 bits of a cut's number count the cuts, so the group knows how many releases to
+// wait for. If a forced recovery upsets that count, a capture is dropped early or late, but its contents are never
+// wrong.
 
-// These bound the captures of cuts that were abandoned, since a capture keeps the database from dropping old rows.
+// These limit the age and number of captures, in case a cut is never released. A capture keeps the database from
+// dropping old rows.
 const captureLife, maxCaptures = 24 * time.Hour, 16
 
 // pageBytes is the size beyond which a page takes no more rows.
@@ -37,22 +42,23 @@ const pageBytes = 256 << 10
 // ErrNoCapture fails a read at a cut, so that the client asks the group's other replicas.
 var ErrNoCapture = errors.New("this replica no longer has the state at that cut: it has restarted, or the cut was released")
 
-// capture is a machine's state at the cuts after one number, up to that in its head. Queries read it while the machine goes on.
+// capture is a machine's state at all cuts whose numbers are above after, and at most rows.head.cut. Queries read it
+// while the machine goes on applying entries.
 type capture struct {
 	after    uint64
 	released map[uint64]bool
 	expiry   *time.Timer
-	// reading is held by readers of the rows, and by whoever closes them.
+	// reading is held for reading by queries of the rows, and for writing to close them.
 	reading sync.RWMutex
 	rows    *view
 }
 
 func (c *capture) serves(cut uint64) bool { return c.after < cut && cut <= c.rows.head.cut }
 
-// cuts counts those that the capture serves.
+// cuts returns the number of cuts that the capture serves.
 func (c *capture) cuts() int { return max(int(uint16(c.rows.head.cut-c.after)), 1) }
 
-// captures are a machine's, the oldest first.
+// captures are a machine's open captures, oldest first.
 type captures struct {
 	mu   sync.Mutex
 	list []*capture
@@ -67,7 +73,7 @@ func (cs *captures) add(after uint64, rows *view) {
 	cs.list = append(cs.list, c)
 }
 
-// drop closes the captures for which ends returns true. It calls that with the lock held.
+// drop closes the captures for which ends returns true. It calls ends with cs.mu held.
 func (cs *captures) drop(ends func(*capture) bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -96,8 +102,9 @@ func (cs *captures) release(cut uint64) {
 	})
 }
 
-// read calls f with the state at a cut. That must take only a moment, since a release waits for it. The view was made in the middle of a
-// batch, so the machine's cache does not have its rows: f must use its layers alone.
+// read calls f with the state at a cut. f must be quick, since releasing the cut waits for it. f must read only the
+// view's layers, and not the machine's cache: the view was taken in the middle of a batch, so the cache may have later
+// rows.
 func (cs *captures) read(cut uint64, f func(*view) error) error {
 	cs.mu.Lock()
 	i := slices.IndexFunc(cs.list, func(c *capture) bool { return c.serves(cut) && !c.released[cut] })
@@ -112,7 +119,7 @@ func (cs *captures) read(cut uint64, f func(*view) error) error {
 	return f(c.rows)
 }
 
-// pass captures the state if a cut is new to the group.
+// pass captures the state, unless the group has already passed this cut or a later one.
 func (m *Machine) pass(cut uint64) {
 	if last := m.head.cut; cut > last {
 		m.head.cut = cut
@@ -120,8 +127,8 @@ func (m *Machine) pass(cut uint64) {
 	}
 }
 
-// NewCut returns the entry with which group 1 numbers a cut and passes it, so that no group has passed it before. The entry must be timed.
-// The outcome is read by [Passed].
+// NewCut returns the entry that begins a cut. It goes to group 1, which assigns the cut's number and is the first to
+// pass it. The request must have Timed set. [Passed] reads the outcome.
 func NewCut(m route.Map) []byte { return opNewCut.begin(m) }
 
 func (m *Machine) newCut() []byte {
@@ -152,7 +159,8 @@ func Passed(result []byte, err error) (cut uint64, _ error) {
 // Release returns the entry that has every replica drop its capture of a cut.
 func Release(m route.Map, cut uint64) []byte { return field.AppendUint(opRelease.begin(m), cut) }
 
-// SnapshotAtCut implements [afloat.Kind.SnapshotAtCut]. Like Snapshot, it checks the rows against the running sum.
+// SnapshotAtCut implements [afloat.Kind.SnapshotAtCut]. Like Snapshot, it checks the rows against the checksum in the
+// head.
 func (m *Machine) SnapshotAtCut(cut uint64) func(io.Writer) error {
 	return func(w io.Writer) error {
 		for p := (pager{}); !p.ended; {
@@ -168,10 +176,12 @@ func (m *Machine) SnapshotAtCut(cut uint64) func(io.Writer) error {
 	}
 }
 
-// pager makes the snapshot of a capture in pages. The capture is not locked while one is written, so a slow reader never holds up Apply.
+// pager produces the snapshot of a capture one page at a time. The capture is not locked while a page is written out,
+// so a slow reader never holds up Apply.
 type pager struct {
 	page []byte
-	// next is the key with which the next page begins, or nil before the first. sum is that of the rows so far.
+	// next is the key with which the next page begins, or nil before the first page. sum is the checksum of the rows so
+	// far.
 	next  []byte
 	sum   uint64
 	ended bool

@@ -1,9 +1,23 @@
-// Package state is the kit's state machine, without the application's types. It owns all that the kit stores or puts
-// in the log, as docs/internals/formats/kit.md describes it.
+// Package state is the kit's state machine, without the application's types. It owns all that the kit stores or puts in
+// the log, as docs/internals/formats/kit.md describes it.
 //
-// A group's state is a head and a set of rows, in a database that all groups of a host share, and in memory above it. That database is Pebble,
-// and the runs that its rows name (shelves.go). The package assumes that the application's [Rules] are deterministic. It guarantees that the rows depend only on the log, and that
-// after a crash they are as they were after some whole command, whose stamp is in the head.
+// A group's state is a set of rows, which are key-value pairs, and a head, which is a small record of counters and
+// owned slots (layout.go). All groups of a host share one database, which is Pebble together with sorted files called
+// runs (shelves.go). Recent changes stay in memory until they are written back (writeback.go).
+//
+// The package assumes that the application's [Rules] are deterministic. It guarantees that the rows depend only on the
+// log. After a crash they are as they were after some whole command, and the stamp that is stored with the head says
+// which.
+//
+// These words recur:
+//
+//   - Keys are hashed into slots, and each slot belongs to one group. A move hands a range of slots from one group,
+//     the giver, to another, the taker (move.go).
+//   - A group's tenure counts the changes to the set of slots that it serves.
+//   - The outbox has a group's messages to other groups, until they are known to have arrived (message.go).
+//   - A tick is an entry that only advances the group's replicated time, and runs whatever is then due.
+//   - A cut is a consistent snapshot across groups (cut.go).
+//   - The database has a fuse (package pebbledb), which blows at the first failure and stops all further writes.
 package state
 
 import (
@@ -29,12 +43,13 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// These are the names in a DB's folder. The file damageNote asks the next start to set the engine's folder aside.
+// These are the names in a DB's folder. A file named damageNote in Pebble's folder makes the next start quarantine that
+// folder.
 const engineFolder, newFolder, damageNote, asidePrefix = "pebble", "pebble.new", "DAMAGED", "set-aside-"
 
 var (
 	errClosed = errors.New("the kit's database is closed")
-	// errDamaged is not backend.ErrDamaged, since it reaches the host, whose own store is sound.
+	// errDamaged is distinct from backend.ErrDamaged, which the host would take for damage to its own store.
 	errDamaged = errors.New("the kit's database is damaged")
 )
 
@@ -52,7 +67,8 @@ type DB struct {
 
 	*opening
 	memory
-	// maxLoose is how many loose rows a shelf may have been given.
+	// maxLoose is how many rows may be written to a shelf through Pebble before they are moved into a run: see
+	// shelves.go.
 	maxLoose  uint64
 	merging   merging
 	series    sync.Map // afloat.GroupID to *series
@@ -60,14 +76,16 @@ type DB struct {
 	closeOnce sync.Once
 }
 
-// opening is Pebble, from one Open to its Close. Its fuse blows when it has found damage or could not write.
+// opening is the open database, from one Open of Pebble to its Close. The guard's fuse blows when damage is found or a
+// write fails.
 type opening struct {
 	engine *pebble.DB
 	guard  *pebbledb.Engine
 	runs   *sorted.Folder
 }
 
-// OpenDB opens or creates a database. It sets a damaged one aside and begins again, so that the replicas are refilled from their peers.
+// OpenDB opens or creates a database. If it is damaged, OpenDB quarantines it and creates an empty one, so that the
+// replicas fetch their state from their peers.
 func OpenDB(files disk.FS, dir string, cacheBytes int64, log *slog.Logger) (*DB, error) {
 	opened := time.Now()
 	db := &DB{Elapsed: func() time.Duration { return time.Since(opened) }, files: files, dir: dir, cacheBytes: cacheBytes, log: log}
@@ -108,7 +126,8 @@ func (db *DB) open() error {
 	case hasName(list, damageNote):
 		err = fmt.Errorf("%w: that was found while it last ran", errDamaged)
 	case err == nil:
-		// Pebble deletes the tables that a damaged manifest has lost, and they may be the last copy. To open it for reading changes nothing.
+		// Open read-only first, to check the database without changing it. A writable open would delete the tables that
+		// a damaged manifest no longer lists, and they may be the last copy.
 		if err = db.openEngine(engineFolder, true); err == nil {
 			db.opening.close()
 		}
@@ -119,7 +138,8 @@ func (db *DB) open() error {
 	return db.openEngine(engineFolder, false)
 }
 
-// create gives the folder its name only once it holds a whole database. So one that lacks a file is damaged, and is never taken for a new one.
+// create builds an empty database under a temporary name, and then renames it. So a database that lacks a file is known
+// to be damaged, and is never mistaken for a new one.
 func (db *DB) create() error {
 	err := disk.RemoveAll(db.files, db.path(newFolder))
 	if err == nil {
@@ -135,7 +155,8 @@ func (db *DB) create() error {
 	return db.rename(newFolder, engineFolder)
 }
 
-// leastBlockBytes is the least memory for Pebble's blocks, and for the guides of runs. Without it each lookup reads its indexes and filters again.
+// leastBlockBytes is the minimum size of Pebble's block cache, and of the cache for the indexes of runs. With less,
+// each lookup would read its indexes and filters again.
 const leastBlockBytes = 4 << 20
 
 // openEngine opens Pebble, and checks that no group lacks a commit.
@@ -171,7 +192,8 @@ func (o *opening) close() {
 	o.guard.Close(o.engine)
 }
 
-// noteDamage stops the database. One damaged table stops compaction for every group, so no group can be mended alone.
+// noteDamage stops the database, and leaves the file that makes the next start quarantine it. One damaged Pebble table
+// stops compaction for every group, so no group can be repaired by itself.
 func noteDamage(files *pebbledb.Files, cause error) {
 	if files.Fuse.Cause() == nil {
 		err := errors.Join(writeFile(files.FS, filepath.Join(files.Dir, damageNote), func(io.Writer) error { return nil }), files.FS.SyncDir(files.Dir))
@@ -179,7 +201,8 @@ func noteDamage(files *pebbledb.Files, cause error) {
 	}
 }
 
-// noteFailure stops the database after a flush, a compaction or a read of a run has failed. Pebble would try again for ever, and hold up every write.
+// noteFailure stops the database after a flush, a compaction or a read of a run has failed. Otherwise Pebble would
+// retry for ever, and hold up every write.
 func noteFailure(files *pebbledb.Files, cause error) {
 	switch {
 	case errors.Is(cause, pebble.ErrCancelledCompaction):
@@ -219,10 +242,11 @@ func (db *DB) Close() error {
 	return db.Err()
 }
 
-// Pace has compactions, deletions and the scrub wait for a budget from now on.
+// Pace limits the I/O of compactions, deletions and the scrub by a budget from now on.
 func (db *DB) Pace(budget *disk.Budget) { db.budget.Store(budget) }
 
-// pacedFS is the disk for bulk work. The database is opened before the host whose budget it shares.
+// pacedFS is the file system for bulk I/O. It looks up the budget at each use, because the database is opened before
+// the host that owns the budget.
 type pacedFS struct {
 	disk.FS
 	db *DB
@@ -247,7 +271,7 @@ func writeFile(files disk.FS, path string, write func(io.Writer) error) error {
 	return errors.Join(write(io.NewOffsetWriter(f, 0)), f.Sync(), f.Close())
 }
 
-// setAside durably gives a file or a folder the first free name such as set-aside-label-1.
+// setAside quarantines a file or a folder, by durably renaming it to the first free name of the form set-aside-LABEL-N.
 func (db *DB) setAside(name, label string) error {
 	list, err := db.files.List(db.dir)
 	for n := 1; err == nil; n++ {

@@ -2,10 +2,10 @@ package state
 
 import "bytes"
 
-// Verb is a sort of thing that a handler can do.
+// Verb is the type of an [Effect].
 type Verb uint8
 
-// These are all that leave a trace.
+// These are all the ways in which a handler can change the state.
 const (
 	Stores Verb = iota
 	SetsTimer
@@ -13,16 +13,17 @@ const (
 	Publishes
 )
 
-// Effect is one thing that a handler has done to a table, a timer, a message or a feed with some name.
+// Effect is one action of a handler on a named table, timer, kind of message or feed.
 type Effect struct {
 	Verb Verb
 	// ID is that of the row or the timer, or the key that a message is sent to.
 	Name, ID string
-	// Before is the row that a table had. Value is nil for a row that is deleted, or a timer that is stopped.
+	// Before is a table row's previous value. Value is the new value, or nil if a row was deleted or a timer was
+	// stopped.
 	Before, Value []byte
 }
 
-// Watch records what a handler does in a rehearsal's fork. No replica has one.
+// Watch records a handler's effects during a rehearsal, on a copy of the group. A serving replica never has one.
 type Watch struct {
 	Effects []Effect
 	// LiveLevel is the application level of the real group.

@@ -12,7 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// op is the first byte of an entry or a query. The number of groups that the fleet was founded with follows it.
+// op is the first byte of an entry or a query. It is followed by the number of groups that the fleet was bootstrapped
+// with, which fixes the initial division of the slots.
 type op byte
 
 const (
@@ -89,19 +90,20 @@ func (c *Call) appendTo(b []byte) []byte {
 
 func readCall(r *field.Reader) Call {
 	key, id, keep, until, name := r.Bytes(), r.Bytes(), r.UpTo(uint64(MaxKeep/time.Second)), r.UpTo(math.MaxInt64/uint64(time.Second)), r.Bytes()
-	all := string(key) + string(id) + string(name) // It is one allocation.
+	all := string(key) + string(id) + string(name) // The strings share one allocation.
 	return Call{
 		Key: all[:len(key)], ID: all[len(key) : len(key)+len(id)], Name: all[len(key)+len(id):],
 		Keep: time.Duration(keep) * time.Second, Until: until, Payload: r.Rest(),
 	}
 }
 
-// Tick returns the entry that brings the group's time and its horizon up, and so runs what is due.
+// Tick returns the entry that advances the group's time and its horizon (horizon.go). The group then fires the timers
+// that are due, and forgets expired idempotency keys.
 func Tick(m route.Map, h Horizon) []byte {
 	return field.AppendUint(field.AppendUint(opTick.begin(m), h.intakes), h.time)
 }
 
-// verdict is the first byte of a result.
+// verdict is the first byte of a result. It says whether the entry or query ran, or why it did not.
 type verdict byte
 
 const (
@@ -109,7 +111,7 @@ const (
 	malformed
 	wrongGroup
 	idReused
-	elsewhere // The group's encoded part in moves follows.
+	elsewhere // The group's encoded move.State follows.
 	outboxFull
 	late // The group's time follows.
 	unknownSlots
@@ -119,19 +121,22 @@ const (
 
 func (v verdict) result() []byte { return []byte{byte(v)} }
 
-// A group does not remember these refusals, so the same entry may run later.
+// These refusals are not stored under the idempotency key, so the same entry may succeed later.
 var (
-	// ErrElsewhere comes with an outcome for [move.Learn].
+	// ErrElsewhere means that the group does not serve the slot. Pass the outcome that comes with it to [move.Learn],
+	// to find out which group does.
 	ErrElsewhere = errors.New("the slot has moved to another group, is moving, or is closed after a forced recovery")
-	// ErrOutboxFull is for an entry that would add to a backlog: see backlog.go.
+	// ErrOutboxFull refuses an entry that would add to an overfull outbox: see backlog.go.
 	ErrOutboxFull = errors.New("too many messages wait for a group that is down or slow")
-	// ErrPutOff is for a command of a pack whose result was large enough already.
+	// ErrPutOff refuses a command in a [Pack] because the results of the commands before it have reached
+	// packResultBytes.
 	ErrPutOff = errors.New("the commands before this one in its entry had large results")
-	// ErrUnknownSlots is for a delivery that has only named a set of slots: see [Deliver].
+	// ErrUnknownSlots refuses a delivery that gives a set of slots only by a hash which the group does not know: see
+	// [Deliver].
 	ErrUnknownSlots = errors.New("the group knows no slots by that name")
 )
 
-// ErrLate is for an attempt that has come after its [Call.Until]. It comes with an outcome for [TimeIn].
+// ErrLate refuses an attempt that arrives after its [Call.Until]. Pass the outcome that comes with it to [TimeIn].
 var ErrLate = errors.New("the attempt came too late to run")
 
 // TimeIn returns the group's time when it refused an attempt as late.
@@ -152,7 +157,8 @@ var verdictErrors = [...]error{
 	putOff:       ErrPutOff,
 }
 
-// Outcome returns what an entry or a query has answered, or why the group has not run it. It passes an error on.
+// Outcome decodes the result of an entry or a query. It returns the answer without its verdict, and an error if the
+// group did not run the request. If err is not nil, it returns err.
 func Outcome(result []byte, err error) ([]byte, error) {
 	switch {
 	case err != nil:

@@ -10,14 +10,17 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Each group numbers the events of a feed from 1, without gaps, and keeps the newest of them up to a size.
-// Events and cursors belong to the group, and not to a slot: they say what has happened there.
+// A feed is a log of events for outside consumers. Each group numbers its events of a feed from 1, without gaps, and
+// keeps the newest of them up to a size. Events and consumers' cursors belong to the group, and do not move with a
+// slot.
 //
-// So a key that has moved has its earlier events in one group, and its later ones in another. To keep those in order, a group that takes
-// slots notes a wait behind its last event: a consumer must have handled the giver's events up to the freeze before it reads on.
+// So a key that has moved has its earlier events in one group, and its later ones in another. To keep them in order, a
+// group that takes slots records a [Wait] after its last event. A consumer may read past that point only once it has
+// handled the giver's events up to the moment when the slots were frozen.
 //
-// A restore or a forced recovery takes a group back, and it then gives the same numbers to other events. So an event also has an origin:
-// a hash of the entry that published it, with its term, index and time. That is the same wherever and whenever the entry is applied.
+// A restore or a forced recovery can take a group back to an earlier state, and it then reuses numbers for other
+// events. So an event also has an origin: a hash of the entry that published it, with that entry's term, index and
+// time. The origin is the same wherever and whenever the entry is applied.
 
 // These decide what an entry does, so they are part of the format.
 const (
@@ -40,12 +43,13 @@ type Wait struct {
 	Number uint64
 }
 
-// waitKey is the key of the wait for a group, behind the event with some number.
+// waitKey returns the key of the row that makes consumers wait for another group, once they have read up to the event
+// numbered behind.
 func waitKey(feed string, behind uint64, group afloat.GroupID) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(waitSpace.ofFeed(feed), behind), uint64(group))
 }
 
-// appendWaits appends a count, and the waits behind the events from one number to another.
+// appendWaits appends a count, and then the waits that follow the events numbered first to last.
 func appendWaits(b []byte, from reader, feed string, first, last uint64) ([]byte, error) {
 	var waits []byte
 	count := 0
@@ -63,7 +67,8 @@ func readWaits(r *field.Reader) (waits []Wait) {
 	return waits
 }
 
-// extent says which events of a feed a group has: those after dropped, up to last. droppedOrigin is the origin of the event numbered dropped.
+// extent describes the events that a group keeps of a feed: those numbered above dropped, up to last. bytes is their
+// size, and retention the limit on that. droppedOrigin is the origin of the event numbered dropped.
 type extent struct{ dropped, last, bytes, retention, droppedOrigin uint64 }
 
 func extentOf(from reader, feed string) (extent, error) {
@@ -83,7 +88,8 @@ func (m *Machine) putExtent(feed string, e extent) error {
 	return m.set(extentSpace.ofFeed(feed), row)
 }
 
-// cause is the entry that is being applied. Its hash is made only if an event needs it.
+// cause is the entry that is being applied, from which its events get their origin. The hash is computed only if an
+// event is published.
 type cause struct {
 	entry *afloat.Command
 	hash  uint64
@@ -100,7 +106,8 @@ func (c *cause) origin() uint64 {
 	return c.hash
 }
 
-// countedBytes is what an event's row counts for in its feed's retention, which is all but the origin that it begins with.
+// countedBytes returns the size that an event's row counts for in its feed's retention. That is the whole row except
+// the origin at its start.
 func countedBytes(row []byte) uint64 { return uint64(len(row) - numberBytes) }
 
 // Publish adds an event to a feed.
@@ -136,7 +143,8 @@ func Retain(m route.Map, feed string, bytes uint64) []byte {
 	return field.AppendUint(field.AppendBytes(opRetain.begin(m), feed), bytes)
 }
 
-// Advance returns the entry that moves a consumer's cursor past the event with a number and an origin. No cursor moves back.
+// Advance returns the entry that moves a consumer's cursor past the event with the given number and origin. It never
+// moves a cursor back.
 func Advance(m route.Map, feed, consumer string, past, origin uint64) []byte {
 	return append(field.AppendUint(field.AppendUint(field.AppendBytes(opAdvance.begin(m), feed), past), origin), consumer...)
 }
@@ -159,8 +167,9 @@ func (m *Machine) changeFeed(o op, r *field.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The consumer may have read the event before the group went back. The cursor must then not pass those that took its place.
-	// Before dropped nothing can be compared, but a cursor there has fallen behind in any case.
+	// The consumer may have read the event before a restore or a forced recovery replaced it. The cursor must not then
+	// pass the new events with those numbers, so the origin must match. The origin of an event before the last dropped
+	// one is unknown, but a cursor there has fallen behind in any case.
 	row, err := m.get(eventKey(feed, number))
 	if err != nil {
 		return nil, err
@@ -177,7 +186,7 @@ func cursorOf(from reader, feed, consumer string) (cursor uint64, known bool, er
 	return cursor, row != nil, err
 }
 
-// Event is one of a feed.
+// Event is one event of a feed, with the time, key and idempotency key of the handler that published it.
 type Event struct {
 	Origin, Time uint64
 	Key, ID      string
@@ -186,7 +195,8 @@ type Event struct {
 
 // Unread are a consumer's next events in one group.
 type Unread struct {
-	// The events follow the one numbered After. Lost counts those before them that were dropped before the consumer had read them.
+	// Events follow the event numbered After. Lost counts the earlier events that were dropped before the consumer had
+	// read them.
 	After, Lost uint64
 	Events      []Event
 	// DroppedOrigin is the origin of the last event that was dropped.

@@ -7,12 +7,16 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// Nearly every idempotency key is new, and to ask each run of a shelf takes microseconds. So each generation has a Bloom filter in memory.
-// It only saves looking, so replicas need not agree on it. It is built from the rows in the background: after a start, and whenever the generation has outgrown it.
-// The filters of a host have a limit. Beyond that they get fewer bits for each key, so more and more lookups reach the shelves.
+// Nearly every idempotency key is new, and looking for it in each stored run takes microseconds. So each generation of
+// keys (ids.go) has a Bloom filter in memory. A filter only saves lookups, so replicas need not agree on it. It is
+// built from the rows in the background: after a start, and whenever the generation has outgrown it.
+//
+// A host's filters share a memory limit. At that limit they get fewer bits for each key, so more lookups reach the
+// database.
 
 const (
-	// A filter is built with builtBits for each key, and built again once it has only leastBits, when it errs for one key in 300.
+	// A filter is built with builtBits bits for each key. It is rebuilt once it is down to leastBits, at which one
+	// lookup in 300 is a false positive.
 	builtBits, leastBits = 28, 13
 	blockBits            = 8 * sorted.FilterBlockBytes
 	// firstBlocks is the size of a new generation's filter.
@@ -21,14 +25,16 @@ const (
 
 func hashOfID(key []byte) uint64 { return maphash.Bytes(keySeed, key[idOffset:]) }
 
-// filter is one generation's. Its machine's lock guards it.
+// filter is the Bloom filter of one generation of idempotency keys. Machine.mu guards it.
 type filter struct {
 	bitset sorted.Filter
 	noted  int
-	// rebuildAt is the count of keys at which it is worth building again. queued means that a goroutine is to do that.
+	// rebuildAt is the number of keys at which the filter should be rebuilt. queued means that a goroutine has been
+	// started to rebuild it.
 	rebuildAt uint64
 	queued    bool
-	// late has the keys that the goroutine's scan does not see. It is nil until that begins.
+	// late has the hashes of the keys that a rebuild's scan will miss, because they are not in its snapshot. It is nil
+	// unless a rebuild is scanning.
 	late    []uint64
 	dropped atomic.Bool
 }
@@ -47,12 +53,12 @@ func (m *Machine) setBitset(f *filter, b sorted.Filter) {
 	f.bitset, f.rebuildAt = b, uint64(8*len(b)/leastBits)
 }
 
-// freeBlocks returns how many blocks a filter can have within the limit.
+// freeBlocks returns the most blocks that f can have without exceeding the host's memory limit for filters.
 func (m *Machine) freeBlocks(f *filter) uint64 {
 	return uint64(max(m.db.filters.limit-m.db.filters.used.Load()+int64(f.noted), 0)) * 8 / blockBits
 }
 
-// beginFilter is for a generation that has no rows.
+// beginFilter creates the filter of a new, empty generation.
 func (m *Machine) beginFilter(end uint64) {
 	f := new(filter)
 	m.filters[end] = f
@@ -66,7 +72,8 @@ func (m *Machine) dropFilter(end uint64) {
 	delete(m.filters, end)
 }
 
-// tendFilters follows each batch, so an idle group reads none of its keys.
+// tendFilters starts rebuilding the filters that are missing or outgrown. It runs only after a batch, so an idle group
+// never scans its keys.
 func (m *Machine) tendFilters() {
 	var keys uint64
 	for _, g := range m.head.generations {
@@ -81,7 +88,8 @@ func (m *Machine) tendFilters() {
 	}
 }
 
-// buildFilter waits until the host builds no other. A failed read has stopped the database, or is met again by a command.
+// buildFilter rebuilds a generation's filter. A host builds only one at a time. A read error is ignored here, because
+// it has either stopped the database, or will be met again by a command.
 func (m *Machine) buildFilter(f *filter, end uint64) {
 	select {
 	case m.db.building <- struct{}{}:
@@ -112,7 +120,8 @@ func (m *Machine) buildFilter(f *filter, end uint64) {
 	f.late, f.queued = nil, false
 }
 
-// beginBuild returns a snapshot and an empty filter, unless there is no room for one that is much better.
+// beginBuild returns a snapshot to scan, and an empty filter to fill. The filter is nil if there is no memory for one
+// that is much better than the current one.
 func (m *Machine) beginBuild(f *filter, end uint64) (stored, sorted.Filter) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -138,7 +147,7 @@ func (m *Machine) beginBuild(f *filter, end uint64) (stored, sorted.Filter) {
 	return m.stored.snapshot(), make(sorted.Filter, sorted.FilterBlockBytes*blocks)
 }
 
-// appendIDs appends the hashes of a generation's dirty rows.
+// appendIDs appends the hashes of a generation's idempotency keys that are dirty in this table.
 func (t *table) appendIDs(hashes []uint64, end uint64) []uint64 {
 	for _, p := range t.dirty {
 		if r := t.at(p); r.is(dirty) && space(r.key()[0]) == idSpace && numberIn(r.key()) == end {

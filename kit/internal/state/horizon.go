@@ -6,35 +6,44 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// The group's time jumps ahead if two voters' clocks do, and then stands still. So an idempotency key is not forgotten when that time
-// reaches its deadline, but when the group's horizon does. The horizon follows the time at a distance, which a stopwatch sets.
+// An idempotency key must be kept for its whole duration in real time. But the group's time jumps ahead if two voters'
+// clocks do, and then stands still. So a key is not forgotten when the group's time reaches the key's deadline, but
+// when the group's horizon does. The horizon trails the group's time by a margin that is measured with the host's
+// monotonic clock.
 //
-// Each replica notes the offset of the group's time from its host's monotonic clock, at each command and tick. The spread is the highest
-// offset less the lowest. The leader's ticks raise the horizon to a time that it has applied, less its spread. Take a key that was stored
-// at the monotonic time t, to be kept for k. Its deadline is at least t + lowest + k, so it is forgotten at a group's time of at least t + k + highest:
+// At each command and tick, each replica notes the offset of the group's time from its monotonic clock. The spread is
+// the highest offset minus the lowest. The leader's ticks raise the horizon to a time that the leader has applied,
+// minus its spread. Suppose that a key was stored at monotonic time t, to be kept for k. Its deadline is at least t +
+// lowest + k, so it is forgotten at a group's time of at least t + k + highest. Therefore:
 //
 //   - The monotonic clock is then at t + k or later, so k has really passed.
-//   - No client's idea of the group's time was beyond that at t + k, so an attempt from then is late, however long it was held up.
+//   - At t + k, no client's estimate of the group's time was beyond that time. So an attempt made by then is refused
+//     as late, however long it was delayed.
 //
-// The horizon is never ahead of the group's time, so a monotonic clock that is fast does no harm by itself either.
-// It also stands for the offsets that a replica has not seen: no key needs more real time than lies between the horizon and its deadline.
+// The horizon is never ahead of the group's time, so a fast monotonic clock does no harm by itself either. The horizon
+// also stands in for the offsets that a replica has not seen, as before a restart: no key needs more real time than
+// lies between the horizon and its deadline.
 
-// ticksPerKeep is how often a group that holds keys stores its horizon, in the time for which it keeps one. A restart of all replicas loses the time since.
+// ticksPerKeep is how many times a group with idempotency keys stores its horizon during the time for which it keeps a
+// key. If all replicas restart, the time since the last of those ticks does not count towards any key's expiry.
 const ticksPerKeep = 16
 
 // ageing is the part of a head that says which idempotency keys may be forgotten.
 type ageing struct {
-	// horizon is the latest deadline that may be forgotten, and keptUntil the latest that any key has had.
+	// horizon is the latest deadline whose keys may be forgotten. keptUntil is the latest deadline that any key has
+	// had.
 	horizon, keptUntil uint64
-	// keep is the longest that a key was to be kept, since the group last held none.
+	// keep is the longest [Call.Keep] of any key since the group last held none.
 	keep uint64
-	// intakes counts the times that keys have come from another group. A tick speaks only for those that its leader had seen.
+	// intakes counts the moves that have brought in keys from another group. A tick raises the horizon only if its
+	// leader had seen all of them.
 	intakes uint64
 }
 
 func (a *ageing) holdsKeys() bool { return a.keptUntil > a.horizon }
 
-// Horizon is how far a replica can vouch that idempotency keys have been kept long enough.
+// Horizon is a replica's proposal for the group's horizon: the latest deadline whose idempotency keys it knows to have
+// been kept long enough.
 type Horizon struct{ intakes, time uint64 }
 
 // offsets are the lowest and the highest offset of the group's time from the monotonic clock.
@@ -44,11 +53,14 @@ func (o *offsets) add(offset int64) {
 	o.lowest, o.highest = min(o.lowest, offset), max(o.highest, offset)
 }
 
-// stopwatch is what one replica has seen of its group's time. Replicas need not agree on it.
+// stopwatch is one replica's record of how the group's time has run against the host's monotonic clock. Replicas need
+// not agree on it.
 type stopwatch struct {
 	// now is the monotonic clock at the start of the present batch.
 	now int64
-	// recent has the offsets since the monotonic time began, when the group's was beganAt. It replaces all once both have run for a key's life.
+	// all has the offsets from which the spread is computed. recent has only those since the monotonic time began, at
+	// which the group's time was beganAt. recent replaces all once both clocks have advanced by a key's lifetime, so
+	// that an old jump stops counting.
 	all, recent offsets
 	began       int64
 	beganAt     uint64
@@ -62,14 +74,15 @@ func (w *stopwatch) beginRecent(h *head) {
 	w.recent, w.began, w.beganAt = offsets{w.offsetOf(h.time), w.offsetOf(h.time)}, w.now, h.time
 }
 
-// restart is for a state whose history the replica has not seen.
+// restart resets the stopwatch for a state whose history the replica has not seen, as after a start or a restore.
 func (w *stopwatch) restart(h *head, now time.Duration) {
 	w.now = int64(now)
 	w.all = offsets{w.offsetOf(h.horizon), w.offsetOf(h.time)}
 	w.beginRecent(h)
 }
 
-// observeTime comes before each command and tick.
+// observeTime records the current offset of the group's time from the monotonic clock. It runs before each command and
+// tick.
 func (m *Machine) observeTime() {
 	h, w := &m.head, &m.stopwatch
 	w.all.add(w.offsetOf(h.time))
@@ -92,7 +105,8 @@ func (m *Machine) raiseHorizon(to uint64) {
 	}
 }
 
-// vouch returns the horizon for a tick, and the group's time from which one is due. An idle group takes two: the first shows it the time.
+// vouch returns the horizon that this replica would put in a tick, and the group's time at which the next tick is due.
+// An idle group needs two ticks to forget keys: the first only advances its time.
 func (m *Machine) vouch() (_ Horizon, due uint64) {
 	h, w := &m.head, &m.stopwatch
 	due = m.nextToForget()
@@ -109,7 +123,8 @@ func (a *ageing) pack(b []byte) []byte {
 	return field.AppendUint(field.AppendUint(field.AppendUint(b, a.horizon), a.keptUntil), a.keep)
 }
 
-// unpackAgeing takes the horizon back to that of a group whose keys have come.
+// unpackAgeing merges in the ageing of a group from which slots have moved here. It lowers the horizon to the giver's,
+// so that the giver's keys are kept long enough.
 func (m *Machine) unpackAgeing(r *field.Reader) {
 	giver, h, w := ageing{horizon: r.Uint(), keptUntil: r.Uint(), keep: r.Uint()}, &m.head, &m.stopwatch
 	if !giver.holdsKeys() {

@@ -11,37 +11,44 @@ import (
 	"github.com/afloat-raft/afloat/move"
 )
 
-// Idempotency keys are most of what a busy group stores, and hardly any is read again. So none is indexed or deleted by itself.
-// Those whose deadlines are close form a generation, whose rows lie together. It is deleted as one range once the horizon has reached all of them.
+// Idempotency keys are most of what a busy group stores, and hardly any is read again. So they are not indexed or
+// deleted one by one. Keys with close deadlines form a generation, whose rows are adjacent. A generation is deleted as
+// one range, once the horizon (horizon.go) has reached all of its deadlines.
 //
-// A generation is named by its end, which no deadline in it is beyond. That is the same in every group, so its rows move like any others.
-// The row of a key has a hash of its command, and the result.
+// A generation is named by its end, a time that none of its deadlines is beyond. The name does not depend on the group,
+// so its rows can move to another group like any others. A key's row has a hash of the command, and the command's
+// result.
 
-// generation is the head's account of one.
+// generation is the head's summary of one generation of idempotency keys.
 type generation struct {
-	// last is the latest deadline in it. A row that has moved here does not tell its own, which so counts as the end.
+	// end names the generation, and last is the latest deadline in it. A row does not store its deadline, so one that
+	// has moved here counts as expiring at end.
 	end, last uint64
-	// count and sum are those of its rows.
+	// count is the number of its rows, and sum is the sum of their hashes.
 	count, sum uint64
 }
 
-// endFor rounds a deadline up, to a power of two of seconds that is no more than keep. So a key is kept less than twice that long, in one of three generations.
+// endFor returns the end of the generation for a deadline. It rounds the deadline up to a multiple of a power of two of
+// seconds that is at most keep. So a key is kept for less than twice keep, and at most three generations are live.
 func endFor(deadline uint64, keep time.Duration) uint64 {
 	width := uint64(time.Second) << (bits.Len64(uint64(keep/time.Second)|1) - 1)
 	return (deadline + width - 1) / width * width
 }
 
-// idOffset is where the slot, the application's key and the idempotency key begin in a row's key. They are the row's name in any generation.
+// idOffset is the length of the prefix that names a row's space and generation. The rest of the row's key is the slot,
+// the application's key and the idempotency key, and is the same in every generation.
 const idOffset = 1 + numberBytes
 
 func setEnd(key []byte, end uint64) { binary.BigEndian.PutUint64(key[1:], end) }
 
-// idKey returns the key of a call's row, but for its generation. It is valid until the next call.
+// idKey returns the key of the row for a call's idempotency key, with the generation left as 0. It is valid until idKey
+// is called again.
 func (m *Machine) idKey(call *Call) []byte {
 	return append(appendOwner(binary.BigEndian.AppendUint64(append(m.scratch.idKey[:0], byte(idSpace)), 0), call.Key), call.ID...)
 }
 
-// findID looks for a row in every generation, and leaves the one that has it in the key.
+// findID looks for an idempotency key's row in every generation, newest first. If it finds the row, it leaves key with
+// that generation filled in.
 func (m *Machine) findID(key []byte) ([]byte, error) {
 	hash := hashOfID(key)
 	for _, g := range slices.Backward(m.head.generations) {
@@ -55,7 +62,8 @@ func (m *Machine) findID(key []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// replaceID is [rows.replace] for the row of an idempotency key, which must be kept until a deadline.
+// replaceID is [rows.replace] for the row of an idempotency key that must be kept until deadline. It also updates the
+// generation's summary and filter.
 func (m *Machine) replaceID(key, old, row []byte, deadline uint64) {
 	h, end := &m.head, numberIn(key)
 	i, found := slices.BinarySearchFunc(h.generations, end, func(g generation, end uint64) int { return cmp.Compare(g.end, end) })
@@ -87,7 +95,8 @@ func (m *Machine) remember(key []byte, call *Call, row []byte) {
 	m.head.keptUntil, m.head.keep = max(m.head.keptUntil, deadline), max(m.head.keep, uint64(call.Keep))
 }
 
-// prolong keeps a row for as long as an attempt is valid.
+// prolong extends the life of an idempotency key's row to the deadline of a retry that it has answered, so that a
+// delayed copy of that retry cannot run.
 func (m *Machine) prolong(key []byte, call *Call, row []byte) {
 	until, old := call.until(), row
 	if until <= m.head.time {
@@ -104,13 +113,15 @@ func (m *Machine) prolong(key []byte, call *Call, row []byte) {
 	m.head.keptUntil = max(m.head.keptUntil, until)
 }
 
-// mayForget is false during a move. The taker has the giver's rows before it has the giver's horizon, and is not told of a range that is deleted.
+// mayForget reports whether idempotency keys may be dropped now. During a move they may not: the taker gets the giver's
+// rows before the giver's horizon, and is not told of generations that the giver drops.
 func (m *Machine) mayForget() bool {
 	s := m.moves.State()
 	return s.In.From == 0 && s.Out.Phase == move.Idle
 }
 
-// forgetIDs drops the generations that the horizon has passed. Their rows go with the write-back that must follow the entry.
+// forgetIDs drops the generations that the horizon has passed. Their rows are deleted by a write-back, which must
+// finish before the next entry is applied.
 func (m *Machine) forgetIDs() {
 	h := &m.head
 	h.generations = slices.DeleteFunc(h.generations, func(g generation) bool {

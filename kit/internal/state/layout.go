@@ -12,11 +12,13 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// space is the first byte of a row's key. In the database, the group's id comes before that.
+// space is the first byte of a row's key, and says what sort of row it is. In the database, the group's id comes before
+// it.
 type space byte
 
-// The spaces. Those of values and timers begin with a slot, and every id, message and mark names its slots.
-// The queue only indexes other rows. So all that belongs to a range of slots can be picked out, and moved.
+// These are the spaces. The keys of values and timers begin with a slot, and every idempotency key, message and mark
+// names its slots. timerQueue only indexes other rows. So all that belongs to a range of slots can be picked out and
+// moved.
 const (
 	headSpace     space = 0
 	extentSpace   space = 'F'
@@ -36,24 +38,26 @@ const (
 
 func (s space) key() []byte { return append(make([]byte, 0, 64), byte(s)) }
 
-// of begins the keys of the rows that an application's key has in a space.
+// of returns the prefix of the rows that an application's key owns in this space.
 func (s space) of(key string) []byte { return appendOwner(s.key(), key) }
 
 func appendOwner(b []byte, key string) []byte {
 	return field.AppendBytes(binary.BigEndian.AppendUint16(b, uint16(route.SlotOf(key))), key)
 }
 
-// named is the key of a value or a timer.
+// named returns the row key of a value or a timer.
 func (s space) named(key, name, id string) []byte {
 	return append(field.AppendBytes(s.of(key), name), id...)
 }
 
-// at begins the keys of the messages with one number, of the timers that are due at one time, or of a generation of ids.
+// at returns the prefix of the rows under one number in this space: the messages with that number, the timers that are
+// due at that time, or a generation of idempotency keys.
 func (s space) at(n uint64) []byte { return binary.BigEndian.AppendUint64(s.key(), n) }
 
 const numberBytes = 8
 
-// slotOf returns the slot that a row moves with, unless the row stays with its group, or follows from another.
+// slotOf returns the slot that a row moves with. moves is false for a row that stays with its group, or is derived from
+// another row.
 func slotOf(key []byte) (_ route.Slot, moves bool) {
 	switch s := space(key[0]); {
 	case (s == timerSpace || s == valueSpace) && len(key) > 3:
@@ -66,7 +70,8 @@ func slotOf(key []byte) (_ route.Slot, moves bool) {
 
 func numberIn(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 
-// after returns the least key that is above all those with a prefix, which begins with a space.
+// after returns the least key that is above all keys with the given prefix. The prefix must begin with a space byte
+// other than endSpace.
 func after(prefix []byte) []byte {
 	end := slices.Clone(prefix)
 	for end[len(end)-1] == 0xff {
@@ -76,7 +81,7 @@ func after(prefix []byte) []byte {
 	return end
 }
 
-// hashOf is a row's part of [head.sum]. An absent row has none.
+// hashOf returns a row's contribution to [head.sum], which is 0 for an absent row.
 func hashOf(key, value []byte) uint64 { return hashWith(xxhash.Sum64(key), value) }
 
 func hashWith(keyHash uint64, value []byte) uint64 {
@@ -94,24 +99,26 @@ const headFormat = 1
 
 // head is the part of a group's state that is in no row.
 type head struct {
-	// founded is how many groups first shared the slots, and owned are those that this group serves. The group's first entry sets both.
+	// founded is the number of groups that first shared the slots. owned are the slots that this group serves. The
+	// group's first entry sets both.
 	founded uint64
 	owned   []route.Range
-	// tenure counts the changes of owned since, and moves is the group's part in moves, as package move encodes it.
+	// tenure counts the later changes of owned. moves is the group's encoded [move.State].
 	tenure uint64
 	moves  []byte
-	// time is the group's, in nanoseconds since 1970.
+	// time is the group's replicated time, in nanoseconds since 1970.
 	time uint64
-	// seq numbers the last message that was put in the outbox. queued counts the messages there.
+	// seq is the number of the last message that was put in the outbox. queued counts the messages that are there now.
 	seq, queued uint64
 	// cut is the last cut that the group has passed: see cut.go.
 	cut uint64
-	// sum adds up the hashes of all rows.
+	// sum is the sum of the hashes of all rows. It is kept up to date with each change, and serves as their checksum.
 	sum uint64
 	// trail is a hash of all that the group has ever done: see trail.go.
 	trail uint64
 	ageing
-	// generations are in the order of their ends. They change in place, but never while a handler runs.
+	// generations summarise the idempotency keys (ids.go), sorted by their ends. The slice changes in place, but never
+	// while a handler runs.
 	generations []generation
 }
 
@@ -127,8 +134,8 @@ func (h *head) appendTo(b []byte) []byte {
 	return field.AppendBytes(appendRanges(appendGenerations(b, h.generations), h.owned), h.moves)
 }
 
-// slotsKey is that of a second stored part of the head, which a group has once it has taken part in a move. That part has the slots
-// and the moves. They grow with each move, so they are written only when they change.
+// slotsKey returns the key of a second row of the head, which a group has once it has taken part in a move. That row
+// holds head.owned and head.moves. They grow with each move, so they are written only when they change.
 func slotsKey() []byte { return append(headSpace.key(), 0) }
 
 // headRows returns the rows that store the head and the stamp.
@@ -157,10 +164,11 @@ func decodeHead(b []byte) (h head, err error) {
 
 func (h *head) owns(s route.Slot) bool { return route.Covered(h.owned, route.Range{First: s, Last: s}) }
 
-// meet gives a new group its slots, and reports whether the caller divides the slots as the group does.
+// meet checks that a request assumes the same number of initial groups as this group does. A new group takes that
+// number from its first request, and gets its initial slots from it.
 func (h *head) meet(group afloat.GroupID, founded uint64) bool {
 	if h.founded == 0 {
-		if h.founded = founded; h.tenure == 0 { // Otherwise a forced recovery has put its slots in doubt.
+		if h.founded = founded; h.tenure == 0 { // After a forced recovery, tenure is not 0 and the slots are in doubt.
 			h.owned = route.Map{Founded: int(founded)}.RangesOf(group)
 		}
 	}

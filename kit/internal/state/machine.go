@@ -14,7 +14,8 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Rules are the application's handlers. An error from any but Query stops the replica, since others may not fail alike.
+// Rules are the application's handlers. An error from any of them except Query stops the replica, since other replicas
+// might not fail in the same way.
 type Rules interface {
 	// Command runs a command. If it is refused, its changes are undone. Its result is remembered either way.
 	Command(tx *Tx, name string, payload []byte) (result []byte, refused bool, err error)
@@ -28,13 +29,14 @@ type Rules interface {
 
 // Work is what a group needs its leader to do.
 type Work struct {
-	// Due, unless it is Never, is the time from which a tick has something to do, in nanoseconds since 1970.
+	// Due is the group's time at which it next needs a tick, in nanoseconds since 1970, or Never.
 	Due     uint64
 	Horizon Horizon
-	// Queued means that the outbox holds messages that may go. The last has the number Seq, or a lower one.
+	// Queued means that the outbox has messages that may be delivered. None has a number above Seq.
 	Queued bool
 	Seq    uint64
-	// Sent are all the messages that were put in the outbox after the one numbered SentAfter. WasEmpty means that it holds no earlier one.
+	// Sent are all the messages that were put in the outbox after the one numbered SentAfter. WasEmpty means that the
+	// outbox has no earlier message.
 	Sent      []Message
 	SentAfter uint64
 	WasEmpty  bool
@@ -43,7 +45,7 @@ type Work struct {
 	Owned       SlotSet
 	// Published names the feeds that have new events. It is valid only during the report.
 	Published []string
-	// Moves, unless it is nil, has news for the host's mover.
+	// Moves is not nil if the group's state of slot moves has changed, so that the host's mover should look at it.
 	Moves *move.Replica
 }
 
@@ -55,20 +57,22 @@ type Machine struct {
 
 	series *series
 
-	// restoring has a query wait for a Restore. The courier and the mover are refused meanwhile, and try again.
+	// restoring makes queries wait while Restore runs. The courier and the mover do not wait: they are refused
+	// meanwhile, and try again.
 	restoring sync.RWMutex
-	// mu is held by whoever changes the rows, the head or the stamp, and by any goroutine but the host's that reads them.
+	// mu is held to change the rows, the head or the stamp. It is also held to read them, except by the goroutine on
+	// which the host applies entries.
 	mu sync.Mutex
 	rows
 	stamp afloat.Stamp
-	// failure is why the rows cannot be used, if so. version counts the changes of state.
+	// failure, unless nil, is why the rows cannot be used. version counts the changes of state.
 	failure error
 	version uint64
 	durability
-	// These are what the pools have on the machine's account.
+	// These are the amounts that this machine has last reported to the host's shared pools (memory.go).
 	cachedNoted, pendingNoted, keysNoted int
 
-	// tx is that of the running handler.
+	// tx is the transaction of the running handler.
 	tx         Tx
 	scratch    scratch
 	prefetcher prefetcher
@@ -76,19 +80,21 @@ type Machine struct {
 	level  uint16
 	cause  cause
 	timers queue
-	// filters has one for each generation, by its end. forgotten means that the rows of some others are yet to be deleted.
+	// filters has the Bloom filter of each generation of idempotency keys, by the generation's end. forgotten means
+	// that generations have been dropped, and their rows are yet to be deleted.
 	filters   map[uint64]*filter
 	forgotten bool
 	stopwatch stopwatch
-	// traced is the sum of the rows that the head's trail has last taken in.
+	// traced is the value of head.sum that was last mixed into head.trail.
 	traced uint64
 	post
 	gauges
 	captures captures
 	moves    *move.Replica
-	// reported is the last of those replicas that a report has carried.
+	// reported is the last value of moves that was passed to report.
 	reported *move.Replica
-	// served is the head's slots as of the last report. slotsStored means that the database has the head's present slots and moves.
+	// served is head.owned as of the last report. slotsStored means that the database has the current head.owned and
+	// head.moves.
 	served      SlotSet
 	slotsStored bool
 }
@@ -124,7 +130,7 @@ func (db *DB) Open(group afloat.GroupID, rules Rules, report func(afloat.GroupID
 	return m, m.stamp, nil
 }
 
-// rebuild reads again all that the machine keeps in memory about its rows.
+// rebuild recomputes all that the machine derives from its rows and keeps in memory.
 func (m *Machine) rebuild() (err error) {
 	if m.moves, err = move.Open(m.stored.group, store{m}, m.head.moves); err != nil {
 		return err
@@ -139,7 +145,8 @@ func (m *Machine) rebuild() (err error) {
 	return errors.Join(err, m.loadMarks(), m.loadBacklog(), m.loadConsumers())
 }
 
-// reportWork reports what there is to do, and the messages that were sent since the head was as given.
+// reportWork reports the work that the group has for its leader, including the messages that were sent since the head
+// was before.
 func (m *Machine) reportWork(before head) {
 	h := &m.head
 	if last := m.served.Ranges; len(last) != len(h.owned) || len(last) > 0 && &last[0] != &h.owned[0] { // The slots are never changed in place.
@@ -257,7 +264,7 @@ func (m *Machine) apply(c *afloat.Command) ([]byte, error) {
 	return malformed.result(), nil
 }
 
-// Query implements [afloat.StateMachine]. It reads a view, so it can run beside Apply.
+// Query implements [afloat.StateMachine]. It reads an immutable view, so it can run concurrently with Apply.
 func (m *Machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	r := field.NewReader(query)
 	o, founded := readOp(&r)

@@ -12,19 +12,21 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A parcel raises one mark, which is found by the names of its sending and its receiving slots. So its cost depends neither on how many
-// ranges those have, nor on how many other marks there are.
+// A mark is a receiver's record of the messages that it has run, by which it drops duplicates: see message.go. Each
+// parcel of messages raises one mark, which is looked up by the hashes of its sending and its receiving slots. So a
+// parcel's cost depends neither on how many ranges those slots form, nor on how many other marks there are.
 //
-// Only a move makes marks overlap. The first parcel of a lane after one therefore looks at all marks, and cuts out of the others what its own
-// has come to imply. Once none overlaps it, its mark is alone, and later parcels look at no other.
+// Marks overlap only after slots have moved. So the first parcel between two groups after a move looks at all marks,
+// and removes from the others whatever its own mark now implies. Once no other mark overlaps it, its mark is flagged as
+// alone, and later parcels look at no other.
 
-// SlotSet is some ranges in order, and their name, which is a hash of them.
+// SlotSet is a sorted list of ranges of slots, and the set's name, which is a hash of the ranges.
 type SlotSet struct {
 	Ranges []route.Range
 	name   uint64
 }
 
-// SetOf names some ranges. That takes time for each of them, so the set is worth keeping.
+// SetOf returns the set of the given ranges. Hashing them takes time, so callers should keep the set.
 func SetOf(ranges []route.Range) SlotSet {
 	return SlotSet{ranges, xxhash.Sum64(appendRanges(make([]byte, 0, 16), ranges))}
 }
@@ -41,10 +43,11 @@ func (s SlotSet) overlaps(other SlotSet) bool {
 	return slices.ContainsFunc(few, func(r route.Range) bool { return route.Touched(many, r) })
 }
 
-// shortSet is how many ranges a set may have for an entry to list them in any case.
+// shortSet is the number of ranges up to which an entry always lists a set in full, instead of by its name.
 const shortSet = 4
 
-// appendTo appends the ranges, or else an empty list and the name.
+// appendTo appends the set's ranges if the set is short or inFull is true. Otherwise it appends an empty list and the
+// set's name.
 func (s SlotSet) appendTo(b []byte, inFull bool) []byte {
 	if inFull || len(s.Ranges) <= shortSet {
 		return appendRanges(b, s.Ranges)
@@ -52,7 +55,7 @@ func (s SlotSet) appendTo(b []byte, inFull bool) []byte {
 	return field.AppendUint(appendRanges(b, nil), s.name)
 }
 
-// readSet returns a set without ranges if it was only named.
+// readSet reads what appendTo wrote. A set that was given only by its name has no Ranges.
 func readSet(r *field.Reader) SlotSet {
 	ranges := readRanges(r)
 	if len(ranges) == 0 {
@@ -66,24 +69,26 @@ func readSet(r *field.Reader) SlotSet {
 	return SetOf(ranges)
 }
 
-// mark says that every message from some slots to some others has been run, up to a number.
+// mark records that this group has run every message from the slots in from to the slots in to whose number is at most
+// seq.
 type mark struct {
 	from, to SlotSet
 	seq      uint64
-	// These only save looking, so replicas need not agree on them. alone means that no other mark overlaps this one.
-	// servedIn is one more than the tenure in which the group was last seen to serve all of the receiving slots.
+	// These fields only save lookups, so replicas need not agree on them. alone means that no other mark overlaps this
+	// one. servedIn is one more than the last tenure in which the group was seen to serve all of the receiving slots.
 	alone    bool
 	servedIn uint64
 	// key is nil until numberKey is first called.
 	key []byte
 }
 
-// markName is the names of a mark's sending and receiving slots.
+// markName identifies a mark by the names of its sending and its receiving slots.
 type markName [2]uint64
 
 func (k *mark) name() markName { return markName{k.from.name, k.to.name} }
 
-// A mark has two rows, since its number changes with each parcel, and its ranges never do.
+// numberKey returns the key of the row with the mark's number. The mark's ranges are in a second row, since the number
+// changes with each parcel and the ranges never do.
 func (k *mark) numberKey() []byte {
 	if k.key == nil {
 		k.key = slices.Clip(binary.BigEndian.AppendUint64(markSpace.at(k.from.name), k.to.name))
@@ -119,7 +124,8 @@ func scanMarks(from reader, visit func(*mark)) error {
 	})
 }
 
-// raiseMark makes a mark's number at least seq, and adds the mark if it is new. The caller must see to the marks that a new one overlaps.
+// raiseMark raises a mark's number to at least seq, and creates the mark if it is new. It leaves overlapping marks to
+// the caller.
 func (m *Machine) raiseMark(from, to SlotSet, seq uint64) *mark {
 	k := m.marks[markName{from.name, to.name}]
 	if k == nil {
@@ -135,7 +141,7 @@ func (m *Machine) raiseMark(from, to SlotSet, seq uint64) *mark {
 	return k
 }
 
-// overlapping returns the other marks that speak of some of the same messages as one.
+// overlapping returns the other marks that cover some of the same pairs of sending and receiving slots as k.
 func (m *Machine) overlapping(k *mark) (others []*mark) {
 	if k.alone {
 		return nil
@@ -148,7 +154,8 @@ func (m *Machine) overlapping(k *mark) (others []*mark) {
 	return others
 }
 
-// supersede cuts what a mark implies out of those that overlap it. No piece that is left overlaps it, so their order does not matter.
+// supersede removes from the overlapping marks in others whatever k implies, and keeps the rest of each as smaller
+// marks. None of those pieces overlaps k, so the order of others does not matter.
 func (m *Machine) supersede(k *mark, others []*mark) {
 	k.alone = true
 	for _, old := range others {
@@ -171,7 +178,8 @@ func (m *Machine) addPiece(from, to []route.Range, seq uint64) {
 	}
 }
 
-// heldSlots are those that the group may yet serve without being given any more marks. It needs none for the others.
+// heldSlots returns the slots that the group serves, or may come to serve through a move in progress. It needs no marks
+// for other slots, since a later move would bring their marks along.
 func (m *Machine) heldSlots() []route.Range {
 	s := m.moves.State()
 	held := route.Union(m.head.owned, s.Owned)
@@ -184,7 +192,7 @@ func (m *Machine) heldSlots() []route.Range {
 	return held
 }
 
-// packMarks appends a count, and the marks for some receiving slots.
+// packMarks appends a count, and then the marks for a range of receiving slots that is moving to another group.
 func (m *Machine) packMarks(b []byte, slots route.Range) []byte {
 	var packed [][]byte
 	for _, k := range m.marks {

@@ -8,17 +8,20 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// All groups of a host share two pools of memory. Whoever finds one over its limit takes memory from the machines in turn, so an idle group gives way to a busy one.
+// All groups of a host share two pools of memory: one for cached rows, and one for pending changes. A goroutine that
+// finds a pool over its limit makes the machines give up memory in round-robin order, so an idle group gives way to a
+// busy one.
 
-// pool is the memory for one of every machine's tables.
+// pool accounts for one use of memory across all of a host's machines.
 type pool struct {
 	limit int64
 	used  atomic.Int64
-	// turn counts the machines that were asked to shed memory.
+	// turn is the round-robin position among the machines that are asked to give up memory.
 	turn atomic.Uint64
 }
 
-// note sets how much of the pool one user has.
+// note records that one user of the pool now has the given number of bytes. *noted is that user's previous amount, and
+// is updated.
 func (p *pool) note(noted *int, bytes int) {
 	if bytes != *noted {
 		p.used.Add(int64(bytes - *noted))
@@ -26,13 +29,14 @@ func (p *pool) note(noted *int, bytes int) {
 	}
 }
 
-// memory is a database's part in that.
+// memory has a database's pools, and the machines that share them.
 type memory struct {
 	cached, pending pool
-	// filters is the memory of those, and keys counts the idempotency keys that they are for. building is full while one is built.
+	// filters accounts for the Bloom filters of idempotency keys, and keys counts the keys that they cover. building is
+	// a semaphore that lets one filter be built at a time.
 	filters, keys pool
 	building      chan struct{}
-	// writers has a place for each write-back that may run although nobody waits for it.
+	// writers is a semaphore for the write-backs that nobody is waiting for.
 	writers chan struct{}
 
 	machinesMu sync.RWMutex
@@ -51,7 +55,7 @@ func (mem *memory) discharge(m *Machine) {
 	mem.machines = slices.DeleteFunc(mem.machines, func(other *Machine) bool { return other == m })
 }
 
-// next returns the machine whose turn it is, and how many there are.
+// next returns the machine whose turn it is to give up memory from a pool, and the number of machines.
 func (mem *memory) next(p *pool) (_ *Machine, count int) {
 	mem.machinesMu.RLock()
 	defer mem.machinesMu.RUnlock()
@@ -61,11 +65,12 @@ func (mem *memory) next(p *pool) (_ *Machine, count int) {
 	return mem.machines[p.turn.Add(1)%uint64(count)], count
 }
 
-// shedShare is the part of its cache that a machine looks through in one turn, up to shedChunks.
+// In one turn, a machine looks for rows to evict in 1/shedShare of its cache, and in at most shedChunks chunks.
 const shedShare, shedChunks = 16, 64
 
-// trim brings the pools within their limits. It passes over a machine that is busy, since that calls trim when it is done.
-// It waits only for the machine that has just applied, if any, whose lock the building of a filter may hold for a moment.
+// trim brings the pools within their limits. It skips a machine that is locked, since that machine calls trim itself
+// when it is done. It waits only for applied, the machine that has just applied a batch, if any. The building of a
+// filter may hold that one's lock for a moment.
 func (mem *memory) trim(applied *Machine) {
 	mem.trimPool(&mem.pending, applied, (*Machine).shedPending)
 	mem.trimPool(&mem.cached, applied, (*Machine).shedCached)
@@ -109,13 +114,13 @@ func (m *Machine) shedCached() {
 	}
 }
 
-// account tells the pools what the machine holds.
+// account reports the machine's current use of memory to the pools.
 func (m *Machine) account() {
 	m.db.cached.note(&m.cachedNoted, m.cached.bytes())
 	m.db.pending.note(&m.pendingNoted, m.pending.bytes())
 }
 
-// compact reclaims some of the room of records that have grown or shrunk.
+// compact reclaims some of the cache's dead space, which records leave behind when they change size.
 func (m *Machine) compact() {
 	t := &m.cached
 	for n := 0; n < shedChunks && len(t.chunks) > 1 && 2*t.deadBytes > t.chunkedBytes; n++ {
@@ -123,7 +128,7 @@ func (m *Machine) compact() {
 	}
 }
 
-// dropRows forgets all that is in memory. The machine then serves nothing, and gives this reason.
+// dropRows discards all of the machine's rows and filters in memory. The machine then fails every call with why.
 func (m *Machine) dropRows(why error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -6,26 +6,29 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// A shelf's newest runs are merged once they are together some times as large as the oldest of them. So a row is rewritten, and a shelf gains
-// a few runs, each time that the shelf grows by that factor. Merges change no row, so replicas need not agree on them.
+// Runs are compacted by size tiers. A shelf's newest runs are merged once their total size is some factor times that of
+// the oldest of them. So each time that a shelf grows by that factor, a row is rewritten once more, and the shelf gains
+// a few runs. Merges change no row, so replicas need not agree on them.
 
 const (
-	// Values are looked up and overwritten, so they get fewer runs than idempotency keys do.
+	// These are the factors for values and for idempotency keys. Values are looked up and overwritten often, so they
+	// get fewer runs.
 	valueGrowth, idGrowth = 3, 7
-	// A host makes smallMerges at a time, and beside those largeMerges, which have sorted.BulkBytes or more and are paced.
+	// A host runs up to smallMerges small merges at a time, and up to largeMerges large ones as well. A large merge has
+	// at least sorted.BulkBytes, and is paced by the I/O budget.
 	smallMerges, largeMerges = 4, 2
-	// A write-back to a shelf with tooManyRuns first waits for the small merges that are due.
+	// A write-back to a shelf that has tooManyRuns runs first waits for the small merges that are queued.
 	tooManyRuns = 32
 )
 
-// merging has a place for each merge that may be under way.
+// merging has the semaphores that limit the merges in progress.
 type merging struct{ small, large chan struct{} }
 
 func newMerging() merging {
 	return merging{make(chan struct{}, smallMerges), make(chan struct{}, largeMerges)}
 }
 
-// inTurn calls f once it has a place, unless the database stops first.
+// inTurn calls f while it holds the semaphore places, unless the database stops first.
 func (db *DB) inTurn(places chan struct{}, f func()) {
 	select {
 	case places <- struct{}{}:
@@ -41,7 +44,8 @@ func (db *DB) awaitMerges(on shelf) {
 	}
 }
 
-// dueToMerge returns how many of the newest runs to merge, or 0, and their size. It takes all if deletions hide about half of the rows.
+// dueToMerge returns how many of the shelf's newest runs should be merged, or 0, and their total size. It takes all
+// runs if deletions hide about half of the rows.
 func (s *shelf) dueToMerge(busy map[*sorted.Run]bool) (n int, size uint64) {
 	growth := uint64(valueGrowth)
 	if space(s.name[0]) == idSpace {
@@ -58,7 +62,7 @@ func (s *shelf) dueToMerge(busy map[*sorted.Run]bool) (n int, size uint64) {
 	return n, size
 }
 
-// beginMerges follows each commit, with the series still locked.
+// beginMerges starts the merges that are due. It is called after each commit, with series.mu still held.
 func (s stored) beginMerges() {
 	for _, on := range s.series.shelving.shelves {
 		n, size := on.dueToMerge(s.series.merging)
@@ -85,7 +89,8 @@ func (s stored) beginMerges() {
 	}
 }
 
-// merge puts one run in the place of some of a shelf's, unless that has been dropped meanwhile. A failure has stopped the database, or the group.
+// merge merges some runs of a shelf into one, and commits that in their place, unless the shelf has been dropped
+// meanwhile. It returns no error, because a failure has already stopped the database or the group.
 func (s stored) merge(inputs shelf, placing sorted.Placing) {
 	var sources []sorted.Rows
 	for _, r := range inputs.runs {

@@ -11,23 +11,26 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A message stays in its sender's outbox until the receiver's log has it. Whoever leads the sender reads the outbox
-// in order, and writes parcels to the receivers. That may happen any number of times, and from several hosts at once.
+// Messages between groups run exactly once. A message gets an increasing number, and stays in its sender's outbox until
+// the receiver's log has it. The sender's leader reads the outbox in order, and writes batches of messages, called
+// parcels, to the receivers. That may happen any number of times, and from several hosts at once.
 //
-// A parcel has, in order, every message from some slots to some others up to its last, but for those that were delivered before.
-// So after a parcel the receiver notes one mark: from those slots to these, every message up to that number has been run.
-// It skips any message that a mark covers (marks.go). So each message runs exactly once, and those from one slot to another run in order.
+// A parcel has, in order, every message from one set of slots to another, up to its last message, except those that
+// were delivered before. So after a parcel the receiver records one mark: from those slots to these, every message up
+// to that number has run. It skips any message that a mark covers (marks.go). So each message runs exactly once, and
+// messages from one slot to another run in order.
 //
-// Marks speak of slots, and never of groups. They stay true when slots move, if the slots' messages and marks
-// go along, and the group that takes the slots first raises its own numbers above those of the group that gave them.
-// A parcel speaks only for the slots that its group served when the parcel was read, so none speaks for a slot beyond its freeze.
-// Two slots' messages may then share a number in one outbox, and no parcel ends between those.
+// Marks name slots, and never groups. They stay true when slots move, because the slots' messages and marks move too,
+// and the taker first raises its own numbering above the giver's. A parcel covers only the slots that its group served
+// when the parcel was read, so it never covers a slot that has been frozen for a move. After a move, messages of two
+// slots may share a number in one outbox, and no parcel may end between them.
 //
-// A message's number is also no less than the time at which it was sent. So a sender that a forced
-// recovery has taken back does not use a number again, and its new messages are not mistaken for old ones.
+// A message's number is also no less than the time at which it was sent. So a sender that has lost entries in a forced
+// recovery does not reuse a number, and its new messages are not mistaken for duplicates.
 
-// maxLocal is how many messages one handler and those that it leads to may have run at once, without the outbox.
-// It keeps an endless exchange from holding up the group. It decides what an entry does, so it is part of the format.
+// maxLocal is the most messages that one handler, and the handlers that it triggers, may run within the same entry.
+// Further ones go through the outbox, so an endless exchange cannot hold up the group. The limit decides what an entry
+// does, so it is part of the format.
 const maxLocal = 256
 
 // Ref names a message by its number, and by the slot that has sent it.
@@ -40,24 +43,26 @@ func (r Ref) appendKey(b []byte) []byte {
 	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(append(b, byte(outbox)), r.Seq), uint16(r.From))
 }
 
-// Message is one that waits in an outbox.
+// Message is a message that waits in an outbox.
 type Message struct {
 	Ref
 	// To is the slot that it is for, and Level is the application level at which it was sent.
 	To    route.Slot
 	Level uint16
-	// Row is its value in the outbox.
+	// Row is the value of its row in the outbox: an encoded letter.
 	Row []byte
 }
 
-// messageIn returns the message in a row of an outbox. It shares the row's bytes, which its receiver checks.
+// messageIn decodes a row of the outbox. The message shares the row's bytes, and leaves it to its receiver to validate
+// them.
 func messageIn(key, row []byte) Message {
 	r := field.NewReader(row)
 	from, level := readSlot(&r), uint16(r.Uint())
 	return Message{Ref: Ref{numberIn(key), from}, To: route.SlotOf(string(r.Bytes())), Level: level, Row: row}
 }
 
-// letter is what a message says.
+// letter is the content of a message: the sender's slot and level, the receiving key, the handler's name and the
+// payload.
 type letter struct {
 	from      route.Slot
 	level     uint16
@@ -73,20 +78,21 @@ func (l *letter) encode() []byte {
 func decodeLetter(row []byte) (letter, error) {
 	r := field.NewReader(row)
 	from, level, key, name := readSlot(&r), uint16(r.Uint()), r.Bytes(), r.Bytes()
-	both := string(key) + string(name) // It is one allocation.
+	both := string(key) + string(name) // The strings share one allocation.
 	return letter{from, level, both[:len(key)], both[len(key):], r.Rest()}, r.Err()
 }
 
-// post is a machine's part in messages.
+// post is a machine's state for sending and receiving messages.
 type post struct {
-	// local has the messages for the group's own slots that the present entry is to run, and payloads their bytes.
+	// local has the messages to the group's own slots that the current entry will run. payloads is the buffer for their
+	// payloads.
 	local    []letter
 	payloads []byte
 	// sent has the messages that the present batch has put in the outbox.
 	sent    []Message
 	marks   map[markName]*mark
 	backlog backlog
-	// addedToBacklog is set when a message is sent to a slot for which many wait.
+	// addedToBacklog is set when a message is sent to a crowded slot: see backlog.go.
 	addedToBacklog bool
 }
 
@@ -126,7 +132,8 @@ func (m *Machine) dequeue(key, row []byte) {
 	m.head.queued--
 }
 
-// unsend takes back all but the first so many messages of the batch, whose rows have been rolled back.
+// unsend cancels the batch's sent messages after the first keep, and all local ones. The caller has rolled back their
+// rows.
 func (m *Machine) unsend(keep int) {
 	for _, message := range m.sent[keep:] {
 		m.backlog.count(message, -1)
@@ -147,15 +154,17 @@ func (m *Machine) deliverLocal() error {
 	return nil
 }
 
-// Parcel has the next messages from one group's slots. It is never empty.
+// Parcel has the next messages from one group's slots to one receiver. It is never empty.
 type Parcel struct {
 	From     SlotSet
 	Messages []Message
 }
 
-// Deliver returns the entry that runs the messages of some parcels, which are for the given slots. Their senders
-// have passed no later cut than the given one. The entry's outcome is read by [Number], and is the receiver's cut.
-// It gives long sets of slots only by their names, unless inFull is set, which must follow [ErrUnknownSlots].
+// Deliver returns the entry that runs the messages of some parcels, which are all for the slots in to. cut is the
+// latest cut that any of their senders has passed. [Number] reads the outcome, which is the receiver's latest cut.
+//
+// Long sets of slots are sent only by their names, unless inFull is set. After [ErrUnknownSlots], send the delivery
+// again with inFull.
 func Deliver(m route.Map, cut uint64, to SlotSet, parcels []Parcel, inFull bool) []byte {
 	b := field.AppendUint(to.appendTo(field.AppendUint(opDeliver.begin(m), cut), inFull), len(parcels))
 	for _, p := range parcels {
@@ -219,7 +228,8 @@ func (m *Machine) deliver(r *field.Reader) ([]byte, error) {
 	return field.AppendUint(done.result(), m.head.cut), nil
 }
 
-// fillInSlots gives the sets of a delivery the ranges that the parcels' marks have. It reports whether all of them then have theirs.
+// fillInSlots looks up the ranges of the sets that a delivery gives only by name, in the marks of its parcels. It
+// reports whether every set then has its ranges.
 func (m *Machine) fillInSlots(to *SlotSet, parcels []Parcel) bool {
 	for i := range parcels {
 		from := &parcels[i].From
@@ -232,7 +242,8 @@ func (m *Machine) fillInSlots(to *SlotSet, parcels []Parcel) bool {
 	return to.Ranges != nil
 }
 
-// servesAll reports whether the group serves some slots. k is nil, or a mark for just those, which remembers the answer.
+// servesAll reports whether the group serves all of some slots. k is nil, or a mark with exactly those receiving slots,
+// which caches the answer.
 func (m *Machine) servesAll(slots SlotSet, k *mark) bool {
 	if k != nil && k.servedIn == m.head.tenure+1 {
 		return true
@@ -244,7 +255,8 @@ func (m *Machine) servesAll(slots SlotSet, k *mark) bool {
 	return serves
 }
 
-// receiveParcel runs a parcel's messages, and marks them. It stops early if their handlers add to a backlog that is beyond relayBytes.
+// receiveParcel runs a parcel's messages, and raises its mark. It stops early, and returns false, if a handler sends to
+// a crowded slot while the outbox is larger than relayBytes.
 func (m *Machine) receiveParcel(p Parcel, to SlotSet) (goOn bool, _ error) {
 	own := m.raiseMark(p.From, to, 0)
 	others := m.overlapping(own)
@@ -266,7 +278,7 @@ func (m *Machine) receiveParcel(p Parcel, to SlotSet) (goOn bool, _ error) {
 	return goOn, nil
 }
 
-// receive runs a message, unless one of some marks says that it has been run.
+// receive runs a message, unless one of marks says that it has already run.
 func (m *Machine) receive(message Message, marks []*mark) error {
 	l, err := decodeLetter(message.Row)
 	if err != nil || slices.ContainsFunc(marks, func(k *mark) bool { return k.covers(l.from, route.SlotOf(l.key), message.Seq) }) {
@@ -276,7 +288,8 @@ func (m *Machine) receive(message Message, marks []*mark) error {
 	return m.deliverLocal()
 }
 
-// Forget returns the entry that takes delivered messages out of the outbox. Their receivers had passed no later cut than the given one.
+// Forget returns the entry that removes delivered messages from the outbox. cut is the latest cut that any of their
+// receivers had passed.
 func Forget(m route.Map, cut uint64, delivered []Ref) []byte {
 	b := field.AppendUint(opForget.begin(m), cut)
 	var last uint64
@@ -305,11 +318,13 @@ func (m *Machine) forget(r *field.Reader) ([]byte, error) {
 	return done.result(), nil
 }
 
-// ErrStaleTenure means that a group's slots or its whole state have changed since the report by which its outbox is read.
+// ErrStaleTenure means that a group's slots have changed, or its state has been replaced, since the [Work] report that
+// the caller is acting on.
 var ErrStaleTenure = errors.New("the group's state has changed since its last report")
 
-// Outbox visits in order the undelivered messages of the slots that a group serves, from after one number up to another, until visit returns false.
-// It fails unless the machine is in the given tenure, and has come as far as that number.
+// Outbox calls visit, in order and until it returns false, with the undelivered messages whose numbers are above after
+// and at most upTo. It skips messages from slots that the group does not serve. It fails with [ErrStaleTenure] unless
+// the machine is in the given tenure, and has reached the number upTo.
 func (db *DB) Outbox(group afloat.GroupID, tenure, after, upTo uint64, visit func(Message) bool) error {
 	m := db.seriesOf(group).machine.Load()
 	if m == nil {

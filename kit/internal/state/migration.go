@@ -11,13 +11,16 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A migration goes through each slot's keys in order. How far it has come is a row of the group's, which changes in the same entry as the keys
-// that are visited. So a step may come twice, late, or from a host that no longer leads.
+// A migration runs a handler once at every key. It goes through each slot's keys in order, a few in each entry. Its
+// progress is one of the group's rows, and changes in the same entry as the keys that are visited. So it is harmless if
+// a step is repeated, is late, or comes from a host that no longer leads.
 //
-// Only the group that serves a slot goes on there, and a move's baggage has the giver's progress as of the freeze. That replaces
-// whatever the taker has noted of those slots. So a group's progress in the slots that it serves always belongs to the rows that it has.
+// Only the group that serves a slot migrates it. A move carries the giver's progress as of the moment when the slots
+// were frozen, and that replaces whatever the taker has recorded for those slots. So a group's progress in the slots
+// that it serves always matches the rows that it has.
 
-// A step visits stepKeys keys, and looks at stepRows rows, at most. These decide what an entry does, so they are part of the format.
+// One step visits at most stepKeys keys, and scans at most stepRows rows. These limits decide what an entry does, so
+// they are part of the format.
 const stepKeys, stepRows = 256, 4096
 
 // progress is how far one migration has come.
@@ -25,7 +28,7 @@ type progress struct {
 	// visited counts the keys that this group has visited. finished are the slots that need no more visits.
 	visited  uint64
 	finished []route.Range
-	// begun has, in order, the least row that is not passed in each slot that is begun and not finished.
+	// begun has the row key at which to resume each partly migrated slot, sorted.
 	begun [][]byte
 }
 
@@ -52,7 +55,7 @@ func (m *Machine) progressOf(migration string) (progress, error) {
 	return decodeProgress(row), err
 }
 
-// advance stores a migration's progress together with some more.
+// advance stores the union of a migration's progress p and the further progress more.
 func (m *Machine) advance(migration string, p, more progress) error {
 	finished, begun := route.Union(p.finished, more.finished), slices.Concat(p.begun, more.begun)
 	slices.SortFunc(begun, bytes.Compare)
@@ -66,8 +69,8 @@ func (m *Machine) advance(migration string, p, more progress) error {
 	return m.set(progressKey(migration), row)
 }
 
-// Migrate returns the entry that takes one step of the first of some migrations that is unfinished in any slot of the group's.
-// It must be timed. Its outcome is read by [Number], and is 0 if there was none.
+// Migrate returns the entry that takes one step of the first of the migrations that is unfinished in any of the group's
+// slots. The request must have Timed set. [Number] reads the outcome, which is 0 if all are finished.
 func Migrate(m route.Map, migrations []string) []byte {
 	b := opMigrate.begin(m)
 	for _, name := range migrations {
@@ -77,7 +80,7 @@ func Migrate(m route.Map, migrations []string) []byte {
 }
 
 func (m *Machine) migrate(r *field.Reader) ([]byte, error) {
-	if m.observeTime(); m.backlog.bytes > outboxBytes/2 { // Commands need the rest.
+	if m.observeTime(); m.backlog.bytes > outboxBytes/2 { // The other half of the outbox is left for commands.
 		return outboxFull.result(), nil
 	}
 	if err := m.fireTimers(); err != nil {
@@ -96,13 +99,14 @@ func (m *Machine) migrate(r *field.Reader) ([]byte, error) {
 	return field.AppendBool(done.result(), false), nil
 }
 
-// visitNext visits the next keys of some slots.
+// visitNext takes one step of a migration: it runs the handler at the next keys in a range of slots, and stores the
+// progress.
 func (m *Machine) visitNext(migration string, p progress, slots route.Range) error {
 	from := slotValues(slots.First)
 	for _, next := range p.begun {
 		if slot := slotIn(next); slot == slots.First {
 			from = next
-		} else if slots.Has(slot) { // It has come by a move, and has its turn later.
+		} else if slots.Has(slot) { // A move has brought this slot partly migrated, so a later step resumes it.
 			slots.Last = slot - 1
 		}
 	}
@@ -131,7 +135,9 @@ func (m *Machine) visitNext(migration string, p progress, slots route.Range) err
 	return m.advance(migration, p, more)
 }
 
-// behindKey returns a row that is above all of a key's, and below those of the next. It is longer than a slot's prefix, since a key's length ends below 0x80.
+// behindKey returns a row key that is above all rows of an application's key, and below those of the next key. It is
+// always longer than a slot's prefix, because the last byte of the key's varint length is below 0x80, so incrementing
+// never carries into the slot.
 func behindKey(key string) []byte { return after(valueSpace.of(key)) }
 
 // within returns the progress in some slots.
@@ -145,7 +151,8 @@ func covers(ranges []route.Range, slot route.Slot) bool {
 	return route.Covered(ranges, route.Range{First: slot, Last: slot})
 }
 
-// packMigrations appends, as one string, some slots and every migration's name and progress.
+// packMigrations appends the migrations' part of a move's baggage, as one string: the moving slots, and every
+// migration's name and progress.
 func (m *Machine) packMigrations(b []byte, slots route.Range) ([]byte, error) {
 	all := appendRange(nil, slots)
 	err := m.scan(progressSpace.key(), after(progressSpace.key()), func(key, row []byte) bool {
@@ -177,7 +184,8 @@ func (m *Machine) unpackMigrations(baggage *field.Reader) error {
 
 // Migrated is how far a migration has come in a group.
 type Migrated struct {
-	// Finished are the slots that it serves, and that need no more visits. Pending means that it serves others too.
+	// Finished are the slots that the group serves, and that need no more visits. Pending means that it also serves
+	// unfinished slots.
 	Finished []route.Range
 	Pending  bool
 	Visited  uint64

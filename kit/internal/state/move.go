@@ -12,18 +12,23 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// A slot's values, timers, idempotency keys and undelivered messages move as rows. A group may hold such rows of slots that it does
-// not serve: before it is given them, while they are frozen, and until they are swept. None of those is read, fires, expires or is delivered.
+// This file connects the machine to package move, which hands slots from one group, the giver, to another, the taker.
 //
-// The baggage has the giver's time, last message's number and horizon, its marks for the slots, its switches and migrations, and where each of its feeds stands.
+// A slot's values, timers, idempotency keys and undelivered messages move as rows. A group may hold rows of slots that
+// it does not serve: the taker before the move ends, and the giver from the freeze until it has swept them away. Such
+// rows are never read, fired, expired or delivered.
+//
+// Everything else moves as the baggage, one string that is packed at the freeze. It has the giver's time, last message
+// number and horizon, its marks for the slots, its switches and migrations, and the position of each of its feeds.
 
-// sweepRows is how many rows one sweep looks at. It decides what an entry does, so it is part of the format.
+// sweepRows is how many rows one entry scans when it deletes the rows of slots that the group does not own. It decides
+// what an entry does, so it is part of the format.
 const sweepRows = 1024
 
 // Move returns the entry for a step of a move.
 func Move(m route.Map, step []byte) []byte { return append(opMove.begin(m), step...) }
 
-// Moves returns the query for a group's encoded part in moves.
+// Moves returns the query for a group's encoded [move.State].
 func Moves(m route.Map) []byte { return opMoves.begin(m) }
 
 func (h *head) elsewhere() []byte { return append(elsewhere.result(), h.moves...) }
@@ -39,7 +44,8 @@ func (m *Machine) move(step []byte) ([]byte, error) {
 	return append(done.result(), result...), err
 }
 
-// tellMover passes on the changes of an entry.
+// tellMover passes the rows that an entry has changed to package move, which copies them to the taker if their slots
+// are moving.
 func (m *Machine) tellMover() error {
 	for _, key := range m.moved {
 		if slot, moves := slotOf(key); moves {
@@ -54,8 +60,9 @@ func (m *Machine) tellMover() error {
 	return nil
 }
 
-// walk visits the rows of some slots from a cursor on, and also the messages of other slots, which lie between theirs.
-// It returns the key at which visit has returned false, or nil.
+// walk visits the rows of some slots, beginning at cursor. The outbox is not sorted by slot, so walk also visits the
+// messages of other slots, with theirs set to false. It returns the key at which visit returned false, or nil at the
+// end.
 func walk(from reader, h *head, slots route.Range, cursor []byte, visit func(row move.Row, theirs bool) bool) (next []byte, err error) {
 	ofSlots := func(prefix []byte) [2][]byte {
 		return [2][]byte{binary.BigEndian.AppendUint16(slices.Clone(prefix), uint16(slots.First)), binary.BigEndian.AppendUint16(prefix, uint16(slots.Last+1))}
@@ -123,7 +130,7 @@ func (s store) Put(slots route.Range, rows []move.Row) error {
 	return nil
 }
 
-// fits reports whether a row could be one of some slots. No mover sends any other.
+// fits reports whether a row is well formed, and belongs to one of the slots. A correct mover sends no other.
 func fits(row move.Row, slots route.Range) bool {
 	if !isRowKey(row.Key) {
 		return false
@@ -133,7 +140,7 @@ func fits(row move.Row, slots route.Range) bool {
 	return moves && slots.Has(slot) && (row.Value == nil || len(row.Value) >= leastBytes[row.Key[0]])
 }
 
-// change is [rows.replace] for a row that moves. It also changes all that follows from the row.
+// change is [rows.replace] for a row that moves. It also updates the indexes and counts that are derived from the row.
 func (s store) change(key, old, value []byte) {
 	switch in := space(key[0]); {
 	case old == nil && value == nil:
@@ -199,14 +206,14 @@ func (s store) Unpack(giver afloat.GroupID, baggage []byte) (err error) {
 	return err
 }
 
-// packFeed appends a feed's name, retention and last number, and the waits behind that number.
+// packFeed appends a feed's name, its retention, its last event's number, and the waits that follow that event.
 func (s store) packFeed(b []byte, feed string) ([]byte, error) {
 	e, extentErr := extentOf(s, feed)
 	b, waitsErr := appendWaits(field.AppendUint(field.AppendUint(field.AppendBytes(b, feed), e.retention), e.last), s, feed, e.last, e.last)
 	return b, errors.Join(extentErr, waitsErr)
 }
 
-// unpackFeed has a feed's consumers wait for the giver's events.
+// unpackFeed records waits, so that a feed's consumers handle the giver's events before this group's later ones.
 func (s store) unpackFeed(giver afloat.GroupID, r *field.Reader) error {
 	feed, retention, last := string(r.Bytes()), r.Uint(), r.Uint()
 	e, err := extentOf(s, feed)

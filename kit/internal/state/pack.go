@@ -8,10 +8,12 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// packResultBytes is the size of a pack's result from which its other commands are put off. It decides what an entry does, so it is part of the format.
+// packResultBytes is the size of a pack's result at which its remaining commands are refused with [ErrPutOff]. It
+// decides what an entry does, so it is part of the format.
 const packResultBytes = 256 << 10
 
-// Pack returns one entry that runs those of several commands in order. An empty one is passed over. [AnswersIn] reads its result.
+// Pack combines the entries of several commands into one entry, which runs them in order. An empty element is skipped.
+// [AnswersIn] reads the result.
 func Pack(m route.Map, commands [][]byte) []byte {
 	bytes := 0
 	for _, command := range commands {

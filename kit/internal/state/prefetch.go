@@ -1,17 +1,18 @@
 package state
 
-// A host's tables and filters are far larger than the processor's caches, and a command that misses those waits for memory once for each.
-// The commands of a pack, and the messages of a delivery, are known together. So their rows are touched first in one tight loop,
-// whose waits overlap. Which row a handler will read is a guess: the same table and id at its key as the last handler read first.
+// A host's tables and filters are far larger than the CPU's caches, so a command stalls on memory once for each that it
+// uses. But the commands of a pack, and the messages of a delivery, are known in advance. So their rows are first
+// prefetched in one tight loop, in which the cache misses overlap. The row that a handler will read is guessed: the
+// same table and id, under its own key, that the previous handler read first.
 //
 // Nothing here changes a row or a flag, so a wrong guess only costs time.
 
-// prefetcher is a machine's room for that.
+// prefetcher collects the rows that a machine expects to read next.
 type prefetcher struct {
-	// firstRow is what follows the owner in the key of that last first row.
+	// firstRow is the table and id that the previous handler read first, encoded as in a row's key.
 	firstRow []byte
 	key      []byte
-	// These are what is to be touched: tags in the two tables, and hashes in the filters.
+	// These are what to prefetch: tags in the machine's two tables, and hashes in the filters of idempotency keys.
 	cached, pending []uint32
 	ids             []uint64
 	// sink keeps the compiler from dropping the reads.
@@ -36,7 +37,7 @@ func (m *Machine) expectCommand(call *Call) {
 	}
 }
 
-// prefetch touches what is expected.
+// prefetch reads the expected rows and filter blocks into the CPU's cache, and clears the lists.
 func (m *Machine) prefetch() {
 	p := &m.prefetcher
 	p.sink += m.cached.touch(p.cached) + m.pending.touch(p.pending)
@@ -49,7 +50,8 @@ func (m *Machine) prefetch() {
 	p.cached, p.pending, p.ids = p.cached[:0], p.pending[:0], p.ids[:0]
 }
 
-// touch reads the index at some tags' homes, and then the records that seem to have them.
+// touch prefetches the index positions of some tags, and then the records whose tags match. It returns a meaningless
+// sum of what it read.
 func (t *table) touch(tags []uint32) (sum uint64) {
 	if t.index == nil {
 		return 0

@@ -5,10 +5,10 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// Use is what an entry or a query is for, by which a host decides who may send it.
+// Use classifies an entry or a query, so that a host can decide who may send it.
 type Use uint8
 
-// The uses. Whatever this file does not name is for hosts and operators.
+// These are the uses. Whatever PurposeOf does not recognise counts as Operating, which only hosts and operators may do.
 const (
 	Operating Use = iota
 	Calling       // the application's commands and queries
@@ -17,17 +17,18 @@ const (
 	Cutting       // taking, reading and releasing cuts
 )
 
-// Purpose is what a host needs to know of an entry or a query to decide that.
+// Purpose is what a host needs to know about an entry or a query in order to authorise it.
 type Purpose struct {
 	Use
-	// Founded is how many groups the caller takes the fleet to be founded with. A new group believes its first entry.
+	// Founded is the number of initial groups that the request assumes. It must be checked, because a new group adopts
+	// the number in its first entry.
 	Founded uint64
 	// Consumer is set for Following. Passes is the cut that the entry has its group pass, or 0.
 	Consumer string
 	Passes   uint64
 }
 
-// PurposeOf reads an entry or a query.
+// PurposeOf classifies an entry or a query. It returns the zero Purpose for a malformed one.
 func PurposeOf(data []byte) (p Purpose) {
 	r := field.NewReader(data)
 	var o op

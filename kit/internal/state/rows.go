@@ -12,24 +12,27 @@ import (
 type rows struct {
 	stored stored
 	head   head
-	// cached has the changes to rows that are likely to be used again, and as many clean ones as there is room for.
-	// pending has the changes to all other rows, and is emptied when they are written back.
+	// cached has the changes to rows that are likely to be used again (see isCached), and as many unchanged rows as
+	// there is room for. pending has the changes to all other rows, and is emptied when they are written back.
 	cached, pending table
-	// writing, unless nil, has the changes that lie between those and the stored rows.
+	// writing, unless nil, is the write-back in progress. Its changes are older than those in cached and pending, and
+	// newer than the stored rows.
 	writing *writeBack
-	// ordered has all those changes in the order of their keys. Only scans and views need that, so it is brought up to date for them.
+	// ordered has the changes of all three, sorted by key. Only scans and views need it, so it is updated lazily: see
+	// order.
 	ordered *btree.BTreeG[change]
 
-	// undo has what each change has replaced since the savepoint, while there is one. Its bytes are in undoBytes.
+	// While undoable is set, undo has the previous value of each row that has changed since the savepoint. undoBytes is
+	// the buffer for its keys and values.
 	undoable  bool
 	undo      []change
 	undoBytes []byte
-	// moved has the keys that have changed, while tracksMoves is set.
+	// While tracksMoves is set, moved collects the keys of changed rows, for a move in progress.
 	tracksMoves bool
 	moved       [][]byte
 }
 
-// change is a row's value, which is nil if there is no such row.
+// change is a row's key and value. A nil value means that the row is absent.
 type change struct{ key, value []byte }
 
 // isCached reports whether the rows of a key's space are worth keeping in memory once they are stored.
@@ -46,10 +49,11 @@ func (r *rows) tableOf(key []byte) *table {
 	return &r.pending
 }
 
-// peek is get, but that the value is valid only until the next change.
+// peek is get without the copy. The value is valid only until the next change.
 func (r *rows) peek(key []byte) ([]byte, error) { return r.lookUp(key, touched) }
 
-// lookUp adds some flags to a row that it finds in memory.
+// lookUp returns a row's value from memory, or else from the database. If the row is in the cached or the pending
+// table, it also sets flags on it.
 func (r *rows) lookUp(key []byte, flags byte) ([]byte, error) {
 	if known, _ := r.tableOf(key).find(key, tagOf(key)); known != nil {
 		known[0] |= flags
@@ -106,7 +110,8 @@ func (r *rows) set(key, value []byte) error {
 	return err
 }
 
-// savepoint begins changes that rollBack can undo, until release is called.
+// savepoint starts recording changes, so that rollBack can undo them, until release is called. It returns the head to
+// pass to rollBack.
 func (r *rows) savepoint() head {
 	r.undoable = true
 	return r.head
@@ -125,7 +130,8 @@ func (r *rows) release() {
 	}
 }
 
-// order returns the changes in order, and keeps later ones from showing there. Without all, only those to cached spaces are up to date.
+// order returns a snapshot of the changes in memory, sorted by key. Unless all is set, only the changes to cached
+// spaces are up to date in it.
 func (r *rows) order(all bool) *btree.BTreeG[change] {
 	if r.ordered == nil {
 		r.ordered = btree.NewG(8, func(a, b change) bool { return bytes.Compare(a.key, b.key) < 0 })

@@ -10,11 +10,13 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Replicas are compared by their heads, whose running sum only stands for the rows. The scrub checks that it does.
-// It also reads every row, so that a damaged table is found while the peers are there to refill it.
+// Replicas are compared by their heads, in which a running checksum (head.sum) stands for the rows. The scrub checks
+// that the stored rows really add up to that checksum. It also reads every row, so that a damaged file is found while
+// the peers still have a good copy.
 
-// Scrub checks every group once in each interval, until ctx ends. The first pass comes after a hundredth of that, as the store's does.
-// It calls found for a group whose rows are wrong. Each query and write of that group then fails with [afloat.ErrStateDamaged], until its state is replaced.
+// Scrub checks every group once in each interval, until ctx ends. The first pass comes after a hundredth of the
+// interval, as in the host's store. It calls found for each group whose rows are wrong. Every query and write of that
+// group then fails with [afloat.ErrStateDamaged], until its state is replaced.
 func (db *DB) Scrub(ctx context.Context, interval time.Duration, found func(afloat.GroupID)) {
 	for next := time.Now().Add(interval / 100); interval > 0; next = next.Add(interval) {
 		select {
@@ -69,7 +71,8 @@ func (db *DB) scrubGroup(ctx context.Context, group afloat.GroupID) error {
 	return s.damaged()
 }
 
-// pacedDiscard pays for the bytes that the scrub has read. Its budget may be nil.
+// pacedDiscard is a writer that drops its input, and charges it to an I/O budget in order to pace the scrub. The budget
+// may be nil.
 type pacedDiscard struct {
 	ctx    context.Context //nolint:containedctx // it lasts for one call
 	budget *disk.Budget

@@ -10,28 +10,31 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// Values and idempotency keys are nearly all that a busy group stores, so they are stored in bulk. A group's values lie on one shelf,
-// and each generation of its keys on another. A shelf is some runs of package sorted, and above those its loose rows, which are Pebble's.
+// Values and idempotency keys are nearly all that a busy group stores, so they are stored in bulk, on shelves. A shelf
+// is a small LSM tree: some runs of package sorted, and above them its loose rows, which are its newest changes and are
+// kept in Pebble. A group has one shelf for its values, and one for each generation of its idempotency keys.
 //
-// A small write-back only adds loose rows, so a quiet group costs no file. Once those would be too many, it makes a run of its rows
-// and all loose ones. Runs are merged in the background (merge.go).
+// A small write-back only adds loose rows, so a quiet group needs no file. If there would be too many loose rows, the
+// write-back makes a run of its own rows and all the loose ones. Runs are merged in the background (merge.go).
 //
-// Pebble has the list of a group's shelves in one row, which changes in the same batch as the loose rows and the head. A run is
-// durable before a batch names it, and is deleted only once a batch that drops it is durable. So each crash leaves a whole state.
+// The list of a group's shelves is one row in Pebble, which changes in the same batch as the loose rows and the head. A
+// run is durable before a batch names it, and is deleted only once a batch that drops it is durable. So a crash always
+// leaves a consistent state.
 
-// shelf is never changed once it is on a [shelving].
+// shelf describes one shelf. It is immutable once it is part of a [shelving].
 type shelf struct {
-	// name is what the keys of its rows begin with.
+	// name is the common prefix of its rows' keys.
 	name string
-	// These count all that was written to its loose rows since it last had none.
+	// These count all writes to its loose rows since it last had none.
 	looseRows, looseBytes uint64
-	// looseKeys has the xxHash64 of their keys, so that few lookups of other rows reach Pebble.
+	// looseKeys is a Bloom filter of the loose rows' keys, by xxHash64, so that few lookups of other rows reach Pebble.
 	looseKeys sorted.Filter
-	// runs has the newest first.
+	// runs are its sorted files, newest first.
 	runs []*sorted.Run
 }
 
-// shelving is a group's shelves between two commits, in the order of their names. It holds their runs for as long as it is held itself.
+// shelving is a group's shelves as of one commit, sorted by name. It is reference-counted, and keeps their runs from
+// being deleted while it is held.
 type shelving struct {
 	shelves []shelf
 	refs    atomic.Int64
@@ -39,7 +42,7 @@ type shelving struct {
 
 func isShelved(s space) bool { return s == valueSpace || s == idSpace }
 
-// shelfName is for the key of a row in a space that is shelved.
+// shelfName returns the name of the shelf for a row's key, which must be in a shelved space.
 func shelfName(key []byte) []byte {
 	if space(key[0]) == idSpace {
 		return key[:min(idOffset, len(key))]
@@ -47,7 +50,7 @@ func shelfName(key []byte) []byte {
 	return key[:1]
 }
 
-// shelfIn returns an empty shelf if there is none with the name.
+// shelfIn returns the shelf with the given name, or an empty one if there is none.
 func shelfIn(shelves []shelf, name []byte) shelf {
 	for _, s := range shelves {
 		if s.name == string(name) {
@@ -57,7 +60,7 @@ func shelfIn(shelves []shelf, name []byte) shelf {
 	return shelf{name: string(name)}
 }
 
-// withShelf returns a copy of some shelves, with one put in its place.
+// withShelf returns a sorted copy of shelves, in which s is added or replaces the shelf of the same name.
 func withShelf(shelves []shelf, s shelf) []shelf {
 	shelves = append(slices.DeleteFunc(slices.Clone(shelves), func(other shelf) bool { return other.name == s.name }), s)
 	slices.SortFunc(shelves, func(a, b shelf) int { return strings.Compare(a.name, b.name) })
@@ -71,7 +74,7 @@ func runsOn(shelves []shelf) (runs []*sorted.Run) {
 	return runs
 }
 
-// newShelving returns one that the caller holds.
+// newShelving returns a shelving with one reference, which is the caller's.
 func newShelving(shelves []shelf) *shelving {
 	for _, r := range runsOn(shelves) {
 		r.Hold()
@@ -96,7 +99,8 @@ func (db *DB) release(s *shelving) {
 	}
 }
 
-// shelvesKey is that of the row which lists the shelves. Each replica has its own, so it is in no snapshot.
+// shelvesKey returns the key of the row that lists the shelves. The row differs between replicas, so it is in no
+// snapshot.
 func shelvesKey() []byte { return append(headSpace.key(), 1) }
 
 func appendShelves(b []byte, shelves []shelf) []byte {
@@ -125,7 +129,8 @@ func readShelves(row []byte, folder *sorted.Folder) (shelves []shelf, _ error) {
 	return shelves, r.End()
 }
 
-// A loose row has one byte more than its value. An empty one is a deletion, which hides any row in the runs.
+// appendLoose appends the form in which Pebble stores a loose row: the value and one extra byte, or nothing for a
+// deletion. A deletion must be stored, because it hides any older row in the runs.
 
 func appendLoose(b, value []byte) []byte {
 	if value == nil {

@@ -13,7 +13,7 @@ import (
 	"github.com/afloat-raft/afloat/move"
 )
 
-// A snapshot is the head, each row in order, and an empty key. So equal states give equal bytes.
+// A snapshot is the head, then every row in key order, and then an empty key. So equal states give equal bytes.
 
 var errWrongSum = errors.New("the rows do not add up to the checksum in their head")
 
@@ -25,7 +25,7 @@ func isRowKey(key []byte) bool {
 	return len(key) > 0 && space(key[0]) != headSpace && space(key[0]) != endSpace
 }
 
-// writeSnapshot writes a snapshot, and returns the sum of the rows that it has read.
+// writeSnapshot writes a snapshot, and returns the sum of the hashes of the rows that it has read.
 func writeSnapshot(w io.Writer, from reader, h head) (sum uint64, err error) {
 	b := field.AppendBytes(nil, h.appendTo(nil))
 	var writeErr error
@@ -42,7 +42,8 @@ func writeSnapshot(w io.Writer, from reader, h head) (sum uint64, err error) {
 	return sum, err
 }
 
-// Snapshot implements [afloat.StateMachine]. It checks the rows against the running sum, so that no damage spreads to a peer.
+// Snapshot implements [afloat.StateMachine]. It checks the rows against the checksum in the head, so that no damage
+// spreads to a peer.
 func (m *Machine) Snapshot(at afloat.Point) func(io.Writer) error {
 	from, err := m.view(true)
 	if err != nil {
@@ -65,7 +66,8 @@ func (m *Machine) Snapshot(at afloat.Point) func(io.Writer) error {
 	}
 }
 
-// Checksum captures the head alone, whose running sum stands for the rows.
+// Checksum returns the function that writes the bytes by which replicas are compared. It writes only the head, whose
+// running checksum stands for the rows.
 func (m *Machine) Checksum() func(io.Writer) error {
 	encoded := m.head.appendTo(nil)
 	return func(w io.Writer) error {
@@ -74,7 +76,8 @@ func (m *Machine) Checksum() func(io.Writer) error {
 	}
 }
 
-// Restore implements [afloat.StateMachine]. The head goes first and comes back last, so a crash leaves the old state, none, or the new one.
+// Restore implements [afloat.StateMachine]. It deletes the old head first and stores the new head last, so a crash
+// leaves the old state, no state, or the new state.
 func (m *Machine) Restore(at afloat.Point, from io.Reader) error {
 	m.restoring.Lock()
 	defer m.restoring.Unlock()
@@ -153,7 +156,7 @@ func ReadField(r *bufio.Reader, buf []byte) ([]byte, error) {
 	return buf, err
 }
 
-// SetAside moves a group's state out of the database, into a file of its own that holds a snapshot.
+// SetAside quarantines a group's state: it writes a snapshot to a file, and deletes the state from the database.
 func (db *DB) SetAside(group afloat.GroupID) error {
 	s := db.storedOf(group)
 	h, stamp, err := s.head()

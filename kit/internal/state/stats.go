@@ -9,9 +9,10 @@ import (
 
 // gauges is what a machine keeps in memory for monitoring. No entry's outcome depends on it.
 type gauges struct {
-	// runs counts how often each handler has run since the machine was opened, by the number that [Tx.Count] was given.
+	// runs counts how often each handler has run since the machine was opened. It is indexed by the number that is
+	// passed to [Tx.Count].
 	runs []uint64
-	// consumers has those with a cursor.
+	// consumers are the feed consumers that have a cursor in this group.
 	consumers map[Consumer]bool
 	// published names the feeds to which the present batch has added.
 	published []string
@@ -52,14 +53,15 @@ func (m *Machine) setCursor(feed, consumer string, row []byte) error {
 	return m.set(cursorKey(feed, consumer), row)
 }
 
-// Stats is one replica at a glance. Its times are the group's, in nanoseconds since 1970.
+// Stats is a summary of one replica, for monitoring. Its times are in the group's time, in nanoseconds since 1970.
 type Stats struct {
 	// Machine and Version say which state this describes.
 	Machine *Machine
 	Version uint64
 	Time    uint64
 	Runs    []uint64
-	// Queued messages of so many bytes wait in the outbox. The oldest was sent before OldestSent, which is [Never] if there is none.
+	// Queued and QueuedBytes are the number and size of the messages in the outbox. The oldest was sent before
+	// OldestSent, which is [Never] if there is none.
 	Queued, QueuedBytes, OldestSent uint64
 	// NextTimer is no later than the first deadline, or is Never.
 	NextTimer  uint64
@@ -67,13 +69,15 @@ type Stats struct {
 	Migrations []Migrated
 }
 
-// Lag is how many events a consumer has not handled, and how many of those are dropped. Oldest is the time of the first that is kept, or [Never].
+// Lag is how far a consumer is behind. Events counts the events that it has not handled, and Lost those among them that
+// have been dropped. Oldest is the time of the first unhandled event that is still kept, or [Never].
 type Lag struct {
 	Consumer
 	Events, Lost, Oldest uint64
 }
 
-// Stats describes a replica, and its progress in some migrations. If the replica has not changed since the last stats, it returns those.
+// Stats describes a replica, and its progress in the given migrations. If the replica has not changed since last was
+// made, it returns last.
 func (db *DB) Stats(group afloat.GroupID, migrations []string, last Stats) (Stats, error) {
 	m := db.seriesOf(group).machine.Load()
 	if m == nil {
@@ -134,7 +138,7 @@ func (db *DB) Held() (groups []afloat.GroupID) {
 	return groups
 }
 
-// DiskBytes is the size of the database. Once that has failed, it counts only the runs.
+// DiskBytes returns the size of the database on disk. After the database has failed, it counts only the runs.
 func (db *DB) DiskBytes() (bytes uint64) {
 	_ = db.guard.Use(func() error { // A failure is in Err.
 		bytes = db.engine.Metrics().DiskSpaceUsage()

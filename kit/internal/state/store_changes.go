@@ -11,11 +11,15 @@ import (
 	"github.com/afloat-raft/afloat/kit/internal/sorted"
 )
 
-// maxLooseBytes is how much a shelf's loose rows may have been given. Large rows cost Pebble little for their size, so it is generous.
+// maxLooseBytes is how many bytes may be written to a shelf's loose rows before they are moved into a run. It is
+// generous, because Pebble's cost depends more on the number of rows than on their size.
 const maxLooseBytes = 8 << 20
 
-// store commits a table's dirty rows and the rows of a head in one step, and drops the shelves of all generations but some.
-// A group's calls must not overlap, so nothing else changes its loose rows, or adds a run to a shelf that has none.
+// store atomically commits a table's dirty rows and headRows. It also drops the shelves of idempotency keys whose
+// generations are no longer in generations.
+//
+// Calls for one group must not overlap. store relies on that: meanwhile nothing else changes the group's loose rows, or
+// adds a run to a shelf that has none.
 func (s stored) store(t *table, headRows []change, generations []generation) error {
 	changes := slices.DeleteFunc(t.flagged(make([]record, 0, len(t.dirty)), t.dirty, dirty), func(c record) bool { return c.is(absent) && c.is(onlyHere) })
 	sortRecords(changes)
@@ -61,13 +65,14 @@ func (s stored) store(t *table, headRows []change, generations []generation) err
 	})
 }
 
-// countOn returns how many of some sorted records are on the shelf of the first.
+// countOn returns how many of the leading records, which are sorted, belong on the named shelf.
 func countOn(name []byte, records []record) int {
 	n, _ := slices.BinarySearchFunc(records, after(name), func(r record, end []byte) int { return bytes.Compare(r.key(), end) })
 	return n
 }
 
-// addRow sets one of Pebble's rows, or with nil deletes it. Only a batch with an index can fail.
+// addRow adds to a batch the write of one row in Pebble, or its deletion if value is nil. It ignores errors, since only
+// an indexed batch can return one.
 func (s stored) addRow(b *pebble.Batch, key, value []byte) {
 	var room [128]byte
 	if full := append(s.appendPrefix(room[:0], space(key[0])), key...); value == nil {
@@ -83,7 +88,8 @@ func (s stored) dropLoose(b *pebble.Batch, on shelf) {
 	}
 }
 
-// shelve adds changes to the batch as loose rows, or else writes a run. It returns the shelf as the batch will leave it, but with no other run.
+// shelve stores changes on a shelf: as loose rows in the batch if they fit, or else in a new run together with the
+// existing loose rows. It returns the shelf as the batch will leave it, except that its runs include only the new one.
 func (s stored) shelve(b *pebble.Batch, on shelf, changes []record) (shelf, error) {
 	more := shelf{name: on.name, looseRows: on.looseRows + uint64(len(changes)), looseBytes: on.looseBytes}
 	for i := 0; i < len(changes) && more.looseRows < s.db.maxLoose; i++ {
@@ -140,8 +146,9 @@ func (r *recordRows) Row() (key, value []byte) { return r.present.key(), r.prese
 
 func (*recordRows) Err() error { return nil }
 
-// sortRecords sorts by key. To compare two records misses the processor's cache, so it sorts numbers instead,
-// each with a few bytes of a key and its record's position. Records whose numbers tie are then sorted by their next bytes.
+// sortRecords sorts records by key. Comparing two records misses the CPU's cache, so it sorts integers instead, each of
+// which packs a few bytes of a key and the record's position. Records that tie on those bytes are then sorted by their
+// next bytes.
 func sortRecords(records []record) {
 	const positionBits, stepBytes, fewRecords, maxDepth = 24, 5, 8, 60
 	byKey := func(a, b record) int { return bytes.Compare(a.key(), b.key()) }

@@ -21,7 +21,7 @@ type stored struct {
 	group  afloat.GroupID
 	series *series
 	from   pebble.Reader
-	// held is a snapshot's shelves, and otherwise nil.
+	// held is the shelving that a snapshot keeps alive. It is nil when reading the live database.
 	held *shelving
 }
 
@@ -29,7 +29,8 @@ func (db *DB) storedOf(group afloat.GroupID) stored {
 	return stored{db: db, group: group, series: db.seriesOf(group), from: db.engine}
 }
 
-// snapshot returns the rows as one of the group's commits has left them, with all that had returned before the call. The caller must close it.
+// snapshot returns the rows as of one of the group's commits. It includes every commit that had returned before the
+// call. The caller must close it.
 func (s stored) snapshot() stored {
 	s.series.mu.RLock()
 	defer s.series.mu.RUnlock()
@@ -42,7 +43,8 @@ func (s stored) close() {
 	s.db.release(s.held)
 }
 
-// shelving returns the shelves that go with what Pebble has until unlock is called.
+// shelving returns the shelves that match Pebble's contents. Unless s is a snapshot, it blocks the group's commits
+// until the caller calls unlock.
 func (s *stored) shelving() *shelving {
 	if s.held != nil {
 		return s.held
@@ -57,7 +59,8 @@ func (s *stored) unlock() {
 	}
 }
 
-// idsApart is added to a group's number in the keys of its idempotency keys. So those fill tables of their own, which no lookup of a value opens.
+// idsApart is added to the group id in the database keys of idempotency keys. They then fill Pebble tables of their
+// own, which no lookup of a value opens.
 const idsApart = 1 << 63
 
 // appendPrefix appends what comes before the keys of a space in the database.
@@ -74,7 +77,7 @@ func (s stored) keyIn(in space, key []byte) []byte {
 
 func (s stored) fullKey(key []byte) []byte { return s.keyIn(space(key[0]), key) }
 
-// get returns nil if there is no such row.
+// get returns a stored row's value, or nil if there is no such row.
 func (s stored) get(key []byte) ([]byte, error) {
 	if !isShelved(space(key[0])) {
 		return s.getRow(key)
@@ -89,7 +92,7 @@ func (s stored) get(key []byte) ([]byte, error) {
 	return sorted.Get(on.runs, key)
 }
 
-// getRow returns Pebble's row, or nil.
+// getRow reads a row from Pebble alone, and returns nil if it is not there.
 func (s stored) getRow(key []byte) ([]byte, error) {
 	value, closer, err := s.from.Get(s.fullKey(key))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -108,7 +111,8 @@ type pebbleRows struct {
 	err            error
 }
 
-// rowsBetween is for keys that lie together in the database. The caller must close the iterator.
+// rowsBetween iterates over Pebble's rows from lower to just below upper. The range must be contiguous in the database,
+// so it must not mix idempotency keys with other rows. The caller must close the iterator.
 func (s stored) rowsBetween(lower, upper []byte) (*pebbleRows, error) {
 	it, err := s.from.NewIter(&pebble.IterOptions{LowerBound: s.fullKey(lower), UpperBound: s.keyIn(space(lower[0]), upper)})
 	return &pebbleRows{it: it, loose: isShelved(space(lower[0]))}, err
@@ -131,7 +135,8 @@ func (p *pebbleRows) Row() (key, value []byte) { return p.it.Key()[numberBytes:]
 
 func (p *pebbleRows) Err() error { return cmp.Or(p.err, p.it.Error()) }
 
-// open returns the rows and deletions from lower on, which are right up to upper. Either all of those are shelved in one space, or none is.
+// open returns an iterator over the rows and deletions from lower on. It may run past upper, but is complete only below
+// upper. The range must either lie within one shelved space, or include none.
 func (s stored) open(lower, upper []byte) (_ sorted.Rows, closeRows func(), _ error) {
 	held := s.shelving().hold()
 	defer s.unlock()
@@ -164,7 +169,7 @@ func (s stored) scan(lower, upper []byte, visit func(key, value []byte) bool) er
 	return layers{stored: s}.scan(lower, upper, visit)
 }
 
-// head returns the zero head and stamp if the group has no state.
+// head reads the group's stored head and stamp. Both are zero if the group has no state.
 func (s stored) head() (h head, stamp afloat.Stamp, err error) {
 	value, err := s.get(headSpace.key())
 	if value == nil {

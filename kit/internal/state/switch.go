@@ -8,8 +8,9 @@ import (
 	"github.com/afloat-raft/afloat/switches"
 )
 
-// A switch's setting is a row of the group's, which only a newer setting replaces. So an entry may come twice or late.
-// Every move carries the giver's settings. So a slot never goes back to an older one, and a new group needs no telling.
+// A switch turns a feature on for some share of the slots. Its setting is one of the group's rows, which only a newer
+// setting replaces, so a repeated or late entry is harmless. Every move carries the giver's settings. So a slot never
+// returns to an older setting, and a new group gets the settings with its first slots.
 
 func switchKey(name string) []byte { return append(switchSpace.key(), name...) }
 
@@ -37,15 +38,16 @@ func (v *View) IsOn(name string) bool {
 	return s.Slots > 0 && int(route.SlotOf(v.key)) < s.Slots
 }
 
-// SetSwitch returns the entry that offers a group a setting, and Switch the query for its present one. [SettingIn] reads the outcome of both.
+// SetSwitch returns the entry that gives a switch a setting, unless the group has a newer one. [SettingIn] reads the
+// outcome.
 func SetSwitch(m route.Map, name string, s switches.Setting) []byte {
 	return append(appendSetting(opSetSwitch.begin(m), s), name...)
 }
 
-// Switch is explained at [SetSwitch].
+// Switch returns the query for a switch's current setting. [SettingIn] reads the outcome.
 func Switch(m route.Map, name string) []byte { return append(opSwitch.begin(m), name...) }
 
-// SettingIn returns the setting that a group has, and its encoded part in moves.
+// SettingIn decodes the outcome of [SetSwitch] or [Switch]: the group's setting, and its encoded move.State.
 func SettingIn(outcome []byte) (_ switches.Setting, moves []byte, _ error) {
 	r := field.NewReader(outcome)
 	s := readSetting(&r)

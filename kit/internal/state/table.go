@@ -8,8 +8,9 @@ import (
 	"sync"
 )
 
-// A host keeps millions of rows in memory. As a map they would take three times the room, and the garbage collector would follow
-// three pointers for each. So a table has its rows as records in chunks of bytes, oldest first, and finds them by open addressing.
+// A host keeps millions of rows in memory. In a Go map they would take three times the room, and the garbage collector
+// would follow three pointers for each. So a table appends its rows as records to chunks of bytes, and finds them
+// through a hash index with open addressing.
 
 // A record is a header, a key and a value, padded to a multiple of the header's size. One that is larger than chunkBytes has a chunk of its own.
 const (
@@ -28,7 +29,7 @@ const (
 	dead                       // A later record has taken its place.
 )
 
-// record begins at a header, and may run on beyond its own end.
+// record is a slice that begins at a record's header. It may extend beyond the end of that record.
 type record []byte
 
 func (r record) lengths() (key, value int) {
@@ -47,7 +48,7 @@ func (r record) key() []byte {
 	return r[headerBytes : headerBytes+key : headerBytes+key]
 }
 
-// value is nil if the row is absent. It is valid until the table changes.
+// value returns the row's value, or nil if the row is absent. It is valid until the table changes.
 func (r record) value() []byte {
 	if r.is(absent) {
 		return nil
@@ -63,22 +64,24 @@ func (r record) setValue(key int, value []byte) {
 	}
 }
 
-// place is where a record is, in units of headerBytes. It wraps around after 32 GiB.
+// place is a record's position in a table's chunks, in units of headerBytes. It wraps around after 32 GiB.
 type place uint32
 
 const placesInChunk = chunkBytes / headerBytes
 
 // table holds rows in memory. The zero table is empty.
 type table struct {
-	// index has a tag and a place for each live record, at the tag's home or behind it without a gap. No tag is 0.
+	// index is the hash table, with linear probing. It has an entry for each live record: the upper half is the tag,
+	// which is a hash of the key, and the lower half is the record's place. No tag is 0, so 0 is an empty entry.
 	index []uint64
 	count int
-	// expected is how many rows the first index and lists are made for.
+	// expected is the number of rows for which the index and the lists are first allocated.
 	expected int
-	// first is the place at which the chunks begin.
+	// chunks hold the records, oldest first. first is the place at which chunks[0] begins.
 	chunks [][]byte
 	first  place
-	// dirty and unordered have the places of all records with those flags, and some places that are dead or gone.
+	// dirty and unordered list the places of all records with those flags. They may also list records that have since
+	// been replaced or dropped.
 	dirty, unordered []place
 
 	chunkedBytes, deadBytes, dirtyBytes int
@@ -93,7 +96,7 @@ func (t *table) bytes() int {
 	return t.chunkedBytes + 8*len(t.index) + 4*(cap(t.dirty)+cap(t.unordered))
 }
 
-// at returns nil if the place's chunk is gone.
+// at returns the record at a place, or nil if its chunk has been dropped.
 func (t *table) at(p place) record {
 	if chunk := int((p - t.first) / placesInChunk); chunk < len(t.chunks) {
 		return t.chunks[chunk][p%placesInChunk*headerBytes:]
@@ -101,7 +104,8 @@ func (t *table) at(p place) record {
 	return nil
 }
 
-// find returns a key's record and its position in the index, or else nil and where it would be.
+// find returns a key's record and its position in the index. If there is no record, it returns nil and the position at
+// which to insert one.
 func (t *table) find(key []byte, tag uint32) (_ record, position int) {
 	if t.index == nil {
 		return nil, 0
@@ -118,7 +122,7 @@ func (t *table) find(key []byte, tag uint32) (_ record, position int) {
 	}
 }
 
-// get returns nil if the table does not know a row.
+// get returns a key's record and flags it as touched, or returns nil if the table has none.
 func (t *table) get(key []byte) record {
 	r, _ := t.find(key, tagOf(key))
 	if r != nil {
@@ -127,7 +131,8 @@ func (t *table) get(key []byte) record {
 	return r
 }
 
-// put stores a value, or nil for no row, and adds some flags. onlyHere is not added to a record that is dirty already.
+// put stores a value, or nil for an absent row, and sets the given flags. It does not set onlyHere on a record that is
+// already dirty.
 func (t *table) put(key, value []byte, flags byte) {
 	if t.index == nil && t.expected > 0 {
 		t.dirty, t.unordered = make([]place, 0, t.expected), make([]place, 0, t.expected)
@@ -171,7 +176,7 @@ func (t *table) enter(p place) {
 	t.index[i], t.count = uint64(tag)<<32|uint64(p), t.count+1
 }
 
-// add appends a record, and leaves the index to its caller.
+// add appends a record to the chunks. The caller must update the index.
 func (t *table) add(key, value []byte, flags byte) place {
 	size, last := recordBytes(len(key), len(value)), len(t.chunks)-1
 	if last < 0 || len(t.chunks[last])+size > cap(t.chunks[last]) {
@@ -229,7 +234,7 @@ func (t *table) resize(size int) {
 	}
 }
 
-// unindex empties a position of the index, and moves up what the gap would cut off from its home.
+// unindex removes an entry from the index, and shifts later entries back, so that no probe sequence has a gap.
 func (t *table) unindex(gap int) {
 	mask := len(t.index) - 1
 	for i := (gap + 1) & mask; t.index[i] != 0; i = (i + 1) & mask {
@@ -241,7 +246,8 @@ func (t *table) unindex(gap int) {
 	t.count--
 }
 
-// recycle drops the oldest chunk, and appends its live records again. With evict it drops those too that are clean and were not used since their last turn.
+// recycle drops the oldest chunk, and copies its live records to the newest. If evict is set, it drops the records that
+// are clean and have not been touched since they were last copied, as in the CLOCK algorithm.
 func (t *table) recycle(evict bool) {
 	chunk := t.chunks[0]
 	t.chunks[0] = chunk[:len(chunk):len(chunk)] // Nothing more is added to it.
@@ -268,7 +274,7 @@ func (t *table) recycle(evict bool) {
 	}
 }
 
-// flagged appends the records at some places that have a flag.
+// flagged appends to records those of the records at places that have a flag.
 func (t *table) flagged(records []record, places []place, flag byte) []record {
 	for _, p := range places {
 		if r := t.at(p); r != nil && r.is(flag) {
@@ -278,7 +284,8 @@ func (t *table) flagged(records []record, places []place, flag byte) []record {
 	return records
 }
 
-// A busy host goes through hundreds of megabytes of chunks and indexes each second. Were they left to the collector, it would run that much more often.
+// These pools reuse chunks and indexes. A busy host goes through hundreds of megabytes of them each second, which would
+// otherwise make the garbage collector run far more often.
 var (
 	freeChunks  = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 	freeIndexes [bits.UintSize]sync.Pool // of *[]uint64, by the length of their size in bits

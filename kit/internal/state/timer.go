@@ -17,9 +17,10 @@ const maxDue = 256
 
 // queue indexes the timers by their deadlines.
 type queue struct {
-	// next is no later than the first deadline. It only saves looking, so replicas need not agree on it.
+	// next is at or before the earliest deadline. It only saves scans, so replicas need not agree on it.
 	next uint64
-	// Rows of slots that the group does not serve are never due. skipped is no later than the deadline of any that next has left out.
+	// The timers of slots that the group does not serve never fire, so next ignores them. skipped is at or before the
+	// earliest deadline of those timers.
 	skipped uint64
 }
 
@@ -27,7 +28,7 @@ func (q *queue) keyOf(key, value []byte) []byte {
 	return append(append(timerQueue.key(), value[:numberBytes]...), key...)
 }
 
-// replace is [rows.replace] for a row with a deadline.
+// replace is [rows.replace] for a timer's row. It also updates the timer's row in the index by deadline.
 func (q *queue) replace(r *rows, key, old, value []byte) {
 	r.replace(key, old, value)
 	if old != nil {
@@ -39,7 +40,7 @@ func (q *queue) replace(r *rows, key, old, value []byte) {
 	}
 }
 
-// note takes account of a row's deadline.
+// note lowers q.next or q.skipped to a timer's deadline.
 func (q *queue) note(r *rows, key []byte, deadline uint64) {
 	if slot, _ := slotOf(key); r.head.owns(slot) {
 		q.next = min(q.next, deadline)
@@ -48,10 +49,11 @@ func (q *queue) note(r *rows, key []byte, deadline uint64) {
 	}
 }
 
-// reconsider follows a change of the slots that the group serves.
+// reconsider makes the skipped timers count again. It is called when the slots that the group serves have changed.
 func (q *queue) reconsider() { q.next, q.skipped = min(q.next, q.skipped), Never }
 
-// due returns the keys of up to so many rows whose deadlines have come, earliest first. The caller must delete or postpone them all.
+// due returns the keys of up to limit timers whose deadlines have come, earliest first. The caller must delete or
+// postpone them all.
 func (q *queue) due(r *rows, limit int) (keys [][]byte, err error) {
 	from := q.next
 	if from > r.head.time {

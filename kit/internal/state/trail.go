@@ -6,14 +6,15 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// The sum of the rows forgets a row once it is overwritten, expired or delivered, and by then a wrong one may have done its harm.
-// So the head also has a trail, which takes in that sum after each handler and each entry that has changed it, and never forgets.
+// The checksum of the rows (head.sum) shows nothing of a row that has been overwritten, has expired or has been
+// delivered, although a wrong row may have done harm by then. So the head also has a trail, a hash of the group's whole
+// history. The checksum is mixed into the trail after each handler and each entry that has changed it.
 //
-// Values, results, timers, events and the messages in the outbox are all rows. A message that runs within its own entry is none,
-// so the trail takes it in as it is sent. The trail sees only what a handler leaves behind. So two builds agree although one
-// writes its rows in another order, or writes one twice.
+// Values, results, timers, events and the messages in the outbox are all rows. A message that runs within the entry
+// that sent it never becomes a row, so it is mixed in when it is sent. The trail sees only the net effect of a handler.
+// So two builds agree even if one writes its rows in another order, or writes a row twice.
 
-// trace mixes a hash into the trail. For each hash that is a permutation, so two trails that differ go on differing.
+// trace mixes a hash into the trail. For any given hash this is a bijection, so two trails that differ keep differing.
 func (h *head) trace(hash uint64) {
 	const odd = 0x9e3779b185ebca87
 	h.trail = bits.RotateLeft64(h.trail^hash, 31) * odd

@@ -10,22 +10,24 @@ import (
 	"github.com/afloat-raft/afloat/route"
 )
 
-// MaxRowBytes bounds a row or a message with its keys, so that each fits in an entry beside a batch of others.
+// MaxRowBytes is the largest row or message, including its keys. The limit makes sure that each fits in one entry
+// together with a batch of others.
 const MaxRowBytes = 4 << 20
 
-// reader is stored rows, with or without changes.
+// reader reads a group's stored rows, with or without the changes in memory.
 type reader interface {
 	get(key []byte) ([]byte, error)
 	scan(lower, upper []byte, visit func(key, value []byte) bool) error
 }
 
-// peeker can also return a row without copying it. That is valid only until the next change.
+// peeker is a reader that can also return a value without copying it. Such a value is valid only until the next change.
 type peeker interface {
 	reader
 	peek(key []byte) ([]byte, error)
 }
 
-// must panics if the database has failed. A handler could do nothing with that error, and the host stops the replica for a panic.
+// must panics if the database has failed. A handler could do nothing useful with that error, and the host responds to
+// the panic by stopping the replica.
 func must(err error) {
 	if err != nil {
 		panic(err)
@@ -36,10 +38,11 @@ func must(err error) {
 type View struct {
 	from peeker
 	key  string
-	// scratch has the key of the last row that was read or changed. Its first ownerBytes stay, unless that is 0.
+	// scratch holds the key of the last row that was read or changed. Its first ownerBytes encode the application's
+	// key, and are reused for the next row. ownerBytes is 0 before the first row.
 	scratch    []byte
 	ownerBytes int
-	// firstRow, unless nil, is told of the first row: see [prefetcher].
+	// firstRow, unless nil, receives the table and id of the first row that is used: see [prefetcher].
 	firstRow *[]byte
 }
 
@@ -63,7 +66,7 @@ func (v *View) Key() string { return v.key }
 // Get returns a value, or nil.
 func (v *View) Get(table, id string) []byte { return bytes.Clone(v.Peek(table, id)) }
 
-// Peek is Get, but that the value is valid only until the next change.
+// Peek is Get without the copy. The value is valid only until the next change.
 func (v *View) Peek(table, id string) []byte {
 	value, err := v.from.peek(v.rowOf(table, id))
 	must(err)
@@ -84,23 +87,24 @@ type Tx struct {
 	machine *Machine
 	id      string
 	err     error
-	// Trace is the context that the handler's command or message has come with, or nil: see traceparent.go.
+	// Trace is the trace context of the handler's command or message, or nil: see traceparent.go.
 	Trace []byte
-	// Watch is nil except in a rehearsal's fork.
+	// Watch is nil except during a rehearsal.
 	Watch *Watch
 }
 
-// begin comes before each handler.
+// begin returns the transaction for the next handler, which runs at key.
 func (m *Machine) begin(key string) *Tx {
 	m.traceRows()
 	m.tx = Tx{View: View{from: &m.rows, key: key, scratch: m.tx.scratch, firstRow: &m.prefetcher.firstRow}, machine: m}
 	return &m.tx
 }
 
-// Buffer returns room in which to encode one value, message, event or result. Whatever takes that makes its own copy.
+// Buffer returns a scratch buffer in which to encode one value, message, event or result. The methods that are given
+// those bytes copy them.
 func (tx *Tx) Buffer() []byte { return tx.machine.scratch.encoded[:0] }
 
-// scratch is room for the bytes that a command as a rule needs for a moment. Whatever does not fit is allocated.
+// scratch has small buffers for a command's temporary bytes, which usually save it from allocating.
 type scratch struct {
 	encoded, idKey, idRow, messages [128]byte
 	numbers                         [2 * numberBytes]byte
@@ -119,7 +123,7 @@ func (tx *Tx) ID() string { return tx.id }
 // Err is not nil once something was too large to be stored or sent. The changes must not be kept then.
 func (tx *Tx) Err() error { return tx.err }
 
-// checkSize reports whether something may be stored or sent.
+// checkSize reports whether a row or message of this size is within MaxRowBytes. If it is not, checkSize sets tx.err.
 func (tx *Tx) checkSize(name string, bytes int) bool {
 	if bytes > MaxRowBytes {
 		tx.err = fmt.Errorf("%q has %d bytes, and the limit is %d", name, bytes, MaxRowBytes)
@@ -136,11 +140,13 @@ func (tx *Tx) Put(table, id string, value []byte) {
 	}
 }
 
-// command runs one of the application's commands, unless its idempotency key is remembered. Its answer is valid until the next command.
+// command runs one of the application's commands, or returns the stored answer if its idempotency key is remembered.
+// The answer is valid until the next command.
 //
-// A row outlasts the Until of every attempt that it has answered, and a caller's earlier attempts have no later Until.
-// So once a caller has its answer, any attempt that it has left on the way either meets the row or is late.
-// That also holds if the slot moves, since the row goes along, and the taker's time is raised to the giver's.
+// The key's row is kept beyond the deadline (Until) of every attempt that it has answered, and a caller's earlier
+// attempts have no later deadline. So once a caller has its answer, any of its attempts that is still in flight either
+// finds the row, or is refused as late. That also holds if the slot moves, since the row moves too, and the taker's
+// time is raised to the giver's.
 func (m *Machine) command(call *Call) ([]byte, error) {
 	switch m.observeTime(); {
 	case !m.head.owns(route.SlotOf(call.Key)):

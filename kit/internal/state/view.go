@@ -7,7 +7,7 @@ import (
 	"github.com/google/btree"
 )
 
-// layers are stored rows, and some changes above them.
+// layers reads stored rows through an overlay of sorted changes.
 type layers struct {
 	stored  stored
 	changes *btree.BTreeG[change]
@@ -20,7 +20,7 @@ func (l layers) get(key []byte) ([]byte, error) {
 	return l.stored.get(key)
 }
 
-// scan is [stored.scan] with the changes, which may be nil.
+// scan is [stored.scan] with the changes overlaid. l.changes may be nil.
 func (l layers) scan(lower, upper []byte, visit func(key, value []byte) bool) (err error) {
 	more := true
 	for _, end := range [...][]byte{{byte(idSpace)}, {byte(idSpace + 1)}, {byte(valueSpace)}, {byte(valueSpace + 1)}, upper} {
@@ -35,7 +35,7 @@ func (l layers) scan(lower, upper []byte, visit func(key, value []byte) bool) (e
 	return err
 }
 
-// scanAdjacent is scan for rows that [stored.open] can give. It reports whether visit wants more.
+// scanAdjacent is scan for a range that one call of [stored.open] can read. It reports whether visit wants more.
 func (l layers) scanAdjacent(lower, upper []byte, visit func(key, value []byte) bool) (more bool, err error) {
 	rows, closeRows, err := l.stored.open(lower, upper)
 	if err != nil {
@@ -43,7 +43,7 @@ func (l layers) scanAdjacent(lower, upper []byte, visit func(key, value []byte) 
 	}
 	defer closeRows()
 	valid, more := rows.Next(), true
-	// storedUpTo visits the stored rows below a key, and passes over any that has it.
+	// storedUpTo visits the stored rows below limit, and skips a stored row whose key is limit.
 	storedUpTo := func(limit []byte) {
 		for more && valid {
 			key, value := rows.Row()
@@ -68,23 +68,27 @@ func (l layers) scanAdjacent(lower, upper []byte, visit func(key, value []byte) 
 	return more, rows.Err()
 }
 
-// view is a group's state as it was between two changes. Any goroutine may read it while the machine goes on, and must close it.
+// view is an immutable snapshot of a group's state. Any goroutine may read it while the machine goes on applying
+// entries, and must close it.
 type view struct {
 	layers
 	head head
-	// While the machine's version is still this one, its cache has the same rows.
+	// While machine.version still equals version, the machine's cache has the same rows as the view, so the view can
+	// use it.
 	machine *Machine
 	version uint64
 }
 
-// viewLocked returns a view. Without all, that has only the rows of cached spaces right.
+// viewLocked returns a view of the current state. Unless all is set, the view is correct only for the cached spaces.
+// The caller holds m.mu.
 func (m *Machine) viewLocked(all bool) *view {
 	v := &view{layers{m.stored.snapshot(), m.order(all)}, m.head, m, m.version}
 	v.head.generations = slices.Clone(v.head.generations)
 	return v
 }
 
-// view waits for a batch that is being applied, so it has every command for which Apply has returned.
+// view returns a view of the current state. It waits for a batch that is being applied, so it includes every command
+// for which Apply has returned.
 func (m *Machine) view(all bool) (*view, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -96,7 +100,7 @@ func (m *Machine) view(all bool) (*view, error) {
 
 func (v *view) close() { v.stored.close() }
 
-// withCache calls f if the machine is idle, and still in the view's state.
+// withCache calls f with the machine's cache, if the machine is idle and has not changed since the view was taken.
 func (v *view) withCache(f func(*table)) {
 	if m := v.machine; m.mu.TryLock() {
 		defer m.mu.Unlock()

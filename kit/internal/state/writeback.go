@@ -7,52 +7,63 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// Changes stay in memory until the host asks for a Sync, or memory runs short. Until then the log has them, so a crash loses nothing.
-// They are written back as of the end of some entry, all in one batch with the head. So the database always has the state after a whole entry.
+// Changes stay in memory until the host calls Sync, or memory runs short. Until then the Raft log has them, so a crash
+// loses nothing. A write-back stores all changes up to the end of some entry, in one batch with the head. So the
+// database always has the state after a whole entry.
 //
-// A write-back takes tens of milliseconds, so it runs while the machine goes on, one at a time. Until it has ended, its rows are read from memory.
-// They hide the same rows in the database, so it does not matter whether a snapshot or an iterator is from before its commit or after.
-// A host runs only a few at once, unless they are waited for. All groups cut their logs at about the same time, and would take every core.
+// A write-back takes tens of milliseconds, so it runs in the background, and each machine has at most one. Until it has
+// ended, its rows are read from memory. They hide the same rows in the database, so it does not matter whether a
+// snapshot or an iterator was taken before or after its commit.
+//
+// A host runs only a few write-backs at once, except for those that somebody is waiting for. All groups truncate their
+// logs at about the same time, and their write-backs would otherwise take every core.
 
 const (
-	// A machine writes its changes back once they have maxDirtyBytes, or it lists maxDirtyRows.
+	// A machine starts a write-back once its changes exceed maxDirtyBytes, or its cache lists more than maxDirtyRows
+	// changed rows.
 	maxDirtyBytes, maxDirtyRows = 4 << 20, 1 << 16
-	// A Sync with lagBytes of changes does not wait for them.
+	// A Sync that finds at least lagBytes of changes leaves them to a write-back in the background, and does not wait
+	// for it.
 	lagBytes = 64 << 10
 )
 
-// writeBack is some changes on their way to the database. Nothing changes its rows.
+// writeBack is a batch of changes that is being written to the database. Its rows are immutable.
 type writeBack struct {
 	rows table
-	// indexed is how many of its dirty rows the index has.
+	// indexed is how many of rows.dirty have been entered in the table's index: see indexCopies.
 	indexed int
 	// err is set when committed is closed.
 	committed chan struct{}
 	err       error
-	// hurry tells it that somebody waits.
+	// hurry is signalled when somebody waits for the write-back, which then runs without waiting for its turn.
 	hurry chan struct{}
-	// These say which of its rows [rows.order] has taken.
+	// These say whether [rows.order] has already sorted its rows of the cached spaces, and of the other spaces.
 	orderedCached, orderedOthers bool
 }
 
-// indexCopies must come before the cache evicts a row. Until then the cache has all of its own, and to index their copies would only hold Apply up.
+// indexCopies adds the rows that were copied from the cache to the write-back's index. It must be called before the
+// cache evicts a row. Until then lookups find those rows in the cache, so indexing them earlier would only slow Apply
+// down.
 func (w *writeBack) indexCopies() {
 	for ; w.indexed < len(w.rows.dirty); w.indexed++ {
 		w.rows.enter(w.rows.dirty[w.indexed])
 	}
 }
 
-// durability is what a machine knows of its write-backs.
+// durability tracks how much of a machine's state has been written back and synced.
 type durability struct {
-	// unwritten means that some entry is in none. writeBacks counts them.
+	// unwritten means that some applied entry is not in any write-back yet. writeBacks counts the write-backs that have
+	// begun.
 	unwritten  bool
 	writeBacks uint64
-	// durable is zero, or the stamp of a state that no crash can take back. No write-back up to durableNumber has a later one.
+	// durable is the stamp of a state that will survive a crash, or zero. No write-back numbered durableNumber or lower
+	// has a later stamp.
 	durable       afloat.Stamp
 	durableNumber uint64
 }
 
-// awaitWriteBack returns once the database has all but the dirty rows. After an error it never will.
+// awaitWriteBack waits for the write-back in progress, if any. The database then lacks only the dirty rows. An error is
+// permanent.
 func (r *rows) awaitWriteBack() error {
 	if r.writing == nil {
 		return nil
@@ -68,7 +79,8 @@ func (r *rows) awaitWriteBack() error {
 	return nil
 }
 
-// endWriteBack follows a commit. The order of the changes begins again, without those that are now stored.
+// endWriteBack drops a write-back that has been committed. It also discards the sorted changes, so that order rebuilds
+// them without those that are now stored.
 func (r *rows) endWriteBack() {
 	if r.writing = nil; r.ordered != nil {
 		r.ordered = nil
@@ -81,7 +93,8 @@ func (m *Machine) mustWriteBack() bool {
 	return m.pending.chunkedBytes+m.cached.dirtyBytes > maxDirtyBytes || len(m.cached.dirty) > maxDirtyRows
 }
 
-// beginWriteBack begins to store the changes, the head and the stamp in one atomic step, and with sync to make that durable.
+// beginWriteBack waits for the previous write-back, and then starts one in the background. That stores the changes, the
+// head and the stamp in one atomic batch, and makes it durable if sync is set.
 func (m *Machine) beginWriteBack(sync bool) error {
 	if err := m.awaitWriteBack(); err != nil {
 		return err
@@ -126,7 +139,8 @@ func (m *Machine) writeBackNow() error {
 	return m.awaitWriteBack()
 }
 
-// takeChanges returns a table of all dirty rows, which are clean from now on. Those that stay in the cache are not in its index: see [writeBack.indexCopies].
+// takeChanges returns a table of all dirty rows, and marks them clean. The rows that are copied from the cache are not
+// yet in that table's index: see [writeBack.indexCopies].
 func (r *rows) takeChanges() table {
 	changes, t := r.pending, &r.cached
 	for _, p := range t.dirty {
@@ -154,7 +168,8 @@ func (m *Machine) Sync(at afloat.Point) (afloat.Stamp, error) {
 	return at.Stamp, nil
 }
 
-// writeBackAs writes the state back under a point's stamp. If that would take long, it leaves it and the sync to the background, and returns the last stamp that is durable.
+// writeBackAs writes the state back with the stamp of a point. If there are lagBytes of changes or more, it leaves the
+// write and the sync to the background. It then returns the last durable stamp, and statemachine.ErrLags.
 func (m *Machine) writeBackAs(at afloat.Point) (durable afloat.Stamp, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
