@@ -10,8 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
-// installHosts puts both releases, with fault hooks, into dir. Under `go run` or a
-// plain `go build` this program does not contain them, so it compiles them.
+// installHosts compiles both releases, with fault hooks, into dir. This version is used under `go run` or a plain `go
+// build`, where the program does not embed them.
 func installHosts(ctx context.Context, dir string) ([]supervise.Release, error) {
 	releases, err := local.Build(ctx, dir, local.FaultsTag)
 	if err != nil {

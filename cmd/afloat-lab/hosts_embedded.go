@@ -12,8 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
-// hosts holds both releases, built with fault hooks by `make build`. They travel
-// inside this program, where nobody can take one for a host to deploy.
+// hosts holds both releases, built with fault hooks by `make build`. They are embedded so that nobody can mistake one
+// for a program to deploy.
 //
 //go:embed hosts
 var hosts embed.FS

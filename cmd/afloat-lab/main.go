@@ -1,6 +1,5 @@
-// Command afloat-lab tries to make Afloat break its promises, in a simulator and
-// with real processes. It is a program of its own so that the programs which serve
-// users contain no simulated disk, and no way to turn syncs off.
+// Command afloat-lab tries to make Afloat violate its guarantees, in a simulator and with real processes. It is a
+// separate program so that the programs which serve users contain no simulated disk, and no way to turn syncs off.
 package main
 
 import (

@@ -62,7 +62,8 @@ AWS_SECRET_ACCESS_KEY.`,
 	})
 }
 
-// openForWriting refuses to put data in the clear where that is likely a mistake, unless the operator has decided on encryption.
+// openForWriting opens an archive's store, and creates its folder if necessary. Unless the operator has decided for or
+// against encryption, it refuses to write unencrypted data to a bucket, or to an archive that is encrypted.
 func openForWriting(ctx context.Context, location string, decided bool) (store timeline.Store, err error) {
 	const remedy = "give --encrypt-to a file of public keys, or pass --unencrypted"
 	if strings.HasPrefix(location, s3.Scheme) && !decided {
@@ -96,23 +97,25 @@ func openStore(location string) (timeline.Store, error) {
 	return timeline.Folder(location), nil
 }
 
-// isArchive tells a continuous archive from a backup.
+// isArchive reports whether location is a continuous archive, and not a backup.
 func isArchive(location string) bool {
 	return strings.Contains(location, "://") || location != "" && timeline.IsFolder(location)
 }
 
-// encryptToFlag returns a function that reads the public keys, or returns nil if the flag is not given.
+// encryptToFlag adds --encrypt-to, and returns a function that reads its public keys. The function returns nil if the
+// flag is not given.
 func encryptToFlag(cmd *cobra.Command) func() (archive.Sealer, error) {
 	file := cmd.Flags().String("encrypt-to", "", "a `file` of public age keys, any of whose private keys can then open the data")
 	return func() (archive.Sealer, error) {
-		if !cmd.Flags().Changed("encrypt-to") { // An empty value, as from an unset variable, must not mean the clear.
+		if !cmd.Flags().Changed("encrypt-to") { // An empty value, as from an unset variable, must not turn encryption off.
 			return nil, nil //nolint:nilnil // as documented
 		}
 		return keys.ReadPublic(*file)
 	}
 }
 
-// keyFlag is encryptToFlag for private keys.
+// keyFlag adds --key, and returns a function that reads its private keys. The function returns nil if the flag is not
+// given.
 func keyFlag(cmd *cobra.Command) func() (archive.Opener, error) {
 	files := cmd.Flags().StringArray("key", nil, "a `file` of private age keys, if the data is encrypted; may be repeated")
 	return func() (archive.Opener, error) {
@@ -123,7 +126,7 @@ func keyFlag(cmd *cobra.Command) func() (archive.Opener, error) {
 	}
 }
 
-// archiveDiary prints what has changed, and the same trouble only once in a while.
+// archiveDiary prints the archiver's progress when its state changes, and a repeated error at most every 30 seconds.
 type archiveDiary struct {
 	cmd     *cobra.Command
 	verbose bool

@@ -17,20 +17,20 @@ import (
 	"github.com/afloat-raft/afloat/replay"
 )
 
-// This file has what the commands that read a continuous archive share.
+// This file has the code shared by the commands that read a continuous archive.
 
-// archiveReader is an archive, with the means to open it and to apply its log.
+// archiveReader is an archive's store, with the keys to decrypt it and the program that applies its log.
 type archiveReader struct {
 	store  timeline.Store
 	opener archive.Opener
 	apply  timeline.Applier
 }
 
-// readerFlags returns a function that opens an archive with the flags for keys and programs.
+// readerFlags adds --program and --any-program, and returns a function that opens an archive with them and with key.
 func readerFlags(cmd *cobra.Command, key func() (archive.Opener, error)) func(location string) (archiveReader, error) {
 	program := cmd.Flags().String("program", "", "the `program` that the fleet's hosts run, which applies an archive's log (default: this one)")
-	// This helps if the fleet's build is lost, or has a fault that a later one mends. It is off because the restored state is whatever the program computes.
-	// See journal/design/continuous-archive.md.
+	// --any-program helps if the fleet's build is lost, or has a bug that a later build fixes. It is off by default
+	// because the restored state is whatever the program computes. See journal/design/continuous-archive.md.
 	anyProgram := cmd.Flags().Bool("any-program", false, "let --program be a build that the fleet did not run at the cut")
 	return func(location string) (archiveReader, error) {
 		store, storeErr := openStore(location)
@@ -44,7 +44,7 @@ func readerFlags(cmd *cobra.Command, key func() (archive.Opener, error)) func(lo
 	}
 }
 
-// moment is a flag that names a time. It demands a zone, since a restore an hour off would look right.
+// moment is a flag for a time. It requires a time zone, since a restore that is an hour off would go unnoticed.
 type moment struct{ time.Time }
 
 func (m *moment) Type() string { return "time" }
@@ -65,7 +65,7 @@ func (m *moment) Set(text string) (err error) {
 	return errors.New("give a date, a time and a zone, such as 2027-01-08T14:03:00Z or 2027-01-08T15:03:00+01:00")
 }
 
-// cutFlags returns a function that finds the cut which --at or --cut names, or else the last.
+// cutFlags adds --at and --cut, and returns a function that finds the cut which they name, or else the last cut.
 func cutFlags(cmd *cobra.Command) func(context.Context, timeline.Store) (*timeline.Cut, error) {
 	var at moment
 	cmd.Flags().Var(&at, "at", "take an archive's last cut before this `time`, such as 2027-01-08T14:03:00Z (default: its last)")
@@ -89,7 +89,8 @@ func cutFlags(cmd *cobra.Command) func(context.Context, timeline.Store) (*timeli
 	}
 }
 
-// refuseCutFlags keeps a command from taking a backup for the time that was asked for.
+// refuseCutFlags refuses --at and --cut for a plain backup, so that it is not mistaken for the state at the requested
+// time.
 func refuseCutFlags(cmd *cobra.Command, location string) error {
 	if cmd.Flags().Changed("at") || cmd.Flags().Changed("cut") {
 		return fmt.Errorf("--at and --cut need a continuous archive, and %s is none", location)
@@ -97,7 +98,7 @@ func refuseCutFlags(cmd *cobra.Command, location string) error {
 	return nil
 }
 
-// copyOf brings a cut into a new folder among the temporary files. The caller must call remove, which is never nil.
+// copyOf downloads a cut into a new temporary folder. The caller must call remove, which is never nil.
 func (r archiveReader) copyOf(ctx context.Context, cut *timeline.Cut) (local *timeline.Copy, scratch string, remove func(), err error) {
 	draft, err := disk.NewDraft(os.TempDir(), "afloat-archive-")
 	if err != nil {

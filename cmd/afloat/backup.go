@@ -18,8 +18,8 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// This file has the commands that write or read the canonical form:
-// `storage backup` for a running host, `store export` and `store import` for a stopped one.
+// This file has the commands that write or read one store in the canonical form, which is the same for every backend:
+// `storage backup` for a running host, and `store export` and `store import` for a stopped one.
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -42,7 +42,7 @@ it is kept as FILE.earlier. If that group is the application's own, the status i
 		if !ok {
 			return err
 		}
-		if dir, err := op.Directory(ctx); err == nil { // a whole backup lacks a listed group only if that has moved elsewhere
+		if dir, err := op.Directory(ctx); err == nil { // a complete backup lacks a listed group only if the group has moved to other hosts
 			lost = slices.DeleteFunc(lost, func(g afloat.GroupID) bool { return g <= afloat.GroupID(len(dir.Groups)) || g == fleet.DirectoryGroup })
 		}
 		if len(lost) == 0 {
@@ -52,7 +52,7 @@ it is kept as FILE.earlier. If that group is the application's own, the status i
 	})
 }
 
-// lostGroups is the error of a backup that was written, and lacks these groups of the one before it.
+// lostGroups is the error for a backup that was written, but lacks these groups, which the previous backup had.
 type lostGroups []afloat.GroupID
 
 func (l lostGroups) Error() string {
@@ -86,7 +86,8 @@ func exportCommand() *cobra.Command {
 	})
 }
 
-// keepEarlier moves away the file that a backup would replace. An export always does, since a stopped store cannot show that it holds as much.
+// keepEarlier renames the file that a backup would replace. An export always calls it, since a stopped store cannot
+// prove that it holds everything that the earlier file does.
 func keepEarlier(cmd *cobra.Command, path string) error {
 	if earlier, err := os.Stat(path); path == "-" || err != nil || !earlier.Mode().IsRegular() {
 		return nil //nolint:nilerr // there is no such file
@@ -194,9 +195,9 @@ func outFlag(cmd *cobra.Command) *string {
 	return cmd.Flags().StringP("out", "o", "-", "the `file` to write, or - for standard output")
 }
 
-// writeWhole gives the file its name only once it is complete and synced, so a
-// backup that fails never replaces a good one. One that is partial is kept, and replaces no file at all:
-// an earlier partial one may be the last copy of a group that had lost its quorum.
+// writeWhole writes a backup to path, and gives the file that name only once it is complete and synced, so a failed
+// backup never replaces a good one. A partial backup is kept, but replaces no file at all, since an earlier partial one
+// may be the last copy of a group that had lost its quorum.
 func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "-" {
 		if isTerminal(cmd.OutOrStdout()) {
@@ -260,10 +261,11 @@ func ofOneCluster(a, b string) bool {
 	return id != 0 && id == clusterOf(b)
 }
 
-// lostSince returns the replicas of an earlier backup for which a later one has neither a replica nor a tombstone. It fails if the two cannot be compared.
-// No directory says which of the application's own groups a host should hold, so only the earlier backup may show that one is lost.
+// lostSince returns the groups that have a replica in the earlier backup, and neither a replica nor a tombstone in the
+// later one. It fails if the two cannot be compared. The directory does not list the application's own groups, so the
+// earlier backup may be the only evidence that one is lost.
 func lostSince(earlier, later string) (lost lostGroups, err error) {
-	if !ofOneCluster(earlier, later) { // a cluster that was founded anew has nothing of the old one
+	if !ofOneCluster(earlier, later) { // a cluster that was bootstrapped again shares nothing with the old one
 		return nil, errors.New("the backups are not of one cluster")
 	}
 	groupsOf := func(path string) (map[afloat.GroupID]bool, error) {

@@ -91,7 +91,8 @@ func (s *benchSettings) declare(f *pflag.FlagSet) {
 
 	f.BoolVar(&s.watch, "watch", true, "poll the fleet's status, for phases, touched groups and elections")
 	f.DurationVar(&s.WatchEvery, "watch-every", 500*time.Millisecond, "time between polls, each of which asks every host")
-	// load.Options.SecondHistograms says what it gains, why it is off and when to use it. See journal/testing/full-size.md.
+	// See load.Options.SecondHistograms for what --histograms gains, why it is off and when to use it, and
+	// journal/testing/full-size.md.
 	f.BoolVar(&s.SecondHistograms, "histograms", false, "keep each second's write latencies in the report, for percentiles of any span")
 	f.BoolVar(&s.quiet, "quiet", false, "do not print each second's figures on standard error")
 	s.reportSettings.declare(f)
@@ -216,7 +217,7 @@ func (s *reportSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.plot, "plot", "", "draw latency against time in this SVG `file`")
 }
 
-// conclude writes the report wherever it is wanted, and then returns the verdict.
+// conclude writes the report to each requested output. It returns an error if an answer was wrong or a request failed.
 func (s *reportSettings) conclude(stdout io.Writer, report *load.Report) error {
 	writeJSON := func(w io.Writer) error { return printJSON(w, report) }
 	show := report.WriteText

@@ -12,7 +12,7 @@ import (
 // fleetWatch tells a load generator what is being done to the fleet.
 type fleetWatch struct {
 	client *fleet.Client
-	// A host counts elections since it started, so the total is kept here.
+	// A host's count of elections restarts with the host, so the last count of each and the total are kept here.
 	counted   map[afloat.HostID]electionCount
 	elections uint64
 }
@@ -50,7 +50,7 @@ func (w *fleetWatch) interpret(status fleet.Status) load.Situation {
 	return s
 }
 
-// workOn names what is being done to a host, whether by a driver or by hand.
+// workOn names what is being done to a host, by a controller or by hand, or returns "".
 func workOn(h fleet.HostStatus) string {
 	switch {
 	case !h.Up:
@@ -65,7 +65,8 @@ func workOn(h fleet.HostStatus) string {
 	return ""
 }
 
-// restName keeps the fleet at rest before a rollout apart from the fleet after it.
+// restName names the phase of an idle fleet after its release and backend, so that the time before a rollout is
+// reported separately from the time after it.
 func restName(status fleet.Status) string {
 	if len(status.Progress) != 1 {
 		return load.Rest + " mixed"
@@ -74,7 +75,8 @@ func restName(status fleet.Status) string {
 	return load.Rest + " " + at.Release + "/" + at.Backend
 }
 
-// count leaves out planned handovers, in which no group is left without a leader.
+// count adds a host's new elections to the total. It leaves out leadership transfers, in which no group is left without
+// a leader.
 func (w *fleetWatch) count(h fleet.HostStatus) {
 	now, last := electionCount{boot: h.Boot}, w.counted[h.ID]
 	for cause, n := range h.Replicas.Elections {

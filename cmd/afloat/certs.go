@@ -121,7 +121,8 @@ func namedFlags(cmd *cobra.Command) map[certs.Role]*[]string {
 	return named
 }
 
-// openAuthority makes no second authority for a cluster that is seen to have one, since no host would accept what that issues.
+// openAuthority opens the certificate authority under root, or creates one. It refuses to create one if the cluster
+// evidently has one already, since no host would accept the new one's certificates.
 func openAuthority(cmd *cobra.Command, cluster fleet.Cluster, root string) (*certs.Authority, error) {
 	dir := filepath.Join(root, "authority")
 	isNew := !hasAuthorityFile(dir)
@@ -129,7 +130,7 @@ func openAuthority(cmd *cobra.Command, cluster fleet.Cluster, root string) (*cer
 		if !isNew || inUse == "" {
 			continue
 		}
-		parties, _ := os.ReadDir(inUse) // one that cannot be read holds nothing that this could replace
+		parties, _ := os.ReadDir(inUse) // an unreadable folder holds nothing that this could replace
 		for _, party := range parties {
 			if found := filepath.Join(inUse, party.Name()); hasAuthorityFile(found) {
 				return nil, fmt.Errorf("%s has no authority, but %s shows that the cluster has one, so nothing was written.\n"+
@@ -149,14 +150,14 @@ func hasAuthorityFile(dir string) bool {
 	return err == nil
 }
 
-// holderName is what can be part of a folder's name anywhere.
+// holderName matches the names that can be part of a folder's name on any system.
 var holderName = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,47}$`)
 
-// namedRequests says what goes into the folders of the parties that have names.
+// namedRequests returns the certificate request for each named holder, by the folder that it goes into.
 func namedRequests(root string, named map[certs.Role]*[]string) (map[string]certs.Request, error) {
 	requests := map[string]certs.Request{}
 	for role, names := range named {
-		if *names != nil && len(*names) == 0 { // A script's unset variable must not renew everybody's.
+		if *names != nil && len(*names) == 0 { // An empty value, as from an unset variable, must not renew all certificates.
 			return nil, fmt.Errorf("--%s needs a name; nothing was written", role)
 		}
 		for _, name := range *names {
@@ -169,7 +170,8 @@ func namedRequests(root string, named map[certs.Role]*[]string) (map[string]cert
 	return requests, nil
 }
 
-// certificateRequests says what goes into which folder: everybody's certificate, or only one host's.
+// certificateRequests returns the certificate requests by the folders that they go into: for everybody, or just for the
+// host only if that is not 0.
 func certificateRequests(cluster fleet.Cluster, root string, only afloat.HostID, addresses []string) map[string]certs.Request {
 	requests, hosts := map[string]certs.Request{}, slices.Clone(cluster.Hosts)
 	if only == 0 {

@@ -22,13 +22,14 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// A running host has long read its files, and another build may read them otherwise. So before a host is stopped, the program
-// that is to follow it checks the real arguments and files. See journal/design/checking-before-a-restart.md.
+// A running host read its configuration files long ago, and another build may read them differently. So before a host
+// is stopped, the program that will replace it checks the real arguments and files. See
+// journal/design/checking-before-a-restart.md.
 
 const (
-	// checkTimeout bounds a program's check. One that takes longer gives no verdict.
+	// checkTimeout limits a program's check. A check that takes longer gives no verdict.
 	checkTimeout = 20 * time.Second
-	// refusalTime is for how long a refusal holds, since its cause may lie in no file that is watched.
+	// refusalTime is how long a failed check is cached. It must expire, since its cause may not be in any watched file.
 	refusalTime = 10 * time.Second
 )
 
@@ -47,7 +48,8 @@ func (s *hostSettings) check(ctx context.Context) error {
 	return fleet.Check(s.config, fleet.Options{Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin})
 }
 
-// startChecker asks a supervisor's programs whether they could start. It asks one again only once some file has changed.
+// startChecker asks a supervisor's programs whether they could start. It caches each answer until one of the input
+// files changes.
 type startChecker struct {
 	supervisor *fleet.Supervisor
 	args       []string
@@ -64,7 +66,8 @@ type startVerdict struct {
 }
 
 func newStartChecker(supervisor *fleet.Supervisor) *startChecker {
-	// This process may have been given more arguments, by a script that stands in for its release.
+	// Prefer the arguments on the supervisor's command line, since a wrapper script for this release may have added
+	// others.
 	c := &startChecker{supervisor: supervisor, args: os.Args[1:], verdicts: map[string]startVerdict{}}
 	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", os.Getppid()))
 	if _, args, found := strings.Cut(strings.TrimSuffix(string(line), "\x00"), "\x00--\x00host\x00"); found {
@@ -73,11 +76,11 @@ func newStartChecker(supervisor *fleet.Supervisor) *startChecker {
 	return c
 }
 
-// check is [fleet.Options.Check].
+// check implements [fleet.Options.Check].
 func (c *startChecker) check(ctx context.Context, release string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	program, _ := exec.LookPath(c.supervisor.Path(release)) // Reports name a program that is missing.
+	program, _ := exec.LookPath(c.supervisor.Path(release)) // A missing program is reported elsewhere.
 	v, known := c.verdicts[program]
 	if known && v.stamps == stampsOf(v.files) && (v.err == nil || time.Since(v.at) < refusalTime) {
 		return v.err
@@ -86,7 +89,8 @@ func (c *startChecker) check(ctx context.Context, release string) error {
 	v.stamps = stampsOf(v.files)
 	var judged bool
 	if judged, v.err = askProgram(ctx, program, c.args); !judged {
-		// If that program then fails, the supervisor comes back to this one.
+		// The program gave no verdict, so check this one instead. The supervisor falls back to it if that program
+		// fails.
 		judged, v.err = askProgram(ctx, "/proc/self/exe", c.args)
 	}
 	if v.at = time.Now(); judged {
@@ -95,7 +99,7 @@ func (c *startChecker) check(ctx context.Context, release string) error {
 	return v.err
 }
 
-// inputFiles returns those that a start would read now, as far as the arguments can be made out.
+// inputFiles returns the files that a starting host would read now, as far as the arguments can be parsed.
 func (c *startChecker) inputFiles() []string {
 	s, _ := readHostArgs(c.args[1:])
 	files := []string{s.configFile, s.clusterFile, s.passwordFile, s.passwordFile + ".next"}
@@ -116,7 +120,8 @@ func stampsOf(files []string) string {
 	return stamps.String()
 }
 
-// askProgram runs only a build of this command, since a script might do anything with the arguments. judged is false if there is no verdict.
+// askProgram runs a program's check. It runs only a build of this same command, since a script might do anything with
+// the arguments. judged is false if there is no verdict.
 func askProgram(ctx context.Context, program string, args []string) (judged bool, refusal error) {
 	theirs, err := buildinfo.ReadFile(program)
 	if ours, ok := debug.ReadBuildInfo(); err != nil || !ok || theirs.Path != ours.Path {
@@ -124,7 +129,8 @@ func askProgram(ctx context.Context, program string, args []string) (judged bool
 	}
 	judged, complaint := runCheck(ctx, program, args, "--check")
 	if strings.HasPrefix(complaint, "unknown flag: --check") {
-		// 4e5f285d reads all of its files before it listens for operators, and opens its store only after that. So it is given an address that is none.
+		// Version 0.0.6 (4e5f285d) has no --check. It reads all of its files before it opens the admin port, and opens
+		// its store only after that. So it is given an invalid admin address, and passes if it fails on that.
 		judged, complaint = runCheck(ctx, program, args, "--listen-admin=check")
 		if strings.Contains(complaint, "listen for operators") {
 			complaint = ""
@@ -140,7 +146,7 @@ func runCheck(ctx context.Context, program string, args []string, flag string) (
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, append(slices.Clip(args), flag)...) //nolint:gosec // the supervisor's own program and arguments
-	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {        // It must not speak to the supervisor or the door.
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {        // The check must not contact the supervisor or the proxy.
 		name, _, _ := strings.Cut(setting, "=")
 		return slices.Contains([]string{fleet.SupervisorEnv, clientport.Env}, name)
 	})

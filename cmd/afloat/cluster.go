@@ -10,10 +10,10 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// clusterEnv names the cluster file for a command that is given no --cluster.
+// clusterEnv is the environment variable that names the cluster file if --cluster is not given.
 const clusterEnv = "AFLOAT_CLUSTER"
 
-// clusterFlags are those by which a command finds the fleet.
+// clusterFlags are the flags by which a command finds the fleet.
 type clusterFlags struct{ file, certs string }
 
 func (c *clusterFlags) declare(cmd *cobra.Command) {

@@ -33,8 +33,8 @@ the root of its admin port, but this one stays up while the hosts restart.`,
 	})
 }
 
-// serveConsole serves on loopback until ctx ends. It answers to no other name than
-// its own, or a page from elsewhere could point its name here and read the fleet.
+// serveConsole serves the console on loopback until ctx ends. It answers only requests for 127.0.0.1 or localhost, so
+// that another site cannot read the fleet through DNS rebinding.
 func serveConsole(ctx context.Context, listener net.Listener, source console.Source) error {
 	page, mux := console.Handler(source), http.NewServeMux()
 	mux.Handle("127.0.0.1/", page)

@@ -12,12 +12,14 @@ import (
 	"github.com/afloat-raft/afloat/internal/buildinfo"
 )
 
-// A rollout must halt for a host that has crashed, but the operator's own tooling revives it and says nothing.
-// So the runtime also writes the report of a crash into the store's folder, behind a line that names the program. A kill leaves no report.
+// crashOutputIn returns the file in a store's folder to which the Go runtime also writes a crash report, after a line
+// that names the program. A kill leaves no report. The file is needed because a rollout must halt for a host that has
+// crashed, while the operator's own tooling may restart the host without saying so.
 
 func crashOutputIn(store string) string { return filepath.Join(store, "notes", "crash.txt") }
 
-// lastCrash returns the name and the build of the program that last started a store, if that start ended in a crash. Every start writes STORE.
+// lastCrash returns the name and build of the program that last started a store, if that run ended in a crash. Every
+// start writes the file STORE, so a crash report that is older than STORE belongs to an earlier run.
 func lastCrash(store string) (name, build string) {
 	text, unread := os.ReadFile(crashOutputIn(store))
 	ended, unseen := os.Stat(crashOutputIn(store))
@@ -30,8 +32,9 @@ func lastCrash(store string) (name, build string) {
 	return name, build
 }
 
-// failedBefore returns the value for [fleet.Options.Failed] of a program with this name. The crash of another build under
-// the same name says nothing of this one. A supervisor knows better than the store whether it has given up another name.
+// failedBefore returns the value of [fleet.Options.Failed] for the program with this name. It ignores a crash of
+// another build under the same name. With a supervisor it also ignores a crash under another name, since the supervisor
+// knows better whether it has given that program up.
 func failedBefore(store, name string, supervisor *fleet.Supervisor) string {
 	crashed, build := lastCrash(store)
 	if crashed == name && build != buildinfo.Name() || crashed != name && supervisor != nil {
@@ -40,7 +43,8 @@ func failedBefore(store, name string, supervisor *fleet.Supervisor) string {
 	return cmp.Or(supervisor.Failed(), crashed)
 }
 
-// recordCrashes lasts until [stopRecordingCrashes].
+// recordCrashes makes the runtime write any crash report into the store's folder, until [stopRecordingCrashes] is
+// called.
 func recordCrashes(store, name string) error {
 	if err := os.MkdirAll(filepath.Dir(crashOutputIn(store)), 0o700); err != nil {
 		return err
@@ -53,5 +57,5 @@ func recordCrashes(store, name string) error {
 	return errors.Join(err, debug.SetCrashOutput(f, debug.CrashOptions{}), f.Close())
 }
 
-// stopRecordingCrashes closes the file, so that its volume can be unmounted.
+// stopRecordingCrashes closes the crash file, so that its volume can be unmounted.
 func stopRecordingCrashes() { _ = debug.SetCrashOutput(nil, debug.CrashOptions{}) }

@@ -15,17 +15,20 @@ import (
 )
 
 const (
-	// logPatience is how long a line waits for the log's reader, before the program goes on without it.
+	// logPatience is how long writing a log line may block before the program continues without waiting for it.
 	logPatience = 100 * time.Millisecond
-	// lastLinesPatience is how long a program that ends waits for that reader.
+	// lastLinesPatience is how long an exiting program waits for its last log lines to be read.
 	lastLinesPatience = 5 * time.Second
-	// maxUnreadLogBytes is how much is kept for a reader that has stalled. Further lines are dropped, and counted.
+	// maxUnreadLogBytes is how much log output is buffered for a reader that has stalled. Further lines are dropped,
+	// and counted.
 	maxUnreadLogBytes = 1 << 20
 )
 
-// runAsDaemon makes a command that serves independent of its terminal and of its log's reader, and returns its logger.
+// runAsDaemon makes a long-running command independent of its terminal and of the reader of its log, and returns its
+// logger.
 func runAsDaemon(cmd *cobra.Command, level slog.Level) *slog.Logger {
-	// Go ends a program at a write to a closed standard error unless SIGPIPE is caught, even if it was started with that ignored.
+	// Go exits at a write to a closed standard error unless SIGPIPE is caught, even if the signal was ignored at the
+	// start.
 	caught := make(chan os.Signal, 1)
 	signal.Notify(caught, syscall.SIGPIPE)
 	if !signal.Ignored(syscall.SIGHUP) { // under nohup its children must go on ignoring it
@@ -39,7 +42,8 @@ func runAsDaemon(cmd *cobra.Command, level slog.Level) *slog.Logger {
 	return slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level}))
 }
 
-// impatientLog writes each line before it returns, so that a crash loses none, unless the reader has stalled.
+// impatientLog is a log writer that never blocks for long. It normally writes each line before it returns, so that a
+// crash loses none. If the reader has stalled, it buffers the lines instead.
 type impatientLog struct {
 	out io.Writer
 
@@ -69,14 +73,14 @@ func (l *impatientLog) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// writeOut makes one write of each line, since other processes may share the pipe.
+// writeOut writes the buffered lines, each with a single write, since other processes may share the pipe.
 func (l *impatientLog) writeOut() {
 	for line, more := l.next(); more; line, more = l.next() {
 		_, _ = l.out.Write(line) // there is nowhere to report this
 	}
 }
 
-// next reports false if all is written.
+// next returns the next line to write. more is false once the buffer is empty.
 func (l *impatientLog) next() (line []byte, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -94,7 +98,7 @@ func (l *impatientLog) next() (line []byte, more bool) {
 	return line, l.written != nil
 }
 
-// await returns once all is written, or after patience.
+// await returns once all buffered lines are written, or after the timeout, patience.
 func (l *impatientLog) await(patience time.Duration) {
 	l.mu.Lock()
 	written := l.written

@@ -26,7 +26,7 @@ import (
 	"github.com/afloat-raft/afloat/rehearsal"
 )
 
-// demo tells the story that Afloat exists for, on real processes.
+// demo runs a rollout, a rollback and a commit under load, on real processes, and narrates them.
 type demo struct {
 	rate float64
 	// beat is the pause between waves. The work itself would be too quick to watch.
@@ -51,10 +51,12 @@ afloat and afloat-v1 side by side, as make build leaves them.`,
 		Example: "  afloat demo\n  afloat demo --rate 5000 --beat 0",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// However often it is interrupted, and even with its output gone, it cleans up.
+			// Keep catching signals, so that the demo cleans up however often it is interrupted, and even if its
+			// terminal is gone.
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
-			// A write to the killed host's socket raises SIGPIPE too. So that signal is only caught, and a failed write shows that the output is gone.
+			// A write to the killed host's socket raises SIGPIPE too. So that signal is caught and ignored, and a
+			// failed write shows instead that the output is gone.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			ctx, interrupt := context.WithCancel(ctx)
 			defer interrupt()
@@ -125,7 +127,8 @@ func (d *demo) run(ctx context.Context) (err error) {
 	return d.underLoad(ctx)
 }
 
-// releases installs the faulty program twice. The end of its file's name chooses its fault.
+// releases returns the programs for the demo's hosts. It lists the faulty program twice, under two file names, since
+// the end of the file's name selects its fault.
 func (d *demo) releases(dir string) ([]supervise.Release, error) {
 	if d.faulty == "" {
 		return local.FindReleases(thisRelease().Name)
@@ -155,7 +158,7 @@ func (d *demo) underLoad(ctx context.Context) error {
 	err = d.story(ctx)
 	stopDrawing()
 	if err != nil {
-		// Requests in flight would wait out their timeout.
+		// Close the client, or the requests in flight would wait for their timeout.
 		_ = d.client.Close()
 	}
 	report := payments.Stop(ctx)
@@ -196,7 +199,7 @@ func (d *demo) story(ctx context.Context) error {
 // These are the supervisors' names for the programs with planted faults.
 const faultyProgram, faultyAtLevel = "faulty", "faulty-level"
 
-// catchFaultyBuild rolls out a build that must not get past its canary, and takes it back.
+// catchFaultyBuild rolls out a build that must halt at its canary, and rolls it back.
 func (d *demo) catchFaultyBuild(ctx context.Context, r fleet.Rollout) error {
 	r.To = fleet.Goal{Release: faultyProgram}
 	err := d.cluster.Fleet().Forward(ctx, r)
@@ -211,7 +214,8 @@ func (d *demo) catchFaultyBuild(ctx context.Context, r fleet.Rollout) error {
 	return nil
 }
 
-// catchFaultyLevel rolls out a build whose canary passes, since its fault is behind the next level, and takes it back.
+// catchFaultyLevel rolls out a build whose bug is only active at the next level. Its canary passes, a rehearsal catches
+// the bug, and the build is rolled back.
 func (d *demo) catchFaultyLevel(ctx context.Context, r fleet.Rollout) error {
 	operator := d.cluster.Fleet()
 	r.To, r.Soak = fleet.Goal{Release: faultyAtLevel}, 0
@@ -229,8 +233,8 @@ func (d *demo) catchFaultyLevel(ctx context.Context, r fleet.Rollout) error {
 	return operator.Back(ctx, r)
 }
 
-// forwardWithAKill kills the canary halfway through. The driver then takes no
-// second replica from its groups, and goes on once it is back.
+// forwardWithAKill runs a rollout, and kills the canary halfway through. The controller then stops no other replica of
+// that host's groups, and continues once the host is back.
 func (d *demo) forwardWithAKill(ctx context.Context, r fleet.Rollout) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

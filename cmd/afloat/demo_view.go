@@ -22,7 +22,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
-// phaseKilled is the demo's own doing, and no driver's.
+// phaseKilled marks the host that the demo itself has killed. No controller reports this phase.
 const phaseKilled fleet.Phase = "killed"
 
 // demoView narrates the demo. On a terminal it keeps a picture of the fleet below
@@ -112,7 +112,8 @@ func (v *demoView) second(s load.Second) {
 	}
 }
 
-// situation tells the load which hosts have been worked on since it last asked.
+// situation returns the load generator's view of the fleet, with the hosts that have been worked on since the last
+// call.
 func (v *demoView) situation(elections uint64) load.Situation {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -215,7 +216,7 @@ func latencyPanel(seconds []load.Second) string {
 	}, "\n")
 }
 
-// sparkline draws each second's p99, against the worst of them or 20 ms.
+// sparkline draws each second's p99, scaled to the worst of them, or to 20 ms if that is more.
 func sparkline(seconds []load.Second) string {
 	bars, top := []rune("▁▂▃▄▅▆▇█"), load.Millis(20)
 	for _, s := range seconds {

@@ -26,7 +26,7 @@ import (
 	"github.com/afloat-raft/afloat/kv/password"
 )
 
-// doorSettings are the flags of `afloat door`.
+// doorSettings are the flags of `afloat door`, which runs a standalone Redis proxy.
 type doorSettings struct {
 	clientport.DoorOptions
 	cluster                        clusterFlags
@@ -82,8 +82,9 @@ loopback.`,
 	f.StringVar(&s.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
 	f.StringVar(&s.clientCA, "tls-client-ca", "", "PEM `file` of authorities; clients must show a certificate from one of them")
 	s.unmarkedWrites.declare(f)
-	// Saves certificates; its gain in speed was not measured. Off because whoever reaches the port can then read and write
-	// every key. For a network that nobody else can reach. See journal/testing/lab-program.md.
+	// --insecure saves setting up certificates; its gain in speed was not measured. It is off by default because anyone
+	// who reaches the port can then read and write every key. Use it on a network that nobody else can reach. See
+	// journal/testing/lab-program.md.
 	f.BoolVar(&s.Door.Insecure, "insecure", false, "allow listening beyond loopback without TLS and a credential, and lending the door's to anyone")
 	f.StringVar(&s.Metrics, "metrics", "", "`address` on which to serve /metrics, to those who show what clients must")
 	f.StringVar(&s.PIDFile, "pidfile", "", "`file` for the process id, which changes at each SIGHUP")
@@ -93,7 +94,8 @@ loopback.`,
 	return cmd
 }
 
-// takeDoorSignals has SIGHUP upgrade the door, to whatever file is then at the path by which this program was started.
+// takeDoorSignals makes SIGHUP upgrade the proxy to whatever file is then at the path by which this program was
+// started.
 func takeDoorSignals(o *clientport.DoorOptions) (undo func()) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
@@ -149,7 +151,8 @@ func (s *doorSettings) resolveClients(ctx context.Context) (err error) {
 	return err
 }
 
-// checkLending refuses a door that would let every user of its machine into a cluster that asks for a credential.
+// checkLending refuses a proxy that holds the cluster's credentials but asks its own clients for none, since every user
+// of its machine could then use them.
 func (s *doorSettings) checkLending() error {
 	if d := &s.Door; (d.Hosts.TLS != nil || d.Hosts.Passwords != nil) && d.Passwords == nil && s.clientCA == "" && !d.Insecure {
 		return errors.New("every user of this machine could use the door's credentials at the hosts; give it --password-file or --tls-client-ca, or allow that with --insecure")
@@ -166,7 +169,8 @@ func (s *doorSettings) readAuthorities() (*x509.CertPool, error) {
 	return pool, err
 }
 
-// verifyClient checks a client against the file of authorities as it is now. The door repeats that for open connections, also after it has handed over.
+// verifyClient checks a client's certificate against the current contents of --tls-client-ca. The proxy repeats the
+// check for open connections, even after it has handed over to a successor.
 func (s *doorSettings) verifyClient(state tls.ConnectionState) error {
 	roots, err := s.readAuthorities()
 	if err != nil { // The file may be half written. No new process would start with it.
@@ -180,12 +184,12 @@ func (s *doorSettings) verifyClient(state tls.ConnectionState) error {
 	return err
 }
 
-// passwordsChanged reports whether a new process would take a password that this one has not.
+// passwordsChanged reports whether the password files now hold a password that this process has not loaded.
 func (s *doorSettings) passwordsChanged() bool {
 	return slices.ContainsFunc(s.watched, (*password.File).Outdated)
 }
 
-// watchPasswords follows a password file, and returns nil if none is named.
+// watchPasswords watches a password file for changes. It returns nil if file is "".
 func (s *doorSettings) watchPasswords(ctx context.Context, file string) (passwords func() []string, err error) {
 	if file == "" {
 		return passwords, nil

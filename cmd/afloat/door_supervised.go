@@ -37,7 +37,8 @@ func readHostArgs(args []string) (s hostSettings, err error) {
 	return s, err
 }
 
-// supervisedDoorCommand is what a supervisor runs. Its form is fixed, since a supervisor may start the door of a later build.
+// supervisedDoorCommand is the hidden command by which a supervisor runs its host's proxy (door). Its arguments must
+// not change, since a supervisor may start the proxy of a later build.
 func supervisedDoorCommand() *cobra.Command {
 	var o clientport.DoorOptions
 	var tied bool
@@ -79,17 +80,17 @@ func supervisedDoorCommand() *cobra.Command {
 	return cmd
 }
 
-// supervisedDoor is a supervisor's part in the door on its host's client port.
+// supervisedDoor is the supervisor's side of the proxy on its host's client port.
 type supervisedDoor struct {
 	hostArgs  []string
 	stateFile string
 	tied      bool
 	log       *slog.Logger
-	keeper    atomic.Pointer[clientport.Keeper] // nil while there is no door
+	keeper    atomic.Pointer[clientport.Keeper] // nil while there is no proxy
 }
 
-// prepare sees to it that a door has the port, and tells the host.
-// A retired host gets no door, since other hosts may refuse that for good, and its clients would never move.
+// prepare makes sure that a proxy holds the client port, and returns the environment that tells the host so. A retired
+// host gets no proxy, since other hosts may refuse that proxy permanently, and its clients would never move elsewhere.
 func (d *supervisedDoor) prepare(ctx context.Context, retired bool) (supervise.Additions, error) {
 	if retired {
 		if keeper := d.keeper.Swap(nil); keeper != nil {
@@ -109,7 +110,7 @@ func (d *supervisedDoor) prepare(ctx context.Context, retired bool) (supervise.A
 		d.log.Warn("the host starts without a door of its own process", "err", err)
 		return supervise.Additions{}, nil
 	default:
-		// The second program is this very one, for when its file has been deleted or damaged.
+		// The second program is the running executable, in case its file has been deleted or damaged.
 		o := clientport.KeeperOptions{Name: s.doorName(), Start: d.start, Programs: []string{os.Args[0], "/proc/self/exe"}, Logger: d.log}
 		if keeper, err = clientport.Keep(ctx, o); err != nil {
 			return supervise.Additions{}, err
@@ -137,7 +138,8 @@ func (d *supervisedDoor) start(program string) (*exec.Cmd, error) {
 	return cmd, cmd.Start()
 }
 
-// upgradeOnHangup passes SIGHUP on to the door. Under nohup it does not, since the host would no longer ignore that signal.
+// upgradeOnHangup makes SIGHUP upgrade the proxy. It does nothing under nohup, since catching the signal here would
+// keep the host from inheriting it as ignored.
 func (d *supervisedDoor) upgradeOnHangup() (undo func()) {
 	hangups := make(chan os.Signal, 1)
 	if !signal.Ignored(syscall.SIGHUP) {

@@ -10,10 +10,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/lab/torture/faulty"
 )
 
-// faultHooks let a test break this host's disk and network. They replace real syncs
-// with simulated ones, so they exist only in builds with the tag afloat_lab.
-// The tag is off because such a build does not keep what it has confirmed through a real power loss. It gains tests their faults,
-// and nothing to measure. Only afloat-lab needs it. See journal/testing/lab-program.md.
+// faultHooks let a test break this host's disk and network. They replace real syncs with simulated ones, so they exist
+// only in builds with the tag afloat_lab. The tag is off by default because such a build loses acknowledged writes in a
+// real power loss. It gains only fault injection, and no speed. Only afloat-lab needs it. See
+// journal/testing/lab-program.md.
 type faultHooks struct{ dir string }
 
 func (h *faultHooks) declare(f *pflag.FlagSet) {

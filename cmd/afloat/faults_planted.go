@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/buildinfo"
 )
 
-// faultHooks only make known that this build has a planted fault: see kv/planted.go.
+// faultHooks here only announce that this build has a deliberate bug: see kv/planted.go.
 type faultHooks struct{}
 
 func (*faultHooks) declare(*pflag.FlagSet) {}

@@ -15,7 +15,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive"
 )
 
-// This file has the commands that save a whole fleet, and bring it back.
+// This file has the commands that back up and restore a whole fleet.
 
 func fleetBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -30,7 +30,8 @@ changes or deletes an earlier backup. ` + "`afloat restore`" + ` brings the flee
 		Example: "  afloat backup --cluster cluster.json --to /backups/pay\n  afloat backup check --from /backups/pay",
 	}
 	to := cmd.Flags().String("to", "", "the `folder` of this cluster's backups")
-	// This gives afloat replay something to run. It is off because no restore needs it, and the backup then takes that much longer. See journal/design/rehearsal.md.
+	// --traffic records commands for `afloat replay` to run. It is off by default because no restore needs them, and
+	// the backup takes that much longer. See journal/design/rehearsal.md.
 	traffic := cmd.Flags().Duration("traffic", 0, "also record the busiest groups' commands for this long, up to a minute, for afloat replay")
 	sealer := encryptToFlag(cmd)
 	require(cmd, "to")
@@ -94,7 +95,8 @@ func openBackup(path string, key func() (archive.Opener, error)) (*archive.Backu
 	return saved, saved.Unlock(opener)
 }
 
-// restoreFlags returns a function that opens a backup, or makes one of an archive's cut. The caller must call remove, which is never nil.
+// restoreFlags adds the flags that name the source of a restore. It returns a function that opens that backup, or
+// builds a backup from an archive's cut. The caller must call remove, which is never nil.
 func restoreFlags(cmd *cobra.Command) func(context.Context) (saved *archive.Backup, remove func(), err error) {
 	from, key, findCut := fromFlag(cmd, ", or an archive's folder or URL"), keyFlag(cmd), cutFlags(cmd)
 	open := readerFlags(cmd, key)

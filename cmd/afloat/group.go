@@ -119,8 +119,8 @@ After a restore of every host there is none, so begin with --group 1000000.`,
 	})
 }
 
-// planRecoveries puts the directory first if that has lost its majority too,
-// since a group cannot be changed without it.
+// planRecoveries plans the forced recovery of a group. If the directory has lost its majority too, its recovery comes
+// first, since no group can be changed without it.
 func planRecoveries(ctx context.Context, op operator, group afloat.GroupID, dead []afloat.HostID) ([]fleet.Recovery, error) {
 	plan, err := op.PlanRecovery(ctx, group, dead)
 	if err != nil || group == fleet.DirectoryGroup {
@@ -133,7 +133,7 @@ func planRecoveries(ctx context.Context, op operator, group afloat.GroupID, dead
 	own := st.Directory.Own
 	up := slices.DeleteFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up || !own.Has(h.ID) })
 	directory, err := op.PlanRecovery(ctx, fleet.DirectoryGroup, dead)
-	if errors.Is(err, fleet.ErrRefused) && (st.DirectoryLeader != 0 || len(up) > len(own.Hosts)/2) { // in a move, its voters are not its placed hosts
+	if errors.Is(err, fleet.ErrRefused) && (st.DirectoryLeader != 0 || len(up) > len(own.Hosts)/2) { // during a move, the directory's voters differ from its placed hosts
 		return []fleet.Recovery{plan}, nil
 	}
 	return []fleet.Recovery{directory, plan}, err

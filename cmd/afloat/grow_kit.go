@@ -11,7 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/move"
 )
 
-// newGrowth asks the hosts whether they run the kit, since another state machine must never be sent its entries.
+// newGrowth returns the implementation of `afloat grow` for the fleet's state machine. It asks the hosts whether they run a
+// service of package kit, since the kit's commands must never be sent to another state machine.
 func newGrowth(ctx context.Context, admin *fleet.Client) (move.Growth, error) {
 	if dir, err := admin.Directory(ctx); err == nil && dir.Kind != kv.KindName {
 		if st, err := admin.Status(ctx); err != nil {

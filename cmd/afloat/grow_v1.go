@@ -4,5 +4,5 @@ package main
 
 import "github.com/afloat-raft/afloat/kv"
 
-// The old release links no Pebble, and so no kit.
+// newGrowth supports only the reference service, since the old release does not link Pebble, which package kit needs.
 var newGrowth = kv.NewGrowth

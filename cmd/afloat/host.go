@@ -41,7 +41,7 @@ type hostSettings struct {
 	logLevel                  slog.Level
 	faults                    faultHooks
 
-	// passwords follows passwordFile, once doorOptions has been called. It is nil if there is no such file.
+	// passwords watches passwordFile, once doorOptions has been called. It is nil if no such file is given.
 	passwords *password.File
 }
 
@@ -93,13 +93,15 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.cluster.Name, "cluster-name", "", "the cluster's `name` (default: from the cluster file, the certificate or the hosts of --join)")
 	f.TextVar(&s.config.ClusterID, "cluster-id", afloat.ClusterID(0), "`id` of the only cluster that it may join, for an empty host beside imported stores; not for afloat restore")
 	f.StringVar(&s.self.Zone, "zone", "", "`name` of what fails together with this host")
-	// Keeps a whole host free for a repair; there is no gain to measure. Off because a host is as a rule added to take load.
-	// For one host in each zone, and for one that is to replace another. See journal/design/self-healing.md.
+	// --spare keeps a whole host free for a repair, and does not affect speed. It is off by default because a host is
+	// usually added to take load. Use it for one host in each zone, and for a host that is to replace another. See
+	// journal/design/self-healing.md.
 	f.BoolVar(&s.spare, "spare", false, "while this host holds nothing, keep it for a repair, and give it no share unasked")
 	f.StringVar(&s.self.Data, "data", "", "`folder` for the store")
 	f.StringVar(&s.config.RuntimeDir, "runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")
-	// Makes a reboot no worse than a restart, and shows any old disk. Off because it needs such a folder, and a second sync for each
-	// write. For hosts that have one. See journal/design/anchor.md.
+	// --anchor-dir makes a reboot no worse than a restart, and exposes any old disk. It is off by default because it
+	// needs such a folder, and a second sync for each write. Use it on hosts that have one. See
+	// journal/design/anchor.md.
 	f.StringVar(&s.config.AnchorDir, "anchor-dir", "", "durable `folder` that is never restored with the store or the machine; the host then counts at once after a reboot")
 
 	f.StringVar(&s.self.Raft, "raft", "", "`address` that peers dial")
@@ -112,11 +114,13 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.cluster.Certs, "certs", "", "this host's `folder` host-N from afloat certs, or the one that holds it; turns on TLS on every port")
 	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password for AUTH, and FILE.next with a second; both are read every second. Without one, clients need a certificate")
 	s.unmarkedWrites.declare(f)
-	// Saves certificates, and 1.4 µs of CPU a write. Off because whoever reaches a port can then change any group.
-	// For a network that nobody else can reach. See journal/testing/lab-program.md.
+	// --insecure saves setting up certificates, and 1.4 µs of CPU a write. It is off by default because anyone who
+	// reaches a port can then change any group. Use it on a network that nobody else can reach. See
+	// journal/testing/lab-program.md.
 	f.BoolVar(&s.cluster.Insecure, "insecure", false, "allow listening beyond loopback without certificates")
-	// Saves giving a scraper a viewer's certificate; there is no gain to measure. Off because whoever reaches the admin port
-	// can then read the metrics. For a scraper that cannot show one. See journal/bugs/service/service-13-a-key-for-scrapers.md.
+	// --open-metrics saves giving a scraper a viewer's certificate, and does not affect speed. It is off by default
+	// because anyone who reaches the admin port can then read the metrics. Use it for a scraper that cannot present a
+	// certificate. See journal/bugs/service/service-13-a-key-for-scrapers.md.
 	f.BoolVar(&s.openMetrics, "open-metrics", false, "serve /metrics to callers that have no certificate")
 
 	f.IntVar(&s.dialect, "dialect", 0, "speak no wire dialect above this `version`")
@@ -125,8 +129,9 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.Var((*byteSize)(&s.config.Budget.MinBytesPerSecond), "pacing-floor", "bytes a second that they get even so, which bounds a migration's time (default: 8MiB)")
 	f.DurationVar(&s.config.ScrubInterval, "scrub-interval", 24*time.Hour, "how often all that is stored is read back, to find damage early; negative for never")
 	f.BoolVar(&s.config.PreferLeading, "prefer-leading", false, "keep and draw leaderships however far this host is from their quorums")
-	// Saves the wait for every voter or a vouching after reboots, which was not measured. Off because an old disk can then lose
-	// writes. For disks that can never be restored, copied or mounted wrongly. See journal/design/old-and-empty-disks.md.
+	// --trust-disk saves waiting for every voter, or for an operator to vouch, after reboots; that was not measured. It
+	// is off by default because an old disk can then lose writes. Use it for disks that can never be restored, copied
+	// or mounted wrongly. See journal/design/old-and-empty-disks.md.
 	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")
 	f.DurationVar(&s.config.ElectionTimeout, "election-timeout", time.Second, "how long a silent leader is waited for; two hosts that differ go by the longer")
 	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")
@@ -134,7 +139,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.IntVar(&s.config.Shards, "shards", 0, "goroutines that share the groups (default: by GOMAXPROCS)")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	s.faults.declare(f)
-	readInDecimal(f) // a supervised door reads these flags too, outside any command
+	readInDecimal(f) // a supervised proxy parses these flags too, outside any command
 }
 
 // setFlagsFrom reads a JSON object of flags, and sets those that the command line did not.

@@ -76,7 +76,8 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 	})
 }
 
-// commitFounding does not fail for want of the commit, since the cluster serves without it, and a second init would change nothing.
+// commitFounding commits a new cluster to its release. It only prints a failure, since the cluster serves without the
+// commit, and running init again would not retry it.
 func (op operator) commitFounding(ctx context.Context) error {
 	switch committed, err := op.CommitFounding(ctx); {
 	case err != nil:
@@ -87,8 +88,8 @@ func (op operator) commitFounding(ctx context.Context) error {
 	return nil
 }
 
-// foundsNoSlots reports whether a plan would found the reference service without groups, so that it could never store a key.
-// Any other application may found its groups later.
+// foundsNoSlots reports whether a plan would bootstrap the reference service without groups, so that it could never
+// store a key. Other applications may add their groups later.
 func foundsNoSlots(plan fleet.InitPlan) bool {
 	return plan.Groups == 0 && slices.ContainsFunc(plan.Hosts, func(r fleet.Report) bool {
 		_, ok := r.Supports[kv.KindName]
@@ -109,7 +110,8 @@ func (op operator) printZones(reports []fleet.Report) {
 	fmt.Fprintln(op.out, "Hosts by zone:", strings.Join(counts, ", "))
 }
 
-// printStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.
+// printStores prints one line for all hosts with the same folder and mount, so that an odd one stands out among
+// hundreds.
 func (op operator) printStores(reports []fleet.Report) {
 	const named = 8
 	var places []fleet.StorePlace

@@ -78,7 +78,8 @@ Flags after -- are given to every host.`,
 	return cmd
 }
 
-// installedReleases returns this program first, then its sibling, with any that are named in their place.
+// installedReleases returns this program and the other release beside it. Each NAME=PROGRAM in programs replaces the
+// release of that name, or is added.
 func installedReleases(programs []string) ([]supervise.Release, error) {
 	named, err := parseReleases(programs)
 	if err != nil {
@@ -118,8 +119,8 @@ func localStartCommand() *cobra.Command {
 			return "", err
 		}
 		outcome := fmt.Sprintf("Host %d serves, on release %s.", *id, c.Release(*id))
-		// A script that restarts hosts in turn should not outrun them. But while
-		// others are down, this one may have no quorum to catch up with.
+		// Wait for the host to catch up, so that a script which restarts hosts in turn does not go too fast. Skip that
+		// while other hosts are down, since there may be no quorum to catch up with.
 		if slices.ContainsFunc(c.Hosts(), func(h fleet.Host) bool { return !c.Running(h.ID) }) {
 			return outcome, nil
 		}

@@ -85,7 +85,7 @@ func eachCommand(cmd *cobra.Command, visit func(*cobra.Command)) {
 	}
 }
 
-// family makes cmd a parent that only lists its subcommands, and that fails on any other word.
+// family makes cmd a parent command that only prints its help, and fails on an unknown subcommand.
 func family(cmd *cobra.Command, subcommands ...*cobra.Command) *cobra.Command {
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }

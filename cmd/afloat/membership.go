@@ -53,8 +53,9 @@ func drainCommand() *cobra.Command {
 		Long:    "Meanwhile the host still votes, but it is not ready, and no rollout restarts its peers.",
 		Example: "  afloat host drain --cluster cluster.json --host 3",
 	}
-	// Keeps a host with a failing disk or machine from leading again after a crash. Off because a drain as a rule prepares
-	// a restart, and a host that stays drained blocks the next. See journal/design/take-up-of-the-fleet.md.
+	// --lasting keeps a host with a failing disk or machine from leading again after a crash. It is off by default
+	// because a drain usually prepares a restart, and a host that stays drained blocks the next host's restart. See
+	// journal/design/take-up-of-the-fleet.md.
 	lasting := cmd.Flags().Bool("lasting", false, "keep the host drained through restarts, until it is undrained")
 	return operateOnHost(cmd, hostAction(func(c *fleet.Client, ctx context.Context, id afloat.HostID) error {
 		if *lasting {
@@ -104,7 +105,7 @@ If you vouch sooner, or a host stops or starts afterwards, status may ask again.
 		if len(groups) > 0 {
 			where = " in those groups"
 		}
-		// A host that fails or hangs must not keep the others from serving.
+		// Vouch for all hosts concurrently, so that one which fails or hangs does not keep the others from serving.
 		errs := make([]error, len(hosts))
 		var all sync.WaitGroup
 		for i, id := range hosts {

@@ -70,7 +70,7 @@ func operateOnHost(cmd *cobra.Command, run func(ctx context.Context, op operator
 	return operate(cmd, func(ctx context.Context, op operator) error { return adviseStart(run(ctx, op, *id)) })
 }
 
-// adviseStart adds the remedy to an error from a host that does not run.
+// adviseStart adds advice to an error that shows that a host is not running.
 func adviseStart(err error) error {
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return fmt.Errorf("%w\nStart that host, and run this again", err)
@@ -78,7 +78,7 @@ func adviseStart(err error) error {
 	return err
 }
 
-// hostAction is the body of a command that makes one call, and then says that the host is so.
+// hostAction returns the body of a command that makes one call for a host, and then prints "Host N" and outcome.
 func hostAction(call func(*fleet.Client, context.Context, afloat.HostID) error, outcome string) func(context.Context, operator, afloat.HostID) error {
 	return func(ctx context.Context, op operator, id afloat.HostID) error {
 		return op.conclude(call(op.Client, ctx, id), "Host %d %s.", id, outcome)
@@ -111,7 +111,7 @@ func (l *hostList) Set(text string) error {
 	return nil
 }
 
-// conclude returns err, or if there is none says what was achieved.
+// conclude returns err if it is not nil, and otherwise prints the message of success.
 func (op operator) conclude(err error, format string, args ...any) error {
 	if err == nil {
 		_, err = fmt.Fprintf(op.out, format+"\n", args...)
@@ -123,7 +123,7 @@ func (op operator) printEvent(e fleet.Event) {
 	fmt.Fprintln(op.out, e.Time.Format("15:04:05"), e)
 }
 
-// confirm fails unless the answer to a question is yes. No answer is no.
+// confirm asks a question, and fails unless the answer is yes. End of input counts as no.
 func (op operator) confirm(ctx context.Context, question string) error {
 	fmt.Fprintf(op.out, "%s [y/N] ", question)
 	answers := make(chan string, 1)

@@ -25,7 +25,7 @@ type clientPort struct {
 	agent    atomic.Pointer[fleet.Agent] // nil until the host runs
 }
 
-// newClientPort opens nothing.
+// newClientPort configures the host's client port. It does not open the port yet.
 func newClientPort(ctx context.Context, s *hostSettings, mover *kv.Mover) (*clientPort, error) {
 	door, credential, err := s.doorOptions(ctx)
 	if err != nil {
@@ -41,7 +41,8 @@ func newClientPort(ctx context.Context, s *hostSettings, mover *kv.Mover) (*clie
 	return p, nil
 }
 
-// admitDoors admits the hosts' certificates as well, which their doors show, unless the host is retired.
+// admitDoors returns a TLS config that admits clients, operators, and the certificates of hosts that are not retired. A
+// host's proxy presents that host's certificate.
 func (p *clientPort) admitDoors(credential *certs.Credential) *tls.Config {
 	config := credential.ServerConfig(certs.Client, certs.Operator, certs.Host)
 	verify := config.VerifyConnection
@@ -85,7 +86,7 @@ func (p *clientPort) Describe(chan<- *prometheus.Desc) {}
 
 var doorUp = prometheus.NewDesc("afloat_door_up", "1 if the door on the host's client port answers.", nil, nil)
 
-// Collect shows the door's metrics among the host's, since a host's door has no port for them.
+// Collect exports the proxy's metrics with the host's, since a host's proxy has no metrics port of its own.
 func (p *clientPort) Collect(out chan<- prometheus.Metric) {
 	up := 0.0
 	if stats, err := p.DoorStats(); err == nil {
@@ -99,8 +100,8 @@ func (s *hostSettings) doorName() string {
 	return clientport.Name(s.cluster.Name, s.config.ID, s.listenClient)
 }
 
-// doorOptions describes the door on the host's client port, and returns the host's credential if it has one.
-// With certificates, a client needs the password if there is one, and otherwise a certificate of its own.
+// doorOptions configures the proxy on the host's client port, and returns the host's credential if it has one. With
+// certificates, a client needs the password if there is one, and otherwise a certificate of its own.
 func (s *hostSettings) doorOptions(ctx context.Context) (o kv.DoorOptions, credential *certs.Credential, err error) {
 	o = kv.DoorOptions{Self: s.self.Client, AtHosts: true, Insecure: s.cluster.Insecure, Logger: s.config.Logger}
 	if o.AllowUnmarkedWrites, err = s.unmarkedWrites.allowed(); err != nil {
@@ -134,7 +135,7 @@ func clientAddrs(cluster fleet.Cluster) (addrs []string) {
 	return addrs
 }
 
-// watchPasswords follows a password file until ctx ends. It returns nil if no file is named.
+// watchPasswords watches a password file for changes until ctx ends. It returns nil if file is "".
 func watchPasswords(ctx context.Context, file string, log *slog.Logger) (passwords func() []string, err error) {
 	if file == "" {
 		return passwords, nil

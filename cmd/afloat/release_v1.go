@@ -10,5 +10,5 @@ import (
 // serviceLevel is the highest level of the reference service that this release applies.
 const serviceLevel = 1
 
-// thisRelease is the old one: dialect v1, the flat backend and level 1, and nothing newer.
+// thisRelease returns the old release, which has only dialect v1, the flat backend and level 1.
 func thisRelease() afloat.Release { return afloat.V1(flat.Driver()) }

@@ -12,6 +12,6 @@ import (
 // serviceLevel is the highest level of the reference service that this release applies.
 const serviceLevel = 5
 
-// thisRelease is the new one. Flat comes first, so that until the fleet commits
-// even a store that is made afresh can go back to the old release.
+// thisRelease returns the new release. The flat backend comes first, so that until the fleet commits, even a newly
+// created store can be rolled back to the old release.
 func thisRelease() afloat.Release { return afloat.V2(flat.Driver(), pebble.Driver(), bolt.Driver()) }

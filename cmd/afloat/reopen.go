@@ -49,7 +49,8 @@ them go on without what is lost. If that is too much, restore the fleet instead.
 	})
 }
 
-// printClosures returns what is closed in each of some groups, and leaves out those in which nothing is.
+// printClosures prints and returns what a forced recovery has closed in each of groups. It leaves out the groups in
+// which nothing is closed.
 func (op operator) printClosures(ctx context.Context, groups []afloat.GroupID) (map[afloat.GroupID]string, error) {
 	closures := map[afloat.GroupID]string{}
 	for _, group := range groups {

@@ -35,8 +35,9 @@ For those, --watch keeps running, and repairs once a host has been down for --af
 	dryRun := f.Bool("dry-run", false, "print the plan, and change nothing")
 	yes := f.Bool("yes", false, "do not ask before giving a host up")
 	var auto fleet.AutoRepair
-	// Replaces a dead host's replicas with nobody on call; the time saved was not measured. Off because the hosts do that themselves, and it must keep
-	// the operator's key in a running process. For a fleet with hosts of 4e5f285d. See journal/design/repair.md.
+	// --watch replaces a dead host's replicas with nobody on call; the time saved was not measured. It is off by
+	// default because the hosts do that themselves, and because it keeps the operator's key in a running process. Use
+	// it for a fleet with hosts of version 0.0.6 (4e5f285d). See journal/design/repair.md.
 	watch := f.Bool("watch", false, "keep running, and repair without asking")
 	f.DurationVar(&auto.After, "after", 10*time.Minute, "with --watch, how long a host must have been down")
 	f.IntVar(&auto.MaxHosts, "max-hosts", 2, "with --watch, do nothing while more `hosts` than this are down")
@@ -66,7 +67,7 @@ For those, --watch keeps running, and repairs once a host has been down for --af
 	})
 }
 
-// keepRepaired takes a signal, or the end of --timeout, as its normal end.
+// keepRepaired runs `afloat repair --watch`. A signal, or the end of --timeout, ends it without an error.
 func (op operator) keepRepaired(ctx context.Context, auto fleet.AutoRepair) error {
 	if auto.After <= 0 || auto.MaxHosts <= 0 {
 		return errors.New("--after and --max-hosts must be above 0")

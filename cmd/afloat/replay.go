@@ -67,8 +67,9 @@ So has a continuous archive, with the real log from its snapshots up to some cut
 // replayedBytes is how much of each group's log in an archive is replayed. The programs hold all of that in memory.
 const replayedBytes = 4 << 20
 
-// replayFlags returns a function that gives the path of a backup in the clear. It writes an archive's cut, or an encrypted backup,
-// among the temporary files for that. The caller must call remove, which is never nil.
+// replayFlags adds the flags for keys and cuts, and returns a function that gives the path of an unencrypted backup.
+// For an archive's cut or an encrypted backup, the function writes one to a temporary folder. The caller must call
+// remove, which is never nil.
 func replayFlags(cmd *cobra.Command) func(ctx context.Context, location string) (path string, remove func(), err error) {
 	key, findCut := keyFlag(cmd), cutFlags(cmd)
 	return func(ctx context.Context, location string) (string, func(), error) {
@@ -94,7 +95,8 @@ func replayFlags(cmd *cobra.Command) func(ctx context.Context, location string) 
 	}
 }
 
-// decryptBackup returns any path but that of a fleet's encrypted backup as it is.
+// decryptBackup decrypts a fleet's encrypted backup into a temporary folder, and returns that folder. It returns any
+// other path unchanged.
 func decryptBackup(path string, key func() (archive.Opener, error)) (_ string, remove func(), _ error) {
 	if _, err := archive.Open(path); !errors.Is(err, archive.ErrNeedsKey) {
 		return path, func() {}, nil
@@ -110,7 +112,7 @@ func decryptBackup(path string, key func() (archive.Opener, error)) (_ string, r
 	return draft.Path, draft.Close, saved.Decrypt(draft.Path)
 }
 
-// countRuns returns how often any rule has run, and the declared rules that have not.
+// countRuns returns the total number of runs of all rules, and the declared rules that never ran.
 func countRuns(groups []replay.Group) (ran int, unseen []string) {
 	runs := map[string]int{}
 	for _, g := range groups {

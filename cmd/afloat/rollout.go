@@ -80,13 +80,13 @@ If an earlier restart of the same hosts was cut off, this one goes on with it.`,
 type rolloutStep struct {
 	plan func(*fleet.Client, context.Context, fleet.Rollout) (fleet.Plan, error)
 	run  func(*fleet.Client, context.Context, fleet.Rollout) error
-	// begins marks the step that is told where to go. The others read that from the fleet.
+	// begins marks the forward step, which takes its goal from flags. The other steps read the goal from the directory.
 	begins bool
-	// inPlace marks the step that goes nowhere.
+	// inPlace marks the restart step, which changes neither release nor backend.
 	inPlace bool
-	// final marks the step that cannot be undone. Only that one asks first.
+	// final marks the commit step, which cannot be undone. It is the only step that asks for confirmation.
 	final bool
-	// outcome is printed at the end, and ifOpen after it if there is still a way back.
+	// outcome is printed at the end, followed by ifOpen if a rollback is still possible.
 	outcome, ifOpen string
 }
 
@@ -96,21 +96,25 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	dryRun := f.Bool("dry-run", false, "print the plan, change nothing, and fail if it is blocked")
 	yes := f.Bool("yes", false, "do not ask; only commit does")
 	if s.inPlace {
-		// fleet.Rollout.Afresh says what it gains, why it is off and when to use it. See journal/design/repair.md.
+		// See fleet.Rollout.Afresh for what --afresh gains, why it is off and when to use it, and
+		// journal/design/repair.md.
 		f.BoolVar(&r.Afresh, "afresh", false, "also restart the hosts that an unfinished restart has done")
 	} else {
 		s.declareEnds(f, &r)
 	}
 	if !s.inPlace && !s.final {
-		// fleet.Rollout.NoCompare says what it gains, why it is off and when to use it. See journal/design/probation.md.
+		// See fleet.Rollout.NoCompare for what --no-compare gains, why it is off and when to use it, and
+		// journal/design/probation.md.
 		f.BoolVar(&r.NoCompare, "no-compare", false, "do not compare the new build with the old one, in what it computes or how well it serves")
 	}
 	if s.final {
-		// fleet.Rollout.NoRehearsal says what it gains, why it is off and when to use it. See journal/design/rehearsal.md.
+		// See fleet.Rollout.NoRehearsal for what --no-rehearsal gains, why it is off and when to use it, and
+		// journal/design/rehearsal.md.
 		f.BoolVar(&r.NoRehearsal, "no-rehearsal", false, "raise an application's level without trying it on forks first")
 	}
 	if s.begins {
-		// fleet.Rollout.AutoBack says what it gains, why it is off and when to use it. See journal/design/probation.md.
+		// See fleet.Rollout.AutoBack for what --auto-back gains, why it is off and when to use it, and
+		// journal/design/probation.md.
 		f.BoolVar(&r.AutoBack, "auto-back", false, "go back at once if the new build computes something else, or serves much worse")
 	}
 	if s.begins || s.inPlace {
@@ -118,7 +122,8 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	}
 	f.IntVar(&r.Limit, "limit", 16, "work on at most this many `hosts` at once")
 	f.Duration("patience", 30*time.Second, "halt once a host has been down, or a group unwell, for this long")
-	// fleet.Rollout.ForgetCommands says what it gains, why it is off and when to use it. See journal/design/rollout.md.
+	// See fleet.Rollout.ForgetCommands for what --forget-commands gains, why it is off and when to use it, and
+	// journal/design/rollout.md.
 	f.BoolVar(&r.ForgetCommands, "forget-commands", false, "declare that no restart command of an earlier driver can still act")
 	if !s.final {
 		f.Var((*hostList)(&r.Hosts), "hosts", "work on these `hosts` only, one at a time and in this order")
@@ -140,7 +145,7 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 		switch {
 		case *dryRun, s.final && !*yes && !plan.Committed && plan.Blocked() != nil:
 			return plan.Blocked()
-		case s.final && !*yes && !plan.Committed: // what is left of a commit needs no second answer
+		case s.final && !*yes && !plan.Committed: // finishing a recorded commit needs no second confirmation
 			if err := op.confirm(ctx, "After this, no host can ever run a release that lacks these levels. Commit?"); err != nil {
 				return err
 			}

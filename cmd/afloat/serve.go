@@ -19,8 +19,8 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// serveAcrossMounts starts the host afresh whenever another folder takes the place
-// of its store's, as when a volume that was missing is mounted.
+// serveAcrossMounts runs the host, and starts it again whenever its store's folder is replaced by another, as when a
+// missing volume is mounted.
 func serveAcrossMounts(ctx context.Context, s hostSettings) error {
 	if err := s.resolve(); err != nil {
 		return err
@@ -41,8 +41,8 @@ func serveAcrossMounts(ctx context.Context, s hostSettings) error {
 	}
 }
 
-// awaitFolder reports false if ctx ends first. To make the folder instead would get in the
-// way of an operator who has just removed it, and is about to move the right one there.
+// awaitFolder waits until dir exists, and reports false if ctx ends first. It does not create the folder, since an
+// operator who has just removed it may be about to move the right one there.
 func awaitFolder(ctx context.Context, dir string) bool {
 	for poll := time.Tick(100 * time.Millisecond); ; {
 		select {
@@ -59,14 +59,15 @@ func awaitFolder(ctx context.Context, dir string) bool {
 // serve runs a host until ctx ends, a rollout restarts it, or it fails.
 func serve(ctx context.Context, s hostSettings) error {
 	defer outlastSignals()()
-	// Two stages of stopping: ctx ends the serving, and patience ends the drain.
+	// Stopping has two stages. Canceling ctx ends the serving and starts the drain, and canceling patience cuts the
+	// drain short.
 	patience, hurry := signal.NotifyContext(context.WithoutCancel(ctx), local.StopAtOnce)
 	defer hurry()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(patience, stop)
 	go afloat.TuneCollector(ctx)
-	_ = afloat.RelaxTimers() // Where the system cannot, the host only takes more processor time.
+	_ = afloat.RelaxTimers() // If this fails, the host only uses more CPU.
 
 	mover := kv.NewMover(s.config.Logger.With("host", s.config.ID))
 	s.config.Kinds = []afloat.Kind{mover.Kind(serviceLevel)}
@@ -90,7 +91,7 @@ func serve(ctx context.Context, s hostSettings) error {
 		return supervisor.NotStarted(err)
 	}
 	s.mountViews(agent, port)
-	moving, stopMoving := context.WithCancel(patience) // Slots that this host has frozen must not wait for its drain.
+	moving, stopMoving := context.WithCancel(patience) // The mover runs through the drain, so that slots which this host has frozen do not wait for it.
 	defer stopMoving()
 	go mover.Run(moving, agent)
 	if err := port.attach(agent); err != nil {
@@ -119,7 +120,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	return errors.Join(agent.Err(), agent.Close())
 }
 
-// mountViews adds to the admin port all that only looks on.
+// mountViews adds the read-only endpoints to the admin port: metrics and the console.
 func (s *hostSettings) mountViews(agent *fleet.Agent, port *clientPort) {
 	scrapers := fleet.HostsAndViewers
 	if s.openMetrics {
@@ -129,7 +130,8 @@ func (s *hostSettings) mountViews(agent *fleet.Agent, port *clientPort) {
 	console.Mount(agent)
 }
 
-// drain never fails a stop: a group that found no successor holds an election instead.
+// drain transfers the host's leaderships before it stops. A failure is only logged, since a group without a successor
+// holds an election instead.
 func drain(ctx context.Context, host *afloat.Host, timeout time.Duration, log *slog.Logger) {
 	log.Info("stopping")
 	limited, cancel := context.WithTimeout(ctx, timeout)
@@ -139,7 +141,8 @@ func drain(ctx context.Context, host *afloat.Host, timeout time.Duration, log *s
 	}
 }
 
-// topologyOf gives group n the n-th range of slots. Groups that were added later have those that have moved to them.
+// topologyOf builds the service's topology from the directory. Initial group n starts with the n-th range of slots.
+// Groups that were added later own only the slots that have moved to them.
 func topologyOf(dir *fleet.Directory) *kv.Topology {
 	t := &kv.Topology{Hosts: make(map[afloat.HostID]string, len(dir.Hosts))}
 	for _, h := range dir.Hosts {

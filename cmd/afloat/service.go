@@ -8,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// shownConsumers is how many of those that are furthest behind status lists.
+// shownConsumers is how many consumers status lists, starting with the one that is furthest behind.
 const shownConsumers = 5
 
 // printService describes a service of the kit, if the fleet runs one.

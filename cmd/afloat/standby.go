@@ -108,7 +108,7 @@ func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 		if err := local.Update(ctx, s.store, s.opener, cut); err != nil {
 			return err
 		}
-		if s.printed.IsZero() { // This also shows that the program can do its part.
+		if s.printed.IsZero() { // Applying all of the log once also tests that the program can do so.
 			err = local.TryApplier(ctx, s.apply)
 		}
 		if err == nil {

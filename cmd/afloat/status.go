@@ -20,7 +20,7 @@ import (
 // manyHosts is the size of fleet beyond which status lists only the hosts that stand out.
 const manyHosts = 30
 
-// handoverTime is ample for a routine change of leader.
+// handoverTime is more than enough time for a normal leadership transfer.
 const handoverTime = 250 * time.Millisecond
 
 func statusCommand() *cobra.Command {
@@ -34,7 +34,8 @@ not healthy. With --json it does so only if no host answers: read "healthy".`,
 	}, true)
 }
 
-// showStatus makes cmd print the fleet's status. With judges, it fails if that is unhealthy, unless it prints JSON.
+// showStatus makes cmd print the fleet's status. If judges is set, the command fails for an unhealthy fleet, unless it
+// prints JSON.
 func showStatus(cmd *cobra.Command, judges bool) *cobra.Command {
 	asJSON := jsonFlag(cmd)
 	all := cmd.Flags().Bool("all", false, "list every host, even of a large fleet")
@@ -56,9 +57,9 @@ func showStatus(cmd *cobra.Command, judges bool) *cobra.Command {
 	})
 }
 
-// settledStatus looks twice before it calls a fleet unhealthy whose hosts are all up.
-// They answer at slightly different moments, so a group that is being handed over
-// can seem to have no leader, or one that has not heard from its followers.
+// settledStatus asks a second time before it calls a fleet unhealthy whose hosts are all up. Hosts answer at slightly
+// different moments, so during a leadership transfer a group can seem to have no leader, or a leader that has not heard
+// from its followers.
 func (op operator) settledStatus(ctx context.Context) (fleet.Status, error) {
 	st, err := op.Status(ctx)
 	if err != nil || st.Healthy || slices.ContainsFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up }) {

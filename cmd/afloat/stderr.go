@@ -9,11 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// runtimeStderr is descriptor 2, which would be closed if nothing referred to it.
+// runtimeStderr keeps a reference to descriptor 2, which the garbage collector would otherwise close once os.Stderr is
+// replaced.
 var runtimeStderr = os.Stderr
 
-// unblockCrashReports lets a process that crashes end, and so be revived, though its log is full. Go's runtime writes its report
-// straight to descriptor 2, and waits. So that leads nowhere for as long as the log stays full. os.Stderr becomes another descriptor.
+// unblockCrashReports lets a crashing process exit, and so be restarted, even if the pipe of its log is full. Go's
+// runtime writes its crash report directly to descriptor 2, and would block. So while the pipe stays full, descriptor 2
+// is pointed at /dev/null. os.Stderr is moved to another descriptor.
 func unblockCrashReports() error {
 	info, err := runtimeStderr.Stat()
 	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
@@ -40,7 +42,7 @@ func unblockCrashReports() error {
 	return nil
 }
 
-// staysFull reports whether a descriptor would take no write for the log's patience.
+// staysFull reports whether a descriptor stays unwritable for logPatience.
 func staysFull(fd int) bool {
 	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(logPatience.Milliseconds()))
 	return ready <= 0 // a signal interrupts only a call that has had to wait

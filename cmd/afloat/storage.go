@@ -32,7 +32,7 @@ func storageCommand() *cobra.Command {
 		backupCommand())
 }
 
-// storageWork is something that a host does to its store, with reports on the way.
+// storageWork is an operation on a host's store that reports its progress.
 type storageWork func(c *fleet.Client, ctx context.Context, id afloat.HostID, progress func(afloat.StorageStatus)) error
 
 func atOnce(call func(*fleet.Client, context.Context, afloat.HostID) error) storageWork {
@@ -87,7 +87,8 @@ func migrateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// Every release has flat, so a host on that needs no way back. Nor is a mirror one that is yet to be switched to.
+			// Ask only if the migration would delete the mirror that a rollback needs. Every release has flat, so a
+			// host on flat needs none. A mirror that is the target of a migration is not one either.
 			s := report.Storage
 			wayBack := s.Authority != "flat" && (s.Mirror == "flat" || s.Mirror != "" && s.Mirror != s.Target)
 			if wayBack && !yes && !slices.Contains([]string{s.Authority, s.Mirror, s.Target}, to) && slices.Contains(report.Backends, to) {
@@ -159,7 +160,7 @@ versions read. "afloat rollout commit" does the same for every host.`
 	return cmd
 }
 
-// printFormats adds a line to the summary of status.
+// printFormats adds a line with the stores' formats to the summary of status.
 func printFormats(w io.Writer, hosts []fleet.HostStatus) {
 	var first, second int
 	for i := range hosts {
@@ -181,7 +182,7 @@ func printFormats(w io.Writer, hosts []fleet.HostStatus) {
 	}
 }
 
-// confirmDeletion asks on standard error, so that --json prints only JSON.
+// confirmDeletion asks whether to delete a host's mirror. It asks on standard error, so that --json prints only JSON.
 func confirmDeletion(ctx context.Context, cmd *cobra.Command, id afloat.HostID, mirror string) error {
 	return operator{cmd: cmd, out: cmd.ErrOrStderr()}.confirm(ctx, fmt.Sprintf(
 		"Without its mirror, host %d's way back to %s is a whole new copy of its store. Delete the mirror?", id, mirror))

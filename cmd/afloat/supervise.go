@@ -66,8 +66,8 @@ On SIGHUP it hands over to a fresh process of that file.`,
 	f.StringVar(&o.Start, "start", "", "begin with this `release`, not the remembered one")
 	f.StringVar(&o.PIDFile, "pidfile", "", "`file` for the host's process id")
 	f.BoolVar(&o.Revive, "revive", true, "start the host again when it dies")
-	// Leaves no host behind when its parent dies; there is no gain to measure. Off because a host must outlive the command that
-	// started it. For tests and the demo. See journal/testing/local-processes.md.
+	// --tied leaves no host behind when its parent dies, and does not affect speed. It is off by default because a host
+	// must outlive the command that started it. Use it in tests and the demo. See journal/testing/local-processes.md.
 	f.BoolVar(&tied, "tied", false, "stop when standard input closes, so as not to outlive a parent")
 	f.DurationVar(&o.UpTimeout, "up-timeout", 2*time.Minute, "how long a new release is on trial, to come up and not crash")
 	f.DurationVar(&o.StopTimeout, "stop-timeout", time.Minute, "how long a host has to drain before it is killed")
@@ -100,8 +100,8 @@ func parseReleases(pairs []string) ([]supervise.Release, error) {
 	return releases, nil
 }
 
-// outlastSignals keeps a repeated SIGTERM from cutting a drain short: a host gets
-// one from whoever stops its process group, and another from its supervisor.
+// outlastSignals ignores further SIGTERMs, so that a second one does not cut a drain short. A host gets one from
+// whoever stops its process group, and another from its supervisor.
 func outlastSignals() (undo func()) {
 	ignored := make(chan os.Signal, 1)
 	signal.Notify(ignored, syscall.SIGTERM)

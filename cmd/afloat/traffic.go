@@ -50,7 +50,7 @@ measures none. The first of a group's hosts is its preferred leader.`,
 	})
 }
 
-// printTraffic adds its lines to the summary of a status.
+// printTraffic adds the fleet's request rates and hottest groups to the summary of status.
 func printTraffic(w io.Writer, st fleet.Status) {
 	t := st.Traffic
 	if len(t.Unknown) == len(st.Hosts) {
@@ -93,7 +93,7 @@ func rateCells(r *status.Rates) string {
 	return rateText(r.WritesPerSecond) + "\t" + rateText(r.ReadsPerSecond)
 }
 
-// rateText gives a low rate a decimal, so that a single error does not show as none.
+// rateText formats a rate. A low rate gets one decimal, so that a single error does not show as 0.
 func rateText(perSecond float64) string {
 	if perSecond > 0 && perSecond < 10 {
 		return fmt.Sprintf("%.1f", perSecond)

@@ -14,11 +14,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
-// unmarkedWrites is the value of --unmarked-writes, or empty if that was not given.
+// unmarkedWrites is the value of --unmarked-writes, or empty if that was not given. An unmarked write is one that its
+// client might send twice.
 type unmarkedWrites string
 
-// Allowing spares wrapping the clients, and gains no speed. It is off because a library that sends a write again then
-// has it counted twice. It is for the time in which clients are being wrapped. See journal/design/marked-writes.md.
+// declare adds --unmarked-writes. The value "allow" saves wrapping the client libraries, and gains no speed. It is off
+// by default because a write that a library resends is then applied twice. Use it while the clients are being wrapped.
+// See journal/design/marked-writes.md.
 func (u *unmarkedWrites) declare(f *pflag.FlagSet) {
 	f.StringVar((*string)(u), "unmarked-writes", "", "refuse or allow writes that a client might send twice (default: $"+local.UnmarkedWritesEnv+", or refuse)")
 }
@@ -34,7 +36,8 @@ func (u *unmarkedWrites) allowed() (bool, error) {
 	return u.value() == "allow", nil
 }
 
-// startsDoors gives the flag to a command whose doors are other processes. Those inherit the choice.
+// startsDoors adds --unmarked-writes to a command that starts proxies as other processes. They inherit the value
+// through the environment.
 func startsDoors(cmd *cobra.Command) *cobra.Command {
 	var u unmarkedWrites
 	u.declare(cmd.Flags())
@@ -56,7 +59,7 @@ const strictDoorsWarning = "warning: unlike those of 4e5f285d, this build's door
 	"A door inside a host changes with it, and any other when it is upgraded. Wrap the clients first (docs/reference/redis.md), " +
 	"or set " + local.UnmarkedWritesEnv + "=allow for hosts and doors; `afloat status` then lists those that are left."
 
-// printUnmarkedWriters adds its lines to the summary of a status.
+// printUnmarkedWriters adds the clients that have sent unmarked writes to the summary of status.
 func printUnmarkedWriters(w io.Writer, clients []fleet.UnsafeClient) {
 	const shown = 10
 	if len(clients) == 0 {

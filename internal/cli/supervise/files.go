@@ -60,7 +60,8 @@ func (o *Options) insist(complaint string, write func() error) (stop func()) {
 	}
 }
 
-// notePID leaves no pidfile rather than an old one, whose id may be another process's by now.
+// notePID writes the host's pidfile. If that fails, it removes the old file, whose id may belong to another process by
+// now.
 func (o *Options) notePID(pid int) error {
 	if o.PIDFile == "" {
 		return nil

@@ -10,16 +10,18 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// A host reports each release whose file has changed since it last ran, because the way back then leads to another build.
-// That may have been under an earlier supervisor, so a record beside the state file has each release's file as it last came up.
+// A host reports each release whose file has changed since it last ran, because a rollback would then start a different
+// build. The release may have last run under an earlier supervisor. So a record beside the state file keeps the size
+// and time of each release's file, as of when that release last came up.
 
-// unknownSize is that of no file.
+// unknownSize is a size that no file has, so a file with this recorded size always counts as changed.
 const unknownSize = -1
 
 func (o *Options) recordOfFiles() string { return o.StateFile + ".programs" }
 
-// recordedFiles does without a record that is missing or cannot be read, since that must not keep a host from starting.
-// If the host has run before, as under a supervisor of 93481c62, any release may then have had another file.
+// recordedFiles reads the record of the releases' files. A missing or unreadable record is no error, since it must not
+// keep a host from starting. But if the host has run before, as under a supervisor of 93481c62, every release's file
+// then counts as possibly changed.
 func (o *Options) recordedFiles() map[string]fleet.ProgramFile {
 	var files map[string]fleet.ProgramFile
 	if data, err := os.ReadFile(o.recordOfFiles()); err != nil || json.Unmarshal(data, &files) != nil || files == nil {
@@ -33,7 +35,7 @@ func (o *Options) recordedFiles() map[string]fleet.ProgramFile {
 	return files
 }
 
-// noteFiles takes each release's file from the record, or else as it is now.
+// noteFiles fills o.files from the record. For a release that has never run, it uses the file's current state.
 func (o *Options) noteFiles() {
 	recorded := o.recordedFiles()
 	o.files = map[string]fleet.ProgramFile{}

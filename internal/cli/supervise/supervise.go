@@ -1,11 +1,10 @@
 // Package supervise runs one host, and changes its release when the host asks.
 //
-// It owns the choice of release: it starts only programs that are installed, and
-// remembers the last one that came up. It assumes that the host speaks the
-// protocol of [fleet.Supervised], and that a release which cannot use a store
-// refuses it without harm. It guarantees that at most one host runs at a time,
-// and that a new release which does not come up, or soon crashes, is followed by
-// the one before it. A host is revived on a release that can open its store, if one is installed.
+// It owns the choice of release: it starts only programs that are installed, and remembers the last one that came up.
+// It assumes that the host speaks the protocol of [fleet.Supervised], and that a release which cannot use a store
+// refuses it without harm. It guarantees that at most one host runs at a time, and that it falls back to the previous
+// release if a new one does not come up, or soon crashes. A host that dies is restarted on a release that can open its
+// store, if one is installed.
 package supervise
 
 import (
@@ -29,7 +28,7 @@ type Release = fleet.Program
 
 // Options describe what to run. StateFile is required, and Releases or Folder.
 type Options struct {
-	// Releases may be started. The first is used if none is remembered.
+	// Releases are the programs that may be started. The first is used if StateFile names none.
 	Releases []Release
 	// Folder, if set, holds more releases. It is read whenever one is chosen: see [fleet.Installation].
 	Folder string
@@ -40,7 +39,7 @@ type Options struct {
 	Prepare func(ctx context.Context, retired bool) (Additions, error)
 	// Start names a release to begin with, in place of the remembered one.
 	Start string
-	// StateFile remembers the release.
+	// StateFile is where the name of the last release that came up is saved.
 	StateFile string
 	// PIDFile, if set, holds the host's process id.
 	PIDFile string
@@ -53,16 +52,16 @@ type Options struct {
 	StopTimeout time.Duration
 	Logger      *slog.Logger
 
-	failure string                       // kept by Run: why the last release that has failed did so
-	retired bool                         // kept by Run, for Prepare
-	files   map[string]fleet.ProgramFile // each release's, as it was when that was last started; see programs.go
-	guessed bool                         // kept by Run: the release runs only because it is the first, and none has come up yet
+	failure string                       // set by Run: why the last failed release failed
+	retired bool                         // set by Run, and passed to Prepare
+	files   map[string]fleet.ProgramFile // each release's file, as of its last start; see programs.go
+	guessed bool                         // set by Run: the release runs only because it is listed first, and none has come up yet
 }
 
-// Additions go into a host's environment.
+// Additions are extra environment variables for the host's process.
 type Additions struct{ Env []string }
 
-// A host that keeps crashing is revived after pauses that grow between these two.
+// A host that keeps crashing is restarted after a pause that doubles from minRevivePause to maxRevivePause.
 const minRevivePause, maxRevivePause = 100 * time.Millisecond, 10 * time.Second
 
 // Run supervises the host until it stops for good, or until ctx ends and it has drained.
@@ -82,7 +81,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	remembered, _ := Remembered(o.StateFile) // first has read it
+	remembered, _ := Remembered(o.StateFile) // first has already read the file without an error
 	o.guessed = o.Start == "" && remembered == ""
 	var fallback Release // set while release is on trial
 	var failed string    // the release that has failed its trial or crashed, since the host last asked for a restart
@@ -110,7 +109,7 @@ func Run(ctx context.Context, o Options) error {
 		case fallback != Release{}:
 			o.Logger.Error("the release did not come up and stay up, so the last one returns",
 				"release", release.Name, "last", fallback.Name, "err", end.err)
-			if !end.killed { // which says nothing about the release
+			if !end.killed { // a kill says nothing about the release
 				failed, o.failure = release.Name, cmp.Or(end.said, fmt.Sprint(cmp.Or(end.err, errors.New("it exited before it was up"))))
 			}
 			if end.cameUp {
@@ -122,9 +121,9 @@ func Run(ctx context.Context, o Options) error {
 			if release, err = o.first(); err != nil {
 				return err
 			}
-		case !end.killed && end.next != Release{}: // even after a crash, or nobody could leave a release that crashes as it stops
+		case !end.killed && end.next != Release{}: // even after a crash, or no host could leave a release that crashes while it stops
 			release, fallback = end.next, release
-		case end.unfit && !o.Revive && crashed != Release{}: // Only that one can tell a rollout of its crash, which would otherwise pass for a death.
+		case end.unfit && !o.Revive && crashed != Release{}: // Restart the crashed release: only it can report the crash, which a rollout would otherwise take for a dead machine.
 			release, crashed = crashed, Release{}
 		case end.err == nil || !o.Revive:
 			return end.err
@@ -145,8 +144,9 @@ func Run(ctx context.Context, o Options) error {
 	}
 }
 
-// revival chooses the release that follows one that has died. Only the release's own word that it cannot
-// open the store leads to one that nobody chose: a port that is taken must not upgrade a host.
+// revival chooses the release on which to restart a host that has died. It picks a release that nobody chose only if
+// the dead one reported that it cannot open the store. Any other failure, such as a port that is in use, must not
+// upgrade a host.
 func (o *Options) revival(died Release, end ending) Release {
 	if all := o.installation().Programs(); end.unfit {
 		at := slices.Index(all, died)
@@ -211,11 +211,11 @@ func Remembered(stateFile string) (string, error) {
 	return strings.TrimSpace(string(b)), nil
 }
 
-// remember is called only for a release that has come up, so one that refused
-// the store is never tried again by itself.
+// remember saves a release as the one to start next time. It is called only for a release that has come up, so a
+// release that refused the store is never retried automatically.
 func (o *Options) remember(r Release) error {
 	if last, err := Remembered(o.StateFile); err == nil && last == r.Name {
 		return o.rememberFile(r)
 	}
-	return errors.Join(o.rememberFile(r), writeLine(o.StateFile, r.Name)) // in this order, or the first start would seem to have lost its record
+	return errors.Join(o.rememberFile(r), writeLine(o.StateFile, r.Name)) // in this order, or a state file without a record would look as if the record was lost
 }
