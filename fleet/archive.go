@@ -60,9 +60,10 @@ type archiver struct {
 	// restorable is the time of the last cut that can be restored, or the archiver's start time if it has stored none.
 	restorable time.Time
 	pauseLimit time.Duration
-	// lackingSince is when the attempts began in which some group has had no quorum, or zero.
+	// lackingSince is the start of the current run of attempts in which some group had no quorum. It is zero if there
+	// is no such run.
 	lackingSince time.Time
-	// floor is the pruner's choice of the oldest cut.
+	// floor is the number of the oldest cut that pruning has chosen to keep. The pruning goroutine writes it.
 	floor atomic.Uint64
 
 	// renewing is the batch that snapshots all groups, and mending the batch for groups that have no snapshot in the
@@ -205,7 +206,8 @@ func (a *archiver) cut(ctx context.Context) error {
 	return nil
 }
 
-// goesOnWithout reports whether the others' log should be stored without some groups. That waits for two turns, since a quorum is as a rule soon back.
+// goesOnWithout reports whether to store a cut without the new entries of the groups in behind, which have no quorum.
+// It first waits for two cut intervals, since a quorum usually returns soon.
 func (a *archiver) goesOnWithout(behind []afloat.GroupID) bool {
 	if len(behind) == 0 {
 		a.lackingSince = time.Time{}
@@ -217,7 +219,8 @@ func (a *archiver) goesOnWithout(behind []afloat.GroupID) bool {
 	return time.Since(a.lackingSince) >= 2*max(a.Every, time.Second)
 }
 
-// leaveBehind has some groups stand where they stood in the last cut, so that their logs go on from there once they have a quorum.
+// leaveBehind adds the groups in behind to next, at the positions that they had in last. Their logs are archived from
+// there once they have a quorum again.
 func leaveBehind(next, last *timeline.Cut, behind []afloat.GroupID) {
 	for _, group := range behind {
 		next.Groups = append(next.Groups, *last.Find(group))
@@ -226,7 +229,8 @@ func leaveBehind(next, last *timeline.Cut, behind []afloat.GroupID) {
 	next.Behind = behind
 }
 
-// directoryFor reads the directory, and checks that the fleet can go on from a cut.
+// directoryFor reads the current directory. It fails if the fleet is still being bootstrapped or restored, or if last
+// belongs to another cluster.
 func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Directory, error) {
 	h, err := a.headOnce(ctx)
 	if err != nil {
@@ -244,8 +248,9 @@ func (a *archiver) directoryFor(ctx context.Context, last *timeline.Cut) (*Direc
 	return dir, nil
 }
 
-// planCopies has one for each of the directory's groups, and for each of the application's own, in order.
-// If all that is wrong is that some of the last cut's groups have no quorum, it returns those as behind, beside the others' copies and the error.
+// planCopies returns a logCopy for each group in the directory and each group that the application created itself,
+// ordered by id. If the only failure is that some groups of the last cut have no quorum, it returns them in behind,
+// together with the other groups' copies and the error.
 func (at *instant) planCopies(dir *Directory, last *timeline.Cut) (copies []*logCopy, behind []afloat.GroupID, lack error) {
 	var groups []afloat.GroupID
 	for _, p := range dir.Groups {

@@ -104,7 +104,7 @@ func (c *Client) resume(ctx context.Context, h Host, id uint64) (reply pausedHos
 	}
 	defer resp.Body.Close()
 	if err = gob.NewDecoder(resp.Body).Decode(&reply); err == nil {
-		_, err = io.Copy(io.Discard, resp.Body) // so that the connection is kept
+		_, err = io.Copy(io.Discard, resp.Body) // Drain the body, so that the connection is reused.
 	}
 	return reply, h.wrap(err)
 }
@@ -130,7 +130,8 @@ func (at *instant) add(host afloat.HostID, reply pausedHost, err error) {
 
 var errNoPausedQuorum = errors.New("has no quorum of proven voters on the hosts that have paused")
 
-// endOf returns the end of a log that has all that a group had committed at the instant. It takes the shortest, whose last entry is the surest to be committed.
+// endOf returns the end of a replica's log that holds everything the group had committed at the instant. Among such
+// logs it takes the shortest, whose last entry is the most likely to be committed.
 func (at *instant) endOf(group afloat.GroupID) (*afloat.LogEnd, error) {
 	var found *afloat.LogEnd
 	ends := at.ends[group]

@@ -36,7 +36,7 @@ type archivePart struct {
 	// upTo is the time of the archive's last restorable cut, and is zero until the archiver has called. noted is when
 	// upTo was last saved in the store.
 	upTo, noted time.Time
-	// behind is as in the last request that told of a stored cut.
+	// behind is archiveRequest.Behind from the last announcement of a stored cut.
 	behind afloat.GroupID
 }
 
@@ -44,10 +44,12 @@ type archivePart struct {
 type archiveRequest struct {
 	Pause uint64        `json:"pause,string,omitzero"`
 	Limit time.Duration `json:"limit_ns,omitzero"`
-	// Lag is the age of the last cut that can be restored. Behind, unless 0, is the first group for whose quorum a later one waits.
+	// Lag is the age of the last restorable cut. Behind, unless it is 0, is the first group whose lack of a quorum
+	// keeps later cuts from being restorable.
 	Lag    time.Duration  `json:"lag_ns,omitzero"`
 	Behind afloat.GroupID `json:"behind,omitzero"`
-	// Gap is the time between the beginnings of two of Logs.
+	// Logs are the ranges to send. Gap is the time between starting one range and starting the next, which spreads the
+	// load.
 	Logs []logRange    `json:"logs,omitzero"`
 	Gap  time.Duration `json:"gap_ns,omitzero"`
 }

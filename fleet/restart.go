@@ -70,7 +70,7 @@ func (j *hostJob) tryPeers(ctx context.Context) error {
 		if untried == nil {
 			return nil
 		}
-		if err := j.untilSpare(ctx, j.objection); err != nil { // The peer may have died since the last look.
+		if err := j.untilSpare(ctx, j.objection); err != nil { // The peer may have died since the last survey.
 			return final(err)
 		}
 		return untried

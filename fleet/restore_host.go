@@ -96,7 +96,8 @@ func (a *Agent) restoring(ctx context.Context) (*Directory, error) {
 	return dir, err
 }
 
-// hurryWhileRestoring lifts the pacing of bulk I/O for as long as an edition stands, if that is of a restore. No client is served then, and all wait for the copies.
+// hurryWhileRestoring lifts the rate limit on bulk I/O if e is a directory that is being restored, until e is outdated.
+// No client is served during a restore, and everything waits for the groups to be copied.
 func (a *Agent) hurryWhileRestoring(e *edition) {
 	if !e.dir.Restoring() {
 		return

@@ -70,8 +70,8 @@ func cutFlags(cmd *cobra.Command) func(context.Context, timeline.Store) (*timeli
 	var at moment
 	cmd.Flags().Var(&at, "at", "take an archive's last cut before this `time`, such as 2027-01-08T14:03:00Z (default: its last)")
 	number := cmd.Flags().Uint64("cut", 0, "take the archive's cut with this `number`, which needs no later object")
-	// This saves what the other groups have written while one had no quorum. It is off because a payment between two groups may then be there at only one end.
-	// See journal/design/continuous-archive.md.
+	// --inconsistent recovers what the other groups wrote while one group had no quorum. It is off by default because a
+	// payment between two groups may then be restored in only one of them. See journal/design/continuous-archive.md.
 	inconsistent := cmd.Flags().Bool("inconsistent", false, "let --cut be one in which groups without a quorum are behind the others, which can make or lose money")
 	cmd.MarkFlagsMutuallyExclusive("at", "cut")
 	return func(ctx context.Context, store timeline.Store) (*timeline.Cut, error) {

@@ -13,9 +13,11 @@ import (
 	"github.com/afloat-raft/afloat/fleet/archive/timeline"
 )
 
-// This file has the command that puts a standby into service. It does all that may be refused before the fence, which cannot be undone.
+// This file has the command that puts a standby into service. Fencing the archive cannot be undone, so every check that
+// may refuse the promotion comes first.
 
-// archiveWait is how long a promotion waits for an archive to name its last cut, if the standby's folder has one to offer instead.
+// archiveWait is the timeout for finding the archive's last cut. It applies only if the standby's folder already has a
+// cut that could be promoted instead.
 const archiveWait = 15 * time.Second
 
 func promoteCommand() *cobra.Command {
@@ -38,8 +40,9 @@ off, run it again. For a drill, use ` + "`afloat restore`" + `, which fences not
 	from, dir, open := archiveFlag(cmd), standbyDirFlag(cmd), readerFlags(cmd, keyFlag(cmd))
 	cmd.Flags().BoolVarP(&p.yes, "yes", "y", false, "do not ask")
 	cmd.Flags().Uint64Var(&p.number, "cut", 0, "take the cut with this `number`, and give up any later one")
-	// This lets a standby serve when the archive is lost with the region. It is off because the old fleet can then go on archiving, and the
-	// archive may have later cuts. See journal/design/continuous-archive.md.
+	// --no-fence lets a standby serve when the archive was lost together with its region. It is off by default because
+	// the old fleet can then go on archiving, and the archive may have later cuts. See
+	// journal/design/continuous-archive.md.
 	cmd.Flags().BoolVar(&p.noFence, "no-fence", false, "take the cut that the folder has, and neither read nor fence the archive")
 	cmd.MarkFlagsMutuallyExclusive("cut", "no-fence")
 	return operate(cmd, func(ctx context.Context, op operator) (err error) {
@@ -61,11 +64,12 @@ type promotion struct {
 	archiveReader
 	local        *timeline.Copy
 	yes, noFence bool
-	// number is that of the cut to take, or 0 for the archive's last.
+	// number is the number of the cut to promote, or 0 for the archive's last cut.
 	number uint64
 }
 
-// takeFolder has a running standby let go of its folder.
+// takeFolder opens the standby's folder. If a running standby has locked it, takeFolder asks the standby to release it,
+// and waits.
 func (op operator) takeFolder(ctx context.Context, dir string) (*timeline.Copy, error) {
 	for said := time.Now(); ; sleepFor(ctx, standbyPoll/10) {
 		local, err := timeline.OpenCopy(dir)
@@ -99,7 +103,7 @@ func (p *promotion) run(ctx context.Context) error {
 	return p.conclude(p.Restore(ctx, saved, p.printCopying("restored")), outcome)
 }
 
-// prepare makes a backup of the cut, sees that the hosts would take it, and asks.
+// prepare builds a backup from the cut, checks that the hosts would accept it, and asks the operator to confirm.
 func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	if p.local.Cut != nil && p.number == 0 && p.hostsHaveBegun(ctx) {
 		p.number = p.local.Cut.Number
@@ -113,7 +117,7 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	if err := p.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.local.TryApplier(ctx, p.apply); err != nil { // A cut that comes before the fence may have a log, though this one has none.
+	if err := p.local.TryApplier(ctx, p.apply); err != nil { // This cut may have no log to apply, but one added before the fence may.
 		return nil, err
 	}
 	saved, err := p.local.Backup(ctx, p.apply)
@@ -135,7 +139,8 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	return saved, p.confirm(ctx, question)
 }
 
-// hostsHaveBegun reports whether an earlier run has founded the cluster from the folder's cut. No other cut will then do.
+// hostsHaveBegun reports whether an earlier run has already bootstrapped the cluster from the folder's cut. Only that
+// cut can then be promoted.
 func (p *promotion) hostsHaveBegun(ctx context.Context) bool {
 	outline, err := p.local.Outline()
 	if err != nil {
@@ -145,7 +150,8 @@ func (p *promotion) hostsHaveBegun(ctx context.Context) bool {
 	return err == nil && plan.Begun
 }
 
-// catchUp brings the folder to the cut that is wanted. If the archive is to blame for a failure, the error says what can be had without it.
+// catchUp updates the folder to the cut to promote. If reading the archive fails, the error says how to promote the cut
+// that the folder already has.
 func (p *promotion) catchUp(ctx context.Context) error {
 	had := p.local.Cut
 	if p.noFence || had != nil && had.Number == p.number {
@@ -173,7 +179,7 @@ func (p *promotion) wantedCut(ctx context.Context) (*timeline.Cut, error) {
 	return timeline.Newest(ctx, p.store, p.local.Cut)
 }
 
-// fence ends the archive, and returns the backup again, with any cut that the old fleet has added meanwhile.
+// fence fences the archive and builds the backup again, since the old fleet may have added cuts after prepare.
 func (p *promotion) fence(ctx context.Context) (*archive.Backup, error) {
 	if err := timeline.Fence(ctx, p.store, p.local.Cut); err != nil {
 		return nil, fmt.Errorf("fence the archive: %w\nRun this again, or pass --no-fence to promote %s without a fence", err, withAge(p.local.Cut))

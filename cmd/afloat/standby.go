@@ -71,12 +71,12 @@ type standby struct {
 	archiveReader
 	cmd *cobra.Command
 	dir string
-	// opened means that it has had the folder, and printed is when it last said how far it has come.
+	// opened means that the standby has opened the folder at least once. printed is when it last printed its progress.
 	opened  bool
 	printed time.Time
 }
 
-// follow returns at the first error, or when a promotion asks for the folder.
+// follow opens the folder and keeps it up to date, until an error occurs or a promotion asks for the folder.
 func (s *standby) follow(ctx context.Context) error {
 	local, err := timeline.OpenCopy(s.dir)
 	if err != nil {
@@ -108,7 +108,7 @@ func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 		if err := local.Update(ctx, s.store, s.opener, cut); err != nil {
 			return err
 		}
-		if s.printed.IsZero() { // Applying all of the log once also tests that the program can do so.
+		if s.printed.IsZero() { // At the start, test that the program can apply the log.
 			err = local.TryApplier(ctx, s.apply)
 		}
 		if err == nil {
@@ -125,7 +125,7 @@ func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 	return err
 }
 
-// next waits for later cuts, and returns the last that can be restored.
+// next waits for cuts later than after, and returns the last of them that can be restored.
 func (s *standby) next(ctx context.Context, after *timeline.Cut) (found *timeline.Cut, _ error) {
 	for number, waited := after.Number+1, time.Now(); ; {
 		switch cut, err := timeline.ReadCut(ctx, s.store, number); {

@@ -95,7 +95,8 @@ func (c *Copy) Shorten(ctx context.Context, apply Applier) error {
 	return c.apply(ctx, apply, func(f *Files) bool { return f.LogBytes > max(f.Saved.Bytes/4, leastBytes) })
 }
 
-// TryApplier has the smallest group written again, with its log if it has any. So it shows that an applier can do its part, though there may be no log yet.
+// TryApplier tests the applier on the smallest group: it applies the group's log, if there is any, and writes a new
+// snapshot. It thus finds an unusable applier even before the archive has any log.
 func (c *Copy) TryApplier(ctx context.Context, apply Applier) error {
 	var smallest *Files
 	for _, f := range c.Groups {
@@ -145,7 +146,8 @@ func (c *Copy) Backup(ctx context.Context, apply Applier) (*archive.Backup, erro
 	return c.Outline()
 }
 
-// Outline is [Copy.Backup] without the log applied. It has the same id and directory, so it will do to plan a restore. Never restore it.
+// Outline is like [Copy.Backup], but does not apply the log. The result has the same id and directory, so it is enough
+// to plan a restore. Never restore it.
 func (c *Copy) Outline() (*archive.Backup, error) {
 	id, err := strconv.ParseUint(c.Hash[:16], 16, 64)
 	if err != nil {

@@ -27,7 +27,8 @@ func Last(ctx context.Context, store Store) (*Cut, error) {
 	return ReadCut(ctx, store, number)
 }
 
-// lastNumber returns that of an archive's last cut, or 0. It first looks only from known on, unless that is nil, since a week's cuts take over a hundred requests to list.
+// lastNumber returns the number of an archive's last cut, or 0 if it has none. If known is not nil, it first lists only
+// the cuts from known on, since listing a week's cuts takes over a hundred requests.
 func lastNumber(ctx context.Context, store Store, known *Cut) (uint64, error) {
 	var after string
 	if known != nil {
@@ -48,7 +49,8 @@ func lastNumber(ctx context.Context, store Store, known *Cut) (uint64, error) {
 	return 0, nil
 }
 
-// Newest returns the last cut that can be restored. known is nil, or a cut that the caller has read before. An archive that has lost that one is damaged.
+// Newest returns the last cut that can be restored. known is nil, or a cut that the caller has read before. If the
+// archive no longer reaches as far as known, Newest reports it as damaged.
 func Newest(ctx context.Context, store Store, known *Cut) (*Cut, error) {
 	number, err := lastNumber(ctx, store, known)
 	if err != nil {
@@ -166,8 +168,8 @@ func readAhead[T any](ctx context.Context, n int, read func(context.Context, int
 	return all.Wait()
 }
 
-// Fence ends the archive that known is a cut of, so that no archiver can add another. It may be called again, and does not mind a damaged cut.
-// Call [Newest] afterwards, for any cut that has come meanwhile.
+// Fence ends the archive to which known belongs, so that no archiver can add another cut. It is idempotent, and works
+// even if the last cut is damaged. Call [Newest] afterwards, to find any cut that was added before the fence.
 func Fence(ctx context.Context, store Store, known *Cut) error {
 	for {
 		number, err := lastNumber(ctx, store, known)

@@ -16,7 +16,7 @@ type Summary struct {
 	// First and Last are the first and the last cut that can be restored, and Cuts is how many can.
 	First, Last *Cut
 	Cuts        int
-	// Uneven, unless nil, is the last cut after Last in which some groups are behind.
+	// Uneven, unless it is nil, is the last cut after Last in which some groups had no quorum: see [Cut.Behind].
 	Uneven *Cut
 	// LongestGap is the longest time between two consecutive restorable cuts.
 	LongestGap time.Duration

@@ -25,7 +25,7 @@ import (
 
 const (
 	contentsFile = "afloat-copy.json"
-	// wantedFile asks the process that has a copy to close it.
+	// wantedFile names a marker file, which asks the process that has the copy open to close it.
 	wantedFile = contentsFile + ".wanted"
 	// filePrefix and a number, which is never reused, make the name of each data file in a copy.
 	filePrefix = "part-"
@@ -56,7 +56,7 @@ type contents struct {
 	Hash   string                    `json:"hash"`
 	Groups map[afloat.GroupID]*Files `json:"groups"`
 	Named  uint64                    `json:"named"`
-	// Promoted means that the cut is being put into service, so that no standby may move the copy on.
+	// Promoted means that the cut is being put into service, so a standby must no longer update the copy.
 	Promoted bool `json:"promoted,omitempty"`
 }
 
@@ -101,13 +101,15 @@ func OpenCopy(dir string) (*Copy, error) {
 	return c, nil
 }
 
-// AskForCopy asks the process that has a copy open to close it. That one learns of it from [Copy.IsAskedFor].
+// AskForCopy asks the process that has the copy in dir open to close it. That process sees the request through
+// [Copy.IsAskedFor].
 func AskForCopy(dir string) error { return os.WriteFile(filepath.Join(dir, wantedFile), nil, 0o600) }
 
-// IsAskedFor reports whether [AskForCopy] was called since the last call. It may be called beside any other method.
+// IsAskedFor reports whether [AskForCopy] has been called since the last call of IsAskedFor. It is safe to call
+// concurrently with any other method.
 func (c *Copy) IsAskedFor() bool { return os.Remove(c.path(wantedFile)) == nil }
 
-// MarkPromoted sets Promoted.
+// MarkPromoted sets Promoted, and saves it in the folder.
 func (c *Copy) MarkPromoted() error {
 	c.Promoted = true
 	return c.save()
@@ -153,8 +155,8 @@ func (c *Copy) ClearIfDamaged() error {
 	return nil
 }
 
-// Update brings the copy to a restorable cut. It reads only what is new, unless the copy is of a later cut, of another archive, or from before the cut's snapshots.
-// If it fails, the folder still has the cut that it had.
+// Update brings the copy to target, which must be restorable. It reads only what is new, unless the copy is at a later
+// cut, is from another archive, or is older than target's snapshots. If it fails, the folder keeps its previous cut.
 func (c *Copy) Update(ctx context.Context, store Store, opener archive.Opener, target *Cut) error {
 	if c.Cut != nil && c.Cut.Hash == target.Hash {
 		return nil

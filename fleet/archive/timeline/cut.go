@@ -51,8 +51,8 @@ type Cut struct {
 	Programs []string `json:"programs,omitempty"`
 	// Groups are in the order of their ids.
 	Groups []Group `json:"groups,omitempty"`
-	// Behind are those that had no quorum, and so stand where they stood in the cut before. Such a cut is of no one instant.
-	// LastInStep is then the last cut in which none was behind.
+	// Behind lists the groups that had no quorum, and so keep their positions from the previous cut. A cut with such
+	// groups is not consistent. LastInStep is then the number of the last cut in which no group was behind.
 	Behind     []afloat.GroupID `json:"behind,omitempty"`
 	LastInStep uint64           `json:"last_in_step,omitempty"`
 
@@ -114,7 +114,8 @@ func numberIn(name string) (number uint64, ok bool) {
 	return number, err == nil
 }
 
-// Restorable reports whether the cut is of one instant, and every group has a snapshot. The archive's first cuts lack those, as do the cuts just after a group was added or had a gap.
+// Restorable reports whether the cut is consistent, and every group has a snapshot. Snapshots are missing in the
+// archive's first cuts, and just after a group was added or had a gap in its log.
 func (c *Cut) Restorable() bool {
 	return !c.Fence && len(c.Behind) == 0 && !slices.ContainsFunc(c.Groups, func(g Group) bool { return g.Base == 0 })
 }

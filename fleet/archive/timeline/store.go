@@ -26,7 +26,8 @@ type Store interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Read returns an object. If there is none, the error matches [fs.ErrNotExist].
 	Read(ctx context.Context, name string) ([]byte, error)
-	// List returns the whole names of the objects in a folder, in order. It leaves out those up to the name after, which may be "".
+	// List returns the full names of the objects in a folder, in order. It omits the names up to and including after,
+	// which may be "".
 	List(ctx context.Context, folder, after string) ([]string, error)
 	// Delete deletes the named objects, and ignores names that do not exist.
 	Delete(ctx context.Context, names []string) error
