@@ -1,16 +1,17 @@
 package status
 
-// Rates are means over the last five to ten seconds. A write is one command of the log, and a read is one query of a state machine,
-// however many of its own operations an application has put into it. A write counts at the leader that appends it, and a read where it runs.
+// Rates are means over the last five to ten seconds. A write is one command of the log, and a read is one query of a
+// state machine, even if the application has batched several of its own operations into it. A write counts at the
+// leader that appends it, and a read where it runs.
 type Rates struct {
 	WritesPerSecond float64 `json:"writes_per_s"`
 	ReadsPerSecond  float64 `json:"reads_per_s"`
 }
 
-// Total returns the requests a second, of both sorts.
+// Total returns the writes and reads per second together.
 func (r Rates) Total() float64 { return r.WritesPerSecond + r.ReadsPerSecond }
 
-// Plus returns the rates of both together.
+// Plus returns the sum of two rates.
 func (r Rates) Plus(other Rates) Rates {
 	return Rates{r.WritesPerSecond + other.WritesPerSecond, r.ReadsPerSecond + other.ReadsPerSecond}
 }

@@ -1,8 +1,10 @@
-// Package switches turns a service's rules on for a share of its slots, and off again, while the fleet serves. It is what `afloat switch` runs.
-// A service declares a switch with kit.NewSwitch. docs/building/kit-operations.md is the manual.
+// Package switches sets a service's feature flags, called switches, while the fleet serves. A switch is on for some
+// share of the slots. The package is what `afloat switch` runs. A service declares a switch with kit.NewSwitch, and
+// docs/building/kit-operations.md is the manual.
 //
-// Each group keeps a [Setting] of each switch in its state, so its replicas agree on it. The package assumes that a group keeps the
-// newest that it is given. It guarantees that every group has a setting once [Set] has returned nil, and that no earlier call can undo that.
+// Each group keeps a [Setting] of each switch in its state, so its replicas agree on it. The package assumes that a
+// group keeps the newest setting that it is given. It guarantees that every group has the setting once [Operator.Set]
+// has returned nil, and that no earlier call can undo that.
 package switches
 
 import (
@@ -25,24 +27,26 @@ const Path = "/v1/switch"
 
 // Setting is a switch's position in one group.
 type Setting struct {
-	// Slots is for how many slots the switch is on, counted from slot 0. So to widen it turns no slot off.
+	// Slots is the number of slots for which the switch is on, counted from slot 0. So raising it turns no slot off.
 	Slots int `json:"slots"`
 	// Version orders the settings. It is 0 for a switch that has never been set.
 	Version uint64 `json:"version,string"`
 }
 
-// Replaces reports whether a group that has another setting should take this one. Of two with one version, the narrower counts.
+// Replaces reports whether a group whose setting is other should take s instead. The higher version wins, and for equal
+// versions the setting with fewer slots.
 func (s Setting) Replaces(other Setting) bool {
 	return s.Version > other.Version || s.Version == other.Version && s.Slots < other.Slots
 }
 
-// Request has a host give every group a setting of a switch, or only read theirs if Set is nil. Without a name it asks for the switches' names.
+// Request asks a host to give every group a setting of a switch. If Set is nil, the host only reads the groups'
+// settings. If Name is "", it only lists the switches.
 type Request struct {
 	Name string   `json:"name,omitempty"`
 	Set  *Setting `json:"set,omitempty"`
 }
 
-// Reply is what a host has found.
+// Reply is a host's answer to a [Request].
 type Reply struct {
 	// Declared has the names of the service's switches.
 	Declared []string `json:"declared,omitempty"`
@@ -53,7 +57,8 @@ type Reply struct {
 	Silent []afloat.GroupID           `json:"silent,omitempty"`
 }
 
-// Operator works on a fleet's switches through any of its hosts. It needs no directory.
+// Operator reads and sets a fleet's switches through any of its hosts. It works even if the fleet's directory is
+// unavailable.
 type Operator struct {
 	Client *fleet.Client
 	Hosts  []fleet.Host
@@ -62,13 +67,14 @@ type Operator struct {
 }
 
 const (
-	// Another host is asked whenever one has failed or hedgeTime has passed, until mostAtOnce are at work.
+	// A request is hedged: another host is asked whenever one has failed or hedgeTime has passed, with at most
+	// mostAtOnce calls in flight.
 	hedgeTime, mostAtOnce = 400 * time.Millisecond, 5
 	callTime              = time.Minute
 	retryPause            = 100 * time.Millisecond
 )
 
-// Names returns those of the service's switches.
+// Names returns the names of the service's switches.
 func (o Operator) Names(ctx context.Context) ([]string, error) {
 	reply, err := o.ask(ctx, Request{})
 	return reply.Declared, err
@@ -79,8 +85,9 @@ func (o Operator) Get(ctx context.Context, name string) (Reply, error) {
 	return o.ask(ctx, Request{Name: name})
 }
 
-// Set turns a switch on for the first so many slots, and off for the rest. Each group takes that as soon as it can, whatever the others do.
-// After an error some groups may have it, so call Set again.
+// Set turns a switch on for the given number of slots, counted from slot 0, and off for the rest. Each group takes the
+// setting as soon as it can, independently of the others. After an error only some groups may have it, so call Set
+// again.
 func (o Operator) Set(ctx context.Context, name string, slots int) error {
 	if slots < 0 || slots > route.Slots || name == "" {
 		return fmt.Errorf("a switch needs a name, and 0 to %d slots: %w", route.Slots, afloat.ErrInvalid)
@@ -98,8 +105,9 @@ func (o Operator) Set(ctx context.Context, name string, slots int) error {
 				newest = s
 			}
 		}
-		// The clock only spares a read. A setting that the first answer shows is outbid, whatever clock it came from.
-		// One that shows later may be another operator's --off, which a retry must not undo.
+		// The clock is only a first guess at a high enough version. If the first answer shows a newer setting, retry
+		// with a version above that. A newer setting that shows up only later may be another operator's --off, which a
+		// retry must not undo.
 		switch {
 		case newest != want && (first || slots == 0):
 			want.Version = newest.Version + 1
@@ -119,7 +127,8 @@ func (o Operator) Set(ctx context.Context, name string, slots int) error {
 	}
 }
 
-// ask returns the first reply of any host. A request does the same however often and however late it runs.
+// ask sends a request to one host after another, and returns the first reply. That is safe because a request has the
+// same effect however often and however late it runs.
 func (o Operator) ask(ctx context.Context, req Request) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -153,7 +162,7 @@ func (o Operator) ask(ctx context.Context, req Request) (Reply, error) {
 	return Reply{}, fmt.Errorf("no host takes the request, and only a service on the kit has switches: %w", failure)
 }
 
-// String says how the switch stands, in one line.
+// String describes the switch's settings in one line.
 func (r Reply) String() string {
 	groups := map[int]int{}
 	for _, s := range r.Groups {
@@ -172,7 +181,7 @@ func (r Reply) String() string {
 	return strings.Join(parts, "; ")
 }
 
-// Describe returns the words for a switch that is on for so many slots.
+// Describe returns a phrase for a switch that is on for the given number of slots.
 func Describe(slots int) string {
 	if slots == 0 {
 		return "off"

@@ -8,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/lobby"
 )
 
-// descriptorShare gives handshakes an eighth of the process's file descriptors at most.
+// descriptorShare limits unfinished handshakes to an eighth of the process's file descriptors.
 const descriptorShare = 8
 
 func (t *Transport) accept() {

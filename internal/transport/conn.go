@@ -21,13 +21,14 @@ const (
 	accepted
 )
 
-// writeBytes is about how much is encoded before it is written.
+// writeBytes is roughly how many bytes of messages are encoded for one write.
 const writeBytes = 256 << 10
 
 // Write buffers are shared by all connections, so that a quiet one holds none.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// recycleBuffer lets a huge buffer go, which steady traffic would keep alive for ever.
+// recycleBuffer returns a write buffer to the pool. It drops a huge one, which steady traffic would otherwise keep
+// alive for ever.
 func recycleBuffer(buf *[]byte) {
 	if *buf = (*buf)[:0]; cap(*buf) <= 4<<20 {
 		writeBuffers.Put(buf)
@@ -46,15 +47,17 @@ type conn struct {
 	tally   *tally       // nil if the peer has no lineage: see memory.go
 	shown   []runs.Point // the notes in our half of the handshake
 
-	// writing is guarded by the peer's lock. Whoever set it owns the fields beside it.
+	// writing is the exclusive right to write to the connection, and is guarded by the peer's lock. The goroutine that
+	// has set it also owns the fields that follow it here.
 	writing     bool
 	encoder     wire.Encoder
 	lastEcho    uint64
 	lastPoint   runs.Point
 	nextPointAt int64 // a tick
 
-	// For the watchdog: the ticks at which we last wrote, the reader began to wait
-	// (or notWaiting), it began to wait for this frame, and a message last passed.
+	// These are for the watchdog, in its ticks. wroteAt is the last write. waitingSince is when the reader began to
+	// wait for bytes, or notWaiting. frameSince is when it began to wait for the current frame. activeAt is when a
+	// message last passed.
 	wroteAt, waitingSince, frameSince, activeAt atomic.Int64
 	// inFrame means that a part of a frame has arrived.
 	inFrame atomic.Bool
@@ -66,7 +69,7 @@ type conn struct {
 	cause   error // why it was closed; it can be read after any call to close
 }
 
-// close never blocks: under TLS it does not stop to say goodbye.
+// close closes the connection and records why. It never blocks, because it sends no TLS close alert.
 func (c *conn) close(cause error) {
 	c.closing.Do(func() {
 		c.cause = cause
@@ -84,7 +87,7 @@ func hungUp(err error) bool {
 		func(target error) bool { return errors.Is(err, target) })
 }
 
-// routine reports whether we closed a connection for a reason that is no news.
+// routine reports whether this host closed a connection for an ordinary reason, which is not worth logging.
 func routine(err error) bool {
 	return errors.Is(err, errShut) || errors.Is(err, errReplaced) || errors.Is(err, errIdle)
 }
@@ -102,8 +105,8 @@ func (c *conn) write(p *peer, msgs []raft.Message) {
 	}
 }
 
-// tryWrite encodes msgs, which it may overwrite, and gives the socket the bytes.
-// It does not block. Every message passes here, and so does the check of its level.
+// tryWrite encodes msgs, which it may overwrite, and gives the bytes to the socket without blocking. Every outgoing
+// message passes through here, so this is where those that need a higher level than the peer's are dropped.
 func (c *conn) tryWrite(p *peer, msgs []raft.Message) {
 	offered := len(msgs)
 	msgs = c.readable(msgs)
@@ -122,7 +125,7 @@ func (c *conn) tryWrite(p *peer, msgs []raft.Message) {
 	}
 }
 
-// readable removes the messages that need more than the peer has announced.
+// readable removes the messages that need a higher level than the peer announced in its handshake.
 func (c *conn) readable(msgs []raft.Message) []raft.Message {
 	kept := 0
 	for i := range msgs {
@@ -136,7 +139,8 @@ func (c *conn) readable(msgs []raft.Message) []raft.Message {
 	return msgs[:kept]
 }
 
-// tryWriteKeepalive writes a frame without messages: an echo or a point if one is due, and else an empty frame. It does not block.
+// tryWriteKeepalive writes a keepalive without blocking. That is an echo (memory.go) or a point (notes.go) if one is
+// due, and otherwise an empty frame.
 func (c *conn) tryWriteKeepalive(p *peer) {
 	buf := writeBuffers.Get().(*[]byte)
 	if *buf = c.appendPoint(p.t, c.appendEcho(*buf)); len(*buf) == 0 {

@@ -6,7 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// detect runs each peer's Detector. It saves the tallies first, so that the keepalives of each beat echo fresh counts.
+// detect advances each peer's Detector once in each beat, and acts on its verdict. It saves the tallies (memory.go)
+// first, so that the beat's keepalives echo fresh counts.
 func (t *Transport) detect() {
 	pace := Pace{ElectionTimeout: t.opts.ElectionTimeout}
 	timer := time.NewTimer(pace.Beat())
@@ -40,7 +41,7 @@ func (t *Transport) detect() {
 	}
 }
 
-// signs collects what has passed since the last call.
+// signs returns the traffic that has passed between this host and the peer since the last call.
 func (p *peer) signs() Signs {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -95,7 +96,7 @@ func (p *peer) obey(v Verdict) {
 	}
 }
 
-// speak sends a keepalive, unless the lane has something else to write. It is called without the lock.
+// speak sends a keepalive, unless the lane has something else to write. The caller must not hold the peer's lock.
 func (l *lane) speak() {
 	l.mu.Lock()
 	c, idle := l.current, l.idle()
@@ -110,7 +111,8 @@ func (l *lane) speak() {
 	}
 }
 
-// takeLoss reports whether forwarded writes or their answers may have been lost, once both their lanes can take them again.
+// takeLoss reports, once, that messages on the control or data lane may have been lost, such as forwarded writes or
+// their answers. It waits to report that until both lanes are open and have room, so that they can be resent.
 func (p *peer) takeLoss() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -11,22 +11,24 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// fenceWidth bounds how many hosts are told at once.
+// fenceWidth is how many hosts a fence contacts at once.
 const fenceWidth = 64
 
 var errNoPoint = errors.New("this host's store has no point to tell")
 
-// FenceOutcome says what has come of telling some hosts.
+// FenceOutcome is the result of [Transport.Fence].
 type FenceOutcome struct {
 	// Noted are the hosts on accepted stores that have synced the note.
 	Noted []backend.HostID
-	// Empty are those that are up, but on no store that an operator has accepted. No start takes their answers.
+	// Empty are the hosts that are up, but have no store that an operator has accepted. A starting host ignores their
+	// answers anyway.
 	Empty []backend.HostID
-	// Missed are the others that were tried.
+	// Missed are the other hosts that were tried.
 	Missed []backend.HostID
 }
 
-// Fence has some hosts sync a note of how far this host's store has come by now. It returns once enough have, or all were tried.
+// Fence asks some hosts to durably note how far this host's store has come, so that they can recognise any older copy
+// of it (see package runs). It returns once enough of them have, or once all have been tried.
 func (t *Transport) Fence(hosts []backend.HostID, enough int) (outcome FenceOutcome) {
 	type attempt struct {
 		host backend.HostID
@@ -53,7 +55,8 @@ func (t *Transport) Fence(hosts []backend.HostID, enough int) (outcome FenceOutc
 	return outcome
 }
 
-// tellDurably returns nil once a host has synced a note of the store's present point. Only its dial ends with ctx.
+// tellDurably sends the store's current point to a host, and returns nil once that host has synced its note of it. ctx
+// cancels only the dial.
 func (t *Transport) tellDurably(ctx context.Context, host backend.HostID) error {
 	c, err := t.openLine(ctx, host, t.limits.dialTimeout)
 	if err != nil {
@@ -76,8 +79,9 @@ func (t *Transport) tellDurably(ctx context.Context, host backend.HostID) error 
 	return nil
 }
 
-// succeedFormerStore tells every known host of this host's store, once, if a keeper has last heard the host on another.
-// The answer of a host that has such a note counts for less: see [runs.Inquiry].
+// succeedFormerStore tells every known host about this host's store, if a keeper's handshake shows that this host last
+// ran on another store. It does so once for each store id. Otherwise those hosts would keep a note of the former store,
+// and their answers would count for less at this host's next start: see [runs.Inquiry].
 func (t *Transport) succeedFormerStore(keepers *wire.Hello) {
 	point, ok := t.opts.Notebook.Reached()
 	if !ok || !answerOf(keepers).RanOnAnother(point.Store) || t.introduced.Swap(point.Store) == point.Store {

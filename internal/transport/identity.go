@@ -13,30 +13,34 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// Two hosts exchange messages only once both have the same cluster id on their
-// disks. A host that has none takes the id of the first peer that leads a group or
-// is founding one, which is how a new or wiped host joins. Only such a peer has
-// anything to give it, and a host that was started on an earlier cluster's disk is neither.
-// If it has an address for that peer, it goes by who answers there: the caller may be a copy, as in the rehearsal of a restore.
+// Two hosts exchange messages only once both have the same cluster id on their disks. A new or wiped host has none, and
+// joins by taking the id of the first peer that leads a group or is bootstrapping one. Only such a peer has anything to
+// send it, and a host that was started by mistake on an earlier cluster's disk does neither.
+//
+// If the joining host has an address for a peer that calls it, it dials that address, and takes the id of whoever
+// answers there. The caller might be a copy of the peer, as in a restore drill.
 
 // Identity is where a host keeps its cluster's id. The store implements it.
 type Identity interface {
 	// ClusterID returns 0 while the host belongs to no cluster.
 	ClusterID() uint64
-	// SetClusterID makes an id durable, and with it whether the store is accepted. It fails if the host already has another id.
+	// SetClusterID durably stores the id, and whether the store counts as accepted by an operator. It fails if the host
+	// already has another id.
 	SetClusterID(id uint64, accepted bool) error
 }
 
 var (
 	// ErrNoCluster ends a handshake between two hosts of which neither belongs to a cluster.
 	ErrNoCluster = errors.New("neither host belongs to a cluster yet")
-	// ErrNotJoined ends a handshake between a host that belongs to no cluster and an idle one that does.
+	// ErrNotJoined ends a handshake between a host that belongs to no cluster and one that does, but is idle: see
+	// [Options.Idle].
 	ErrNotJoined = errors.New("one host belongs to no cluster yet, and joins the other's only once that leads a group")
 	// ErrStranger ends a handshake between hosts of two clusters that have the same name.
 	ErrStranger = errors.New("it belongs to another cluster of the same name")
 )
 
-// CheckIdentity joins the peer's cluster, or checks that it is ours. Both ends of a handshake apply it.
+// CheckIdentity joins the peer's cluster if this host has none, and otherwise checks that the peer's is the same. Both
+// ends of a handshake apply it.
 func CheckIdentity(id Identity, peer *wire.Hello) error {
 	switch ours := id.ClusterID(); {
 	case ours == 0 && peer.ClusterID == 0:
@@ -52,7 +56,7 @@ func CheckIdentity(id Identity, peer *wire.Hello) error {
 	return nil
 }
 
-// checkIdentity is CheckIdentity, with a note of whom it has refused.
+// checkIdentity is CheckIdentity, and also records the peers that it refuses, for the host's status.
 func (t *Transport) checkIdentity(peer *wire.Hello) error {
 	if t.opts.Identity == nil {
 		return nil
@@ -69,7 +73,8 @@ func (t *Transport) checkIdentity(peer *wire.Hello) error {
 	return err
 }
 
-// checkCaller is checkIdentity for the end that accepted.
+// checkCaller is checkIdentity for the accepting end. Before this host joins a caller's cluster, it dials the caller
+// back if it knows its address.
 func (t *Transport) checkCaller(caller *wire.Hello) error {
 	id, p := t.opts.Identity, t.peer(caller.From)
 	if id != nil && id.ClusterID() == 0 && caller.ClusterID != 0 && !caller.Idle && !caller.Founding && p != nil && p.knownAddress() != "" {
@@ -88,7 +93,7 @@ func (t *Transport) checkCaller(caller *wire.Hello) error {
 	return t.checkIdentity(caller)
 }
 
-// maxStrangers bounds how many are remembered. The one that was seen longest ago goes first.
+// maxStrangers is how many refused hosts of other clusters are remembered. The least recently seen is dropped first.
 const maxStrangers = 32
 
 func (t *Transport) noteStranger(peer *wire.Hello) {
@@ -112,7 +117,7 @@ func (t *Transport) Strangers() []status.Stranger {
 // MetCluster returns the id of the last cluster that this host met while it belonged to none, and did not join; or 0.
 func (t *Transport) MetCluster() uint64 { return t.metCluster.Load() }
 
-// MetEarlierVersion reports whether some peer has shaken hands as 4e5f285d does, which does not say how many hosts it knows.
+// MetEarlierVersion reports whether some peer runs version 0.0.6, whose handshake does not say how many hosts it knows.
 func (t *Transport) MetEarlierVersion() bool { return t.metEarlier.Load() }
 
 // Known returns, in order, the hosts that have an address and are not banned.
@@ -142,8 +147,9 @@ func (t *Transport) IsBanned(host backend.HostID) bool {
 	return p != nil && p.isClosed() && t.ctx.Err() == nil // stopping closes every peer too
 }
 
-// everKnown counts this host, the known ones and the banned ones. It looks at each once, so that a ban does not change the count.
-// Each handshake needs it, so it is counted afresh only once in a tick, or for a new peer.
+// everKnown returns the number of hosts that this host has known: itself, those with an address, and the banned ones.
+// It looks at each peer only once, so that a concurrent ban cannot change the count. Every handshake needs it, so the
+// count is cached until the next tick or a new peer.
 func (t *Transport) everKnown() int {
 	tick, peers := t.ticks.Load(), t.peerCount()
 	if last := t.counted.Load(); last != nil && last.tick == tick && last.peers == peers {
@@ -159,7 +165,7 @@ func (t *Transport) everKnown() int {
 	return hosts
 }
 
-// hostCount is a result of everKnown, and when it held.
+// hostCount is a cached result of everKnown, with the tick and the number of peers for which it is valid.
 type hostCount struct {
 	tick         int64
 	peers, hosts int

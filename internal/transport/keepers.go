@@ -14,9 +14,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// A host tells its points to its keepers (see package runs) over lines. A line is a connection that belongs to no lane and carries
-// no message, so it has no part in judging paths, and makes no host join a cluster. The dialler sends points. If it sends an empty
-// frame, the other end syncs its notes, and answers with an empty frame. Relays use lines too: see relay.go.
+// A host regularly tells a few peers, its keepers, how far its store has come, so that they can recognise an old copy
+// of that store (see package runs). It sends these points over lines. A line is a connection that belongs to no lane
+// and carries no Raft message. So it plays no part in failure detection, and makes no host join a cluster.
+//
+// The dialler of a line sends points. If it sends an empty frame, the other end syncs its notes, and answers with an
+// empty frame. Relays use lines too: see relay.go.
 
 var (
 	errNoLines   = errors.New("the peer's build takes no points but from its groups' members")
@@ -25,10 +28,11 @@ var (
 	errOtherLine = errors.New("the peer has opened newer lines")
 )
 
-// linesPerPeer bounds the lines that a host accepts from another: as its keeper, for a fence, for a relay in either direction, and one to spare.
+// linesPerPeer is the most lines that a host accepts from one peer: one as its keeper, one for a fence, one for a relay
+// in each direction, and a spare.
 const linesPerPeer = 5
 
-// tellKeepers keeps a line to each of the host's keepers, from when its store first has a point to tell.
+// tellKeepers keeps a line open to each of the host's keepers, starting when the store first has a point to send.
 func (t *Transport) tellKeepers() {
 	ticker := time.NewTicker(t.limits.tellInterval)
 	defer ticker.Stop()
@@ -54,7 +58,8 @@ func (t *Transport) tellKeepers() {
 	}
 }
 
-// awaitFirstPointOr waits for a tick, or for this run to tell a peer its first point, which the keepers should have as soon.
+// awaitFirstPointOr waits for the next tick, or until this process first sends a point to any peer, so that the keepers
+// get that point just as soon. It returns false once the transport is closed.
 func (t *Transport) awaitFirstPointOr(ticks <-chan time.Time) bool {
 	select {
 	case <-t.ctx.Done():
@@ -75,9 +80,11 @@ func await[T any](ctx context.Context, items <-chan T) bool {
 	}
 }
 
-// keepTelling opens one line after the other to a keeper, until ctx ends.
-// The pause does not grow while the keeper is down: it may return on an old disk that knows no newer host, and only this call shows it so.
-// So a dial is given up before TCP repeats it ever more rarely, unless the keeper's name takes that long to look up.
+// keepTelling sends this host's points to one keeper until ctx ends, and redials whenever the line fails.
+//
+// It does not back off while the keeper is down. The keeper may return on an old disk that knows none of the newer
+// hosts, and then only this host's handshake can show it that its disk is old. For the same reason a dial times out
+// before TCP's own backoff grows, unless looking up the keeper's name takes that long.
 func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
 	for limit := t.limits.dialTimeout; ; {
 		next := time.After(t.limits.tellInterval)
@@ -98,7 +105,7 @@ func (t *Transport) keepTelling(ctx context.Context, host backend.HostID) {
 	}
 }
 
-// openLine has this host's store checked against another host's notes, as any handshake does.
+// openLine dials a line to a host. As in any handshake, this host's store is checked against that host's notes.
 func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeout time.Duration) (*conn, error) {
 	addr := t.Address(host)
 	if addr == "" {
@@ -124,7 +131,8 @@ func (t *Transport) openLine(ctx context.Context, host backend.HostID, dialTimeo
 
 func (t *Transport) isLine(caller *wire.Hello) bool { return caller.Line && t.opts.Notebook != nil }
 
-// makeLine leaves out the lineage, since only so many peers have tallies, and the members of the host's groups need them.
+// makeLine turns a handshake into that of a line. It leaves out the lineage, so that the line creates no tally
+// (tally.go). There is room for only so many, and the members of the host's groups need them.
 func makeLine(ours *wire.Hello) { ours.Line, ours.Lineage, ours.Echoes = true, 0, nil }
 
 // tellOver sends each new point over a line, until that fails or ctx ends.
@@ -141,7 +149,8 @@ func (t *Transport) tellOver(ctx context.Context, c *conn) {
 	}
 }
 
-// whileSilent returns a context that ends with a line whose other end has nothing more to send, and closes that line when it ends.
+// whileSilent watches a line on which the other end should send nothing more. The returned context ends if that end
+// closes the line or sends anything, and the line is closed when the context ends.
 func (t *Transport) whileSilent(ctx context.Context, c *conn) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { c.close(errShut) })
@@ -154,7 +163,7 @@ func (t *Transport) whileSilent(ctx context.Context, c *conn) (context.Context, 
 
 func (c *conn) writeLineFrame(f wire.LineFrame) { c.writeOnLine(wire.AppendLineFrame(nil, f)) }
 
-// writeOnLine closes the line if it fails.
+// writeOnLine writes frames and waits for the socket to take them. It closes the line on an error.
 func (c *conn) writeOnLine(frames []byte) {
 	if _, err := c.stream.Write(frames); err != nil {
 		c.close(err)

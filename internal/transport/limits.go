@@ -2,7 +2,8 @@ package transport
 
 import "time"
 
-// limits bounds what a peer, or the lack of one, can cost. Only tests change them.
+// limits are the transport's timeouts and sizes, which bound what a peer, or an absent one, can cost. Only tests change
+// them.
 type limits struct {
 	// tick is the watchdog's period. The limits on an open connection are counted in
 	// ticks, so that a host that was itself paused does not blame its peers.
@@ -27,13 +28,13 @@ type limits struct {
 	relayPause   time.Duration // between two frames of a relay on one line, so that many questions or answers share each
 	relayLinger  time.Duration // a relay keeps a line that it has no question for
 
-	// A peer has at most two connections a lane, so these two bound the connections.
+	// A peer has at most two connections for each lane, so these two limits also bound the number of connections.
 	handshakes int // accepted connections that have yet to say who they are
 	peers      int // beyond this many, hosts that SetPeer has not named are refused
 
-	// queueBytes bounds each lane's queue by wire.Size, give or take one message.
+	// queueBytes limits each lane's queue, measured by wire.Size. A queue may exceed it by one message.
 	queueBytes [laneCount]int
-	// directBytes is the most that Send encodes and writes by itself.
+	// directBytes is the most that Send encodes and writes on its caller's goroutine.
 	directBytes int
 }
 
@@ -48,7 +49,9 @@ var defaultLimits = limits{
 	directBytes: 256 << 10,
 }
 
-// stretched returns the limits that a watchdog which ticks at its own pace applies to a link with a slower one.
+// stretched returns the limits for a link whose pace is slower than this host's own, because the peer has a longer
+// election timeout. The watchdog still ticks at this host's pace, so the limits that are counted in ticks are scaled
+// up.
 func (l *limits) stretched(own, link Pace) limits {
 	stretched := *l
 	for _, ticks := range []*int64{&stretched.keepaliveTicks, &stretched.silenceTicks, &stretched.frameTicks} {

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// throttledLog keeps a stranger or a dead peer from filling the log. Each line has
-// an allowance of its own, so that a flood of one does not hide the others.
+// throttledLog keeps an unknown caller or a dead peer from filling the log. Each message text has its own rate limit,
+// so that a flood of one does not hide the others.
 type throttledLog struct {
 	logger *slog.Logger
 

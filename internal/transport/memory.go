@@ -6,18 +6,24 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// A machine that is put back together with its memory cannot notice that by itself, and its replicas have forgotten what they
-// acknowledged since. But its peers have heard it since. So a host counts the bytes that it reads from each peer (tally.go), and echoes that count
-// with whatever it next writes to that peer. Each handshake returns the highest echo. A host that is returned more than it has counted was put back.
+// This file detects that a machine was restored from a snapshot together with its memory. Such a host cannot notice
+// that by itself, and its replicas have forgotten what they acknowledged since the snapshot. But its peers have heard
+// from it since.
 //
-// Only the peer can advance the count. A restored host may write as much as it likes, or restart, but its connections are dead,
-// so it reads nothing new until a handshake has passed this check. The check therefore comes before any vote.
+// So a host counts the bytes that it reads from each peer (tally.go), and sends that count back, as an echo, with
+// whatever it next writes to that peer. In each handshake, the peer returns the highest echo that it has received. A
+// host that gets back a higher count than its own has been restored.
 //
-// No clock is involved, and no delay, loss, pause or kill can look the same: a count is saved before it is echoed,
-// and never falls within a lineage. A host that has lost its saved counts, as at a reboot, takes a new lineage.
-// It still has its notes (notes.go), which are coarser but durable.
+// Only the peer can advance the count. A restored host may write as much as it likes, or restart, but its connections
+// are dead, so it reads nothing new until a handshake has passed this check. The check therefore comes before any vote.
+//
+// No clock is involved, and no delay, loss, pause or kill can cause a false alarm. A count is saved before it is
+// echoed, and never falls within a lineage, which is the id of one set of saved counts. A host that has lost its saved
+// counts, as at a reboot, takes a new lineage. It is then still covered by its peers' notes (notes.go), which are
+// coarser but durable.
 
-// checkMemory fails for good once a peer returns an echo that this host does not remember. The peer must have passed every other check.
+// checkMemory fails if a peer's handshake shows that this machine was restored with its memory. From then on it fails
+// for every peer. The peer must have passed every other check.
 func (t *Transport) checkMemory(theirs *wire.Hello) error {
 	if t.tallies.hasForgotten(theirs) || t.hasForgottenPoint(theirs) {
 		err := fmt.Errorf("host %d has forgotten what it read from host %d, so its machine was put back together with its memory", t.opts.Host, theirs.From)
@@ -31,7 +37,7 @@ func (t *Transport) checkMemory(theirs *wire.Hello) error {
 	return nil
 }
 
-// countRead adds some whole, checked frames to the peer's tally, and notes any echo among them.
+// countRead adds the size of some whole, verified frames to the peer's tally, and records the last echo among them.
 func (c *conn) countRead(frames []byte) {
 	if c.tally == nil {
 		return
@@ -43,7 +49,8 @@ func (c *conn) countRead(frames []byte) {
 	}
 }
 
-// appendEcho appends an echo if the saved count has grown since this connection last carried one. The caller has the right to write.
+// appendEcho appends an echo if the saved count has grown since this connection last carried one. The caller must have
+// set c.writing.
 func (c *conn) appendEcho(frames []byte) []byte {
 	if c.tally == nil {
 		return frames

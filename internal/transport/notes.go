@@ -13,18 +13,21 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// This file carries the points and notes of package runs, by which a host learns that its disk is an old copy.
+// This file exchanges the points and notes of package runs, by which a host learns that its disk is an old copy. A
+// point says how far a store has come in one run, which is one start of the store. A host sends its points to its
+// peers, and each peer keeps the latest as a note. Every handshake returns those notes, and a store that is behind one
+// of them is an old copy.
 
-// Notebook has a host's own history, and its notes of its peers. The store implements it.
+// Notebook has the history of a host's own store, and its notes of its peers' stores. The store implements it.
 type Notebook interface {
-	// Reached returns the point to tell the peers, if there is one.
+	// Reached returns the store's current point, to be sent to the peers, if it has one yet.
 	Reached() (runs.Point, bool)
 	Ancestry() runs.Ancestry
 	// IsBehind reports whether a peer's notes show that this host's store is an old copy.
 	IsBehind(notes []runs.Point) bool
 	NotesOf(peer backend.HostID) []runs.Point
 	NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) runs.Change
-	// SavePeerNotes is the only one that waits for the disk.
+	// SavePeerNotes makes the notes durable. It is the only method that waits for the disk.
 	SavePeerNotes() error
 }
 
@@ -34,7 +37,7 @@ var (
 	errContested  = errors.New("another run of the peer's store has been heard since this connection's handshake")
 )
 
-// addNotes shows a peer what is noted of it, which also asks it to tell its points.
+// addNotes puts this host's notes about a peer into a handshake. That also asks the peer to send its points.
 func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 	if book := t.opts.Notebook; book != nil {
 		ours.KeepsNotes, ours.Notes = true, book.NotesOf(to)
@@ -42,10 +45,11 @@ func (t *Transport) addNotes(ours *wire.Hello, to backend.HostID) {
 	}
 }
 
-// checkNotes ends a handshake whose notes show that this host's store is old. The peer must have passed every other check.
+// checkNotes fails a handshake whose notes show that this host's store is an old copy. The peer must have passed every
+// other check.
 //
-// Only a peer that this host has dialled is believed. A caller may be a copy of a peer, from a drill on copies of all the disks, and its
-// notes would make every real store stale. So a caller is dialled back.
+// Only a peer that this host has dialled is believed. A caller might be a copy of a peer, running in a drill on copies
+// of all the disks, and its notes would make every real store stale. So a caller is dialled back.
 func (t *Transport) checkNotes(c *conn, from backend.HostID) error {
 	book := t.opts.Notebook
 	if book == nil || !book.IsBehind(c.hello.Notes) {
@@ -59,7 +63,8 @@ func (t *Transport) checkNotes(c *conn, from backend.HostID) error {
 	return fmt.Errorf("the store of host %d %w, by the notes of host %d", t.opts.Host, errBehind, from)
 }
 
-// hasForgottenPoint reports whether a handshake returns a point that this very run has told, and has not reached.
+// hasForgottenPoint reports whether a handshake returns a point of the store's current run that the store has not
+// reached. Only a restore of the machine with its memory can cause that.
 func (t *Transport) hasForgottenPoint(theirs *wire.Hello) bool {
 	if t.opts.Notebook == nil {
 		return false
@@ -68,7 +73,7 @@ func (t *Transport) hasForgottenPoint(theirs *wire.Hello) bool {
 	return ok && slices.ContainsFunc(theirs.Notes, func(p runs.Point) bool { return p.Run == own.Run && !own.Reaches(p) })
 }
 
-// dialBack goes by the address that the caller has given only if there is no other.
+// dialBack dials a peer that has called. It uses the address that the caller advertised only if no other is known.
 func (p *peer) dialBack(advertised string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -80,8 +85,8 @@ func (p *peer) dialBack(advertised string) {
 	}
 }
 
-// appendPoint appends how far this host's store has come: before the first message that shows a proven replica, and then at most
-// once in a tick. The caller has the right to write.
+// appendPoint appends the store's current point, if it has changed. So the first point precedes the first message from
+// a proven replica. After that, at most one is sent in each tick. The caller must have set c.writing.
 func (c *conn) appendPoint(t *Transport, frames []byte) []byte {
 	now := t.ticks.Load()
 	if now < c.nextPointAt || !c.hello.KeepsNotes || t.opts.Notebook == nil {
@@ -98,7 +103,8 @@ func (c *conn) appendPoint(t *Transport, frames []byte) []byte {
 	return wire.AppendPoint(frames, point)
 }
 
-// takePoint notes the last point among some whole, checked frames. If that is of a new run, it waits until the note is durable.
+// takePoint records the last point among some whole, verified frames. If the point is from a new run of the peer's
+// store, it waits until the note is durable, so that it is before that run's messages are delivered.
 func (r *reader) takePoint(frames []byte) error {
 	t := r.from.t
 	point, ok := wire.LastPoint(frames)
@@ -124,14 +130,15 @@ func (r *reader) takePoint(frames []byte) error {
 	return err
 }
 
-// noteSaver lets all the readers that wait for the notes share one write.
+// noteSaver batches the writes of the notes, so that all readers that wait for one share it.
 type noteSaver struct {
 	wake chan struct{}
 
 	mu sync.Mutex
 	// next is the next write to begin.
 	next *noteSave
-	// ofRun has, for each peer, what next was when its latest run was noted. All of its connections wait for that.
+	// ofRun has, for each peer, the done channel of the write that saves the note of its latest run. All of that peer's
+	// connections wait for it.
 	ofRun map[backend.HostID]chan struct{}
 }
 
@@ -147,7 +154,8 @@ func newNoteSaver() *noteSaver {
 	return &noteSaver{wake: make(chan struct{}, 1), next: newNoteSave(), ofRun: map[backend.HostID]chan struct{}{}}
 }
 
-// note returns what to wait for, or nil.
+// note records a peer's point. It returns a channel that is closed once the note of the peer's latest run has been
+// saved, or nil if there is nothing to wait for.
 func (s *noteSaver) note(book Notebook, peer backend.HostID, point runs.Point, shown []runs.Point) (<-chan struct{}, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -161,7 +169,7 @@ func (s *noteSaver) note(book Notebook, peer backend.HostID, point runs.Point, s
 	return s.ofRun[peer], nil
 }
 
-// hurry has the next write begin at once, and returns it. It needs the lock.
+// hurry makes the next write begin at once, and returns it. The caller holds s.mu.
 func (s *noteSaver) hurry() *noteSave {
 	select {
 	case s.wake <- struct{}{}:
@@ -183,7 +191,7 @@ func (s *noteSaver) saveNow(ctx context.Context) error {
 	}
 }
 
-// keepNotes saves the notes at once for a new run, and otherwise now and then.
+// keepNotes saves the notes in the background: at once when hurry asks for it, and otherwise every noteInterval.
 func (t *Transport) keepNotes() {
 	ticker := time.NewTicker(t.limits.noteInterval)
 	defer ticker.Stop()
@@ -212,16 +220,19 @@ func (t *Transport) saveNotes() (err error) {
 	return err
 }
 
-// AskForNotes makes one attempt at a handshake with a known host, unless the two are connected and its store is accepted.
-// If that host knows this store to be old, [Options.Behind] has returned by the end of it. A host that belongs to no cluster does not join.
+// AskForNotes asks a known host whether this store is an old copy, by making one attempt at a handshake. It skips that
+// if the two are already connected and the host's store is accepted. If the host knows this store to be old,
+// [Options.Behind] has returned before AskForNotes does. The handshake makes no host join a cluster.
+//
 // It reports whether the host is up, on whichever store.
 func (t *Transport) AskForNotes(host backend.HostID) bool {
 	_, err := t.askForNotes(host, t.limits.dialTimeout)
 	return err == nil || errors.Is(err, errBehind) || errors.Is(err, errUnaccepted) || errors.Is(err, ErrNotJoined)
 }
 
-// AskForNotesPatiently does so with a dial that outlasts a slow resolver, and reports whether the host's notes have been seen.
-// A host whose store is not accepted has shown none, since it may run beneath a volume that has some.
+// AskForNotesPatiently is AskForNotes with a dial timeout that outlasts a slow DNS resolver. It reports whether the
+// host's notes have been seen. That is false for a host whose store is not accepted, since its real volume, with its
+// real notes, may just have failed to mount.
 func (t *Transport) AskForNotesPatiently(host backend.HostID) (runs.Answer, bool) {
 	answer, err := t.askForNotes(host, t.limits.patientDialTimeout)
 	return answer, err == nil || errors.Is(err, errBehind)

@@ -24,16 +24,18 @@ type peer struct {
 
 	bytesSent, bytesReceived atomic.Uint64
 	sent, received, dropped  atomic.Uint64
-	// reported is from the last MsgSilence. electionTimeout is from the last handshake.
+	// reported is the sum of silences in the peer's last MsgSilence. electionTimeout is the peer's, from its last
+	// handshake.
 	reported, electionTimeout atomic.Int64
-	// These belong to the goroutine that beats. The last two are of the detector's last beat.
+	// These belong to the goroutine of detect. sinceBeat is the time since the detector's last beat, and wantedAtBeat
+	// says whether the peer was wanted then.
 	detector     Detector
 	sinceBeat    time.Duration
 	wantedAtBeat bool
 
-	// mu guards the rest, lanes included. It is never held over I/O or a callback.
-	// Goroutines are started only under it and while closed is false, or by one that
-	// is running, which is why Close can wait for them all.
+	// mu guards the remaining fields, including the lanes. It is never held during I/O or a callback. A goroutine for
+	// this peer is started only while mu is held and closed is false, or by another of the transport's goroutines. That
+	// is why Close can wait for them all.
 	mu            sync.Mutex
 	lanes         [laneCount]lane
 	address       string // from SetPeer
@@ -45,8 +47,8 @@ type peer struct {
 	readers       int    // connections that may still deliver
 	activeAt      int64  // the tick by which any of them had last carried a message
 	wantedAt      int64  // the tick after the last KeepConnected, or 0
-	unaccepted    bool   // its store was, at the last handshake
-	restarted     bool   // since the last beat
+	unaccepted    bool   // its store was not accepted, at the last handshake
+	restarted     bool   // a new process has connected since the last beat
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
 	trial         trial
@@ -54,7 +56,8 @@ type peer struct {
 	answer        runs.Answer // of its last handshake
 	lines         []*conn     // those that the peer has opened, oldest first
 	processes     Processes
-	// dials, unless nil, is the context of the dials that were begun since an address last changed.
+	// dials, unless nil, is the context of the dials that have begun since the peer's address last changed. endDials
+	// cancels them.
 	dials    context.Context
 	endDials context.CancelFunc
 }
@@ -109,7 +112,7 @@ func (p *peer) send(msgs []raft.Message) {
 	}
 }
 
-// connect starts to dial whichever of the control and data lanes has no connection. It needs the lock.
+// connect starts to dial whichever of the control and data lanes has no connection. The caller holds p.mu.
 func (p *peer) connect() {
 	for _, id := range [...]laneID{controlLane, dataLane} {
 		if l := &p.lanes[id]; l.current == nil && !p.closed {
@@ -118,7 +121,7 @@ func (p *peer) connect() {
 	}
 }
 
-// contact has the peer watched from now on. It needs the lock.
+// contact adds the peer to those that the watchdog and the failure detector watch. The caller holds p.mu.
 func (p *peer) contact() {
 	if !p.contacted {
 		p.t.contactedMu.Lock()
@@ -127,12 +130,13 @@ func (p *peer) contact() {
 	}
 }
 
-// isWanted reports whether KeepConnected has lately named the peer. It needs the lock.
+// isWanted reports whether KeepConnected has named the peer recently. The caller holds p.mu.
 func (p *peer) isWanted(now int64) bool {
 	return p.wantedAt != 0 && now-p.wantedAt < p.t.limits.idleTicks
 }
 
-// pace is that of the longer election timeout, the peer's or ours. Each end then expects the other to speak only as often as it does.
+// pace returns the link's pace, which follows the longer of the peer's election timeout and ours. Both ends then agree
+// on how often keepalives are due.
 func (p *peer) pace() Pace {
 	return Pace{ElectionTimeout: max(p.t.opts.ElectionTimeout, time.Duration(p.electionTimeout.Load()))}
 }
@@ -146,14 +150,15 @@ func (p *peer) setAddress(addr string) {
 	}
 }
 
-// forgetFailures lets every lane dial at once: there is news of the peer.
+// forgetFailures resets every lane's backoff, so that it can dial at once. It is called when the peer has connected, or
+// has a new address.
 func (p *peer) forgetFailures() {
 	for id := range p.lanes {
 		p.lanes[id].failures, p.lanes[id].retryAt = 0, time.Time{}
 	}
 }
 
-// attach puts a connection that has finished its handshake to work.
+// attach adds a connection that has finished its handshake to its lane, and starts its reader.
 func (p *peer) attach(c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -193,9 +198,9 @@ func (p *peer) detach(c *conn) {
 	p.lanes[c.lane].disown(c)
 	p.readers--
 	p.activeAt = max(p.activeAt, c.activeAt.Load())
-	// A process that dies closes all its connections. Only the last reader gives the
-	// hint, so that no message can follow it and make the peer seem alive again. A
-	// peer with which we had nothing to talk about has merely tidied up.
+	// A process that dies closes all its connections. Only the last reader reports the peer as down, so that no message
+	// can follow the report and make the peer seem alive again. If the connections had long been unused, the peer has
+	// merely closed them as idle.
 	gone := p.readers == 0 && !p.closed && hungUp(c.cause) && p.t.ticks.Load()-p.activeAt < p.t.limits.idleTicks/2
 	p.mu.Unlock()
 
@@ -206,7 +211,7 @@ func (p *peer) detach(c *conn) {
 	}
 }
 
-// shut closes the peer's connections, and makes or takes no more.
+// shut closes the peer's connections for good: no more are dialled or accepted.
 func (p *peer) shut() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -220,7 +225,7 @@ func (p *peer) shut() {
 	}
 }
 
-// closeAll needs the lock.
+// closeAll closes the connections of every lane. The caller holds p.mu.
 func (p *peer) closeAll(cause error) {
 	for id := range p.lanes {
 		l := &p.lanes[id]

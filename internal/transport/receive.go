@@ -17,7 +17,8 @@ const (
 	quietReadBytes = 4 << 10
 	busyReadBytes  = 256 << 10
 
-	// notWaiting is a tick that never comes: a reader that is delivering is not starved.
+	// notWaiting is a tick that never comes. It marks a reader that is busy delivering, so that the watchdog does not
+	// take that for the peer's silence.
 	notWaiting = math.MaxInt64
 )
 
@@ -107,7 +108,8 @@ func (r *reader) handOver(msgs []raft.Message) {
 	}
 }
 
-// takeReports removes the messages that are for the detector, or end a trial.
+// takeReports handles and removes the messages that are for the transport itself: the peer's reports of silences, and
+// returning probes of a link trial.
 func (r *reader) takeReports(msgs []raft.Message) []raft.Message {
 	for i := len(msgs) - 1; i >= 0; i-- {
 		if msgs[i].Type == raft.MsgSilence {

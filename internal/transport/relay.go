@@ -13,17 +13,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// A host that has rebooted needs an answer from nearly every other (see package runs), and after a blackout all need that at once.
-// So each gives its question to a few relays. A relay opens one line to each host, asks it for many askers at a time, and passes the
-// answers back. A relayed answer is what a handshake would have shown: the host reads its notes after the asker's question has
-// reached the relay, and gives none if its store is not accepted, or if it has banned the asker.
+// A host that has rebooted must ask nearly every other host whether its store is an old copy (see package runs). After
+// a blackout all hosts need to ask at once, which would take a connection between every pair. So each gives its
+// question to a few hosts, the relays. A relay opens one line (keepers.go) to each host, asks it on behalf of many
+// askers at a time, and passes the answers back.
+//
+// A relayed answer is as good as a handshake. The answering host reads its notes after the question has reached the
+// relay. It gives no answer if its store is not accepted, or if it has banned the asker.
 
-// question is one start's, at a relay.
+// question is a relay's record of one starting host's question.
 type question struct {
 	asker backend.HostID
 	// number rises with each question that the relay takes.
 	number uint64
-	// answers have yet to be passed back. The relay's lock guards them, and ready has an item when there may be some.
+	// answers have yet to be passed back to the asker. relay.mu guards them. ready is signalled when there may be some.
 	answers []runs.HostAnswer
 	ready   chan struct{}
 }
@@ -31,12 +34,13 @@ type question struct {
 // relay has the questions that this host is asking for others.
 type relay struct {
 	mu sync.Mutex
-	// open is in the order of their numbers, of which last is the highest so far.
+	// open has the questions whose askers still wait, sorted by number. last is the highest number so far.
 	open []*question
 	last uint64
 	// taken, unless nil, is closed when the next question is taken.
 	taken chan struct{}
-	// asking has the hosts for which askFor is running. Each has a channel that gets an item when that host is seen to be up.
+	// asking has the hosts for which askFor is running. Each host's channel is signalled when that host is seen to be
+	// up.
 	asking map[backend.HostID]chan struct{}
 }
 
@@ -47,8 +51,9 @@ func signal(c chan struct{}) {
 	}
 }
 
-// AskThrough gives the question of this start to a relay, which may be this host, and passes the known hosts' answers to take.
-// It returns when ctx ends, or the line fails. If an answer shows this store to be old, [Options.Behind] has returned before it is passed on.
+// AskThrough asks the known hosts, through a relay, whether this store is an old copy, and passes their answers to
+// take. The relay may be this host. AskThrough returns when ctx ends, or the line to the relay fails. If an answer
+// shows the store to be old, [Options.Behind] has returned before take gets that answer.
 func (t *Transport) AskThrough(ctx context.Context, relay backend.HostID, take func([]runs.HostAnswer)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -84,7 +89,7 @@ func (t *Transport) AskThrough(ctx context.Context, relay backend.HostID, take f
 	}
 }
 
-// serveQuestion relays for the dialler of a line, until that closes.
+// serveQuestion acts as a relay for the host that has dialled a line, until the line closes.
 func (t *Transport) serveQuestion(asker backend.HostID, c *conn) {
 	ctx, cancel := t.whileSilent(t.ctx, c)
 	defer cancel()
@@ -95,7 +100,8 @@ func (t *Transport) serveQuestion(asker backend.HostID, c *conn) {
 	})
 }
 
-// relayFor passes each known host's answer for an asker to pass, at most once, until ctx ends.
+// relayFor asks every known host on behalf of asker, and calls pass with the answers as they come, until ctx ends. Each
+// host's answer is passed at most once.
 func (t *Transport) relayFor(ctx context.Context, asker backend.HostID, pass func([]runs.HostAnswer)) {
 	r, q := &t.relay, t.takeQuestion(asker)
 	defer func() {
@@ -134,7 +140,8 @@ func (t *Transport) takeQuestion(asker backend.HostID) *question {
 	return q
 }
 
-// after returns some of the open questions whose numbers are above one. If there are none, it returns what to wait for.
+// after returns a frame's worth of the open questions with higher numbers than the given one, and a channel that is
+// closed when the next question arrives.
 func (r *relay) after(number uint64) ([]*question, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -145,7 +152,8 @@ func (r *relay) after(number uint64) ([]*question, <-chan struct{}) {
 	return slices.Clone(r.open[i:min(len(r.open), i+wire.MaxLineItems)]), r.taken
 }
 
-// stopAsking reports whether askFor may end for a host, since no question is open whose number is above one.
+// stopAsking reports whether askFor may exit for a host, because no open question has a higher number than the given
+// one. If so, it removes the host from r.asking.
 func (r *relay) stopAsking(host backend.HostID, number uint64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -156,7 +164,7 @@ func (r *relay) stopAsking(host backend.HostID, number uint64) bool {
 	return done
 }
 
-// askFor puts each question to one host, until none has come for a while.
+// askFor puts every open question to one host. It exits once no new question has come for relayLinger.
 func (t *Transport) askFor(host backend.HostID, isUp <-chan struct{}) {
 	line := relayLine{t: t, host: host}
 	defer line.close()
@@ -191,7 +199,8 @@ func (l *relayLine) close() {
 	}
 }
 
-// ask gives some questions the host's answers. It reports false if the host should be asked again.
+// ask puts some questions to the host, and adds its answers to them. It returns false if the questions should be put
+// again later.
 func (l *relayLine) ask(questions []*question) bool {
 	t := l.t
 	if l.c == nil {
@@ -225,7 +234,7 @@ func (l *relayLine) ask(questions []*question) bool {
 	return true
 }
 
-// answerAskers replies to a relay.
+// answerAskers sends a relay this host's notes about each of the askers.
 func (t *Transport) answerAskers(c *conn, askers []backend.HostID) error {
 	reply, hosts := wire.LineFrame{Kind: wire.LineAnswers}, t.everKnown()
 	for _, asker := range askers {
@@ -240,7 +249,7 @@ func (t *Transport) answerAskers(c *conn, askers []backend.HostID) error {
 	return nil
 }
 
-// awaitWithin is await with a limit.
+// awaitWithin is await with a timeout.
 func awaitWithin(ctx context.Context, c <-chan struct{}, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()

@@ -25,7 +25,8 @@ type socket struct {
 	// eager is set on the bulk lane: see writePiece.
 	eager   bool
 	backlog *[]byte
-	// heardMore, unless nil, is set whenever the reader asks for more before it has been given anything, as TLS does within a record.
+	// heardMore, unless nil, is set whenever one read of the stream takes more than one read of the socket. Under TLS,
+	// that shows that part of a record has arrived. reads counts those reads of the socket.
 	heardMore *atomic.Bool
 	reads     int
 }
@@ -37,7 +38,7 @@ func (s *socket) Read(b []byte) (int, error) {
 	return s.Conn.Read(b)
 }
 
-// deferWrites ends the handshake's ordinary, blocking writes.
+// deferWrites makes Write non-blocking. It is called when the handshake, which uses blocking writes, has ended.
 func (s *socket) deferWrites() { s.deferred = true }
 
 func (s *socket) Write(b []byte) (int, error) {
@@ -72,8 +73,9 @@ const pieceBytes = 64 << 10
 // eagerTime is how long an eager socket's write blocks before it is tried again.
 const eagerTime = 3 * time.Millisecond
 
-// writePiece blocks until a piece is written. Linux wakes a blocked writer only once a third of the socket's buffer is free, and on a
-// long link that buffer bounds what is in flight. So an eager socket does not wait to be woken.
+// writePiece blocks until a piece is written. Linux wakes a blocked writer only once a third of the socket's buffer is
+// free, and on a long-distance link that buffer limits the bytes in flight. So an eager socket does not wait to be
+// woken, and tries again every eagerTime.
 func (s *socket) writePiece(piece []byte) error {
 	for {
 		if s.eager {

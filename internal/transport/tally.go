@@ -11,33 +11,39 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// TallyFile keeps a transport's tallies where they outlive its process, but not its machine's boot. The store implements it.
+// TallyFile keeps a transport's tallies (memory.go) where they survive a restart of the process, but not a reboot. The
+// store implements it.
 type TallyFile interface {
 	// LoadTallies returns what SaveTallies last saved, or nil. It never returns anything older.
 	LoadTallies() []byte
-	// SaveTallies keeps no reference to its argument. After an error, LoadTallies may return either content, or nil.
+	// SaveTallies replaces the saved content, and keeps no reference to its argument. After an error, LoadTallies may
+	// return the old content, the new content, or nil.
 	SaveTallies(content []byte) error
 }
 
-// rememberedLineages is for how many of a peer's lineages a host keeps tallies. The one that is put back may not be the last.
+// rememberedLineages is the number of a peer's lineages for which a host keeps tallies. It needs several, because the
+// peer may be restored to an earlier lineage than its latest.
 const rememberedLineages = 4
 
-// tally is what this host's lineage and one lineage of a peer have read from each other: see memory.go. No count ever falls.
+// tally counts what this host, in its current lineage, and a peer, in one lineage, have read from each other: see
+// memory.go. No count ever falls.
 type tally struct {
 	lineage uint64 // the peer's
-	// read counts the bytes of the peer's frames, and one for each handshake. saved is the most that may be echoed, and is never above read.
+	// read counts the bytes of the peer's frames, plus one for each handshake. saved is the last value of read that was
+	// saved, and is the most that may be echoed.
 	read, saved atomic.Uint64
-	// echoed is the peer's highest echo.
+	// echoed is the highest echo that the peer has sent.
 	echoed atomic.Uint64
 	// saving is the value of read in the content that is being saved. It is guarded by tallyBook.mu.
 	saving uint64
 }
 
-// peerTallies are the tallies of one peer, with that of the lineage which connected last at the end.
+// peerTallies are the tallies of one peer's lineages. The lineage that connected most recently is last.
 type peerTallies struct {
 	host    backend.HostID
 	tallies []*tally
-	// floor is the highest count among the tallies that were dropped. It stands for the count of any lineage that has no tally.
+	// floor is the highest count among the tallies that were dropped. It is used as the count of any lineage that has
+	// no tally.
 	floor uint64
 }
 
@@ -52,11 +58,12 @@ type tallyBook struct {
 
 	mu    sync.Mutex
 	peers []*peerTallies
-	// content is what the file was last given, and scratch is room for the next.
+	// content is what was last saved to the file. scratch is the buffer in which the next content is built.
 	content, scratch []byte
 }
 
-// openTallyBook continues the lineage in the file. If the file has none, it begins the fresh one.
+// openTallyBook loads the tallies from the file, and continues their lineage. If the file has none, it begins a new
+// lineage with the id fresh.
 func openTallyBook(file TallyFile, fresh uint64) *tallyBook {
 	if file == nil {
 		return &tallyBook{lineage: fresh}
@@ -159,7 +166,8 @@ func (b *tallyBook) echoesOf(host backend.HostID) (echoes []wire.Echo) {
 	return echoes
 }
 
-// hasForgotten reports whether a handshake returns an echo of this host's lineage that is above its count.
+// hasForgotten reports whether a handshake returns an echo from this host's current lineage that is above this host's
+// own count. This host has then been restored with its memory.
 func (b *tallyBook) hasForgotten(theirs *wire.Hello) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -9,20 +9,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// The link between two followers carries no entries, so nothing shows that it would. A trial does: it sends a path probe on each lane, which the
-// peer's shard returns on the same. The lanes are separate connections, which either end may have dialled, so one says nothing of another.
-// After a trial has failed, the peer counts as unreachable, and the watchdog repeats each probe until it comes back.
+// The link between two followers carries no entries, so nothing shows whether it would work if one of them were
+// elected. A trial tests that. It sends a path probe, a padded message, on each lane, and the peer's shard returns it
+// on the same lane. The lanes are separate connections, which either end may have dialled, so each must be tested by
+// itself. After a trial has failed, the peer counts as unreachable, and the watchdog repeats each probe until it comes
+// back.
 
-// trial is guarded by the peer's lock.
+// trial is the state of the test of the link to one peer. The peer's lock guards it.
 type trial struct {
-	// returned, unless nil, is closed when no probe is awaited any more.
+	// returned is nil unless a trial is under way. It is closed when every probe has come back.
 	returned chan struct{}
 	awaited  laneSet
 	passed   laneSet
 	sentAt   int64 // a tick
 	failed   bool
-	// A trial that CheckLinks has begun fails at the tick failsAt, if the control lane still has the connection control.
-	// One that is excused may be queueing behind a snapshot, so only TryLinks can fail it.
+	// A trial that CheckLinks has begun fails at the tick failsAt, provided that control is still the control lane's
+	// connection. excused means that its probes may be queued behind a snapshot, so that only TryLinks can fail it.
 	failsAt int64
 	control *conn
 	excused bool
@@ -34,7 +36,8 @@ const everyLane laneSet = 1<<laneCount - 1
 
 func (s laneSet) has(id laneID) bool { return s&(1<<id) != 0 }
 
-// due returns the lanes to probe. A probe that is lost costs its lane the connection, so those that carry Raft wait until the bulk lane has passed.
+// due returns the lanes to probe now. A lost probe stalls its connection until that is closed, so the control and data
+// lanes are probed only once the bulk lane has passed.
 func (t *trial) due() laneSet {
 	if t.awaited.has(bulkLane) {
 		return 1 << bulkLane
@@ -45,7 +48,8 @@ func (t *trial) due() laneSet {
 // triedLane returns the lane of a trial's probe.
 func triedLane(m *raft.Message) laneID { return bulkLane - laneID(raft.LinkTrial-m.PathProbe().Timing) }
 
-// TryLinks tries the links to those of some hosts that KeepConnected has named. A trial fails if ctx ends first.
+// TryLinks tests the links to the given hosts, and waits for the results. It skips hosts that KeepConnected has not
+// named. A trial fails if ctx ends first.
 func (t *Transport) TryLinks(ctx context.Context, hosts []backend.HostID) {
 	begun := map[*peer]chan struct{}{}
 	for _, host := range hosts {
@@ -60,8 +64,9 @@ func (t *Transport) TryLinks(ctx context.Context, hosts []backend.HostID) {
 	}
 }
 
-// CheckLinks returns those of some hosts whose links have not passed a trial of every lane within the given time. It first tries those, until ctx ends.
-// A trial that takes longer goes on, and fails once a probe that was repeated would be back.
+// CheckLinks returns those of the hosts whose links have not passed a trial of every lane within the given time. It
+// first tests those links, and waits until ctx ends. A trial that takes longer goes on in the background, and fails
+// once even a repeated probe should have come back.
 func (t *Transport) CheckLinks(ctx context.Context, within time.Duration, hosts []backend.HostID) (unknown []backend.HostID) {
 	since := time.Now().Add(-within)
 	passed := func(host backend.HostID) bool {
@@ -92,7 +97,8 @@ func (p *peer) passedSince(since time.Time) bool {
 	return !p.trial.failed && p.triedAt.After(since)
 }
 
-// beginCheck begins a trial of every lane, which fails by itself. It returns nil if there is nothing to wait for.
+// beginCheck begins a trial of every lane, with a deadline of its own. It returns the channel to wait on, or nil if
+// there is nothing to wait for.
 func (p *peer) beginCheck() chan struct{} {
 	p.mu.Lock()
 	excused, under := !p.isFitForVerdict(), p.trial
@@ -110,16 +116,20 @@ func (p *peer) beginCheck() chan struct{} {
 	return returned
 }
 
-// isFitForVerdict reports whether a probe that does not come back would show a fault of the link. It needs the lock.
+// isFitForVerdict reports whether a probe that did not come back would show a fault of the link, and not just a closed
+// control lane or a busy bulk lane. The caller holds p.mu.
 func (p *peer) isFitForVerdict() bool {
 	bulk := p.lanes[bulkLane].current
 	quiet := bulk == nil || p.t.ticks.Load()-bulk.activeAt.Load() > p.t.limits.silenceTicks
 	return p.lanes[controlLane].current != nil && !p.trial.failed && !p.trial.excused && (p.trial.returned != nil || quiet)
 }
 
-// TryNextLink tries the link to the next such host after one, and returns that host, or 0 after the last. It is for trials that nobody waits for,
-// so it uses only the bulk lane, where a probe that is lost holds up no entry. It gives no verdict on a lane that may be full of a snapshot,
-// or on a peer whose other connections have come or gone, which shows what is wrong by itself.
+// TryNextLink tests the link to one host: the first with an id above after that KeepConnected has named. It returns
+// that host, or 0 if there is none.
+//
+// It is for routine trials that nobody waits for, so it uses only the bulk lane, where a lost probe holds up no entry.
+// It gives no verdict if that lane may be full of a snapshot. Nor does it if the peer's control connection changes
+// meanwhile, since that fault shows by itself.
 func (t *Transport) TryNextLink(ctx context.Context, after backend.HostID) backend.HostID {
 	for _, host := range t.Known() {
 		p := t.peer(host)
@@ -140,7 +150,8 @@ func (t *Transport) TryNextLink(ctx context.Context, after backend.HostID) backe
 	return 0
 }
 
-// awaitTrial fails a trial that outlasts ctx, if counts says so under the lock.
+// awaitTrial waits for a trial. If ctx ends first, it marks the trial as failed, provided that counts returns true.
+// counts is called with p.mu held.
 func (p *peer) awaitTrial(ctx context.Context, returned chan struct{}, counts func() bool) {
 	select {
 	case <-returned:
@@ -152,7 +163,8 @@ func (p *peer) awaitTrial(ctx context.Context, returned chan struct{}, counts fu
 	}
 }
 
-// beginTrial adds some lanes to the trial, which may be under way.
+// beginTrial begins a trial of some lanes, or adds them to the one that is under way. It returns the channel to wait
+// on, or nil.
 func (p *peer) beginTrial(lanes laneSet) (returned chan struct{}) {
 	p.mu.Lock()
 	now := p.t.ticks.Load()
@@ -169,7 +181,8 @@ func (p *peer) beginTrial(lanes laneSet) (returned chan struct{}) {
 	return returned
 }
 
-// repeatTrial sends the probes again, once a connection that has lost one would have been closed.
+// repeatTrial runs at each tick. It fails a trial whose deadline has come, and resends the outstanding probes once the
+// watchdog has had time to close a connection that lost one.
 func (p *peer) repeatTrial(now int64) {
 	var due laneSet
 	p.mu.Lock()
@@ -193,7 +206,7 @@ func (p *peer) sendProbes(lanes laneSet) {
 	}
 }
 
-// passTrial takes a probe that has come back.
+// passTrial records that a lane's probe has come back, and sends the probes that were waiting for it.
 func (p *peer) passTrial(id laneID) {
 	p.mu.Lock()
 	sent := p.trial.due()

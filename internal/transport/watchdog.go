@@ -7,13 +7,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// TCP retries into a black hole for minutes, with ever longer pauses, so a connection
-// can stay useless long after the network has healed. Both ends therefore keep talking,
-// and one that hears nothing closes the connection; the next message dials a new one.
-// An end whose Deliver is blocked still talks, so back-pressure is not taken for death.
+// The watchdog closes dead connections. TCP retransmits into a black hole for minutes, with ever longer pauses, so a
+// connection can stay useless long after the network has healed. Both ends of a connection that is in use therefore
+// send keepalives, and an end that hears nothing closes the connection. The next message dials a new one. An end whose
+// Deliver is blocked still sends keepalives, so backpressure is not mistaken for a failure.
 //
-// A connection that carries no messages says nothing either, except as the failure detector
-// asks (detector.go). The end that sends on it again waits anew for an answer from then on.
+// A connection that carries no messages carries no keepalives either, except those of the failure detector
+// (detector.go). When an end sends on it again, the timeout for an answer starts afresh.
 
 var (
 	errSilent = errors.New("the peer has gone silent")
@@ -23,7 +23,7 @@ var (
 	keepalive = wire.AppendKeepalive(nil)
 )
 
-// watch looks over all connections at every tick, which spares each a timer of its own.
+// watch inspects all connections at every tick, so that they need no timers of their own.
 func (t *Transport) watch() {
 	ticker := time.NewTicker(t.limits.tick)
 	defer ticker.Stop()
@@ -44,8 +44,8 @@ func (t *Transport) watch() {
 	}
 }
 
-// inspect closes the connections that are of no more use, and returns those that are
-// due a keepalive, with the right to write to them.
+// inspect closes the peer's connections that are silent, too slow or idle. It returns those that are due a keepalive,
+// and sets their writing flag for the caller.
 func (p *peer) inspect(now int64) (quiet []*conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -55,7 +55,7 @@ func (p *peer) inspect(now int64) (quiet []*conn) {
 			if c == nil {
 				continue
 			}
-			// An end keeps talking for longer than the other listens.
+			// After the last message, an end sends keepalives for longer than the other end expects them.
 			unused := now - c.activeAt.Load()
 			listening := unused <= limits.silenceTicks+limits.keepaliveTicks || c.writing || c.inFrame.Load()
 			talking := unused <= 2*limits.silenceTicks || c.waitingSince.Load() == notWaiting || c.inFrame.Load()

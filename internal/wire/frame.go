@@ -39,19 +39,22 @@ func AppendKeepalive(dst []byte) []byte {
 	return dst
 }
 
-// FrameSize returns the size that the header at the front of src claims for its
-// frame. Nothing vouches for it until [NextFrame] has passed that frame.
+// FrameSize returns the size that the header at the front of src claims for its frame. The size is unverified until
+// [NextFrame] has checked that frame.
 func FrameSize(src []byte) int64 {
 	return FrameHeaderBytes + int64(binary.LittleEndian.Uint32(src[4:]))
 }
 
-// An echo is a frame between transports. Its body is a count of bytes and then echoTag, with which no dialect's body of that length ends.
+// An echo is a frame for the peer's transport, and holds no message. It says how many bytes its sender has read: see
+// transport/memory.go. Its body is that count and then echoTag. No dialect writes a body of that length that ends with
+// that byte.
 const (
 	echoBytes = 9
 	echoTag   = 0xEC
 )
 
-// AppendEcho appends a frame that says how much its sender has read. Only a peer whose [Hello] has a Lineage can be sent one.
+// AppendEcho appends a frame that says how many bytes its sender has read. It may be sent only to a peer whose [Hello]
+// has a Lineage.
 func AppendEcho(dst []byte, read uint64) []byte {
 	start := len(dst)
 	dst = append(binary.LittleEndian.AppendUint64(BeginFrame(dst), read), echoTag)
@@ -61,10 +64,11 @@ func AppendEcho(dst []byte, read uint64) []byte {
 
 func isEcho(body []byte) bool { return len(body) == echoBytes && body[echoBytes-1] == echoTag }
 
-// HoldsMessages reports whether a frame's body is a dialect's to decode. That of a keepalive, an echo or a point is not.
+// HoldsMessages reports whether a frame's body holds messages for a dialect to decode. Keepalives, echoes and points do
+// not.
 func HoldsMessages(body []byte) bool { return len(body) > 0 && !isEcho(body) && !isPoint(body) }
 
-// LastEcho returns the count in the last echo in src, or 0. All of src must be frames that [NextFrame] has passed.
+// LastEcho returns the count in the last echo in src, or 0. All of src must be frames that [NextFrame] has checked.
 func LastEcho(src []byte) (read uint64) {
 	if body := lastBody(src, isEcho); body != nil {
 		return binary.LittleEndian.Uint64(body)
@@ -84,7 +88,8 @@ func lastBody(src []byte, is func([]byte) bool) (last []byte) {
 	return last
 }
 
-// A point is a frame between transports too. Its body is four numbers and then pointTag, with which no dialect's body of that length ends.
+// A point frame is also for the peer's transport. It carries a [runs.Point], which says how far the sender's store has
+// come. Its body is four numbers and then pointTag. No dialect writes a body of that length that ends with that byte.
 const (
 	pointBytes = 33
 	pointTag   = 0xED
@@ -107,7 +112,7 @@ func AppendPoint(dst []byte, p runs.Point) []byte {
 
 func isPoint(body []byte) bool { return len(body) == pointBytes && body[pointBytes-1] == pointTag }
 
-// LastPoint returns the last point in src, if there is any. All of src must be frames that [NextFrame] has passed.
+// LastPoint returns the last point in src, if there is any. All of src must be frames that [NextFrame] has checked.
 func LastPoint(src []byte) (runs.Point, bool) {
 	body, number := lastBody(src, isPoint), binary.LittleEndian.Uint64
 	if body == nil {

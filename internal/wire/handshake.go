@@ -45,33 +45,38 @@ type Hello struct {
 	Refusal string
 	// Removed, in a refusal, says that the dialler is banned. ClusterID then says from which cluster.
 	Removed bool
-	// ClusterID is the random id that the cluster was founded with, or 0 if the sender has none yet.
+	// ClusterID is the random id that the cluster was bootstrapped with, or 0 if the sender has none yet.
 	ClusterID uint64
-	// Idle says that the sender leads no group and is founding none. Nothing then shows that
-	// its cluster is still at work, so a host that belongs to none does not join it.
+	// Idle says that the sender leads no group and is bootstrapping none. Nothing then shows that its cluster is still
+	// alive, so a host that belongs to no cluster does not join it.
 	Idle bool
-	// Founding says that an operator is founding the sender's cluster at this moment, on the
-	// hosts that it knows. One that joins it therefore takes its store as accepted.
+	// Founding says that an operator is bootstrapping the sender's cluster right now, with the reader among its hosts.
+	// A host that joins it therefore treats its own store as accepted.
 	Founding bool
 	// Boot is drawn at random by each process, so that a peer can tell its connections from those of an earlier one.
 	Boot uint64
-	// Lineage, unless 0, names the sender's memory. A restart keeps it, and a reboot draws another at random.
-	// A sender that has one can read echoes.
+	// Lineage, unless 0, identifies the sender's counts of bytes read: see transport/memory.go. It survives a restart,
+	// and is drawn anew at random after a reboot. A sender that has one can read echoes.
 	Lineage uint64
-	// Echoes has the highest echo that the sender has had from each of the reader's latest lineages.
+	// Echoes has the highest echo that the sender has received from the reader, for each of the reader's latest
+	// lineages.
 	Echoes []Echo
-	// KeepsNotes says that the sender can read points. Notes has the last that it knows of each of the reader's stores.
+	// KeepsNotes says that the sender can read point frames. Notes has the last point that it knows of each of the
+	// reader's stores: see package runs.
 	KeepsNotes bool
 	Notes      []runs.Point
 	// ElectionTimeout is the sender's, or 0 if it does not say.
 	ElectionTimeout time.Duration
-	// Ancestry is that of the points which the sender will tell.
+	// Ancestry names the earlier runs of the sender's store. It belongs to every point that the sender will send.
 	Ancestry runs.Ancestry
-	// Unaccepted says that no operator has accepted the sender's store. It may stand in for another, which has notes that it lacks.
+	// Unaccepted says that no operator has accepted the sender's store. The sender's real store may just be unmounted,
+	// and have notes that this one lacks.
 	Unaccepted bool
-	// OnlyAsks says that the dialler will close the connection after the answer, so it must replace no other.
+	// OnlyAsks says that the dialler will close the connection after the answer, so it must not replace an open
+	// connection.
 	OnlyAsks bool
-	// Line says that the connection is to carry the dialler's points, and no message. The dialler also sets OnlyAsks, for 4e5f285d.
+	// Line says that the connection is a line, which carries [LineFrame]s and no messages. The dialler also sets
+	// OnlyAsks, for the sake of version 0.0.6, which does not know lines.
 	Line bool
 	// Hosts is how many hosts the sender knows, with itself and the banned ones, or 0 if it does not say.
 	Hosts int
@@ -97,8 +102,8 @@ const (
 	flagHosts // Hosts comes after the details of the notes
 )
 
-// Reads reports whether the sender of h can read what needs that level of that
-// kind of state machine. Everyone can read the first level.
+// Reads reports whether the sender of h can read a message that needs the given level of a kind of state machine. Every
+// host can read the first level.
 func (h *Hello) Reads(kind string, needs backend.Level) bool {
 	return backend.FirstLevel.Covers(needs) ||
 		backend.FirstLevel.Join(backend.Level{Protocol: h.Protocol, App: h.AppLevels[kind]}).Covers(needs)

@@ -10,20 +10,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/runs"
 )
 
-// LineKind says what a frame on a line is: see [Hello.Line]. But for LineSync, it is the last byte of the frame's body.
+// LineKind is the type of a frame on a line, which is a connection that carries only evidence about old disks: see
+// [Hello.Line]. It is the last byte of the frame's body, except that a LineSync frame is empty.
 type LineKind uint8
 
 // The kinds of frame on a line.
 const (
-	// LineSync asks the other end to sync its notes, or says that it has.
+	// LineSync asks the other end to make its notes durable, or confirms that it has.
 	LineSync LineKind = 0
-	// LinePoint has the dialler's point.
+	// LinePoint says how far the dialler's store has come.
 	LinePoint LineKind = pointTag
-	// LineQuestion asks a relay for all other hosts' answers to the dialler's start.
+	// LineQuestion asks a relay to ask all other hosts whether the dialler's store is an old copy.
 	LineQuestion LineKind = 0xF1
-	// LineAskers is a relay's question for some other hosts.
+	// LineAskers is a relay's question on behalf of the listed hosts.
 	LineAskers LineKind = 0xF2
-	// LineAnswers replies to either. Each answer names its asker on the way to the relay, and who gave it on the way from there.
+	// LineAnswers replies to LineQuestion or LineAskers. On the way to the relay, each answer's Host is its asker. On
+	// the way from the relay, it is the host that answered.
 	LineAnswers LineKind = 0xF3
 )
 

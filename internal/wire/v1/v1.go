@@ -13,8 +13,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// A body is a head, a head for each entry, and then the bytes of Kind, of Data
-// and of each entry.
+// A frame's body is a fixed-size head, then a fixed-size head for each entry, and then the bytes of Kind, of Data and
+// of each entry.
 const (
 	headBytes      = 128
 	entryHeadBytes = 25
@@ -109,7 +109,7 @@ func (d *decoder) Decode(dst []raft.Message, src []byte) ([]raft.Message, int, e
 	return dst, used, nil
 }
 
-// survey checks the whole frames at the front of src, and adds up what they hold.
+// survey checks the whole frames at the front of src, and returns their total size and the number of entries in them.
 func survey(src []byte) (used, entries int, err error) {
 	for {
 		body, size, err := wire.NextFrame(src[used:])
@@ -127,8 +127,8 @@ func survey(src []byte) (used, entries int, err error) {
 	}
 }
 
-// wellFormed reports whether the lengths in body add up to exactly its own, after
-// which readMessage cannot run over.
+// wellFormed reports whether the lengths in body add up to exactly the length of body. If so, readMessage cannot read
+// out of bounds.
 func wellFormed(body []byte) bool {
 	if len(body) < headBytes || !wire.KnownType(raft.Type(body[0])) || body[1] > wire.AllFlags {
 		return false

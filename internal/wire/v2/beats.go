@@ -6,12 +6,11 @@ import "github.com/afloat-raft/afloat/internal/raft"
 // which is also how the slots of groups that have left are given back.
 const maxSlots = 1 << 16
 
-// beats remembers the last heartbeat, and the last reply to one, of each group.
+// beats is a table with one slot for each group's last heartbeat, and one for its last heartbeat reply.
 //
-// Hosts send their heartbeats in much the same order every round, so each slot links
-// to the one that came after it last time. Following a link needs no lookup and no
-// bytes. A group that joins, leaves or comes out of turn costs one jump, which mends
-// the link for the next round.
+// Hosts send their heartbeats in much the same order every round, so each slot links to the one that came after it last
+// time. Following a link needs no lookup and no bytes on the wire. A group that joins, leaves or comes out of turn
+// costs one jump, which corrects the link for the next round.
 type beats struct {
 	slots []slot
 	at    uint32 // the slot used last
@@ -23,13 +22,13 @@ type slot struct {
 	next  uint32
 }
 
-// isBeat reports whether m is kept in a slot.
+// isBeat reports whether m is a heartbeat or a reply to one without any payload, and so is kept in a slot.
 func isBeat(m *raft.Message) bool {
 	return (m.Type == raft.MsgHeartbeat || m.Type == raft.MsgHeartbeatReply) &&
 		len(m.Kind)|len(m.Entries)|len(m.Data) == 0
 }
 
-// peek returns the next slot. There must be one.
+// peek returns the slot that the current one links to. The table must not be empty.
 func (t *beats) peek() *slot { return &t.slots[t.slots[t.at].next] }
 
 // advance moves to the next slot.
@@ -38,11 +37,10 @@ func (t *beats) advance() *slot {
 	return &t.slots[t.at]
 }
 
-// link makes another slot the next.
+// link makes the current slot link to the given one.
 func (t *beats) link(to uint32) { t.slots[t.at].next = to }
 
-// add moves to a new slot, which starts as a copy of the last one used and goes between
-// that and the next.
+// add inserts a new slot after the current one, as a copy of it, and makes the new slot current.
 func (t *beats) add(typ raft.Type) *slot {
 	if len(t.slots) == maxSlots {
 		t.slots = t.slots[:0]

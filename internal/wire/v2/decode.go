@@ -23,7 +23,7 @@ var errMalformed = fmt.Errorf("%w: not a frame of dialect 2", wire.ErrDamaged)
 type decoder struct {
 	history
 
-	// What is left of the frame in hand.
+	// These are the unread parts of the frame that is being decoded.
 	records, payload field.Reader
 	entries          []backend.Entry
 	unpacked         bool // it has had its one compressed chunk

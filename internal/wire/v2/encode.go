@@ -12,7 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// A frame ends once it has this much. The receiver can use none of it until all has come.
+// frameBytes is the size at which a frame is ended. Frames are kept small because the receiver can use none of a frame
+// until all of it has arrived.
 const frameBytes = 128 << 10
 
 type encoder struct {
@@ -25,8 +26,8 @@ type beatKey struct {
 	typ   uint64 // as wide as group, so that the key is hashed as plain memory
 }
 
-// frame is a frame in the making. Its records are followed by all of their payloads,
-// so that the decoder can keep each message's with one copy.
+// frame is a frame that is being built. Its records are followed by all of their payloads, so that the decoder can copy
+// each message's payloads in one piece.
 type frame struct {
 	records  []byte
 	repeats  int // unchanged heartbeats that have no record yet
@@ -88,8 +89,8 @@ func (f *frame) finish(msgs []raft.Message) []byte {
 	return append(dst, endWithPayload)
 }
 
-// skipRepeats moves past the heartbeats at the front of msgs that are, in order and
-// content, just as the links foretell, and counts them. An idle host does little else.
+// skipRepeats counts and skips the heartbeats at the front of msgs that repeat the previous round exactly, in both
+// order and content. That is nearly all that an idle host sends.
 func (e *encoder) skipRepeats(msgs []raft.Message) (n int) {
 	for ; n < len(msgs) && isBeat(&msgs[n]) && len(e.beats.slots) > 0; n++ {
 		if s := e.beats.peek(); s.typ != msgs[n].Type || !s.words.describe(&msgs[n]) {

@@ -25,7 +25,7 @@ func (dialect) NewDecoder() wire.Decoder { return new(decoder) }
 
 // A record starts with the type of its message, or with one of these.
 const (
-	opRepeat  = 0x80 + iota // so many heartbeats, each from the next slot, unchanged
+	opRepeat  = 0x80 + iota // a count of heartbeats, each from the next slot, unchanged
 	opChanged               // a heartbeat from the next slot, with changes
 	opJump                  // the next slot is this one instead
 	opNew                   // a heartbeat that takes a new slot

@@ -10,7 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// The words, with those that change most often first.
+// These are the indexes into words. The fields that change most often come first.
 const (
 	wordGroup = iota
 	wordIndex
@@ -40,7 +40,8 @@ func (w *words) load(m *raft.Message) {
 	w[wordIncarnation], w[wordCredit] = uint64(m.Incarnation), uint64(m.Credit)
 	*w.ticket() = ticketWords(m)
 	if m.Type == raft.MsgAppend {
-		// These are near Index and Term in every group, and far from another group's.
+		// Commit and LogTerm are stored relative to Index and Term. They are close to those in every group, but far
+		// from the values in another group's message.
 		w[wordCommit] -= m.Index
 		w[wordLogTerm] -= m.Term
 	}
@@ -63,7 +64,7 @@ func (w *words) store(m *raft.Message) {
 	}
 }
 
-// describe reports whether load would leave w as it is. m must not be an append.
+// describe reports whether w already has the words of m. m must not be an append.
 func (w *words) describe(m *raft.Message) bool {
 	return w[wordIndex] == m.Index && w[wordCommit] == m.Commit && w[wordToken] == m.Token &&
 		w[wordGroup] == uint64(m.Group) && w[wordTerm] == m.Term && w[wordLogTerm] == m.LogTerm &&

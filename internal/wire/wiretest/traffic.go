@@ -39,7 +39,7 @@ func Samples() []raft.Message {
 	}
 }
 
-// Heartbeats returns one round for so many groups, which differ in term and commit index.
+// Heartbeats returns one heartbeat for each of the given number of groups, which differ in term and commit index.
 func Heartbeats(groups int) []raft.Message {
 	random := rand.New(rand.NewPCG(1, 2))
 	msgs := make([]raft.Message, groups)
@@ -52,7 +52,7 @@ func Heartbeats(groups int) []raft.Message {
 	return msgs
 }
 
-// Appends returns, for each of so many groups, an append of one entry of that size.
+// Appends returns an append for each of the given number of groups, with one entry of entryBytes.
 func Appends(groups, entryBytes int) []raft.Message {
 	msgs := Heartbeats(groups)
 	for i := range msgs {

@@ -52,7 +52,8 @@ func Run(t *testing.T, d wire.Dialect) {
 	})
 }
 
-// checkSeparateMemory keeps a small entry, as a log does while its state machine hangs. The log counts only that entry's bytes.
+// checkSeparateMemory checks that keeping one small decoded entry does not keep other messages' bytes in memory. A log
+// keeps entries while its state machine hangs, and counts only their own bytes.
 func checkSeparateMemory(t *testing.T, d wire.Dialect) {
 	got, err := wire.DecodeAll(d.NewDecoder(), nil, d.NewEncoder().Encode(nil, []raft.Message{
 		{Type: raft.MsgAppend, Group: 1, Entries: []backend.Entry{{Data: make([]byte, 100)}}},
