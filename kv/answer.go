@@ -13,10 +13,10 @@ import (
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
-// maxReplyBytes fits the topology of the largest cluster.
+// maxReplyBytes is the largest reply that a client accepts. It has room for the topology of the largest cluster.
 const maxReplyBytes = 8 << 20
 
-// answer is what came of sending one tagged command.
+// answer is the outcome of sending one tagged command to a host.
 type answer dispatch.Answer[Reply]
 
 // failure returns the text of an error reply, or "".
@@ -73,7 +73,7 @@ func (a *answer) readReply(in *bufio.Reader) error {
 	return resp.ReadBody(in, a.Reply.Value)
 }
 
-// readLine reports whether a line is a whole reply.
+// readLine parses a reply that is a single line, and reports whether line was such a reply.
 func (a *answer) readLine(line []byte) (whole bool) {
 	switch {
 	case len(line) < 2:

@@ -17,9 +17,10 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// A fleet has as many doors as hosts. So nothing that a door does unasked may reach every host or group, or take time for each of them.
-// Two questions see to that. CLUSTER DIGEST shows whether the topology need be fetched again. CLUSTER LEADERS has the leaders and indexes of all
-// the groups on one host, and is asked when the first of those is used. See journal/design/doors-among-many.md.
+// A fleet has as many proxies as hosts. So no background work of a proxy may reach every host or group, or take time in
+// proportion to their number. Two commands make that possible. CLUSTER DIGEST shows whether the topology needs to be
+// fetched again. CLUSTER LEADERS returns the leaders and indexes of all the groups on one host, and is sent when the
+// first of those groups is used. See journal/design/doors-among-many.md.
 
 var (
 	askTopology = Op{words: []string{"CLUSTER", "TOPOLOGY"}}
@@ -28,7 +29,7 @@ var (
 	askLeaders  = Op{words: []string{"CLUSTER", "LEADERS"}}
 )
 
-// hostsDigest stands for the hosts and their addresses.
+// hostsDigest returns a hash of the hosts and their addresses.
 func (t *Topology) hostsDigest() string {
 	var sum uint64
 	for id, addr := range t.Hosts {
@@ -37,7 +38,7 @@ func (t *Topology) hostsDigest() string {
 	return fmt.Sprintf("%016x", sum)
 }
 
-// digest is hostsDigest, and then one of everything else but the leaders.
+// digest returns hostsDigest, followed by a hash of the rest of the topology except the leaders.
 func (t *Topology) digest() string {
 	data := fmt.Append(make([]byte, 0, 16*len(t.Groups)), t.Added, t.Moves)
 	for _, g := range t.Groups {
@@ -56,14 +57,15 @@ func (s *Server) replyDigest() []byte {
 	return s.replyNoTopology()
 }
 
-// groupNews is what a host's replica knows of its group. Position is the group's in [Topology.Groups], and Index can serve as an After.
+// groupNews is one group's part of the reply to CLUSTER LEADERS. Position is the group's position in [Topology.Groups],
+// and Index can serve as the After of a request id.
 type groupNews struct {
 	Position int           `json:"position"`
 	Leader   afloat.HostID `json:"leader"`
 	Index    uint64        `json:"index"`
 }
 
-// replyLeaders leaves out the replicas that know no leader, since they may be far behind.
+// replyLeaders answers CLUSTER LEADERS. It leaves out the replicas that know no leader, since they may be far behind.
 func (s *Server) replyLeaders() []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
@@ -83,8 +85,9 @@ func (s *Server) replyLeaders() []byte {
 	return resp.Bulk(text)
 }
 
-// askAround has a route's host asked about all of its groups, unless the answer about another has covered this one.
-// Nothing waits for that. A write that comes before it reads its group's index, as it does if the host is of 4e5f285d and does not know the question.
+// askAround sends CLUSTER LEADERS to a group's host when the group is first used, unless an earlier reply has already
+// covered the group. Nothing waits for the reply. A write that comes before it reads its group's index by itself, as it
+// also does if the host runs version 0.0.6 and does not know the command.
 func (c *Client) askAround(r *groupRoute) {
 	if r.askedAbout.Load() || r.askedAbout.Swap(true) {
 		return
@@ -109,7 +112,8 @@ func (c *Client) askAround(r *groupRoute) {
 	}
 }
 
-// takeNews leaves alone the groups that have answered for themselves.
+// takeNews records the leaders and indexes in a reply to CLUSTER LEADERS. It leaves a group's index alone if the client
+// has already heard one from that group.
 func (c *Client) takeNews(news []groupNews) {
 	groups, now := len(c.Topology().Groups), time.Now()
 	for _, n := range news {

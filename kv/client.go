@@ -32,13 +32,15 @@ type ClientOptions struct {
 	// TLS and Password must match the servers'.
 	TLS      *tls.Config
 	Password string
-	// Passwords, if set, takes the place of Password. Each new connection tries what it returns, in order. It must not block: see package kv/password.
+	// Passwords, if set, replaces Password. Each new connection tries the passwords that it returns, in order. It must
+	// not block: see package kv/password.
 	Passwords func() []string
-	// Cluster, if set, is the only cluster whose hosts the client uses. Otherwise that is the first that it reaches.
+	// Cluster, if set, is the only cluster whose hosts the client uses. Otherwise the client stays with the first
+	// cluster that it reaches.
 	Cluster afloat.ClusterID
 
-	// Patience is how long a group may serve nothing before its other members are asked who leads. The default is 250 ms.
-	// A host that answers nothing at all is given a quarter of it.
+	// Patience is how long a group may go without serving a request before the client asks its other members who leads.
+	// The default is 250 ms. If a host answers nothing at all, the client waits only a quarter of that.
 	Patience time.Duration
 	// MaxInFlight bounds the requests under way. Beyond it they fail with afloat.ErrBusy. The default is 65,536.
 	MaxInFlight int
@@ -47,14 +49,14 @@ type ClientOptions struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
-// Client is safe for concurrent use. It keeps one connection to each host that it has needed.
+// Client is a Go client of the service, which talks directly to the hosts. It is safe for concurrent use, and keeps one
+// connection to each host that it has needed.
 //
-// It retries a request until its context ends. A write carries a request id, so
-// it takes effect at most once. A write's error matches afloat.ErrNotApplied only
-// if no attempt can have taken effect, and otherwise afloat.ErrUnknown or
+// It retries a request until its context ends. A write carries a request id, so it takes effect at most once. A write's
+// error matches afloat.ErrNotApplied only if no attempt can have taken effect, and otherwise afloat.ErrUnknown or
 // afloat.ErrResultLost. Requests in flight together may take effect in any order.
 //
-// It stays with the cluster that it first reached. A host of another, at whatever address, counts as down.
+// It stays with the cluster that it first reached. A host of another cluster counts as down, whatever its address.
 type Client struct {
 	options   ClientOptions
 	calls     *dispatch.Dispatcher[Op, Reply]
@@ -63,8 +65,8 @@ type Client struct {
 	adopting  sync.Mutex    // held while routing is replaced
 	laying    sync.Mutex    // held while a route is made, or the routes are copied; a group's lock may be held before it
 	epoch     time.Time     // lets a monotonic time be kept in an atomic integer
-	indexLife time.Duration // what each route begins with
-	local     *link         // to the host in this process, if the client is that host's door's
+	indexLife time.Duration // each route's initial dispatch.GroupOptions.IndexLife
+	local     *link         // to the host in this process, if the client belongs to that host's proxy
 	stale     chan struct{} // asks for the topology to be fetched again
 
 	life    context.Context
@@ -76,7 +78,7 @@ type Client struct {
 	topologyAsks atomic.Uint64
 }
 
-// Dial returns a client, once one of the hosts has told it the topology.
+// Dial returns a client, once it has fetched the topology from one of the hosts.
 func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
 	c, err := newClient(context.WithoutCancel(ctx), o, nil)
 	if err != nil {
@@ -88,7 +90,8 @@ func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
 	return c, nil
 }
 
-// localAddr stands for the host in this process, whose address is not known before it has a topology.
+// localAddr is a placeholder for the address of the host in this process, which is not known before that host has a
+// topology.
 const localAddr = "(this host)"
 
 // newClient returns a client that cannot be used until connect has succeeded. local may be nil.

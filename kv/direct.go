@@ -1,7 +1,8 @@
 package kv
 
-// A host's client port leads to two places: to a door for stock clients, and to the host itself for a [Client].
-// The first bytes of a connection say which. Neither mark is a credential, and a server that has no door ignores both.
+// A host's client port serves both a proxy ([Door]), for stock Redis clients, and the host's own [Server], for a
+// [Client]. These two markers at the start of a connection select the server. Neither is a credential, and a server
+// that has no proxy in front of it ignores both.
 const (
 	// DirectMark begins an unencrypted connection that is meant for the host. It is an empty command, which gets no reply.
 	DirectMark = "*0\r\n"

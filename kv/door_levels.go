@@ -12,14 +12,16 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/front"
 )
 
-// A door finds out a group's level with writes that have no effect. Real commands could not be risked: if one
-// attempt were lost and the next refused for its level, they would end in doubt. A level that is active stays so.
+// A proxy finds out a group's application level by probing it with writes that have no effect. It cannot probe with
+// real commands: if one attempt were lost and the next refused for its level, the command's outcome would be unknown. A
+// level never falls, so one successful probe is enough.
 
-// probeBatchesEvery is how often a group that has not taken a batch yet is asked again, while commands queue up for it.
+// probeBatchesEvery is how often a group that has not accepted a batch yet is probed again, while commands queue up for
+// it.
 const probeBatchesEvery = 2 * time.Second
 
-// probeMSet starts an MSET once its group has been found to take those. The probe claims to follow an index that
-// no group reaches, so it never runs: it gets FEATURE below the level, and ERR from then on.
+// probeMSet checks that a group's level allows MSET, and then starts the flight. The probe's request id has an After
+// that no group reaches, so the probe never runs. It gets FEATURE if the level is too low, and ERR otherwise.
 func (d doorBackend) probeMSet(f *front.Flight, group *groupRoute) {
 	r := &relay{client: d.client, flight: f}
 	near := readIn(f.Slot, indexPrefix)
@@ -36,7 +38,8 @@ func (d doorBackend) probeMSet(f *front.Flight, group *groupRoute) {
 	})
 }
 
-// CanBatch finds out with an empty batch.
+// CanBatch reports whether a slot's group is known to accept batches. If not, it probes the group in the background
+// with an empty batch.
 func (d doorBackend) CanBatch(slot int) bool {
 	if !d.isConnected() {
 		return false

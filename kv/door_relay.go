@@ -15,22 +15,23 @@ import (
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
-// taggedTurn is how long an overload may keep a tagged command back, whose client sends it again by itself. Any other may wait for half
-// of its time. If it were sent later, it might not be answered in time, and its outcome would be unknown.
+// taggedTurn is how long an overload may hold back a tagged command before it is refused. It is short because the
+// client of a tagged command retries by itself. Any other command may be held back for half of the time until its
+// deadline. If it were sent later, it might not be answered in time, and its outcome would be unknown.
 const taggedTurn = time.Second
 
-// doorBackend runs a door's commands through its one Client. A group remembers only
-// so many clients, so all of a door's connections share that Client's id.
+// doorBackend runs a proxy's commands through its one Client. A group remembers only a limited number of clients, so
+// all of the proxy's connections share that Client's id.
 type doorBackend struct{ *Door }
 
-// relay is one flight on its way through the Client.
+// relay is the state of one [front.Flight] while the Client runs it.
 type relay struct {
 	client *Client
 	flight *front.Flight
 	heard  dispatch.Answer[Reply] // the last
 }
 
-// Err ends the retries at the flight's deadline.
+// Err implements [dispatch.Lifetime]. It ends the retries at the flight's deadline.
 func (r *relay) Err() error {
 	if time.Until(r.flight.Deadline) <= 0 {
 		return context.DeadlineExceeded
@@ -51,7 +52,7 @@ func (d doorBackend) Start(f *front.Flight) {
 	}
 	r := &relay{client: d.client, flight: f}
 	op := opOf(f.Slot, f.Entry)
-	op.endsAtOverload = f.Tagged && f.Reads() // Its client retries by itself, and could not back off if the door hid the refusal.
+	op.endsAtOverload = f.Tagged && f.Reads() // Its client retries by itself, and could not back off if the proxy hid the refusal.
 	req := op.request()
 	req.ID, req.Heard = f.ID, &r.heard
 	now := time.Now()
@@ -85,14 +86,15 @@ func (r *relay) ended(reply Reply, err error) {
 	default:
 		text = resp.OK
 	}
-	if f := r.flight; err == nil && f.Tagged && f.MovedTo != r.client.movedTo(f.Slot) { // Its client takes the slot for another group's.
+	if f := r.flight; err == nil && f.Tagged && f.MovedTo != r.client.movedTo(f.Slot) { // Its client believes that the slot is in another group.
 		f.Land(text, 0, 0)
 		return
 	}
 	r.flight.Land(text, r.heard.Index, r.heard.Leader)
 }
 
-// explain passes on a host's refusal only if no attempt can have taken effect.
+// explain turns the Client's error into a reply. It passes on a host's refusal only if no attempt can have taken
+// effect.
 func (r *relay) explain(err error) []byte {
 	failure := (*answer)(&r.heard).failure()
 	switch word, _, _ := strings.Cut(failure, " "); {

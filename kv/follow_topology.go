@@ -15,14 +15,17 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// Two fetches of the topology are at least refreshGap apart, or refreshGapPerGroup for each group if that is longer.
-// A fetch costs both ends time for each group, and throughout a rollout every client has a reason for one.
+// Two fetches of the topology are at least refreshGap apart, or refreshGapPerGroup times the number of groups if that
+// is longer. A fetch costs both ends time in proportion to the groups, and during a rollout every client keeps having a
+// reason for one.
 const refreshGap, refreshGapPerGroup = 500 * time.Millisecond, time.Millisecond
 
-// retryPause follows each try to reach a host, once all or quickTries of them have failed to tell the topology.
+// When the topology cannot be fetched, the first tries follow each other at once. After all hosts, or quickTries of
+// them, have failed, each further try is followed by retryPause.
 const retryPause, quickTries = 50 * time.Millisecond, 8
 
-// checkHostsEvery is how often a host is asked which hosts there are. By the first failure, all that the client knows may have been replaced.
+// checkHostsEvery is how often the client checks whether the list of hosts has changed. It cannot wait for a request to
+// fail, because by then all the hosts that it knows may have been replaced.
 const checkHostsEvery = 5 * time.Second
 
 func (c *Client) followTopology() {
@@ -46,10 +49,12 @@ func (c *Client) followTopology() {
 	}
 }
 
-// settleDoubt fetches the topology again, and reports that it has, unless a host says that it has the same.
+// settleDoubt asks one host for the digest of its topology, and fetches the topology again unless the digest matches.
+// It reports whether it has fetched.
 //
-// As a rule it asks a host to which it is connected. But those may all be out of date, so any other gets as much of a chance as one of them.
-// The connections then grow only with the root of the number of doubts, whatever the size of the fleet.
+// It usually asks a host to which the client is connected. But those may all be out of date, so a random host gets the
+// same chance as one of them. The number of connections then grows only with the square root of the number of calls,
+// whatever the size of the fleet.
 func (c *Client) settleDoubt() (fetched bool) {
 	t, connected := c.Topology(), c.connectedLinks()
 	var l *link
@@ -75,7 +80,7 @@ func (c *Client) settleDoubt() (fetched bool) {
 	return true
 }
 
-// ask waits for one host's answer.
+// ask sends an operation to one host, and waits up to patience for its answer.
 func (c *Client) ask(l *link, op *Op, patience time.Duration) answer {
 	answered := make(chan answer, 1)
 	if err := l.Send(op, afloat.RequestID{}, waiterFunc(func(a answer) { answered <- a })); err != nil {
@@ -90,7 +95,7 @@ func (c *Client) ask(l *link, op *Op, patience time.Duration) answer {
 	return answer{Lost: errSilent}
 }
 
-// connectedLinks returns those that need no dialling, and are not suspect.
+// connectedLinks returns the links that need no dialling, and are not suspect.
 func (c *Client) connectedLinks() []*link {
 	c.mu.Lock()
 	links := slices.Collect(maps.Values(c.links))
@@ -101,7 +106,8 @@ func (c *Client) connectedLinks() []*link {
 	return slices.DeleteFunc(links, func(l *link) bool { return l.Suspect() || !l.isConnected() })
 }
 
-// checkHosts has the topology fetched again if its hosts have changed. A change of groups alone is found by the requests that it concerns.
+// checkHosts asks for the topology to be fetched again if the list of hosts has changed. A change that affects only
+// groups is noticed by the requests to those groups.
 func (c *Client) checkHosts() {
 	connected := c.connectedLinks()
 	if len(connected) == 0 {
@@ -121,7 +127,7 @@ func (c *Client) checkHosts() {
 		}
 	}
 	ask(&askDigest, func(a answer) {
-		if strings.HasPrefix(a.failure(), "ERR ") { // 4e5f285d has no digest.
+		if strings.HasPrefix(a.failure(), "ERR ") { // Version 0.0.6 has no CLUSTER DIGEST.
 			ask(&askHosts, compareLists)
 		} else if !strings.HasPrefix(string(a.Reply.Value), c.Topology().hostsDigest()) {
 			protocol{c}.Doubt()
@@ -129,7 +135,7 @@ func (c *Client) checkHosts() {
 	})
 }
 
-// addresses returns those that the client was given, and those of its topology.
+// addresses returns the addresses in the client's options, and those in its topology.
 func (c *Client) addresses() []string {
 	return slices.AppendSeq(slices.Clone(c.options.Addrs), maps.Values(c.Topology().Hosts))
 }
@@ -141,7 +147,8 @@ func (c *Client) refresh(ctx context.Context) {
 	}
 }
 
-// fetchTopology asks one host after another, without giving up on the slow ones.
+// fetchTopology asks one host after another, and returns the first usable answer. It moves on from a slow host, but
+// still accepts that host's answer if it comes.
 func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, error) {
 	answers := make(chan answer, 16)
 	deliver := func(a answer) {
@@ -152,7 +159,8 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 	}
 	last := errSilent
 	for i := 0; ; i++ {
-		// A call goes on where the last one gave up, or a silent host could use up the time of each.
+		// Each call continues with the host after the one that was last tried. Otherwise one silent host could use up
+		// the time of every call.
 		next := c.topologyAsks.Add(1) % uint64(len(addrs))
 		if err := c.linkTo(addrs[next]).Send(&askTopology, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
 			deliver(answer{Lost: err})

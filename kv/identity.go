@@ -10,13 +10,14 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// An address can pass to a host of another cluster, which may even take the same password. So a
-// client sends no request on a connection until it knows whose host is at the other end. Once for each
-// connection is enough, since a server has one host, and a host that has a cluster never takes another.
+// An address can be reused by a host of another cluster, which may even accept the same password. So a client sends no
+// request on a connection until it has checked the cluster id of the host at the other end. Once for each connection is
+// enough, since a server has one host, and a host never changes its cluster.
 
 var errOtherCluster = errors.New("the host belongs to another cluster than the one that this client first reached")
 
-// recognize returns nil if a new connection leads to the client's cluster. Unless the client knows which that is, the first one decides.
+// recognize checks that a new connection leads to the client's cluster. If the client has no cluster yet, it adopts
+// that of the connection.
 func (c *Client) recognize(stream net.Conn, in *bufio.Reader) error {
 	var theirs afloat.ClusterID
 	switch a := exchange(stream, in, "CLUSTER", "ID"); {
@@ -32,7 +33,8 @@ func (c *Client) recognize(stream net.Conn, in *bufio.Reader) error {
 	return nil
 }
 
-// clusterID returns the client's cluster, or 0 if it has reached none. A host's own door is always of that host's cluster.
+// clusterID returns the client's cluster, or 0 if it has reached none. A proxy that runs inside a host always has that
+// host's cluster.
 func (c *Client) clusterID() afloat.ClusterID {
 	if c.local != nil {
 		if id := c.local.local.cluster(); id != 0 {

@@ -1,11 +1,14 @@
-// Package kv is Afloat's reference service: a linearizable key-value store that
-// speaks the Redis protocol. It uses only Afloat's public API.
+// Package kv is Afloat's reference service: a linearizable key-value store that speaks the Redis protocol. It uses only
+// Afloat's public API.
 //
-// [Kind] is the state machine, and [Server] serves one host's replicas. [Client] is a Go client that follows
-// leaders and retries a write without ever running it twice. [Door] does that on behalf of stock Redis
-// clients, and serves them every key. docs/reference/redis.md describes the protocol.
+// [Kind] is the state machine, and [Server] serves one host's replicas. [Client] is a Go client that follows leaders,
+// and retries a write without ever running it twice. [Door] is a proxy that does the same on behalf of stock Redis
+// clients, and serves them every key.
 //
-// It assumes that every server is given the same groups in the same order: see [Topology].
+// The Go client and the proxy send tagged commands: each has the prefix TAG and a number, and its reply may come out of
+// order. docs/reference/redis.md describes the protocol.
+//
+// The package assumes that every server is given the same groups in the same order: see [Topology].
 package kv
 
 import (
@@ -26,11 +29,12 @@ import (
 const (
 	// KindName is the kind to create the service's groups with.
 	KindName = "kv"
-	// LevelMSet is the application level that brings MSET.
+	// LevelMSet is the application level that MSET needs.
 	LevelMSet = command.LevelMSet
-	// LevelBatch is the application level at which a door puts several commands of one slot in one log entry.
+	// LevelBatch is the application level from which a proxy puts several commands of one slot in one log entry.
 	LevelBatch = command.LevelBatch
-	// LevelReserve is the application level from which no client's writes make a group forget another of its last 4,096.
+	// LevelReserve is the application level from which a group always remembers its last 4,096 clients, however much
+	// any one client writes. See [afloat.Kind].ReserveLevel.
 	LevelReserve = 4
 	// LevelMove is the application level at which slots move between groups.
 	LevelMove = command.LevelMove
@@ -44,8 +48,8 @@ const (
 // Kind returns the state machine, for a release that supports application levels up to level. For slots that move, use [Mover.Kind].
 func Kind(level uint16) afloat.Kind { return kind(level, nil) }
 
-// hooks are the methods that a machine has for its kind, with a planted fault or without.
-// A machine that a program has wrapped lacks them, and so refuses every step of a move.
+// hooks are the methods through which the kind's Screen and Close reach a machine, including one with a planted fault
+// (planted.go). A machine that a program has wrapped lacks them, and so refuses every step of a move.
 type hooks interface {
 	screen(entry []byte) statemachine.Screening
 	close()
@@ -163,7 +167,8 @@ func (m *machine) apply(cmd afloat.Command) []byte {
 	return replyMalformed
 }
 
-// applyBatch runs entries in order. It stops behind the first error, and ahead of a read whose value does not fit.
+// applyBatch runs a batch's entries in order. It stops after the first error, and before a read whose value would not
+// fit in the result.
 func (m *machine) applyBatch(level uint16, entries [][]byte) []byte {
 	replies := []byte{command.Batch}
 	for _, entry := range entries {

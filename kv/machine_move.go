@@ -12,25 +12,30 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// A slot's keys move as rows, and the baggage is the group's record of request ids.
-// A group that has taken part in no move does not know its slots, and serves any: no server sends it another's.
+// This file connects the machine to package move. A slot's keys move as rows, and the group's table of request ids
+// moves as the baggage. A group that has taken part in no move does not know which slots are its own, and serves any
+// key. That is safe because no server sends it another group's keys.
 
-// The table is in the order of its keys, so a scan or a sweep must look at all of them. One call looks at walkKeys at most,
-// and one sweep deletes sweepKeys at most. That decides what an entry does, so both are part of the format.
+// The table is sorted by key and not by slot, so a scan or a sweep must look at all keys. One call looks at no more
+// than walkKeys, and one sweep deletes no more than sweepKeys. These limits decide what an entry does, so they are part
+// of the format.
 const walkKeys, sweepKeys = 16384, 2048
 
-// replyMoving begins the result for a slot that the group does not serve. The group's encoded part in moves follows it, for the server.
+// replyMoving begins the result of a command for a slot that the group does not serve. The group's encoded [move.State]
+// follows it, from which the server learns where the slot is.
 var replyMoving = resp.Error("TRYAGAIN the slot is moving to another group, and this attempt did not run")
 
-// moving is a machine's part in moves.
+// moving is a machine's state for moving slots.
 type moving struct {
-	// replica is nil until the group takes part in a move. Then serving are the slots that it serves, and refusal is the result for any other.
+	// replica is nil until the group takes part in a move. From then on, serving are the slots that the group serves,
+	// and refusal is the result of a command for any other slot.
 	replica *move.Replica
 	serving []route.Range
 	refusal []byte
-	// base is that of the group's request ids, as of its last command.
+	// base is the [afloat.Command].Base of the group's last command: the offset between its log indexes and the After
+	// of request ids.
 	base uint64
-	// requests is set while a step is applied.
+	// requests is the group's table of request ids. It is set only while a step of a move is applied.
 	requests statemachine.Requests
 }
 
@@ -50,7 +55,7 @@ func (m *machine) screen(entry []byte) (s statemachine.Screening) {
 	return s
 }
 
-// step applies a step of a move. An empty one changes nothing, and answers with the group's encoded part in moves.
+// step applies a step of a move. An empty step changes nothing, and returns the group's encoded [move.State].
 func (m *machine) step(cmd afloat.Command) (result []byte, err error) {
 	if len(cmd.Data) == 1 {
 		return m.encodedMoves(), nil
@@ -73,7 +78,7 @@ func (m *machine) encodedMoves() []byte {
 	return m.replica.Encoded()
 }
 
-// moved follows a change of the group's part in moves.
+// moved updates the slots that the machine serves, and tells the mover, after the group's [move.State] has changed.
 func (m *machine) moved() {
 	m.serving, m.refusal = m.replica.State().Serving(), slices.Concat(replyMoving, m.replica.Encoded())
 	if m.mover != nil {
@@ -81,7 +86,7 @@ func (m *machine) moved() {
 	}
 }
 
-// close forgets the group's part in moves, before its keys are dropped.
+// close discards the machine's state of moves. It must be called before the keys are dropped.
 func (m *machine) close() {
 	if m.replica != nil {
 		if m.replica.Close(); m.mover != nil {
@@ -164,7 +169,8 @@ func (s store) Sweep(slots route.Range, cursor []byte) ([]byte, error) {
 
 func (s store) Pack(route.Range) ([]byte, error) { return s.requests.Export(), nil }
 
-// Unpack leaves out baggage that cannot be read, which no mover sends. An error would stop every replica.
+// Unpack imports the giver's request ids. It ignores baggage that cannot be read, which no correct mover sends, because
+// an error would stop every replica.
 func (s store) Unpack(_ afloat.GroupID, baggage []byte) error {
 	s.base, _ = s.requests.Import(baggage)
 	return nil

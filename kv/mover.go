@@ -22,9 +22,10 @@ import (
 
 const (
 	movesEndpoint = "/v1/kv/moves"
-	// A host that knows of any move tells one other host every gossipEvery, and gossipFanout others at once when it has news.
+	// Hosts gossip about moves. A host that knows of any move tells one other host every gossipEvery, and gossipFanout
+	// others at once when it learns of a new one.
 	gossipEvery, gossipFanout = time.Second, 4
-	// maxGossipBytes fits a move of every slot.
+	// maxGossipBytes is the largest gossip message. It has room for a separate move of every slot.
 	maxGossipBytes = 2 << 20
 )
 
@@ -35,7 +36,7 @@ const (
 // Every host of a fleet must do so before [NewGrowth] is used on it.
 type Mover struct {
 	mover *move.Mover
-	// bases has the base of request ids for each group of this host that has one.
+	// bases has the [afloat.Command].Base of each group on this host for which that is not 0.
 	bases sync.Map // afloat.GroupID to uint64
 	news  chan struct{}
 	agent atomic.Pointer[fleet.Agent]
@@ -54,10 +55,11 @@ func NewMover(log *slog.Logger) *Mover {
 // Kind is [Kind], for state machines that report to the mover.
 func (m *Mover) Kind(level uint16) afloat.Kind { return kind(level, m) }
 
-// SetLeads is for [afloat.Events.Leads]. It does not block.
+// SetLeads records whether this host leads a group. Use it as [afloat.Events.Leads]. It does not block.
 func (m *Mover) SetLeads(group afloat.GroupID, leads bool) { m.mover.SetLeads(group, leads) }
 
-// Closures is for [fleet.Options].
+// Closures returns the value for [fleet.Options].Closures, through which operators see and reopen the slots that a
+// forced recovery has closed.
 func (m *Mover) Closures() fleet.Closures { return m.mover }
 
 // Run adds the endpoints of moves to the host's admin port, and works until ctx ends.
@@ -70,8 +72,9 @@ func (m *Mover) Run(ctx context.Context, agent *fleet.Agent) {
 	gossiping.Wait()
 }
 
-// doubt is [move.Doubt], unless the fleet has never grown. No slot has moved there, so a recovered group need not wait for any other.
-// The host has read the directory to check the order for the recovery.
+// doubt returns the state of moves for a group's snapshot in a forced recovery. That is [move.Doubt], unless the fleet
+// has never grown. No slot has moved in such a fleet, so the group need not wait for any other. The host's copy of the
+// directory is current, because it has just read the directory to check the order for the recovery.
 func (m *Mover) doubt(moves []byte) []byte {
 	var dir *fleet.Directory
 	if agent := m.agent.Load(); agent != nil {
@@ -107,7 +110,7 @@ func (m *Mover) report(group afloat.GroupID, r *move.Replica, base uint64) {
 	m.mover.Report(r)
 }
 
-// after turns an index of a group into one that a request id can give as its After.
+// after turns a group's log index into the After of a request id, by adding the group's base.
 func (m *Mover) after(group afloat.GroupID, index uint64) uint64 {
 	if base, found := m.bases.Load(group); found && index != 0 {
 		return index + base.(uint64) //nolint:forcetypeassert // nothing else is stored
@@ -132,7 +135,7 @@ func (m *Mover) learn(with func(known route.Moves) route.Moves) {
 	}
 }
 
-// hear takes the moves that another host knows, and answers with this one's.
+// hear handles gossip: it merges in the moves that another host knows, and answers with those that this host knows.
 func (m *Mover) hear(w http.ResponseWriter, r *http.Request) {
 	var heard route.Moves
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxGossipBytes)).Decode(&heard); err != nil {
@@ -141,10 +144,11 @@ func (m *Mover) hear(w http.ResponseWriter, r *http.Request) {
 	}
 	m.merge(heard)
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(m.moves.Load()) //nolint:errchkjson // A caller that has gone away needs no telling.
+	_ = json.NewEncoder(w).Encode(m.moves.Load()) //nolint:errchkjson // It fails only if the caller has gone away.
 }
 
-// gossip spreads what the host knows. That only spares clients a redirection, since a group refuses every slot that it does not serve.
+// gossip spreads the moves that this host knows. Safety does not depend on it, since a group refuses every slot that it
+// does not serve. It only saves clients a redirection.
 func (m *Mover) gossip(ctx context.Context, agent *fleet.Agent) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -173,7 +177,8 @@ func (m *Mover) gossip(ctx context.Context, agent *fleet.Agent) {
 	}
 }
 
-// NewGrowth returns the means to spread a fleet's slots over more groups. Below [LevelMove] it fails with [afloat.ErrLevel].
+// NewGrowth returns a [move.Growth], which spreads a fleet's slots over more groups. Below [LevelMove] it fails with
+// [afloat.ErrLevel].
 func NewGrowth(ctx context.Context, admin *fleet.Client) (move.Growth, error) {
 	dir, err := admin.Directory(ctx)
 	switch {
@@ -198,7 +203,8 @@ func SlotsVersion(ctx context.Context, group *afloat.Group) (uint64, error) {
 	return s.Version, errors.Join(err, malformed)
 }
 
-// readMoves reads a group's part in moves. It goes through the log, since every query is a key. A full disk must not prevent it.
+// readMoves is the request that reads a group's [move.State]. It is a write, because the machine takes every query for
+// a key. Frees is set so that a full disk does not prevent it.
 var readMoves = afloat.Request{Command: []byte{command.Move}, Level: LevelMove, Frees: true}
 
 // movingGroups implements [move.Groups].
@@ -209,7 +215,7 @@ func (g movingGroups) Step(ctx context.Context, group afloat.GroupID, req afloat
 	return g.Write(ctx, group, req)
 }
 
-// grownGroups begins no move in a fleet that has only the groups of its founding. [Mover.doubt] relies on that.
+// grownGroups refuses to begin a move in a fleet that has only its initial groups. [Mover.doubt] relies on that.
 type grownGroups struct{ movingGroups }
 
 func (g grownGroups) Step(ctx context.Context, group afloat.GroupID, req afloat.Request) ([]byte, error) {

@@ -19,11 +19,11 @@ import (
 type Op struct {
 	slot  int
 	write bool
-	// alwaysOK says that the reply is known, once the write is known to be applied.
+	// alwaysOK means that the write's reply is always OK, so it is known even if the group has not kept the result.
 	alwaysOK bool
 	// endsAtOverload says that a refusal for overload is not retried.
 	endsAtOverload bool
-	// entry is a read or a write, in the form of the log. Any other command has words instead.
+	// entry is a read or a write, encoded as for the log. Any other command has words instead.
 	entry   []byte
 	words   []string
 	invalid error
@@ -110,7 +110,8 @@ func opOf(slot int, entry []byte) Op {
 	return Op{slot: slot, entry: entry, write: entry[0] != command.Get, alwaysOK: entry[0] == command.Set || entry[0] == command.MSet}
 }
 
-// appendTagged appends the command, with its request id if it has one. The tag names the group to which the slot has moved, unless that is 0.
+// appendTagged appends the operation as a tagged command, with its request id if it has one. Unless movedTo is 0, the
+// tag also names that group as the slot's owner.
 func (op *Op) appendTagged(out []byte, tag uint64, movedTo afloat.GroupID, id afloat.RequestID) []byte {
 	if op.entry == nil {
 		out = appendNumber(redcon.AppendBulkString(redcon.AppendArray(out, 2+len(op.words)), "TAG"), tag)
@@ -145,43 +146,43 @@ func appendNumber(out []byte, n uint64) []byte {
 	return redcon.AppendBulk(out, strconv.AppendUint(digits[:0], n, 10))
 }
 
-// Get is Do of [Get].
+// Get runs the operation [Get].
 func (c *Client) Get(ctx context.Context, key string) (value []byte, found bool, err error) {
 	reply, err := c.Do(ctx, Get(key))
 	return reply.Value, reply.OK, err
 }
 
-// Set is Do of [Set].
+// Set runs the operation [Set].
 func (c *Client) Set(ctx context.Context, key string, value []byte) error {
 	_, err := c.Do(ctx, Set(key, value))
 	return err
 }
 
-// SetNX is Do of [SetNX].
+// SetNX runs the operation [SetNX].
 func (c *Client) SetNX(ctx context.Context, key string, value []byte) (set bool, err error) {
 	reply, err := c.Do(ctx, SetNX(key, value))
 	return reply.OK, err
 }
 
-// CompareAndSwap is Do of [CompareAndSwap].
+// CompareAndSwap runs the operation [CompareAndSwap].
 func (c *Client) CompareAndSwap(ctx context.Context, key string, old, value []byte) (swapped bool, err error) {
 	reply, err := c.Do(ctx, CompareAndSwap(key, old, value))
 	return reply.OK, err
 }
 
-// Del is Do of [Del].
+// Del runs the operation [Del].
 func (c *Client) Del(ctx context.Context, key string) (deleted bool, err error) {
 	reply, err := c.Do(ctx, Del(key))
 	return reply.OK, err
 }
 
-// IncrBy is Do of [IncrBy].
+// IncrBy runs the operation [IncrBy].
 func (c *Client) IncrBy(ctx context.Context, key string, amount int64) (sum int64, err error) {
 	reply, err := c.Do(ctx, IncrBy(key, amount))
 	return reply.N, err
 }
 
-// MSet is Do of [MSet].
+// MSet runs the operation [MSet].
 func (c *Client) MSet(ctx context.Context, values map[string][]byte) error {
 	_, err := c.Do(ctx, MSet(values))
 	return err

@@ -4,5 +4,5 @@ package kv
 
 import "github.com/afloat-raft/afloat"
 
-// withPlantedFault plants none in the programs that ship. See planted.go.
+// withPlantedFault returns the machine unchanged. Only test and demo builds plant a fault: see planted.go.
 func withPlantedFault(m *machine) afloat.StateMachine { return m }

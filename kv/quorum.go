@@ -8,15 +8,18 @@ import (
 )
 
 const (
-	// quorumPatience outlasts an election, and is within the timeouts of stock clients.
+	// quorumPatience is how long to wait for a group to show a quorum. It outlasts an election, and is within the
+	// timeouts of stock clients.
 	quorumPatience = 3 * time.Second
 	// quorumReads is how many groups are asked at once.
 	quorumReads = 256
-	// A finding is used for quorumLife, and for quorumLifePerGroup more for each group. That bounds the reads that health checks cause.
+	// The result of a check is cached for quorumLife, plus quorumLifePerGroup for each group. That limits the reads
+	// that health checks cause.
 	quorumLife, quorumLifePerGroup = 200 * time.Millisecond, 2 * time.Millisecond
 )
 
-// quorumCheck finds out whether groups have a quorum, by a linearizable read from each. All who ask at about the same time share one check.
+// quorumCheck finds out whether groups have a quorum, by a linearizable read from each. Callers that ask at about the
+// same time share one check.
 type quorumCheck struct {
 	turn        chan struct{} // holds a token while a check runs, and guards the rest
 	failedSlots int
@@ -25,8 +28,9 @@ type quorumCheck struct {
 
 func newQuorumCheck() *quorumCheck { return &quorumCheck{turn: make(chan struct{}, 1)} }
 
-// run returns how many slots were found to have no quorum. It asks no more groups once one has failed, so there may be others.
-// read reports whether the group at a position in t.Groups, which has a given slot, served a read before ctx ended.
+// run returns how many slots were found to have no quorum. It asks no more groups once one has failed, so the true
+// number may be higher. read must read from one group, given its position in t.Groups and one of its slots, and report
+// whether that succeeded before ctx ended.
 func (q *quorumCheck) run(t *Topology, read func(ctx context.Context, group, slot int) bool) (failedSlots int) {
 	q.turn <- struct{}{}
 	defer func() { <-q.turn }()

@@ -15,31 +15,35 @@ import (
 	"github.com/afloat-raft/afloat/route/dispatch"
 )
 
-// Package dispatch follows the leaders, numbers the writes and retries. This file tells it what kv's replies mean.
+// Package dispatch follows the leaders, numbers the writes and retries them. This file implements its Protocol: it says
+// where the groups are, and what kv's replies mean.
 
 type (
 	request   = dispatch.Request[Op, Reply]
 	judgement = dispatch.Judgement[Op, Reply]
 )
 
-// These begin the keys that are read only to learn who leads, or for the sake of the index that comes with the answer.
+// These are the prefixes of dummy keys. The client reads one only to learn who leads, or for the index that comes with
+// the answer.
 const scoutPrefix, indexPrefix = "afloat-scout-", "afloat-index-"
 
-// routing is a topology, with a route for each of its groups that the client has needed. A group keeps its route in every later one.
+// routing is a topology, with a route for each of its groups that the client has used. A group keeps its route when the
+// topology is replaced.
 type routing struct {
 	topology *Topology
 	routes   []atomic.Pointer[groupRoute]
 }
 
-// groupRoute is a client's dealings with one group.
+// groupRoute is a client's state for one group.
 type groupRoute struct {
 	*dispatch.Group[Op, Reply]
-	// batches is set once the group is known to take batches, and probedAt is when it was last asked, counted from the client's epoch.
+	// batches is set once the group is known to accept batches. probedAt is when it was last probed for that, as the
+	// time since Client.epoch.
 	batches  atomic.Bool
 	probedAt atomic.Int64
 	// msets is set once the group is known to take MSET.
 	msets atomic.Bool
-	// askedAbout is set once a host has been asked for the group's leader and index, with those of its other groups.
+	// askedAbout is set once a CLUSTER LEADERS command has been sent for this group, or a reply to one has covered it.
 	askedAbout atomic.Bool
 }
 
@@ -52,7 +56,8 @@ func (c *Client) routeOf(slot int) *groupRoute {
 	return c.routeAt(position, 0)
 }
 
-// routeAt returns the route to the group at a position of the topology. If it has to make one, that leads first to the given leader, unless that is 0.
+// routeAt returns the route to the group at a position in the topology, and creates it if need be. A new route tries
+// the given leader first, unless that is 0.
 func (c *Client) routeAt(position int, leader afloat.HostID) *groupRoute {
 	c.laying.Lock()
 	defer c.laying.Unlock()
@@ -77,7 +82,7 @@ func (c *Client) membersOf(t *Topology, g Group) (members []dispatch.Member[Op, 
 	return members
 }
 
-// laid yields the routes that have been made, by their groups' positions.
+// laid yields the routes that have been created, with their groups' positions.
 func (r *routing) laid(yield func(int, *groupRoute) bool) {
 	for position := range r.routes {
 		if route := r.routes[position].Load(); route != nil && !yield(position, route) {
@@ -86,7 +91,8 @@ func (r *routing) laid(yield func(int, *groupRoute) bool) {
 	}
 }
 
-// adopt takes a topology, unless it has fewer groups than the last. Groups are only ever added, at the end.
+// adopt replaces the client's topology, unless the new one has fewer groups, and so is older. Groups are only ever
+// added, at the end.
 func (c *Client) adopt(t *Topology) {
 	c.adopting.Lock()
 	defer c.adopting.Unlock()
@@ -114,7 +120,7 @@ func (c *Client) movedTo(slot int) afloat.GroupID {
 	return 0
 }
 
-// protocol is the client, as its dispatcher sees it.
+// protocol implements [dispatch.Protocol] for a Client.
 type protocol struct{ *Client }
 
 func (p protocol) GroupOf(op *Op) *dispatch.Group[Op, Reply] { return p.routeOf(op.slot).Group }
@@ -140,12 +146,12 @@ func (p protocol) Probe(near *Op, forIndex bool) Op {
 	return readIn(near.slot, scoutPrefix)
 }
 
-// readIn reads a key of a slot, which is unlikely to have a value.
+// readIn returns a read of a dummy key in the given slot. The key is unlikely to have a value.
 func readIn(slot int, prefix string) Op {
 	return Get(prefix + "{" + strconv.Itoa(int(tagOfSlot()[slot])) + "}")
 }
 
-// tagOfSlot has a number for each slot, which as a key's hash tag gives that slot.
+// tagOfSlot returns, for each slot, a number that hashes to that slot when it is used as a key's hash tag.
 var tagOfSlot = sync.OnceValue(func() *[Slots]uint32 {
 	var tags [Slots]uint32
 	for n, left := 1, Slots; left > 0; n++ {
@@ -198,8 +204,8 @@ func (p protocol) Judge(req *request, heard dispatch.Answer[Reply]) judgement {
 	return judgement{Verdict: dispatch.Failed, Err: fmt.Errorf("%w: %w", err, afloat.ErrInvalid)}
 }
 
-// meetsOldBuild reports whether a batch has come to a host that knows none, and so finds no write behind ONCE.
-// Its group takes batches, so that host has no replica of it.
+// meetsOldBuild reports whether a batch has reached a host whose build knows no batches, and so rejects the command
+// after ONCE. The group is known to accept batches, so that host can have no replica of it.
 func (p protocol) meetsOldBuild(req *request, a *answer) bool {
 	return p.routeOf(req.Op.slot).batches.Load() && req.Numbered() && strings.HasPrefix(a.failure(), "ERR the form is ONCE")
 }

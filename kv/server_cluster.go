@@ -41,7 +41,8 @@ func (s serverBackend) Cluster(subcommand string, from front.Asker) []byte {
 	}
 }
 
-// topology returns the topology that the server is given, with the moves that its host knows of. It may not be usable.
+// topology returns the topology from the server's options, with the moves that its host knows of. The caller must check
+// that it is usable.
 func (s *Server) topology() (t Topology) {
 	if given := s.options.Topology(); given != nil {
 		t = *given
@@ -74,7 +75,7 @@ func (s *Server) holds(g *Group) bool {
 	return slices.Contains(g.Members, s.self) && s.replica(g.ID).Level() != afloat.Level{}
 }
 
-// otherMembers lists those that have an address, the likeliest leader first.
+// otherMembers lists a group's other members that have an address, with the likeliest leader first.
 func (s *Server) otherMembers(t *Topology, g *Group) []afloat.HostID {
 	return slices.DeleteFunc(t.leaderFirst(*g), func(id afloat.HostID) bool { return id == s.self })
 }

@@ -80,7 +80,7 @@ func (t *Topology) replyShards(resp3 bool) []byte {
 	return out
 }
 
-// replyInfo answers CLUSTER INFO, given the slots that were found to have no quorum, and the state if there are any.
+// replyInfo answers CLUSTER INFO. The cluster's state is "fail" if any slots were found to have no quorum.
 func replyInfo(failedSlots, nodes, masters int) []byte {
 	state := "ok"
 	if failedSlots > 0 {
@@ -93,7 +93,7 @@ func replyInfo(failedSlots, nodes, masters int) []byte {
 
 var replyInfoUnfounded = redcon.AppendBulkString(nil, "cluster_state:fail\r\ncluster_slots_assigned:0\r\n")
 
-// nodeID has the 40 hexadecimal digits that clients expect.
+// nodeID formats a host id as the 40 hexadecimal digits that Redis clients expect.
 func nodeID(id afloat.HostID) string { return fmt.Sprintf("%040x", uint64(id)) }
 
 func splitAddress(addr string) (host string, port int) {

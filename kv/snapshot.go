@@ -12,9 +12,11 @@ import (
 	"github.com/afloat-raft/afloat/move"
 )
 
-// A snapshot is snapshotMagic; then in key order, for each key, a byte 1, the
-// key and the value, each with its length; then a byte 0. Equal states give equal bytes.
-// In a group that has taken part in a move, that last byte is a 3, and its part in moves and its base of request ids follow.
+// A snapshot begins with snapshotMagic. Each key follows, in order, as the byte 1, the key and the value, each with its
+// length. The byte 0 ends it. Equal states give equal bytes.
+//
+// In a group that has taken part in a move, the last byte is 3 instead, and is followed by the group's encoded
+// [move.State] and the base of its request ids.
 const snapshotMagic = "afloat kv 1\n"
 
 var errBadSnapshot = errors.New("it is damaged, or of an unknown format")

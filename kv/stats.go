@@ -6,10 +6,10 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/front"
 )
 
-// Stats are the load of a [Door] or a [Server] at present, and its counts since it was made.
+// Stats are the current load of a [Door] or a [Server], and its counters since it was created.
 type Stats struct {
 	Connections int `json:"connections"`
-	// BufferedBytes is the memory that commands and replies take, of MaxBufferedBytes.
+	// BufferedBytes is the memory that commands and replies take now. MaxBufferedBytes limits it.
 	BufferedBytes int64 `json:"buffered_bytes"`
 	// These count connections: those that were served, those refused at MaxConnections, and those ended by StallTimeout.
 	Accepted uint64 `json:"accepted"`
@@ -24,13 +24,15 @@ type Stats struct {
 	// Errors counts the error replies by their first word, such as UNKNOWN.
 	Errors map[string]uint64 `json:"errors"`
 	// UnmarkedWriters are the clients of the last hour whose writes were refused with UNSAFE, or would have been
-	// without AllowUnmarkedWrites. It has the latest 64 at most. A server's includes those that doors beside applications have told it of.
+	// without AllowUnmarkedWrites. It has at most the latest 64. A server's list includes the clients that standalone
+	// proxies have reported to it.
 	UnmarkedWriters []UnmarkedWriter `json:"unmarked_writers,omitempty"`
 }
 
-// UnmarkedWriter is a library on a machine, which has sent a write that it might send twice.
+// UnmarkedWriter is a client, identified by its machine and library, that has sent a write which it might send twice.
 type UnmarkedWriter struct {
-	// Machine is the IP address that it came from. Another door's loopback address is followed by @ and the name of that door's machine.
+	// Machine is the client's IP address. If another proxy has reported a loopback address, @ and the name of that
+	// proxy's machine follow it.
 	Machine string `json:"machine"`
 	// Library is the name that it gave with CLIENT SETINFO. redis-cli and old libraries give none.
 	Library string `json:"library"`

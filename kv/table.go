@@ -17,13 +17,14 @@ const (
 	inlineBytes = 255
 )
 
-// table is an ordered map of bytes that can be frozen in constant time.
+// table is an ordered map of bytes, of which freeze takes a copy-on-write snapshot in constant time.
 //
-// Records are packed into pages, so that a small one costs two bytes beyond its
-// key and value, and gives the garbage collector no pointer to follow.
+// Records are packed into pages, so that a small one costs two bytes beyond its key and value, and gives the garbage
+// collector no pointer to follow.
 type table struct {
 	pages *btree.BTreeG[*page]
-	// epoch is that of the pages that no frozen copy can see. Only they may change in place.
+	// epoch counts the calls of freeze. No snapshot can see a page with the current epoch, so only such a page may be
+	// changed in place.
 	epoch uint64
 	probe page // the search key, kept here so that a search allocates nothing
 }
@@ -83,7 +84,8 @@ func (t *table) set(key, value []byte) {
 	}
 }
 
-// filler fills an empty table from keys that come in order. It builds each page once, where set would search and copy it for each key.
+// filler fills an empty table from keys that come in order. It builds each page once, whereas set would search and copy
+// the page for each key.
 type filler struct {
 	table *table
 	// next is the page that is being built, and last is its last key. It is empty only before the first key.
@@ -97,7 +99,7 @@ func (f *filler) add(key, value []byte) bool {
 	if p.count > 0 && bytes.Compare(key, f.last) <= 0 {
 		return false
 	}
-	// A quarter of each page stays free, so that the next few keys split none.
+	// A quarter of each page is left free, so that the next few inserts cause no split.
 	if p.count >= pageRecords*3/4 || len(p.records) >= pageBytes*3/4 {
 		f.flush()
 	}
@@ -150,7 +152,7 @@ func (t *table) freeze() iter.Seq2[[]byte, []byte] {
 	frozen := t.pages.Clone()
 	t.epoch++
 	return func(yield func(key, value []byte) bool) {
-		// Taking pages out lets go of overwritten values as the reading advances.
+		// Removing each page as it is read lets the garbage collector free values that have since been overwritten.
 		for p, ok := frozen.DeleteMin(); ok; p, ok = frozen.DeleteMin() {
 			for r := (record{}); p.next(&r); {
 				if !yield(r.key, r.value) {
@@ -161,7 +163,7 @@ func (t *table) freeze() iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// from yields the keys from one on, in order. The table must not change meanwhile, but may be read.
+// from yields the keys and values in order, beginning at first. The table must not change meanwhile, but may be read.
 func (t *table) from(first []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		start := &page{start: first}
@@ -180,7 +182,7 @@ func (t *table) from(first []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// pageOf returns nil for a key that comes before every page.
+// pageOf returns the page that would hold a key, or nil if the key comes before every page.
 func (t *table) pageOf(key []byte) (found *page) {
 	t.probe.start = key
 	t.pages.DescendLessOrEqual(&t.probe, func(p *page) bool {
@@ -191,7 +193,8 @@ func (t *table) pageOf(key []byte) (found *page) {
 	return found
 }
 
-// own returns p in a form that may be changed, or for nil a new first page.
+// own returns p, or a copy in its place if a snapshot may share it, so that the caller can change it. For nil it
+// returns a new first page.
 func (t *table) own(p *page) *page {
 	if p != nil && p.epoch == t.epoch {
 		return p

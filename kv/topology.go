@@ -14,11 +14,12 @@ import (
 // Slots is the number of hash slots, and so the most groups that a service can have.
 const Slots = command.Slots
 
-// Topology says where keys live. At first the slots are spread evenly over the groups that the service was founded with, in order.
-// So those must keep their number and order for the life of the data. Everything else is a routing hint: a stale one costs time, never an answer.
+// Topology says where keys live. At first the slots are spread evenly, in order, over the groups that the service was
+// bootstrapped with. So those groups must keep their number and order for the life of the data. Everything else is a
+// routing hint: a stale one costs time, but never gives a wrong answer.
 type Topology struct {
 	Groups []Group
-	// Added counts the last of Groups, which the service was not founded with.
+	// Added is the number of groups at the end of Groups that were added after the bootstrap.
 	Added int
 	// Moves has the slots that are known to have moved. A server takes them from its [Mover].
 	Moves route.Moves
@@ -26,7 +27,8 @@ type Topology struct {
 	Hosts map[afloat.HostID]string
 }
 
-// topologyJSON lists the added groups apart, since a client that knows of no moves spreads the slots over all of "groups".
+// topologyJSON is a Topology's JSON form. It lists the added groups separately, because a client that knows nothing of
+// moves spreads the slots over all of "groups".
 type topologyJSON struct {
 	Groups []Group                  `json:"groups"`
 	Hosts  map[afloat.HostID]string `json:"hosts"`

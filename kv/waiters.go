@@ -6,7 +6,7 @@ import "iter"
 // in a ring, which is several times quicker than a map. The zero value is empty.
 type waiters struct {
 	ring []taggedWaiter // Its length is 0 or a power of two.
-	// lapped has those that were still waiting when a later tag needed their place.
+	// lapped has the waiters that were still waiting when a later tag needed their place in the ring.
 	lapped map[uint64]waiter
 	count  int
 }

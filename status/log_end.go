@@ -9,7 +9,7 @@ type LogEnd struct {
 	// The log has the entries from First to Last. Last need not be committed.
 	First uint64
 	Last  backend.Position
-	// Voters are the group's as of Last.
+	// Voters are the group's voters as of Last.
 	Voters []Seated
 	// Proven and Seat are the replica's own, as in [Group].
 	Proven bool
@@ -19,17 +19,19 @@ type LogEnd struct {
 	Trusted bool
 }
 
-// Seated is a voter, with the store that the log has on record for it.
+// Seated is a voter, with the position of the log entry that has recorded which store is that voter's.
 type Seated struct {
 	Host backend.HostID
 	Role backend.Role
 	Seat backend.Position
 }
 
-// HasAllCommitted reports whether this log has every entry that the group had committed, given the ends of some of its replicas' logs at the same instant.
+// HasAllCommitted reports whether this log has every entry that the group had committed. endOn returns the end of each
+// other replica's log at the same instant, or nil for a replica that was not seen.
 //
-// That is so if it could have won an election then: a majority of its voters, in both configurations if there are two,
-// are proven, are on the stores that it has on record, and have no later log. A nil end is that of a replica which was not seen.
+// The log has all committed entries if it could have won an election at that instant. That takes a majority of its
+// voters, in both configurations if there are two, that are proven, are on the stores that this log has on record, and
+// have no later log.
 func (e *LogEnd) HasAllCommitted(endOn func(backend.HostID) *LogEnd) bool {
 	lead := func(absent backend.Role) (votes int) {
 		for _, v := range e.Voters {

@@ -2,10 +2,11 @@ package status
 
 import "github.com/afloat-raft/afloat/backend"
 
-// Rule is what a rehearsal has seen of one of an application's rules, such as one kind of command.
+// Rule is a rehearsal's findings about one of an application's rules, such as one kind of command. A rehearsal runs
+// live commands on copies of the groups, both at the live application level and at the next.
 type Rule struct {
 	Name string `json:"name"`
-	// Runs counts its runs at the next level.
+	// Runs counts how often the rule ran at the next level.
 	Runs int `json:"runs"`
 	// OtherResults counts the runs that gave another answer than at the live level.
 	// OtherEffects counts those that stored, sent or published something else, or that only one of the levels had.
@@ -20,7 +21,7 @@ type Example struct {
 	Group backend.GroupID `json:"group"`
 	Index uint64          `json:"index"`
 	Input string          `json:"input"`
-	// Live and Next have what the rule did only at that level.
+	// Live and Next list what the rule did only at the live level, and only at the next.
 	Live []string `json:"live"`
 	Next []string `json:"next"`
 }
@@ -28,7 +29,7 @@ type Example struct {
 // Fault is something that fails a rehearsal.
 type Fault struct {
 	Sort FaultSort `json:"sort"`
-	// Rule is the one that was running, or "" if that is not known.
+	// Rule is the rule that was running, or "" if that is not known.
 	Rule string `json:"rule,omitempty"`
 	// Times counts the faults of this sort in this rule. The other fields describe the first.
 	Times  int             `json:"times"`
@@ -38,7 +39,7 @@ type Fault struct {
 	Detail string          `json:"detail"`
 }
 
-// FaultSort says how a fork has failed.
+// FaultSort says how a rehearsal's copy of a group, called a fork, has failed.
 type FaultSort string
 
 // These are the sorts of fault.

@@ -1,4 +1,5 @@
-// Package metrics gives Prometheus a door's figures. It stands apart so that package kv links no metrics library.
+// Package metrics exports a proxy's statistics to Prometheus. It is separate so that package kv links no metrics
+// library.
 package metrics
 
 import (
@@ -47,7 +48,7 @@ func (stats doorCollector) Collect(out chan<- prometheus.Metric) {
 	count(commands, s.Writes, "write")
 	count(batches, s.Batches)
 	count(batched, s.BatchedCommands)
-	// These two are there from the start, so that an alert sees the first of them as an increase.
+	// These two series exist from the start, so that an alert sees their first error as an increase.
 	count(failures, s.Errors["UNKNOWN"], "UNKNOWN")
 	count(failures, s.Errors["ERR"], "ERR")
 	for word, n := range s.Errors {

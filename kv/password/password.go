@@ -28,7 +28,8 @@ const (
 	readEvery  = time.Second
 	// maxBytes bounds a file, in case the wrong one is named.
 	maxBytes = 64 << 10
-	// minUnendedBytes is the least that a new password needs if no line end shows that it is whole. A shorter beginning of one could be guessed.
+	// minUnendedBytes is the shortest new password that is accepted without a line end after it. Without one the file
+	// may be half-written, and a shorter prefix of a password could be guessed.
 	minUnendedBytes = 16
 )
 
@@ -69,11 +70,13 @@ func Watch(ctx context.Context, path string, log *slog.Logger) (*File, error) {
 	return f, nil
 }
 
-// Passwords returns those in force, the one that will last longest first. There is always one at least. The caller must not change the slice.
-// A password is in force within a second of being written, and ends between one and two seconds after it is withdrawn.
+// Passwords returns the passwords that are in force, with the one that will last longest first. There is always at
+// least one. The caller must not change the slice. A password is in force within a second of being written, and ends
+// between one and two seconds after it is withdrawn.
 func (f *File) Passwords() []string { return *f.inForce.Load() }
 
-// Outdated reports whether a process that started now would take a password that f has passed over as half-written.
+// Outdated reports whether the file has a password that f has rejected as half-written, but that a newly started
+// process would accept.
 func (f *File) Outdated() bool {
 	first, _, err := read(f.path)
 	if err != nil || slices.Contains(f.Passwords(), first) {
@@ -122,7 +125,7 @@ func (f *File) readBoth() ([]string, error) {
 	return []string{next, present}, nil
 }
 
-// readWhole refuses what may be only the beginning of a password.
+// readWhole is read, but fails if the file may hold only the beginning of a password.
 func (f *File) readWhole(path string) (string, error) {
 	password, ended, err := read(path)
 	if err != nil || ended || slices.Contains(f.last, password) {
@@ -134,7 +137,7 @@ func (f *File) readWhole(path string) (string, error) {
 	return password, nil
 }
 
-// read also reports whether a line end follows the password.
+// read returns the password in a file, and whether a line end follows it.
 func read(path string) (password string, ended bool, err error) {
 	file, err := os.Open(path)
 	if err != nil {

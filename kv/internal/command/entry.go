@@ -27,13 +27,14 @@ const (
 	Move    = 9 // no arguments, but the bytes of a step of a move; no client can send it
 )
 
-// LevelMSet, LevelBatch and LevelMove are the application levels that bring those entries.
+// LevelMSet, LevelBatch and LevelMove are the application levels that those entries need.
 const LevelMSet, LevelBatch, LevelMove = 2, 3, 5
 
 // MaxKeyBytes is the length of the longest key.
 const MaxKeyBytes = 16 << 10
 
-// The state machine gives these two errors, so they are the one result of a request id.
+// These two errors come from the state machine. So they are a request's final result, and a retry under the same id
+// gets them again.
 var (
 	ReplyNotInteger = resp.Error("ERR value is not an integer or out of range")
 	ReplyOverflow   = resp.Error("ERR increment or decrement would overflow")
@@ -115,11 +116,12 @@ func Words(entry []byte, args [][]byte) (name string, _ [][]byte) {
 
 var wordNX, wordIfEq = []byte("NX"), []byte("IFEQ")
 
-// BatchValueBytes bounds the replies up to the last value in the result of a batch of n entries. Its group keeps
-// that result for a retry, in little memory. Replicas must agree on the bound, so it can change only with a level.
+// BatchValueBytes limits the result of a batch of n entries: the replies up to and including its last value may not
+// exceed it. The limit is low because the group keeps the result in memory for retries. Replicas must agree on it, so
+// it can change only with a new level.
 func BatchValueBytes(n int) int { return min(256*n, 32<<10) }
 
-// MaxBatchResultBytes returns about the most that the result of a batch can have.
+// MaxBatchResultBytes returns roughly the largest size that the result of a batch can have.
 func MaxBatchResultBytes(batch []byte) int {
 	const longestNumber = len("\x17:-9223372036854775808\r\n")
 	_, args := Split(batch, nil)

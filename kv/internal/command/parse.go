@@ -8,17 +8,17 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// Command is a read or a write, as its group takes it.
+// Command is a parsed read or write, in the form that is sent to its group.
 type Command struct {
 	Slot  int
 	Entry []byte
 	// ID is the request id that the client gave with ONCE, or zero.
 	ID afloat.RequestID
-	// MovedTo is the group that the client's tag has named as the slot's, or 0.
+	// MovedTo is the group to which the client believes the slot to have moved, as given in its TAG prefix, or 0.
 	MovedTo afloat.GroupID
 	// Counted says that OK and nil are to be answered as 1 and 0.
 	Counted bool
-	// Space, if there is any, is used for Entry.
+	// Space, unless empty, is a buffer to reuse for Entry.
 	Space []byte
 }
 
@@ -40,7 +40,7 @@ type Spec struct {
 // Specs has every read and write, by its name in lower case.
 var Specs map[string]*Spec
 
-func init() { // This is no initializer, because ONCE refers back to the table.
+func init() { // A variable initializer would be a cycle, because ONCE refers back to the table.
 	Specs = map[string]*Spec{
 		"get":    {2, 1, 1, 1, false, plain(Get)},
 		"set":    {-3, 1, 1, 1, true, parseSet},
@@ -54,7 +54,7 @@ func init() { // This is no initializer, because ONCE refers back to the table.
 	}
 }
 
-// These replies refuse a command for its form.
+// These replies refuse a malformed or oversized command.
 var (
 	ReplySyntax   = resp.Error("ERR syntax error")
 	ReplyTooLarge = resp.Error(fmt.Sprintf("ERR too large: a key may have %d bytes, a value %d, and a command %d in %d arguments",

@@ -7,10 +7,11 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// AnySlot stands for the keys of a refused command, if they are not known.
+// AnySlot is used in place of a slot for a refused command whose keys are not known.
 const AnySlot = -1
 
-// unsupported says where the keys are in common commands of Redis that the service lacks. A FirstKey of 0 means that no read or write depends on one.
+// unsupported gives the positions of the keys in common Redis commands that the service lacks, so that refusing one
+// affects only the slots of its keys. A FirstKey of 0 means that no read or write depends on the command.
 var unsupported = map[string]*Spec{}
 
 func init() {
@@ -29,7 +30,8 @@ func init() {
 	}
 }
 
-// SlotsOfRefused returns the slots that a command was meant for, or only AnySlot. It returns none if the command concerns no key.
+// SlotsOfRefused returns the slots that a refused command was meant for, or just AnySlot if they are not known. It
+// returns none if the command concerns no key.
 func SlotsOfRefused(args [][]byte) (slots []int) {
 	if resp.Is(args[0], "ONCE") && len(args) > 5 {
 		args = args[5:]

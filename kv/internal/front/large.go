@@ -3,14 +3,16 @@ package front
 import "github.com/cespare/xxhash/v2"
 
 const (
-	// largeValueBytes is the least size of a value that is remembered, and maxLargeValues how many are.
+	// largeValueBytes is the size from which a reply's size is remembered, and maxLargeValues is how many are
+	// remembered.
 	largeValueBytes, maxLargeValues = 32 << 10, 1024
 )
 
-// largeValues has the sizes of the large replies that a connection's tagged reads have had, by a digest of each read.
+// largeValues has the sizes of the large replies to a connection's tagged reads, by a hash of each read.
 //
-// A read is a few bytes, but its group copies the value, and applies no write meanwhile. So the next such read
-// is charged for its reply before it starts, and is refused at no cost to the group if there is no room for that.
+// A read is only a few bytes, but its group copies the value, and applies no write meanwhile. So the next read of the
+// same key is charged for its expected reply before it starts. If there is no room for that reply, the read is refused
+// at no cost to the group.
 type largeValues map[uint64]int
 
 func (l largeValues) expect(entry []byte) int {

@@ -17,14 +17,15 @@ type Limits struct {
 	heldBytes          atomic.Int64
 }
 
-// NewLimits returns limits for so many connections, which together hold so many bytes of commands and replies.
+// NewLimits returns limits on the number of connections, and on the bytes of commands and replies that they hold
+// together.
 func NewLimits(connections, bytes int) *Limits {
 	return &Limits{connections: connections, bytes: bytes, lobby: lobby.New(connections, descriptorShare)}
 }
 
-// hasRoom reports whether a connection that holds some bytes may take more. The more that it would hold, the more it must
-// leave free. So a few clients that stall leave room for the largest command, and many still leave room for small ones.
-// It may let several callers past the limit at once, by one command each.
+// hasRoom reports whether a connection that holds some bytes may take more. The more the connection would hold, the
+// more of the shared memory it must leave free. So a few stalled clients leave room for the largest command, and many
+// still leave room for small ones. Concurrent callers may exceed the limit, by one command each.
 func (l *Limits) hasRoom(held, bytes int) bool {
 	limit := l.bytes
 	switch {
@@ -36,7 +37,7 @@ func (l *Limits) hasRoom(held, bytes int) bool {
 	return l.heldBytes.Load()+int64(bytes) <= int64(limit)
 }
 
-// isShort reports whether large pipelines are refused, or soon will be.
+// isShort reports whether memory is so short that large pipelines are refused, or soon will be.
 func (l *Limits) isShort() bool {
 	return !l.hasRoom(resp.MaxCommandBytes+resp.SmallBytes, l.bytes/16)
 }

@@ -2,11 +2,13 @@ package front
 
 import "github.com/afloat-raft/afloat/kv/internal/resp"
 
-// No door can tell a resend from another caller's equal write. So a write runs only if its client shows that it cannot count
-// twice: it has a request id, or is marked as a first attempt, or comes from a user that has promised never to resend.
+// Redis libraries resend a write when a connection breaks, and a proxy cannot tell that from another caller's equal
+// write. So a write runs only if its client shows that it cannot count twice. It must have a request id, or be marked
+// as a first attempt, or come from a user that has promised never to resend.
 
-// mark is the position of the only letter of a command's name that is in lower case. Redis and every earlier door
-// ignore case, so the wrappers in clients/ work with those too. No handover can lose a mark, since each command has its own.
+// mark says that a command is a first attempt. A client sets it by writing exactly one letter of the command's name in
+// lower case, and the mark is that letter's position. Redis and all earlier proxies ignore case, so the wrappers in
+// clients/ work with those too. A handover cannot lose a mark, since each command carries its own.
 type mark int
 
 const (
@@ -35,7 +37,8 @@ func markOf(name []byte) (m mark) {
 	return m
 }
 
-// admits reports whether a read or a write may run. It lists the client of an unmarked write, even if those are allowed.
+// admits reports whether a read or a write may run. It records the client of an unmarked write for the status, even if
+// such writes are allowed.
 func (c *conn) admits(r *request) bool {
 	if r.Reads() || r.ID.Seq != 0 || r.mark != unmarked || c.NoResend {
 		return true

@@ -10,16 +10,17 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// recheckEvery is how often the open connections are checked against the passwords in force.
+// recheckEvery is how often the open connections are checked against the currently valid passwords.
 const recheckEvery = 500 * time.Millisecond
 
-// Evictions begin evictionGap apart, or closer if they would otherwise take longer than evictionSpread in all.
+// Connections whose password was withdrawn are closed evictionGap apart, or more quickly if that would take longer than
+// evictionSpread in all.
 const evictionGap, evictionSpread = 400 * time.Millisecond, 5 * time.Second
 
 // digest is the SHA-256 of a password. Only digests are compared, so that the time taken shows nothing of a password, not even its length.
 type digest [sha256.Size]byte
 
-// digests returns those of the passwords in force. An empty password never counts.
+// digests returns the digests of the currently valid passwords. An empty password is never valid.
 func (f *Front) digests() (all []digest) {
 	for _, password := range f.Passwords() {
 		if password != "" {
@@ -37,7 +38,8 @@ func (d *digest) among(all []digest) bool {
 	return found == 1
 }
 
-// authenticate leaves the connection as it was if the password is wrong, as Redis does. A front without a password takes any.
+// authenticate handles AUTH, and returns its reply. A wrong password leaves the connection as it was, as in Redis. A
+// front without a password accepts any.
 func (c *conn) authenticate(user, password []byte) []byte {
 	if c.front.Passwords != nil {
 		given := digest(sha256.Sum256(password))
@@ -52,7 +54,7 @@ func (c *conn) authenticate(user, password []byte) []byte {
 	return resp.OK
 }
 
-// evictWithdrawn evicts each connection whose password is no longer in force, until emptied is closed.
+// evictWithdrawn closes each connection whose password is no longer valid. It runs until emptied is closed.
 func (f *Front) evictWithdrawn(emptied <-chan struct{}) {
 	for ticks := time.Tick(recheckEvery); ; {
 		select {
@@ -79,8 +81,9 @@ type evictee struct {
 	lastInput int64
 }
 
-// evictInTurn leaves a pause after each connection, and begins with those that were used last. A client's pool then loses the connection
-// that it is using, and retries on one that still works. If all ended together, the retries of one command could all meet closed connections.
+// evictInTurn closes connections one at a time, the most recently used first. A client's pool then loses the connection
+// that it is using, and retries on one that still works. If all were closed together, every retry of one command could
+// meet a closed connection.
 func (f *Front) evictInTurn(due []evictee, emptied <-chan struct{}) {
 	slices.SortFunc(due, func(a, b evictee) int { return cmp.Compare(b.lastInput, a.lastInput) })
 	began, gap := time.Now(), min(evictionGap, evictionSpread/time.Duration(len(due)))
@@ -99,8 +102,8 @@ func (f *Front) evictInTurn(due []evictee, emptied <-chan struct{}) {
 	}
 }
 
-// seeOut ends an evicted connection as a stop would: between two pipelines, with every command answered that was read, so that
-// a client which connects again repeats nothing. A client that goes on sending is cut off.
+// seeOut ends an evicted connection as a shutdown would: between two pipelines, after answering every command that was
+// read. So a client that reconnects repeats nothing. A client that is still sending at the deadline is cut off.
 func (c *conn) seeOut(deadline time.Time) {
 	limit := time.After(time.Until(deadline))
 	for ticks := time.Tick(wakeEvery); ; {

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// The list of unmarked writers has maxWriters at most, each for writerLife after its last write.
+	// The list of unmarked writers has at most maxWriters entries, and keeps each for writerLife after its last write.
 	maxWriters, writerLife = 64, time.Hour
-	// noteEvery spares a busy connection the list's mutex.
+	// noteEvery is how often one connection updates the list at most, so that a busy one does not contend for its
+	// mutex.
 	noteEvery = time.Second
 	// maxNameBytes bounds the name of a library, and that of a machine.
 	maxNameBytes = 80
@@ -29,13 +30,14 @@ type UnmarkedWriter struct {
 	Last             time.Time
 }
 
-// unmarkedWriters are the clients whose writes are refused, or would be unless unmarked writes were allowed.
+// unmarkedWriters lists the clients that send unmarked writes (mark.go), whether or not those are refused.
 type unmarkedWriters struct {
 	mu   sync.Mutex
 	last map[UnmarkedWriter]time.Time // The keys have no time.
 }
 
-// plainName leaves out what libraries add in brackets. A name is shown to operators, so it keeps only plain characters.
+// plainName sanitises a name that will be shown to operators. It drops what libraries add in brackets, and replaces
+// unusual characters.
 func plainName(name []byte) string {
 	name, _, _ = bytes.Cut(name[:min(len(name), maxNameBytes)], []byte("("))
 	return string(bytes.Map(func(r rune) rune {
@@ -58,7 +60,8 @@ func (c *conn) noteUnmarkedWrite() {
 	}
 }
 
-// hearOfUnmarkedWriter is CLUSTER UNMARKED machine library seconds, by which a door says that it had such a write so long ago.
+// hearOfUnmarkedWriter handles CLUSTER UNMARKED machine library seconds. With that command, a proxy reports that a
+// client sent it an unmarked write that many seconds ago.
 func (f *Front) hearOfUnmarkedWriter(machine, library, seconds []byte) (reply []byte) {
 	age, ok := resp.ParseUint(seconds)
 	if !ok || age > uint64(writerLife/time.Second) {
@@ -68,7 +71,8 @@ func (f *Front) hearOfUnmarkedWriter(machine, library, seconds []byte) (reply []
 	return resp.OK
 }
 
-// note reports whether the writer is new to a list that has room. In a full list it replaces the longest silent one.
+// note records a writer's latest write. It reports whether the writer is new, and the list had room for it. If the list
+// is full, the writer that has been silent for longest is dropped.
 func (u *unmarkedWriters) note(w UnmarkedWriter, at time.Time) (isNew bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()

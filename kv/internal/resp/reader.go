@@ -65,7 +65,7 @@ func (r *Reader) Read() error {
 	return err
 }
 
-// Forget lets go of the last command.
+// Forget releases the memory of the last command.
 func (r *Reader) Forget() {
 	clear(r.Args)
 	r.Args, r.Refusal, r.arena, r.size = r.Args[:0], 0, r.arena[:0], 0
@@ -74,8 +74,8 @@ func (r *Reader) Forget() {
 	}
 }
 
-// readInline takes a command as typed into a terminal: words, without quoting. Only ASCII
-// spaces part them, as in Redis. A line with any other byte that means something to Redis is refused.
+// readInline parses a command as it is typed into a terminal: words, without quoting. Only ASCII white space separates
+// them, as in Redis. A line with any other byte that is special to Redis, such as a quote, is refused.
 func (r *Reader) readInline(line []byte) error {
 	r.arena = append(r.arena, line...)
 	r.Args = slices.AppendSeq(r.Args, bytes.FieldsFuncSeq(r.arena, func(c rune) bool { return c == ' ' || c == '\t' || c == '\r' }))
@@ -111,8 +111,8 @@ func (r *Reader) readArgument() error {
 	return ReadBody(r.In, r.arena[at:])
 }
 
-// readLarge asks for an argument's memory in steps, as its bytes arrive. So a client that stalls holds
-// four times what it has sent at most, and not all that it has announced.
+// readLarge reads a large argument, and reserves its memory in steps as its bytes arrive. So a client that stalls holds
+// at most four times what it has sent, and not all that it has announced.
 func (r *Reader) readLarge(length int) error {
 	var arg []byte
 	for overhead := argumentBytes; overhead > 0 || len(arg) < length; overhead = 0 {
@@ -137,7 +137,8 @@ func (r *Reader) skip(length int) error {
 	return ReadBody(r.In, nil)
 }
 
-// WholeCommands returns how many bytes the whole commands at the beginning of input take. A malformed one takes all the rest.
+// WholeCommands returns the length of the complete commands at the beginning of input. If it meets a malformed command,
+// it returns len(input).
 func WholeCommands(input []byte) (size int) {
 	for arguments, rest := uint64(0), input; ; {
 		line, behind, ended := bytes.Cut(rest, []byte{'\n'})

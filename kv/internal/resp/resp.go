@@ -21,7 +21,7 @@ var OK, Nil = []byte("+OK\r\n"), []byte("$-1\r\n")
 // Error returns an error reply. The first word of message says what kind it is.
 func Error(message string) []byte { return redcon.AppendError(nil, message) }
 
-// Bulk returns the reply that is a value.
+// Bulk returns a bulk string reply with the given value.
 func Bulk(value []byte) []byte {
 	return redcon.AppendBulk(make([]byte, 0, len(value)+len("$1048576\r\n\r\n")), value)
 }
@@ -97,7 +97,8 @@ func ReadBody(in *bufio.Reader, body []byte) error {
 	return err
 }
 
-// ParseUint runs some twenty times for each tagged write, where strconv's generality shows in a profile.
+// ParseUint parses a decimal number. It runs about twenty times for each tagged write, and strconv is slow enough to
+// show in a profile.
 func ParseUint(b []byte) (n uint64, ok bool) {
 	for _, c := range b {
 		digit := uint64(c - '0')
