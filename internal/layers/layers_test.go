@@ -28,6 +28,7 @@ var tiers = [][]string{
 	{"."},
 	{"internal/fork"},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
+	{"internal/store/freshness"},
 	{"internal/store/folder", "internal/store/record"},
 	{"internal/machine"},
 	{"internal/raft", "internal/wire"},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -131,7 +132,7 @@ func TestOnlyTheRecordOfAnAnchoredStoreIsTooNewForABuildWithoutAnchors(t *testin
 
 func TestAStoreWhoseAnchorIsMissingIsRefusedUntilThatIsGivenUp(t *testing.T) {
 	r := anchored(t)
-	paths := r.anchor.paths
+	paths := freshness.AnchorPaths(r.current().AnchorDir, r.current())
 	r.reboot()
 	beneath, before := disk.NewSim(1), files(t, r.disk, "/data")
 	r.must(beneath.MkdirAll("/anchor"))
@@ -153,7 +154,7 @@ func TestAStoreWhoseAnchorIsMissingIsRefusedUntilThatIsGivenUp(t *testing.T) {
 func TestAnAnchorWithADamagedFileProvesNoOldDisk(t *testing.T) {
 	for damaged := range 2 {
 		r := anchored(t)
-		old, path := r.disk.Clone(), r.anchor.paths[damaged]
+		old, path := r.disk.Clone(), freshness.AnchorPaths(r.current().AnchorDir, r.current())[damaged]
 		r.write(r.extend(1, 1, 10))
 		r.reboot()
 		r.must(r.device.FlipBit(path, 20))
@@ -297,7 +298,7 @@ func TestAFullAnchorDiskDoesNotHinderTheFirstStartAfterAnUpgrade(t *testing.T) {
 	r.must(r.SetClusterID(7, false))
 	r.must(r.Accept())
 	r.stopCleanly()
-	path := lastStorePath("/anchor", r.current())
+	path := freshness.LastStorePath("/anchor", r.current())
 	r.must(r.device.Remove(path))
 	r.device.SetCapacity(r.device.Used())
 	r.open()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 	"github.com/afloat-raft/afloat/internal/store/record"
 	"github.com/afloat-raft/afloat/status"
 )
@@ -54,9 +55,10 @@ func (s *Store) checkLaggingMirror() error {
 		return mismatch("not all that it holds can be read: " + readable.describeLosses())
 	}
 	found, r, sequence := s.peekAtMark(), s.current(), s.follower.Sequence()
+	verdict := freshness.Judge(freshness.Evidence{Record: r, Sequence: s.authority.Sequence(), Mark: found}).Disk
 	switch {
 	case sequence == 0 || !r.InStep && !s.witnessStands():
-	case judge(found, r, s.authority.Sequence()) == reached && found.Mirrored == r.Pair() && sequence < found.Sequence:
+	case verdict == freshness.Current && found.Mirrored == r.Pair() && sequence < found.Sequence:
 		return mismatch(fmt.Sprintf("it was given the batches up to %d, and has lost those after %d", found.Sequence, sequence))
 	case s.lacksCopied(s.follower):
 		return mismatch(fmt.Sprintf("it was synced for each batch, and has lost those after %d", sequence))

@@ -138,7 +138,7 @@ func (s *Store) putDelivery(d *delivery) {
 		err = spoiling(mirror.Attest())
 	}
 	if err != nil {
-		_ = s.mark.vouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next
+		_ = s.mark.VouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next
 	}
 	s.mu.Lock()
 	d.to.unsettled--
@@ -269,7 +269,7 @@ func (m *mirror) attach(h *hold) error {
 	}
 	// The mark says so before the status does. If the hold has ended, the writer's next batch takes that back.
 	s := m.s
-	if err := s.mark.vouchFor(m.pair(), m.sequence); err != nil {
+	if err := s.mark.VouchFor(m.pair(), m.sequence); err != nil {
 		return err
 	}
 	s.mu.Lock()

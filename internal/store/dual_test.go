@@ -376,7 +376,8 @@ func TestABatchThatTheMirrorStoresWronglyIsCaughtBeforeItIsAcknowledged(t *testi
 			var found *record.Mark
 			var attached bool
 			r.Submit(Write{Updates: []backend.Update{r.replace(1, 5, 2, 10)}, Done: func(error) {
-				found, _ = r.readMark()
+				evidence, _ := r.readMarks()
+				found = evidence.Mark
 				attached = r.Status().MirrorAttached
 			}})
 			if r.Flush(); attached || found.Mirrored != 0 {

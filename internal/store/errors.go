@@ -6,6 +6,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -22,7 +23,7 @@ var (
 
 // Errors of a store that is open.
 var (
-	ErrClosed   = errors.New("the store is closed")
+	ErrClosed   = freshness.ErrClosed
 	ErrBusy     = errors.New("the store cannot take a snapshot now; try again shortly")
 	ErrNoMirror = errors.New("the store has no mirror; a migration makes one")
 	ErrMismatch = errors.New("the mirror differs from the authority")

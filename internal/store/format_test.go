@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -36,13 +37,13 @@ func TestTheRecordAndTheMarkKeepTheirBytes(t *testing.T) {
 	if got := hex.EncodeToString(sampleRecord.Encode()); got != goldenRecord {
 		t.Errorf("the record is %s", got)
 	}
-	if got := hex.EncodeToString(appendMark(nil, sampleMark)); got != goldenMark {
+	if got := hex.EncodeToString(freshness.AppendMark(nil, sampleMark)); got != goldenMark {
 		t.Errorf("the mark is %s", got)
 	}
 	if got, err := record.Decode(sampleRecord.Encode()); err != nil || !reflect.DeepEqual(got, sampleRecord) {
 		t.Errorf("read back %+v, %v", got, err)
 	}
-	if got, _ := decodeMark(appendMark(nil, sampleMark)); got != sampleMark {
+	if got, _ := freshness.DecodeMark(freshness.AppendMark(nil, sampleMark)); got != sampleMark {
 		t.Errorf("read back %+v", got)
 	}
 }
@@ -81,11 +82,11 @@ func FuzzRecord(f *testing.F) {
 }
 
 func FuzzMark(f *testing.F) {
-	f.Add(appendMark(nil, sampleMark)[:40])
+	f.Add(freshness.AppendMark(nil, sampleMark)[:40])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = decodeMark(body)
+		_, _ = freshness.DecodeMark(body)
 		b := record.Seal(body[:len(body):len(body)])
-		if m, ok := decodeMark(b); ok && string(appendMark(nil, m)) != string(b) {
+		if m, ok := freshness.DecodeMark(b); ok && string(freshness.AppendMark(nil, m)) != string(b) {
 			t.Fatalf("%x became %+v", b, m)
 		}
 	})

@@ -29,7 +29,7 @@ type foundingsFolder struct {
 func (s *Store) foundingsFolders(cluster uint64) []foundingsFolder {
 	folders, r := []foundingsFolder{{s.options.FS, filepath.Join(s.options.Dir, "founded")}}, s.current()
 	if r.AnchorDir != "" {
-		folders = append(folders, foundingsFolder{s.anchorFS(), filepath.Join(r.AnchorDir, fmt.Sprintf("host-%d-%016x.founded", r.Host, cluster))})
+		folders = append(folders, foundingsFolder{s.anchor.FS, filepath.Join(r.AnchorDir, fmt.Sprintf("host-%d-%016x.founded", r.Host, cluster))})
 	}
 	return folders
 }

@@ -203,7 +203,7 @@ func (g *given) append(note []byte, instance, sequence uint64) []byte {
 // given. It returns nil if there are no such sums, and an error that matches [ErrMismatch] if the mirror differs from them.
 func (s *Store) recallGiven(mirror *instance) (*given, error) {
 	sequence := mirror.Sequence()
-	beside, _ := folder.ReadFile(s.runtime, lastBatchName(s.options.Host, s.current().ID, sequence))
+	beside, _ := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))
 	synced, _ := disk.ReadFile(s.fs, s.notePathOf(sequence))
 	for _, note := range [...][]byte{beside, synced} {
 		file := field.NewReader(note)

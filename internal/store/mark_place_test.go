@@ -224,24 +224,6 @@ func TestAMarkServesOneCopyOfAStoreAtATime(t *testing.T) {
 	r.wantStanding(backend.Stale)
 }
 
-func TestADiskThatHasOftenRunWithoutItsMarkExcusesOnlyAnOlderMark(t *testing.T) {
-	r := &record.Record{}
-	for n := range uint64(2 * record.MaxLeftMarks) {
-		r.Boot, r.Generation = n+1, n+1
-		r.LeaveMark(n + 1)
-	}
-	const last, oldest = 2 * record.MaxLeftMarks, record.MaxLeftMarks + 1
-	for found, want := range map[record.Mark]verdict{
-		{Boot: 1, Sequence: oldest, Generation: oldest - 1}:      unmarked,
-		{Boot: 99, Sequence: oldest, Generation: oldest}:         behind,
-		{Boot: 99, Sequence: oldest + 1, Generation: oldest - 1}: behind,
-	} {
-		if got := judge(&found, r, last); got != want {
-			t.Errorf("the mark %+v gives the verdict %d, want %d", found, got, want)
-		}
-	}
-}
-
 func TestARollbackFindsTheMarkWhereTheHostLastKeptIt(t *testing.T) {
 	r := realRig(t)
 	r.options.AllowStale = false

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -21,28 +22,33 @@ const (
 
 var errNewerMirror = errors.New("the mirror is newer than the authority, which must have been restored")
 
-// judgeWithMirror is judge for a store whose authority is open, before it serves. Unless the mark vouches for the authority, it looks at the mirror too.
-func (s *Store) judgeWithMirror(found *record.Mark) (verdict, error) {
+// addBackends adds STORE and the authority's sync number to the evidence, once the authority is open and before it serves.
+// Unless the mark vouches for the authority, it adds the mirror's number too. A mirror that is newer is durably kept at once.
+func (s *Store) addBackends(e *freshness.Evidence) error {
 	r, sequence := s.current(), s.authority.Sequence()
-	v := judge(found, r, sequence)
-	if s.recallUnseen(); v == reached || !r.Mirror.Exists() {
-		return v, nil
+	e.Record, e.Sequence = r, sequence
+	byMark := freshness.Judge(*e).Disk
+	if s.recallUnseen(); byMark == freshness.Current || !r.Mirror.Exists() {
+		return nil
 	}
 	mirrored, err := s.lookAt(r, sequence)
-	switch {
-	case err != nil && r.Mirror.Created:
+	if err != nil && r.Mirror.Created {
 		s.log.Warn("could not see whether the mirror is newer than the authority; will look again when it is opened", "err", err)
 		if s.mirror.unseen.instance != r.Mirror.Instance {
 			s.mirror.unseen = unseenMirror{r.Mirror.Instance, sequence}
 		}
-	case mirrored == sequence+2 && v != behind && s.takenUpOnAWitness():
-		// A start that could not attach the mirror has lowered standings in the authority alone, and died. It acknowledged nothing.
-	case mirrored > sequence+1, mirrored > sequence && v == behind: // then even its last batch may have been acknowledged
-		err = s.keepNewerMirror(r.Mirror, mirrored, sequence)
-		s.sequence, s.mirror.expected, s.mirror.unseen = s.current().Sequence, nil, unseenMirror{}
-		return behind, err
+		return nil
 	}
-	return v, nil
+	e.MirrorSequence = mirrored
+	if mirrored == sequence+2 && byMark != freshness.Behind { // It costs reads, and bears on no other verdict.
+		e.MirrorWasAuthority = s.takenUpOnAWitness()
+	}
+	if !freshness.Judge(*e).MirrorIsNewer {
+		return nil
+	}
+	err = s.keepNewerMirror(r.Mirror, mirrored, sequence)
+	s.sequence, s.mirror.expected, s.mirror.unseen = s.current().Sequence, nil, unseenMirror{}
+	return err
 }
 
 // lookAt returns the highest sync number that a record's mirror may have been given, and changes nothing.

@@ -43,8 +43,9 @@ func (s *Store) admitOffline() error {
 
 // peekAtMark returns nil if the tool cannot see the mark, and so has only less evidence.
 func (s *Store) peekAtMark() (found *record.Mark) {
-	if s.runtime != nil || s.openRuntime(false) == nil {
-		found, _ = s.readMark()
+	if s.mark.Folder != nil || s.openRuntime(false) == nil {
+		evidence, _ := s.readMarks()
+		found = evidence.Mark
 	}
 	return found
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 )
 
 func TestARefusalTouchesNothingAndStatesTheRemedy(t *testing.T) {
@@ -120,7 +121,10 @@ var fates = []struct {
 	{"a reboot", backend.Unproven, (*rig).reboot},
 	{"a reboot and then a kill", backend.Unproven, func(r *rig) { r.reboot(); r.open(); r.crash(false) }},
 	{"a reboot with TrustDisk", backend.Proven, func(r *rig) { r.reboot(); r.options.TrustDisk = true }},
-	{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit("/run/"+markName(1, r.current().ID), 9)) }},
+	{"a damaged mark", backend.Unproven, func(r *rig) {
+		r.crash(false)
+		r.must(r.runtime.FlipBit("/run/"+freshness.MarkName(1, r.current().ID), 9))
+	}},
 	{"a forgotten mark", backend.Unproven, func(r *rig) { r.stopCleanly(); r.must(ForgetMark(r.options)) }},
 	{"a void mark with TrustDisk", backend.Unproven, (*rig).disown},
 	{"a void mark with TrustDisk, and then a kill", backend.Unproven, func(r *rig) { r.disown(); r.open(); r.crash(false) }},

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 )
 
 // Nothing keeps the copy from starting, and it then writes the anchor that both share.
@@ -24,7 +25,7 @@ func TestAStoreThatHasLostRUNSKeepsItsStandingThoughItsMirrorsVolumeWasAway(t *t
 	r, second := onASecondDisk(t, "twin")
 	r.migrate("flat")
 	r.stopCleanly()
-	r.must(os.Remove(r.options.Dir + "/" + runsName))
+	r.must(os.Remove(r.options.Dir + "/" + freshness.RunsName))
 	r.must(os.Rename(second, second+".late"))
 	r.open()
 	r.stopCleanly()

@@ -10,6 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -238,7 +239,7 @@ func TestAStoreThatHasLostRUNSDoesNotTakeItsFormerAuthorityForANewerOne(t *testi
 	r, _ := onASecondDisk(t, "twin")
 	r.migrate("flat")
 	r.stopCleanly()
-	r.must(os.Remove(filepath.Join(r.options.Dir, runsName)))
+	r.must(os.Remove(filepath.Join(r.options.Dir, freshness.RunsName)))
 	for range 2 {
 		r.open()
 		r.drain()
@@ -249,7 +250,7 @@ func TestAStoreThatHasLostRUNSDoesNotTakeItsFormerAuthorityForANewerOne(t *testi
 }
 
 func TestAnOldSTOREWithoutRUNSDoesNotOutrunItsNewerBackend(t *testing.T) {
-	r, second, old := withoutItsNewerVolume(t, false, runsName)
+	r, second, old := withoutItsNewerVolume(t, false, freshness.RunsName)
 	for range 10 {
 		r.must(cmp.Or(r.Pause(), r.Resume()))
 	}
@@ -278,7 +279,7 @@ func TestAStoreThatHasLostRUNSKeepsItsStandingThoughItsMirrorWasPaused(t *testin
 	r.migrate("flat")
 	r.must(r.Pause())
 	r.stopCleanly()
-	r.must(os.Remove(r.options.Dir + "/" + runsName))
+	r.must(os.Remove(r.options.Dir + "/" + freshness.RunsName))
 	r.open()
 	r.stopCleanly()
 	r.open()

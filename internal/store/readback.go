@@ -239,7 +239,7 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	f := &s.lastBatch
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if s.runtime == nil {
+	if s.mark.Folder == nil {
 		return
 	} else if id := s.current().ID; f.store != id {
 		f.store, _ = id, f.close()
@@ -247,7 +247,7 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	var err error
 	file := &f.files[sequence%2]
 	if *file == nil {
-		*file, err = s.runtime.Open(lastBatchName(s.options.Host, f.store, sequence), true)
+		*file, err = s.mark.Folder.Open(lastBatchName(s.options.Host, f.store, sequence), true)
 	}
 	if err == nil {
 		_, err = (*file).WriteAt(note, 0)
@@ -255,7 +255,7 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 		*file = nil
 	}
 	if err != nil {
-		_, _ = f.close(), s.runtime.Remove(lastBatchName(s.options.Host, f.store, sequence))
+		_, _ = f.close(), s.mark.Folder.Remove(lastBatchName(s.options.Host, f.store, sequence))
 	} else if s.witness.syncing.Load() != nil {
 		_ = f.close() // the witness keeps its own notes open, and beside its syncs an opening costs nothing
 	}
@@ -266,9 +266,9 @@ func (s *Store) removeLastBatchNotes() {
 	f := &s.lastBatch
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if _ = f.close(); s.runtime != nil {
+	if _ = f.close(); s.mark.Folder != nil {
 		for sequence := range uint64(len(f.files)) {
-			_ = s.runtime.Remove(lastBatchName(s.options.Host, s.current().ID, sequence))
+			_ = s.mark.Folder.Remove(lastBatchName(s.options.Host, s.current().ID, sequence))
 		}
 	}
 }
@@ -286,7 +286,7 @@ func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	case sequence < marked:
 		return false
 	}
-	b, _ := folder.ReadFile(s.runtime, lastBatchName(s.options.Host, s.current().ID, sequence))
+	b, _ := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))
 	noted, same := matchesNote(mirror, b)
 	return same || !noted && sequence == marked // then that was compared before it was acknowledged
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
-	"github.com/afloat-raft/afloat/internal/store/folder"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 )
 
 // inGeneration kills the store, and has the hypervisor report a generation to its next start.
@@ -47,11 +47,11 @@ func TestTalliesLastUntilARebootOrARestore(t *testing.T) {
 		"a reboot":         {"", (*rig).reboot},
 		"a forgotten mark": {"", func(r *rig) { r.stopCleanly(); r.must(ForgetMark(r.options)) }},
 		"a new generation": {"", func(r *rig) { r.inGeneration(0); r.open(); r.inGeneration(1) }},
-		"a void mark":      {"", func(r *rig) { r.must(r.mark.void()); r.crash(false) }},
+		"a void mark":      {"", func(r *rig) { r.must(r.mark.Void()); r.crash(false) }},
 		// An earlier build replaces a void mark, and does not know the tallies.
 		"a void mark that is gone": {"", func(r *rig) {
 			r.disown()
-			r.must(r.runtime.Remove("/run/" + markName(1, r.current().ID)))
+			r.must(r.runtime.Remove("/run/" + freshness.MarkName(1, r.current().ID)))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,7 +72,7 @@ func TestADisownedStoreSavesNoTallies(t *testing.T) {
 }
 
 func TestTheFilesBesideTheMarkAreMadeAgainToo(t *testing.T) {
-	for _, pattern := range []string{"*", "*" + talliesSuffix, "*" + vmSuffix} {
+	for _, pattern := range []string{"*", "*" + freshness.TalliesSuffix, "*" + freshness.VMSuffix} {
 		r := realRig(t)
 		r.options.VMGeneration = func() uint64 { return 1 }
 		r.restarted()
@@ -121,7 +121,7 @@ func TestAStartWithoutItsMarkDoesNotTakeOverTheTallies(t *testing.T) {
 
 func wantNoTalliesWithoutTheMark(t *testing.T, r *rig) {
 	r.must(r.SaveTallies([]byte("counts")))
-	mark := r.companionName(folder.MarkSuffix)
+	mark := freshness.MarkName(r.options.Host, r.ID())
 	r.crash(false)
 	r.must(r.options.RuntimeFS.Remove(r.options.RuntimeDir + "/" + mark))
 	if r.open(); len(r.LoadTallies()) > 0 {

@@ -3,13 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
-	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/disk"
-	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/runs"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
@@ -19,92 +14,36 @@ import (
 //  1. [Store.RecordOld] makes the news durable, and takes the acceptance away. Any start from then on does the rest by itself.
 //  2. The owner makes its replicas stale, and waits for those writes.
 //  3. [Store.Renew] draws a new id. The peers' notes stay with the newer disk, which may yet come back.
-const runsName, runsMagic = "RUNS", "AFLOATH1"
 
 // ErrOld refuses to accept a store that is an old copy.
 var ErrOld = errors.New("the store is an old copy")
 
-// pastRuns is the content of RUNS. One that the store has published is never changed.
-type pastRuns struct {
-	runs.History
-	// oldID, unless 0, is the id that the store had when a peer showed it to be old. An acceptance clears it.
-	oldID uint64
-}
-
-// readSealed decodes a small file in the store's folder. If there is no such file, it does not call decode.
-func (s *Store) readSealed(name, magic string, decode func(*field.Reader)) error {
-	b, err := disk.ReadFile(s.retryingReads(s.fs), filepath.Join(s.options.Dir, name))
-	if err != nil {
-		return ignoreAbsent(err)
+// beginRun adds this start to the history, and reports whether the history lacked the run before it. It comes before the start
+// advances the disk, so that no number of starts brings an old disk level with a peer's note.
+func (s *Store) beginRun(boot uint64) (unrecordedRun bool, _ error) {
+	past := s.history.Recover(runs.Point{Generation: s.found.Generation, Sequence: s.sequence})
+	unrecordedRun = !past.Has(s.current().Boot)
+	if err := s.peers.Begin(boot, s.opened, unrecordedRun); err != nil {
+		return false, err
 	}
-	body, err := record.Unseal(b, magic)
-	if err != nil {
-		return err
-	}
-	in := field.NewReader(body)
-	decode(&in)
-	return in.End()
-}
-
-// beginRun adds this start to the history. It comes before the start advances the disk, so that no number of starts brings an old disk level with a note.
-func (s *Store) beginRun(boot uint64) error {
-	var past pastRuns
-	err := s.readSealed(runsName, runsMagic, func(in *field.Reader) { past = pastRuns{runs.ReadHistory(in), in.Uint()} })
-	if err != nil {
-		s.log.Error("the history of this store's runs is lost, so its peers cannot tell whether it was an old copy before this start; check the disk", "file", runsName, "err", err)
-		past = pastRuns{History: runs.Forgotten(runs.Point{Generation: s.found.Generation, Sequence: s.sequence})}
-	}
-	if r := s.current(); r.Accepted && past.oldID != r.ID { // a build that does not know RUNS has accepted it
-		past.oldID = 0
-	}
-	// A build that keeps no notes has run here. A peer may have been restored meanwhile, and have caught up long ago.
-	s.loadPeerNotes()
-	if s.cameForward = !past.Has(s.current().Boot); s.cameForward {
-		clear(s.peers.notes)
-		if err := ignoreAbsent(s.fs.Remove(filepath.Join(s.options.Dir, peersName))); err != nil {
-			return err
-		}
-	}
-	s.peers.catchUps = s.peers.catchUps.begin(boot, s.opened)
 	past.History = past.Begin(boot, s.found.Generation, s.sequence)
 	if past.IsNew() {
 		s.forgetServedEarlier()
 	}
-	return s.saveRuns(past)
+	return unrecordedRun, s.history.Save(past)
 }
 
-// saveRuns needs recordMu, unless the store is starting.
-func (s *Store) saveRuns(past pastRuns) error {
-	content := record.Seal(field.AppendUint(past.Append([]byte(runsMagic)), past.oldID))
-	if err := disk.ReplaceFile(s.fs, filepath.Join(s.options.Dir, runsName), content); err != nil {
-		return fmt.Errorf("write %s: %w", runsName, err)
-	}
-	s.past.Store(&past)
-	return nil
-}
-
-// setOldID needs recordMu.
-func (s *Store) setOldID(id uint64) error {
-	if past := s.past.Load(); past.oldID != id {
-		return s.saveRuns(pastRuns{past.History, id})
-	}
-	return nil
-}
-
-// awaitsRenewal reports whether the store was found old under its present id.
-func (s *Store) awaitsRenewal() bool { return s.past.Load().oldID == s.ID() }
-
-// Reached returns the point to tell the peers, all of which is durable. There is none until this run has had a proven replica.
-// So a copy that is started by mistake, and never counts, does not make the real store look old.
+// Reached returns the point to report to the peers, all of which is durable. There is none until this run has had a proven replica.
+// So a copy that is started by mistake, and never votes or counts, does not make the real store look old.
 func (s *Store) Reached() (runs.Point, bool) {
-	if !s.hasCounted.Load() {
+	if !s.history.HasCounted() {
 		return runs.Point{}, false
 	}
 	point := s.Point()
-	return point, s.past.Load().oldID != point.Store
+	return point, s.history.Past().OldID != point.Store
 }
 
-// Point returns how far the store has come, whether or not that may be told.
+// Point returns how far the store has come, whether or not that may be reported.
 func (s *Store) Point() runs.Point {
 	r := s.current()
 	s.mu.Lock()
@@ -112,47 +51,22 @@ func (s *Store) Point() runs.Point {
 	return runs.Point{Store: r.ID, Run: r.Boot, Generation: r.Generation, Sequence: s.sequence}
 }
 
-// Ancestry returns that of this run's points, which Reached leaves out.
-func (s *Store) Ancestry() runs.Ancestry { return s.past.Load().Ancestry() }
-
-// noteStanding must be given each state before its replica can show it.
-func (s *Store) noteStanding(state *backend.State) {
-	if state != nil && state.Standing == backend.Proven {
-		s.hasCounted.Store(true)
-	}
-}
-
-// noteFirstStandings follows the lowering of standings at a start.
-func (s *Store) noteFirstStandings(v verdict) {
-	for i := range s.opened {
-		s.noteStanding(&s.opened[i].State)
-	}
-	s.takenOnTrust = v == unmarked && s.hasCounted.Load()
-	s.cameForward = s.cameForward && v == reached && s.hasCounted.Load() && !s.hasUnproven()
-}
-
-func (s *Store) hasUnproven() bool {
-	return slices.ContainsFunc(s.opened, func(r backend.Replica) bool { return r.Standing == backend.Unproven })
-}
+// Ancestry returns the ancestry of this run's points, which Reached leaves out.
+func (s *Store) Ancestry() runs.Ancestry { return s.history.Past().Ancestry() }
 
 // IsBehind reports whether a peer's notes show that this store is an old copy.
-//
-// A host may have gone back to a build that tells no points, been restored there, and have healed. So a note from before that is void
-// for the very disk that such a build has just run on, if it has left the replicas proven.
-func (s *Store) IsBehind(notes []runs.Point) bool {
-	id, past := s.ID(), s.past.Load()
-	return slices.ContainsFunc(notes, func(p runs.Point) bool { return p.Store == id && !past.Covers(p) && (!p.WentBack || !s.cameForward) })
-}
+func (s *Store) IsBehind(notes []runs.Point) bool { return s.history.IsBehind(notes, s.atStart) }
 
 // FoundOld reports whether a peer has shown this store to be an old copy, and nobody has accepted it since. It never blocks.
-func (s *Store) FoundOld() bool { return s.past.Load().oldID != 0 }
+func (s *Store) FoundOld() bool { return s.history.Past().OldID != 0 }
 
-// RecordOld is the first step for a store that IsBehind. The store stops if that fails.
+// RecordOld durably records that the store is an old copy, and takes its acceptance away. It is the first step
+// after [Store.IsBehind] has reported true. The store stops if it fails.
 func (s *Store) RecordOld() error {
 	err := s.amend(func(r *record.Record) error {
 		r.Accepted, s.acceptedAfresh = false, false
 		r.LowerKept(backend.Stale)
-		return s.setOldID(r.ID)
+		return s.history.SetOldID(r.ID)
 	})
 	if err != nil {
 		return s.stop(fmt.Errorf("the store is an old copy, and cannot record that: %w", err))
@@ -160,17 +74,17 @@ func (s *Store) RecordOld() error {
 	return nil
 }
 
-// Renew is the last step. The store stops if that fails.
+// Renew gives an old copy a new id, once its replicas are durably stale. The store stops if that fails.
 func (s *Store) Renew() error {
 	former := s.ID()
 	err := s.keepingNotes(func() error {
 		return s.amend(func(r *record.Record) error {
 			r.ID = s.newID()
-			return s.emptyAnchor(r)
+			return s.anchor.Empty(r)
 		})
 	})
 	if err == nil {
-		err = errors.Join(s.renameMark(former), s.renameAnchor())
+		err = errors.Join(s.mark.Rename(former), s.anchor.Rename())
 	}
 	if err != nil {
 		return s.stop(fmt.Errorf("the store is an old copy, and cannot take a new id: %w", err))
@@ -178,29 +92,22 @@ func (s *Store) Renew() error {
 	return nil
 }
 
-// renameMark moves the mark and its companions from a former id. Left there, the mark would make the newer disk look old.
-func (s *Store) renameMark(former uint64) error {
-	f := &s.mark
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.file == nil || f.voided || f.closed {
-		return nil
-	}
-	name := markName(s.options.Host, s.ID())
-	file, err := s.runtime.Open(name, true)
-	if errors.Is(err, fs.ErrNotExist) { // the folder was deleted, and renewRuntime makes it again
-		f.name = name
-		return nil
-	} else if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(appendMark(nil, f.at), 0)
-	err = errors.Join(err, f.file.Close(), ignoreAbsent(s.runtime.Remove(f.name)))
-	f.name, f.file = name, file
-	for _, c := range f.companions() {
-		c.abandon()
-		_ = s.runtime.Remove(companionName(s.options.Host, former, c.suffix)) // it is empty, or was never written
-	}
-	s.renewCompanions()
-	return err
+// NotesOf returns the last point that each store of a peer has reported.
+func (s *Store) NotesOf(peer backend.HostID) []runs.Point { return s.peers.NotesOf(peer) }
+
+// NotePeer takes a point that a peer has reported, as [runs.Notes.Take] does. It does no I/O.
+func (s *Store) NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) runs.Change {
+	return s.peers.Note(peer, p, shown)
+}
+
+// SavePeerNotes makes the notes durable, if they have changed. Only one call may run at a time.
+func (s *Store) SavePeerNotes() error { return s.peers.Save() }
+
+// NoteCaughtUp says that a replica was proven anew in this run, and holds all that it has heard a present leader commit. It does no I/O.
+func (s *Store) NoteCaughtUp(group backend.GroupID) { s.peers.NoteCaughtUp(group) }
+
+// HasHealed reports whether a replica has caught up since this disk parted from each newer copy that the notes show.
+// It must be asked before [Store.Renew].
+func (s *Store) HasHealed(group backend.GroupID, notes []runs.Point) bool {
+	return s.history.FollowsForks(s.peers.CaughtUpIn(group), notes)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/runs"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
@@ -91,7 +92,7 @@ func TestAStoreWhoseHistoryIsDamagedDoesNotPassForAnOldCopy(t *testing.T) {
 	r.write(r.create(1, 5, 10))
 	notes := r.told()
 	r.stopCleanly()
-	r.must(r.disk.FlipBit(r.options.Dir+"/"+runsName, 9))
+	r.must(r.disk.FlipBit(r.options.Dir+"/"+freshness.RunsName, 9))
 	r.open()
 	r.wantBehind(notes, false)
 }
@@ -202,14 +203,12 @@ func TestANoteFromBeforeAHostWentBackIsVoidOnlyForTheDiskThatComesForward(t *tes
 		t.Run(name, func(t *testing.T) {
 			r, peer := started(t, "flat"), started(t, "flat")
 			r.write(r.create(1, 5, 10))
-			if peer.NotePeer(2, runs.Point{Store: r.ID(), Run: 1, Generation: 100}, nil); test.peerMetIt {
-				peer.peers.notes[2][0].WentBack = true // as 4e5f285d notes it
-			}
+			peer.NotePeer(2, runs.Point{Store: r.ID(), Run: 1, Generation: 100, WentBack: test.peerMetIt}, nil) // as version 0.0.6 notes it
 			r.must(peer.SavePeerNotes())
 			peer.reboot()
 			peer.open()
 			if test.wentBack {
-				r.must(r.saveRuns(pastRuns{}))
+				r.must(r.Store.history.Save(freshness.Past{}))
 			}
 			if test.reboots {
 				r.reboot()

@@ -9,10 +9,11 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
 )
 
 func (r *rig) markPath() string {
-	return filepath.Join(r.options.RuntimeDir, markName(r.options.Host, r.current().ID))
+	return filepath.Join(r.options.RuntimeDir, freshness.MarkName(r.options.Host, r.current().ID))
 }
 
 func TestADeletedMarkIsMadeAgainWithAWarning(t *testing.T) {
@@ -93,7 +94,7 @@ func TestTheWordOfAnAcceptanceIsMadeAgainWithTheMark(t *testing.T) {
 		r.must(os.RemoveAll(r.options.RuntimeDir))
 		r.Work()
 		r.stopCleanly()
-		if r.open(); !r.acceptedLast {
+		if r.open(); !r.mark.AcceptedLast() {
 			t.Fatal("the store has forgotten that it was the last to be accepted")
 		}
 	}

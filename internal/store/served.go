@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"github.com/afloat-raft/afloat/disk"
-	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/runs"
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
@@ -42,8 +41,11 @@ func (s *Store) keepIfServedLater(p record.Place) error {
 		return nil
 	}
 	served, ok := s.readServed(p)
-	var past runs.History // from the disk, since an offline tool begins no run
-	if !ok || s.readSealed(runsName, runsMagic, func(in *field.Reader) { past, _ = runs.ReadHistory(in), in.Uint() }) != nil {
+	if !ok {
+		return nil
+	}
+	past, err := s.history.Read() // from the disk, since an offline tool begins no run
+	if err != nil {
 		return nil
 	}
 	if past.Covers(served) {

@@ -48,8 +48,8 @@ func TestQueuedWritesShareOneSyncAndCompleteInOrderAfterTheMark(t *testing.T) {
 	if want := slices.Concat([]string{"Apply", "Sync", "note", "mirror Apply"}, readBack, []string{"mark", "a", "b", "c"}); !slices.Equal(events, want) {
 		t.Fatalf("got %v, want %v", events, want)
 	}
-	if found, err := r.readMark(); err != nil || found.Sequence != r.authority.Sequence() {
-		t.Fatalf("the mark is %+v, and does not cover the batch: %v", found, err)
+	if found, err := r.readMarks(); err != nil || found.Mark.Sequence != r.authority.Sequence() {
+		t.Fatalf("the mark is %+v, and does not cover the batch: %v", found.Mark, err)
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // A [Record] names the backend that holds the data (the authority), the one that follows it (the mirror), and how far the
 // disk had got at the last start. The package encodes and decodes it, and has the changes that keep its fields consistent.
-// It does no I/O: package store replaces the file, atomically and durably.
+// It writes nothing: package store replaces the file, atomically and durably.
 //
 // It also has the checksummed framing of the store's other small files, [Seal] and [AppendNumbers].
 // docs/internals/formats/store.md gives the bytes, which later builds must always be able to read.

@@ -2,11 +2,15 @@ package record
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -46,4 +50,22 @@ func DecodeNumbers(b []byte, magic string, count int) (numbers []uint64, ok bool
 		numbers = append(numbers, binary.BigEndian.Uint64(number))
 	}
 	return numbers, true
+}
+
+// ReadSealed reads a sealed file, and calls decode, which must consume all that follows the magic.
+// If there is no such file, it returns nil without calling decode.
+func ReadSealed(fsys disk.FS, path, magic string, decode func(*field.Reader)) error {
+	b, err := disk.ReadFile(fsys, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	body, err := Unseal(b, magic)
+	if err != nil {
+		return err
+	}
+	in := field.NewReader(body)
+	decode(&in)
+	return in.End()
 }

@@ -1,0 +1,71 @@
+package freshness
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// catchUps has the last run in which each local replica has caught up with a leader.
+//
+// The news that a store is an old copy may come late, from a host that has been away. A replica that has caught up since the disk
+// was restored need not become stale then. If this record lags or is lost, the only cost is that more replicas do.
+type catchUps struct {
+	// runs has 0 for a replica that is not known to have caught up.
+	runs map[backend.GroupID]uint64
+	// otherwise is the run of each group that runs lacks. Its replica has caught up in that run, or was created in or after it.
+	// After begin, it is the present run.
+	otherwise uint64
+	// encoded caches the result of encode, and is nil after a change.
+	encoded []byte
+}
+
+func (c *catchUps) runOf(group backend.GroupID) uint64 {
+	if run, ok := c.runs[group]; ok {
+		return run
+	}
+	return c.otherwise
+}
+
+// begin returns the record for a new run, in which none of the replicas has caught up yet.
+func (c *catchUps) begin(run uint64, replicas []backend.Replica) catchUps {
+	next := catchUps{runs: map[backend.GroupID]uint64{}, otherwise: run}
+	for i := range replicas {
+		if r := &replicas[i]; r.Removed == 0 {
+			next.runs[r.Group] = c.runOf(r.Group)
+		}
+	}
+	return next
+}
+
+// encode writes the commonest run once, and lists only the replicas that have another.
+func (c *catchUps) encode() []byte {
+	if c.encoded != nil {
+		return c.encoded
+	}
+	groups, counts, commonest := slices.Sorted(maps.Keys(c.runs)), map[uint64]int{}, c.otherwise
+	for _, group := range groups {
+		run := c.runs[group]
+		if counts[run]++; counts[run] > counts[commonest] {
+			commonest = run
+		}
+	}
+	c.encoded = field.AppendUint(field.AppendUint(nil, commonest), len(groups)-counts[commonest])
+	for _, group := range groups {
+		if run := c.runs[group]; run != commonest {
+			c.encoded = field.AppendUint(field.AppendUint(c.encoded, group), run)
+		}
+	}
+	return c.encoded
+}
+
+func readCatchUps(in *field.Reader) catchUps {
+	c := catchUps{runs: map[backend.GroupID]uint64{}, otherwise: in.Uint()}
+	for range in.Count(2) {
+		group := backend.GroupID(in.Uint())
+		c.runs[group] = in.Uint()
+	}
+	return c
+}

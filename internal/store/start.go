@@ -1,0 +1,213 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store/folder"
+	"github.com/afloat-raft/afloat/internal/store/freshness"
+	"github.com/afloat-raft/afloat/internal/store/record"
+)
+
+// start takes a store into service. A crash between any two of its steps leaves
+// one that the next start judges no more kindly, and no more harshly, than this.
+func (s *Store) start() error {
+	s.starting = true
+	if err := cmp.Or(s.admit(s.current()), s.admitPlace(s.current().Authority), s.admitAnchorDir()); err != nil {
+		return err
+	}
+	if err := s.openRuntime(true); errors.Is(err, folder.ErrUnfit) {
+		s.log.Warn("keeping no mark, so every restart counts as a reboot; "+
+			"give the host a runtime folder of its own on a tmpfs that does not hold the store", "err", err)
+	} else if err != nil {
+		return fmt.Errorf("%w; the runtime folder must be writable", err)
+	}
+	if err := s.recallFoundings(s.ClusterID()); err != nil {
+		return err
+	}
+	s.recallOrder()
+	evidence, boot, err := s.gatherEvidence()
+	if err != nil {
+		return err
+	}
+	s.atStart = freshness.Judge(evidence)
+	verdict, found := s.atStart.Disk, evidence.Mark
+	// This comes before STORE names a sync number that the mirror may lack. It comes before standings are
+	// lowered too, or a crash could leave the authority two batches ahead: after a take-up it would then pass for a newer disk.
+	complete, mirroredUpTo := s.mirror.expected != nil, evidence.Sequence
+	if !complete && verdict == freshness.Current && found.Mirrored == s.current().Pair() {
+		complete, mirroredUpTo = true, found.Sequence
+	}
+	if s.witness.stood = s.witnessStands(); !complete && verdict != freshness.Behind && (s.witness.stood || s.current().InStep) {
+		complete, mirroredUpTo = true, witnessed
+	}
+	if err := s.carryOrder(boot); err != nil {
+		return err
+	}
+	if complete {
+		if err := s.mirror.resume(mirroredUpTo, boot); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(s.mark.RecallAcceptance(verdict), s.lower(evidence)); err != nil {
+		return err
+	}
+	for i := range s.opened {
+		s.history.NoteStanding(&s.opened[i].State)
+	}
+	if s.attached != nil && s.current().InStep { // STORE is about to say that the mirror has that batch too
+		if err := s.mirror.sync(); err != nil {
+			s.mirror.fail(err)
+		}
+	}
+	complete = s.attached != nil || complete && s.mirror.session == nil && s.mirror.trouble == nil && mirroredUpTo == s.sequence
+	if complete && s.attached == nil {
+		s.carryWitness(boot)
+	}
+	witnessInRecord := s.attached != nil && s.witness.syncing.Load() == s.attached.mirror && s.witnessFitsRecord(s.current())
+	err = s.amend(func(r *record.Record) error {
+		s.beginBoot(r, boot, evidence)
+		r.Authority.Created, r.InStep = true, r.InStep && complete || witnessInRecord
+		return s.anchor.Place(r, s.options.AnchorDir)
+	})
+	if err != nil {
+		return err
+	}
+	return s.markStart(complete, witnessInRecord, evidence.MemoryRestored)
+}
+
+// gatherEvidence opens the authority, and collects all that bears on whether the disk is current. It also draws
+// the boot, the random number that names this run, and adds that to the history.
+func (s *Store) gatherEvidence() (e freshness.Evidence, boot uint64, err error) {
+	e, err = s.recover()
+	if unreadable(err) && s.authority == nil {
+		if err = s.salvage(err); err == nil {
+			e, err = s.recover()
+		}
+	}
+	if err != nil {
+		return e, 0, err
+	}
+	restored, err := s.mark.MemoryWasRestored(s.options.VMGeneration)
+	if err != nil {
+		return e, 0, err
+	}
+	if err := s.addBackends(&e); err != nil {
+		return e, 0, err
+	}
+	if e.Replaced, err = s.anchor.WasReplaced(s.options.AnchorDir); err != nil {
+		return e, 0, err
+	}
+	boot = s.newID()
+	if e.UnrecordedRun, err = s.beginRun(boot); err != nil {
+		return e, 0, err
+	}
+	e.MemoryRestored = e.MemoryRestored || restored
+	e.ShownOld, e.TakenUpStale, e.TrustDisk = s.history.AwaitsRenewal(), s.current().JustTakenUp(), s.options.TrustDisk
+	for i := range s.opened {
+		e.AnyProven = e.AnyProven || s.opened[i].Standing == backend.Proven
+		e.AnyUnproven = e.AnyUnproven || s.opened[i].Standing == backend.Unproven
+	}
+	return e, boot, nil
+}
+
+// beginBoot changes STORE so that it names this run, and so that the next start can still judge the mark if this one crashes before replacing that.
+func (s *Store) beginBoot(r *record.Record, boot uint64, e freshness.Evidence) {
+	priorBoot := uint64(0)
+	switch s.atStart.Disk {
+	case freshness.Current:
+		priorBoot = e.Mark.Boot
+	case freshness.Unknown:
+		r.LeaveMark(e.Sequence)
+	case freshness.Behind:
+		r.ID = s.newID() // an old copy goes on as another store, and the mark stays with the newer disk
+	}
+	r.Boot, r.PriorBoot = boot, priorBoot
+}
+
+// markStart ends a start by writing its mark. complete says that the mirror has every batch that was acknowledged, and
+// witnessInRecord that the flag InStep is to go on saying so.
+func (s *Store) markStart(complete, witnessInRecord, memoryRestored bool) error {
+	// Without a mark, the tallies may belong to another copy of the store that is running. They are not needed either,
+	// since at worst they would make the replicas unproven, which those are already.
+	if s.atStart.Disk == freshness.Unknown && !s.options.TrustDisk {
+		if err := s.mark.DropTallies(); err != nil {
+			return fmt.Errorf("%w; the runtime folder must be writable", err)
+		}
+	}
+	first := record.Mark{Boot: s.current().Boot, Sequence: s.sequence, Generation: s.current().Generation}
+	if complete {
+		first.Mirrored = s.current().Pair()
+	}
+	if err := s.mark.KeepCompanions(memoryRestored); err != nil {
+		return err
+	}
+	if err := s.keepMark(first); err != nil {
+		return err
+	}
+	if err := s.authority.Attest(); err != nil { // the first may need a new file, for which only a start has a spare inode
+		return err
+	}
+	if s.current().KeepsCopies() { // likewise
+		if err := s.authority.copier.open(s.Space().Pressure > scarcePressure); err != nil {
+			return err
+		}
+	}
+	s.rememberRuntimeDir()
+	s.noteEpochs()
+	return s.amend(func(r *record.Record) error { // only now, so that the mirror is never without a witness
+		if r.InStep == witnessInRecord && r.AnchorDir == "" { // a new anchor needs a second write, to fill its other file
+			return errUnchanged
+		}
+		r.InStep = r.InStep && witnessInRecord
+		return nil
+	})
+}
+
+// lower durably brings every replica's standing down to what the evidence allows, in one batch.
+func (s *Store) lower(e freshness.Evidence) error {
+	v := freshness.Judge(e)
+	err := s.amend(func(r *record.Record) error {
+		if changed := r.LowerKept(v.KeptLimit); v.Disk != freshness.Behind && !changed {
+			return errUnchanged
+		}
+		if v.Disk == freshness.Behind {
+			// Lowering takes a sync number, and may so bring the disk level with the mark. It must first stop naming
+			// that mark's boot. The operator's acceptance stays with the newer disk, which may yet come back.
+			r.Boot, r.PriorBoot, r.LeftMarks, r.Accepted = 0, 0, nil, false
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if e.TakenUpStale {
+		// The take-up's batch took no new sync number, and may have gone back by one. STORE
+		// and the mark must come to name a number that the backend never had without that batch.
+		s.sequence += 2
+	}
+	var updates []backend.Update
+	for i := range s.opened {
+		if replica := &s.opened[i]; replica.Standing > v.Limit {
+			replica.Standing = v.Limit
+			state := replica.State
+			updates = append(updates, backend.Update{Group: state.Group, State: &state})
+		}
+	}
+	// Even with nobody to lower, the authority must come level with STORE.
+	if len(updates) == 0 && s.authority.Sequence() == s.sequence {
+		return nil
+	}
+	if len(updates) > 0 {
+		s.log.Warn("lowering the standing of replicas", "to", v.Limit, "replicas", len(updates), "because", v.Why)
+	}
+	return s.commit(s.authority, updates)
+}
+
+// TakenOnTrust reports whether this start has found no mark, and has proven replicas only by [Options.TrustDisk].
+func (s *Store) TakenOnTrust() bool { return s.atStart.TakenOnTrust }
+
+// TrustsDisk returns [Options.TrustDisk].
+func (s *Store) TrustsDisk() bool { return s.options.TrustDisk }
