@@ -14,7 +14,7 @@
 //
 // so any other authority that can issue such names will do as well. If it has name
 // constraints on URIs, the names need a domain, as in afloat://example.com/CLUSTER/host/ID, which is ignored, and which
-// 4e5f285d and earlier builds refuse. With any name constraints, each party must have all of that chain in its own
+// version 0.0.6 and earlier builds refuse. With any name constraints, each party must have all of that chain in its own
 // ca.crt or tls.crt. So list a new intermediate in ca.crt before it issues. Parties check
 // that identity and not a DNS name, since addresses change. A certificate can
 // carry DNS names and IP addresses too, for stock Redis and HTTP clients.
@@ -39,7 +39,7 @@ type Role string
 const (
 	Host     Role = "host"     // replicates with other hosts, and serves
 	Operator Role = "operator" // uses the admin API
-	Viewer   Role = "viewer"   // reads status and metrics on the admin API; 4e5f285d refuses it
+	Viewer   Role = "viewer"   // reads status and metrics on the admin API; version 0.0.6 refuses it
 	Client   Role = "client"   // uses the service
 	Consumer Role = "consumer" // follows the feeds of a service of the kit under its own name, and reads its cuts
 )

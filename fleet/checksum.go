@@ -220,7 +220,7 @@ func (c *Client) gatherChecksums(ctx context.Context, group afloat.GroupID, lead
 		return nil, nil, err
 	}
 	sums, errs, asked := make([]markedChecksum, len(hosts)), make([]error, len(hosts)), 0
-	if results { // A host of 4e5f285d would refuse another field in the body, but it ignores the query.
+	if results { // A host of version 0.0.6 would refuse another field in the body, but it ignores the query.
 		path += "?results_from="
 		if sums[0], errs[0] = ask(hosts[0], started.Index, timeout); errs[0] != nil {
 			return nil, nil, errs[0]

@@ -83,7 +83,7 @@ func (d *Directory) hostIndex(id afloat.HostID) (int, bool) {
 // number of groups must use only these, since that number never changes.
 func (d *Directory) InitialGroups() []Placement { return d.Groups[:len(d.Groups)-d.Added] }
 
-// replicas returns the number of replicas for a new group. A directory that was converted from the format of a6566c3
+// replicas returns the number of replicas for a new group. A directory that was converted from the format of version 0.0.1
 // does not record it, so the existing groups decide.
 func (d *Directory) replicas() int { return cmp.Or(d.Replicas, mostWanted(d.Groups)) }
 

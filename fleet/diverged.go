@@ -185,7 +185,7 @@ func (s *survey) snapshotsVary(p Placement) bool {
 }
 
 // tellVoters tells a group's hosts whether a comparison found their replicas equal or different. It ignores errors: one
-// voter that remembers a difference is enough, and hosts of 93481c62 lack this order.
+// voter that remembers a difference is enough, and hosts of version 0.0.5 lack this order.
 func (c *Client) tellVoters(ctx context.Context, s *survey, sums Checksums) {
 	var hosts []afloat.HostID
 	what := "group/differs"

@@ -97,7 +97,7 @@ func (a *Agent) enlist(ctx context.Context, group afloat.GroupID, hosts []afloat
 			} else if isMember {
 				errs[i] = a.client.call(ctx, h, 2*callTimeout, "/v1/enlistment", enlistment{group}, nil)
 			}
-			if errors.Is(errs[i], errNoEndpoint) { // A host of 4e5f285d announces the group within seconds of getting it.
+			if errors.Is(errs[i], errNoEndpoint) { // A host of version 0.0.6 announces the group within seconds of getting it.
 				errs[i] = nil
 			}
 		})

@@ -51,7 +51,7 @@ type hostProbation struct {
 }
 
 // isNewBuild reports whether a host began the open rollout on a build other than identity. It may be called on nil. It
-// is false if no build was recorded: a controller of f88932a2 records none, and would never end a probation.
+// is false if no build was recorded: a controller of version 0.0.4 records none, and would never end a probation.
 func (e *Ends) isNewBuild(id afloat.HostID, identity string) bool {
 	return e != nil && e.start(id).build() != "" && e.start(id).build() != identity
 }
@@ -130,7 +130,7 @@ func (a *Agent) saveProbation(record probationRecord) error {
 func checkPassed(c afloat.Config) error {
 	var record probationRecord
 	if data, _ := afloat.ReadNote(c, probationNote); json.Unmarshal(data, &record) == nil && record.Build != "" && !record.Passed {
-		if dir := readCache(c).dir; dir == nil || dir.Rollout != nil && dir.Rollout.Stage != WentBack { // 4e5f285d leaves the record as it finds it.
+		if dir := readCache(c).dir; dir == nil || dir.Rollout != nil && dir.Rollout.Stage != WentBack { // Version 0.0.6 leaves the record as it finds it.
 			return fmt.Errorf("%w: the host was on probation, so its states may be wrong; export a host of the old build", afloat.ErrPartialBackup)
 		}
 	}

@@ -38,7 +38,7 @@ func programFiles() (files map[string]ProgramFile) {
 }
 
 // inspect returns the supervisor's releases that it could not start now, and those whose files have changed since it
-// last started them. A supervisor of 93481c62 does not report its files.
+// last started them. A supervisor of version 0.0.5 does not report its files.
 func (s *Supervisor) inspect() (missing, replaced []string) {
 	if s == nil {
 		return nil, nil

@@ -221,7 +221,7 @@ func (j *hostJob) obeyed(before, after *Report) bool {
 	// The identity is unchanged. But every program that hosts ran when the goal was set is recorded. So if this one is
 	// not, an earlier controller started it, and was killed before recording it.
 	start := dir.Rollout.start(j.id).build()
-	_, marked := dir.Releases[forerunner(j.goal, start)] // 93481c62 records no forerunners, so any recorded program may be one
+	_, marked := dir.Releases[forerunner(j.goal, start)] // version 0.0.5 records no forerunners, so any recorded program may be one
 	if _, ranBefore := dir.Releases[forerunner(j.goal, after.identity())]; marked && !ranBefore {
 		return true
 	}

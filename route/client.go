@@ -122,7 +122,7 @@ func (c *Client) Read(ctx context.Context, group afloat.GroupID, query []byte) (
 	return res.Data, err
 }
 
-// Latest, passed as the minIndex of [Client.Peek], makes the read linearizable. The nearest replica then asks the
+// Latest makes a read linearizable when it is passed as the minIndex of [Client.Peek]. The nearest replica then asks the
 // leader how far it must have applied the log.
 const Latest = math.MaxUint64
 

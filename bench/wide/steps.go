@@ -116,7 +116,7 @@ func (r *rig) start(ctx context.Context) (int, error) { return len(r.live), r.on
 
 var initToken = regexp.MustCompile(`token: (\S+)`)
 
-// bootstrap gives init the token of a dry run. The init of f88932a2 has neither.
+// bootstrap gives init the token of a dry run. The init of version 0.0.4 has neither.
 func (r *rig) bootstrap(ctx context.Context) (int, error) {
 	args := []string{"init"}
 	out, _ := r.operate(ctx, "init", "--dry-run") // whatever else makes this fail makes the real run fail

@@ -61,7 +61,7 @@ type session struct {
 type record struct {
 	seq, index uint64
 	// sum is a hash of the command, which distinguishes a retry from a different command with the same id. It is 0,
-	// which matches any command, in a record imported from the format of build a6566c3.
+	// which matches any command, in a record imported from the format of version 0.0.1.
 	sum    uint64
 	result []byte
 	// lost means that the result was dropped, or is not known yet.

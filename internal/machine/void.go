@@ -10,7 +10,7 @@ import (
 
 // A void snapshot replaces the snapshot of a replica whose state has diverged, and was quarantined. It is a thin
 // snapshot that names an entry which no files can hold. So every build finds that it lacks the state, starts nothing
-// from it, and offers it to no peer. An explanation follows the entry, where build 4e5f285d does not read.
+// from it, and offers it to no peer. An explanation follows the entry, where version 0.0.6 does not read.
 
 // voidIndex is the entry that a void snapshot names.
 const voidIndex = math.MaxUint64

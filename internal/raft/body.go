@@ -559,7 +559,7 @@ type FoundReply struct {
 	Noted bool
 	// Full means that the sender has no replica of this group, and already holds as many groups as it can.
 	Full bool
-	// Newcomer means that the sender's store joined after the cluster was bootstrapped. From builds up to 4e5f285d, it
+	// Newcomer means that the sender's store joined after the cluster was bootstrapped. From builds up to version 0.0.6, it
 	// also means that the sender knows of no group.
 	Newcomer bool
 	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
@@ -689,7 +689,7 @@ func (m *Message) PathProbe() PathProbe {
 func (m *Message) IsPadding() bool { return m.Type == MsgForward && m.Token == 0 && len(m.Entries) > 0 }
 
 // LinkTrial is the Timing of a PathProbe that the transport itself, and not a shard's policy, has sent on the bulk
-// lane. LinkTrial-1 and LinkTrial-2 mark the transport's probes on the other two lanes. A host of build 4e5f285d
+// lane. LinkTrial-1 and LinkTrial-2 mark the transport's probes on the other two lanes. A host of version 0.0.6
 // returns both of those on the data lane.
 const LinkTrial = math.MaxUint64
 

@@ -21,7 +21,7 @@ import (
 // incarnation that it was to replace goes on.
 
 // Recoveries lists, for each group that was recovered by force, the incarnations that its recoveries have created,
-// oldest first. The last one is current. It is also the highest, unless build f88932a2 made it, whose epochs are partly
+// oldest first. The last one is current. It is also the highest, unless version 0.0.4 made it, whose epochs are partly
 // random.
 type Recoveries map[backend.GroupID][]backend.Incarnation
 

@@ -24,7 +24,7 @@ type Point struct {
 	Generation, Sequence uint64
 	// Ancestry is the same for all points of a run.
 	Ancestry Ancestry
-	// WentBack, in a note, means that a peer on 4e5f285d has since met the host on a build that tells no points.
+	// WentBack, in a note, means that a peer on version 0.0.6 has since met the host on a build that tells no points.
 	WentBack bool
 }
 

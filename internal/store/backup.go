@@ -22,7 +22,7 @@ const heldLogBytes = 256 << 20
 // A backup is a header with the cluster id, and then the canonical form.
 const backupMagic = "AFLOATB1"
 
-// headlessMagic is that of the canonical form. It begins an export of a6566c3, which has no header.
+// headlessMagic is that of the canonical form. It begins an export of version 0.0.1, which has no header.
 const headlessMagic = "AFLOATC1"
 
 // beginBackup returns a writer that sends the header ahead of its first bytes, so
@@ -47,7 +47,7 @@ func (b *backupWriter) Write(p []byte) (int, error) {
 }
 
 // ReadBackupHeader returns a backup's cluster id, and leaves r at the canonical form.
-// An export of a6566c3 has no header and no cluster id, so for one it returns 0, and has read into the canonical form.
+// An export of version 0.0.1 has no header and no cluster id, so for one it returns 0, and has read into the canonical form.
 func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 	header := record.AppendNumbers(nil, backupMagic, 0)
 	n, err := io.ReadFull(r, header)

@@ -114,7 +114,7 @@ func (s *Store) hasCopyIn(dir string) bool {
 }
 
 // lockForDeletion refuses a host too, if that has not taken the instance over and the owner's store is still there.
-// It also takes the lock on the instance's folder. That is the backend's own, and the only one that a host of 93481c62 holds.
+// It also takes the lock on the instance's folder. That is the backend's own, and the only one that a host of version 0.0.5 holds.
 func (s *Store) lockForDeletion(o *outside, p record.Place) error {
 	if !s.isOutside(p) {
 		return nil

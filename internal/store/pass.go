@@ -468,39 +468,3 @@ func (m *mirror) sync() error {
 	m.retired = m.retired[:0]
 	return nil
 }
-
-// backlog is what is left to do. Its bytes are estimates.
-type backlog struct {
-	dirty, unchecked                 int // groups
-	totalBytes, leftBytes, blobBytes int64
-	lagBytes                         int64 // of those left, the ones to be copied
-}
-
-func (m *mirror) bytesPerEntry() int64 { return max(m.entrySum, 256) / max(m.entries, 1) }
-
-func (m *mirror) survey() backlog {
-	left := backlog{totalBytes: m.approach.rereadBytes} // which counts as done, so that whoever waits sees progress
-	perEntry := m.bytesPerEntry()
-	for _, c := range m.shadows {
-		if c.dirty() {
-			left.dirty++
-		}
-		if c.unchecked() {
-			left.unchecked++
-		}
-		if c.want.state == nil {
-			continue
-		}
-		base, size := c.want.state.Base.Index, c.want.state.Snapshot.Size
-		after := func(index uint64) int64 { return perEntry * int64(c.want.last-min(max(index, base), c.want.last)) }
-		blobBytes := max(0, size-int64(c.blob.chunks)*backend.ChunkBytes) + max(0, size-int64(c.blob.checked)*backend.ChunkBytes)
-		left.totalBytes += 2 * (after(base) + size)
-		left.leftBytes += after(c.have.last) + after(c.checked) + blobBytes
-		if c.inDoubt() {
-			left.leftBytes += after(c.reread) - after(c.doubted)
-		}
-		left.blobBytes += blobBytes
-		left.lagBytes += after(c.have.last) + max(0, size-int64(c.blob.chunks)*backend.ChunkBytes)
-	}
-	return left
-}

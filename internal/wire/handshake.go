@@ -92,7 +92,7 @@ const (
 	flagFounding = 1 << iota
 	flagIdle
 	flagRemoved
-	_           // f88932a2 sets this flag, and adds fields that are skipped here
+	_           // version 0.0.4 sets this flag, and adds fields that are skipped here
 	flagLineage // Lineage and Echoes follow Boot
 	flagNotes   // Notes come next
 	flagTimeout // ElectionTimeout comes next

@@ -45,7 +45,7 @@ The total of lines has risen by 650, for imports, comments and the store's forwa
 
 ## How the equivalence was shown
 
-- **The former decision beside the new one.** The commit "SAFETY: decide whether a disk is current in one pure function" has `freshness/former_test.go`,
+- **The former decision beside the new one.** The commit e0ee4bb29 has `freshness/former_test.go`,
   a copy of the seven functions with their reads replaced by fields. The two agree on all 11,870,208 combinations of 36 records, 46 marks,
   seven sync numbers of the mirror and ten booleans, which give 17 different verdicts. `Choose` agrees on all 97,336 combinations of three marks.
   The next commit deletes the file. The copy was made by hand, so it does not check the gathering of the evidence. The traces do.

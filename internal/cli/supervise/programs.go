@@ -20,7 +20,7 @@ const unknownSize = -1
 func (o *Options) recordOfFiles() string { return o.StateFile + ".programs" }
 
 // recordedFiles reads the record of the releases' files. A missing or unreadable record is no error, since it must not
-// keep a host from starting. But if the host has run before, as under a supervisor of 93481c62, every release's file
+// keep a host from starting. But if the host has run before, as under a supervisor of version 0.0.5, every release's file
 // then counts as possibly changed.
 func (o *Options) recordedFiles() map[string]fleet.ProgramFile {
 	var files map[string]fleet.ProgramFile

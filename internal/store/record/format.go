@@ -31,8 +31,8 @@ func (r *Record) KeepsCopies() bool {
 
 // Format returns the store's format, 1 or 2, which never falls.
 //
-// In the first, a batch is synced and then stamped as complete, and the previous release can take the store over at any moment.
-// In the second, a copy of the batch is synced beside the log instead. The previous release would overlook that copy, and so
+// In the first, a batch is synced and then stamped as complete, and version 0.0.6 can take the store over at any moment.
+// In the second, a copy of the batch is synced beside the log instead. That release would overlook that copy, and so
 // mistake a damaged last batch for a torn one. So the second format is a required extension, which that release refuses.
 //
 // A store is upgraded once no rollout can lead it back to that release: when it joins a cluster that was bootstrapped
