@@ -232,7 +232,7 @@ func (im *importer) replica(r *Replica) error {
 	return nil
 }
 
-// hold accounts for more unapplied bytes, and applies them once they are many.
+// hold counts size more bytes of pending updates, and applies the updates once they reach streamStepBytes.
 func (im *importer) hold(size int) error {
 	if im.heldBytes += size; im.heldBytes < streamStepBytes {
 		return nil
@@ -323,8 +323,7 @@ func (r *recordReader) expect(want byte) ([]byte, error) {
 	return body, err
 }
 
-// take reads n bytes. Since n is not yet checked, it allocates no more than a
-// chunk ahead of the bytes that have really arrived.
+// take reads n bytes. No checksum has confirmed n yet, so take allocates at most one chunk more than has arrived.
 func (r *recordReader) take(n int64) ([]byte, error) {
 	b := make([]byte, min(n, ChunkBytes+crc32.Size))
 	_, err := io.ReadFull(r.r, b)

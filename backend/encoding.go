@@ -23,7 +23,8 @@ func AppendEntry(b []byte, e *Entry) []byte {
 	return field.AppendBytes(b, e.Data)
 }
 
-// These are added to the role of a member whose address follows, and of a learner on standby.
+// These flags are added to a member's encoded role. hasAddress means that an address follows, and isStandby marks a
+// standby learner.
 const hasAddress, isStandby = 4, 8
 
 // AppendMembership appends the canonical bytes of ms.

@@ -39,8 +39,8 @@ func reclaimOnce(b backend.Backend) func() error {
 	}
 }
 
-// checkConcurrency demands that each read give the model's answer at some moment
-// between its call and its return.
+// checkConcurrency checks that each concurrent read returns what the model held at some moment between the read's call
+// and its return.
 func checkConcurrency(r *rig) error {
 	w := newWorkload(r.seed)
 	models, batches := []*Memory{NewMemory()}, []backend.Batch{}
@@ -103,7 +103,7 @@ func checkConcurrency(r *rig) error {
 // hangTimeout is how long a call may take before it is taken to hang.
 const hangTimeout = time.Minute
 
-// checkStalledBulk stops all bulk I/O, and demands that the log go on.
+// checkStalledBulk blocks all I/O through Options.Bulk, and checks that Apply, Sync and Entries still complete.
 func checkStalledBulk(r *rig) error {
 	if err := r.create(nothing); err != nil {
 		return err

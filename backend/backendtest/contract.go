@@ -12,7 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// The rules in this file hold without any fault.
+// This file checks the parts of the contract that apply when no fault is injected.
 
 // span returns n entries from an index on.
 func (w workload) span(first uint64, n, size int) (entries []backend.Entry) {
@@ -26,7 +26,7 @@ func (w workload) based(group backend.GroupID, base uint64) *backend.State {
 	return w.state(group, base, backend.Snapshot{})
 }
 
-// checkUpdates goes through the corners of Update by hand, reopening after each.
+// checkUpdates applies a fixed list of edge cases of Update, and reopens the backend after each.
 func checkUpdates(r *rig) error {
 	w, m := newWorkload(r.seed), NewMemory()
 	cases := []struct {
@@ -218,8 +218,8 @@ func checkReadOnly(r *rig) error {
 	})
 }
 
-// checkCanonical holds a backend's export to the model's, byte for byte. Two
-// backends that both pass therefore give the same bytes as each other.
+// checkCanonical compares a backend's export with the model's, byte for byte. Any two backends that pass therefore
+// export the same bytes.
 func checkCanonical(r *rig) error {
 	h := newHistory(r.seed)
 	err := r.create(nothing)

@@ -12,8 +12,8 @@ import (
 // A crash is made by cloning the simulated disk just before an I/O step, so one
 // run of a history yields a crash at each of its steps.
 
-// atSteps runs f, and calls crash before each step that changes the disk, or a
-// sample of them, with a copy of the disk and of what was promised by then.
+// atSteps runs f, and calls crash before one in sampleOneIn of the I/O steps that change the disk. It passes crash a
+// copy of the disk, and a copy of the history, which says what must survive.
 func (r *rig) atSteps(h *history, sampleOneIn int, f func() error, crash func(*rig, *history) error) error {
 	var mu sync.Mutex // a backend may do I/O from several goroutines
 	var failure error
@@ -58,8 +58,8 @@ func afterPowerLoss(r *rig, h *history) error {
 	return nil
 }
 
-// recoverAndGoOn opens a crashed instance and uses it, and cuts the power once
-// more: during the recovery, right after it, and after the use.
+// recoverAndGoOn opens a crashed instance and uses it. It checks a second power loss during the recovery, and another
+// either right after the recovery or after the use.
 func recoverAndGoOn(r *rig, h *history) error {
 	var b backend.Backend
 	err := r.atSteps(h, 30, func() (err error) {

@@ -12,9 +12,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// toDamage makes an instance, and returns its files. The history ends with a
-// batch of its own, synced, which may pass for a torn tail if it is the one
-// harmed. Everything else lies before a later sync, and may not.
+// toDamage fills an instance, and returns its files for a test to damage. The history ends with one separately synced
+// batch. A backend may mistake damage to that batch for a torn write. A later sync covers everything else, so damage
+// there must not be mistaken for one.
 func (r *rig) toDamage() (*history, map[string][]byte, error) {
 	h := newHistory(r.seed)
 	err := r.create(func(b backend.Backend) error {
@@ -27,7 +27,8 @@ func (r *rig) toDamage() (*history, map[string][]byte, error) {
 	return h, files, err
 }
 
-// checkDamaged replaces the instance's files, and demands right answers or ErrDamaged.
+// checkDamaged replaces the instance's files with the given ones, and checks that every read returns either the right
+// answer or ErrDamaged.
 func (r *rig) checkDamaged(h *history, files map[string][]byte) error {
 	if err := disk.RemoveAll(r.fs, r.dir); err != nil {
 		return err
@@ -49,7 +50,8 @@ func (r *rig) checkDamaged(h *history, files map[string][]byte) error {
 	return unless(damaged, r.reopen(func(b backend.Backend) error { return h.check(b, damaged) }))
 }
 
-// checkUnharmed makes sure that a copy opens at all. Otherwise any damage to it would seem to be noticed.
+// checkUnharmed checks that an undamaged copy of the files opens. A backend that refused every copy would otherwise
+// pass the damage checks.
 func (r *rig) checkUnharmed(h *history, files map[string][]byte) error {
 	if err := errors.Join(r.checkDamaged(h.fork(0, func() {}), files), r.reopen(nothing)); err != nil {
 		return fmt.Errorf("an unharmed copy: %w", err)
@@ -86,7 +88,7 @@ func checkFlippedBits(r *rig) error {
 		if used == 0 {
 			continue
 		}
-		// Headers are small and matter most, so they get more than their share.
+		// Headers are small and matter most, so a third of the flips go to the start of a page.
 		offset := h.IntN(used)
 		if h.oneIn(3) {
 			offset = min(offset&^4095+h.IntN(64), used-1)
@@ -98,9 +100,9 @@ func checkFlippedBits(r *rig) error {
 	return nil
 }
 
-// checkEveryByte damages an instance that is small enough for every part of it to get its turn.
-// Random flips mostly land in entries, which have checksums. What an engine forgets to protect is
-// the few bytes that say how many records there are and where, and so a vote or a log's end vanishes.
+// checkEveryByte flips bits all over a very small instance. Random flips in a large one mostly hit entries, which have
+// checksums. What an engine tends to leave unprotected is the few bytes that say how many records there are and where,
+// and damage to those silently drops a vote or the end of a log.
 func checkEveryByte(r *rig) error {
 	h := newHistory(r.seed)
 	err := r.create(func(b backend.Backend) error {
@@ -111,7 +113,7 @@ func checkEveryByte(r *rig) error {
 				Entries: []backend.Entry{h.entry(1, 2), h.entry(2, 2), h.entry(3, 2)},
 			})
 		}
-		// The empty batch is the only one that may pass for a torn tail.
+		// The final, empty batch is the only one whose damage may be mistaken for a torn write.
 		return errors.Join(h.appendTo(b, backend.BlobID{Group: 1, Number: 1}, 2), h.applyBatch(b, votes), h.sync(b),
 			h.applyBatch(b, backend.Batch{Sequence: 2}), b.Sync())
 	})
@@ -160,8 +162,8 @@ func (r *rig) offsetsToFlip(data []byte) []int {
 	return kept
 }
 
-// bitToFlip goes through a byte's bits, a round each. The first round clears the lowest
-// that is set, since a count that has shrunk is the likeliest to go unnoticed.
+// bitToFlip chooses which bit of b to flip in the given round. Round 0 clears the lowest set bit, since a count that
+// has shrunk is the likeliest damage to go unnoticed. Later rounds take the bits in turn.
 func bitToFlip(b byte, round uint64) byte {
 	if round == 0 {
 		return max(b&-b, 1)
@@ -169,8 +171,8 @@ func bitToFlip(b byte, round uint64) byte {
 	return 1 << (round % 8)
 }
 
-// checkLostFiles takes each file away in turn. A blob may vanish with its file,
-// since the state that names it tells the store so.
+// checkLostFiles deletes each file in turn. A backend need not report a blob that vanishes with its file, since the
+// store notices the loss from the state that refers to the blob.
 func checkLostFiles(r *rig) error {
 	h, files, err := r.toDamage()
 	if err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// failOnce makes one operation of those that match fail as a dying disk would.
-// Later ones succeed, so a backend that retries believes that all is well.
+// failOnce makes one matching operation, drawn from the first within, fail with EIO. Later operations succeed, so a
+// backend that retries would wrongly conclude that its data is safe.
 func (r *rig) failOnce(within int, matches func(disk.OpKind) bool) {
 	var left atomic.Int64
 	left.Store(int64(1 + newWorkload(r.seed).IntN(within)))
@@ -37,8 +37,8 @@ func checkFullDisk(r *rig) error {
 	return r.checkFailure(func() { r.sim.SetCapacity(r.sim.Used() + newWorkload(r.seed).Int64N(500<<10)) })
 }
 
-// checkFailure runs a history into a fault, which in one run of four is there
-// before the instance opens. Then it mends the disk, and starts again.
+// checkFailure runs a history until it meets the injected fault, which in one run of four is injected before the
+// instance opens. Then it removes the fault, and checks the recovery.
 func (r *rig) checkFailure(inject func()) error {
 	h := newHistory(r.seed)
 	if err := r.create(func(b backend.Backend) error { return errors.Join(h.run(b, 20), h.sync(b)) }); err != nil {

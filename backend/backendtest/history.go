@@ -23,10 +23,12 @@ type promises struct {
 	// prefixes has the logs as they were at the last sync, and after each batch
 	// since. Batches are told apart by their sequence.
 	prefixes []*Memory
-	// written has every chunk ever offered, and owed how many must be present.
+	// written has every chunk that was ever passed to AppendChunk. owed has how many chunks of each blob must survive a
+	// crash.
 	written map[backend.BlobID][][]byte
 	owed    map[backend.BlobID]int
-	// growing is a blob whose chunks are all full, unless its number is 0.
+	// growing is a blob that can take another chunk, because all of its chunks are full. Its number is 0 if there is
+	// none.
 	growing backend.BlobID
 }
 
@@ -37,8 +39,7 @@ func newHistory(seed uint64) *history {
 	}}
 }
 
-// fork runs f, during which no promise changes, and returns a history that goes
-// on from there by itself.
+// fork runs f while the promises cannot change, and returns an independent copy of the history as of that moment.
 func (h *history) fork(seed uint64, f func()) *history {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -145,13 +146,13 @@ func (h *history) deleteBlob(b backend.Backend) error {
 	return nil
 }
 
-// recovered checks a backend that has just been opened after a crash. Opening
-// makes what it found durable, so that is promised from now on.
+// recovered checks a backend that has just been opened after a crash. Open syncs what it recovers, so all of that must
+// survive later crashes too.
 func (h *history) recovered(b backend.Backend) error { return h.check(b, never) }
 
 func never(error) bool { return false }
 
-// check is recovered, where reads may fail with the errors that are excused.
+// check is like recovered, but lets reads fail with any error for which excused returns true.
 func (h *history) check(b backend.Backend, excused func(error) bool) error {
 	at := slices.IndexFunc(h.prefixes, func(m *Memory) bool { return m.Sequence() == b.Sequence() })
 	if at < 0 {

@@ -11,9 +11,9 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Memory is the model: the contract's plainest implementation, with no disk.
-// The suite holds every backend to its answers. It refuses a batch that breaks
-// the contract, which makes it a strict stand-in for testing a backend's callers.
+// Memory is the model: the simplest implementation of the contract, with no disk. The suite compares every backend's
+// answers with the model's. Memory refuses a batch that breaks the contract, which also makes it a strict fake for
+// testing a backend's callers.
 type Memory struct {
 	mu       sync.Mutex
 	sequence uint64

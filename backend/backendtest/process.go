@@ -16,9 +16,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// These rules need no simulated disk. The test binary runs itself as a child,
-// which takes a history's steps on real files and reports each. Since a seed
-// decides the history, the parent can work out what was promised.
+// The checks in this file need no simulated disk. The test binary starts itself as a child process, which runs a
+// history on real files and reports each finished step. A seed determines the history, so the parent can work out what
+// must have survived.
 
 // ending is how a child's run ends.
 type ending int
@@ -110,7 +110,8 @@ func (r *rig) beParent(test string, end ending) error {
 	})
 }
 
-// unanswered stands in for a backend in the call that it never returned from.
+// unanswered stands for the child's backend during the call that the child never finished. Its syncs and chunk writes
+// fail, so the history treats that call as one that may or may not have taken effect.
 type unanswered struct{ *Memory }
 
 var errUnanswered = errors.New("no answer")

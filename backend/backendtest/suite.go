@@ -4,10 +4,9 @@
 //		backendtest.Run(t, backendtest.Suite{Driver: mine.Driver()})
 //	}
 //
-// It runs random histories on the backend and on [Memory], the model, and holds
-// the backend to the model's answers: in plain use, under concurrency, and after
-// crashes, failed I/O, a full disk and flipped bits. Seeds are fixed, and a
-// failure names its own.
+// It runs random histories of calls on the backend and on [Memory], the model, and compares their answers: in plain
+// use, under concurrency, and after crashes, failed I/O, a full disk and flipped bits. The seeds are fixed, and each
+// failure reports its seed.
 package backendtest
 
 import (
@@ -26,13 +25,12 @@ type Suite struct {
 	// Driver should be set to use small files and buffers. A history writes about
 	// a MiB, and that ought to be enough to make it rotate, flush and compact.
 	Driver backend.Driver
-	// RealFiles is for an engine that cannot do its I/O through a disk.FS. It
-	// is then run in temporary folders, and the rules that need the simulated
-	// disk are reported as skipped. It is still killed, filled and damaged for
-	// real, but nothing here shows that it survives power loss or a failed sync.
+	// RealFiles is for an engine that cannot do its I/O through a disk.FS. The engine then runs in temporary folders,
+	// and the rules that need the simulated disk are reported as skipped. The suite still kills it, exhausts its space
+	// and damages its files, but does not show that it survives a power loss or a failed sync.
 	//
-	// It lets the suite run at all for such an engine, so there is no gain to measure. It is off because it checks less.
-	// No journal entry is about it; journal/design/damage.md says what the suite does to the files.
+	// The option is off by default because it checks less, and it has no gain to measure. No journal entry is about it;
+	// journal/design/damage.md says what the suite does to the files.
 	RealFiles bool
 	// Thorough crashes at every I/O step, not a sample, and tries many more
 	// seeds. The environment variable AFLOAT_LONG=1 also turns it on.
@@ -112,7 +110,7 @@ func (s Suite) try(t *testing.T, rule rule) error {
 	return nil
 }
 
-// rig is the place where one instance lives.
+// rig is the test fixture for one instance: its disk, its folder and the seed.
 type rig struct {
 	Suite
 	seed uint64
@@ -127,21 +125,21 @@ func (r *rig) options() backend.Options {
 	return backend.Options{Dir: r.dir, Instance: instanceID, FS: r.fs, Bulk: r.fs}
 }
 
-// on returns the same place on another simulated disk.
+// on returns a copy of the rig that uses another simulated disk.
 func (r *rig) on(sim *disk.Sim) *rig {
 	moved := *r
 	moved.fs, moved.sim = sim, sim
 	return &moved
 }
 
-// beside returns another place on the same disk.
+// beside returns a copy of the rig that uses a sibling folder on the same disk.
 func (r *rig) beside(name string) *rig {
 	moved := *r
 	moved.dir = filepath.Join(filepath.Dir(r.dir), name)
 	return &moved
 }
 
-// errOpen marks a failure to open, as against one in what was opened.
+// errOpen marks a failure of Open, as opposed to a failure of the opened instance.
 var errOpen = errors.New("open")
 
 // with opens the instance, runs f on it and closes it.

@@ -7,10 +7,11 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// groups are few, so that updates meet, and include both ends of the range.
+// groups are the ids that the workload uses. They are few, so that updates often touch the same group, and include the
+// lowest and the highest id.
 var groups = []backend.GroupID{0, 1, 2, 255, 256, math.MaxUint64}
 
-// workload draws changes that obey the contract.
+// workload generates random changes that obey the contract.
 type workload struct{ *rand.Rand }
 
 func newWorkload(seed uint64) workload { return workload{rand.New(rand.NewPCG(seed, 0xaf10a7))} }
@@ -28,7 +29,7 @@ func (w workload) bytes(n int) []byte {
 	return b
 }
 
-// batch returns a batch that can follow what m holds.
+// batch returns a random batch that is valid on top of m's contents.
 func (w workload) batch(m *Memory) backend.Batch {
 	batch := backend.Batch{Sequence: m.Sequence() + w.between(1, 3)}
 	m = m.Clone()
@@ -93,7 +94,8 @@ func (w workload) state(group backend.GroupID, base uint64, snapshot backend.Sna
 	}
 }
 
-// entries are mostly a few small ones, and at times very many or very large.
+// entries returns random entries from index first on: usually a few small ones, and sometimes very many or very large
+// ones.
 func (w workload) entries(first uint64) (entries []backend.Entry) {
 	count, maxBytes := w.IntN(6), 300
 	switch w.IntN(12) {

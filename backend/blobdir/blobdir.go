@@ -23,7 +23,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Name is that of the folder, within an instance's.
+// Name is the name of the blob folder inside an instance's folder.
 const Name = "blobs"
 
 const (
@@ -54,7 +54,7 @@ type Dir struct {
 type file struct {
 	chunks int
 	bytes  int64
-	// doubtful means that the name may not be durable.
+	// doubtful means that the sync of the folder failed, so the file's name may not be durable.
 	doubtful bool
 }
 
@@ -117,7 +117,7 @@ func (d *Dir) record(blob backend.BlobID, f file) {
 	}
 }
 
-// checksum covers a chunk's place as well as its bytes.
+// checksum covers the blob's id and the chunk's number as well as the bytes, so a misplaced chunk fails it.
 func checksum(blob backend.BlobID, n int, chunk []byte) uint32 {
 	var place [24]byte
 	binary.LittleEndian.PutUint64(place[0:], uint64(blob.Group))
@@ -156,8 +156,8 @@ func (d *Dir) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
 	return err
 }
 
-// clearGarbage removes the name that a failed deletion has left. To write under
-// that name would harm a file that another instance may share.
+// clearGarbage removes the file that a failed deletion of the blob has left. A new blob would reuse that name, and so
+// overwrite a file that another instance may share through a hard link.
 func (d *Dir) clearGarbage(blob backend.BlobID) error {
 	if _, left := d.garbage.Load(blob); !left {
 		return nil
@@ -281,7 +281,8 @@ func (d *Dir) DeleteBlob(blob backend.BlobID) error {
 }
 
 func (d *Dir) finishDeleting(blob backend.BlobID) error {
-	// The old name must not come back on a file that has shrunk.
+	// The rename is made durable before the file is truncated. Otherwise a crash could bring back the old name, which
+	// counts chunks that are gone.
 	if err := d.bulk.SyncDir(d.dir); err != nil {
 		return err
 	}

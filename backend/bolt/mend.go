@@ -6,9 +6,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
-// passOver returns an entry's value that fails its checksum with one bit turned back, or nil if that is not all that is wrong. A start needs
-// only the key of an entry, and this shows that the key is right. No second checksum confirms the value, so it is not put back: the entry
-// goes on reading as damaged, and its replica replaces it.
+// passOver lets Open get past an entry whose value has one flipped bit. It returns the corrected value, or nil if one
+// bit does not explain the failed checksum. Open needs only an entry's key, and the correction shows that the key is
+// right. No second checksum confirms the corrected value, so it is not written back: reads of the entry keep failing as
+// damaged, and its replica replaces it.
 func (b *instance) passOver(key, value []byte) []byte {
 	n := len(value) - 4
 	if _, _, isEntry := decodeEntryKey(key); !isEntry || n < 0 {

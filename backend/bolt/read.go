@@ -55,7 +55,7 @@ func (b *instance) entries(group backend.GroupID, first, last uint64, maxBytes i
 	cursor := b.bucket.Cursor()
 	_, value := cursor.Seek(entryKey(group, first))
 	for index := first; index <= last && (maxBytes > 0 || index == first); index++ {
-		// The checksum covers the key that was wanted, so no other's value passes.
+		// The checksum is computed over the expected key, so the value of any other key fails it.
 		body, err := unseal(entryKey(group, index), bytes.Clone(value))
 		if err != nil {
 			return nil, err
@@ -70,7 +70,8 @@ func (b *instance) entries(group backend.GroupID, first, last uint64, maxBytes i
 	return entries, nil
 }
 
-// withFile calls do with the file as the next start would find it, and the commit that bbolt would take.
+// withFile opens the database file as the next Open would, and calls do with it and with the meta page that bbolt would
+// choose.
 func (b *instance) withFile(do func(f disk.File, size int64, m meta) error) error {
 	f, err := b.options.FS.Open(b.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -90,7 +91,7 @@ func (b *instance) withFile(do func(f disk.File, size int64, m meta) error) erro
 	return do(f, size, m)
 }
 
-// load checks the whole file, and learns the head and every group's record.
+// load verifies the whole file, and reads the head and every group's record into memory.
 func (b *instance) load(f disk.File, size int64, m meta) error {
 	b.meta = m
 	w, err := newWalker(f, size, m)

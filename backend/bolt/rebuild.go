@@ -9,10 +9,12 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A page that has rotted makes bbolt panic, and would have the next start refuse every group. But the running instance knows every
-// state and which entries there are, and each entry proves itself. So the file is made again from that, without asking the tree.
+// A corrupt page makes bbolt panic, and would make the next Open refuse every group. But the running instance has every
+// state in memory and knows which entries exist, and each entry has its own checksum. This file builds a new database
+// from those, without following the damaged tree.
 
-// orRebuild runs a step that only brings the tree level with memory. If bbolt panics in it, it makes the file again, with every batch so far.
+// orRebuild runs a step whose only effect is to bring the tree up to date with what is in memory. If bbolt panics
+// during the step, orRebuild rebuilds the file with every batch so far.
 func (b *instance) orRebuild(step func() error) (err error) {
 	committed := uint64(b.tx.ID() - 1)
 	defer func() {
@@ -29,7 +31,8 @@ func (b *instance) orRebuild(step func() error) (err error) {
 	return step()
 }
 
-// rebuild leaves the old file as it is until the new one is durable, and keeps it if an entry was not found.
+// rebuild replaces the database file. The old file is untouched until the new one is durable, and is kept under another
+// name if any entry could not be found.
 func (b *instance) rebuild(committed uint64) error {
 	fsys, staged := b.options.FS, b.path+".tmp"
 	if err := fsys.Remove(staged); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -64,7 +67,8 @@ func (b *instance) rebuild(committed uint64) error {
 	return b.openEngine()
 }
 
-// copyTo gives each entry that is not found an empty body, which a start accepts and a read reports as damaged.
+// copyTo copies all states and entries into next. An entry that cannot be found gets an empty body, which Open accepts
+// and a read reports as damaged.
 func (b *instance) copyTo(next *instance, committed uint64) (lost bool, err error) {
 	put := func(key, body []byte) error {
 		lost = lost || body == nil
@@ -73,7 +77,8 @@ func (b *instance) copyTo(next *instance, committed uint64) (lost bool, err erro
 		}
 		return next.commit()
 	}
-	// An entry that was dropped since the last commit is either not stored any more, or among these.
+	// The old file still has the entries that were dropped since the last commit. Each of those is either outside its
+	// log now, or has its replacement in held.
 	held := map[string][]byte{}
 	for _, h := range b.held {
 		held[string(h.key)] = h.body
@@ -105,7 +110,8 @@ func (b *instance) copyTo(next *instance, committed uint64) (lost bool, err erro
 	return lost, next.commit()
 }
 
-// salvage visits the keys of every leaf that is not free in a commit, and that can be read. A free one may hold entries that have been replaced.
+// salvage visits the keys of every readable leaf page that the given commit uses. It skips free pages, which may hold
+// entries that have been replaced.
 func (b *instance) salvage(committed uint64, visit visitor) error {
 	f, err := b.options.FS.Open(b.path)
 	if err != nil {
@@ -126,8 +132,8 @@ func (b *instance) salvage(committed uint64, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	// The list of free pages has no checksum, so it is held against bbolt's memory. That
-	// cannot take its place, since it lacks the pages which a commit that panicked had taken.
+	// The list of free pages on disk has no checksum, so it is checked against bbolt's list in memory. The list in
+	// memory cannot be used alone, because it lacks the pages that a commit had allocated before it panicked.
 	_ = b.tx.Rollback()
 	if b.tx, err = b.db.Begin(false); err != nil {
 		return err

@@ -44,7 +44,7 @@ func checksum(key, body []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, body)
 }
 
-// seal makes a value of a body, by appending a checksum that covers its key too.
+// seal returns the value to store for body: body followed by a checksum that also covers the key.
 func seal(key, body []byte) []byte { return binary.BigEndian.AppendUint32(body, checksum(key, body)) }
 
 // sealOf returns the checksum that a value ends with, or 0 if there is no value.
@@ -62,12 +62,12 @@ func unseal(key, value []byte) (body []byte, err error) {
 	return nil, fmt.Errorf("%w: the value of the key %x is missing or fails its checksum", backend.ErrDamaged, key)
 }
 
-// head is written with every commit.
+// head is the record that every commit writes. It counts the commits, and has the sequence number of the last batch.
 type head struct {
 	commits  uint64
 	sequence uint64
-	// digest is the sum of the checksums of all other values. It exposes a page
-	// that is whole but out of date, as a lost write would leave it.
+	// digest is the sum of the checksums of all other values. It exposes a page that is intact but out of date, as
+	// after a lost write.
 	digest uint64
 }
 

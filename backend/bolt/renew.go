@@ -8,7 +8,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// renewRoomBytes must be free for a step of Renew. It may grow the file, and no reserve covers bbolt's own writes.
+// renewRoomBytes is the free space that a step of Renew needs. A step may grow the file, and the store's reserve of
+// space does not cover bbolt's own writes.
 const renewRoomBytes = 8 * maxHeldBytes
 
 // span is the entries of a group from first to last.
@@ -17,9 +18,10 @@ type span struct {
 	first, last uint64
 }
 
-// Renew implements [backend.Renewer]. A start reads every page, and bbolt never writes one in place. So to put each value
-// again, a part at a time, moves the whole tree to fresh pages. What only the device has lost comes from the mapped file,
-// and the states come from the table. It covers what was stored when it began, so that it ends under any load.
+// Renew implements [backend.Renewer]. Open reads every page, and bbolt never overwrites a page in place. So Renew
+// stores every value again, a part at each call, which moves the whole tree to fresh pages. Entries come from the
+// mapped file, whose cached pages may be intact where the device's are not, and states come from memory. A pass covers
+// only what was stored when it began, so it ends under any load.
 func (b *instance) Renew() (written int, done bool, err error) {
 	if free, err := b.options.FS.Free(b.options.Dir); err != nil {
 		return 0, false, err
@@ -63,8 +65,9 @@ func (b *instance) renewSome() (written int, err error) {
 	return written, b.commit()
 }
 
-// renewNext puts one entry again. No key is taken from a page, since one that has rotted may name a sound entry.
-// An entry that is missing or fails its checksum stays as it is, for the scrub to find and its replica to replace.
+// renewNext stores the next entry again. It computes the key instead of reading it from a page, since a corrupt key
+// could overwrite an intact entry. An entry that is missing or fails its checksum is left for the scrub to find and for
+// its replica to replace.
 func (b *instance) renewNext() error {
 	s := &b.unrenewed[0]
 	if r := b.groups.Table[s.group]; r == nil {

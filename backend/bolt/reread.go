@@ -9,23 +9,26 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A start reads every page, and Entries may answer from the pages that are mapped. So Reread goes over the tree as the
-// device has it, with a start's checks. bbolt never changes a page that is in use, and writes all above a changed one anew.
-// So a page that was found sound, with all below it, need not be read again until it has been freed.
+// Open reads every page from the device, but Entries may be answered from cached pages. So Reread walks the tree as it
+// is on the device, with the checks that Open makes. bbolt never changes a page that is in use, and rewrites all
+// ancestors of a changed page. So once a page and its subtree have been verified, they need not be read again until the
+// page has been freed.
 
-// rereadBytes bounds one step, during which nothing can be applied. It grows with what was written since the last, or the steps might never catch up.
+// rereadBytes bounds one step of Reread, during which Apply must wait. The bound is raised by twice the bytes written
+// since the last step, or the steps might never catch up with the writes.
 const rereadBytes = 256 << 10
 
-// soundPage is a page that was found sound, with all below it.
+// soundPage is a page whose whole subtree has been verified.
 type soundPage struct {
 	firstKey []byte
-	// digest and seenSum are what those pages add to the head's, and to the walker's.
+	// digest and seenSum are the subtree's shares of head.digest and walker.seenSum.
 	digest, seenSum uint64
 }
 
 var errEnough = errors.New("this step has read enough")
 
-// Reread implements [backend.Rereader]. The functions that it has returned share what they know, and each call of it forgets that.
+// Reread implements [backend.Rereader]. All functions that it has returned share one set of verified pages, and each
+// call of Reread empties that set.
 func (b *instance) Reread() func(int) (int, bool, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -53,7 +56,8 @@ func (b *instance) Reread() func(int) (int, bool, error) {
 	}
 }
 
-// leaveCache has the next read of any page come from the device. The kernel evicts no page that is mapped.
+// leaveCache makes the next read of any page come from the device. It unmaps the pages first, because the kernel does
+// not evict a mapped page.
 func (b *instance) leaveCache() error {
 	if err := unmapPages(b.db.Info().Data, b.tx.Size()); err != nil {
 		return err
@@ -101,7 +105,8 @@ func (b *instance) rereadSome(f disk.File, size int64, m meta, maxBytes int) (re
 	return read, err
 }
 
-// forgetFreedPages follows each commit, since the next may use those pages again.
+// forgetFreedPages removes the free pages from the verified set. It runs after each commit, since the next commit may
+// reuse them.
 func (b *instance) forgetFreedPages() {
 	if len(b.sound) == 0 {
 		return

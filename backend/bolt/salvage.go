@@ -12,7 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// salvager walks the newest commit's tree without bbolt, and passes over each page and value that is damaged. The place of an entry is its page.
+// salvager walks the newest commit's tree without bbolt, and skips damaged pages and values. It locates each entry by
+// the number of its page.
 type salvager struct {
 	*walker
 	found salvage.Index[uint64]
@@ -89,7 +90,7 @@ func unlessDamaged(err error) error {
 func (v *salvager) readPage(group backend.GroupID, first uint64, pages []uint64, _ int) (entries []backend.Entry, err error) {
 	visit := func(_, value []byte) error {
 		v.lastKey = nil
-		// The checksum covers the key that is wanted, so no other's value passes.
+		// The checksum is computed over the expected key, so the value of any other key fails it.
 		if body, err := unseal(entryKey(group, first+uint64(len(entries))), value); err == nil && len(entries) < len(pages) {
 			if e, _, err := backend.DecodeEntry(body); err == nil {
 				entries = append(entries, e)

@@ -10,9 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// bbolt trusts every offset and page number in its file. One flipped bit can
-// send it into a loop, fault on a goroutine of its own (its Check included), or
-// hand out a page that is in use. So the file is first read here, trusting nothing.
+// bbolt trusts every offset and page number in its file. One flipped bit can make it loop forever, crash on a goroutine
+// of its own (even in its Check), or allocate a page that is in use. So the code here first validates the whole file.
 
 // bbolt's format, version 2. Numbers are in the machine's byte order.
 const (
@@ -32,11 +31,12 @@ var native = binary.NativeEndian
 type walker struct {
 	file io.ReaderAt
 	meta meta
-	// around, unless nil, is given each page of the bucket's tree, and may call check to have that and all below it read.
+	// around, unless nil, is called for each page of the bucket's tree. It calls check to have the page and its subtree
+	// read, or else they are skipped.
 	around func(page uint64, firstKey []byte, check func() error) error
-	// seen has a place for each page. Each must be in use or free, exactly once.
+	// seen marks the pages found so far. Each page must be found exactly once, either in use or free.
 	seen []bool
-	// seenSum adds up their numbers, counted from 1.
+	// seenSum is the sum of the seen pages' numbers, counted from 1. It shows at the end whether any page is missing.
 	seenSum uint64
 	lastKey []byte
 }
@@ -47,13 +47,14 @@ func malformed(page uint64, how string) error {
 	return fmt.Errorf("%w: page %d %s", backend.ErrDamaged, page, how)
 }
 
-// meta is the part of one of the first two pages that names a commit.
+// meta is the contents of one of bbolt's two meta pages, each of which describes a commit.
 type meta struct {
 	offset int64
 	bytes  []byte
 }
 
-// newWalker reads a commit's list of free pages. Those, the list itself and the first two are then the pages that are seen.
+// newWalker reads a commit's list of free pages. It marks as seen the free pages, the pages of the list itself, and the
+// two meta pages.
 func newWalker(file io.ReaderAt, size int64, m meta) (*walker, error) {
 	pages := native.Uint64(m.bytes[40:])
 	if pages < 2 || pages > uint64(size/pageBytes) {
@@ -64,9 +65,9 @@ func newWalker(file io.ReaderAt, size int64, m meta) (*walker, error) {
 	return w, w.freelist(native.Uint64(m.bytes[32:]))
 }
 
-// CheckFile is for a state machine that keeps its own state in bbolt. It reads all of a file whose pages are of 4 KiB, and
-// whose buckets hold no others. If the pages do not form sound trees, the error matches [backend.ErrDamaged].
-// Call it after bbolt has opened and locked the file, and before any transaction.
+// CheckFile validates the bbolt file of a state machine that keeps its own state in bbolt. It reads the whole file,
+// which must have pages of 4 KiB and no nested buckets. If the pages do not form valid trees, the error matches
+// [backend.ErrDamaged]. Call it after bbolt has opened and locked the file, and before any transaction.
 func CheckFile(file io.ReaderAt, size int64) error {
 	m, err := newestMeta(file, size)
 	if err != nil || native.Uint64(m.bytes[48:]) <= 1 { // the two commits of a new file are empty
@@ -82,7 +83,8 @@ func CheckFile(file io.ReaderAt, size int64) error {
 // walk checks the structure of the commit, and visits the keys of its one bucket in order.
 func (w *walker) walk(visit visitor) error { return w.walkBuckets(bucketName, visit) }
 
-// walkBuckets is walk for any number of buckets, unless it is given the only one's name.
+// walkBuckets is like walk, for any number of buckets. If only is not nil, a bucket with any other name counts as
+// damage.
 func (w *walker) walkBuckets(only []byte, visit visitor) error {
 	root, freelist := native.Uint64(w.meta.bytes[16:]), native.Uint64(w.meta.bytes[32:])
 	var buckets [][]byte
@@ -109,7 +111,7 @@ func (w *walker) walkBuckets(only []byte, visit visitor) error {
 	return err
 }
 
-// newestMeta picks between the first two pages as bbolt will.
+// newestMeta returns the meta page that bbolt will choose: the newer of those that pass their checksum.
 func newestMeta(file io.ReaderAt, size int64) (newest meta, err error) {
 	for page := int64(0); page < 2 && size >= 2*pageBytes; page++ {
 		b, offset := make([]byte, 64), page*pageBytes+headerBytes

@@ -17,10 +17,11 @@ const (
 	reclaimEntries = 1024
 )
 
-// heldValue is a key's body that has yet to be committed.
+// heldValue is an uncommitted entry: its key, and its value without the checksum.
 type heldValue struct{ key, body []byte }
 
-// write is use for changes: any error is the instance's last.
+// write is like use, for changes. It commits when the transaction is full, and any error stops the instance
+// permanently.
 func (b *instance) write(f func() error) error {
 	if b.options.ReadOnly {
 		return errReadOnly
@@ -39,7 +40,8 @@ func (b *instance) write(f func() error) error {
 
 func (b *instance) Apply(batch backend.Batch) error {
 	return b.write(func() (err error) {
-		// Memory has the whole batch before the tree is touched, so a rebuild can finish it.
+		// The whole batch is recorded in memory before the tree is changed, so that a rebuild can complete it if bbolt
+		// panics.
 		effects, next := make([]grouptable.Effect, len(batch.Updates)), len(b.held)
 		for i := range batch.Updates {
 			u := &batch.Updates[i]
@@ -87,7 +89,7 @@ func (b *instance) update(u *backend.Update, effect grouptable.Effect, entries [
 	return err
 }
 
-// put keeps body until the commit.
+// put stores body under key, and updates the digest. bbolt refers to body until the commit.
 func (b *instance) put(key, body []byte) error {
 	value := seal(key, body)
 	b.discount(key)
@@ -96,7 +98,8 @@ func (b *instance) put(key, body []byte) error {
 	return b.bucket.Put(key, value)
 }
 
-// discount takes a key's value out of the digest. If that is damaged, its checksum may not be the one that was added.
+// discount subtracts the checksum of a key's current value from the digest. A damaged value may no longer have the
+// checksum that was added, so it forces a recount.
 func (b *instance) discount(key []byte) {
 	if value := b.bucket.Get(key); value != nil {
 		_, err := unseal(key, value)

@@ -8,10 +8,11 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// syncedName is a file that says how far the log was once durable. Unlike a marker it is synced, and lies apart from the log's end.
+// syncedName is the file that records how far the log has been durable. Unlike a marker frame, it is synced itself, and
+// damage to the end of the log does not affect it.
 const syncedName = "SYNCED"
 
-// ordinal rises along the log.
+// ordinal returns p as one number, which is higher for later positions in the log.
 func (p position) ordinal() uint64 { return uint64(p.segment)<<32 | uint64(p.offset) }
 
 // Attest implements [backend.Attester].
@@ -35,7 +36,8 @@ func (in *instance) Attest() error {
 	})
 }
 
-// checkAttested refuses a log that ends before what was attested. A file that cannot be read proves nothing, and holds no data.
+// checkAttested refuses a log that ends before the position in SYNCED, or before Options.MinSequence. An unreadable
+// SYNCED is ignored, since it proves nothing and holds no data.
 func (in *instance) checkAttested(end position) error {
 	b, _ := disk.ReadFile(in.options.FS, in.path(syncedName))
 	if instance, synced, ok := syncguard.DecodeStamp(b); ok && instance == in.options.Instance && end.ordinal() < synced {

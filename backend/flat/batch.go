@@ -8,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// This file is the body of a frame in the log, and the parts of it that a checkpoint shares.
+// This file encodes and decodes a batch as the body of a frame in the log. Checkpoints share a part of that encoding.
 
 const (
 	flagErase = 1 << iota
@@ -33,12 +33,12 @@ func appendRecord(b []byte, s *segment, offset uint32, e *backend.Entry) ([]byte
 	return b, at
 }
 
-// isSound reports whether a record has the checksum that belongs at its offset.
+// isSound reports whether an entry's record passes its checksum, which covers the segment and the offset too.
 func isSound(record []byte, s *segment, offset uint32) bool {
 	return littleEndian.Uint32(record) == s.salt.checksum(record[checksumBytes:], offset)
 }
 
-// decodeRecord checks the record of the entry with the given index. The entry points into it.
+// decodeRecord verifies and decodes the record of the entry with the given index. The entry's data points into record.
 func decodeRecord(record []byte, s *segment, offset uint32, index uint64) (backend.Entry, error) {
 	if isSound(record, s, offset) {
 		if e, rest, err := backend.DecodeEntry(record[checksumBytes:]); err == nil && len(rest) == 0 && e.Index == index {
@@ -48,7 +48,7 @@ func decodeRecord(record []byte, s *segment, offset uint32, index uint64) (backe
 	return backend.Entry{}, damaged("entry %d, at byte %d of %s, fails its checksum", index, offset, s.path)
 }
 
-// appendHead appends all of a change but its spots.
+// appendHead appends the head of a change: its group, flags, cut, state and number of entries.
 func appendHead(b []byte, c *change, entries int) []byte {
 	b = append(field.AppendUint(b, c.group), 0)
 	flags := len(b) - 1
@@ -67,7 +67,7 @@ func appendHead(b []byte, c *change, entries int) []byte {
 	return field.AppendUint(b, entries)
 }
 
-// readHead reads what appendHead wrote, before entries of at least entryBytes each.
+// readHead reads what appendHead wrote. Each entry that follows takes at least entryBytes, which bounds the count.
 func readHead(r *field.Reader, entryBytes int) (c change, entries int) {
 	c.group = backend.GroupID(r.Uint())
 	flags := r.UpTo(allFlags)
@@ -94,8 +94,8 @@ type encoder struct {
 	sealed  bool // the frame ends with a seal
 }
 
-// encode prepares the frame of a batch for a place in the log. Its seal still lacks the checksum.
-// It calls check with each change in turn, for the bounds that this leaves.
+// encode builds the frame of a batch, to be written at the given offset of s. finishFrame later fills in the header and
+// the seal's checksum. encode calls check with each change in turn, which returns the group's bounds after that change.
 func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32, check func(*change) (bounds, error)) error {
 	b := disk.Aligned(&enc.buffer, likelyBytes(batch), int64(offset))
 	b = append(b, make([]byte, headerBytes)...)
@@ -139,7 +139,8 @@ func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32, check
 	return nil
 }
 
-// likelyBytes is room enough for a batch's frame and the rest of its page, unless it has unusually large states.
+// likelyBytes returns a buffer size that fits a batch's frame, padded to the end of its page, unless the batch has
+// unusually large states.
 func likelyBytes(batch backend.Batch) int {
 	bytes := 2 * disk.PageBytes
 	for i := range batch.Updates {
@@ -205,7 +206,8 @@ func (d *decoder) readChanges(r field.Reader, end position, each func(*change) e
 	return r.Err()
 }
 
-// replay applies a change from the disk, unless reading it failed or it does not fit.
+// replay applies a change that was read from the disk, unless reading it failed with err, or it does not fit the
+// group's bounds.
 func (x *index) replay(c *change, err error) error {
 	if err == nil {
 		_, err = x.find(c.group).bounds().after(c)

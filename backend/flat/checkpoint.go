@@ -22,7 +22,7 @@ const (
 	indexMagic    = "afloat flat 1\n"
 	preambleBytes = len(indexMagic) + 8
 
-	// stateWeight is about how many spots take the room of one state.
+	// stateWeight is the approximate size of a state in a checkpoint, as a multiple of the size of one spot.
 	stateWeight = 32
 )
 
@@ -44,13 +44,13 @@ func (cp *checkpoint) weight() int {
 	return weight
 }
 
-// weight is that of a complete checkpoint.
+// weight estimates the size of a complete checkpoint of the index, in spots.
 func (x *index) weight() int {
 	return stateWeight + (1+stateWeight)*(len(x.groups)+x.savedTombstones.Len()+x.freshTombstones.Len()) + x.entries
 }
 
-// unsaved returns what the next checkpoint must hold, and takes it as saved.
-// The changes of one group are in order, but the groups are not.
+// unsaved returns the changes that the next checkpoint must hold, and marks them as saved. The changes of one group are
+// in order, but the groups are not.
 func (x *index) unsaved(complete bool) (changes []change) {
 	if !complete {
 		for _, id := range x.erased {
@@ -101,7 +101,8 @@ func (cp *checkpoint) appendFrame(b []byte, instance uint64, offset uint32) []by
 		b = appendSpots(appendHead(b, c, len(c.spots)), c.spots)
 	}
 	offset += uint32(start)
-	// No segment follows a checkpoint, so that word has a checksum of another kind, which can confirm a mending.
+	// A checkpoint has no use for the header's next field, so that field holds a second checksum with another
+	// polynomial. It confirms the repair of a flipped bit.
 	saltOf(instance, 0).putHeader(b[start:], offset, offset, crc32.ChecksumIEEE(b[start+headerBytes:]))
 	return b
 }
@@ -182,7 +183,8 @@ func (in *instance) loadIndex() (at position, err error) {
 			return at, damaged("the checkpoint before byte %d of the index file: %v", walk.offset, err)
 		}
 	}
-	// A last checkpoint that is torn is no loss: all that the one before it needs is still there.
+	// A torn last checkpoint loses nothing, because the segments that the previous checkpoint needs have not been
+	// retired yet.
 	if walk.offset == uint32(preambleBytes) || walk.syncedFurther() {
 		return at, damaged("the checkpoint at byte %d of the index file fails its checksum", walk.offset)
 	}
@@ -197,7 +199,8 @@ func (in *instance) setIndexBytes(n int64) {
 	in.reclaimer.indexBytes = n
 }
 
-// Renew implements [backend.Renewer]. After a complete checkpoint a start reads nothing that was written before it.
+// Renew implements [backend.Renewer] by saving a complete checkpoint. Open then replays nothing that was written before
+// it.
 func (in *instance) Renew() (bytes int, done bool, err error) {
 	in.reclaimer.Lock()
 	defer in.reclaimer.Unlock()
@@ -213,7 +216,8 @@ func (in *instance) saveCheckpoint() error {
 		complete bool
 		unneeded []*segment
 	)
-	// The log is synced first and held still, or a checkpoint could outlive a batch that it counts.
+	// The log is synced first, and writes are held off while the checkpoint is taken. Otherwise a crash could lose a
+	// batch that the checkpoint includes.
 	err := in.writing("sync", func() error {
 		if err := in.sync(); err != nil {
 			return err

@@ -1,13 +1,12 @@
 // Package flat is a backend of plain files, and the one that every release links.
 //
-// All groups append to one log of segments, so a batch costs one write and one
-// sync. An index in memory knows where each live entry is. Checkpoints save that
-// index, so that a start replays only the log behind the last one, and older
-// segments are mere heaps of entries, which can be emptied and reused in any order.
+// All groups append to one log of segment files, so a batch costs one write and one sync. Each batch is one checksummed
+// frame. An index in memory has the location (spot) of each live entry. Checkpoints save that index, so Open replays
+// only the log after the last checkpoint. Older segments are then only containers of entries, which can be emptied and
+// reused in any order.
 //
-// The package has no goroutine, clock or randomness: the same calls cause the
-// same I/O. It assumes of the disk only what package disk says. The bytes and
-// the recovery argument are in docs/internals/formats/flat.md.
+// The package has no goroutine, clock or randomness: the same calls cause the same I/O. It assumes of the disk only
+// what package disk says. The bytes and the recovery argument are in docs/internals/formats/flat.md.
 package flat
 
 import (

@@ -14,8 +14,8 @@ var (
 	littleEndian = binary.LittleEndian
 )
 
-// salt is a file's identity, from which every checksum in the file starts. What
-// a reused file still holds from its last life therefore fails them all.
+// salt is derived from the ids of the instance and the file, and seeds every checksum in that file. Bytes left from an
+// earlier use of a reused file therefore fail their checksums.
 type salt uint32
 
 func saltOf(instance uint64, file uint32) salt {
@@ -28,8 +28,8 @@ func (s salt) checksum(b []byte, offset uint32) uint32 {
 	return crc32.Update(uint32(s)^offset, castagnoli, b)
 }
 
-// frame is what is written at once, and what a crash keeps or loses as a whole.
-// One with no body is a marker, which only tells how far its file is durable.
+// frame is the unit of writing, which a crash keeps or loses as a whole. A frame with no body is a marker, which only
+// records how far its file is durable.
 type frame struct {
 	// synced is how much of the file was durable when the frame was written.
 	synced uint32

@@ -7,7 +7,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/tombstones"
 )
 
-// change is a [backend.Update] whose entries have been given their spots.
+// change is a [backend.Update] with the locations (spots) of its entries in place of the entries.
 type change struct {
 	group backend.GroupID
 	erase bool
@@ -17,13 +17,13 @@ type change struct {
 	spots []spot
 }
 
-// bounds is which entries a group has: those after base, up to last.
+// bounds is the range of entries that a group has: those after base, up to last.
 type bounds struct {
 	stored     bool
 	base, last uint64
 }
 
-// after returns what a change would make of the bounds, if the contract allows it.
+// after returns the bounds after a change, or an error if the change breaks the backend contract.
 func (b bounds) after(c *change) (bounds, error) {
 	if c.erase {
 		b = bounds{}
@@ -74,13 +74,14 @@ func (g *group) replica() backend.Replica {
 	return backend.Replica{State: *g.state, Last: g.bounds().last}
 }
 
-// index is the outcome of all batches so far.
+// index is the in-memory result of all batches so far: each group's state, and the location of each live entry.
 type index struct {
 	sequence uint64
 	groups   map[backend.GroupID]*group
 	erased   []backend.GroupID // since the last checkpoint
 	entries  int
-	// Tombstones are not among the groups. The last checkpoint has the saved ones, and the next must hold the fresh ones.
+	// Tombstones are kept apart from groups. savedTombstones are in the last checkpoint, and freshTombstones must go
+	// into the next.
 	savedTombstones, freshTombstones tombstones.Set
 	// liveBytes has, by segment, the size of the records that a spot points to. It holds no zeros.
 	liveBytes map[uint32]int64
@@ -90,7 +91,7 @@ func newIndex() index {
 	return index{groups: map[backend.GroupID]*group{}, liveBytes: map[uint32]int64{}}
 }
 
-// find returns a group, or nil. That of a tombstone is made for the caller.
+// find returns a group, or nil. For a tombstone it builds a temporary group, which is not in x.groups.
 func (x *index) find(id backend.GroupID) *group {
 	if g := x.groups[id]; g != nil {
 		return g

@@ -8,15 +8,16 @@ import (
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
-// mendedByte is what a byte of the log or the index should be.
+// mendedByte is the corrected value of a byte in the log or the index file.
 type mendedByte struct {
 	path   string
 	offset uint32
 	value  byte
 }
 
-// turnBack turns the one bit with which the frame at the front is whole and passes a second checksum, and returns
-// the offset of its byte. If there is no such bit it changes nothing.
+// turnBack repairs a single flipped bit in the next frame, and returns the offset of the repaired byte. The repaired
+// frame must pass its own checksums, and also a second one, which confirmed checks. If no bit achieves that, turnBack
+// changes nothing.
 func (fs *frames) turnBack(confirmed func(frame) bool) (at int, ok bool) {
 	b, sound := fs.rest, func() bool {
 		again := *fs
@@ -41,7 +42,8 @@ func (fs *frames) turnBack(confirmed func(frame) bool) (at int, ok bool) {
 	return headerBytes + at, ok
 }
 
-// mendFrame turns back, in memory, one bit of the synced frame at which a walk has stopped, if the frame's seal then confirms it.
+// mendFrame repairs, in memory, one flipped bit of the synced frame at which a walk has stopped, provided that the
+// frame's second checksum (its seal) confirms the repair.
 func (in *instance) mendFrame(s *segment, walk frames) bool {
 	at, ok := walk.turnBack(frame.isSealed)
 	if ok {
@@ -51,7 +53,8 @@ func (in *instance) mendFrame(s *segment, walk frames) bool {
 	return ok
 }
 
-// mendIndex turns back, in memory, one bit in the preamble of the index file and in each of its checkpoints.
+// mendIndex repairs, in memory, up to one flipped bit in the preamble of the index file, and one in each of its
+// checkpoints.
 func (in *instance) mendIndex(b []byte) {
 	if len(b) < preambleBytes {
 		return
@@ -77,7 +80,7 @@ func (in *instance) mendIndex(b []byte) {
 	}
 }
 
-// writeMended puts right on the disk what has been mended in memory.
+// writeMended writes the bytes that were repaired in memory back to their files.
 func (in *instance) writeMended() error {
 	for _, m := range in.mended {
 		f, err := in.options.FS.Edit(m.path)

@@ -16,9 +16,10 @@ const (
 	// factor would copy entries that their groups are about to drop anyway.
 	maxSpaceFactor = 3
 	slackSegments  = 2
-	// On a disk that is running short they may take only scarceSpaceFactor times, with no slack.
+	// On a nearly full disk the segments may take only scarceSpaceFactor times the size of their live entries, with no
+	// slack.
 	scarceSpaceFactor = 1.5
-	// A segment with less than 1/trifle of it live is always worth emptying.
+	// A segment of which less than 1/trifle is live is always worth emptying.
 	trifle = 64
 
 	movesPerLock = 1024
@@ -61,7 +62,8 @@ func (in *instance) sparse(scarce bool) (chosen []*segment) {
 		chosen, bytes = append(chosen, s), bytes+live(s)
 		excess -= waste(s)
 	}
-	// Earlier moves are merged in while that at most doubles the work, so that small files do not pile up.
+	// Small segments from earlier moves are merged in, as long as each is at most twice the work chosen so far, so that
+	// small files do not pile up.
 	slices.SortFunc(small, func(a, b *segment) int { return cmp.Or(cmp.Compare(live(a), live(b)), byID(a, b)) })
 	for _, s := range small {
 		if len(chosen) == 0 || live(s) > 2*bytes || bytes+live(s) > in.segmentBytes {
@@ -74,12 +76,12 @@ func (in *instance) sparse(scarce bool) (chosen []*segment) {
 
 // moveOutOf copies the live entries of some segments to a new one.
 //
-// The log does not hear of it. The copies count only through the index, which
-// takes them only for entries that are still there, so a move can bring nothing
-// back. The originals stay until a checkpoint has recorded the new spots.
+// Nothing is written to the log. A copy takes effect only through the index, which accepts it only if the entry is
+// still live, so a move cannot bring back a dropped entry. The originals stay until a checkpoint has recorded the new
+// spots.
 //
-// An entry that cannot be read stays where it is, and so does its segment. The
-// others are moved all the same, and the first such entry is then the error.
+// An entry that cannot be read stays where it is, and so does its segment. The other entries are still moved, and the
+// first unreadable one is returned as the error.
 func (in *instance) moveOutOf(sources []*segment) error {
 	handles := map[uint32]source{}
 	for _, s := range sources {
@@ -121,7 +123,7 @@ func (in *instance) moveOutOf(sources []*segment) error {
 	return c.unreadable
 }
 
-// source is a segment with a paced handle of its file.
+// source is a segment to copy from, with its file opened through the rate-limited Options.Bulk.
 type source struct {
 	*segment
 	paced disk.File
@@ -135,7 +137,7 @@ type copier struct {
 	written uint32
 	buffer  []byte
 	moves   []move
-	// stuck has the sources that hold an unreadable entry, and unreadable names the first of those.
+	// stuck has the sources that hold an unreadable entry, and unreadable is the error for the first such entry.
 	stuck      []*segment
 	unreadable error
 }

@@ -5,9 +5,10 @@ import (
 	"encoding/binary"
 )
 
-// A batch has the writes of many groups, and only its frame's checksum covers the groups' numbers. So that a damaged sector
-// does not cost them all, each change of a batch with several is a part, which ends with its own length and checksum. Only a salvage reads those.
-// Like a seal, they have the form of a cut far beyond the last entry, which changes nothing in any build.
+// A batch has the writes of many groups, and only the frame's checksum covers the group ids. So that one damaged sector
+// does not lose all of those writes, each change in a batch of several is followed by its own length and checksum, and
+// is called a part. Only a salvage uses those trailers. Like a seal (seal.go), a trailer is encoded as a cut far beyond
+// the last entry, so every build replays it as a no-op.
 
 // endPart ends the part that begins at b[start]. b[0] will lie at the given offset.
 func (s salt) endPart(b []byte, start int, offset uint32, idle *change) []byte {
@@ -17,10 +18,12 @@ func (s salt) endPart(b []byte, start int, offset uint32, idle *change) []byte {
 	return b
 }
 
-// maskLength is its own inverse. It keeps an entry's data from passing for the length of a part, each of which costs a salvage a checksum.
+// maskLength XORs a part's length with the salt, and is its own inverse. It keeps an entry's data from imitating
+// plausible lengths, each of which would make a salvage compute a checksum.
 func (s salt) maskLength(length uint32) uint32 { return (length ^ uint32(s)) &^ (1 << 31) }
 
-// soundParts calls each with the changes of every part that lies whole in some bytes from an offset on, and the offset at which it ends.
+// soundParts searches b, which lies at the given offset of the file, for intact parts. For every one, it calls each
+// with the encoded changes and the offset at which the part ends.
 func (s salt) soundParts(b []byte, offset uint32, each func(changes []byte, end uint32)) {
 	lastBytes := []byte{sealCut >> 63, 0} // of the cut, and the count of entries
 	for done, end := 0, 0; ; {

@@ -9,7 +9,8 @@ import (
 
 var errMisencoded = errors.New("a batch was encoded wrongly, and was not written")
 
-// previewer decodes a finished frame as a start would, for [backend.Batch.Preview]. It reuses its memory from one frame to the next.
+// previewer decodes a finished frame as recovery would, for [backend.Batch.Preview]. It reuses its memory from one
+// frame to the next.
 type previewer struct {
 	decoder
 	updates []backend.Update

@@ -51,8 +51,8 @@ func (in *instance) noteFailedRead(s *segment) {
 	}
 }
 
-// pin returns the spots of enough entries to reach maxBytes, and the segments
-// that they pass through, in order. It counts the caller as a reader of each.
+// pin returns the spots of enough entries to reach maxBytes, and the segments that hold them, in order. It counts the
+// caller as a reader of each segment, which keeps the file from being reused.
 func (in *instance) pin(id backend.GroupID, first, last uint64, maxBytes int) (spots []spot, pinned []*segment, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -19,12 +19,13 @@ type reclaimer struct {
 	sync.Mutex
 	saved      position // of the last checkpoint
 	indexBytes int64
-	// indexWeight is that of the checkpoints in the index file, or 0 if the file
-	// must be replaced, because this process has not seen all of it synced.
+	// indexWeight is the total weight of the checkpoints in the index file. It is 0 if the file must be replaced
+	// instead of extended, because this process has not seen all of it synced.
 	indexWeight int
-	// retired are the segments that no start will need. Reads of them may still be under way.
+	// retired are the segments that no recovery will need. Reads of them may still be under way.
 	retired []*segment
-	// undeleted are retired too, but their deletion has failed. They come last, so that they hold up no other work.
+	// undeleted are retired segments whose deletion has failed. They are retried last, so that they hold up no other
+	// work.
 	undeleted []*segment
 	movesTurn bool
 }
@@ -42,7 +43,8 @@ func (in *instance) Reclaim() (more bool, err error) {
 		return false, nil
 	}
 	if err = step(); disk.OutOfSpace(err) {
-		// Giving space back takes a little space, and the reusable files are the reserve.
+		// Freeing space first needs a little space. On a full disk, deleting one of the files that are kept for reuse
+		// provides it.
 		if s := in.idleRetired(); s != nil {
 			err = in.remove(s)
 		}
@@ -70,8 +72,8 @@ func (in *instance) plan() func() error {
 	if s := in.surplus(scarce); s != nil {
 		return func() error { return in.remove(s) }
 	}
-	// When both are due, moves and checkpoints take turns, so that a busy log
-	// cannot starve the moves, nor a move that keeps failing the checkpoints.
+	// When both are due, moves and checkpoints take turns. So a busy log cannot starve the moves, and a move that keeps
+	// failing cannot starve the checkpoints.
 	sparse := in.sparse(scarce)
 	due := r.saved.segment != in.tail.segment || len(in.unneeded()) > 0 || in.mustSkipReplay()
 	switch {
@@ -91,8 +93,8 @@ func (in *instance) plan() func() error {
 	return nil
 }
 
-// mustSkipReplay reports whether a start might replay an unreadable entry, and so refuse the
-// whole instance. Behind a checkpoint the same damage costs only that entry.
+// mustSkipReplay reports whether a read has failed in the part of the log that Open would replay. Damage there makes
+// Open refuse the whole instance. Once a checkpoint covers that part, the same damage loses only the one entry.
 func (in *instance) mustSkipReplay() bool {
 	saved := in.reclaimer.saved
 	return in.failedAt.segment == saved.segment && in.failedAt.offset > saved.offset
@@ -135,7 +137,7 @@ func (in *instance) surplus(scarce bool) *segment {
 	return nil
 }
 
-// forget lets go of a retired segment whose file is gone or renamed.
+// forget closes a retired segment whose file is gone or renamed, and stops tracking it.
 func (in *instance) forget(s *segment) {
 	s.file.Close() // it has nothing to write that matters
 	in.resize(s, 0)

@@ -12,8 +12,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// start creates the instance if asked to, and recovers it. It changes nothing
-// in an existing folder until it has found the folder to be its own, and sound.
+// start creates the instance if asked to, and recovers it. It changes nothing in an existing folder until it has
+// checked that the folder is this instance's, and is undamaged.
 func (in *instance) start() (err error) {
 	o := in.options
 	if o.Create {
@@ -151,7 +151,8 @@ func (in *instance) replayLog(at position) (doubt doubtful, err error) {
 	}
 }
 
-// checkTail looks for proof that the log was once durable past where a walk has stopped.
+// checkTail decides whether a walk has stopped at a torn write or at damage. It returns ErrDamaged if anything proves
+// that the log was once durable beyond that point.
 func (in *instance) checkTail(s *segment, walk frames) error {
 	if walk.syncedFurther() {
 		return damaged("the batch at byte %d of %s was synced, and fails its checksum", walk.offset, s.path)
@@ -195,14 +196,14 @@ func (in *instance) checkSpots() error {
 	return nil
 }
 
-// resume makes what was replayed durable, and what was not replayed gone. It
-// needs no free space, and can be interrupted and repeated at any point.
+// resume prepares the log for writing: it makes the replayed frames durable, and truncates what follows them. It needs
+// no free space, and can be interrupted and repeated at any point.
 func (in *instance) resume(doubt doubtful) error {
 	if err := in.writeMended(); err != nil {
 		return err
 	}
-	// If the last process ended on a failed sync, the kernel may still show bytes
-	// that it has given up writing. Only writing them again makes a sync mean anything.
+	// If the last process ended on a failed sync, the page cache may hold bytes that the kernel no longer tries to
+	// write. A sync has no effect on them unless they are written again.
 	if s := doubt.segment; doubt.start < doubt.end {
 		b := make([]byte, doubt.end-doubt.start)
 		if err := s.readAt(s.file, b, doubt.start); err != nil {
@@ -215,7 +216,8 @@ func (in *instance) resume(doubt doubtful) error {
 			return err
 		}
 	}
-	// Whole frames may lie beyond a torn one, and must not be met again behind new ones.
+	// Intact frames may lie beyond a torn one. They are truncated, so that a later recovery cannot find them after the
+	// new frames.
 	active := in.segments[in.tail.segment]
 	if err := active.file.Truncate(int64(in.tail.offset)); err != nil {
 		return err

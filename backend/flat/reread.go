@@ -6,8 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// rereader reads what a start would: the index file, and the log after that. It also
-// reads the entries that have been moved, since whoever compared those may have read the originals.
+// rereader verifies what Open would read: the index file, and the log after its last checkpoint. It also reads the
+// entries that Reclaim has moved, since an earlier comparison by the store may have read only the originals.
 type rereader struct {
 	in *instance
 	// checkpoint is the one that the index file had when it was last read, and at is the next frame.
@@ -102,7 +102,7 @@ func (in *instance) readEntriesIn(s *segment) error {
 	return nil
 }
 
-// walk passes the whole frames among the next n bytes of a segment, and reports whether there were any.
+// walk advances r.at over the intact frames in the next n bytes of a segment, and reports whether there were any.
 func (r *rereader) walk(s *segment, n int) (moved bool, err error) {
 	b := make([]byte, n)
 	if err := s.readAt(s.file, b, r.at.offset); err != nil {

@@ -11,8 +11,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// salvage reads the checkpoints up to the first that is damaged, and then every whole frame of the log after them, and every sound part of the others.
-// A frame's checksums name its instance, file and offset, so one that passes them is genuine wherever it is found.
+// salvage reads the checkpoints up to the first damaged one. From the log after them it reads every intact frame, and
+// every intact part (parts.go) of the damaged frames. A frame's checksums cover its instance, file and offset, so a
+// frame that passes them is genuine wherever it is found.
 func (t tuning) salvage(o backend.Options) (backend.Remains, error) {
 	in := t.newInstance(salvage.Options(o))
 	remains, err := in.collect()

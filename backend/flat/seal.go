@@ -7,21 +7,24 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A batch ends with a seal: a checksum of another polynomial than the frame's own, which can so confirm the mending of one bit.
-// The seal has the form of one more change, which cuts the last change's group far beyond its last entry. So it changes nothing, in any build.
+// A batch ends with a seal: a second checksum, with another polynomial than the frame's own, which confirms the repair
+// of a flipped bit. The seal is encoded as one more change, which cuts the log of the last change's group far beyond
+// its last entry. So every build replays it as a no-op.
 
 const (
 	sealCut = 1 << 63
-	// sealTailBytes are the seal's cut, which holds the checksum, and its count of entries.
+	// sealTailBytes is the size of the seal's last two fields: the cut, which holds the checksum, and the count of
+	// entries.
 	sealTailBytes = binary.MaxVarintLen64 + 1
 )
 
-// idleCut returns a cut that changes nothing of a group with the given bounds, and reports whether there is one.
+// idleCut returns a cut that is a no-op for a group with the given bounds, and reports whether such a cut exists.
 func idleCut(g backend.GroupID, b bounds) (change, bool) {
 	return change{group: g, erase: !b.stored, cut: sealCut}, b.last < sealCut
 }
 
-// sealTail returns the end of the seal that a frame should have. It covers the header's fields too.
+// sealTail returns the bytes with which a sealed frame should end. Their checksum covers the header's fields synced and
+// next too.
 func sealTail(f frame) (tail [sealTailBytes]byte) {
 	sum := crc32.Update(f.synced^f.next, crc32.IEEETable, f.body[:len(f.body)-sealTailBytes])
 	binary.PutUvarint(tail[:], sealCut|uint64(sum))

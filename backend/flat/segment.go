@@ -13,7 +13,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// kind is the end of a segment's name.
+// kind is the type of a segment, and the extension of its file name.
 type kind string
 
 const (
@@ -31,8 +31,8 @@ type segment struct {
 	size atomic.Int64
 	// readers counts the reads under way, for which reuse of the file must wait.
 	readers atomic.Int32
-	// stuckAt, unless 0, was the log's segment when Reclaim last left an unreadable entry
-	// in this one. It tries again once the log has moved on. Only Reclaim uses it.
+	// stuckAt, unless 0, is the id that the active segment had when Reclaim last failed to move an unreadable entry out
+	// of this segment. Reclaim tries again once the log has moved on to another segment. Only Reclaim uses the field.
 	stuckAt uint32
 }
 
@@ -65,7 +65,7 @@ func (in *instance) nextSegment(k kind) *segment {
 	return in.describe(in.lastID, k)
 }
 
-// createSegment durably makes a segment with what fill writes, or else leaves nothing.
+// createSegment durably creates a segment with the contents that fill writes. If it fails, it removes the file.
 func (in *instance) createSegment(fsys disk.FS, k kind, fill func(*segment, disk.File) error) (*segment, error) {
 	s := in.nextSegment(k)
 	f, err := fsys.Create(s.path)
@@ -89,8 +89,8 @@ func (in *instance) createSegment(fsys disk.FS, k kind, fill func(*segment, disk
 	return s, nil
 }
 
-// adopt makes a new segment's name durable, and opens it. Nothing may refer to
-// a segment before that, so one that is referred to and absent has been lost.
+// adopt makes a new segment's name durable, and opens the file. Nothing may refer to a segment before that, so recovery
+// knows that a segment which is referred to but absent has been lost.
 func (in *instance) adopt(fsys disk.FS, s *segment) (err error) {
 	if err = fsys.SyncDir(in.options.Dir); err == nil {
 		s.file, err = in.options.FS.Edit(s.path)

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// spot is where an entry's record lies. It is all the memory that an entry costs.
+// spot is the location of an entry's record in a segment. The index keeps nothing else for an entry.
 type spot struct{ segment, offset, length uint32 }
 
 func (s spot) end() uint32 { return s.offset + s.length }
@@ -14,8 +14,8 @@ const pageSpots = 1024
 
 // spotList is a queue of spots, kept in pages so that a long one grows without being copied.
 //
-// Adding and dropping never overwrite memory that the list has used. A copy of
-// the struct is therefore a snapshot, for as long as nobody writes through at.
+// Adding and dropping never overwrite memory that the list has used. A copy of the struct is therefore a snapshot, as
+// long as nobody writes through a pointer from [spotList.at].
 type spotList struct {
 	full [][]spot // pageSpots each
 	last []spot   // fewer

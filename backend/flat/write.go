@@ -10,12 +10,13 @@ import (
 
 const (
 	pageBytes = disk.PageBytes
-	// keptBufferBytes bounds the buffer that huge batches leave behind, once a small one follows.
-	// Under overload every batch is huge, and growing a buffer for each would deepen it.
+	// keptBufferBytes is the largest encoding buffer that is kept once a small batch follows huge ones. A larger buffer
+	// is kept until then: under overload every batch is huge, and allocating a buffer for each would make the overload
+	// worse.
 	keptBufferBytes = 16 << 20
 )
 
-// writer is the end of the log. Its lock is held across foreground I/O only.
+// writer appends to the log. Its lock is held across foreground I/O, but never across rate-limited I/O.
 type writer struct {
 	sync.Mutex
 	failure error // why nothing more can be written
@@ -121,9 +122,9 @@ func (in *instance) check(c *change) (bounds, error) {
 	return b, err
 }
 
-// successor returns the segment that follows a frame ending at end, or nil if
-// the active one goes on. Rather than make a batch wait for a new file, the
-// active segment runs over, up to twice its size, until Reclaim has a spare ready.
+// successor returns the segment in which the log continues after a frame that ends at end, or nil if it continues in
+// the active segment. So that a batch need not wait for a new file, the active segment may grow to twice its normal
+// size while Reclaim prepares a spare.
 func (in *instance) successor(end uint32) (next *segment, err error) {
 	if int64(end) < in.segmentBytes {
 		return nil, nil
@@ -143,8 +144,8 @@ func (in *instance) successor(end uint32) (next *segment, err error) {
 	return next, err
 }
 
-// hasSpare reports whether the spare can be used. Ids must rise along the log,
-// and a spare that was slow to make may have been overtaken.
+// hasSpare reports whether the spare segment can be used. Segment ids must rise along the log, and the writer may have
+// created a later segment while the spare was being prepared.
 func (in *instance) hasSpare() bool { return in.spare != nil && in.spare.id > in.tail.segment }
 
 func (in *instance) register(s *segment) {
@@ -165,15 +166,16 @@ func (w *writer) finishFrame(next *segment) {
 	w.active.salt.putHeader(w.frame, w.offset, w.synced, nextID)
 }
 
-// writeFrame writes the finished frame, which is the last of its segment if next is set.
-// If it may, it syncs an ordinary frame in the same step.
+// writeFrame writes the finished frame, which is the last of its segment if next is set. If maySync is set, and the
+// frame neither grows the file nor ends the segment, the same step syncs it.
 func (in *instance) writeFrame(next *segment, maySync bool) (synced bool, err error) {
 	w := &in.writer
 	needed := int64(w.offset) + int64(len(w.frame)) + headerBytes // with the marker
 	grows := needed > w.active.size.Load()
 	padded := w.frame
 	if !grows && (needed-1)/pageBytes != (int64(w.offset)+headerBytes-1)/pageBytes {
-		// To write only the start of a page, the kernel would first read the rest from the disk.
+		// The write is padded to the end of its last page. To write only the start of a page, the kernel would first
+		// read the rest from the disk.
 		end := min(needed+(-needed&(pageBytes-1)), w.active.size.Load())
 		padded = append(padded, make([]byte, end-int64(w.offset)-int64(len(padded)))...)
 	}
@@ -192,7 +194,7 @@ func (in *instance) writeFrame(next *segment, maySync bool) (synced bool, err er
 	return false, nil
 }
 
-// unlessFull forgives a full disk for refusing a write that the log can do without.
+// unlessFull returns err, or nil if err means that the disk is full. It is for writes that the log can do without.
 func unlessFull(err error) error {
 	if disk.OutOfSpace(err) {
 		return nil
@@ -226,9 +228,9 @@ func (in *instance) noteSynced() error {
 	return in.writeMarker()
 }
 
-// writeMarker notes that the log is durable up to its end. Without it, damage to
-// the last batch would pass for a torn write, however long ago that was synced.
-// Nothing waits for the marker to be durable, and the log is right without it.
+// writeMarker writes a frame with no body, which records that the log is durable up to its end. Without it, recovery
+// would mistake damage to the last batch for a torn write, however long ago that batch was synced. Nothing waits for
+// the marker to be durable, and the log is valid without it.
 func (in *instance) writeMarker() error {
 	w := &in.writer
 	w.active.salt.putHeader(w.marker[:], w.offset, w.synced, 0)

@@ -1,6 +1,6 @@
-// Package grouptable keeps every group's record in memory for a backend that is
-// built on a key-value engine, and works out what each update means for them.
-// The engine is then left with plain writes. Callers bring their own lock.
+// Package grouptable keeps every group's record in memory, for a backend that is built on a key-value engine. It works
+// out which stored entries each update drops, so that the backend has only plain writes and deletions to make. Callers
+// do their own locking.
 package grouptable
 
 import (
@@ -16,7 +16,7 @@ import (
 // Table holds the record of each stored group.
 type Table map[backend.GroupID]*backend.Replica
 
-// Effect is what an update drops, once its fields are held against the record.
+// Effect says what an update has dropped from a group's stored log.
 type Effect struct {
 	// Erased means that a stored group lost its state and entries.
 	Erased bool

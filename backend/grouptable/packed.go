@@ -7,7 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/tombstones"
 )
 
-// Packed is a [Table] that keeps tombstones outside the map, in a twentieth of the memory. Its methods cover those too.
+// Packed is a [Table] that keeps tombstones outside the map, in a twentieth of the memory. Its Apply, Replica and
+// Replicas include the tombstones.
 type Packed struct {
 	Table
 	tombstones tombstones.Set

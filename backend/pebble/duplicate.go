@@ -13,15 +13,18 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A table is the only record of many groups' votes, or of which entries their logs have, and no replica can replace it. But it holds
-// little more than keys, and never changes. So each is written twice, and one that is lost or damaged is made again from its duplicate.
+// An sstable is the only record of many groups' votes, or of which entries their logs have, and no replica can replace
+// it. But it holds little more than keys, and never changes. So each table is written twice, and a lost or damaged
+// table is restored from its duplicate.
 //
-// A duplicate must never pass for that of a later table with the same number. Each opening removes those whose table is gone, before it
-// can use their numbers again. Their names are those of Pebble's temporary files of old, so any other program on Pebble removes them all.
+// A duplicate must never be mistaken for that of a later table with the same number. So each Open removes the
+// duplicates whose table is gone, before Pebble can reuse their numbers. Duplicates are named like the temporary files
+// of old Pebble versions, so any other program that opens the database removes them all.
 
 const (
 	duplicatePrefix, duplicateSuffix = "CURRENT.", ".dbtmp"
-	// duplicateSlackBytes must stay free, since a duplicate is worth no room that a write may need.
+	// duplicateSlackBytes is the space that must stay free after a duplicate is written, so that duplicates never take
+	// space that a write may need.
 	duplicateSlackBytes = 32 << 20
 )
 
@@ -35,13 +38,15 @@ func tableOf(name string) (table string, ok bool) {
 	return strings.TrimSuffix(number, duplicateSuffix) + ".sst", ok
 }
 
-// stampOf ends a duplicate. It ties every byte of that to one table of one instance.
+// stampOf returns the trailer of a duplicate. It has the instance's id, and a checksum of the table's name and
+// contents.
 func (fsys *files) stampOf(table string, content []byte) []byte {
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(filepath.Base(table))), crc32.IEEETable, content)
 	return syncguard.AppendStamp(nil, fsys.instance, uint64(sum))
 }
 
-// duplicate writes a table's duplicate if it can, and does not sync it. One that is torn counts as none, and the scrub makes it again.
+// duplicate writes a table's duplicate if it can, and does not sync it. A torn duplicate counts as missing, and the
+// scrub writes it again.
 func (fsys *files) duplicate(through disk.FS, table string, content []byte) {
 	if !fsys.hasRoomForDuplicate(len(content)) {
 		return
@@ -58,7 +63,8 @@ func (fsys *files) hasRoomForDuplicate(bytes int) bool {
 	return err == nil && free >= int64(bytes)+duplicateSlackBytes && !fsys.Scarce() && fsys.Fuse.Cause() == nil
 }
 
-// dropDuplicates gives their room back to a disk that has run short. One goes only once its table has been read from the device, and is sound.
+// dropDuplicates deletes the duplicates, to free space on a nearly full disk. Each is deleted only after its table has
+// been read from the device and found intact.
 func (b *instance) dropDuplicates(ctx context.Context) {
 	if b.files.unduplicated.Swap(true) {
 		return
@@ -74,7 +80,8 @@ func (b *instance) dropDuplicates(ctx context.Context) {
 	}
 }
 
-// isDurable reports whether the device has a table as its duplicate does. A check may have mended it in the page cache alone, if a sync failed.
+// isDurable syncs a table, reads it back from the device, and reports whether it is intact and matches its duplicate.
+// If a sync has failed, an earlier repair may have reached only the page cache.
 func (b *instance) isDurable(table string) bool {
 	f, err := b.options.FS.Edit(table)
 	if err != nil {
@@ -87,7 +94,8 @@ func (b *instance) isDurable(table string) bool {
 	return err == nil && b.files.lostContent(table) == nil
 }
 
-// readDuplicate returns what a table was written with, or nil if its duplicate does not prove that.
+// readDuplicate returns the contents of a table as its duplicate has them, or nil if the duplicate is missing or fails
+// its checksum.
 func (fsys *files) readDuplicate(through disk.FS, table string) []byte {
 	b, _ := disk.ReadFile(through, duplicateOf(table))
 	if end := len(b) - syncguard.StampBytes; end > 0 && bytes.Equal(b[end:], fsys.stampOf(table, b[:end])) {
@@ -96,7 +104,7 @@ func (fsys *files) readDuplicate(through disk.FS, table string) []byte {
 	return nil
 }
 
-// lostContent returns what a table should hold, if it does not, and its duplicate does.
+// lostContent returns a table's correct contents if the table differs from an intact duplicate, and nil otherwise.
 func (fsys *files) lostContent(table string) []byte {
 	content := fsys.readDuplicate(fsys.FS, table)
 	if found, _ := disk.ReadFile(fsys.FS, table); bytes.Equal(found, content) {
@@ -105,7 +113,8 @@ func (fsys *files) lostContent(table string) []byte {
 	return content
 }
 
-// rewrite gives a table its own bytes again, in place. So it may overlap with reads, and a crash in it changes no sound byte.
+// rewrite overwrites a table in place with its original contents. No intact byte changes, so it may overlap with reads,
+// and a crash during it does no harm.
 func (b *instance) rewrite(table string, content []byte) error {
 	b.options.Logger.Error("a table is damaged or lost, and is written again from its duplicate; check the disk", "path", table)
 	f, err := b.options.FS.Edit(table)
@@ -122,8 +131,10 @@ func (b *instance) rewrite(table string, content []byte) error {
 	return errors.Join(f.Truncate(int64(len(content))), f.Sync(), b.options.FS.SyncDir(b.files.Dir))
 }
 
-// prepareDuplicates comes before Pebble is opened, and is given the folder's files. An instance that only reads
-// mends a table by reading the duplicate in its place. One that writes has passed such a trial, so it lacks no other table.
+// prepareDuplicates runs before Pebble is opened, with the list of the folder's files. With Options.Mend it restores
+// lost and damaged tables; a read-only instance does so by reading the duplicate in the table's place. A writable
+// instance also removes the duplicates whose table is gone. It has already passed a read-only trial (trial.go), so it
+// needs none of those tables.
 func (b *instance) prepareDuplicates(list []disk.Info) error {
 	o, present := b.options, map[string]bool{}
 	for _, info := range list {
@@ -153,7 +164,8 @@ func (b *instance) prepareDuplicates(list []disk.Info) error {
 	return nil
 }
 
-// restoreTable is for a running instance. Whoever reads the table next finds out if it has failed.
+// restoreTable repairs a table of a running instance from its duplicate. It reports no failure, since the next read of
+// the table will.
 func (b *instance) restoreTable(table string) {
 	if filepath.Ext(table) != ".sst" || b.options.ReadOnly || b.fuse.Cause() != nil {
 		return

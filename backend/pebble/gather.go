@@ -6,17 +6,19 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Pebble writes its log 32 KiB at a time, and a value file a block at a time. Those writes are gathered here until
-// the next sync, or until they are many, so that they take few system calls and can go past the page cache.
+// Pebble writes its log 32 KiB at a time, and a value file a block at a time. This file buffers those writes until the
+// next sync, or up to gatherBytes, so that they take few system calls and can bypass the page cache.
 
-// gatherBytes is the most that is gathered. A sync of the log may have to wait behind one such write of a flush.
+// gatherBytes is the size of the buffer. It is limited because a sync of the log may have to wait behind one write of
+// this size from a flush.
 const gatherBytes = 1 << 20
 
 var zeros [disk.PageBytes]byte
 
 var gatherBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// gathered is what Pebble has written to a file, and the disk has not been given. It ends at the file's offset.
+// gathered holds the bytes that Pebble has written to a file, and that have not been passed to the disk yet. They end
+// at the file's current offset.
 type gathered struct {
 	bytes  []byte
 	memory *[]byte // nil while there are no bytes
@@ -37,7 +39,8 @@ func (f *file) gather(p []byte) {
 	}
 }
 
-// writeGathered leaves it to the fuse to report a failure. If it may, it syncs a log in the same step, unless that grows.
+// writeGathered writes the buffered bytes. A failure blows the fuse instead of being returned. If maySync is set and
+// the file is a log that this write does not grow, the same step syncs it.
 func (f *file) writeGathered(maySync bool) (synced bool) {
 	g := f.gathered
 	if g.memory == nil {
@@ -46,8 +49,9 @@ func (f *file) writeGathered(maySync bool) (synced bool) {
 	offset := f.Offset - int64(len(g.bytes))
 	written, size := len(g.bytes), max(f.Size, f.grown)
 	if f.isLog && pageEnd(offset) < f.Offset && f.Offset < size {
-		// A write that enters a page fills it, since the kernel would otherwise first read the rest of that page from the disk.
-		// Pebble takes zeros for the end of a log, as it does those of its own preallocation.
+		// A write that enters a new page is padded with zeros to the end of that page, since the kernel would otherwise
+		// first read the rest of it from the disk. Pebble takes zeros for the end of a log, as it does with its own
+		// preallocation.
 		g.bytes = append(g.bytes, zeros[:min(pageEnd(f.Offset), size)-f.Offset]...)
 	}
 	if synced = maySync && f.isLog && f.Offset <= size; synced {

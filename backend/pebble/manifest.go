@@ -16,13 +16,14 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Only the manifest says which value files a table refers to, and a value does not name its group. So without the manifest no entry
-// in a table can be told from another group's, and it has a duplicate too. Only a salvage reads that, as a hint of where to look.
-// It is named as a table's would be. No table has a manifest's number, so each opening of any build removes it with the other strays.
+// Only the manifest says which value files a table refers to, and a value does not name its group. Without the
+// manifest, a table's entries could not be told from another group's, so the manifest has a duplicate too. Only a
+// salvage reads that duplicate, as a hint of where to look. It is named like the duplicate of a table. No table has a
+// manifest's number, so every build's Open removes it along with the other duplicates that have no table.
 
 const (
 	manifestPrefix = "MANIFEST-"
-	// The names of Pebble's two markers go on with a count, a dot and the value.
+	// These are the prefixes of Pebble's two marker files. The rest of such a name is a count, a dot and the value.
 	manifestMarker, formatMarker = "marker.manifest.", "marker.format-version."
 )
 
@@ -60,7 +61,7 @@ func (f *file) duplicateManifest() {
 	_ = to.Close()
 }
 
-// dropDuplicateOfManifest removes that if the device has the manifest as it was written.
+// dropDuplicateOfManifest removes the manifest's duplicate, if the manifest on the device matches what was written.
 func (fsys *files) dropDuplicateOfManifest() {
 	for path, written := range fsys.copies.all() {
 		duplicate, ok := duplicateOfManifest(path)
@@ -75,7 +76,8 @@ func (fsys *files) dropDuplicateOfManifest() {
 	}
 }
 
-// standInForManifest shows Pebble the markers that are lost, and the manifest's duplicate if more of that can be read.
+// standInForManifest gives Pebble substitutes for lost marker files. It also substitutes the manifest's duplicate, if
+// that has more readable records than the manifest.
 func (v *salvager) standInForManifest(list []disk.Info) {
 	dir, manifest, marked := v.files.Dir, "", false
 	for _, info := range list { // by name, so the markers come last

@@ -12,10 +12,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
-// Pebble's log is a series of blocks, and each record is one or more chunks within those. A chunk's header has a checksum (4),
-// the length of its payload (2), its kind (1), and the log's number (4). The checksum covers all from the kind on.
-// The kinds 5 to 8 are a whole record, and a first, middle and last part. So are 9 to 12, whose header has 8 bytes more. A database's first log has the former.
-// The manifest has the kinds 1 to 4, whose header ends with the kind.
+// Pebble's log is a series of blocks, and each record is one or more chunks within those. A chunk's header has a
+// checksum (4 bytes), the length of the payload (2), the chunk's kind (1), and the log's number (4). The checksum
+// covers everything from the kind on.
+//
+// Kinds 5 to 8 are a whole record, and the first, a middle and the last part of one. Kinds 9 to 12 mean the same, with
+// 8 more bytes of header. A database's first log uses 5 to 8. The manifest uses kinds 1 to 4, whose header ends with
+// the kind.
 const (
 	logBlockBytes    = 32 << 10
 	bareHeaderBytes  = 7
@@ -25,14 +28,16 @@ const (
 	firstShortKind   = 5
 	firstLongKind    = 9
 	checksumMask     = 0xa282ead8
-	// A batch begins with a number and a count, which Pebble fills in last. Its seal is a kind, a length and a checksum.
+	// A batch begins with a sequence number and a count, which Pebble fills in last. The seal at its end is a kind, a
+	// length and a checksum.
 	batchHeaderBytes = 12
 	sealBytes        = 2 + crc32.Size
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// seal ends a batch with a checksum of another kind than the log's own, which can so confirm a mending. Only the log keeps it.
+// seal ends a batch with a second checksum, with another polynomial than the log's own, which confirms the repair of a
+// flipped bit. The seal goes only to the log, not to the tables.
 func seal(changes *pebble.Batch) {
 	_ = changes.LogData(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(changes.Repr()[batchHeaderBytes:])), nil)
 }
@@ -43,8 +48,9 @@ func isSealed(record []byte) bool {
 		crc32.ChecksumIEEE(record[batchHeaderBytes:end]) == binary.BigEndian.Uint32(record[end+2:])
 }
 
-// isConfirmed reports whether a record of the log passes a second check: a commit its seal, and a witness the comparison of its two stamps.
-// Neither covers Pebble's number for the batch. A commit with a wrong number is skipped or hides later ones, which the count of commits shows.
+// isConfirmed reports whether a record of the log passes a second check. A commit must match its seal, and a witness
+// (recover.go) must have two equal stamps. Neither check covers Pebble's sequence number for the batch. But a commit
+// with a wrong number is skipped or hides later commits, which the count of commits reveals.
 func isConfirmed(record []byte) bool {
 	const numberBytes = 8
 	stamps, noKeys := bytes.CutPrefix(record[min(numberBytes, len(record)):], []byte{0, 0, 0, 0, byte(pebble.InternalKeyKindLogData), byte(witnessBytes)})
@@ -52,14 +58,16 @@ func isConfirmed(record []byte) bool {
 	return isSealed(record) || noKeys && isWitness && len(stamps) == witnessBytes
 }
 
-// mendedByte is what a byte of a log should be.
+// mendedByte is the corrected value of a byte in a log or a manifest.
 type mendedByte struct {
 	offset int64
 	value  byte
 }
 
-// mendLog has Pebble read a log, or with the number 0 a manifest, without the single bits that have turned in its chunks. The file stays as
-// it is, since a recovery copies it into tables. The commits are counted afterwards as always, so none can be missing. It stops at a mended record that is not confirmed.
+// mendLog finds single flipped bits in the chunks of a log, or of a manifest if number is 0, and has Pebble's reads
+// return the corrected bytes. The file is not changed, since recovery copies its contents into tables. mendLog stops at
+// a repaired record that confirmed rejects. The commits are counted afterwards as always, so none can go missing
+// unnoticed.
 func (b *instance) mendLog(path string, number uint32, confirmed func(record []byte) bool) error {
 	log, err := disk.ReadFile(b.options.FS, path)
 	if err != nil {
@@ -127,7 +135,7 @@ func chunkDifference(b []byte) uint32 {
 
 func isChunk(b []byte) bool { return chunkBytes(b) <= len(b) && chunkDifference(b) == 0 }
 
-// mendChunk turns back one bit of the chunk at the front of b, and returns the offset of its byte.
+// mendChunk repairs one flipped bit of the chunk at the front of b, and returns the offset of the repaired byte.
 func mendChunk(b []byte) (at int, ok bool) {
 	if at, ok = onebit.Try(b[:chunkKindAt+1], func() bool { return isChunk(b) }); ok || chunkBytes(b) > len(b) {
 		return at, ok

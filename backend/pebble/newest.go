@@ -7,13 +7,14 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A mirror reads each batch back as soon as it has applied it. An iterator would first read a block from every level of the tree,
-// and none is cached. A lookup of one key ends in the memtable. So the instance remembers the keys of its newest commit.
+// The store reads each batch back from a mirror as soon as it is applied. An iterator would first read a block from
+// every level of the tree, and no block is cached, whereas a lookup of one key ends in the memtable. So the instance
+// remembers the keys of its newest commit, and looks those up.
 
 // mostLookups is about how many lookups cost as much as placing an iterator does.
 const mostLookups = 128
 
-// runPlace says which entries are under one key.
+// runPlace identifies the run of entries that is stored under one key.
 type runPlace struct {
 	group       backend.GroupID
 	first, last uint64
@@ -24,7 +25,7 @@ func (r runPlace) compare(s runPlace) int {
 }
 
 // lookUpNewest returns the entries from first to last if the newest commit has them in a few runs, and nil otherwise.
-// It returns nil after any failure too, and leaves it to an iterator to explain that.
+// It also returns nil after any failure. The caller then uses an iterator, which reports the error.
 func (b *instance) lookUpNewest(reader *spillReader, group backend.GroupID, first, last uint64) (entries []backend.Entry) {
 	runs, commits := b.newestRuns(group, first, last)
 	for _, run := range runs {
@@ -38,7 +39,7 @@ func (b *instance) lookUpNewest(reader *spillReader, group backend.GroupID, firs
 			return nil
 		}
 	}
-	// Each lookup has its own view, so a later commit may have come between them.
+	// The lookups share no snapshot, so the result is discarded if another commit may have come between them.
 	if len(runs) == 0 || b.commitCount() != commits || uint64(len(entries)) != runs[len(runs)-1].last-runs[0].first+1 {
 		return nil
 	}

@@ -14,10 +14,10 @@ func WithMemory(bytes int64) Option {
 	return func(s *settings) { s.memtableBytes = min(max(bytes, 1<<20), 8<<30) / memtables }
 }
 
-// memtables is how many may be full or filling before Apply waits for a flush.
+// memtables is how many memtables may be full or filling before Apply waits for a flush.
 const memtables = 4
 
-// maxCompactions is how many may run at once.
+// maxCompactions is how many compactions may run at once.
 const maxCompactions = 2
 
 // blockBytes is the size of a block, in tables and in value files.
@@ -25,7 +25,8 @@ const blockBytes = 16 << 10
 
 type settings struct {
 	memtableBytes int64
-	// spillBytes is the size from which a batch spills. To write that much a second time takes longer than one more sync.
+	// spillBytes is the size from which a batch's entries go to a spill file (spill.go). From this size on, writing
+	// them twice takes longer than one more sync.
 	spillBytes int
 }
 
@@ -36,7 +37,8 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 	o := b.engine.Options()
 	o.FS, o.ErrorIfNotExists = b.files, !b.options.Create
 	b.listen(o.EventListener)
-	// No block fits in the cache. A log is seldom read twice, and a cached block would hide damage from the scrub.
+	// The cache is made too small for any block. An entry is seldom read twice, and a cached block would hide damage
+	// from the scrub.
 	o.CacheSize = 1
 	o.MemTableSize, o.MemTableStopWritesThreshold = uint64(s.memtableBytes), memtables
 	o.MaxOpenFiles, o.MaxManifestFileSize = 512, 8<<20
@@ -46,13 +48,14 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		o.TargetFileSizes[level] = s.memtableBytes / 2
 		o.Levels[level].BlockSize = blockBytes
 	}
-	// Pebble counts a table's values in its size, and syncs each table and each value file in turn. Writes wait for flushes, so those are not split.
+	// Flushes are not split into several tables, because writes wait for them, and Pebble syncs each table and each
+	// value file in turn. The target must be this large because Pebble counts a table's values in its size.
 	o.TargetFileSizes[0] = memtables * s.memtableBytes
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.ReadSamplingMultiplier = -1 // reading a log is no reason to rewrite it
 	o.Experimental.ValueSeparationPolicy = b.valuePolicy
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // so that the log holds only batches
-	// States stay in tables of their own, so that a start reads no value file.
+	// States are stored inline, in tables of their own, so that Open need not read values from any value file.
 	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(pebble.DefaultComparer.Compare,
 		pebble.KeyRange{Start: key(commitPrefix), End: key(entryPrefix)},
 		pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency})

@@ -12,10 +12,11 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A table has the keys of many groups' entries. No replica can replace it, and every compaction of it would fail once it is
-// damaged. Memory has no room for a copy, so it has each table's parity, from which any three pages can be made again.
+// A table has the keys of many groups' entries. No replica can replace it, and once it is damaged every compaction of
+// it would fail. A copy of each table would not fit in memory, so the instance keeps each table's parity there, from
+// which any three pages can be reconstructed.
 
-// parity has the checksum of each page of a table, and exclusive ors of its pages.
+// parity has the checksum of each page of a table, and XORs of its pages.
 type parity struct {
 	size int
 	sums []uint32
@@ -24,14 +25,15 @@ type parity struct {
 
 type page = [disk.PageBytes]byte
 
-// xors has the exclusive or of all pages, and for each bit of a page's number that of the pages
-// which have the bit. Of any three pages, one differs from both of the others in some bit.
+// xors has the XOR of all pages and, for each bit of the page number, the XOR of the pages whose number has that bit
+// set. Among any three pages, one differs from both others in some bit, so it can be isolated.
 type xors struct {
 	all   page
 	byBit []page
 }
 
-// fold takes bytes of a page, from an offset in it, into the exclusive ors or out of them again.
+// fold XORs b into the parity, as the bytes at offset at of the page with the given number. Folding the same bytes
+// again removes them.
 func (x *xors) fold(number, at int, b []byte) {
 	subtle.XORBytes(x.all[at:], x.all[at:], b)
 	for bit := range bits.Len(uint(number)) {
@@ -44,7 +46,8 @@ func (x *xors) fold(number, at int, b []byte) {
 	}
 }
 
-// isolate returns one of the pages that have not been taken out, if it is alone on its side of some bit.
+// isolate reconstructs one of the pages in left, after all other pages have been folded out. It needs a page that
+// differs from all the others in left in some bit of its number.
 func (x *xors) isolate(left []int) (number int, content page, ok bool) {
 	if len(left) == 1 {
 		return left[0], x.all, true
@@ -78,7 +81,8 @@ func (p *parity) add(b []byte) {
 	}
 }
 
-// lostPages returns what the pages that read otherwise should hold, by their offsets, as far as it can make them again.
+// lostPages finds the pages of f that are unreadable or fail their checksum. It returns the correct contents of those
+// that it can reconstruct, by offset.
 func (p *parity) lostPages(f disk.File) map[int64][]byte {
 	pageLength := func(number int) int { return min(disk.PageBytes, p.size-number*disk.PageBytes) }
 	rest, buffer := xors{p.all, slices.Clone(p.byBit)}, make([]byte, disk.PageBytes)
@@ -104,8 +108,9 @@ func (p *parity) lostPages(f disk.File) map[int64][]byte {
 	}
 }
 
-// mendTable writes a table's damaged pages again. It only ever writes the bytes that the table was made with, so it
-// may overlap with anything, and a crash in it changes no sound byte. Whoever reads the table next finds what it could not mend.
+// mendTable repairs a table's damaged pages, from its duplicate or its parity. It writes only the table's original
+// bytes, so it may overlap with anything, and a crash during it changes no intact byte. Damage that it cannot repair is
+// reported by the next read.
 func (b *instance) mendTable(path string) {
 	b.restoreTable(path) // a table need have no duplicate, as on a disk that is short of room
 	known, _ := b.files.parities.Load(path)
@@ -122,7 +127,7 @@ func (b *instance) mendTable(path string) {
 	}
 	defer f.Close()
 	for offset, content := range p.lostPages(f) {
-		// A failure leaves the page no worse, so it does not blow the fuse.
+		// A failed write leaves the page no worse, so it does not stop the instance.
 		if _, err = f.WriteAt(content, offset); err == nil {
 			err = f.Sync()
 		}
@@ -130,7 +135,7 @@ func (b *instance) mendTable(path string) {
 	}
 }
 
-// mendTables is for a failure that names no table.
+// mendTables tries to repair every table, after a failure that does not say which one is damaged.
 func (b *instance) mendTables() {
 	list, _ := b.options.FS.List(b.files.Dir) // failing that, the next start or read finds the duplicate
 	for _, info := range list {

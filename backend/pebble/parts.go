@@ -9,11 +9,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// One checksum of the log covers up to 32 KiB of a batch, and nothing behind damage shows where a change begins. So each update
-// of a batch with several is a part, which ends with a record that only the log keeps. A salvage keeps the parts that are sound.
-// That record begins with the instance's id, which no entry's author knows, so no entry can pass for one. Its bytes are in docs/internals/formats/pebble.md.
+// One checksum of Pebble's log covers up to 32 KiB of a batch, and after a damaged spot nothing shows where the next
+// change begins. So each update in a batch of several is followed by a trailer with its own length and checksum, and is
+// called a part. A salvage keeps the intact parts.
+//
+// The trailer is a LogData record, which goes only to the log. It begins with the instance's id, which no entry's
+// author knows, so no entry can imitate it. Its bytes are in docs/internals/formats/pebble.md.
 const (
-	// partTagBytes are the record's kind and length, and that id. The commit's number, the part's length and a checksum follow.
+	// partTagBytes is the size of the trailer's kind, length and instance id. The commit's number, the part's length
+	// and a checksum follow.
 	partTagBytes = 2 + 8
 	partEndBytes = partTagBytes + 8 + 4 + crc32.Size
 )
@@ -31,9 +35,11 @@ func partSum(part []byte, commit uint64) uint32 {
 	return crc32.Update(uint32(commit)^uint32(commit>>32), castagnoli, part)
 }
 
-// soundParts returns those of the wanted commits that lie whole in a log, or in its front. It believes no chunk's header, so damage to one hides nothing.
+// soundParts searches a log, or a prefix of one, for the intact parts of the wanted commits. It does not rely on the
+// lengths or checksums in chunk headers, so a damaged header hides nothing.
 func soundParts(log []byte, instance uint64, wanted func(number uint64) bool) (commits []commit) {
-	// A part is interrupted only where a block ends, by the header that begins the next.
+	// The blocks are joined without their first headers, since only the header that begins a block can interrupt a
+	// part.
 	var b []byte
 	for block := range slices.Chunk(log, logBlockBytes) {
 		if len(block) > longHeaderBytes {
@@ -61,5 +67,5 @@ func soundParts(log []byte, instance uint64, wanted func(number uint64) bool) (c
 	}
 }
 
-// withRoomToRead allows for Pebble's reader of batches, which may look a little past the end.
+// withRoomToRead adds spare capacity to a batch, because Pebble's batch reader may look a little past the end.
 func withRoomToRead(batch []byte) []byte { return slices.Grow(batch, binary.MaxVarintLen32) }

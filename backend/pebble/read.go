@@ -78,7 +78,8 @@ func (b *instance) entries(group backend.GroupID, first, last uint64, maxBytes i
 	return entries, nil
 }
 
-// ShortLogs implements [backend.LogScanner]. No block is cached, so only one iterator that goes straight on reads each of them once.
+// ShortLogs implements [backend.LogScanner]. It uses one forward iterator for all groups. No block is cached, so
+// separate iterators would read the same blocks again and again.
 func (b *instance) ShortLogs(maxBytes int) iter.Seq2[backend.GroupID, []backend.Entry] {
 	return func(yield func(backend.GroupID, []backend.Entry) bool) {
 		reader := b.newSpillReader()
@@ -110,10 +111,12 @@ func (b *instance) ShortLogs(maxBytes int) iter.Seq2[backend.GroupID, []backend.
 	}
 }
 
-// mostShortEntries bounds a short log, so that little is read of one that turns out to be long.
+// mostShortEntries is the most entries that ShortLogs reads of one log, so that little is wasted on a log that turns
+// out to exceed maxBytes.
 const mostShortEntries = 64
 
-// iterate returns a fixed view of a range of entries, all of which are stored.
+// iterate returns an iterator over a snapshot of the entries from first to last, or ErrNotFound unless all of them are
+// stored.
 func (b *instance) iterate(group backend.GroupID, first, last uint64) (*pebble.Iterator, error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()

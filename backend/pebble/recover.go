@@ -20,13 +20,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// Pebble often takes damage in its log or its manifest for a torn tail, and
-// opens without what follows. So commits are counted, and three things must agree
-// with the count that it recovers: the file SYNCED, the witnesses in the log,
-// and the keys that the commits left.
+// Pebble often mistakes damage in its log or its manifest for a torn write, and opens without what follows. So the
+// backend numbers its commits, and checks the recovered count against three things: the file SYNCED, the witnesses in
+// the log (records of how many commits were synced), and the key that each commit leaves.
 
-// prepare learns how much Pebble must recover. Nothing need be synced here:
-// Pebble copies what it recovers into new tables and a new manifest, and syncs those.
+// prepare runs before Pebble is opened, and works out how many commits Pebble must recover. Nothing need be synced
+// here: Pebble copies what it recovers into new tables and a new manifest, and syncs those.
 func (b *instance) prepare() error {
 	o, dir := b.options, b.files.Dir
 	if o.Create {
@@ -58,8 +57,8 @@ func (b *instance) prepare() error {
 	if newestLog == "" {
 		return nil
 	}
-	// Pebble itself insists that older logs are whole. It is about to replace
-	// this one, so what it proves is recorded first.
+	// Only the newest log is searched for witnesses, since Pebble itself refuses damage in older logs. Pebble is about
+	// to replace this log, so the count that it proves is first recorded in SYNCED.
 	commits, err := lastWitness(o.FS, filepath.Join(dir, newestLog), o.Instance)
 	if err != nil {
 		return err
@@ -69,8 +68,9 @@ func (b *instance) prepare() error {
 
 const witnessBytes = 2 * syncguard.StampBytes
 
-// witness goes into the log with each sync, and says what the sync before it made durable. It has the stamp
-// twice. That tells it from the single stamp that ends a duplicate, whose count is a checksum.
+// witness returns the record that goes into the log with each sync, and says how many commits the previous sync made
+// durable. It holds the same stamp twice. That distinguishes it from the single stamp that ends a table's duplicate,
+// which has a checksum in place of the count.
 func (b *instance) witness() []byte {
 	once := syncguard.AppendStamp(make([]byte, 0, witnessBytes), b.options.Instance, b.folder.Synced())
 	return append(once, once...)
@@ -82,9 +82,10 @@ func decodeWitness(b []byte) (instance, commits uint64, ok bool) {
 	return instance, commits, ok && bytes.HasPrefix(b[syncguard.StampBytes:], b[:syncguard.StampBytes])
 }
 
-// lastWitness returns the most commits that any witness in a log says were synced. It searches the raw bytes, so that no damage
-// can hide what comes after it. After a power loss those may include old blocks of other files, such as a duplicate's last.
-// A witness is written only once it is true, so one that is left from an earlier log is true too.
+// lastWitness returns the highest count of synced commits that any witness in a log reports. It searches the raw bytes,
+// so that damage cannot hide a later witness. After a power loss those bytes may include old blocks of other files,
+// such as the last block of a duplicate. A witness is written only once it is true, so one that is left from an earlier
+// log is true too.
 func lastWitness(fsys disk.FS, path string, instance uint64) (commits uint64, err error) {
 	f, err := fsys.Open(path)
 	if err != nil {
@@ -145,8 +146,9 @@ func (b *instance) load() error {
 	return err
 }
 
-// refuseLostKeys fails if a table is damaged, and no duplicate can make it again. Every compaction of that table
-// would stop the instance, so the refusal has the store salvage it instead. Tables hold little more than keys.
+// refuseLostKeys fails if a table is damaged and has no intact duplicate. Every compaction of that table would stop the
+// instance, so Open refuses, and the store salvages the instance instead. Reading every table is cheap, since tables
+// hold little more than keys.
 func (b *instance) refuseLostKeys() error {
 	paths, err := b.tables()
 	for _, path := range paths {
@@ -182,7 +184,8 @@ func (b *instance) loadStates(it *pebble.Iterator) error {
 	return nil
 }
 
-// loadLastIndexes finds each group's last key. To store that index would take a second key for each append.
+// loadLastIndexes finds each group's last index from its last key. Storing that index separately would cost a second
+// key for each append.
 func (b *instance) loadLastIndexes(it *pebble.Iterator) error {
 	defer b.groups.Pack()
 	for _, group := range slices.Sorted(maps.Keys(b.groups.Table)) { // No block is cached, so only in this order do groups share the reading of one.

@@ -11,7 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// Renew implements [backend.Renewer]. A start reads INSTANCE, the manifest, the options, the tables, and the log.
+// Renew implements [backend.Renewer]. It repairs or replaces what Open reads: INSTANCE, the manifest, the options file,
+// the tables and the log.
 func (b *instance) Renew() (bytes int, done bool, err error) {
 	if b.options.ReadOnly {
 		return 0, true, errReadOnly
@@ -25,8 +26,9 @@ func (b *instance) Renew() (bytes int, done bool, err error) {
 	return 0, true, errors.Join(err, b.folder.Renew())
 }
 
-// copies has what was written to each file that holds no data, by name. Those are the manifest and the options, which each opening
-// writes anew and only ever appends to, and the markers, which are empty. Pebble cannot be asked to write any of them again.
+// copies keeps in memory the contents of Pebble's metadata files, by name, because Pebble cannot be asked to write them
+// again. These are the manifest and the options file, which each Open writes anew and which are only appended to, and
+// the marker files, which are empty.
 type copies struct {
 	sync.Mutex
 	of map[string][]byte
@@ -40,7 +42,7 @@ func (c *copies) add(name string, b []byte) {
 	}
 }
 
-// addMarker notes a file if it is one of those whose names tell Pebble its format and its manifest.
+// addMarker records path if it is a marker file, whose name tells Pebble its format version or its current manifest.
 func (c *copies) addMarker(path string) {
 	if strings.HasPrefix(filepath.Base(path), "marker.") {
 		c.Lock()
@@ -62,7 +64,8 @@ func (c *copies) move(from, to string) {
 	delete(c.of, from)
 }
 
-// mendCopies writes each file again that is gone, or does not begin with its copy. A crash in that changes no sound byte.
+// mendCopies rewrites each metadata file that is missing, or that does not begin with its copy in memory. A crash
+// during that changes no intact byte.
 func (fsys *files) mendCopies() error {
 	fsys.copies.Lock()
 	defer fsys.copies.Unlock()

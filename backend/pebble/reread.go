@@ -16,12 +16,14 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// rereader reads what a start would: INSTANCE, the tables, the logs (reread_logs.go), the manifest, the markers and the options.
-// It also opens each value file, which Pebble may have done long ago. It reads all of one that a compaction
-// has written, since whoever compared those entries may have read the originals.
+// rereader verifies what Open would read: INSTANCE, the tables, the logs (reread_logs.go), the manifest, the markers
+// and the options file. It also opens each value file, which Pebble may have done long ago. It reads all of a value
+// file that a compaction has written, since an earlier comparison by the store may have read only the originals of
+// those entries.
 type rereader struct {
 	b *instance
-	// sound has the tables and value files that are done with, and appended how much has been of each other file.
+	// sound has the tables and value files that need no further reading. appended has how many bytes of each metadata
+	// file have been verified.
 	sound    map[string]bool
 	appended map[string]int
 	logs     map[string]logReading
@@ -34,7 +36,7 @@ func (b *instance) Reread() func(int) (int, bool, error) {
 }
 
 func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
-	// The logs come first, so that what is flushed meanwhile is read in a table.
+	// The logs are read first, so that anything flushed from them meanwhile is then read in its table.
 	if bytes, done, err = r.checkLogs(maxBytes); !done {
 		return bytes, false, err
 	}
@@ -114,7 +116,8 @@ func (r *rereader) checkValues(path string) (int, error) {
 	return len(content), err
 }
 
-// checkCopies holds the manifest and the options to what was written, and looks for the markers. Only the next opening would read those.
+// checkCopies compares the manifest and the options file with their copies in memory, and checks that the marker files
+// exist. Otherwise only the next Open would read them.
 func (r *rereader) checkCopies() (read int, err error) {
 	copies := r.b.files.copies.all()
 	for path, want := range copies {

@@ -10,7 +10,7 @@ import (
 	"sync"
 )
 
-// extent is the beginning of a log: its length, and its checksum.
+// extent describes a prefix of a log by its length and its checksum.
 type extent struct {
 	bytes int64
 	sum   uint32
@@ -25,7 +25,8 @@ type syncedLog struct {
 	extent
 }
 
-// syncedLogs has what is synced of each log that this process has written and Pebble still has, oldest first.
+// syncedLogs has the synced prefix of each log that this process has written and that Pebble has not removed or reused,
+// oldest first.
 type syncedLogs struct {
 	sync.Mutex
 	logs []syncedLog
@@ -56,8 +57,9 @@ func hasLog(logs []syncedLog, path string) bool {
 	return slices.ContainsFunc(logs, func(l syncedLog) bool { return l.path == path })
 }
 
-// liveLogs returns the logs that a start would replay. Pebble says only how many they are, so a new log is listed only
-// once Pebble counts it, and the list is read before the count. While a log is being begun, the result may have one too many, but never too few.
+// liveLogs returns the logs that Open would replay. Pebble reports only how many those are. So a new log is added to
+// the list only once Pebble counts it, and the list is read before the count. While a log is being created, the result
+// may have one too many, but never too few.
 func (b *instance) liveLogs() (logs []syncedLog, err error) {
 	logs = b.files.synced.all()
 	err = b.use(func() error {
@@ -67,11 +69,13 @@ func (b *instance) liveLogs() (logs []syncedLog, err error) {
 	return logs, err
 }
 
-// logReading is how much of a log has been read, and what that is next compared with.
+// logReading is the progress in verifying one log: the prefix read so far, and the synced prefix that it must match
+// next.
 type logReading struct{ read, goal extent }
 
-// checkLogs reads on in the logs. It is done once it has come as far as was synced when it was called.
-// It asks which are live only if one fails, since Pebble does not answer while a write to its manifest waits for room.
+// checkLogs continues to verify the logs. It is done once it has covered what was synced when it was called. It asks
+// Pebble which logs are live only after a check has failed, since Pebble does not answer while a write to its manifest
+// waits for space.
 func (r *rereader) checkLogs(maxBytes int) (bytes int, done bool, err error) {
 	for _, log := range r.b.files.synced.all() {
 		for at := r.logs[log.path]; at.read != log.extent; r.logs[log.path] = at {

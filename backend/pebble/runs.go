@@ -14,16 +14,18 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// A run is some consecutive entries of one group, stored as one value under the key of the last. Pebble's work
-// is mostly for each key, so runs spare most of it when a batch has many entries of a group.
+// A run is some consecutive entries of one group, stored as one value under the key of the last entry. Most of Pebble's
+// cost is per key, so runs save most of it when a batch has many entries of one group.
 //
-// A group's runs do not overlap, and the last ends with its log. The first may begin with entries that the base has
-// passed, which reads skip. So a new base needs no read. A cut inside a run writes the rest of that run again.
+// A group's runs do not overlap, and the last run ends with the group's last entry. The first run may begin with
+// entries at or before the base, which reads skip, so advancing the base needs no read. A cut inside a run rewrites the
+// part of that run before the cut.
 
 const (
 	// runsFormat is the store's format from which a run may have more than one entry, or be spilled. Version 0.0.6 can read neither.
 	runsFormat = 2
-	// runBytes bounds a run of several entries. It is the size of a block, which is read, and lost to damage, as a whole anyway.
+	// runBytes bounds a run of several entries. It is the size of a block, since a block is read, and lost to damage,
+	// as a whole anyway.
 	runBytes = blockBytes
 	// maxRunEntries is part of the format: it bounds how far beyond an entry the key of its run can be.
 	maxRunEntries = 1024
@@ -54,8 +56,8 @@ func appendRun(entries []backend.Entry, key, value []byte, group backend.GroupID
 	}
 }
 
-// tail is the entries that one batch leaves at the end of one group's log. No piece is empty,
-// and each follows the one before, unless a new base has dropped that.
+// tail is the entries that one batch appends to one group's log, in pieces. No piece is empty, and each continues the
+// previous piece, unless a new base has dropped that one.
 type tail [][]backend.Entry
 
 // before returns the tail without the entries from an index on.
@@ -70,8 +72,8 @@ func (t tail) before(index uint64) tail {
 	return t
 }
 
-// runs yields the entries that follow a base, in runs of at most so many entries and about so many bytes.
-// Each is gathered in scratch, and is valid only until the next.
+// runs yields the entries after base, in runs of at most mostEntries entries and about mostBytes bytes. Each run is
+// built in scratch, and is valid only until the next.
 func (t tail) runs(base uint64, mostEntries, mostBytes int, scratch *[]backend.Entry) iter.Seq[[]backend.Entry] {
 	return func(yield func([]backend.Entry) bool) {
 		run, bytes := (*scratch)[:0], 0
@@ -97,7 +99,7 @@ func (t tail) runs(base uint64, mostEntries, mostBytes int, scratch *[]backend.E
 	}
 }
 
-// stageRuns adds the entries of a tail that follow the base to a Pebble batch, in runs of at most so many entries.
+// stageRuns adds the entries of t that follow base to a Pebble batch, in runs of at most mostEntries entries.
 func (b *instance) stageRuns(changes *pebble.Batch, group backend.GroupID, t tail, base uint64, mostEntries int) {
 	for run := range t.runs(base, mostEntries, runBytes, &b.run) {
 		b.scratch = b.scratch[:0]
@@ -113,9 +115,9 @@ func (b *instance) stageRun(changes *pebble.Batch, at runPlace, value []byte) {
 	b.newest = append(b.newest, at)
 }
 
-// survivors returns the entries before a cut that share a stored run with the entry at the cut, and so must be written again.
-// The entry before the cut must be stored. If the run is damaged, that entry gets an empty value. So the log
-// keeps its length, and the survivors read as damaged, as they did before. A read that the disk refuses is an error.
+// survivors returns the entries before a cut that share a stored run with the entry at the cut, and so must be written
+// again. The entry before the cut must be stored. If the run is damaged, that entry's key gets an empty value, so the
+// log keeps its length and the survivors still read as damaged. An I/O error from the disk is returned.
 func (b *instance) survivors(changes *pebble.Batch, group backend.GroupID, cut uint64) ([]backend.Entry, error) {
 	it, err := b.db.NewIter(runsOf(group, cut-1, cut-1))
 	if err != nil {

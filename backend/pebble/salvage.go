@@ -23,21 +23,23 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// A salvage has three sources. Pebble reads the tables that its manifest names, and is shown an empty table in the place of each that is
-// lost. The log is read here, since Pebble stops at the first damage. If commits are missing, the states are also taken straight from
-// every sound table, since the manifest may have lost those.
+// A salvage has three sources. Pebble reads the tables that its manifest names, with an empty table substituted for
+// each lost one. The log is parsed here, since Pebble stops at the first damage. If commits are missing, the states are
+// also read directly from every intact table, since the manifest may have lost track of some tables.
 
 // loggedRun is the key and the value of a run in Pebble's log.
 type loggedRun struct{ key, value []byte }
 
-// salvager collects the run of each entry, if that is from the log. The place of an entry in a table is nil.
+// salvager collects what can be read of a damaged instance. It locates an entry from the log by its run, and an entry
+// in a table by nil.
 type salvager struct {
 	*instance
 	view  *tablesOnly
 	found salvage.Index[*loggedRun]
 	// damaged has the paths of the tables that fail a checksum, and have no duplicate.
 	damaged map[string]bool
-	// loose has the newest record under each state's key in any sound table, and looseCommits the highest count of commits in those.
+	// loose has each group's newest state record in any intact table, whether or not the manifest names that table.
+	// looseCommits is the highest commit number in those tables.
 	loose        map[backend.GroupID]looseState
 	looseCommits uint64
 }
@@ -88,7 +90,8 @@ func (v *salvager) collect(s settings) (backend.Remains, error) {
 		if number, _, isLog := wal.ParseLogFilename(list[i].Name); isLog {
 			commits, err = v.appendCommits(commits, path, uint32(number))
 		} else if strings.HasPrefix(list[i].Name, "MANIFEST-") {
-			// This bit has no second checksum, and need have none: it only says where to look for entries, each of which is then checked.
+			// A repaired bit of the manifest needs no second checksum. The manifest only says where to look for
+			// entries, each of which is then checked.
 			err = v.mendLog(path, 0, func([]byte) bool { return true })
 		} else if table, isDuplicate := tableOf(list[i].Name); isDuplicate {
 			err = v.collectLoose(v.files.readDuplicate(o.FS, filepath.Join(v.files.Dir, table)))
@@ -136,7 +139,8 @@ func losesOnlyBlocksOfKeys(content []byte) bool {
 	return err == nil && indexErr == nil
 }
 
-// collectLoose reads the states and the commit keys in a sound table, or in none.
+// collectLoose reads the states and the commit keys from the contents of an intact table. It does nothing if content is
+// nil.
 func (v *salvager) collectLoose(content []byte) error {
 	if content == nil {
 		return nil
@@ -168,7 +172,8 @@ func (v *salvager) collectLoose(content []byte) error {
 	return it.Close()
 }
 
-// openTables opens Pebble on its tables alone. It must be told of a missing table before it opens, so it is opened twice.
+// openTables opens Pebble on its tables alone. A substitute for a lost table must be in place before Pebble opens, so
+// Pebble is opened again if its manifest turns out to name one.
 func (v *salvager) openTables(s settings) error {
 	for again := true; again; {
 		err := v.use(func() (err error) {
@@ -201,7 +206,8 @@ func (v *salvager) openTables(s settings) error {
 	return nil
 }
 
-// collectTables reports whether the tables hold every commit up to v.commits.
+// collectTables collects the states and entries in the tables, and reports whether the tables hold every commit up to
+// v.commits.
 func (v *salvager) collectTables(s settings) (whole bool, err error) {
 	if err := v.openTables(s); errors.Is(err, backend.ErrDamaged) {
 		return false, nil
@@ -238,7 +244,8 @@ func (v *salvager) collectTables(s settings) (whole bool, err error) {
 func (v *salvager) collectKeys(group backend.GroupID, first uint64) {
 	if it, err := v.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(group, first), UpperBound: endOfEntries(group)}); err == nil {
 		for valid := it.First(); valid; valid = it.Next() {
-			// Only its value says where a run begins. If that is after a hole, the read finds out.
+			// Only a run's value says where the run begins, so it is assumed to begin as early as it can. If entries
+			// before it are in fact missing, reading them fails.
 			last := indexOf(it.Key())
 			for first = max(first, last-min(last, maxRunEntries)+1); first <= last; first++ {
 				v.found.Add(group, first, nil)
@@ -248,7 +255,7 @@ func (v *salvager) collectKeys(group backend.GroupID, first uint64) {
 	}
 }
 
-// collectCommits goes on from the tables with the commits of the logs.
+// collectCommits replays the logs' commits on top of the tables, and records a gap wherever commits are missing.
 func (v *salvager) collectCommits(commits []commit, whole bool) {
 	slices.SortFunc(commits, byNumber)
 	reached, looseAhead := v.commits, v.looseCommits > v.commits

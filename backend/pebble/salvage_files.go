@@ -25,7 +25,7 @@ import (
 type tablesOnly struct {
 	disk.FS
 	lost map[string]bool // by path
-	// standIns has, by path, what is shown in the place of a manifest or a marker.
+	// standIns has substitute contents for a manifest or a marker file, by path.
 	standIns map[string]memoryFile
 	// needed says that the manifest names a table that is lost.
 	needed bool
@@ -77,13 +77,14 @@ type commit struct {
 	number uint64
 	batch  []byte
 	end    int // in the log
-	// parts has what is sound of a damaged one, whose batch is nil.
+	// parts has the intact parts (parts.go) of a damaged commit, whose batch is nil.
 	parts [][]byte
-	// next is the sound front of the record that follows, if that is damaged.
+	// next is the intact prefix of the following record, if that record is damaged.
 	next []byte
 }
 
-// appendCommits appends the commits of one log to those of the logs before it. Of a damaged commit it takes the sound parts.
+// appendCommits appends the commits of one log to those of the earlier logs. Of a damaged commit it takes the intact
+// parts.
 func (v *salvager) appendCommits(commits []commit, path string, number uint32) ([]commit, error) {
 	log, err := disk.ReadFile(v.options.FS, path)
 	if err == nil {
@@ -93,7 +94,8 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 		log[m.offset] = m.value
 	}
 	own, written := wholeCommits(log, number, v.options.Instance)
-	// The file may end with what is left from its last use. Those commits have lower numbers than any of this one.
+	// A reused log file may end with commits from its earlier use. Those have lower numbers than any commit of this
+	// log.
 	var damaged []commit
 	if len(own) == 0 {
 		damaged = soundParts(log[:written], v.options.Instance, func(uint64) bool { return true })
@@ -114,10 +116,12 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 
 func byNumber(a, b commit) int { return cmp.Compare(a.number, b.number) }
 
-// wholeCommits returns the sound commits of the log with a number, wherever in it they lie, and how far it is known to have been written.
+// wholeCommits returns the intact commits of the log with the given number, even those after damage, and how far the
+// log is known to have been written.
 //
-// After damage it must search for the next chunk, and an entry's data may hold bytes that pass for one. So the records that it finds
-// there count only once an unbroken run of chunks has led from them to a sync's stamp, which names the instance. Every sync writes one.
+// After damage it must search for the next chunk, and an entry's data may hold bytes that look like one. So the records
+// that it finds there count only once an unbroken series of chunks has led from them to a witness, which has the
+// instance's id. Every sync writes a witness.
 func wholeCommits(log []byte, number uint32, instance uint64) (commits []commit, written int) {
 	var record []byte // nil unless its first chunk was read
 	believed, searched, afterCommit := 0, false, false
@@ -167,7 +171,8 @@ func hasHeaderOf(b []byte, number uint32) bool {
 	return len(b) >= shortHeaderBytes && binary.LittleEndian.Uint32(b[chunkKindAt+1:]) == number && b[chunkKindAt] >= firstShortKind && chunkBytes(b) <= len(b)
 }
 
-// commitNumber returns 0 unless a record is a commit that decodes to its end.
+// commitNumber returns the number of the commit in a record, or 0 if the record is not a commit that decodes
+// completely.
 func commitNumber(record []byte) (number uint64) {
 	defer func() {
 		if recover() != nil { // Pebble's reader panics on a record that ends too early.
@@ -187,7 +192,8 @@ func commitNumber(record []byte) (number uint64) {
 	}
 }
 
-// upToLastEntry returns the front of a record up to its last whole entry, so that no group is left between its erasure and its state.
+// upToLastEntry truncates the prefix of a damaged record after its last complete entry, so that replaying it cannot
+// erase a group without also setting the group's new state.
 func upToLastEntry(front []byte) (whole []byte) {
 	defer func() { _ = recover() }() // see commitNumber
 	for r := batchrepr.Read(front); ; {
@@ -210,7 +216,7 @@ func (c commit) replay(found *salvage.Index[*loggedRun]) {
 	replayRecord(upToLastEntry(c.next), found)
 }
 
-// replayRecord reads back what stage has written.
+// replayRecord decodes a batch that stage has written, and reports its changes to found.
 func replayRecord(record []byte, found *salvage.Index[*loggedRun]) {
 	for r := batchrepr.Read(record); ; {
 		kind, k, value, ok, _ := r.Next() // the first reading has met any error

@@ -19,21 +19,24 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// Pebble writes each byte twice, to its log and in a flush, and under a heavy load the disk is the limit. So the runs of a large batch
-// are written once, to a spill file, and their keys hold only pointers. The file is synced before the commit begins, so no crash can leave
-// a pointer without its run. A small batch would only wait for one more sync, and goes to Pebble whole. spill_sweep.go gives the space back.
+// Pebble writes each byte twice, to its log and in a flush, and under a heavy load the disk is the limit. So the runs
+// of a large batch are written only once, to a spill file, and their keys hold pointers into that file. The file is
+// synced before the commit begins, so no crash can leave a pointer without its run. For a small batch the extra sync
+// would cost more than it saves, so such a batch goes to Pebble whole. spill_sweep.go reclaims the space.
 
 const (
 	spillDir, spillSuffix = "spill", ".runs"
-	// spilledRunBytes bounds a spilled run of several entries. Each costs the device a read of its own.
+	// spilledRunBytes bounds a spilled run of several entries. Each run takes a separate read from the device.
 	spilledRunBytes = 64 << 10
 	// spillWriteBytes is about the most that is written at once.
 	spillWriteBytes = 4 << 20
-	// mostPointerBytes is more than any pointer has, and no more than the least that Pebble puts in a value file.
+	// mostPointerBytes exceeds the size of any pointer, and is no more than the smallest value that Pebble puts in a
+	// value file. So pointers always stay in tables.
 	mostPointerBytes = 32
 )
 
-// pointer says where a spilled run is. Its first byte is 0, which is no entry's index.
+// pointer says where a spilled run is. Its encoding begins with a 0 byte, which distinguishes it from a run, since no
+// entry has index 0.
 type pointer struct {
 	file, offset, bytes, entries uint64
 	// sum is the CRC-32C of the run's key, and then its bytes.
@@ -68,10 +71,11 @@ type spills struct {
 	// leastBytes is the size from which a batch spills. A file takes batches until it has fileBytes.
 	leastBytes int
 	fileBytes  int64
-	// removals counts the times that files were about to be removed.
+	// removals is incremented just before spill files are removed, so that a read which then fails knows to retry.
 	removals atomic.Uint64
 
-	// mu is held from a batch's first spill until its commit, so that whoever else holds it finds all files but the open one finished.
+	// mu is held from a batch's first spill until its commit. So any other holder knows that every file but the open
+	// one is finished.
 	mu   sync.Mutex
 	open *spillFile
 	last uint64 // the highest number so far, once the folder has been listed
@@ -96,7 +100,7 @@ func (s *spills) list(fsys disk.FS) (map[uint64]int64, error) {
 	return sizes, err
 }
 
-// nextNumber needs mu.
+// nextNumber returns an unused file number. The caller holds mu.
 func (s *spills) nextNumber(fsys disk.FS) (uint64, error) {
 	if s.last == 0 {
 		sizes, err := s.list(fsys)
@@ -113,7 +117,7 @@ func (s *spills) nextNumber(fsys disk.FS) (uint64, error) {
 	return s.last, nil
 }
 
-// finishOpen has the next batch begin another file. It needs mu.
+// finishOpen closes the open spill file, so that the next batch begins another. The caller holds mu.
 func (s *spills) finishOpen() {
 	if s.open != nil {
 		_ = s.open.Close() // what counts of it was synced
@@ -121,7 +125,8 @@ func (s *spills) finishOpen() {
 	}
 }
 
-// spillFile is one that is being written. Each write fills whole pages, so that it goes past the page cache, and never touches a synced byte.
+// spillFile is a spill file that is being written. Each write fills whole pages, so that it can bypass the page cache,
+// and never touches a synced byte.
 type spillFile struct {
 	disk.File
 	number  uint64
@@ -186,7 +191,8 @@ type spilledRun struct {
 	pointer
 }
 
-// spill writes the entries of the groups that a batch only appends to, if those are many. It needs the lock of b.spills.
+// spill writes to a spill file, and syncs, the entries of the groups that a batch only appends to. It does nothing if
+// they add up to less than leastBytes. The caller holds b.spills.mu.
 func (b *instance) spill(updates []backend.Update) (spilled map[backend.GroupID][]spilledRun, err error) {
 	s := &b.spills
 	var groups [][]*backend.Update

@@ -15,13 +15,15 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Nothing counts the live runs of a spill file as they come and go. A sweep reads all keys anyway, so it reads the pointers too.
-// It removes each finished file that none points into, and moves the runs of files that slow groups pin.
+// Spill files have no reference counts. A sweep (sweep.go) reads all keys anyway, so it reads the pointers too. It
+// removes each finished file that no pointer refers to. If groups that compact slowly keep mostly dead files alive, it
+// moves their runs to a new file.
 
 // mostMovedRuns is how many pointers one commit replaces. Apply waits meanwhile.
 const mostMovedRuns = 1024
 
-// sweepSpills stops no instance. Whatever fails only leaves files for the next sweep.
+// sweepSpills reclaims the space of spill files. A failure to read, copy or remove them does not stop the instance, and
+// only leaves them for the next sweep.
 func (b *instance) sweepSpills(scarce bool) error {
 	s := &b.spills
 	s.mu.Lock()
@@ -57,7 +59,8 @@ func (b *instance) sweepSpills(scarce bool) error {
 	return err
 }
 
-// eachPointer calls visit for the pointers from a key on, until that returns false. It returns the count of rewinds as of its view.
+// eachPointer calls visit for each pointer from a key on, until visit returns false. It returns b.rewinds as of the
+// snapshot that it iterates over.
 func (b *instance) eachPointer(from []byte, visit func(key []byte, p pointer) bool) (rewinds uint64, err error) {
 	err = b.use(func() error {
 		b.mu.RLock()
@@ -83,7 +86,8 @@ func (b *instance) eachPointer(from []byte, visit func(key []byte, p pointer) bo
 	return rewinds, err
 }
 
-// removeDeadSpills removes those of some finished files that no pointer leads to, also from sizes. It returns the live bytes of the rest.
+// removeDeadSpills removes the finished files in sizes that no pointer refers to, and deletes them from sizes. It
+// returns the live bytes of each other file.
 func (b *instance) removeDeadSpills(sizes map[uint64]int64) (map[uint64]int64, error) {
 	live := map[uint64]int64{}
 	_, err := b.eachPointer(key(entryPrefix), func(_ []byte, p pointer) bool {
@@ -149,8 +153,8 @@ func (b *instance) moveRuns(from map[uint64]int64) error {
 	}
 }
 
-// copyRuns writes runs to a new file, and returns them with their new pointers once it has read them back from the device.
-// It leaves out any that it cannot read, and has Reclaim name one of those.
+// copyRuns writes runs to a new file, reads them back from the device, and returns them with their new pointers. It
+// leaves out the runs that it cannot read, and has Reclaim report one of those.
 func (b *instance) copyRuns(runs []movedRun) (copies []movedRun, _ error) {
 	s, reader := &b.spills, b.newSpillReader()
 	defer reader.close()
@@ -182,8 +186,9 @@ func (b *instance) copyRuns(runs []movedRun) (copies []movedRun, _ error) {
 	return copies, err
 }
 
-// repoint gives some keys their new pointers. Only a new base, a cut or an erasure can have changed a key since it was read.
-// It changes no entry, so it is no commit of the chain. If a crash loses it, the old files are still there.
+// repoint gives moved runs their new pointers. Only a new base, a cut or an erasure can have changed a key since it was
+// read, so repoint skips keys that a base has dropped, and does nothing after any cut or erasure. Its batch changes no
+// entry, so it is not counted as a commit. If a crash loses the batch, the old files are still there.
 func (b *instance) repoint(runs []movedRun, rewinds uint64) error {
 	return b.write(func() error {
 		b.mu.Lock()

@@ -19,14 +19,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// The tables of states and commit keys hold nothing that the instance does not have in memory, and only a start or a
-// compaction reads them. Writing the keys again would leave a damaged one for the next compaction to fail on.
-// So they are replaced by an ingestion with an excision, which drops them unread in one change of the manifest.
+// The tables of states and commit keys hold nothing that the instance lacks in memory, and only Open and compactions
+// read them. Merely writing the keys again would leave a damaged table for the next compaction to fail on. So those
+// tables are replaced with Pebble's IngestAndExcise, which drops them unread in one change of the manifest.
 
-// stagedStates is the new table until Pebble has taken it. Pebble ignores a file of this name.
+// stagedStates is the name of the new table until Pebble has ingested it. Pebble ignores a file of this name.
 const stagedStates = "states.sst"
 
-// checkTables reads every table from the device, and mends what its duplicate or its parity can. If one of the states' is still damaged, it replaces those.
+// checkTables reads every table from the device, and repairs what it can from duplicates and parity. If a table of
+// states is still damaged, it replaces all tables of states from memory.
 func (b *instance) checkTables() error {
 	paths, err := b.tables()
 	if err != nil {
@@ -53,8 +54,9 @@ func (b *instance) checkTables() error {
 	return err
 }
 
-// forgetCompacted removes the duplicates that a check has made of tables which a compaction has replaced meanwhile.
-// A table that is still in use has yet to be removed, and its duplicate will go with it.
+// forgetCompacted removes the duplicates of checked tables that a compaction has replaced meanwhile, since the check
+// may have written those duplicates again. The duplicate of a table that is still in use will be removed with its
+// table.
 func (b *instance) forgetCompacted(checked []string) {
 	live, err := b.tables()
 	slices.Sort(live)
@@ -65,7 +67,7 @@ func (b *instance) forgetCompacted(checked []string) {
 	}
 }
 
-// tables returns the paths of those that are in use.
+// tables returns the paths of the tables that are in use.
 func (b *instance) tables(filter ...pebble.SSTablesOption) (paths []string, err error) {
 	err = b.use(func() error {
 		levels, err := b.db.SSTables(filter...)
@@ -77,7 +79,8 @@ func (b *instance) tables(filter ...pebble.SSTablesOption) (paths []string, err 
 	return paths, err
 }
 
-// checkTable also learns the parity of a sound table, which an earlier process may have written, and sees to its duplicate.
+// checkTable reads a table from the device, and tries to repair it if it is damaged. For an intact table it computes
+// the parity, which is unknown if an earlier process wrote the table, and writes the duplicate if that is missing.
 func (b *instance) checkTable(path string) error {
 	for _, name := range [...]string{path, duplicateOf(path)} {
 		if f, err := b.options.FS.Open(name); err == nil {
@@ -101,7 +104,7 @@ func (b *instance) checkTable(path string) error {
 	return err
 }
 
-// readTable fails unless every block passes its checksum.
+// readTable returns a table's contents, and fails unless every block passes its checksum.
 func (b *instance) readTable(path string) ([]byte, error) {
 	content, err := disk.ReadFile(b.options.Bulk, path)
 	if err != nil {
@@ -114,8 +117,9 @@ func (b *instance) readTable(path string) ([]byte, error) {
 	return content, pebbledb.Classify(err)
 }
 
-// replaceStates holds mu throughout, so the new table is that of the last commit. That commit is durable before the table is:
-// a memtable that holds a commit has its key, and Pebble flushes whatever overlaps an ingestion first.
+// replaceStates replaces the tables of states and commit keys with one that is built from memory. It holds mu
+// throughout, so the new table matches the last commit. That commit is durable before the table is: a memtable that
+// holds a commit has the commit's key, and Pebble flushes whatever overlaps an ingestion first.
 func (b *instance) replaceStates() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()

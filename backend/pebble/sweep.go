@@ -15,28 +15,26 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// Apply drops entries with range deletions. A value file goes once compactions have
-// removed every key that points into it. But Pebble weighs a deletion by the keys
-// that it covers and not by their values, and compacts nothing once writes have
-// ended. So now and then a sweep compacts the whole tree, which moves only keys.
+// Apply drops entries with range deletions. A value file is deleted once compactions have removed every key that points
+// into it. But Pebble weighs a deletion by the keys that it covers and not by their values, and compacts nothing once
+// writes have ended. So the backend now and then runs a sweep: a compaction of the whole tree, which moves only keys.
 
 const (
-	// sweepTables is how many tables at the bottom have their values copied at a time. A compaction
-	// needs room for its output, and holds up others in its range, and so in the end writes.
+	// sweepTables is how many bottom-level tables have their values copied in one compaction. It is limited because a
+	// compaction needs space for its output, and blocks other compactions in its range, which eventually stalls writes.
 	sweepTables = 8
 	bottomLevel = 6
 
-	// A sweep writes about 16 bytes for each live entry. To keep that in proportion, it
-	// waits for eight times as much credit, which comes from the bytes that are appended,
-	// from the entries that are dropped, and from time, so that no further write is needed.
-	// On a disk that is running short it needs none.
+	// A sweep writes about 16 bytes for each live entry. To keep that cost in proportion, a sweep waits until eight
+	// times as much credit has built up. Credit comes from appended bytes, from dropped entries, and from time, so that
+	// an idle instance is swept too. On a nearly full disk a sweep needs no credit.
 	creditPerLiveEntry    = 8 * 16
 	creditPerDroppedEntry = 4 * creditPerLiveEntry
 	creditPerSecond       = 1 << 20
 )
 
 type sweeper struct {
-	// slackBytes are not worth a sweep.
+	// slackBytes is an amount of wasted space that is too small to be worth a sweep.
 	slackBytes uint64
 	// stepBytes is how many bytes of keys one step of a sweep compacts.
 	stepBytes uint64
@@ -47,12 +45,14 @@ type sweeper struct {
 	// copying makes compactions copy values instead of pointing at them. toBottom
 	// says that the latest compaction to begin writes the bottom level.
 	copying, toBottom atomic.Bool
-	// excused is how many failures may yet be those of compactions that copy. copyFailed says that one was.
+	// excused is how many more background failures may be blamed on compactions that copy values, and so do not stop
+	// the instance. copyFailed says that such a failure has happened.
 	excused    atomic.Int64
 	copyFailed atomic.Bool
-	// manyFiles says that there are more value files than valuesDepth. shunCopies keeps ordinary compactions from failing again and again.
+	// manyFiles says that there are more value files than valuesDepth. shunCopies stops ordinary compactions from
+	// copying values, so that they do not fail again and again on a damaged one.
 	manyFiles, shunCopies atomic.Bool
-	// culprit is the entry that a failed copy was traced to, until Reclaim has dealt with it.
+	// culprit is the unreadable entry that made a copy fail, until Reclaim has reported it.
 	culprit atomic.Pointer[backend.EntryError]
 }
 
@@ -64,7 +64,8 @@ func (b *instance) Reclaim() (more bool, err error) {
 	}
 	b.scheduler.Start()
 	signal(b.sweeper.wanted)
-	// A copy can fail long after it began. An entry that has been dropped meanwhile is no damage any more.
+	// A copy can fail long after it began, so the entry is read again. If it has been dropped meanwhile, there is no
+	// damage to report.
 	if e := b.sweeper.culprit.Swap(nil); e != nil {
 		if _, e.Err = b.Entries(e.Group, e.Index, e.Index, 1); e.Err != nil && !errors.Is(e.Err, backend.ErrNotFound) {
 			return false, e
@@ -111,14 +112,15 @@ func (b *instance) runSweeps(ctx context.Context) {
 }
 
 func (b *instance) sweep(ctx context.Context, scarce bool) error {
-	// A failure here is final, so this pass copies nothing. The entries that were dropped may include one that a copy had failed on.
+	// The first pass copies no values, because a failure here stops the instance. The dropped entries may include one
+	// on which a copy had failed.
 	b.sweeper.shunCopies.Store(true)
 	err := b.compactEntries(ctx, math.MaxInt)
 	if b.sweeper.shunCopies.Store(false); err != nil || !b.worthCopying(scarce) {
 		return err
 	}
-	// A compaction passes over a table at the bottom unless something falls on it.
-	// So a key that never exists is deleted in each, just after its first.
+	// A compaction skips a bottom-level table unless a newer key overlaps it. To force the rewrite, a key that never
+	// exists is deleted in each table's range, just after its first key.
 	levels, err := b.db.SSTables()
 	if err != nil {
 		return err
@@ -147,9 +149,10 @@ func (b *instance) emptySpareLogs() (err error) {
 	return err
 }
 
-// backgroundFailed stops the instance, since Pebble would retry for ever. But a copy that cannot
-// read a value only ends: the entry will be found damaged, and replaced by a snapshot. If
-// the failure had another cause, it comes again.
+// backgroundFailed handles the failure of a flush or a compaction by stopping the instance, since Pebble would retry
+// forever. The exception is a compaction that copies values, which may have met an unreadable one. It is only
+// abandoned: the entry will be reported as damaged, and replaced by a snapshot. If the failure had another cause, it
+// will recur.
 func (b *instance) backgroundFailed(err error) {
 	if b.sweeper.copying.Store(false); b.sweeper.excused.Add(-1) >= 0 {
 		b.sweeper.shunCopies.Store(true)
@@ -180,8 +183,9 @@ func (b *instance) findUnreadable() *backend.EntryError {
 	return nil
 }
 
-// worthCopying reports whether to copy the live values, so that the files which slow groups
-// pin can go. A third of the files must be dead, and the copies must fit, since Pebble cannot be refused a write.
+// worthCopying reports whether to copy the live values, so that the value files which slowly compacting groups keep
+// alive can be deleted. A third of the bytes in those files must be dead. The copies must also fit on the disk, since
+// Pebble cannot survive a failed write.
 func (b *instance) worthCopying(scarce bool) bool {
 	values := b.db.Metrics().BlobFiles
 	live := values.ReferencedValueSize
@@ -196,8 +200,9 @@ func (b *instance) worthCopying(scarce bool) bool {
 	return err == nil && live <= max(uint64(free)/2, b.sweeper.slackBytes/4)
 }
 
-// compactEntries pushes every entry's key and every deletion to the bottom of the tree. Each step takes at most so many tables there,
-// and about stepBytes of keys. A step begins by waiting for a flush, so a sweep of many steps falls behind the writes.
+// compactEntries compacts every entry's key and every deletion into the bottom level. Each step covers at most
+// mostTables bottom-level tables, and about stepBytes of keys. A step begins by waiting for a flush, so a sweep of many
+// steps falls behind the writes.
 func (b *instance) compactEntries(ctx context.Context, mostTables int) error {
 	levels, err := b.db.SSTables()
 	if err != nil {

@@ -11,9 +11,10 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Pebble's recovery replaces its log and its manifest with as much as it could read of them, and
-// only then can the commits be counted. An instance that is refused for a low count would so have
-// lost all that lay behind the damage. So it is first opened for reading, which changes nothing.
+// openAfterTrial first opens the instance read-only, which changes nothing, and only then for writing. Pebble's
+// recovery replaces its log and its manifest with as much as it could read of them, and only afterwards can the commits
+// be counted. Without the trial, an instance that is refused for missing commits would already have lost everything
+// after the damage, which a salvage needs.
 
 func openAfterTrial(o backend.Options, s settings) (*instance, error) {
 	read := readings{}
@@ -26,7 +27,8 @@ func openAfterTrial(o backend.Options, s settings) (*instance, error) {
 }
 
 func tryOpen(o backend.Options, s settings, read readings) error {
-	// A reader takes no lock by itself, and would take another program's changes for damage.
+	// A read-only Open takes no locks, so they are taken here. Otherwise the trial would mistake another program's
+	// changes for damage.
 	for _, path := range []string{o.Dir, filepath.Join(o.Dir, "db", "LOCK")} {
 		if lock, err := o.FS.Lock(path); err == nil {
 			defer lock.Close()
@@ -42,7 +44,7 @@ func tryOpen(o backend.Options, s settings, read readings) error {
 	return err
 }
 
-// readings has the checksum of each piece of a log or a manifest that was read. Only an opening reads those.
+// readings has the checksum of each piece of a log or a manifest that was read. Only Open reads those files.
 type readings map[reading]uint32
 
 type reading struct {

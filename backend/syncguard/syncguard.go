@@ -58,7 +58,7 @@ func DecodeStamp(b []byte) (instance, commits uint64, ok bool) {
 	return binary.BigEndian.Uint64(b[len(StampMagic):]), binary.BigEndian.Uint64(b[len(StampMagic)+8:]), true
 }
 
-// Folder is an instance's folder, claimed. It is for one goroutine at a time.
+// Folder is an instance's folder, as [Claim] returns it. It is for one goroutine at a time.
 type Folder struct {
 	options backend.Options
 	lock    io.Closer // nil if read-only
@@ -104,7 +104,8 @@ func Claim(o backend.Options) (_ *Folder, err error) {
 	if err != nil {
 		return nil, missing(err)
 	}
-	// A write that was never synced may have left anything. It proves nothing.
+	// SYNCED is usually written without a sync, so a crash may have left garbage in it. An invalid stamp proves
+	// nothing, and is ignored.
 	if instance, commits, ok := DecodeStamp(data); ok && instance == o.Instance {
 		f.synced = commits
 	}
@@ -161,7 +162,7 @@ func missing(err error) error {
 // Synced returns how many commits are known to have been durable.
 func (f *Folder) Synced() uint64 { return f.synced }
 
-// Raise records that so many commits are known to have been durable.
+// Raise records in SYNCED that the given number of commits is durable. It does not sync that file.
 func (f *Folder) Raise(commits uint64) error {
 	if commits <= f.synced {
 		return nil
@@ -181,8 +182,9 @@ func (f *Folder) write() error {
 	return err
 }
 
-// Recovered ends an opening, in which the engine came back with so many durable
-// commits. Too few are ErrDamaged. If the instance is new, it exists from now on.
+// Recovered completes an Open in which the engine recovered the given number of durable commits. It returns ErrDamaged
+// if more were known to be synced. For a new instance it writes INSTANCE, and only from then on does the instance
+// exist.
 func (f *Folder) Recovered(commits uint64) error {
 	o := f.options
 	if commits < f.synced {
@@ -207,7 +209,8 @@ func (f *Folder) Reread() error {
 	return missing(err)
 }
 
-// Renew writes INSTANCE afresh, since only a start reads it. It may overlap with any other call.
+// Renew rewrites the file INSTANCE, in which damage would otherwise go unnoticed until the next Open. It may overlap
+// with any other call.
 func (f *Folder) Renew() error {
 	o := f.options
 	return disk.ReplaceFile(o.FS, filepath.Join(o.Dir, instanceName), AppendStamp(nil, o.Instance, 0))

@@ -1,11 +1,13 @@
-// Package salvage puts replicas together from the pieces of a damaged instance that can still be read.
+// Package salvage reassembles replicas from the pieces of a damaged instance that can still be read.
 //
-// A backend tells an [Index] of every change that it can read, in order, and of each gap between those. A lost change may have
-// been any group's, so nothing is inferred from what is absent. An entry is believed only if the group's newest readable state
-// gives its index the same term. By Log Matching the entry is then the one that the state's log had there, or had next: a replica
-// stores a new state together with the first entry of each term. So a run of believed entries is a log that the replica once had.
+// A backend reports to an [Index] every change that it can read, in order, and each gap between those. A lost change
+// may have been any group's, so nothing is inferred from what is absent. An entry is trusted only if the group's newest
+// readable state has the same term for the entry's index. By Log Matching the entry is then the one that the state's
+// log had at that index, or appended there later, because a replica stores a new state together with the first entry of
+// each term. So a series of trusted entries is a log that the replica once had.
 //
-// Log Matching holds only within one incarnation. The Index therefore drops entries that a forced recovery may have come between.
+// Log Matching holds only within one incarnation. The Index therefore drops entries if a forced recovery may have come
+// between them and the state.
 package salvage
 
 import (
@@ -21,7 +23,7 @@ import (
 // Index collects the readable changes. A Place is whatever the backend needs to read one entry. The zero Index is empty.
 type Index[Place any] struct {
 	groups map[backend.GroupID]*group[Place]
-	// gaps counts the gaps so far. Two changes that were made at the same count have nothing lost between them.
+	// gaps counts the gaps so far. If two changes were added at the same count, nothing was lost between them.
 	gaps int
 }
 
@@ -29,7 +31,8 @@ type group[Place any] struct {
 	state     *backend.State // nil until one is read
 	stateGaps int
 	runs      []run[Place] // by index, and they do not overlap
-	// foundUpTo is the last entry that was dropped for being in doubt, so that the loss can be named.
+	// foundUpTo is the index of the last entry that was dropped because it may belong to another incarnation. It is
+	// kept so that the loss can be reported.
 	foundUpTo uint64
 }
 
@@ -77,7 +80,8 @@ func (x *Index[Place]) Cut(id backend.GroupID, index uint64) {
 	}
 }
 
-// Add stores an entry. Any entry from its index on must have been cut, perhaps in a gap.
+// Add records an entry, and drops any recorded entries from its index on. The replica must have cut those, perhaps in a
+// change that was lost.
 func (x *Index[Place]) Add(id backend.GroupID, index uint64, at Place) {
 	x.Cut(id, index)
 	g := x.group(id)
@@ -99,20 +103,23 @@ func (x *Index[Place]) SetState(state *backend.State) {
 	g.state, g.stateGaps = state, x.gaps
 }
 
-// IsRecovered reports whether a forced recovery made a state's incarnation, so that the store may once have held entries of another.
+// IsRecovered reports whether a forced recovery began the state's incarnation, in which case the store may once have
+// held entries of another incarnation.
 func IsRecovered(state *backend.State) bool { return state.Incarnation>>32 != 0 }
 
 // Reader reads a group's consecutive entries from their places. It returns at least the first or else an error, and stops once it has about maxBytes.
 type Reader[Place any] func(id backend.GroupID, first uint64, places []Place, maxBytes int) ([]backend.Entry, error)
 
-// Remains ends the collecting. Closing the result calls release.
+// Remains ends the collection, and returns the replicas that were found. Closing the result calls release.
 func (x *Index[Place]) Remains(o backend.Options, blobs *blobdir.Dir, read Reader[Place], release func() error) (backend.Remains, error) {
 	stored, err := blobs.Blobs()
 	if err != nil {
 		return nil, err
 	}
 	for _, blob := range stored {
-		// A recovered history arrives as a snapshot. If a gap has taken that snapshot's state, the entries after the gap are not this state's.
+		// A history from a forced recovery arrives as a snapshot. So a finished blob that is newer than the group's
+		// state may mean that the state of a new incarnation was lost in a gap. The entries after the gap may then not
+		// belong to the state that was found, and are dropped.
 		g := x.group(blob.Group)
 		if g.state == nil || o.IsLastHistory != nil && o.IsLastHistory(blob.Group, g.state.Incarnation) {
 			continue
@@ -132,8 +139,9 @@ func (x *Index[Place]) Remains(o backend.Options, blobs *blobdir.Dir, read Reade
 	return &remains[Place]{blobs, x.groups, leftOut, read, release}, nil
 }
 
-// isUnfinished reports whether a snapshot was still being written, so that no state can have named it. It is stored a full chunk at a time,
-// and only its end is a shorter one. One finished snapshot in 2²⁰ has no such end.
+// isUnfinished reports whether a snapshot was still being written, so that no state can have referred to it. Only the
+// last chunk of a finished snapshot is short, so a blob that ends with a full chunk counts as unfinished. That is wrong
+// for one finished snapshot in 2²⁰.
 func isUnfinished(blobs *blobdir.Dir, blob backend.Blob) bool {
 	last, err := blobs.Chunk(blob.BlobID, max(blob.Chunks-1, 0))
 	return err == nil && len(last) == backend.ChunkBytes
@@ -183,7 +191,8 @@ func (r *remains[Place]) Entries(id backend.GroupID, first, last uint64, maxByte
 	return entries, err
 }
 
-// describes reports whether a state gives an entry's index its term, and lists the entry if it is one of those that a state repeats.
+// describes reports whether an entry belongs to a state's log. The state must have the entry's term for that index. If
+// the entry changes members, seats or levels, it must also be in state.Changes or be covered by the snapshot.
 func describes(state *backend.State, e *backend.Entry) bool {
 	term := state.Base.Term
 	for _, p := range state.Terms {

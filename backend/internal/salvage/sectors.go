@@ -13,9 +13,11 @@ import (
 
 const (
 	sectorBytes = 512
-	// maxBadSectors is how many may be unreadable. Beyond that the disk as a whole has failed, or is away for a while, and a salvage would only guess.
+	// maxBadSectors is how many sectors may be unreadable. Beyond that the whole disk has failed, or is temporarily
+	// away, and a salvage would only guess.
 	maxBadSectors = 1024
-	// A sector is given up after sectorTries reads. A disk that is slow to fail gets as many as fit sectorPatience, and one at least.
+	// A sector counts as bad after sectorTries failed reads, or sooner if the reads have taken sectorPatience. It is
+	// read at least once.
 	sectorTries    = 64
 	sectorPatience = time.Second
 )
@@ -47,7 +49,7 @@ func (fsys *forgivingFS) Open(path string) (disk.File, error) {
 	return forgivingFile{f, fsys, path}, nil
 }
 
-// forgive reports whether a sector that cannot be read is still one of few.
+// forgive records a sector as unreadable, and reports whether it is within the limit of maxBadSectors.
 func (fsys *forgivingFS) forgive(bad sector) bool {
 	fsys.mu.Lock()
 	defer fsys.mu.Unlock()
