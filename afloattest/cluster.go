@@ -23,7 +23,7 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// patience is how long any wait may take. It is only reached when a test fails.
+// patience is the timeout of every wait. It is only reached when a test fails.
 const patience = time.Minute
 
 // Build is what a host runs: one version of an application.
@@ -34,8 +34,8 @@ type Build struct {
 	Configure func(*afloat.Config)
 }
 
-// Cluster is a set of hosts numbered from 1. Host may be called from
-// any goroutine; the rest, which may fail the test, from the test's own.
+// Cluster is a set of hosts numbered from 1. Its method Host may be called from any goroutine. The other methods may
+// fail the test, so they must be called from the test's own goroutine.
 type Cluster struct {
 	t       testing.TB
 	dir     string
@@ -47,7 +47,7 @@ type Cluster struct {
 	hosts map[afloat.HostID]*afloat.Host // the last to run under each id
 }
 
-// Start starts hosts 1 to size on a build, founds their cluster, and closes them when the test ends.
+// Start starts hosts 1 to size on a build, bootstraps their cluster, and closes them when the test ends.
 func Start(t testing.TB, size int, build Build) *Cluster {
 	t.Helper()
 	return start(t, size, build, false)
@@ -91,9 +91,9 @@ func (c *Cluster) Accept(ids ...afloat.HostID) {
 	}
 }
 
-// RuntimeDir returns a new folder for [afloat.Config.RuntimeDir], and removes it when
-// the test ends. It is on tmpfs, where a mark counts. On a system that has none, or if
-// TMPDIR puts the stores on the same one, every restart counts as a reboot.
+// RuntimeDir returns a new folder for [afloat.Config.RuntimeDir], and removes it when the test ends. The folder is on a
+// tmpfs, which a host requires before it trusts the sync watermark there. On a system that has none, or if TMPDIR puts
+// the stores on the same one, every restart counts as a reboot.
 func RuntimeDir(t testing.TB) string {
 	t.Helper()
 	dir, err := os.MkdirTemp("/dev/shm", "afloattest-")
@@ -112,7 +112,7 @@ func (c *Cluster) IDs() (ids []afloat.HostID) {
 	return ids
 }
 
-// Host returns a host. One that is stopped refuses every call.
+// Host returns the host that last ran under an id. A host that is stopped refuses every call.
 func (c *Cluster) Host(id afloat.HostID) *afloat.Host {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -154,7 +154,7 @@ func (c *Cluster) Start(id afloat.HostID, build Build) error {
 	return nil
 }
 
-// Stop stops a host as planned: it hands over its leaderships first.
+// Stop stops a host gracefully: it transfers its leaderships away first.
 func (c *Cluster) Stop(id afloat.HostID) {
 	c.t.Helper()
 	c.must(c.Host(id).Drain(c.Context()))
@@ -169,7 +169,7 @@ func (c *Cluster) Kill(id afloat.HostID) {
 	}
 }
 
-// Restart stops a host as planned, starts it on a build, and waits until its groups can rely on it again.
+// Restart stops a host gracefully, starts it on a build, and waits until it is healthy in all of its groups.
 func (c *Cluster) Restart(id afloat.HostID, build Build) {
 	c.t.Helper()
 	c.Stop(id)
@@ -181,19 +181,21 @@ func (c *Cluster) Restart(id afloat.HostID, build Build) {
 	}
 }
 
-// Reboot makes a stopped host lose the mark that vouches for its disk, as a restart of its machine would.
+// Reboot deletes a stopped host's sync watermark, as a reboot of its machine would. Its replicas are then unproven when
+// it starts.
 func (c *Cluster) Reboot(id afloat.HostID) { c.must(os.RemoveAll(c.runtimeDir(id))) }
 
 // Wipe deletes a stopped host's store.
 func (c *Cluster) Wipe(id afloat.HostID) { c.must(os.RemoveAll(c.Dir(id))) }
 
-// Isolate cuts some hosts off from the rest, silently, in place of any earlier cut.
+// Isolate partitions some hosts from the others, and replaces any earlier partition. Traffic across it is dropped
+// silently.
 func (c *Cluster) Isolate(ids ...afloat.HostID) { c.network.isolate(ids) }
 
-// Heal ends the cut.
+// Heal ends the partition.
 func (c *Cluster) Heal() { c.network.isolate(nil) }
 
-// Create founds a group on some hosts, or on all if none are named, and waits until it is healthy.
+// Create bootstraps a group on some hosts, or on all if none are named, and waits until it is healthy.
 func (c *Cluster) Create(group afloat.GroupID, kind string, founders ...afloat.HostID) {
 	c.t.Helper()
 	if len(founders) == 0 {
@@ -253,7 +255,7 @@ func (c *Cluster) Lead(group afloat.GroupID, f func(context.Context, *afloat.Gro
 	}
 }
 
-// WaitHealthy waits until a group can rely on its replicas on some hosts.
+// WaitHealthy waits until a group's replicas on the given hosts are healthy, and follow its leader.
 func (c *Cluster) WaitHealthy(group afloat.GroupID, ids ...afloat.HostID) {
 	c.t.Helper()
 	c.Eventually(fmt.Sprintf("group %d is healthy on hosts %v", group, ids), func() bool {
@@ -286,7 +288,7 @@ func (c *Cluster) Eventually(what string, condition func() bool) {
 	}
 }
 
-// Context returns a context that ends long after any call should have.
+// Context returns a context with a timeout that only a failing test reaches.
 func (c *Cluster) Context() context.Context {
 	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 	c.t.Cleanup(cancel)

@@ -25,7 +25,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// The files. An authority's folder has the first two, and a party's all but the second.
+// These are the names of the files. An authority's folder has ca.crt and ca.key. The folder of a party, such as a host
+// or an operator, has all but ca.key.
 const (
 	authorityFile    = "ca.crt"
 	authorityKeyFile = "ca.key"
@@ -87,8 +88,11 @@ func createAuthority(dir, cluster string) error {
 	return writeFiles(dir, file{authorityKeyFile, key, 0o600}, file{authorityFile, cert, 0o644})
 }
 
-// Outlast extends the authority to ten years beyond a time, unless it lasts until then already, and reports whether it did.
-// Its key and name stay, so parties accept each other whether or not they have been given the new ca.crt. They all need that before the former end.
+// Outlast makes sure that the authority is valid until t. If it would expire earlier, Outlast extends it to ten years
+// beyond t, and returns true.
+//
+// Its key and name stay the same, so parties accept each other whether or not they have been given the new ca.crt. They
+// all need that file before the former expiry.
 func (a *Authority) Outlast(t time.Time) (extended bool, err error) {
 	if !a.cert.NotAfter.Before(t) {
 		return false, nil
@@ -103,7 +107,7 @@ func (a *Authority) Outlast(t time.Time) (extended bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("certs: extending the authority in %s: %w", a.dir, err)
 	}
-	// The former certificate stays listed, since MayIssue knows the parties by it.
+	// The former certificate stays listed, since MayIssue recognises the parties' folders by it.
 	trusted := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), a.trusted...)
 	cert, err := x509.ParseCertificate(der)
 	if err == nil {
@@ -129,8 +133,9 @@ type Request struct {
 	Expires time.Time
 }
 
-// MayIssue returns an error if dir has the files of a party that trusts none of the authorities that this one lists.
-// To renew those would cut the party off from its peers. While one authority replaces another, list both in ca.crt.
+// MayIssue returns an error if dir has the files of a party that trusts none of the authorities in this one's ca.crt.
+// Renewing those files would cut the party off from its peers. While one authority replaces another, list both in
+// ca.crt.
 func (a *Authority) MayIssue(dir string) error {
 	theirs, err := readPEM(filepath.Join(dir, authorityFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -14,9 +14,9 @@ import (
 	"time"
 )
 
-// Credential is one party's folder, loaded. It looks at the files again at every
-// TLS handshake. While they are unreadable or do not belong together, as in the
-// middle of a renewal, it keeps what it had. Open connections are left to [Watch].
+// Credential is the loaded certificate, key and trusted authorities of one party. It reads its folder again at every
+// TLS handshake. While the files are unreadable or do not belong together, as in the middle of a renewal, it keeps the
+// last good ones. It does not affect open connections: see [Watch].
 type Credential struct {
 	dir string
 	id  Identity
@@ -44,7 +44,8 @@ func Load(dir string) (*Credential, error) {
 	return &Credential{dir: dir, id: m.id, current: m}, nil
 }
 
-// Folder returns where a party's files are. That is the folder of its name within dir, unless there is none and dir itself has a certificate.
+// Folder returns the folder of a party's files. That is dir/party, or dir itself if dir/party does not exist and dir
+// has a certificate.
 func Folder(dir, party string) string {
 	within := filepath.Join(dir, party)
 	if _, err := os.Stat(within); err != nil {
@@ -55,7 +56,7 @@ func Folder(dir, party string) string {
 	return within
 }
 
-// readMaterial returns previous itself if the files have not changed.
+// readMaterial reads and checks a party's folder. It returns previous itself if the files have not changed.
 func readMaterial(dir string, previous *material) (_ *material, err error) {
 	m := &material{files: make([][]byte, 3), roots: x509.NewCertPool()}
 	for i, name := range []string{authorityFile, certificateFile, keyFile} {
@@ -92,13 +93,14 @@ func readMaterial(dir string, previous *material) (_ *material, err error) {
 	return m, nil
 }
 
-// readPEM leaves out byte order marks, behind which package pem would skip a block. Files that were joined can have several.
+// readPEM reads a file and removes any byte order marks, since package pem would skip the block after one. A file that
+// was concatenated from others can have several.
 func readPEM(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
 	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
 }
 
-// unreadable counts the authorities that are listed and cannot be parsed.
+// unreadable counts the certificates in ca.crt that cannot be parsed.
 func (m *material) unreadable() int {
 	return bytes.Count(m.files[0], []byte("BEGIN CERTIFICATE-")) - len(parseAll(m.files[0]))
 }
@@ -126,8 +128,11 @@ func (m *material) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage
 	return err
 }
 
-// verifiesWithoutURIs is for authorities with name constraints, under any of which Go refuses a URI without a host. A root may have limited
-// an intermediate because somebody else holds it. So every authority on the path must be among the installed ones, and none may limit URIs.
+// verifiesWithoutURIs verifies a certificate while ignoring its URI names. It is needed for authorities with name
+// constraints, under any of which Go refuses a URI without a host, such as Afloat's.
+//
+// That must not bypass a real constraint: a root may have limited an intermediate because somebody else holds it. So
+// every authority on the path must be among the installed certificates, and none may constrain URIs.
 func verifiesWithoutURIs(leaf *x509.Certificate, opts x509.VerifyOptions, installed []*x509.Certificate) bool {
 	bare := *leaf
 	bare.URIs = nil
@@ -158,8 +163,8 @@ func (c *Credential) Reload() error {
 	return nil
 }
 
-// Expires returns when peers will begin to refuse the certificate that is in use: at its own end, or that of an
-// intermediate or of its authority. Call Reload first, to see a renewal.
+// Expires returns when peers will begin to refuse the certificate that is in use. That is when it expires, or an
+// intermediate or its authority does. Call Reload first, to see a renewal.
 func (c *Credential) Expires() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -170,8 +175,8 @@ func (c *Credential) Expires() time.Time {
 	return leaf.NotAfter
 }
 
-// pathEnds returns when the last path from a certificate to an authority ends, or the zero time if there is none.
-// Peers take any path, in whatever order its certificates are listed.
+// pathEnds returns when the longest-lived chain from a certificate to an authority expires, or the zero time if there
+// is no chain. Peers accept any chain, in whatever order its certificates are listed.
 func pathEnds(cert *x509.Certificate, intermediates, authorities []*x509.Certificate) time.Time {
 	issued := func(ca *x509.Certificate) bool {
 		return bytes.Equal(ca.RawSubject, cert.RawIssuer) && cert.CheckSignatureFrom(ca) == nil
@@ -226,23 +231,22 @@ func (c *Credential) latest() *material {
 	return c.current
 }
 
-// PeerConfig is for a host's connections with other hosts, dialled and accepted
-// alike. The other end must be a host of the same cluster.
+// PeerConfig returns the TLS configuration for a host's connections with other hosts, both dialled and accepted. The
+// other end must be a host of the same cluster.
 func (c *Credential) PeerConfig() *tls.Config { return c.ServerConfig(Host) }
 
-// ClientConfig is for dialling any port of a host of the same cluster.
+// ClientConfig returns the TLS configuration for dialling any port of a host of the same cluster.
 func (c *Credential) ClientConfig() *tls.Config {
 	return c.config(tls.NoClientCert, x509.ExtKeyUsageServerAuth, Host)
 }
 
-// ServerConfig is for a port that admits only these roles of the same cluster.
+// ServerConfig returns the TLS configuration for a port that admits only the given roles of the same cluster.
 func (c *Credential) ServerConfig(admit ...Role) *tls.Config {
 	return c.config(tls.RequireAnyClientCert, x509.ExtKeyUsageClientAuth, admit...)
 }
 
-// OpenServerConfig is for a port whose callers may prove themselves in another
-// way, such as a password. A caller need not show a certificate, but one that is
-// shown must be good, so [Identify] can be believed.
+// OpenServerConfig returns the TLS configuration for a port whose callers may authenticate in another way, such as a
+// password. A caller need not show a certificate. But one that is shown must be valid, so [Identify] can be trusted.
 func (c *Credential) OpenServerConfig() *tls.Config { return c.openConfig(Host, Operator, Client) }
 
 // AdminServerConfig is like OpenServerConfig, but takes a viewer's or a consumer's certificate too. It is for a port that checks the role at each request.

@@ -1,10 +1,9 @@
-// Package certs makes and loads the certificates with which hosts, operators, viewers,
-// clients and consumers prove who they are.
+// Package certs makes and loads the certificates with which hosts, operators, viewers, clients and consumers prove who
+// they are. Each holder of a certificate is called a party.
 //
-// A cluster has one [Authority], which issues each party a folder of three files:
-// ca.crt, tls.crt and tls.key. [Load] turns such a folder into TLS configurations
-// that follow its files without a restart. Who a certificate stands for is in its
-// URI name, one of
+// A cluster has one [Authority], which issues each party a folder of three files: ca.crt, tls.crt and tls.key. [Load]
+// turns such a folder into TLS configurations that follow its files without a restart. A party's identity is in its
+// certificate's URI name, which is one of these:
 //
 //	afloat:///CLUSTER/host/ID
 //	afloat:///CLUSTER/operator/NAME
@@ -12,12 +11,13 @@
 //	afloat:///CLUSTER/client/NAME
 //	afloat:///CLUSTER/consumer/NAME
 //
-// so any other authority that can issue such names will do as well. If it has name
-// constraints on URIs, the names need a domain, as in afloat://example.com/CLUSTER/host/ID, which is ignored, and which
-// version 0.0.6 and earlier builds refuse. With any name constraints, each party must have all of that chain in its own
-// ca.crt or tls.crt. So list a new intermediate in ca.crt before it issues. Parties check
-// that identity and not a DNS name, since addresses change. A certificate can
-// carry DNS names and IP addresses too, for stock Redis and HTTP clients.
+// Parties check that identity and not a DNS name, since addresses change. A certificate can carry DNS names and IP
+// addresses too, for stock Redis and HTTP clients.
+//
+// Any other certificate authority that can issue such names works too. If it has name constraints on URIs, the names
+// need a domain, as in afloat://example.com/CLUSTER/host/ID. The domain is ignored, but version 0.0.6 and earlier
+// refuse such names. With any name constraints, each party must have the whole chain in its own ca.crt or tls.crt. So
+// list a new intermediate in ca.crt before it issues certificates.
 package certs
 
 import (
@@ -35,7 +35,7 @@ import (
 // Role is what the holder of a certificate may do.
 type Role string
 
-// The roles. None includes another.
+// These are the roles. No role includes the rights of another.
 const (
 	Host     Role = "host"     // replicates with other hosts, and serves
 	Operator Role = "operator" // uses the admin API
@@ -62,7 +62,7 @@ func (id Identity) String() string {
 	return fmt.Sprintf("%s of cluster %q", id.Short(), id.Cluster)
 }
 
-// Short leaves out the cluster, as in "operator ana" or "host 3".
+// Short returns the identity without its cluster, as in "operator ana" or "host 3".
 func (id Identity) Short() string { return string(id.Role) + " " + id.subject() }
 
 func (id Identity) subject() string {

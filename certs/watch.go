@@ -8,17 +8,18 @@ import (
 	"time"
 )
 
-// recheckGap bounds how late Watch notices what the peer's own certificates cannot
-// tell it: that their authority has expired or was withdrawn, or that the clock was set.
+// recheckGap is how often Watch verifies the peer again. That catches what the expiry of the peer's own certificates
+// does not show: that their authority has expired or was withdrawn, or that the clock was changed.
 const recheckGap = time.Minute
 
 var errExpired = errors.New("the peer's certificate has expired")
 
-// Watch calls end, on another goroutine, when the peer of an open connection would no
-// longer get through a handshake: at the earliest expiry in its chain, or when
-// config.VerifyConnection, which is asked again every minute and as any certificate ends, objects. end should
-// close the connection, so that the next one is made with renewed certificates.
-// Call stop when the connection is closed.
+// Watch calls end, on another goroutine, when the peer of an open connection would no longer pass a handshake. That is
+// at the earliest expiry in its chain, or when config.VerifyConnection fails. Watch calls VerifyConnection again every
+// minute, and whenever one of the peer's certificates expires.
+//
+// end should close the connection, so that the next one is made with renewed certificates. Call stop when the
+// connection is closed.
 func Watch(config *tls.Config, state tls.ConnectionState, end func(why error)) (stop func()) {
 	chain := state.PeerCertificates
 	if len(state.VerifiedChains) > 0 {

@@ -15,17 +15,20 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Under hashicorp/raft any number of servers may be told to bootstrap, at every start. Afloat wants one Init, on the lowest host,
-// and one CreateGroup. So each server that was told, or has a log to import, is a candidate. It polls all the voters, and
-// if none objects it asks the lowest for the right to go ahead. That server grants the right to one candidate, and calls Init.
+// Under hashicorp/raft, any number of servers may be told to bootstrap, at every start. Afloat needs exactly one Init,
+// on the host with the lowest id, and one CreateGroup. So each server that was told to bootstrap, or has a log to
+// import, becomes a candidate for doing so. It polls all the voters, and if none objects, it asks the voter with the
+// lowest host id for the right to go ahead. That server grants the right to one candidate, and calls Init.
+//
 // Init and CreateGroup themselves refuse to give a cluster a second history, so the grant need not be durable.
 
-// question is what a candidate asks a voter.
+// question is what a candidate for the bootstrap asks a voter.
 type question struct {
 	From raft.ServerID
 	// Claim, unless empty, asks for the right to bootstrap these voters.
 	Claim []raft.Server
-	// Join, unless 0, has the voter join that cluster and accept its store. Init does both, unless it is cut short.
+	// Join, unless 0, asks the voter to join that cluster and accept its own store. Init normally does both, so this
+	// matters only if Init was interrupted.
 	Join uint64
 }
 
@@ -33,21 +36,22 @@ type answer struct {
 	Refusal string
 	// Servers is the configuration for which the voter is itself a candidate, if any.
 	Servers []raft.Server
-	// Log is where the log ends that the voter has to import, or zero.
+	// Log is the end of the old log that the voter has to import, or zero if it has none.
 	Log logEnd
-	// Cluster answers a claim that is granted.
+	// Cluster is the cluster's id. It is set once a claim has been granted.
 	Cluster uint64
 }
 
 type bootstrap struct {
-	// old is set before the server answers anybody. It is nil without an import.
+	// old is the data to import, or nil. It is set before the server answers anybody.
 	old     *oldData
 	grantee atomic.Pointer[raft.ServerID]
 
 	mu sync.Mutex
 	// servers is the configuration for which this server is a candidate.
 	servers []raft.Server
-	// polled means that a candidate has polled this server while it had no replica, and over that it has had a replica.
+	// polled means that a candidate has polled this server while it had no replica. over means that this server has had
+	// a replica, so its bootstrap is over.
 	polled, over bool
 }
 
@@ -84,7 +88,8 @@ func (r *Raft) BootstrapCluster(c raft.Configuration) raft.Future {
 	b, exists, members := &r.bootstrap, r.hasReplica() || len(snapshots) > 0, r.members()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	// Servers that are told at about the same time all succeed, although the first may be done before the last is told.
+	// Servers that are told to bootstrap at about the same time must all succeed, even if the first has finished the
+	// bootstrap before the last is told.
 	overtaken := b.polled && !slices.ContainsFunc(members, func(s raft.Server) bool { return find(c.Servers, s.ID) < 0 })
 	if b.servers != nil || b.old != nil || (exists || b.over) && !overtaken {
 		return finished(raft.ErrCantBootstrap)
@@ -99,7 +104,8 @@ func (r *Raft) hasReplica() bool {
 	return err == nil && !st.Founding
 }
 
-// found pursues this server's candidacy, if it has or gets one, until it has a replica.
+// found runs until this server has a replica. While the server is a candidate, it keeps trying to bootstrap the
+// cluster.
 func (r *Raft) found() {
 	b := &r.bootstrap
 	if b.old != nil {
@@ -110,7 +116,8 @@ func (r *Raft) found() {
 		if !pause(r.ctx, r.config.ElectionTimeout/20) {
 			return
 		}
-		// A sole voter has nobody to poll. If its folder was lost after its cluster had grown, that cluster's leader will call.
+		// A sole voter has nobody to poll, so it waits a while instead. If it has lost its folder after its cluster had
+		// grown, that cluster's leader will call meanwhile.
 		servers := b.pendingServers()
 		if servers == nil || len(withSuffrage(servers, raft.Voter)) == 1 && time.Since(started) < 2*r.config.ElectionTimeout {
 			continue
@@ -153,10 +160,11 @@ func (r *Raft) campaign(servers []raft.Server) error {
 	return err
 }
 
-// poll returns an error unless every voter answers, and none stands in this candidate's way.
+// poll returns an error unless every voter answers, and none objects to this candidate.
 //
-// An import needs what an election under hashicorp/raft would: a majority of the voters of the candidate's latest configuration, each
-// with a log that is no newer. The candidate's log then has every committed entry. A voter with nothing to import may have lost its log, and does not count.
+// An import needs what an election under hashicorp/raft would: a majority of the voters of the candidate's latest
+// configuration, each with a log that is no newer. The candidate's log then has every committed entry. A voter with
+// nothing to import may have lost its log, and does not count.
 func (r *Raft) poll(servers []raft.Server) error {
 	voters, own, votes := withSuffrage(servers, raft.Voter), r.bootstrap.old.logEnd(), 0
 	for _, s := range voters {
@@ -221,7 +229,7 @@ func (r *Raft) comply(q question) error {
 	return nil
 }
 
-// grant gives a candidate the right to bootstrap, and founds the cluster.
+// grant gives one candidate the right to create the group, and bootstraps the cluster with Init.
 func (r *Raft) grant(q question) error {
 	r.bootstrap.grantee.CompareAndSwap(nil, &q.From)
 	if grantee := *r.bootstrap.grantee.Load(); grantee != q.From {

@@ -10,7 +10,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// MaxCommandBytes bounds the Data and the Extensions of one log together.
+// MaxCommandBytes is the largest total size of the Data and the Extensions of one raft.Log.
 const MaxCommandBytes = afloat.MaxCommandBytes - headerBytes
 
 // Apply commits a command, and gives it to the FSM. Only the leader can do it. The commands of one goroutine are applied in the order
@@ -53,7 +53,8 @@ const (
 	opBarrier
 	// opConfiguration records the servers, in hashicorp/raft's encoding.
 	opConfiguration
-	// opChunk adds to the snapshot that Restore uploads. opRestore installs that, and opDiscard drops it.
+	// opChunk adds a chunk to the snapshot that Restore is uploading. opRestore installs that snapshot, and opDiscard
+	// drops it.
 	opChunk
 	opRestore
 	opDiscard
@@ -62,9 +63,11 @@ const (
 // command is an entry of the group's log.
 type command struct {
 	op op
-	// oldest means that the leader waited for no earlier command when it sent this one.
+	// oldest means that the leader had no earlier command outstanding when it sent this one. So it may run even if
+	// there is a gap in seq before it.
 	oldest bool
-	// term is Afloat's term in which the leader took the command, and seq rises by one with each that it takes.
+	// term is Afloat's term in which the leader accepted the command. seq numbers the commands that the leader accepts,
+	// in order.
 	term, seq        uint64
 	unixNanos        int64
 	extensions, data []byte
@@ -72,13 +75,14 @@ type command struct {
 
 const (
 	headerBytes = 30
-	// oldestAt is the place in the header of the one field that can change when a command is sent again.
+	// oldestAt is the offset of the flag oldest in the header. It is the only field that can change when a command is
+	// sent again.
 	oldestAt = 1
 )
 
 func (c *command) size() int { return headerBytes + len(c.extensions) + len(c.data) }
 
-// encode leaves room for the term and the seq, which number fills in.
+// encode returns the command's entry. It leaves term and seq as zero, for the function number to fill in.
 func (c *command) encode() []byte {
 	b := make([]byte, headerBytes, c.size())
 	b[0] = byte(c.op)

@@ -44,7 +44,8 @@ func (f *future) Response() any {
 	return f.response
 }
 
-// translate returns hashicorp/raft's error for one of Afloat's, if there is one. It wraps none, since programs compare them with ==.
+// translate returns hashicorp/raft's equivalent of one of Afloat's errors, if there is one. It does not wrap those
+// errors, since programs compare them with ==.
 func (r *Raft) translate(err error) error {
 	_, notLeader := errors.AsType[*afloat.NotLeaderError](err)
 	switch {

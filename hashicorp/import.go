@@ -32,7 +32,7 @@ func (e logEnd) compare(other logEnd) int {
 	return cmp.Or(cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index))
 }
 
-// oldData is an OldStore that has been read through once.
+// oldData is an OldStore that has been read through once and checked, with what that has found.
 type oldData struct {
 	OldStore
 	snapshotID string
@@ -70,7 +70,8 @@ func (r *Raft) openImport(open func() (OldStore, error)) error {
 	return nil
 }
 
-// check reads all that would be imported.
+// check reads all that would be imported, to find damage before the bootstrap. It also finds the log's end and the
+// latest configuration.
 func (d *oldData) check() error {
 	meta, state, err := d.openSnapshot()
 	if err != nil {
@@ -114,7 +115,7 @@ func (d *oldData) checkApartFrom(snaps raft.SnapshotStore) error {
 	return err
 }
 
-// openSnapshot returns an empty snapshot of index 0 if there is none.
+// openSnapshot opens the newest old snapshot, or returns an empty one with index 0 if there is none.
 func (d *oldData) openSnapshot() (*raft.SnapshotMeta, io.ReadCloser, error) {
 	meta, state, err := d.Snapshot()
 	if meta == nil && err == nil {
@@ -129,7 +130,8 @@ func (d *oldData) eachLog(after *raft.SnapshotMeta, visit func(*raft.Log) error)
 	if err != nil {
 		return err
 	}
-	// A follower that is sent a snapshot may keep a log which that contradicts. None of what follows there can have been committed.
+	// A follower that was sent a snapshot may have kept a log that contradicts it. The entries after the snapshot
+	// cannot then have been committed, so they are skipped.
 	if overlap := new(raft.Log); after.Index > 0 && d.GetLog(after.Index, overlap) == nil && overlap.Term != after.Term {
 		if d.GetLog(after.Index+1, overlap) == nil && overlap.Term < after.Term {
 			return nil
@@ -160,7 +162,8 @@ type oldLog struct {
 	Seconds, Nanos   int64
 }
 
-// writeFirstSnapshot writes the old snapshot and the whole log after it. A new leader of hashicorp/raft would commit all of that too.
+// writeFirstSnapshot writes the group's initial snapshot, which has the old snapshot and the whole old log after it.
+// That includes uncommitted entries, since a new leader of hashicorp/raft would commit them too.
 func (d *oldData) writeFirstSnapshot(to io.Writer) error {
 	meta, state, err := d.openSnapshot()
 	if err != nil {
@@ -185,7 +188,7 @@ func (d *oldData) writeFirstSnapshot(to io.Writer) error {
 	return cmp.Or(err, w.Flush())
 }
 
-// replayOldLog gives the FSM the entries at the end of a snapshot, under their old indexes and terms.
+// replayOldLog gives the FSM the imported entries at the end of a snapshot, under their old indexes and terms.
 func (m *machine) replayOldLog(from io.Reader) error {
 	for decoder := cbor.NewDecoder(from); ; {
 		var l oldLog

@@ -10,7 +10,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// patience is how many election timeouts a leadership transfer or one step of a change of members may take.
+// patience is the timeout of a leadership transfer, or of one step of a membership change, in election timeouts.
 const patience = 10
 
 // State returns Leader, Follower or Shutdown. A server that campaigns counts as a follower.
@@ -45,7 +45,7 @@ func (r *Raft) LeaderWithID() (raft.ServerAddress, raft.ServerID) {
 	return s.Address, s.ID
 }
 
-// Leader returns the address that LeaderWithID does.
+// Leader returns the leader's address, as LeaderWithID does.
 func (r *Raft) Leader() raft.ServerAddress {
 	address, _ := r.LeaderWithID()
 	return address
@@ -106,7 +106,7 @@ func (r *Raft) transfer(to afloat.HostID) raft.Future {
 	return f
 }
 
-// noteLeader is called on the host's goroutine, and never blocks.
+// noteLeader handles a change of leader. It is called on the host's goroutine, and never blocks.
 func (r *Raft) noteLeader(now leadership) {
 	self := r.config.ID
 	if now.host == self {
@@ -124,7 +124,8 @@ func (r *Raft) noteLeader(now leadership) {
 	r.announceLeader()
 }
 
-// announceLeader tells observers of a new leader. A new member may hear from its leader before it knows that one's id.
+// announceLeader tells observers of the leader, if that has changed. It is also called after a change of members, since
+// a new member may hear from its leader before it knows that leader's server id.
 func (r *Raft) announceLeader() {
 	s := r.server(r.leader.Load().host)
 	if now := (raft.LeaderObservation{Leader: s.Address, LeaderAddr: s.Address, LeaderID: s.ID}); now != r.observers.leader {

@@ -19,7 +19,7 @@ func loggerOf(conf *raft.Config) *slog.Logger {
 
 type logHandler struct{ to hclog.Logger }
 
-// levelOf relies on slog's levels being four apart, and hclog's one.
+// levelOf converts a level of slog to one of hclog. slog's levels are four apart, and hclog's are one apart.
 func levelOf(l slog.Level) hclog.Level { return hclog.Info + hclog.Level(l/4) }
 
 func (h logHandler) Enabled(_ context.Context, l slog.Level) bool {

@@ -13,10 +13,13 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// position is the last command that has run, by Afloat's term and the leader's number. Seq is 0 if none of that term has.
+// position identifies the last command that has run, by Afloat's term and the leader's sequence number. Seq is 0 if no
+// command of that term has run.
 type position struct{ Term, Seq uint64 }
 
-// admit reports whether a command of the current term's log is to run, and moves past it if so. It depends on the log alone, so all replicas agree.
+// admit reports whether a command should run, and if so advances the position to it. A command runs only if it was
+// accepted in the term of its entry, and is next in its leader's order: see [pipeline]. That depends on the log alone,
+// so all replicas agree.
 func (p *position) admit(c *command) bool {
 	if c.term != p.Term || c.seq <= p.Seq || c.seq > p.Seq+1 && !c.oldest {
 		return false
@@ -27,14 +30,17 @@ func (p *position) admit(c *command) bool {
 
 // view is the replicated state that the adapter keeps beside the FSM's. It is never changed in place.
 type view struct {
-	// IndexBase and TermBase are added to Afloat's indexes and terms, so that the application's go on rising after an import or a Restore.
+	// IndexBase and TermBase are added to Afloat's indexes and terms, so that those which the application sees keep
+	// rising after an import or a Restore.
 	IndexBase, TermBase uint64
-	// Servers is the configuration that was recorded at ServersIndex. While that is 0, it is the one that was bootstrapped.
+	// Servers is the configuration that was recorded at ServersIndex. While ServersIndex is 0, it is the configuration
+	// of the bootstrap.
 	Servers      []raft.Server
 	ServersIndex uint64
 }
 
-// machine is the state machine that runs the FSM. An FSM cannot be made anew, so one machine serves each replica that this host holds in turn.
+// machine is the state machine that runs the FSM. The adapter cannot create a new FSM, so the same machine serves every
+// replica that this host holds, one after another.
 type machine struct {
 	fsm      raft.FSM
 	maxBatch int
@@ -43,22 +49,25 @@ type machine struct {
 
 	position position
 	upload   upload
-	// holds is the index up to which the FSM has the log's effects. It is given nothing up to there again.
+	// holds is the application's index up to which the FSM has applied the log. No entry up to that index is given to
+	// it again.
 	holds uint64
-	// logs wait for the FSM, and outcomes for the pipeline. Each log has the outcome with its index, if it has any.
+	// logs are the entries that have yet to be given to the FSM. outcomes have yet to be reported to the pipeline. A
+	// log's outcome, if it has one, is the one with the same index.
 	logs     []*raft.Log
 	outcomes []outcome
 
 	view atomic.Pointer[view]
 	// applied is the index of the last command that has run.
 	applied atomic.Uint64
-	// assumed, unless zero, is the snapshot that the FSM is said to have at the start.
+	// assumed, unless zero, is the snapshot whose state the FSM already has at the start, according to
+	// NoSnapshotRestoreOnStart.
 	assumed stateInfo
 	// failure is set while the FSM's last Restore has failed, so that its state is unknown.
 	failure atomic.Pointer[error]
 	// stored is the id of the snapshot that this process has last put into the snapshot store.
 	stored atomic.Pointer[string]
-	// nextFailedSnapshot ends with the error of the next snapshot that fails.
+	// nextFailedSnapshot is a future that finishes with the error of the next snapshot that fails.
 	nextFailedSnapshot atomic.Pointer[future]
 }
 
@@ -185,5 +194,6 @@ func (m *machine) applyLogs(logs []*raft.Log) []any {
 	return responses
 }
 
-// Query has nothing to say, since programs read their FSM themselves. A read still waits until the machine is current.
+// Query returns nothing, since programs read their FSM directly. A read is still useful, because it waits until the
+// machine is current.
 func (m *machine) Query(context.Context, []byte) ([]byte, error) { return nil, nil }

@@ -13,8 +13,10 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Afloat's membership decides who votes. After each change the leader also records the servers in a command. The record gives the
-// configuration its index and its order, shows it to the FSM, and says which learners are staging. A new leader makes up for a missing one.
+// Afloat's own membership decides who votes. After each change, the leader also writes the list of servers to the log
+// as a command, called the record. The record gives the configuration its index and its order, shows it to the FSM, and
+// says which learners are staging, that is, waiting to become voters. If a leader fails before it has written the
+// record, its successor writes it.
 
 // GetConfiguration returns the latest configuration that this server knows, which may not be committed.
 func (r *Raft) GetConfiguration() raft.ConfigurationFuture {
@@ -36,7 +38,7 @@ func (f *configurationFuture) Configuration() raft.Configuration {
 	return raft.Configuration{Servers: f.servers}
 }
 
-// members returns Afloat's membership, in the order of the record.
+// members returns Afloat's membership as servers, in the order in which the record lists them.
 func (r *Raft) members() (servers []raft.Server) {
 	recorded := r.machine.view.Load().Servers
 	for _, m := range r.status().Members {
@@ -46,7 +48,7 @@ func (r *Raft) members() (servers []raft.Server) {
 		}
 		servers = append(servers, s)
 	}
-	// As an unsigned number, the -1 of a server that is not recorded comes last.
+	// find returns -1 for a server that is not in the record. As an unsigned number, that sorts last.
 	slices.SortStableFunc(servers, func(a, b raft.Server) int { return cmp.Compare(uint(find(recorded, a.ID)), uint(find(recorded, b.ID))) })
 	return servers
 }
@@ -60,7 +62,8 @@ func (r *Raft) AddVoter(id raft.ServerID, address raft.ServerAddress, prevIndex 
 	return r.change(prevIndex, timeout, func(c change) error { return c.add(raft.Server{ID: id, Address: address, Suffrage: raft.Staging}) })
 }
 
-// AddNonvoter adds a server that gets the log but has no vote. Of a server that is there already, it changes only the address.
+// AddNonvoter adds a server that gets the log but has no vote. If the server is already a member, it changes only the
+// address.
 func (r *Raft) AddNonvoter(id raft.ServerID, address raft.ServerAddress, prevIndex uint64, timeout time.Duration) raft.IndexFuture {
 	return r.change(prevIndex, timeout, func(c change) error { return c.add(raft.Server{ID: id, Address: address, Suffrage: raft.Nonvoter}) })
 }
@@ -95,16 +98,17 @@ func (r *Raft) RemoveServer(id raft.ServerID, prevIndex uint64, timeout time.Dur
 	})
 }
 
-// turns puts the changes of the configuration in the order of their calls.
+// turns makes changes of the configuration run in the order of their calls.
 type turns struct{ last atomic.Pointer[future] }
 
-// take returns the turn before the caller's, and the caller's own, which it must finish after that one.
+// take returns the previous caller's turn, and a new one for this caller. The caller must finish its own turn, but only
+// after the previous one has finished.
 func (t *turns) take() (before, own *future) {
 	own = newFuture()
 	return cmp.Or(t.last.Swap(own), finished(nil)), own
 }
 
-// change runs some steps in their turn, if this server still leads in the term of the call.
+// change waits for its turn, and then runs steps, provided that this server still leads in the term of the call.
 func (r *Raft) change(prevIndex uint64, timeout time.Duration, steps func(change) error) *future {
 	term, err := r.leadingTerm()
 	if err != nil {
@@ -127,7 +131,7 @@ func (r *Raft) change(prevIndex uint64, timeout time.Duration, steps func(change
 	return f
 }
 
-// change is one turn of a leader at changing the configuration.
+// change is one change of the configuration, by the leader of a given term.
 type change struct {
 	*Raft
 	term uint64
@@ -148,7 +152,8 @@ func (c change) run(prevIndex uint64, steps func(change) error) (index uint64, e
 	return c.machine.view.Load().ServersIndex, nil
 }
 
-// catchUp makes the record current. The first leader also adds the servers of the bootstrap that are not voters.
+// catchUp brings the record up to date with Afloat's membership. The first leader also adds the non-voters of the
+// bootstrap's configuration.
 func (c change) catchUp() error {
 	if err := c.pipeline.add(command{op: opBarrier, term: c.term}, 0).Error(); err != nil {
 		return err
@@ -239,7 +244,8 @@ func (r *Raft) readyToVote() (hosts []afloat.HostID) {
 	return hosts
 }
 
-// tendMembers does what no call waits for. A leader catches up in each new term, and promotes. A staging server accepts its store.
+// tendMembers does the background work of membership. On a leader, it brings the record up to date in each new term,
+// and promotes staging servers that have caught up. On a staging server, it accepts the store.
 func (r *Raft) tendMembers() {
 	for pause(r.ctx, r.config.ElectionTimeout/20) {
 		switch term, err := r.leadingTerm(); {
@@ -254,8 +260,11 @@ func (r *Raft) tendMembers() {
 	}
 }
 
-// acceptIfStaging takes AddVoter for the operator's word that a new voter's store is its real one.
-// A voter that returns with an empty folder may replay the record that once staged it. So the record counts only after a linearizable read.
+// acceptIfStaging accepts this server's store if the server is staging. The operator's call of AddVoter counts as the
+// statement that the store is the server's real one.
+//
+// A voter that returns with an empty folder may replay an old record in which it was staging. So the record counts only
+// after a linearizable read.
 func (r *Raft) acceptIfStaging() {
 	staged := func(servers []raft.Server) bool { return find(withSuffrage(servers, raft.Staging), r.self.ID) >= 0 }
 	if !staged(r.machine.view.Load().Servers) {

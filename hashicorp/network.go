@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// recordMagic begins every record, and names its version. No request of hashicorp/raft begins with its first byte.
+	// recordMagic begins every record that the adapter sends or stores, and includes its version. No request of
+	// hashicorp/raft begins with its first byte.
 	recordMagic    = "\xffAH1"
 	maxRecordBytes = 1 << 20
 	connectTimeout = 10 * time.Second
@@ -30,7 +31,7 @@ func writeRecord[T any](w io.Writer, value T) error {
 	return err
 }
 
-// readRecord reads no byte beyond the record.
+// readRecord reads what writeRecord wrote, and no byte beyond it.
 func readRecord[T any](r io.Reader) (value T, err error) {
 	var head [8]byte
 	if _, err := io.ReadFull(r, head[:]); err != nil {
@@ -48,7 +49,8 @@ func readRecord[T any](r io.Reader) (value T, err error) {
 	return value, err
 }
 
-// greeting opens every connection. Without a question, Afloat's own protocol follows.
+// greeting opens every connection. If Question is nil, Afloat's own protocol follows. Otherwise the connection carries
+// only the answer to that question about the bootstrap.
 type greeting struct {
 	To       raft.ServerID
 	Question *question

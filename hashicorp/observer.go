@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Observer takes the place of raft.Observer, whose channel no other package can reach.
+// Observer replaces raft.Observer, whose channel is not accessible from other packages.
 type Observer struct {
 	channel           chan raft.Observation
 	blocking          bool
@@ -29,8 +29,8 @@ func (o *Observer) GetNumObserved() uint64 { return o.observed.Load() }
 // GetNumDropped counts the observations that found the channel full.
 func (o *Observer) GetNumDropped() uint64 { return o.dropped.Load() }
 
-// RegisterObserver has an observer told of RaftState, LeaderObservation, PeerObservation,
-// FailedHeartbeatObservation and ResumedHeartbeatObservation. Only a leader tells of the last three.
+// RegisterObserver subscribes an observer to RaftState, LeaderObservation, PeerObservation, FailedHeartbeatObservation
+// and ResumedHeartbeatObservation. Only a leader sends the last three.
 func (r *Raft) RegisterObserver(o *Observer) {
 	r.observers.registered.LoadOrStore(o, &registration{Observer: o, ended: make(chan struct{})})
 }
@@ -48,7 +48,7 @@ func (r *Raft) DeregisterObserver(o *Observer) {
 
 type registration struct {
 	*Observer
-	// ended interrupts a send that blocks. gone, under sending, prevents any further one.
+	// ended is closed to interrupt a send that blocks. gone, which sending guards, prevents any further send.
 	ended   chan struct{}
 	sending sync.Mutex
 	gone    bool
@@ -86,7 +86,7 @@ func offer[T any](to chan<- T, value T) bool {
 	}
 }
 
-// observers queues what has happened, so that a slow receiver never holds up the host.
+// observers queues observations, so that a slow receiver never holds up the host.
 type observers struct {
 	registered sync.Map // *Observer to *registration
 	leaderCh   chan bool
@@ -95,7 +95,8 @@ type observers struct {
 	queue  []raft.Observation
 	posted chan struct{}
 
-	// leader and peers are what was last told. Only the host's events use them, and those come one at a time.
+	// leader and peers are what the observers were last told. They need no lock, because only the host's events use
+	// them, and those come one at a time.
 	leader raft.LeaderObservation
 	peers  []raft.Server
 }
@@ -153,7 +154,8 @@ func (r *Raft) notify(leads bool) {
 	}
 }
 
-// noteMembers is called on the host's goroutine with each committed membership, and with none when this server has been removed.
+// noteMembers handles a committed membership. It is called on the host's goroutine, with no members if this server has
+// been removed.
 func (r *Raft) noteMembers(members []afloat.MemberStatus) {
 	var peers []raft.Server
 	for _, m := range members {

@@ -14,32 +14,35 @@ import (
 )
 
 const (
-	// windowBytes bounds the commands that are under way. Each counts for at least leastCost, so they are 4,096 at most.
+	// windowBytes limits the total size of the commands that are under way. Each counts for at least leastCost, so
+	// there are at most 4,096.
 	windowBytes = 16 << 20
 	leastCost   = 4 << 10
 	resendDelay = 2 * time.Millisecond
 )
 
-// pipeline has the leader's commands from Apply until the FSM has run them.
+// pipeline holds the leader's commands from Apply until the FSM has run them.
 //
-// hashicorp/raft applies a leader's commands in order, and only if that leader appended them. Afloat may refuse one under overload,
-// let a small one overtake, or pass one to the next leader. So each command carries its term and a number, and every replica skips one
-// that is out of place (position.admit). The pipeline then sends again from the oldest. A second copy is out of place too, so none runs twice.
+// hashicorp/raft applies a leader's commands in order, and only if that leader appended them. Afloat may refuse a
+// command under overload, let a small one overtake, or forward one to the next leader. So each command carries its term
+// and a sequence number, and every replica skips a command that is out of order (position.admit). The pipeline then
+// resends from the oldest command that has not run. A second copy of a command is out of order too, so none runs twice.
 type pipeline struct {
 	submit func(afloat.Request, func(afloat.Result, error))
 	window *semaphore.Weighted
 
 	mu sync.Mutex
-	// refusal is nil while this server leads. term is the last in which it did.
+	// refusal is the error for new commands, and is nil while this server leads. term is the last term in which it led.
 	refusal   error
 	term, seq uint64
-	// pending has consecutive commands of that term. The first sent of them have been submitted.
+	// pending has the commands of that term that have not run yet, in order. sent is how many of them have been
+	// submitted.
 	pending []*proposal
 	sent    int
 	// unanswered counts the submissions that Afloat has yet to answer.
 	unanswered int
-	// sending means that some goroutine is submitting. stalled means that a command did not get through,
-	// so that nothing is submitted until all the rest have been answered.
+	// sending means that some goroutine is submitting. stalled means that a command was skipped or refused, so nothing
+	// more is submitted until all outstanding submissions have been answered.
 	sending, stalled bool
 }
 
@@ -55,7 +58,8 @@ func newPipeline(submit func(afloat.Request, func(afloat.Result, error))) *pipel
 	return &pipeline{submit: submit, window: semaphore.NewWeighted(windowBytes), refusal: raft.ErrNotLeader}
 }
 
-// add takes a command. If that names a term, it is taken only in that term.
+// add queues a command, and returns its future. If c.term is not 0, the command is accepted only while this server
+// leads in that term.
 func (l *pipeline) add(c command, timeout time.Duration) *future {
 	c.unixNanos = time.Now().UnixNano()
 	p := &proposal{future: future{done: make(chan struct{})}, encoded: c.encode()}
@@ -91,7 +95,8 @@ func within(ctx context.Context, timeout time.Duration) (context.Context, contex
 	return context.WithTimeout(ctx, timeout)
 }
 
-// send submits the pending commands in order. It needs mu, and releases it meanwhile, since Afloat may answer at once.
+// send submits the pending commands in order. The caller holds l.mu. send releases it during each submission, since
+// Afloat may answer at once.
 func (l *pipeline) send() {
 	if l.sending {
 		return
@@ -111,7 +116,8 @@ func (l *pipeline) send() {
 	l.sending = false
 }
 
-// answered takes Afloat's answer to one submission. A leader's FSM has run the command by then, unless it was skipped or refused.
+// answered handles Afloat's answer to one submission. On a leader, the FSM has run the command by then, unless it was
+// skipped or refused. So a command that is still pending must be resent.
 func (l *pipeline) answered(p *proposal, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -137,13 +143,14 @@ func (l *pipeline) resend() {
 	l.send()
 }
 
-// outcome is what came of a command that has run.
+// outcome is the index and the FSM's response of a command that has run.
 type outcome struct {
 	term, seq, index uint64
 	response         any
 }
 
-// applied ends the futures of some commands that have run. The machine has now come to an entry of the given term.
+// applied finishes the futures of some commands that have run. term, unless 0, is that of the last entry that the
+// machine has applied.
 func (l *pipeline) applied(outcomes []outcome, term uint64) {
 	l.mu.Lock()
 	ran := l.pending[:0]
@@ -163,7 +170,7 @@ func (l *pipeline) applied(outcomes []outcome, term uint64) {
 	clear(ran)
 }
 
-// lead opens the pipeline in a term.
+// lead makes the pipeline accept commands, in a term in which this server leads.
 func (l *pipeline) lead(term uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -174,7 +181,8 @@ func (l *pipeline) lead(term uint64) {
 	l.refusal, l.term = nil, term
 }
 
-// follow closes the pipeline. The commands under way get some time in which the next leader's log may show their fate.
+// follow makes the pipeline refuse new commands. Those under way wait for patience, in which the next leader's log may
+// show whether they ran. After that they fail with raft.ErrLeadershipLost.
 func (l *pipeline) follow(patience time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -192,7 +200,8 @@ func (l *pipeline) follow(patience time.Duration) {
 	})
 }
 
-// loseTrack gives up the commands under way if a snapshot, whose last command is of the given term, may hide their fate.
+// loseTrack fails the commands under way if a snapshot that is being restored may include them, so that their outcome
+// cannot be known. term is that of the snapshot's last command.
 func (l *pipeline) loseTrack(term uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -25,7 +25,8 @@ import (
 const (
 	groupID  = 1
 	kindName = "hashicorp-fsm"
-	// protocolLevel is the highest at which an idle group goes on sending heartbeats, which LastContact reports.
+	// protocolLevel is the group's protocol level. It is the highest at which an idle group keeps sending heartbeats,
+	// which LastContact relies on.
 	protocolLevel = 2
 )
 
@@ -57,7 +58,8 @@ type Raft struct {
 	changes   turns
 
 	leader atomic.Pointer[leadership]
-	// caughtUpIn is the last term in which this server, as leader, has made the record of the servers current.
+	// caughtUpIn is the last term in which this server, as leader, has brought the record of the servers up to date:
+	// see membership.go.
 	caughtUpIn   atomic.Uint64
 	transferring atomic.Bool
 	restoring    sync.Mutex
@@ -65,13 +67,13 @@ type Raft struct {
 	servers     sync.Map
 	lastContact atomic.Pointer[time.Time]
 
-	// ctx ends when the shutdown begins, and stopped when it is complete.
+	// ctx ends when the shutdown begins. stopped finishes when the shutdown is complete.
 	ctx     context.Context
 	stop    context.CancelFunc
 	stopped *future
 }
 
-// leadership is a leader, or 0, in a term of Afloat's.
+// leadership is the known leader, or 0 for none, and Afloat's term.
 type leadership struct {
 	host afloat.HostID
 	term uint64
@@ -159,14 +161,14 @@ func (r *Raft) load(open func() (OldStore, error)) error {
 			return err
 		case failure != nil && !errors.Is(*failure, afloat.ErrStoreDamaged):
 			return *failure
-		case st.Applied >= st.Snapshot || st.Stopped != "": // A damaged replica needs its peers in order to mend.
+		case st.Applied >= st.Snapshot || st.Stopped != "": // A damaged replica can be repaired only once its peers can reach it.
 			return nil
 		}
 		time.Sleep(time.Millisecond)
 	}
 }
 
-// run is the life of the server, from the first connection that it accepts.
+// run starts the server's background work, waits for the shutdown, and then closes the host.
 func (r *Raft) run() {
 	go r.network.serve(r.answer, r.config.Logger)
 	var background sync.WaitGroup
@@ -204,7 +206,8 @@ func HasExistingState(host afloat.Config) (bool, error) {
 		return false, nil
 	}
 	report, err := afloat.InspectStore(host)
-	// Index 1 is the first snapshot. A bootstrap that has come no further must be repeated.
+	// Index 1 is the initial snapshot. A replica with nothing after it is from an unfinished bootstrap, which must be
+	// repeated.
 	return slices.ContainsFunc(report.Replicas, func(r backend.Replica) bool { return r.Last > 1 || r.Removed != 0 }), err
 }
 
@@ -229,7 +232,7 @@ func (r *Raft) ReloadConfig(to raft.ReloadableConfig) error {
 	return nil
 }
 
-// pause lets some time pass, and reports whether ctx has outlasted it.
+// pause sleeps for d. It returns false if ctx ends first.
 func pause(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

@@ -64,7 +64,8 @@ func (send chunkWriter) Write(b []byte) (n int, err error) {
 	return n, nil
 }
 
-// upload gathers the chunks of a Restore in a temporary file without a name. No snapshot is taken meanwhile, so the log has them all after a restart.
+// upload collects the chunks of a Restore in an unlinked temporary file. No snapshot is taken meanwhile, so after a
+// restart the log still has all the chunks.
 type upload struct {
 	file *os.File
 	size int64

@@ -14,11 +14,13 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// maxServerBytes bounds a server's id and address together. With the separator they fit the address of one of Afloat's members.
+// maxServerBytes is the longest that a server's id and address may be together. With a separator, they must fit in the
+// address of one of Afloat's members: see memberAddress.
 const maxServerBytes = 299
 
-// hostID returns the number by which Afloat knows a server. It is stored, so it must never change.
-// Two ids with one number are never members together (checkServers), and neither takes a connection that is meant for the other.
+// hostID returns the number by which Afloat knows a server, which is a hash of its id. It is stored, so it must never
+// change. A collision is harmless: two ids with the same hash are never members together (checkServers), and neither
+// accepts a connection that is meant for the other.
 func hostID(id raft.ServerID) afloat.HostID {
 	h := fnv.New64a()
 	h.Write([]byte(id))
@@ -58,7 +60,7 @@ func withSuffrage(servers []raft.Server, suffrage raft.ServerSuffrage) []raft.Se
 	return slices.DeleteFunc(slices.Clone(servers), func(s raft.Server) bool { return s.Suffrage != suffrage })
 }
 
-// checkServers returns an error unless some servers can be a cluster.
+// checkServers returns an error unless the servers form a valid configuration.
 func checkServers(servers []raft.Server) error {
 	for i, s := range servers {
 		switch {

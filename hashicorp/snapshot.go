@@ -12,14 +12,16 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Afloat's store has the snapshot that counts. Each also passes through the application's snapshot store, in both directions,
-// because what an FSM persists need not be what it restores: a store may turn a series of increments into one whole.
+// The authoritative snapshot is the one in Afloat's store. Each snapshot also passes through the application's snapshot
+// store, both when it is taken and when it is restored. That is needed because what an FSM persists need not be what it
+// restores: a snapshot store may merge a series of increments into one whole.
 
 // snapshotHeader begins each of the group's snapshots. The FSM's state follows, and after that, in an import, the old log.
 type snapshotHeader struct {
 	View     view
 	Position position
-	// State is zero only in a first snapshot, if that has no state of the FSM.
+	// State describes the FSM's state that follows. It is zero only in a group's initial snapshot, if nothing was
+	// imported from an old snapshot.
 	State stateInfo
 }
 
@@ -64,7 +66,8 @@ func (f *snapshotFuture) Open() (*raft.SnapshotMeta, io.ReadCloser, error) {
 	return f.snaps.Open(*f.id)
 }
 
-// snapshotPeriodically follows SnapshotInterval and SnapshotThreshold, except that Afloat passes over a log that is very short. It also takes snapshots by the size of the log.
+// snapshotPeriodically takes snapshots according to SnapshotInterval and SnapshotThreshold, except that Afloat skips a
+// log that is very short. Afloat also takes snapshots by itself, by the size of the log.
 func (r *Raft) snapshotPeriodically() {
 	for last := time.Now(); pause(r.ctx, min(r.conf.Load().SnapshotInterval, r.config.ElectionTimeout)); {
 		conf := r.conf.Load()
@@ -134,7 +137,8 @@ func copyExactly(w io.Writer, state io.Reader, size int64) error {
 	return err
 }
 
-// peerEncoder is as much of a transport as a snapshot store uses, which is for a field of protocol version 0.
+// peerEncoder is a stub of raft.Transport for snapshot stores. They use only EncodePeer, to fill in a field of protocol
+// version 0.
 type peerEncoder struct{ raft.Transport }
 
 func (peerEncoder) EncodePeer(_ raft.ServerID, address raft.ServerAddress) []byte {
@@ -157,7 +161,8 @@ func (m *machine) store(at stateInfo, v *view, persist func(raft.SnapshotSink) e
 	return m.snaps.Open(sink.ID())
 }
 
-// assumeRestored takes the application's word that the FSM has the state of the newest snapshot in the snapshot store.
+// assumeRestored implements NoSnapshotRestoreOnStart. It assumes that the FSM already has the state of the newest
+// snapshot in the snapshot store.
 func (m *machine) assumeRestored() error {
 	list, err := m.snaps.List()
 	if len(list) > 0 {
@@ -203,7 +208,8 @@ func (m *machine) Restore(at afloat.Point, from io.Reader) error {
 	return nil
 }
 
-// install replaces the FSM's state. The state goes through the snapshot store, unless that has come so far already, as after a restart.
+// install replaces the FSM's state. The state goes through the snapshot store, unless that store already has a snapshot
+// that is as new, as after a restart.
 func (m *machine) install(at stateInfo, v *view, state io.Reader) error {
 	list, err := m.snaps.List()
 	if err != nil {

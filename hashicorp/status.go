@@ -81,7 +81,8 @@ func (r *Raft) String() string {
 	return fmt.Sprintf("server %s at %s (%v)", r.self.ID, r.self.Address, r.State())
 }
 
-// watch keeps LastContact, and has a leader tell observers of the peers that are silent.
+// watch keeps the time for LastContact up to date. On a leader, it also tells observers when a peer falls silent or is
+// heard again.
 func (r *Raft) watch() {
 	silent := map[afloat.HostID]bool{}
 	for pause(r.ctx, r.config.ElectionTimeout/4) {

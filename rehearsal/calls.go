@@ -14,18 +14,23 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Forks run at the lowest priority, so on a machine with no idle time they hardly run at all, and a large fleet always has such a machine.
-// The driver goes on without it once its groups' other forks have answered. See journal/design/slow-hosts-in-rollouts.md.
+// Forks run at the lowest priority, so on a machine with no idle time they hardly run at all, and a large fleet always
+// has such a machine. The driver goes on without such a straggler once the other forks of its groups have answered. See
+// journal/design/slow-hosts-in-rollouts.md.
 
 const (
 	// callsAtOnce bounds the calls in flight.
 	callsAtOnce = 256
-	// One host in stragglerShare may be left behind. It first gets as long again as the others took, and at least leastGrace.
+	// At most one host in stragglerShare may be left behind. It is first given as long again as the other hosts took,
+	// and at least leastGrace.
 	stragglerShare, leastGrace = 4, 10 * time.Second
 )
 
-// callAll gives some hosts their requests, and returns the replies of those that have answered. A host that is still making its forks
-// is asked again. task completes "have yet to". groups has what each host forks, or is nil if every host is to be waited for.
+// callAll sends each host its request, and returns the replies of those that have answered. A host that is still making
+// its forks is asked again.
+//
+// task is for progress reports, and completes the phrase "hosts have yet to". groups has the groups that each host
+// forks, which shows when a straggler can be left behind. If it is nil, callAll waits for every host.
 func (d *driver) callAll(ctx context.Context, task string, requests map[afloat.HostID]Request, groups map[afloat.HostID][]afloat.GroupID) map[afloat.HostID]Reply {
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
@@ -89,7 +94,7 @@ func (d *driver) callUntilLoaded(ctx context.Context, slots *semaphore.Weighted,
 	}
 }
 
-// covers reports whether each group of the pending hosts has a fork that has answered, and that runs on.
+// covers reports whether each group on the pending hosts has another fork that has answered and is still running.
 func covers(replies map[afloat.HostID]Reply, pending map[afloat.HostID]Request, groups map[afloat.HostID][]afloat.GroupID) bool {
 	running := map[afloat.GroupID]bool{}
 	for id, reply := range replies {

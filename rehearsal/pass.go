@@ -16,17 +16,20 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// A pass makes the forks of one cast, and runs them in rounds until the rehearsal is over or all have ended.
-// In each round the driver names the entry up to which a group's forks run. So forks on different hosts always stand at the same one.
+// A pass makes the forks of one cast, which is an assignment of groups to hosts. It runs them in rounds, until the
+// rehearsal is over or all forks have ended. In each round, the driver names the entry up to which a group's forks run.
+// So forks on different hosts always stand at the same entry, and can be compared.
 
 const (
-	// maxRoundEntries bounds a group's entries in one round. With the pause between rounds, that paces the forks.
+	// maxRoundEntries is the most entries of a group that run in one round. Together with the pause between rounds, it
+	// limits the forks' speed.
 	maxRoundEntries = 1000
-	// endTime bounds the call that ends a host's forks. Without it, they end with their lease.
+	// endTime is the timeout of the call that ends a host's forks. If that call fails, they end when their lease
+	// expires.
 	endTime = 5 * time.Second
 )
 
-// standing is where one of a group's forks stands, on its host.
+// standing is the progress of a group's fork on one host.
 type standing struct {
 	host afloat.HostID
 	progress
@@ -35,7 +38,8 @@ type standing struct {
 type pass struct {
 	*driver
 	session uint64
-	// forks has those that still run, by group. after has the entry after which each group's run at the next level.
+	// forks has the forks that are still running, by group. after has, for each group, the index after which entries
+	// run at the next level.
 	forks map[afloat.GroupID][]standing
 	after map[afloat.GroupID]uint64
 }
@@ -73,7 +77,7 @@ func (p *pass) end(ctx context.Context, cast map[afloat.HostID][]candidate) {
 	p.trouble = trouble
 }
 
-// load returns once every host that answers has made its forks, but for stragglers.
+// load has the hosts make their forks. It returns once all have, except those that have failed or were left behind.
 func (p *pass) load(ctx context.Context, cast map[afloat.HostID][]candidate) error {
 	requests, groups := map[afloat.HostID]Request{}, map[afloat.HostID][]afloat.GroupID{}
 	for id, candidates := range cast {
@@ -126,7 +130,7 @@ func (p *pass) nextRound(last bool) map[afloat.HostID]Request {
 	return requests
 }
 
-// take counts what a round has found, and keeps the forks that can go on.
+// take records the findings of a round, and keeps the forks that can go on.
 func (p *pass) take(replies map[afloat.HostID]Reply) {
 	all := map[afloat.GroupID][]standing{}
 	for _, id := range slices.Sorted(maps.Keys(replies)) {
@@ -157,7 +161,9 @@ func (p *pass) take(replies map[afloat.HostID]Reply) {
 	}
 }
 
-// count takes the steps of one of a group's forks, since both have run the same. Either may have a fault that the other lacks.
+// count adds a group's findings to the rehearsal's, and checks that its two forks agree. It counts the runs of only one
+// fork, since both have run the same entries. It takes faults from either, since one may have a fault that the other
+// lacks.
 func (p *pass) count(group afloat.GroupID, forks []standing) {
 	found := fork.Findings{}
 	for _, f := range forks {
@@ -172,7 +178,7 @@ func (p *pass) count(group afloat.GroupID, forks []standing) {
 	if len(forks) < 2 || forks[0].Applied != forks[1].Applied || forks[0].Ended+forks[1].Ended != "" {
 		return
 	}
-	// What differs at the live level too is not the next level's doing.
+	// A difference that the forks also have at the live level is not caused by the next level, and so is no fault.
 	a, b := forks[0], forks[1]
 	disagree := func(rule, what string) {
 		p.findings.AddFault(status.Fault{Sort: status.Disagreed, Rule: rule, Group: group, Detail: fmt.Sprintf(

@@ -1,9 +1,12 @@
-// Package rehearsal tries an application's next level on live traffic, while a rollout can still go back. docs/operating/comparing.md is the manual.
+// Package rehearsal tries an application's next level on live traffic, while a rollout can still be rolled back.
+// docs/operating/comparing.md is the manual.
 //
-// Followers fork the states of some busy groups into processes of their own, and run the live log through each fork twice: at the live level,
-// and at the next. Only a [Report] leaves those processes. A fleet does all this by fleet.Client.Rehearse, and before a commit.
+// Followers copy the states of some busy groups into separate processes. Such a copy is called a fork. The live log
+// then runs through each fork twice: in a control process at the live level, and in a trial process at the next level.
+// Only a [Report] leaves those processes. A fleet rehearses on fleet.Client.Rehearse, and before it commits a rollout.
 //
-// [Run] is the driver, and a [Stage] is a host's part. The package assumes only that the driver's requests reach each stage.
+// [Run] is the driver, which controls a rehearsal, and a [Stage] is a host's part in it. The package assumes only that
+// the driver's requests reach each stage.
 package rehearsal
 
 import (
@@ -20,34 +23,39 @@ import (
 	"github.com/afloat-raft/afloat/internal/fork"
 )
 
-// Options say how much to rehearse. The zero value is what a commit does.
+// Options say how much to rehearse. The commit of a rollout uses the zero value.
 type Options struct {
 	// Share is the part of the groups to fork, from 0 to 1. The busiest are taken. The default is a twentieth, but at least eight groups.
 	Share float64
-	// For is how long the forks run. By default they run for at least a second, and until they have seen 1,000 steps or five seconds have passed.
+	// For is how long the forks run. By default they run for at least a second, and until they have seen 1,000 runs of
+	// rules or five seconds have passed.
 	For time.Duration
-	// MaxBytes bounds the state and the log that one host's forks are given. A kind on disk may have four times as much. The default is 256 MiB.
+	// MaxBytes limits the size of the states and logs that one host's forks are given. A kind that keeps its state on
+	// disk may have four times as much. The default is 256 MiB.
 	MaxBytes int64
 }
 
 const (
 	defaultShare, leastGroups = 0.05, 8
 	defaultMaxBytes           = 256 << 20
-	// By default a rehearsal lasts for shortest, and then until it has enoughSteps or has lasted for longest.
+	// By default a rehearsal lasts at least for shortest. It then ends once it has seen enoughSteps runs of rules, or
+	// has lasted for longest.
 	shortest, longest, enoughSteps = time.Second, 5 * time.Second, 1000
 	// idleTime is how long a fleet must apply nothing to be called idle.
 	idleTime = time.Second
 	// maxForksOnHost bounds the groups that one host forks at a time.
 	maxForksOnHost = 16
-	// pause lies between two rounds, and between two looks at the hosts. While the fleet stays idle, that grows to longestPause.
+	// pause is the time between two rounds, and between two polls of the hosts. While the fleet stays idle, the time
+	// between polls grows to longestPause.
 	pause, longestPause = 200 * time.Millisecond, 5 * time.Second
 )
 
 // Fleet is how a driver reaches the stages.
 type Fleet struct {
 	Hosts []afloat.HostID
-	// Call has a host's [Stage.Serve] answer a request. It must wait for up to two minutes, and be safe for concurrent use.
-	// For a host that has no stage, its error must match [errors.ErrUnsupported]. Any other error means that the host is lost.
+	// Call sends a request to a host's [Stage.Serve]. It must wait for up to two minutes, and be safe for concurrent
+	// use. For a host that has no stage, its error must match [errors.ErrUnsupported]. After any other error, the
+	// rehearsal goes on without that host.
 	Call func(context.Context, afloat.HostID, Request) (Reply, error)
 	// Interrupted, unless nil, is asked before each round, and while hosts are waited for. Its error ends the rehearsal.
 	Interrupted func() error
@@ -55,7 +63,8 @@ type Fleet struct {
 	Waiting func(since time.Time, what error)
 }
 
-// Run rehearses. A failure of the next level is in the report: see [Report.Err]. An error means that the rehearsal could not be made, and may be tried again.
+// Run carries out a rehearsal. A failure of the next level is in the report: see [Report.Err]. An error from Run means
+// that the rehearsal could not be carried out, and may be tried again.
 func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 	if !(o.Share >= 0 && o.Share <= 1) || o.For < 0 || o.MaxBytes < 0 {
 		return Report{}, fmt.Errorf("a rehearsal needs a share of 0 to 100%%, and a time and a bound that are not negative: %w", afloat.ErrInvalid)
@@ -76,14 +85,15 @@ func Run(ctx context.Context, fleet Fleet, o Options) (Report, error) {
 			tries = 0
 		}
 	}
-	// To the driver, a fleet whose hosts or forks it has lost looks like one that has nothing to rehearse.
+	// If hosts or forks were lost, a lack of findings proves nothing, and must not pass for a fleet that has nothing to
+	// rehearse.
 	if d.trouble != nil && len(d.findings.Faults) == 0 && (d.steps() == 0 || !d.isOver()) {
 		return d.report(), fmt.Errorf("the rehearsal was cut short; try again: %w", d.trouble)
 	}
 	return d.report(), nil
 }
 
-// maxFruitlessPasses is how many casts in a row may end without having seen a step.
+// maxFruitlessPasses is how many passes in a row may end without any rule having run, before the driver gives up.
 const maxFruitlessPasses = 3
 
 type driver struct {
@@ -93,12 +103,14 @@ type driver struct {
 	findings fork.Findings
 	// ran is how long forks have run.
 	ran time.Duration
-	// forked has the groups whose forks have run, and unfit those that cannot be forked. left has the groups that were left out, by the reason.
+	// forked has the groups whose forks have run, and unfit those that cannot be forked. left has the groups that were
+	// left out, keyed by the reason.
 	forked, unfit map[afloat.GroupID]bool
 	left          map[string][]afloat.GroupID
-	// rules has the names of those that the forked kinds declare.
+	// rules has the names of the rules that the forked kinds declare.
 	rules map[string]bool
-	// skipped is why the last look found nothing to fork, and trouble the last failure that need not last.
+	// skipped is why the last poll of the hosts found nothing to fork. trouble is the last failure that may be
+	// temporary.
 	skipped string
 	trouble error
 }
@@ -137,13 +149,13 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// placed is a candidate on its host.
+// placed is a replica that could be forked, with its host.
 type placed struct {
 	host afloat.HostID
 	candidate
 }
 
-// look returns the replicas that could be forked, by group.
+// look polls the hosts, and returns the replicas that could be forked, by group.
 func (d *driver) look(ctx context.Context) map[afloat.GroupID][]placed {
 	requests := map[afloat.HostID]Request{}
 	for _, id := range d.Hosts {
@@ -198,7 +210,8 @@ func (d *driver) chooseCast(ctx context.Context) (map[afloat.HostID][]candidate,
 	return nil, ctx.Err()
 }
 
-// cast gives each of the first groups to two followers, on the hosts that have the fewest forks. A leader forks only a group that has no follower.
+// cast assigns each of the busiest groups, which come first in groups, to two followers. It prefers the hosts that have
+// the fewest forks. A leader forks a group only if that has no follower.
 func (d *driver) cast(groups []afloat.GroupID, replicas map[afloat.GroupID][]placed) map[afloat.HostID][]candidate {
 	wanted := int(math.Ceil(cmp.Or(d.Share, defaultShare) * float64(len(groups))))
 	if d.Share == 0 {

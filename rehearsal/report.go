@@ -18,23 +18,24 @@ import (
 // ErrFailed means that a fork has panicked, failed, hung, broken an invariant or disagreed with another at the next level.
 var ErrFailed = errors.New("the next level has failed its rehearsal")
 
-// Raise is a step of a kind from one application level to another.
+// Raise is the raise of a kind from one application level to another.
 type Raise struct {
 	Kind string `json:"kind"`
 	From uint16 `json:"from"`
 	To   uint16 `json:"to"`
 }
 
-// Report is what a rehearsal has found. Its examples have the application's data.
+// Report is what a rehearsal has found. Its examples contain the application's data.
 type Report struct {
 	Raises []Raise `json:"raises"`
 	// Skipped says why nothing was rehearsed, or is "".
 	Skipped string `json:"skipped,omitempty"`
-	// Groups were forked, and their forks ran for Ran. LeftOut has those that could not be, by the reason.
+	// Groups are the groups that were forked, and Ran is how long their forks ran. LeftOut has the groups that could
+	// not be forked, keyed by the reason.
 	Groups  []afloat.GroupID            `json:"groups"`
 	Ran     time.Duration               `json:"ran_ns"`
 	LeftOut map[string][]afloat.GroupID `json:"left_out,omitempty"`
-	// Rules are those that have run, and Unseen the declared ones that have not.
+	// Rules are the application's rules that have run, and Unseen the declared ones that have not.
 	Rules  []status.Rule `json:"rules"`
 	Unseen []string      `json:"unseen"`
 	// Faults fail the rehearsal. A result or an effect that differs does not, since a new level is meant to change something.

@@ -18,24 +18,29 @@ import (
 )
 
 const (
-	// tailBytes bounds the entries that wait for a host's forks. A fork that falls further behind ends when it has run those.
+	// tailBytes limits the live entries that are buffered for a host's forks. A fork that falls further behind ends
+	// once it has run the buffered ones.
 	tailBytes = 64 << 20
-	// diskFactor is how many times its bound in memory the state of a kind on disk may take.
+	// diskFactor is how many times [Options.MaxBytes] the state of a kind on disk may take.
 	diskFactor = 4
-	// The scratch folder has a state three times, and a database needs room to compact. So a state may take this fraction of the free room.
+	// A state may take 1/freeRoomDivisor of the free disk space. The scratch folder holds it three times, and a
+	// database needs room to compact.
 	freeRoomDivisor = 10
-	// copyRate is how many bytes of state a host writes out in a second. That is the only part of the work that has the host's own priority.
-	// At twice this rate, the p99 of writes rose by over a quarter: see journal/design/rehearsal.md.
+	// copyRate is how many bytes of state a host writes out in a second. That is the only part of the work that runs at
+	// the host's own priority. At twice this rate, the p99 of writes rose by over a quarter: see
+	// journal/design/rehearsal.md.
 	copyRate = 16 << 20
-	// loadTime bounds the making of a host's forks, and roundTime one round of them.
+	// loadTime is the timeout for making a host's forks, and roundTime for running them through one round.
 	loadTime, roundTime = 10 * time.Minute, 90 * time.Second
-	// After roundBudget, a round leaves its other groups for the next, so that forks which are starved do not seem to hang.
+	// Once a round has taken roundBudget, it leaves its remaining groups for the next round, so that forks which are
+	// starved of CPU do not seem to hang.
 	roundBudget = 10 * time.Second
 )
 
-// progress is where one group's fork on one host stands.
+// progress is how far one group's fork on one host has come, and what it has found.
 type progress struct {
-	// Applied is the last entry that it has run, and Available the last that it could. Final means that no more will be.
+	// Applied is the last entry that the fork has run, and Available the last that is buffered for it. Final means that
+	// no more will be buffered.
 	Applied   uint64 `json:"applied"`
 	Available uint64 `json:"available"`
 	Final     bool   `json:"final,omitempty"`
@@ -45,7 +50,7 @@ type progress struct {
 	Trial    outcome       `json:"trial"`
 	// Comparable means that equal states of its kind have equal checksums.
 	Comparable bool `json:"comparable,omitempty"`
-	// Ended says why the fork has ended, or is "". Lasting means that another try would fare no better.
+	// Ended says why the fork has ended, or is "". Lasting means that another try would end in the same way.
 	Ended   string `json:"ended,omitempty"`
 	Lasting bool   `json:"lasting,omitempty"`
 }
@@ -56,13 +61,13 @@ type outcome struct {
 	Checksum string            `json:"checksum,omitempty"`
 }
 
-// forked is a group's pair of forks.
+// forked is one group's fork on this host. It runs in both the control process and the trial process.
 type forked struct {
 	Group afloat.GroupID
 	Raise
 	progress
 	tail *afloat.Tail
-	// weight is what each of its bytes counts against the session's room.
+	// weight is how much each of its bytes counts against session.room.
 	weight int64
 }
 
@@ -75,13 +80,14 @@ type session struct {
 	// loaded is closed once the forks are made, and done once all is cleaned up.
 	loaded, done chan struct{}
 
-	// mu is held for a round. Until loaded is closed, the fields belong to the goroutine that loads.
+	// mu is held during a round. Until loaded is closed, the fields below belong to the goroutine that makes the forks.
 	mu             sync.Mutex
 	over           bool
 	cannot         error
 	control, trial *fork.Process
 	forks          []*forked
-	// room and freeRoom are what the forks may still take: by the driver's bound, in weighted bytes, and by the disk's.
+	// room is how many weighted bytes the forks may still take under the driver's limit. freeRoom is how many bytes the
+	// disk still allows.
 	room, freeRoom int64
 }
 
@@ -113,10 +119,10 @@ func startSession(host *afloat.Host, id uint64, plan *start) *session {
 	return s
 }
 
-// newScratch also deletes the folders of hosts that were killed.
+// newScratch creates a scratch folder. It also deletes those that killed hosts have left behind.
 func newScratch() (*disk.Draft, error) { return disk.NewDraft(os.TempDir(), "afloat-rehearsal-") }
 
-// close may be called on nil.
+// close ends the session, and waits until it is cleaned up. s may be nil.
 func (s *session) close() {
 	if s != nil {
 		s.expiry.Stop()
@@ -155,7 +161,8 @@ func (s *session) load(ctx context.Context, dir string, groups []candidate) erro
 	return nil
 }
 
-// makeFork writes a group's state to a file first, so that the replica does not wait for a process of low priority.
+// makeFork copies a group's state into the control and the trial process. It writes the state to a file first, so that
+// the replica does not wait for a process of low priority.
 func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes int) (err error) {
 	group := s.host.Group(f.Group)
 	if f.weight = diskFactor; s.trial.Kinds[f.Kind].OnDisk {
@@ -190,7 +197,7 @@ func (s *session) makeFork(ctx context.Context, f *forked, dir string, tailBytes
 	return nil
 }
 
-// spend reports whether there is room left.
+// spend counts some of a fork's bytes against the session's limits, and reports whether there is room left.
 func (s *session) spend(f *forked, bytes int64) bool {
 	s.room, s.freeRoom = s.room-f.weight*bytes, s.freeRoom-bytes
 	return s.room > 0 && s.freeRoom > 0
@@ -198,7 +205,7 @@ func (s *session) spend(f *forked, bytes int64) bool {
 
 var errNoRoom = errors.New("its state is larger than --max-bytes, or than a tenth of the free room under TMPDIR")
 
-// stateWriter keeps to a bound, and to copyRate.
+// stateWriter writes a state at no more than copyRate, and fails with errNoRoom once it exceeds left bytes.
 type stateWriter struct {
 	io.Writer
 	left int64
@@ -257,7 +264,8 @@ func (s *session) run(r *round) (Reply, error) {
 	return reply, nil
 }
 
-// advance runs a span through the control, and then through the trial.
+// advance runs a span of entries through the control process at the live level, and then through the trial process at
+// the next level.
 func (s *session) advance(f *forked, span span, last bool, deadline time.Time) {
 	batch := fork.Batch{After: span.After, Entries: f.tail.Take(span.UpTo)}
 	batch.Entries = slices.DeleteFunc(batch.Entries, func(e backend.Entry) bool { return e.Index <= f.Applied })

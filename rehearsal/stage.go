@@ -16,7 +16,7 @@ import (
 // lease is how long a host keeps its forks without a call from their driver.
 const lease = 3 * time.Minute
 
-// Stage is a host's part in rehearsals. It holds the forks of one at a time, and is safe for concurrent use.
+// Stage is a host's part in rehearsals. It holds the forks of one rehearsal at a time, and is safe for concurrent use.
 type Stage struct {
 	host  *afloat.Host
 	kinds []afloat.Kind
@@ -28,8 +28,8 @@ type Stage struct {
 	closed  bool
 }
 
-// NewStage returns the stage of a host that was started with some kinds. Package fleet gives every host one.
-// It deletes the copies of states that an earlier start has left, if that was killed in a rehearsal.
+// NewStage returns the stage of a host that was started with the given kinds. Package fleet gives every host one. It
+// deletes any copies of states that a process which was killed during a rehearsal has left behind.
 func NewStage(host *afloat.Host, kinds []afloat.Kind) *Stage {
 	s := &Stage{host: host, kinds: kinds}
 	if cannotFork() == "" {
@@ -44,7 +44,8 @@ func NewStage(host *afloat.Host, kinds []afloat.Kind) *Stage {
 
 // Request is a driver's call of a host. Pass it to [Stage.Serve] there. Its fields are not for other programs.
 type Request struct {
-	// Session is 0 to ask for the host's replicas. Otherwise the request has one of Start, Round and End.
+	// Session identifies the pass that the request belongs to, which then has one of Start, Round and End. If Session
+	// is 0, the request asks for the replicas that the host could fork.
 	Session uint64 `json:"session,string,omitzero"`
 	Start   *start `json:"start,omitempty"`
 	Round   *round `json:"round,omitempty"`
@@ -77,13 +78,14 @@ type start struct {
 	MaxBytes int64       `json:"max_bytes"`
 }
 
-// round has forks run on. With Last, they also hash their states.
+// round asks a host to run its forks further. If Last is set, they also compute checksums of their states.
 type round struct {
 	Spans map[afloat.GroupID]span `json:"spans,omitempty"`
 	Last  bool                    `json:"last,omitempty"`
 }
 
-// span takes a fork up to the entry UpTo. The entries after After run at the next level. All forks of a group get the same, so they can be compared.
+// span asks a fork to run up to the entry UpTo. Entries after After run at the next level. All forks of a group get the
+// same span, so that they can be compared.
 type span struct {
 	After uint64 `json:"after"`
 	UpTo  uint64 `json:"up_to"`

@@ -24,9 +24,11 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// This file applies the log of a continuous archive to its snapshots, for a restore. It does so with the code by which a replica applies its own.
+// This file applies the log of a continuous archive to its snapshots, for a restore. It uses the same code as a replica
+// that applies its own log.
 
-// Program returns an applier that runs an application's program, once for each core. That must call [Main] or [Serve], and writes its messages to stderr.
+// Program returns an applier that runs an application's program, in up to one process for each core. The program must
+// call [Main] or [Serve]. Its messages go to stderr.
 func Program(path string, stderr io.Writer) timeline.Applier {
 	return func(ctx context.Context, scratch string, jobs []timeline.Job) ([]afloat.GroupBackup, error) {
 		results := make([]afloat.GroupBackup, len(jobs))
@@ -113,7 +115,8 @@ func (s *server) apply(job *timeline.Job) (saved afloat.GroupBackup, err error) 
 	return saved, err
 }
 
-// restoreFile checks the file first, so that no state machine is given damaged bytes.
+// restoreFile restores a machine from a group's backup file. It verifies the file first, so that no state machine is
+// given damaged bytes.
 func restoreFile(m *machine.Machine, saved afloat.GroupBackup, path string) error {
 	f, err := os.Open(path)
 	if err != nil {

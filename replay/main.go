@@ -12,10 +12,12 @@ import (
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// A program that imports this package is taken to answer to [Argument]. A test's binary would run its tests again, unless its TestMain calls [Main].
+// A program that imports this package is assumed to handle [Argument], so its host may start it for a rehearsal. A test
+// binary is not, unless its TestMain calls [Main], because it would run its tests again.
 func init() { fork.Linked.Store(!testing.Testing()) } //nolint:gochecknoinits // Programs that call only Serve do so too late for their host to see.
 
-// Scratch opens a kind of state machine whose files, if it has any, go to an empty folder. The closer may be nil.
+// Scratch opens a throwaway instance of a kind of state machine. Its files, if it has any, go to the empty folder dir.
+// The closer may be nil.
 type Scratch func(dir string) (statemachine.Kind, io.Closer, error)
 
 // Main lets a program take part in rehearsals and in `afloat replay`. Call it first in main.

@@ -1,9 +1,9 @@
-// Package replay runs the log in a backup through two builds of an application, and finds the first command on which they differ.
-// It needs no cluster, so it can be run before any rollout.
+// Package replay runs the log in a backup through two builds of an application, and finds the first command on which
+// they differ. It needs no cluster, so it can be run before any rollout.
 //
-// Each build is a process of its own, which is started with the one argument [Argument], and then calls [Main] or [Serve].
-// [Compare] starts the two, and is what `afloat replay` runs. A host whose program imports this package starts that program
-// in the same way for the forks of a rehearsal.
+// Each build runs as a separate process, which is started with the single argument [Argument], and then calls [Main] or
+// [Serve]. [Compare] starts the two, and is what `afloat replay` runs. A host whose program imports this package starts
+// that program in the same way, to run the copies of groups in a rehearsal.
 package replay
 
 import (
@@ -33,7 +33,8 @@ type request struct {
 	Backup string          `json:"backup,omitempty"`
 	Group  backend.GroupID `json:"group,omitempty"`
 	Index  uint64          `json:"index,omitempty"`
-	// Apply stands alone, and is answered with Applied.
+	// Apply is a request of its own, which needs no earlier one: it asks the program to apply an archive's log
+	// (apply.go). The reply has Applied.
 	Apply *timeline.Job `json:"apply,omitempty"`
 }
 
@@ -42,7 +43,7 @@ type reply struct {
 	// Groups answers the first request. It has the groups of the kinds that the program knows.
 	Groups []Group `json:"groups,omitempty"`
 	outcome
-	// Command is the one at the index, if that entry has one.
+	// Command is the command at the requested index, if that entry has one.
 	Command []byte `json:"command,omitempty"`
 	// Runs and Steps are as in [Group].
 	Runs  map[string]int `json:"runs,omitempty"`
@@ -51,17 +52,17 @@ type reply struct {
 	Applied *afloat.GroupBackup `json:"applied,omitempty"`
 }
 
-// outcome is what a build has made of a group's snapshot, and of its log up to some entry.
+// outcome is what a build has computed from a group's snapshot, and its log up to some entry.
 type outcome struct {
 	// State is the checksum of the state, and Results is the sum of the hashes of all results so far.
 	State   string `json:"state,omitempty"`
 	ByKind  bool   `json:"by_kind,omitempty"`
 	Results uint32 `json:"results,omitempty"`
-	// Failure says why the state machine has not come that far.
+	// Failure, unless "", says why the state machine has not reached that entry.
 	Failure string `json:"failure,omitempty"`
 }
 
-// Group is what came of replaying one group.
+// Group is the result of replaying one group.
 type Group struct {
 	Group backend.GroupID `json:"group"`
 	// The backup has a snapshot of the entries up to Snapshot, and the log from there to Last.
@@ -69,19 +70,20 @@ type Group struct {
 	Last     uint64 `json:"last"`
 	// Runs counts the runs of each of the kind's rules in that log. It has 0 for a declared rule that has not run.
 	Runs map[string]int `json:"runs,omitempty"`
-	// Uncompared says what could not be compared, and why. It is "" as a rule.
+	// Uncompared says what could not be compared, and why. It is usually "".
 	Uncompared string `json:"uncompared,omitempty"`
-	// Difference is "" if the builds agree. Otherwise it says how they differ at the entry at Index, whose command is Command.
-	// If Index is Snapshot, they differ as soon as they have restored that.
+	// Difference is "" if the builds agree. Otherwise it says how they differ at the entry at Index, whose command is
+	// Command. If Index equals Snapshot, they differ as soon as they have restored the snapshot.
 	Difference string `json:"difference,omitempty"`
 	Index      uint64 `json:"index,omitempty"`
 	Command    []byte `json:"command,omitempty"`
-	// Steps describes what that command has run, if the kind explains its commands.
+	// Steps describes the rules that Command has run, if the kind has an Explain function.
 	Steps []string `json:"steps,omitempty"`
 }
 
-// Compare replays each group in a backup through two programs, which write their messages to stderr.
-// The backup is a host's file, a fleet's folder, or one group's file in that. Each program keeps a copy of a host's backup in the folder for temporary files meanwhile.
+// Compare replays each group in a backup through two programs, which write their messages to stderr. backup is the file
+// of a host's backup, the folder of a fleet's, or one group's file in such a folder. For a host's backup, each program
+// keeps a copy in [os.TempDir] meanwhile.
 func Compare(ctx context.Context, backup, oldProgram, newProgram string, stderr io.Writer) ([]Group, error) {
 	var builds pair
 	for i, program := range []string{oldProgram, newProgram} {
@@ -126,7 +128,8 @@ func (p pair) ask(req request) (replies [2]reply, err error) {
 	return replies, err
 }
 
-// compare looks at the end of a group's log, and if the builds differ there, bisects it.
+// compare compares the builds at the end of a group's log. If they differ there, it bisects the log to find the first
+// entry at which they do.
 func (p pair) compare(g *Group) error {
 	end, err := p.ask(request{Group: g.Group, Index: g.Last})
 	if err != nil {
@@ -138,7 +141,7 @@ func (p pair) compare(g *Group) error {
 	if g.Runs = end[0].Runs; end[0].outcome == end[1].outcome {
 		return nil
 	}
-	// What the old build does not repeat itself cannot be held against the new one.
+	// Run the old build again. Whatever it does not reproduce itself cannot be held against the new build.
 	again, err := p[0].ask(request{Group: g.Group, Index: g.Last})
 	if err != nil {
 		return err

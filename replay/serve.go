@@ -91,7 +91,8 @@ func (s *server) open(path string) (groups []Group, err error) {
 	return groups, err
 }
 
-// replay brings a new state machine from a group's snapshot to an index. It runs the whole log, since a backup does not say how much of that is committed.
+// replay restores a new state machine from a group's snapshot, and applies the log up to an index. It treats the whole
+// log as committed, since a backup does not say how much of it is.
 func (s *server) replay(group backend.GroupID, index uint64) (r reply, err error) {
 	from := s.sources[group]
 	kind := s.kind(from.kind)
@@ -144,7 +145,7 @@ type counter struct {
 	running *statemachine.Command
 }
 
-// mostSteps bounds those of one entry that a reply describes.
+// mostSteps is the most runs of rules that a reply describes for one entry.
 const mostSteps = 8
 
 func (c *counter) apply(sm statemachine.StateMachine, batch []*statemachine.Command) error {

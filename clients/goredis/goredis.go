@@ -1,9 +1,11 @@
-// Package goredis makes a client of go-redis 9 safe for an Afloat door: none of its writes is ever sent twice.
+// Package goredis makes a client of go-redis 9 safe to use with Afloat's Redis proxy (kv.Door): none of its writes is
+// ever sent twice.
 //
 //	rdb := goredis.Wrap(redis.NewClient(options)) // or redis.NewClusterClient
 //
-// go-redis encodes a command anew for each attempt, on whatever path it retries. The wrapper lets that succeed once,
-// and writes the command's name with the mark by which a door knows a first attempt. See docs/reference/redis.md.
+// go-redis encodes a command anew for each attempt, however it retries. The wrapper lets only the first encoding
+// succeed. It also marks the command's name, so that the proxy knows it for a first attempt. See
+// docs/reference/redis.md.
 package goredis
 
 import (
@@ -19,9 +21,11 @@ import (
 // ErrUnknown says that a command was sent and got no reply. A write may or may not be applied.
 var ErrUnknown = errors.New("UNKNOWN the command was sent once, and its reply was lost")
 
-// Wrap returns its argument, which must not have sent a command yet. Add the application's own hooks first.
+// Wrap installs the wrapper's hooks on a client, and returns that client. The client must not have sent a command yet.
+// Add the application's own hooks first.
 //
-// The wrapper changes a command's first argument while the command runs. So calls of Do that run at once must not share one slice.
+// The wrapper changes a command's first argument while the command runs. So concurrent calls of Do must not share one
+// slice.
 func Wrap[C interface{ AddHook(redis.Hook) }](client C) C {
 	client.AddHook(hook{})
 	client.AddHook(showSockets{})
@@ -31,10 +35,12 @@ func Wrap[C interface{ AddHook(redis.Hook) }](client C) C {
 	return client
 }
 
-// The mark is the one letter of a name that is in lower case. A leading command's connection has had all its replies.
+// A first attempt is marked by writing one letter of the command's name in lower case. These are that letter's
+// positions. leads says that all earlier commands on the connection have been answered, and follows is for the later
+// commands of a pipeline.
 const leads, follows = 1, 2
 
-// name takes the place of a command's name.
+// name replaces the name in a command's arguments, so that the wrapper runs each time go-redis encodes the command.
 type name struct {
 	given      string
 	mark       int
@@ -74,9 +80,10 @@ func writes(cmd redis.Cmder) bool {
 	return false
 }
 
-// send marks some commands while run sends them, which it does on a connection that is theirs alone.
+// send marks some commands, calls run to send them, and then restores their names. run sends them on a connection that
+// no other caller is using.
 func send(cmds []redis.Cmder, run func() error) error {
-	// A read is not sent again either if a write is with it, since it could see that write.
+	// A read that is pipelined with a write is not resent either, since the second attempt could see that write.
 	once := slices.ContainsFunc(cmds, writes) && (len(cmds) > 1 || !strings.EqualFold(nameOf(cmds[0]), "once"))
 	names, mark := make([]name, len(cmds)), leads
 	for i, cmd := range cmds {
@@ -91,7 +98,8 @@ func send(cmds []redis.Cmder, run func() error) error {
 			cmds[i].Args()[0] = n.given
 		}
 		if once && n.sent && err != nil {
-			// The cluster client overwrites the results that had come, but for nil and errors. Those would seem to have run behind a failure.
+			// After a failure, the cluster client overwrites the results that had arrived, except nil and errors. If
+			// those were kept after a lost reply, their commands would seem to have run after a failed one.
 			if cmds[i].SetErr(inDoubt(cmds[i].Err())); errors.Is(cmds[i].Err(), ErrUnknown) {
 				lost = true
 			} else if lost {
@@ -105,7 +113,8 @@ func send(cmds []redis.Cmder, run func() error) error {
 	return err
 }
 
-// inDoubt leaves only the door's replies to a command as they are. If a greeting fails, it does so after an attempt was lost.
+// inDoubt wraps an error in ErrUnknown, unless it is the proxy's reply to the command itself. An error from setting up
+// a connection is wrapped too, since it comes from a retry after an attempt was lost.
 func inDoubt(err error) error {
 	var reply redis.Error
 	if err == nil || errors.Is(err, ErrUnknown) ||

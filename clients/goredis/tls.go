@@ -10,10 +10,11 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// Before go-redis uses an idle connection, it looks whether the server has closed it, but only if the connection shows its socket.
-// One under TLS does not. A write would then be sent on each connection that a door had closed in good order, and end in doubt.
+// Before go-redis reuses an idle connection, it checks whether the server has closed it, but only if the connection
+// exposes its socket. A TLS connection does not. A write would then be sent on each connection that a proxy had closed
+// cleanly, and end with an unknown outcome.
 
-// showSockets is a hook for the client that dials.
+// showSockets is a dial hook that makes TLS connections expose their sockets.
 type showSockets struct{}
 
 func (showSockets) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
@@ -34,7 +35,7 @@ func (showSockets) DialHook(next redis.DialHook) redis.DialHook {
 	}
 }
 
-// checkable is a connection under TLS that shows its socket.
+// checkable is a TLS connection that exposes its socket.
 type checkable struct {
 	net.Conn
 	socket syscall.Conn
@@ -46,7 +47,8 @@ func (c *checkable) Read(p []byte) (int, error) {
 	return c.Conn.Read(p)
 }
 
-// SyscallConn shows no input until a reply has been read, since session tickets come unasked behind the handshake.
+// SyscallConn exposes the socket. It hides pending input until a reply has been read, because TLS session tickets
+// arrive unasked after the handshake, and go-redis would take them for a broken connection.
 func (c *checkable) SyscallConn() (syscall.RawConn, error) {
 	raw, err := c.socket.SyscallConn()
 	if err != nil || c.used.Load() {

@@ -1,4 +1,5 @@
-// Makes an ioredis or node-redis client safe for an Afloat door: none of its writes is ever sent twice. See docs/reference/redis.md.
+// Makes an ioredis or node-redis client safe to use with Afloat's Redis proxy (door): none of its writes is ever
+// sent twice. See docs/reference/redis.md.
 //
 //   const redis = require("afloat-redis").wrap(new Redis(...)); // or new Redis.Cluster(...), or createClient(...)
 "use strict";

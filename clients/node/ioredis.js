@@ -1,5 +1,6 @@
-// ioredis encodes a command anew for each attempt, on whatever path it retries, and only then is its connection known.
-// So that is where an attempt is judged. One that must not run becomes a PING, which keeps its place among the replies.
+// ioredis encodes a command anew for each attempt, however it retries, and only then is its connection known. So the
+// wrapper decides there whether an attempt may be sent. One that must not run is replaced by a PING, which keeps its
+// place among the replies.
 "use strict";
 const { GREETINGS, Line, NotRun, Unknown, hashTag, marked } = require("./line");
 
@@ -26,12 +27,12 @@ function wrapIORedis(client) {
 
     // A read, or a write with a request id, is sent again only if no write has followed it, which it could see or overtake.
     const mayBeSent = () => !self.socket || (!WRITES.has(word) || word === "ONCE") && writesWhenSent === writesSent;
-    // A door keeps the order of one connection only.
+    // A proxy keeps commands in order only within one connection.
     const isInOrder = socket => !ahead || ahead.socket === socket || ahead.succeeded && failures === line.failures;
 
     command.toWritable = socket => {
       if (self.settled || refusal || !mayBeSent() || !isInOrder(socket)) {
-        // Once it has lost its master, a cluster client picks a door at random for each command, until it has asked for the slots.
+        // Once it has lost its master, a cluster client picks a proxy at random for each command, until it has asked for the slots.
         if (client.isCluster && !refusal) client.refreshSlotsCache();
         refusal ??= self.socket ? new Unknown() : new NotRun();
         return PING;

@@ -1,6 +1,6 @@
-// All callers of a Node client share one connection, and do not wait for each other's replies. After a failure, a door
-// refuses that slot's commands until one is marked as leading: its client has had every reply. So after a failure
-// the line keeps new commands back until all others are answered, which as a rule takes one round trip.
+// All callers of a Node client share one connection, and do not wait for each other's replies. After a failure, the
+// proxy refuses that slot's commands until one is marked as leading, which says that its client has had every reply.
+// So after a failure, a Line holds new commands back until all others are answered. That usually takes one round trip.
 "use strict";
 
 class Unknown extends Error {
@@ -15,16 +15,16 @@ class NotRun extends Error {
 
 // These concern no key. The libraries send them to connect, so they must never wait for other commands.
 const GREETINGS = new Set(["ASKING", "AUTH", "CLIENT", "CLUSTER", "COMMAND", "HELLO", "INFO", "PING", "QUIT", "READONLY", "SELECT"]);
-// Of these commands, the argument at that position is a key, and all their keys share its slot unless they are mistaken.
+// The position of the key among each of these commands' arguments. A valid command has no key in any other slot.
 const KEY_AT = new Map([["GET", 0], ["SET", 0], ["SETNX", 0], ["INCR", 0], ["INCRBY", 0], ["ONCE", 5]]);
 
-/** Returns a command's name with its mark, which is the one letter in lower case. */
+/** Returns a command's name marked as a first attempt, by writing one of its letters in lower case. */
 function marked(word, leads) {
   const at = leads ? 1 : 2;
   return word.slice(0, at) + word.charAt(at).toLowerCase() + word.slice(at + 1);
 }
 
-/** Returns what decides a command's slot, or undefined if it may concern any. */
+/** Returns the part of a command's key that decides its slot, or undefined if the command may concern any slot. */
 function hashTag(word, args) {
   if (!KEY_AT.has(word)) return undefined;
   const key = String(args[KEY_AT.get(word)]);
@@ -39,7 +39,7 @@ class Line {
   #held = [];
 
   /**
-   * Calls send, now or later, with whether the command leads. That returns a promise of the reply.
+   * Calls send, now or later, with whether all earlier commands have been answered. send returns a promise of the reply.
    * It calls refuse instead, if a command that may share the slot fails meanwhile.
    */
   submit(tag, send, refuse) {
@@ -60,7 +60,7 @@ class Line {
     const isBehind = held => tag === undefined || held.tag === undefined || held.tag === tag;
     this.failures++;
     this.#draining = true;
-    // What is refused here has failed in its turn, so nothing that is held behind it for its slot may run either.
+    // A held command that is refused here has failed too, so the commands that are held after it are refused as well.
     const first = this.#held.findIndex(isBehind);
     if (first >= 0) this.#held.splice(first).forEach(held => held.refuse(new NotRun()));
     this.#answered();

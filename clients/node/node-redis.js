@@ -1,5 +1,5 @@
 // node-redis sends nothing twice. But it would take its backlog to the next connection, and drop a command
-// that has waited too long while it keeps the later ones. Either would run a command behind a failure.
+// that has waited too long while it keeps the later ones. Either would run a command after an earlier one has failed.
 "use strict";
 const { GREETINGS, Line, hashTag, marked } = require("./line");
 
@@ -7,7 +7,7 @@ function wrapNodeRedis(client) {
   const sendCommand = client.sendCommand, line = new Line();
   client.options.disableOfflineQueue = true;
 
-  // These are called on objects that inherit from the client, and have options of their own.
+  // These methods use `this`, since they are also called on objects that inherit from the client and have their own options.
   client.sendCommand = function ([name, ...args], options) {
     const word = String(name).toUpperCase();
     if (GREETINGS.has(word)) return sendCommand.call(this, [name, ...args], options);

@@ -18,7 +18,8 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// api serves the books. After 503, or no answer, send the same request again, to any host.
+// api returns the ledger's HTTP API. After a 503, or no answer, a client should send the same request again, to any
+// host.
 func api(agent *fleet.Agent) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /books/{book}", inBook(agent, readAccounts))
@@ -77,7 +78,7 @@ func command(w http.ResponseWriter, r *http.Request, g *afloat.Group) {
 	if err == nil && len(bytes.TrimSpace(body)) > 0 {
 		err = json.Unmarshal(body, &c.Entry)
 	}
-	// JSON turns whatever is not Unicode into U+FFFD, so two ids, or two accounts, would become one.
+	// JSON turns invalid UTF-8 into U+FFFD, which could make two different ids, or two accounts, equal.
 	if err == nil && (!utf8.ValidString(c.ID) || strings.ContainsRune(c.Entry.Debit+c.Entry.Credit, utf8.RuneError)) {
 		err = errors.New("ids and names must be valid UTF-8")
 	}

@@ -70,7 +70,7 @@ func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
 	ctx, stop := context.WithCancel(signalled)
 	defer stop()
 
-	// A rollout knows a release by its name. Here only the application differs between them.
+	// A rollout identifies a release by its name. Here the releases differ only in the application's version.
 	config.Release.Name = book.Version
 	config.Dir, config.Kinds = filepath.Join(dir, "store"), []afloat.Kind{book.Kind(dir)}
 	supervisor := fleet.Supervised()
@@ -99,8 +99,8 @@ func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
 		}
 	}
 
-	// Hand over the groups, answer what was asked, and only then stop. If either
-	// runs out of time, it costs an election or a retry, and nothing more.
+	// Transfer the leaderships, answer the requests in progress, and only then stop. If either step runs out of time,
+	// that costs an election or a retry, and nothing more.
 	parting, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	_ = agent.Host().Drain(parting)
@@ -108,7 +108,7 @@ func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
 	return errors.Join(err, agent.Err(), agent.Close())
 }
 
-// connections counts those that clients have open, for `afloat status`, the console and the metrics.
+// connections counts the clients' open connections, for `afloat status`, the console and the metrics.
 type connections struct{ atomic.Int64 }
 
 func (c *connections) count() int { return int(c.Load()) }

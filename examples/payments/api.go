@@ -13,7 +13,8 @@ import (
 	"github.com/afloat-raft/afloat/kit"
 )
 
-// api serves every account, wherever it lives. After 503, or no answer, send the same request again, to any host.
+// api returns the HTTP API, which serves every account, wherever it lives. After a 503, or no answer, a client should
+// send the same request again, to any host.
 func api(client *kit.Client) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, f func(context.Context, *http.Request) (Account, error)) {

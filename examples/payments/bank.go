@@ -13,7 +13,7 @@ type Account struct {
 	Held  int64 `json:"held"`
 }
 
-// Payment moves cents to another account. As a hold, it lapses after so many seconds unless it is captured.
+// Payment moves cents to another account. As a hold, it lapses after Seconds unless it is captured.
 type Payment struct {
 	To      string `json:"to"`
 	Cents   int64  `json:"cents"`
@@ -28,7 +28,7 @@ type hold struct {
 // All money comes from the mint, the one account that may be overdrawn. So the accounts add up to 0, and none can overflow.
 const mint, maxMinted = "mint", 1 << 62
 
-// While its switch is on, the receiver of a payment gets a cent less, which goes to this account.
+// While the switch fee is on, the receiver of a payment gets feeCents less, which go to the account fees.
 const fees, feeCents = "fees", 1
 
 const (
@@ -82,7 +82,8 @@ var (
 		return a, nil
 	})
 
-	// A commit rehearses the next level on live payments, and refuses if this does not hold there.
+	// The commit of a rollout first rehearses the next level on live payments, and is refused if this invariant breaks
+	// there.
 	_ = kit.NewInvariant(bank, "no money is made or lost", func(t *kit.Trace) error {
 		before, after := account.Change(t)
 		arrived, _ := credit.Received(t)
@@ -114,7 +115,7 @@ func add(tx *kit.Tx, change Account) Account {
 	return a
 }
 
-// spend makes a change if the account can afford the payment.
+// spend applies change to the account if it can afford the payment, and otherwise refuses.
 func spend(tx *kit.Tx, p Payment, change Account) (Account, error) {
 	a, _ := account.Get(tx)
 	available := a.Cents - a.Held

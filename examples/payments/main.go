@@ -129,7 +129,8 @@ func printTrialBalance(ctx context.Context, client *kit.Client) error {
 	return err
 }
 
-// runFleet runs every host as a process on this machine. In production an operator founds the fleet, once, with `afloat init`.
+// runFleet runs every host as a process on this machine, and bootstraps the fleet if it is new. In production an
+// operator bootstraps it, once, with `afloat init`.
 func runFleet(ctx context.Context, cluster fleet.Cluster) error {
 	admin, err := fleet.NewClient(cluster, fleet.ClientOptions{})
 	if err != nil {

@@ -59,7 +59,7 @@ func main() {
 	}
 }
 
-// process is a server, as the driver sees it.
+// process is the benchmark's handle on one server's process.
 type process struct {
 	orders  *json.Encoder
 	reports *json.Decoder

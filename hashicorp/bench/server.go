@@ -32,7 +32,7 @@ type setup struct {
 	Servers      []raft.Server
 }
 
-// load without clients only asks for a report.
+// load is one run of clients against a server. A load without clients only asks for a report.
 type load struct {
 	Name           string
 	Clients, Bytes int
@@ -137,7 +137,7 @@ func (t *total) add(other total)                      { t.Count, t.Sum = t.Count
 func (t *total) Persist(sink raft.SnapshotSink) error { return json.NewEncoder(sink).Encode(t) }
 func (t *total) Release()                             {}
 
-// summer is an FSM that does so little that the library is the cost.
+// summer is an FSM that only adds up checksums, so that the benchmark measures the library alone.
 type summer struct {
 	mu    sync.Mutex
 	total total

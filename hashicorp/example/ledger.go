@@ -39,7 +39,7 @@ func handle[T any](pattern string, answer func(*http.Request) (T, error)) {
 		if value, err := answer(r); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else {
-			_ = json.NewEncoder(w).Encode(value) // The client has gone.
+			_ = json.NewEncoder(w).Encode(value) // It fails only if the client has gone.
 		}
 	})
 }
@@ -50,7 +50,7 @@ type ledger struct {
 	numbers numbers
 }
 
-// numbers has the number of each payment, from 1.
+// numbers maps each payment's id to its serial number, counted from 1.
 type numbers map[string]int
 
 func (l *ledger) Apply(log *raft.Log) any {

@@ -25,7 +25,8 @@ func Bolt(path, snapshots string) func() (hashicorp.OldStore, error) {
 // logBucket has each entry in MessagePack, under its big-endian index.
 const logBucket = "logs"
 
-// boltStore does without raft-boltdb itself, whose v2.3.1 does not build beside hashicorp/raft v1.8.0.
+// boltStore reads raft-boltdb's file directly, because raft-boltdb v2.3.1 does not build together with hashicorp/raft
+// v1.8.0.
 type boltStore struct {
 	database
 	fileSnapshots

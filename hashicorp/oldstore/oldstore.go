@@ -26,7 +26,7 @@ func damaged(path string, cause error) error {
 	return fmt.Errorf("%s: %w: %w", path, ErrDamaged, cause)
 }
 
-// database is a file of bolt or bbolt, which have one format.
+// database is a file of bolt or bbolt, which share one format.
 type database struct{ db *bbolt.DB }
 
 func openDatabase(path string) (d database, err error) {
@@ -63,7 +63,7 @@ func (d database) view(bucket string, read func(*bbolt.Bucket) error) error {
 
 func (d database) Close() error { return d.db.Close() }
 
-// guarded makes errors of the panics and memory faults by which bbolt reports most damage.
+// guarded calls read, and turns a panic or a memory fault into an error. That is how bbolt reports most damage.
 func guarded(read func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {

@@ -16,8 +16,8 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// fileSnapshots is the folder of a raft.FileSnapshotStore. That type is of no use here: it writes
-// to the folder when it is opened, and passes over a snapshot whose metadata is damaged.
+// fileSnapshots reads the folder of a raft.FileSnapshotStore. That type itself cannot be used here: it writes to the
+// folder when it is opened, and silently skips a snapshot whose metadata is damaged.
 type fileSnapshots string
 
 type snapshotFile struct {

@@ -51,7 +51,8 @@ var errReadOnly = errors.New("raft-wal would have to repair it")
 // walMeta is a types.MetaStore that writes nothing.
 type walMeta struct{ database }
 
-// Load also checks the segments, since raft-wal itself checks only the last batch of the last.
+// Load reads the metadata, and also verifies every segment, since raft-wal itself checks only the last batch of the
+// last segment.
 func (m walMeta) Load(dir string) (state types.PersistentState, err error) {
 	err = m.view(metadb.MetaBucket, func(b *bbolt.Bucket) error { return json.Unmarshal(b.Get([]byte(metadb.MetaKey)), &state) })
 	if err != nil {
@@ -84,7 +85,7 @@ func (f filer) Open(info types.SegmentInfo) (types.SegmentReader, error) {
 	return f.Filer.Open(info)
 }
 
-// readOnlyFS leaves in place the files that raft-wal would tidy away.
+// readOnlyFS keeps raft-wal from creating, changing or deleting any file.
 type readOnlyFS struct{ types.VFS }
 
 func (readOnlyFS) Create(_, _ string, _ uint64) (types.WritableFile, error) { return nil, errReadOnly }
@@ -103,8 +104,9 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// checkSegment refuses a whole batch whose checksum is wrong, and a sound batch that follows a broken one.
-// Anything else after the last sound batch is what a crash leaves of a write that was never acknowledged.
+// checkSegment fails for a complete batch whose checksum is wrong, and for a valid batch that follows a broken one.
+// Anything else after the last valid batch is the remainder of a write that a crash interrupted, and that was never
+// acknowledged.
 func checkSegment(data []byte) error {
 	at := 0
 	for {

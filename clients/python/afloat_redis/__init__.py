@@ -1,9 +1,9 @@
-"""Makes a redis-py client safe for an Afloat door: none of its writes is ever sent twice.
+"""Makes a redis-py client safe to use with Afloat's Redis proxy (door): none of its writes is ever sent twice.
 
     r = afloat_redis.wrap(redis.Redis(...))  # or RedisCluster, or either from redis.asyncio
 
-redis-py encodes a command anew for each attempt, on whatever path it retries. The wrapper lets that succeed once,
-and writes the command's name with the mark by which a door knows a first attempt. See docs/reference/redis.md.
+redis-py encodes a command anew for each attempt, however it retries. The wrapper lets only the first encoding succeed.
+It also marks the command's name, so that the proxy knows it for a first attempt. See docs/reference/redis.md.
 """
 from __future__ import annotations
 
@@ -18,7 +18,8 @@ import redis
 __all__ = ["Unknown", "wrap"]
 
 _WRITES = frozenset({"SET", "SETNX", "MSET", "DEL", "INCR", "INCRBY", "BATCH", "ONCE"})
-# The mark is the one letter of a name that is in lower case. A leading command's connection has had all its replies.
+# A first attempt is marked by writing one letter of the command's name in lower case. These are that letter's positions.
+# _LEADS says that all earlier commands on the connection have been answered.
 _LEADS, _FOLLOWS = 1, 2
 
 
@@ -53,7 +54,7 @@ class _Batch:
 
 
 class _Name(str):
-    """Takes the place of a command's name."""
+    """Replaces a command's name, so that the wrapper runs each time redis-py encodes the command."""
 
     batch: _Batch
     mark: int
@@ -87,7 +88,7 @@ def _mark_pipeline(pipeline: _Pipeline) -> None:
 
 
 class _OneDoor(threading.local):
-    """The blocking cluster client looks up each command's node by itself, and so could send one pipeline to two doors."""
+    """Pins a pipeline to one proxy. The blocking cluster client looks up each command's node, and so could use two."""
 
     pinned = False
     door: object = None

@@ -25,7 +25,7 @@ type Entry struct {
 	Cents  int64  `json:"cents"`
 }
 
-// Account has the sums of its two sides.
+// Account has the totals of an account's debits and credits.
 type Account struct {
 	Debits  int64 `json:"debits"`
 	Credits int64 `json:"credits"`
@@ -33,8 +33,8 @@ type Account struct {
 
 const maxNameBytes = 200
 
-// Apply answers each command with the reason for a refusal, or with nothing. The batch's entries,
-// both their sides and its last stamp are one transaction, so a crash keeps all or none, and they share one sync.
+// Apply answers each command with the reason for a refusal, or with nothing. The whole batch and its last stamp are
+// stored in one transaction, so a crash keeps all of it or none, and it needs only one sync.
 func (b *Book) Apply(batch []*afloat.Command) error {
 	return b.update(func(r *records) {
 		for _, cmd := range batch {
@@ -58,18 +58,18 @@ func (r *records) apply(cmd *afloat.Command) error {
 	return errors.New("the command is unknown")
 }
 
-// verb is a kind of command, and the application level that brought it.
+// verb is a kind of command, and the application level that it needs.
 type verb struct {
 	level uint16
 	apply func(*records, Command) error
 }
 
-// verbs are those of version 1. Later versions add theirs.
+// verbs are the commands of version 1. Later versions add theirs.
 var verbs = map[string]verb{
 	"transfer": {1, func(r *records, c Command) error { return r.post(transferPrefix+c.ID, c.Entry) }},
 }
 
-// LevelOf returns the application level that a verb needs, unless this version lacks it.
+// LevelOf returns the application level that a verb needs, and whether this version knows the verb.
 func LevelOf(verb string) (level uint16, known bool) {
 	v, known := verbs[verb]
 	return v.level, known
@@ -101,7 +101,7 @@ func (r *records) post(key string, e Entry) error {
 	return nil
 }
 
-// Query answers with every account, by name. It runs beside Apply, in a read transaction.
+// Query answers with every account, by name. It runs concurrently with Apply, in a read transaction.
 func (b *Book) Query(context.Context, []byte) ([]byte, error) {
 	r, accounts := b.begin(false), map[string]json.RawMessage{}
 	defer r.end()

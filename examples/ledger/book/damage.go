@@ -15,13 +15,15 @@ import (
 	boltbackend "github.com/afloat-raft/afloat/backend/bolt"
 )
 
-// Afloat sets a book aside, and refills it, if any call says that it is damaged. So that is said only when the file's
-// bytes are wrong. After any other error, such as a full disk or a lock, the same file is opened again later.
+// damaged returns an error that matches afloat.ErrStateDamaged. Afloat then quarantines the book, and fetches it again
+// from a peer. So use it only when the file's bytes are wrong. After any other error, such as a full disk or a lock,
+// the same file is opened again later.
 
 func damaged(why any) error { return fmt.Errorf("%w: %v", afloat.ErrStateDamaged, why) }
 
-// guard makes a call into bbolt, which meets a corrupt page with a panic, and a missing or unreadable one with a memory fault.
-// The ledger's own rules run outside it. A bug in them panics on every replica, and must not cost each its book.
+// guard makes a call into bbolt, and turns signs of corruption into errors. bbolt panics on a corrupt page, and causes
+// a memory fault on a missing or unreadable one. The ledger's own rules run outside guard: a bug in them would panic on
+// every replica, and must not get every copy of the book quarantined.
 func guard(call func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -42,7 +44,8 @@ func guard(call func() error) (err error) {
 // pageBytes is the size of a new book's pages, and the only one that checkPages knows.
 const pageBytes = 4096
 
-// checkPages reads the whole file before bbolt goes into it. No guard could catch what a branch that is its own child does: the stack overflows.
+// checkPages checks the structure of the whole file before bbolt reads it. A branch page that is its own child would
+// make bbolt overflow the stack, which guard cannot catch.
 func (b *Book) checkPages() error {
 	if b.db.Info().PageSize != pageBytes {
 		return nil
@@ -62,7 +65,8 @@ func (b *Book) checkPages() error {
 	return err
 }
 
-// locked guards a call that takes bbolt's locks. A panic can leave those held, so after one no such call is made again.
+// locked is guard for a call that takes bbolt's locks. A panic can leave those locks held, so once the book is damaged,
+// locked makes no more calls.
 func (b *Book) locked(call func() error) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()

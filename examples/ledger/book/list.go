@@ -8,8 +8,9 @@ import (
 	bolt "go.etcd.io/bbolt"
 )
 
-// One wrong bit in a page can hide records, and all that are left still pass their checksums. A retry of a hidden
-// transfer would be booked again. So each key is also in a list, on other pages, and every read compares the two.
+// One wrong bit in a page can hide records, while all the remaining ones still pass their checksums. A retry of a
+// hidden transfer would then be booked again. So a second bucket, the list, has every key with its checksum, on other
+// pages. Every read compares the two.
 
 var (
 	listName    = []byte("checksums")
@@ -21,8 +22,9 @@ func (r *records) list() *bolt.Bucket { return r.tx.Bucket(listName) }
 // sumOf returns the checksum that a stored value ends with.
 func sumOf(stored []byte) []byte { return stored[max(0, len(stored)-crc32.Size):] }
 
-// catchUpList sets up a new file, or lists the records of one that was last written by a program which kept no list.
-// Every transaction stores the stamp, so the list is up to date if it has the stamp's checksum, and that is listed last.
+// catchUpList sets up a new file, or builds the list for a file that was last written by a program which kept no list.
+// Every transaction stores the stamp, so the list is up to date if it has the stamp's checksum. The stamp is therefore
+// listed last.
 func (b *Book) catchUpList() (err error) {
 	for from, done := []byte(nil), false; !done && err == nil; {
 		err = b.update(func(r *records) {
@@ -52,7 +54,8 @@ func (b *Book) catchUpList() (err error) {
 	return err
 }
 
-// listSome lists as many records as one transaction should hold, and returns the next key, or nil.
+// listSome adds one transaction's worth of records to the list, beginning at from. It returns the next key, or nil at
+// the end.
 func listSome(bucket, list *bolt.Bucket, from []byte) (next []byte, err error) {
 	c := bucket.Cursor()
 	key, stored := c.Seek(from)
@@ -65,8 +68,9 @@ func listSome(bucket, list *bolt.Bucket, from []byte) (next []byte, err error) {
 	return bytes.Clone(key), err
 }
 
-// checkWhole keeps a loss from being listed as the truth. A ledger never erases, so all that
-// was ever listed must be there, and each side of the accounts must add up to the entries.
+// checkWhole checks that no record is missing before the list is rebuilt, which would otherwise hide the loss for good.
+// A ledger never erases, so every key that was ever listed must be there, and the accounts' debits and credits must
+// each add up to the entries.
 func checkWhole(bucket, list *bolt.Bucket) error {
 	var debits, credits, booked int64 // they overflow alike
 	err := bucket.ForEach(func(key, stored []byte) error {

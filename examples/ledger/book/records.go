@@ -12,9 +12,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// A book's file has one bucket of JSON values, under these keys.
-// bbolt would not notice a changed digit, so each value is followed by a checksum. Nor would it notice
-// a record that a harmed page hides, so a second bucket lists every key with that checksum: see list.go.
+// A book's file has one bucket of JSON values, under these keys. bbolt would not notice a changed digit, so each value
+// is followed by a checksum. Nor would it notice a record that a damaged page hides, so a second bucket lists every key
+// with that checksum: see list.go.
 const (
 	stampKey       = "stamp"
 	accountPrefix  = "account/"
@@ -26,8 +26,8 @@ var bucketName = []byte("records")
 // records are a book's content, within one transaction.
 type records struct {
 	tx *bolt.Tx
-	// err is the first failure to read or write. It must fail the whole transaction: to make it the
-	// command's answer would skip a command that every other replica applies.
+	// err is the first failure to read or write. It must fail the whole transaction. Returning it as the command's
+	// answer would skip a command that every other replica applies.
 	err error
 }
 
@@ -59,7 +59,8 @@ func (b *Book) begin(writable bool) *records {
 		if writable {
 			seen--
 		}
-		// If the newer of its two head pages is harmed, bbolt silently uses the older, whose tree is sound but lacks the last batch.
+		// If the newer of its two meta pages is damaged, bbolt silently uses the older one, whose tree is sound but
+		// lacks the last batch.
 		if seen < b.committed {
 			return damaged("its last transaction is gone")
 		}
@@ -68,7 +69,8 @@ func (b *Book) begin(writable bool) *records {
 	return r
 }
 
-// end lets go of the transaction. It does not wait for bbolt's locks, which a panic may have left held.
+// end rolls the transaction back, unless it was committed. It does so on another goroutine, because a panic may have
+// left bbolt's locks held.
 func (r *records) end() {
 	if r.tx != nil {
 		go guard(r.tx.Rollback) //nolint:errcheck // it fails only after a commit
@@ -150,7 +152,7 @@ func checksum(key, value []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value)
 }
 
-// unseal returns what putJSON was given.
+// unseal verifies a stored value's checksum, and returns the value without it.
 func unseal(key, stored []byte) (value []byte, err error) {
 	n := len(stored) - crc32.Size
 	if n < 0 || binary.BigEndian.Uint32(stored[n:]) != checksum(key, stored[:n]) {

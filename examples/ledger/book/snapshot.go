@@ -23,7 +23,7 @@ const (
 	maxRecordBytes        = 1 << 20
 )
 
-// Snapshot holds a read transaction, which sees the book as it is now however Apply goes on.
+// Snapshot opens a read transaction, which keeps seeing the book as it is now while Apply goes on.
 func (b *Book) Snapshot(afloat.Point) func(io.Writer) error {
 	r := b.begin(false)
 	return func(to io.Writer) error {
