@@ -59,7 +59,8 @@ func openHostBackup(path, dir string) (map[backend.GroupID]source, io.Closer, er
 	return sources, b, err
 }
 
-// fleetBackupAt returns the folder of what `afloat backup` has written, if a path is such a folder or a group's file in one, and that group or 0.
+// fleetBackupAt checks whether path is a folder that `afloat backup` has written, or one group's file in such a folder.
+// If so, it returns the folder, and that group or 0.
 func fleetBackupAt(path string) (folder string, only backend.GroupID) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return path, 0
@@ -74,8 +75,8 @@ func fleetBackupAt(path string) (folder string, only backend.GroupID) {
 
 // openFleetBackup checks the files of a fleet's backup, and returns its groups.
 //
-// A sample of traffic begins a little after its group's state was saved. The entries between are left out, as if their clients had never sent them.
-// That does no harm, since both builds are given the same.
+// A backup's sample of a group's traffic begins a little after the group's state was saved. The entries in between are
+// left out, as if their clients had never sent them. That does no harm, since both builds are given the same entries.
 func openFleetBackup(folder string, only backend.GroupID) (map[backend.GroupID]source, error) {
 	b, err := archive.Open(folder)
 	if err != nil {
