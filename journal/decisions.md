@@ -218,3 +218,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [What is public in 0.1.0](design/public-api.md), and [the checks that changed for the release](testing/changed-checks-release.md).
 - [Slow and dead hosts: a repair shares out, a loading host is waited for, a quick canary, and starved forks](design/slow-hosts-in-rollouts.md).
 - [Three packages out of the store, and one verdict on a disk](design/store-packages-and-the-verdict.md), and [the checks that moved with them](testing/changed-checks-store-packages.md).
+- [The simulator's rare failures before the release](testing/the-last-seeds.md), and [the checks that changed](testing/changed-checks-outages.md).

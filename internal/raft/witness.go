@@ -170,7 +170,7 @@ func (n *Node) withheld() string {
 	case n.leader != 0 || n.standing == backend.Stale:
 	case n.hasMetRecovery():
 		return "the group was recovered by force without this replica; add its host to that group, or if that was a mistake, vouch for the host"
-	case !n.votes():
+	case !n.votes() && !n.missesNewerLog(last): // A newer log may have promoted this learner, and need its vote.
 		if n.isUnchecked() { // The voters' roll call waits for this learner.
 			return n.awaitedAnswers()
 		}

@@ -34,3 +34,12 @@ So we swept fresh seeds, and traced each failure. None lost a write or gave a wr
 | seed | what happened | cause | fix |
 |---|---|---|---|
 | 283012812 | A group paused for 2.4 timeouts under a stalled disk. | The leader had just begun a transfer that needed a better connected successor, and found none. Its disk then stalled, for no longer than it had before, so it would have given way to an equal. But only a leader that had to go at any price could ease the terms of a transfer, so it waited two timeouts for that one to fail. | A leader that lags eases them too. |
+
+## At 97bb5015e: 36,425 seeds from 284000000: two fail
+
+| seed | what happened | cause | fix |
+|---|---|---|---|
+| 284008556 | No leader while one host stayed down. | A vouched learner had been shown the dead host's newer log, and refused a candidate whose log had promoted it. A voter's status names that wait and its remedy, but a learner's was empty. | A learner's status names it too. |
+| 284011002 | A group paused for four timeouts under a leader that could receive no large packet. | One follower found the path failing, and needed the other's vote. The other's connection was replaced just as the leader found it failing, and neither of the next verdicts came for three timeouts. Why they did not is not traced. | **None.** |
+
+**In all,** 13 of 193,000 seeds failed, for twelve causes. Ten seeds' causes are mended and three are not. Since nearly every failure had a cause of its own, expect a few more in any 200,000.
