@@ -108,9 +108,7 @@ func (p *promotion) prepare(ctx context.Context) (*archive.Backup, error) {
 	if p.local.Cut != nil && p.number == 0 && p.hostsHaveBegun(ctx) {
 		p.number = p.local.Cut.Number
 	}
-	if err := p.local.ClearIfDamaged(); err != nil {
-		return nil, err
-	}
+	forgetIfDamaged(p.cmd, p.local)
 	if p.noFence && p.local.Cut == nil {
 		return nil, errors.New("the standby's folder has no whole cut, so a promotion needs the archive")
 	}
@@ -158,7 +156,10 @@ func (p *promotion) catchUp(ctx context.Context) error {
 		return nil
 	}
 	cut, err := p.wantedCut(ctx)
-	if err == nil {
+	if err == nil && had != nil && had.ClusterID != cut.ClusterID { // The folder may be the last copy of its cluster.
+		return fmt.Errorf("the standby's folder is of cluster %q (%s), and %s is the archive of cluster %q (%s); correct --from, or name an empty folder",
+			had.Cluster, had.ClusterID, p.store, cut.Cluster, cut.ClusterID)
+	} else if err == nil {
 		err = p.local.Update(ctx, p.store, p.opener, cut)
 	}
 	if err == nil || had == nil || ctx.Err() != nil || errors.Is(err, archive.ErrNeedsKey) {

@@ -102,7 +102,7 @@ func (s *standby) follow(ctx context.Context) error {
 func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 	cut, err := timeline.Newest(ctx, s.store, local.Cut)
 	if err == nil && s.printed.IsZero() {
-		err = local.ClearIfDamaged()
+		forgetIfDamaged(s.cmd, local)
 	}
 	for ; err == nil; cut, err = s.next(ctx, cut) {
 		if err := local.Update(ctx, s.store, s.opener, cut); err != nil {
@@ -123,6 +123,12 @@ func (s *standby) update(ctx context.Context, local *timeline.Copy) error {
 		}
 	}
 	return err
+}
+
+func forgetIfDamaged(cmd *cobra.Command, local *timeline.Copy) {
+	if err := local.ForgetIfDamaged(); err != nil {
+		cmd.PrintErrln("The standby's folder is damaged, and is kept until the archive has replaced it:", err)
+	}
 }
 
 // next waits for cuts later than after, and returns the last of them that can be restored.

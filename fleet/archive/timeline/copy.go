@@ -38,7 +38,7 @@ var errStaleCopy = errors.New("the local copy cannot be used")
 
 // Copy is a local, unencrypted folder that holds every group as of one cut, as a snapshot and the log that follows it.
 //
-// It is only a cache, and so is never synced. Its list of contents has a hash of each file, and is replaced last. After
+// It can be rebuilt from the archive, and so is never synced. Its list of contents has a hash of each file, and is replaced last. After
 // any error the Copy must be closed, and can then be opened again.
 type Copy struct {
 	dir  string
@@ -135,8 +135,10 @@ func (c *Copy) Clear() error {
 	return c.save()
 }
 
-// ClearIfDamaged reads all of the copy, and empties it if a file has changed, as one may have in a power cut.
-func (c *Copy) ClearIfDamaged() error {
+// ForgetIfDamaged reads all of the copy. If a file cannot be read or has changed, as one may have in a power cut, it
+// returns the cause and sets Cut to nil. It deletes nothing, since the archive may be lost too: the files stay until
+// [Copy.Update] has replaced them.
+func (c *Copy) ForgetIfDamaged() error {
 	var all errgroup.Group
 	all.SetLimit(runtime.GOMAXPROCS(0))
 	for _, f := range c.Groups {
@@ -149,10 +151,11 @@ func (c *Copy) ClearIfDamaged() error {
 			return errors.Join(f.Saved.Copy(io.Discard, state), state.Close(), whole.ReadLog(func([]backend.Entry) error { return nil }))
 		})
 	}
-	if all.Wait() != nil {
-		return c.Clear()
+	err := all.Wait()
+	if err != nil {
+		c.Cut = nil
 	}
-	return nil
+	return err
 }
 
 // Update brings the copy to target, which must be restorable. It reads only what is new, unless the copy is at a later

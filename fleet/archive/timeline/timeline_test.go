@@ -120,7 +120,8 @@ func (w *writer) restore(dir string, opener archive.Opener, number uint64) error
 	defer local.Close()
 	cut, err := ReadCut(ctx, w.store, number)
 	if err == nil {
-		err = errors.Join(local.ClearIfDamaged(), local.Update(ctx, w.store, opener, cut))
+		_ = local.ForgetIfDamaged()
+		err = local.Update(ctx, w.store, opener, cut)
 	}
 	if err != nil {
 		return err
@@ -247,6 +248,21 @@ func TestACopyMendsItselfAndDeletesNothingElse(t *testing.T) {
 	if _, err := OpenCopy(w.store.String()); err == nil || !strings.Contains(err.Error(), "other files") {
 		t.Errorf("a folder with other files gives %v", err)
 	}
+}
+
+func TestACopyThatCannotBeReadIsKeptWhileTheArchiveCannotReplaceIt(t *testing.T) {
+	w, dir := newWriter(t), t.TempDir()
+	cut := w.cut(true)
+	check(t, w.restore(dir, nil, cut.Number))
+	check(t, os.Remove(w.store.path(cut.Snapshots[0].name())))
+	parts, _ := filepath.Glob(filepath.Join(dir, filePrefix+"*"))
+	aside := filepath.Join(t.TempDir(), "aside")
+	check(t, os.Rename(parts[0], aside))
+	if err := w.restore(dir, nil, cut.Number); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("with both damaged, a restore gives %v", err)
+	}
+	check(t, os.Rename(aside, parts[0]))
+	check(t, w.restore(dir, nil, cut.Number))
 }
 
 func TestAFenceGoesBehindADamagedCutAndACopyOutlivesAFailedUpdate(t *testing.T) {
