@@ -7,10 +7,11 @@ import (
 	_ "unsafe" // for go:linkname
 )
 
-// Go lets a thread keep its processor through an ordinary system call, in the hope that the call is short. Its monitor
-// thread then wakes every 20 µs to see whether the processor is needed, which costs more than the sync that it watches.
-// With timer slack the monitor takes milliseconds instead, in which a host with one processor would do nothing else.
-// So a sync gives its processor up at once. The runtime keeps these two functions for other packages: see go.dev/issue/67401.
+// Go lets a thread keep its processor (P) through an ordinary system call, in the hope that the call is short. The
+// runtime's monitor thread (sysmon) then wakes every 20 µs to see whether the P is needed, which costs more than the
+// sync itself. With timer slack the monitor takes milliseconds instead, during which a host with one P would do nothing
+// else. So a sync releases its P at once. The runtime keeps these two functions available to other packages: see
+// go.dev/issue/67401.
 
 //go:linkname entersyscallblock runtime.entersyscallblock
 func entersyscallblock()
@@ -18,7 +19,7 @@ func entersyscallblock()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 
-// syncBy syncs a file with the system call that has a number, and a name.
+// syncBy syncs f with the given system call, fsync or fdatasync, and releases the P meanwhile. name is for the error.
 func syncBy(number uintptr, name string, f *os.File) error {
 	raw, err := f.SyscallConn()
 	if err != nil {
@@ -36,7 +37,8 @@ func syncBy(number uintptr, name string, f *os.File) error {
 	return err
 }
 
-// callWithoutProcessor must not grow its stack, or call instrumented code, while it has no processor.
+// callWithoutProcessor makes a system call on fd with the P released. Until it has a P again, it must not grow its
+// stack or call instrumented code.
 //
 //go:nosplit
 //go:norace

@@ -13,13 +13,13 @@ type BudgetOptions struct {
 	// A copy then ran at 46 MiB/s in place of 37. It is not the default because the p99 of writes rose from 33 ms to 81 meanwhile
 	// (journal/results/scale-2-ten-machines.md). Set it only where no client waits for the disk. See journal/design/io-budget.md.
 	Off bool
-	// MinBytesPerSecond is the floor, so that a copy always ends. The default
-	// is 8 MiB. The log's own rate is added to it, and four times that while there is a mirror.
+	// MinBytesPerSecond is the lowest rate of bulk work (the floor), so that a copy always finishes. The default is 8
+	// MiB. The log's own write rate is added to it, and four times that rate while there is a mirror.
 	MinBytesPerSecond int64
 	// MaxBytesPerSecond caps the rate, floor included. The default is 256 MiB above the floor.
 	MaxBytesPerSecond int64
-	// Slack is how much slower than twice their resting time the log's syncs
-	// may get before bulk work backs off. The default is 1 ms.
+	// Slack sets when bulk work backs off: when the log's syncs take longer than twice their time without bulk work,
+	// plus Slack. The default is 1 ms.
 	Slack time.Duration
 }
 
@@ -28,58 +28,59 @@ const (
 	budgetWindow = 100 * time.Millisecond
 	// budgetHeadroom is the default cap, above the floor.
 	budgetHeadroom = 256 << 20
-	// firstStep is the least that is added in each window while no limit is known. A twentieth of
-	// the floor is so little that a host which has just started took 5 s to find a disk of 100 MiB/s.
+	// firstStep is the least by which the rate rises in a window while no limit is known. With steps of only a
+	// twentieth of the floor, a newly started host needs 5 s to reach the rate of a 100 MiB/s disk.
 	firstStep = 2 << 20
-	// sameRate is how close two rates must be for harm at both to confirm a limit.
+	// sameRate is how close two rates must be, as a ratio, for slow syncs at both to confirm a limit of the disk.
 	sameRate = 0.9
-	// probeStep is added to a rate of probeRate in each window, for each second since the last harm.
+	// Near a confirmed limit, a rate of probeRate rises in each window by probeStep for each second since the last
+	// harm. A higher rate rises by proportionally less.
 	probeStep, probeRate = 96 << 10, 32 << 20
-	// mirroredFactor is the bulk I/O that each byte of log brings with it: its
-	// share of a snapshot, its copy in the mirror, and reading both back. If the
-	// budget gave less, that work would fall behind without bound. Without a mirror
-	// only the first is left, and a higher floor would just let snapshots stall the log.
+	// mirroredFactor is how many bytes of bulk I/O each byte of log causes while there is a mirror: its share of a
+	// snapshot, its copy in the mirror, and reading both back. If the budget allowed less, that work would fall behind
+	// without bound. Without a mirror only the snapshot remains, and a higher floor would just let snapshots stall the
+	// log.
 	mirroredFactor = 4
 )
 
-// Budget shares one disk between the log, whose syncs writers wait for, and
-// bulk work, which nobody waits for. It sets the rate of bulk work from the time
-// that the log's syncs take, so it needs to know neither the speed of the disk
-// nor who else uses it. It is safe for concurrent use.
+// Budget is a rate limiter that shares one disk between the log, whose syncs writers wait for, and bulk work, which
+// nobody waits for. It sets the rate of bulk work from the latency of the log's syncs, so it needs to know neither the
+// speed of the disk nor who else uses it. It is safe for concurrent use.
 //
-// From the floor, the rate climbs by a twentieth, or by firstStep, in each window that it was used in and did no
-// harm: a quota stalls the log for as long as it was overshot by. Harm cuts it to 70% of
-// what was really moved, and it then returns quickly to just below that. A disk's limit does harm at
-// the same rate each time, and noise at any rate. So the rate climbs on as before, unless the last two
-// harms came at about the same one. Then it probes by a step that grows with the time since the harm.
+// The rate is adjusted once in each window of time. Harm means that the log's syncs were too slow in a window. From its
+// floor, the rate rises by a twentieth, or by firstStep, in each window in which it was used and did no harm. The steps
+// are small because a disk quota stalls the log in proportion to the overshoot. Harm cuts the rate to 70% of the
+// measured throughput, and it then returns quickly to just below that throughput. A disk's limit causes harm at the
+// same rate each time, and noise at any rate. So the rate goes on rising as before, unless the last two harms came at
+// about the same rate. Then it probes upwards by a step that grows with the time since the harm.
 //
-// Budgets on one disk see the same harm. The one with the higher rate is cut
-// by more and steps up by less, which brings them to equal shares.
+// Budgets on one disk see the same harm. The one with the higher rate is cut by more and rises by less, which brings
+// them to equal shares.
 type Budget struct {
 	options BudgetOptions
 	now     func() time.Duration
 
 	mu    sync.Mutex
 	sleep func(time.Duration) // nil while nobody is made to wait
-	// charged and paid count bytes since the start. A spender waits until all
-	// that was charged before it is paid, so spenders are served in order.
+	// charged counts the bytes that Spend was asked for, and paid the bytes that the rate has allowed so far. A caller
+	// waits until everything charged before it is paid, so callers are served in order.
 	charged, paid float64
 	paidAt        time.Duration
-	// prepaid is bulk work that is paid for, and has yet to pass through the log.
+	// prepaid counts the bytes that SpendOnLog has charged, and that the log has not synced yet.
 	prepaid int
 	// hurrying counts the calls of Hurry that have not been ended.
 	hurrying int
 
-	// These are in bytes a second.
+	// rate is what bulk work may use. logRate and bulkRate are the measured averages. All are in bytes a second.
 	rate, logRate, bulkRate float64
-	// ceiling is the bulk rate at the last harm, or 0, and harmedAt says when. It is
-	// confirmed if the harm before came at about the same rate.
+	// ceiling is the bulk rate at the last harm, or 0, and harmedAt is the time of that harm. confirmed means that the
+	// previous harm came at about the same rate.
 	ceiling   float64
 	harmedAt  time.Duration
 	confirmed bool
 
-	// resting is the sync latency, in seconds, while there is no bulk work.
-	// noise is the length of the stalls that come whatever the rate.
+	// resting is the sync latency, in seconds, while there is no bulk work. noise is the length of the stalls that
+	// occur whatever the rate, and so do not count as harm.
 	resting, noise float64
 	// calm says that the last window's syncs were about as quick as at rest.
 	calm bool
@@ -97,16 +98,15 @@ type Budget struct {
 type window struct {
 	start               time.Duration
 	logBytes, bulkBytes float64
-	// seconds and squares sum the syncs' times. Their ratio weighs each sync by
-	// its length, as the writes that arrive during it do: one long stall among
+	// seconds is the sum of the syncs' durations, and squares the sum of their squares. squares/seconds is the mean
+	// latency with each sync weighted by its duration, which is how arriving writes experience it. One long stall among
 	// many quick syncs would vanish in a plain mean.
 	seconds, squares float64
 	syncs            int
 	longest          float64
 }
 
-// NewBudget returns a budget that reads the given clock. Until
-// [Budget.Enforce] it only keeps accounts.
+// NewBudget returns a budget that reads the given clock. It makes nobody wait until [Budget.Enforce] is called.
 func NewBudget(options BudgetOptions, now func() time.Duration) *Budget {
 	options.MinBytesPerSecond = cmp.Or(max(options.MinBytesPerSecond, 0), 8<<20)
 	options.Slack = cmp.Or(options.Slack, time.Millisecond)
@@ -116,14 +116,14 @@ func NewBudget(options BudgetOptions, now func() time.Duration) *Budget {
 	return b
 }
 
-// Enforce makes spenders wait, by calling sleep. With nil it lets them all go.
+// Enforce makes [Budget.Spend] wait from now on, by calling sleep. With nil, nobody waits any more.
 func (b *Budget) Enforce(sleep func(time.Duration)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.options.Off {
 		b.sleep = sleep
 	}
-	// What went on while nobody waited says nothing of what the disk can bear.
+	// Measurements from the time without pacing say nothing about the disk's limit, so they are discarded.
 	b.paid, b.logRate, b.bulkRate, b.ceiling, b.confirmed = b.charged, 0, 0, 0, false
 	b.rate, b.window = b.clamp(0), window{start: b.now()}
 }
@@ -143,7 +143,7 @@ func (b *Budget) SyncStarted() {
 	b.syncing = true
 }
 
-// SyncEnded notes that it has finished, and returns how long it took.
+// SyncEnded notes that the log has finished a write and sync of the given size, and returns how long that took.
 func (b *Budget) SyncEnded(bytes int) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -159,7 +159,8 @@ func (b *Budget) SyncEnded(bytes int) time.Duration {
 	return took
 }
 
-// Spend waits until earlier bulk I/O is paid for, and charges for some more.
+// Spend is called before bulk I/O of the given size. It waits until the rate has covered all earlier bulk I/O, and
+// charges these bytes to the budget.
 func (b *Budget) Spend(bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -176,8 +177,9 @@ func (b *Budget) Spend(bytes int) {
 	b.window.bulkBytes += float64(bytes)
 }
 
-// Hurry says that a write waits for some bulk work. Until end is called, no spender waits, not even
-// one that was waiting already. What they spend is forgiven, or it would keep them all waiting afterwards.
+// Hurry suspends pacing, because a write is waiting for some bulk work. Until end is called no Spend waits, not even
+// one that was already waiting. The bytes spent meanwhile are not charged, since that debt would stall all bulk work
+// afterwards.
 func (b *Budget) Hurry() (end func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -190,15 +192,16 @@ func (b *Budget) Hurry() (end func()) {
 	}
 }
 
-// Hurried reports whether a hurry is under way. Bulk work that can wait should, since nothing paces it then.
+// Hurried reports whether [Budget.Hurry] has suspended pacing. Bulk work that is not urgent should wait until that
+// ends.
 func (b *Budget) Hurried() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.hurrying > 0
 }
 
-// SpendOnLog is Spend for bulk work that is about to be written to the log. Those
-// bytes must not count as the log's own as well, or they would raise their own floor.
+// SpendOnLog is like Spend, for bulk work that is about to be written to the log. Those bytes are left out of the log's
+// measured rate, since they would otherwise raise the floor of their own rate.
 func (b *Budget) SpendOnLog(bytes int) {
 	b.Spend(bytes)
 	b.mu.Lock()
@@ -240,7 +243,8 @@ func (b *Budget) advance() time.Duration {
 	if b.stalled(now) {
 		rate = b.clamp(0) // without waiting for the window, or the sync, to end
 	}
-	// A little credit makes up for sleeps that ran over. More would be a burst.
+	// Unused allowance accumulates for 5 ms at most, which makes up for sleeps that ran over. More would permit a
+	// burst.
 	b.paid = min(b.paid+rate*(now-b.paidAt).Seconds(), b.charged+rate/200)
 	if b.paidAt = now; b.idle(now) {
 		b.paid = max(b.paid, b.charged)
@@ -252,8 +256,8 @@ func (b *Budget) advance() time.Duration {
 	return now
 }
 
-// idle reports whether the log has left the disk alone for a window, so that there is nobody to pace bulk work for.
-// That must not overrun a quota between the writes of a light load, so it does not hold for a while after any harm.
+// idle reports whether bulk work may run unpaced, because the log has not synced for a whole window. Unpaced work could
+// use up a quota between the writes of a light load, so idle is false for a minute after any harm.
 func (b *Budget) idle(now time.Duration) bool {
 	return !b.syncing && now-b.syncStarted > budgetWindow && b.options.MaxBytesPerSecond == 0 && (b.ceiling == 0 || now-b.harmedAt > time.Minute)
 }
@@ -266,8 +270,8 @@ func (b *Budget) tolerated() float64 { return max(b.nearResting(), b.noise) }
 
 func (b *Budget) nearResting() float64 { return 2*b.resting + b.options.Slack.Seconds() }
 
-// learn takes in a window's latency. At the floor the budget has nothing left to
-// give, so what it sees then is what this disk does by itself.
+// learn updates the resting latency and the noise from one window's latency. At the floor, bulk work cannot be slowed
+// any further, so the latency then counts as the disk's own.
 func (b *Budget) learn(latency float64, atFloor bool) {
 	switch {
 	case b.resting == 0:
@@ -275,9 +279,9 @@ func (b *Budget) learn(latency float64, atFloor bool) {
 	case latency < b.resting || atFloor:
 		b.resting += 0.05 * (latency - b.resting)
 	}
-	// A stall that comes although bulk work has been cut twice, or to the floor, is not its
-	// doing. Noise comes out of calm. Stalls in window after window may be the work of a neighbour
-	// that tolerates more, and budgets that learned those would outbid each other without end.
+	// A stall that occurs although bulk work has been cut twice, or to the floor, is not caused by that work. It counts
+	// as noise only if the previous window was calm. Stalls in consecutive windows may come from another budget that
+	// tolerates more, and budgets that learned those as noise would outbid each other without end.
 	b.noise *= 0.998
 	if b.calm && latency > b.tolerated() && b.rate <= max(0.6*b.ceiling, 1.05*b.clamp(0)) {
 		b.noise = 1.5 * b.tolerated()
@@ -304,7 +308,7 @@ func (b *Budget) adjust(now time.Duration) {
 	switch {
 	case harmed && modest && b.bulkRate < b.rate/2: // not our doing
 	case harmed:
-		// One stall spans windows: the second cut would punish the same mistake.
+		// One stall can span several windows, and must lower the ceiling only once.
 		if b.ceiling == 0 || now-b.harmedAt > 3*budgetWindow {
 			moved := min(b.rate, max(b.bulkRate, w.bulkBytes/seconds))
 			b.ceiling, b.confirmed = moved, min(moved, b.ceiling) > sameRate*max(moved, b.ceiling)

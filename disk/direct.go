@@ -2,17 +2,16 @@ package disk
 
 import "unsafe"
 
-// PageBytes is the unit in which files are cached, and written past the cache.
+// PageBytes is the page size of the page cache, and the unit of direct I/O.
 const PageBytes = 4 << 10
 
-// directBytes is the least that is worth writing past the page cache. That saves
-// copying it, and finding memory for it, but takes one more trip to the disk.
+// directBytes is the smallest transfer for which direct I/O pays. Bypassing the page cache saves a copy and an
+// allocation, but takes one more round trip to the disk.
 const directBytes = 128 << 10
 
-// Aligned returns an empty slice with room for size bytes, in buf's memory if
-// that is enough. It lies within its page as offset does within the file's.
-// [OS] gives a large write of such a slice straight to the disk, where it can.
-// It is no more durable for that, and reading it back is slower.
+// Aligned returns an empty slice with room for size bytes, in buf's memory if that is large enough. Its address has the
+// same position within a page as offset has. So [OS] can use direct I/O for a large write of the slice at that offset.
+// Such a write is no more durable than another, and reading it back is slower.
 func Aligned(buf *[]byte, size int, offset int64) []byte {
 	if cap(*buf) < size+PageBytes {
 		*buf = make([]byte, 0, size+size/4+PageBytes) // to grow it would copy what it held
@@ -21,8 +20,9 @@ func Aligned(buf *[]byte, size int, offset int64) []byte {
 	return (*buf)[skip:skip]
 }
 
-// ForOneReading returns a buffer for so many bytes at an offset of a file, which nobody is going to read again soon. If they are many, and
-// not cached, [OS] reads them past the page cache where it can. To fill that cache and to empty it again is nearly half the cost of a restore.
+// ForOneReading returns a buffer for reading size bytes at an offset of a file, when nobody will read those bytes again
+// soon. If they are many and not cached, [OS] reads them with direct I/O where it can. Filling the page cache and
+// emptying it again would be nearly half the cost of a restore.
 func ForOneReading(size int, offset int64) []byte {
 	if size < directBytes {
 		return make([]byte, size)

@@ -9,8 +9,8 @@ import (
 	"strings"
 )
 
-// Draft is a private folder for work that gets its real name only once it is complete, or that is thrown away.
-// Its process holds a lock on it, by which later runs tell it from the draft of a run that was killed.
+// Draft is a temporary folder that is either renamed to its final name once its contents are complete, or deleted. Its
+// process holds a lock on it, so other processes can tell it from a draft whose process was killed.
 type Draft struct {
 	Path string
 	lock io.Closer
@@ -26,7 +26,8 @@ func NewDraft(dir, prefix string) (*Draft, error) {
 			continue
 		}
 		if dead, err := lockDraft(filepath.Join(dir, e.Name())); err == nil {
-			// A shared volume may not show another machine's lock. After this rename that run fails, and cannot finish a folder that has lost files.
+			// A shared volume may not show another machine's lock, so the draft's process may be alive. The rename
+			// makes that process fail, so that it cannot complete a folder from which files were deleted.
 			if doomed := dead.Path + "0"; os.Rename(dead.Path, doomed) == nil {
 				dead.Path = doomed
 			}
@@ -59,7 +60,7 @@ func lockDraft(path string) (*Draft, error) {
 	return &Draft{path, lock}, nil
 }
 
-// Close deletes whatever is still under the draft's name. What it cannot delete, the next run tries again.
+// Close deletes whatever is still under the draft's name. A later NewDraft deletes anything that is left.
 func (d *Draft) Close() {
 	_ = os.RemoveAll(d.Path)
 	_ = d.lock.Close()

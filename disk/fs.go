@@ -1,12 +1,10 @@
-// Package disk is the seam between Afloat and the file system. Every byte that
-// a store or a backend keeps passes through an [FS], so that it can be paced in
-// production and lost, torn or refused in tests.
+// Package disk is the interface between Afloat and the file system. Every byte that a store or a backend keeps passes
+// through an [FS], so that I/O can be rate-limited (paced) in production, and lost, torn or refused in tests.
 //
-// What is assumed of a real disk: bytes written to a file are durable once
-// [File.Sync] has returned nil, and a name that was created, renamed or removed
-// is durable once [FS.SyncDir] of its folder has. Before that, a power loss may
-// keep any part of them, in any order, torn at 512-byte sectors. [Write.SaveWith] also
-// assumes that ext4 overwrites in place, and that a flush of a disk's cache covers every completed write.
+// It assumes the following of a real disk. Bytes written to a file are durable once [File.Sync] has returned nil. A
+// name that was created, renamed or removed is durable once [FS.SyncDir] of its folder has returned nil. Before that, a
+// power loss may keep any part of the changes, in any order, torn at 512-byte sectors. [Write.SaveWith] also assumes
+// that ext4 overwrites in place, and that a flush of a disk's cache covers every completed write.
 package disk
 
 import (
@@ -33,8 +31,8 @@ type FS interface {
 	Remove(path string) error
 	// Rename atomically replaces to with from.
 	Rename(from, to string) error
-	// Link gives the file from a second name, to, which must be vacant. It fails
-	// if the two are on different file systems, or on one without hard links.
+	// Link makes to, which must not exist, a hard link to the file from. It fails if the two are on different file
+	// systems, or on one without hard links.
 	Link(from, to string) error
 	// MkdirAll makes a folder and its parents, durably.
 	MkdirAll(dir string) error
@@ -42,9 +40,9 @@ type FS interface {
 	List(dir string) ([]Info, error)
 	// SyncDir makes the names in a folder durable.
 	SyncDir(dir string) error
-	// Lock takes an exclusive lock on an existing folder or file without changing it,
-	// or fails at once with ErrLocked. The lock ends with the process. That on a file
-	// also keeps out programs that lock it with fcntl, or on Windows by not sharing it.
+	// Lock takes an exclusive lock on an existing folder or file without changing it, or fails at once with ErrLocked.
+	// The lock ends with the process. A lock on a file also excludes programs that lock it with fcntl or, on Windows,
+	// that open it without sharing.
 	Lock(path string) (io.Closer, error)
 	// Free returns how many more bytes fit on the disk that holds dir, which is 0 if it has no inode left.
 	Free(dir string) (int64, error)
@@ -59,12 +57,12 @@ type File interface {
 	// file holds is unknown, and a second Sync proves nothing.
 	Sync() error
 	Truncate(size int64) error
-	// Allocate grows the file to size with zeros, and takes their room on the disk, which
-	// Truncate need not. If there is too little, the file may grow part of the way.
-	// On Linux it also takes the room of any holes that the file has.
+	// Allocate grows the file to size with zeros, and reserves their space on the disk, which Truncate need not do. If
+	// there is too little space, the file may grow part of the way. On Linux it also reserves space for any holes in
+	// the file.
 	Allocate(size int64) error
 	Size() (int64, error)
-	// Links returns how many names the file has.
+	// Links returns the file's number of hard links.
 	Links() (int, error)
 	// Evict drops the file's synced bytes from the page cache, so that the next
 	// read of them comes from the device. Of real systems, only Linux does so.

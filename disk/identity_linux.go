@@ -8,8 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// identify hashes what no copy of a folder can be given: its inode number and, where the file system keeps that, its
-// time of birth. It leaves the device's number out, which may change at a reboot. It returns 0 if the system does not say.
+// identify hashes the attributes of a folder that no copy can reproduce: its inode number and, where the file system
+// keeps it, its creation time. It leaves out the device number, which may change at a reboot. It returns 0 if the
+// folder cannot be examined.
 func identify(folder *os.File) uint64 {
 	var stat unix.Stat_t
 	if unix.Fstat(int(folder.Fd()), &stat) != nil {

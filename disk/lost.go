@@ -7,8 +7,8 @@ import (
 	"syscall"
 )
 
-// Lost reports whether a path is known to lead to no file any more. If open is not nil, it also reports a path that leads to another
-// file than that one, which fsys must have opened. Only a file system with a method of this name can tell.
+// Lost reports whether the file at path is known to be gone. If open is not nil, it also reports true if path now names
+// a different file than open, which fsys must have opened. It always reports false unless fsys has a method Lost.
 func Lost(fsys FS, path string, open File) bool {
 	teller, ok := fsys.(interface {
 		Lost(path string, open File) bool
@@ -26,10 +26,10 @@ func (osFS) Lost(path string, open File) bool {
 	return err == nil && !os.SameFile(named, held)
 }
 
-// Lost serves [Lost].
+// Lost implements the function [Lost] for this file system.
 func (p *Pinned) Lost(path string, open File) bool { return Lost(OS(), path, open) }
 
-// Lost serves [Lost].
+// Lost implements the function [Lost] for this file system.
 func (s *Sim) Lost(path string, open File) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -29,8 +29,8 @@ func (o osFS) MkdirAll(dir string) error {
 	dir = filepath.Clean(dir)
 	parent := filepath.Dir(dir)
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {
-		// A process that was killed may have made it and not synced its name.
-		// A parent that we may not read is not one in which we made it.
+		// A killed process may have made the folder without syncing its parent. A parent that cannot be read is
+		// skipped, since the folder was not made by this code then.
 		if err := o.SyncDir(parent); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
@@ -112,8 +112,8 @@ func newOSFile(f *os.File, flags int) File {
 	return &osFile{File: f, writable: flags&os.O_RDWR != 0}
 }
 
-// WriteAt leaves the partial pages at each end of a direct write to the cache,
-// where the writes before and after it will find them.
+// WriteAt uses direct I/O for the whole pages of a large, aligned write. The partial pages at each end go through the
+// page cache, since the neighbouring writes share them.
 func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
 	from, to := directPart(b, offset)
 	if from == to || !f.writable {
@@ -135,7 +135,7 @@ func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
 	return from + n + rest, err
 }
 
-// Allocate writes the zeros, where the file system cannot set blocks aside without.
+// Allocate falls back to writing zeros where the file system cannot preallocate blocks.
 func (f *osFile) Allocate(size int64) error {
 	at, err := f.Size()
 	if err != nil || at > size {

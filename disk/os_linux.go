@@ -14,8 +14,7 @@ func (f *osFile) Sync() error { return syncBy(unix.SYS_FDATASYNC, "fdatasync", f
 
 func syncDir(f *os.File) error { return syncBy(unix.SYS_FSYNC, "sync", f) }
 
-// openDirect opens a file again, whatever its name is by now, to be read or written past
-// the page cache. It returns nil if the system will not.
+// openDirect reopens f with O_DIRECT, even if it has been renamed. It returns nil if the system refuses.
 func openDirect(f *os.File, access int) (direct *os.File) {
 	if raw, err := f.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
@@ -25,8 +24,8 @@ func openDirect(f *os.File, access int) (direct *os.File) {
 	return direct
 }
 
-// preallocate sets aside the blocks between two offsets of a file, and grows it to the second.
-// It begins at 0 only if the file has holes, since XFS wants free space even for blocks that are there.
+// preallocate reserves the blocks between two offsets of a file, and grows the file to the second. It begins at 0
+// instead only if the file has holes, since XFS demands free space even for blocks that are already allocated.
 func preallocate(f *os.File, from, to int64) error {
 	var stat unix.Stat_t
 	if unix.Fstat(int(f.Fd()), &stat) == nil && stat.Blocks*512 < from {
@@ -45,8 +44,9 @@ func preallocate(f *os.File, from, to int64) error {
 	return nil
 }
 
-// setRecordLock locks an open file description, which excludes the ordinary locks of fcntl, even in this process.
-// An ordinary one would end as soon as this process closed any descriptor of the file, as [EvictAll] does.
+// setRecordLock takes or releases an open file description (OFD) lock, which excludes ordinary fcntl locks, even in
+// this process. An ordinary lock would end as soon as this process closed any descriptor of the file, as [EvictAll]
+// does.
 func setRecordLock(f *os.File, locked bool) error {
 	whole := unix.Flock_t{Type: unix.F_UNLCK}
 	if locked {

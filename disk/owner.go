@@ -10,8 +10,8 @@ import (
 	"syscall"
 )
 
-// OtherOwner reports whether this process runs as root, and a folder belongs to another user, who
-// could not use the files that root makes there. An absent folder counts as its nearest parent does.
+// OtherOwner reports whether this process runs as root while dir belongs to another user, who could not use files that
+// root creates there. If dir does not exist, its nearest existing parent decides.
 func OtherOwner(dir string) (uid, gid int, other bool) {
 	info, err := os.Stat(dir)
 	if parent := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && parent != dir {

@@ -6,14 +6,14 @@ const (
 	// pieceBytes is how much a paced file reads at once, or writes between syncs.
 	// The log's sync may have to wait behind that much.
 	pieceBytes = 512 << 10
-	// freePieceBytes is how much it frees at once, under a light load. Where freed
-	// blocks are discarded, that takes the disk about as long as a piece does.
+	// freePieceBytes is how much of a paced file is truncated at once, under a light load. On a disk that discards
+	// freed blocks, that takes about as long as writing pieceBytes.
 	freePieceBytes = 1 << 20
 	// opCostBytes is charged for a sync, a removal or a truncation.
 	opCostBytes = 32 << 10
 )
 
-// Pacing says which of a view's I/O is bulk work.
+// Pacing says which operations of a [Paced] file system wait for the budget.
 type Pacing int32
 
 const (
@@ -73,8 +73,8 @@ type pacedFile struct {
 	// mu is never held while waiting for the budget.
 	mu       sync.Mutex
 	unsynced int
-	// failed is the error of a sync that the owner did not ask for. The kernel
-	// reports such an error once, so the owner's own Sync would succeed.
+	// failed is the error of a sync that makeWay made on its own. It is kept for the caller's next Sync, because the
+	// kernel reports such an error only once.
 	failed error
 }
 
@@ -127,7 +127,8 @@ func inPieces(p []byte, offset int64, size int, transfer func([]byte, int64) (in
 	return done, err
 }
 
-// makeWay syncs before a write rather than after, when the owner often does so itself.
+// makeWay syncs the file if pieceBytes have been written since the last sync. It runs before a write and not after it,
+// because the caller often syncs after a write anyway.
 func (f *pacedFile) makeWay(bytes int) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -138,8 +139,9 @@ func (f *pacedFile) makeWay(bytes int) error {
 	return f.failed
 }
 
-// Sync pays afterwards: to wait first would leave the dirty pages lying. A failure is
-// returned at once, or a mirror whose compaction has failed could meanwhile be made the authority.
+// Sync waits for the budget after syncing, since waiting first would leave dirty pages in the cache for longer. A
+// failure is returned without that wait. Otherwise a mirror whose compaction has failed could be made the authority
+// meanwhile.
 func (f *pacedFile) Sync() error {
 	err := f.sync()
 	if err == nil {
@@ -158,7 +160,8 @@ func (f *pacedFile) sync() error {
 	return f.File.Sync()
 }
 
-// Truncate is how large files are deleted. Its pieces grow with the log's rate, so that it keeps up.
+// Truncate shrinks the file in paced steps, which is how large files are deleted. The steps grow with the log's write
+// rate, so that deletion keeps up.
 func (f *pacedFile) Truncate(size int64) error {
 	left, err := f.Size()
 	for err == nil && f.fs.active() {

@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Left to itself, Linux answers a read that misses its cache by fetching as much as
-// read_ahead_kb, which on many machines is 8 MiB. That undoes any pacing, and the
-// log's next sync waits behind all of it. So we turn it off, and ask for less.
+// readAheadBytes is how far this package reads ahead. By default, Linux answers a cache miss by fetching as much as
+// read_ahead_kb, which on many machines is 8 MiB. That defeats any pacing, and the log's next sync waits behind all of
+// it. So the kernel's read-ahead is turned off, and this smaller amount is requested explicitly.
 const readAheadBytes = 256 << 10
 
 // missCounts decides which reads that miss the cache are worth reading ahead of. One group's entries
@@ -17,13 +17,13 @@ const readAheadBytes = 256 << 10
 type missCounts struct {
 	// lastEnd is where the last read ended.
 	lastEnd atomic.Int64
-	// pages counts what reads have missed in each stretch of readAheadBytes since
-	// it was last read ahead of. In a file of over 32 MiB, stretches share counters.
+	// pages counts the cache misses in each region of readAheadBytes since that region was last read ahead. In a file
+	// of over 32 MiB, regions share counters.
 	pages [128]atomic.Int32
 }
 
-// worthReadingAhead counts a miss. It says yes to a reader that goes straight on, and in a stretch of which
-// a quarter has been fetched piecemeal. So scattered reads fetch at most five times the pages that they need.
+// worthReadingAhead counts a cache miss. It reports true for a sequential read, and in a region of which a quarter has
+// been fetched by small reads. So scattered reads fetch at most five times the pages that they need.
 func (m *missCounts) worthReadingAhead(offset int64, bytes int) bool {
 	pages := &m.pages[offset/readAheadBytes%int64(len(m.pages))]
 	if pages.Add(int32(1+bytes/PageBytes)) < readAheadBytes/PageBytes/4 && (offset == 0 || offset != m.lastEnd.Load()) {
@@ -35,7 +35,8 @@ func (m *missCounts) worthReadingAhead(offset int64, bytes int) bool {
 
 func limitReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) } // only advice
 
-// Prefetch begins to bring a part of a file into the page cache. It is only advice, which only Linux's own files take.
+// Prefetch starts reading a part of a file into the page cache. It is only a hint, and has an effect only for real
+// files on Linux.
 func Prefetch(fsys FS, path string, offset, bytes int64) {
 	_ = withFile(fsys, path, func(f File) error { // the read that needs those bytes meets any error
 		if own, ok := f.(*osFile); ok {
@@ -56,7 +57,8 @@ func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
 	return done + n, err
 }
 
-// readDirect reads as much as it can of a buffer from [ForOneReading] past the page cache, unless that has the bytes. Any error is left to the plain read.
+// readDirect reads as much as it can into a buffer from [ForOneReading] with direct I/O, unless the bytes are already
+// cached. It ignores errors, which the ordinary read that follows will report.
 func (f *osFile) readDirect(p []byte, offset int64) (done int) {
 	from, to := directPart(p, offset)
 	if from == 0 || f.writable { // At the start of a page, any large buffer is aligned.
@@ -82,7 +84,7 @@ func (f *osFile) readCached(p []byte, offset int64) (n int) {
 	return max(n, 0)
 }
 
-// readPiece costs one system call if the bytes are cached. If not, a small read may fetch some more.
+// readPiece costs one system call if the bytes are cached. If they are not, a small read may trigger read-ahead.
 func (f *osFile) readPiece(p []byte, offset int64) (cached int, err error) {
 	if raw, err := f.SyscallConn(); err == nil && offset >= 0 && len(p) < readAheadBytes {
 		_ = raw.Control(func(fd uintptr) { // whatever fails here is left to the plain read

@@ -10,5 +10,6 @@ func (*osFile) Evict() error { return nil }
 
 type missCounts struct{}
 
-// Prefetch begins to bring a part of a file into the page cache. It is only advice, which only Linux's own files take.
+// Prefetch starts reading a part of a file into the page cache. It is only a hint, and has an effect only for real
+// files on Linux.
 func Prefetch(fsys FS, path string, offset, bytes int64) {}

@@ -5,27 +5,29 @@ import (
 	"time"
 )
 
-// On a lightly loaded host, most of what a small write costs is the threads that Go wakes around each system call that may block.
-// So a log hands over its write together with the sync, and on Linux one thread makes all the calls without returning to Go in between.
-// journal/design/one-thread-for-a-batch.md has the measurements.
+// On a lightly loaded host, most of the cost of a small write is the threads that Go wakes around each system call that
+// may block. So a log passes its write and its sync as one request, and on Linux one thread makes all the system calls
+// without returning to Go's scheduler in between. journal/design/one-thread-for-a-batch.md has the measurements.
 
-// Write is some bytes for a place in a file. They may be none.
+// Write is a write of Bytes at Offset in File, to be followed by a sync. With no bytes it is only the sync.
 type Write struct {
 	File   File
 	Bytes  []byte
 	Offset int64
-	// Overwrites says that every one of those places has been written and synced before, and that the file has not been cut since.
+	// Overwrites says that the whole range has been written and synced before, and that the file has not been truncated
+	// since.
 	Overwrites bool
 }
 
-// Saver is a [File] that has its own way to make a write and then a sync.
+// Saver is a [File] with its own implementation of [Write.Save].
 type Saver interface {
 	Save(b []byte, offset int64) error
 }
 
 // Layer is a [File] that wraps another.
 type Layer interface {
-	// Beneath returns that file, or nil if a write and its sync must not pass this one by. A write that finds the disk full is made again through the layer.
+	// Beneath returns the wrapped file, or nil if a write and its sync must not bypass this layer. A write that
+	// bypassed the layer and found the disk full is repeated through the layer.
 	Beneath() File
 }
 
@@ -40,8 +42,9 @@ func (w Write) Save() error {
 	return w.saveByCalls()
 }
 
-// SaveWith saves two writes, to different files, on one thread. Where [Overlaps] holds for both, the disk is given both before either is synced.
-// If the other overwrites, and both files are on one ext4, one flush of the disk's cache serves both. It returns how much longer the other took than the first.
+// SaveWith writes and syncs w and other, which are for different files, on one thread. Where [Overlaps] holds for both
+// files, both writes go to the disk before either is synced. If other.Overwrites is set and both files are on one ext4
+// file system, one flush of the disk's cache serves both. It returns how much longer other took than w.
 func (w Write) SaveWith(other Write) (longer time.Duration, err error) {
 	if made, longer, err := saveAtOnce(w, other); made {
 		return longer, err
@@ -64,7 +67,7 @@ func (w Write) saveByCalls() error {
 // Overlaps reports whether [Write.SaveWith] can give the disk a write to a file without waiting for it.
 func Overlaps(f File) bool { return canSaveAtOnce && innermost(f) != nil }
 
-// innermost returns the machine's own file beneath all layers, or nil.
+// innermost returns the operating system's file beneath all of f's layers, or nil.
 func innermost(f File) *osFile {
 	for {
 		layer, ok := f.(Layer)

@@ -11,13 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Other processors pass a file's offset in two registers, or have another form of sync_file_range.
+// This file is only for amd64 and arm64. Other architectures pass a file offset in two registers, or have another form
+// of sync_file_range.
 const canSaveAtOnce = true
 
 //go:linkname nanotime runtime.nanotime
 func nanotime() int64
 
-// rawWrite is a Write as the kernel takes it, and what has come of it.
+// rawWrite is a Write in the form of system call arguments, with its outcome.
 type rawWrite struct {
 	file   *osFile
 	fd     uintptr
@@ -32,7 +33,8 @@ type rawWrite struct {
 	syncedAt int64
 }
 
-// saveAtOnce saves one or two writes without a processor. Unless it has made them, it has synced nothing, and the caller must make them again by ordinary calls.
+// saveAtOnce writes and syncs one or two writes with the P released (see blocking_linux.go). If made is false it has
+// synced nothing, and the caller must repeat the writes with ordinary calls.
 func saveAtOnce(writes ...Write) (made bool, longer time.Duration, err error) {
 	raw := make([]rawWrite, len(writes))
 	for i, w := range writes {
@@ -78,7 +80,8 @@ func (f *osFile) ext4Device() uint64 {
 	return f.device
 }
 
-// holdAndSave keeps the descriptors, beyond those that are held already, from being closed while it saves. If a file is closed, it writes nothing.
+// holdAndSave pins the descriptors of writes[held:] so that they cannot be closed, and then saves all the writes. If a
+// file is already closed, it writes nothing.
 func holdAndSave(writes []rawWrite, held int) {
 	if held == len(writes) {
 		saveWithoutProcessor(writes)
@@ -90,7 +93,8 @@ func holdAndSave(writes []rawWrite, held int) {
 	}
 }
 
-// saveWithoutProcessor is bound as callWithoutProcessor is, and must store no pointer either.
+// saveWithoutProcessor writes and syncs with the P released. It has the restrictions of callWithoutProcessor, and must
+// not store any pointer either.
 //
 //go:nosplit
 //go:norace
@@ -118,13 +122,16 @@ func writeAll(writes []rawWrite) bool {
 	return true
 }
 
-// syncAll first starts the write-back of the file that it does not wait for first, as the kernel itself may at any time.
-// If that fails, the wait reports it, so nothing rests on that call.
+// syncAll syncs the files. With two files, it first starts the write-back of the one that it will wait for second, as
+// the kernel itself may do at any time. If that fails, the later wait reports the failure, so nothing depends on that
+// call.
 //
-// A sync writes a file's pages and the metadata that leads to them, and then flushes the disk's cache. ext4 overwrites in place, so an
-// overwrite needs no metadata. And a flush covers every write that the device has completed, whichever file it was for
-// (Documentation/block/writeback_cache_control.rst). So an overwrite that has been written out before another file's sync begins is durable when that ends.
-// This does not hold where blocks are copied on write, as on Btrfs, ZFS, or XFS after a reflink.
+// With sharesFlush, the second file needs no sync of its own. A sync writes a file's pages and the metadata that leads
+// to them, and then flushes the disk's cache. ext4 overwrites in place, so an overwrite needs no metadata. And a flush
+// covers every write that the device has completed, whichever file it was for
+// (Documentation/block/writeback_cache_control.rst). So an overwrite that has been written out before another file's
+// sync begins is durable when that sync ends. This does not hold where blocks are copied on write, as on Btrfs, ZFS, or
+// XFS after a reflink.
 //
 //go:nosplit
 //go:norace

@@ -54,9 +54,8 @@ type Op struct {
 	Bytes int
 }
 
-// Sim is a disk in memory that does the worst that the package comment allows.
-// The same seed and the same calls give the same outcome. Relative paths start
-// at its root.
+// Sim is a simulated disk in memory, which behaves as badly as the assumptions in the package comment allow. The same
+// seed and the same calls give the same outcome. Relative paths start at its root.
 type Sim struct {
 	fault atomic.Pointer[func(Op) error]
 
@@ -81,7 +80,8 @@ type inode struct {
 // node is a folder, or one hard link to a file. A rename moves it.
 type node struct {
 	*inode
-	// names is nil for a file. durable is what a power loss is sure to leave of it.
+	// names has a folder's entries, and is nil for a file. durable has the entries that are sure to survive a power
+	// loss.
 	names, durable map[string]*node
 	lockedIn       uint64 // the life in which it is locked, or 0
 }
@@ -154,18 +154,18 @@ func (s *Sim) Used() int64 {
 	return s.used
 }
 
-// Kill is the death of the process: open files and locks end. What was not
-// synced stays visible, and stays at the mercy of a later power loss.
+// Kill simulates the death of the process: open files and locks become invalid. Unsynced changes stay visible, but a
+// later power loss may still undo them.
 func (s *Sim) Kill() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.life++
 }
 
-// PowerLoss is Kill, and keeps an arbitrary part of what was not synced.
+// PowerLoss is like Kill, and also undoes a random part of the unsynced changes.
 func (s *Sim) PowerLoss() { s.losePower(drawLuck) }
 
-// PowerLossKeeping is PowerLoss, and keeps each change that was not synced with a chance of so many percent.
+// PowerLossKeeping is like PowerLoss, but keeps each unsynced change with the given probability, in percent.
 func (s *Sim) PowerLossKeeping(percent int) {
 	s.losePower(func(random *rand.Rand) luck { return luck{random, percent} })
 }
@@ -182,7 +182,8 @@ func (s *Sim) losePower(draw func(*rand.Rand) luck) {
 	}
 	s.relinks, s.used = nil, 0
 	s.restart(s.root, map[*node]bool{}, map[*inode]bool{}, draw)
-	// A real disk lends nobody the room of a deletion that is not durable, so it is never overfull.
+	// Deleted files may have come back. A real disk does not reuse their space until the deletion is durable, so it
+	// never holds more than its capacity.
 	s.capacity = max(s.capacity, s.used)
 }
 
@@ -289,8 +290,8 @@ func (s *Sim) BreakSector(path string, offset int64) error {
 	return nil
 }
 
-// luck decides which unsynced changes reach the disk. Losing all, keeping all
-// and losing very little each find bugs that a fair coin would seldom find.
+// luck decides which unsynced changes survive a power loss. Its probability varies, because losing all, keeping all and
+// losing very little each find bugs that a fair coin would seldom find.
 type luck struct {
 	random  *rand.Rand
 	percent int
@@ -302,7 +303,7 @@ func drawLuck(random *rand.Rand) luck {
 
 func (l luck) holds() bool { return l.random.IntN(100) < l.percent }
 
-// Reseed starts the disk's luck afresh, so that clones of one disk can differ in it.
+// Reseed resets the disk's random numbers, so that clones of one disk can lose different changes.
 func (s *Sim) Reseed(seed uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

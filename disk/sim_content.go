@@ -12,8 +12,8 @@ const sectorBytes = 512
 // see it, and how to undo what has not been synced.
 type content struct {
 	data []byte
-	// zeros is how many follow data. They take no memory, since a store's reserve has up to 128 MiB of
-	// them, and while Go copies so much in one call, a collection makes the whole process wait.
+	// zeros is the number of zero bytes that follow data. They are not allocated, since a store's reserve has up to 128
+	// MiB of them, and a garbage collection stalls the whole process while Go copies that much in one call.
 	zeros    int64
 	unsynced []change // oldest first
 	// abandoned are sectors that are clean in the cache, but differ on the device, as after a failed sync.
@@ -128,7 +128,7 @@ func (c *content) afterPowerLoss(random *rand.Rand, draw func(*rand.Rand) luck) 
 	for _, sector := range c.abandoned {
 		sector.undo(image, sector.start, sector.end)
 	}
-	// Going back in time, a sector is settled by the first write of it that got through.
+	// The changes are visited from newest to oldest. The newest write of a sector that survives decides its contents.
 	settled := make([]bool, extent/sectorBytes+1)
 	size, sizeSettled := c.size(), false
 	for _, ch := range slices.Backward(c.unsynced) {
@@ -151,7 +151,8 @@ func (c *content) afterPowerLoss(random *rand.Rand, draw func(*rand.Rand) luck) 
 	return content{data: image[:size]}
 }
 
-// failSync gives up the sectors that a power loss would take now.
+// failSync simulates a failed sync. It discards the sectors that a power loss would lose now, either at once or only on
+// the device.
 func (c *content) failSync(random *rand.Rand) {
 	if len(c.unsynced) == 0 {
 		return

@@ -18,8 +18,8 @@ type simFile struct {
 	closed   bool
 }
 
-// do runs an operation under the lock and accounts for the space that it takes.
-// If the fault hook answers EIO, spoil runs in its place.
+// do runs an operation under the lock, and accounts for the space that it takes. If the fault hook returns EIO, spoil
+// runs instead, to simulate the partial effect.
 func (f *simFile) do(kind OpKind, bytes int, run func() error, spoil func()) error {
 	op := Op{Kind: kind, Path: f.path, Bytes: bytes}
 	err := f.sim.consult(op)

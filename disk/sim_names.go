@@ -53,7 +53,7 @@ func (s *Sim) relink(r relink) {
 
 // persistNames makes the changes of name in one folder durable.
 func (s *Sim) persistNames(folder *node) {
-	// A move between folders is atomic, so it takes along all that came before it.
+	// A move between folders is atomic, so making it durable makes all earlier changes of name durable too.
 	lastMove := -1
 	for i, r := range s.relinks {
 		if a, b := r.from.folder, r.to.folder; a != nil && b != nil && a != b && (a == folder || b == folder) {
@@ -221,7 +221,7 @@ func (s *Sim) Link(from, to string) error {
 	})
 }
 
-// SameFile serves [SameFile].
+// SameFile implements the function [SameFile] for this file system.
 func (s *Sim) SameFile(a, b string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

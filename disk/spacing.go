@@ -2,15 +2,14 @@ package disk
 
 import "time"
 
-// However little a sync carries, it costs the disk a page or two and several
-// operations, so a light load can use up a disk that has a quota. A slow device
-// makes batches grow by itself. A quota does not: it serves each sync at once until
-// its allowance is spent, and then serves none until the next period. A host that
-// waits a millisecond between syncs stays within the allowance, and is spared that.
+// However little data a sync carries, it costs the disk a page or two and several operations, so even a light load can
+// use up a disk's quota. On a slow device, batches grow by themselves. Under a quota they do not: each sync is served
+// at once until the allowance is spent, and then none is served until the next period. A host that waits a millisecond
+// between syncs stays within the allowance, and avoids those stalls.
 const (
 	// Spacing below minSpacing is not enforced, so a few stalls in a row change nothing.
 	firstSpacing, minSpacing, maxSpacing = 250 * time.Microsecond, 500 * time.Microsecond, 8 * time.Millisecond
-	// smallSyncBytes is the size from which fewer syncs would save little.
+	// smallSyncBytes is the average size of a sync above which spacing the syncs out would save little.
 	smallSyncBytes = 16 << 10
 )
 
@@ -28,14 +27,14 @@ func (b *Budget) AwaitSync() {
 	}
 }
 
-// respace sets the spacing from the window that has just ended. It widens only
-// while more than a third of the windows have a stall, once bulk work has nothing
-// left to give, and never to where it would cost writes much more than the stalls do.
+// respace adjusts the spacing of syncs from the window that has just ended. The spacing grows only while more than a
+// third of the windows have a stall and bulk work is already at its floor. It never grows to where it would delay
+// writes much more than the stalls do.
 func (b *Budget) respace(bulkAtFloor bool) {
 	w := &b.window
 	others := (w.seconds - w.longest) / float64(max(w.syncs-1, 1))
 	stalled := w.syncs > 2 && w.longest > 8*others && w.logBytes < float64(w.syncs*smallSyncBytes)
-	// A write meets the stall with a chance of its share of the window.
+	// cost is the expected delay of a write: the stall's length, times the share of the window that it fills.
 	cost := time.Duration(w.longest * w.longest / budgetWindow.Seconds() * float64(time.Second))
 	if wider := max(b.spacing, firstSpacing) * 11 / 10; stalled && bulkAtFloor && 4*cost > wider {
 		b.spacing = min(wider, maxSpacing)

@@ -49,15 +49,15 @@ func ReplaceFile(fsys FS, path string, data []byte) error {
 // one call holds up every sync on the file system.
 const shrinkStepBytes = 16 << 20
 
-// RemoveInSteps removes a name. If that was a large file's last, it then frees
-// the file a step at a time. The removal is not durable until the folder is
-// synced, and a power loss before that may bring the name back on a shorter file.
+// RemoveInSteps removes a file's name. If that was the last link to a large file, it then frees the space a step at a
+// time. The removal is not durable until the folder is synced, and a power loss before that may bring the name back on
+// a shorter file.
 func RemoveInSteps(fsys FS, path string) error {
 	f, err := fsys.Edit(path)
 	if err != nil {
 		return err
 	}
-	// The name goes first: a file that has none cannot be given another meanwhile.
+	// The name is removed first, so that nobody can add a hard link to the file while it is being truncated.
 	if err = fsys.Remove(path); err == nil {
 		err = shrinkIfNameless(f)
 	}
@@ -81,7 +81,7 @@ func shrinkIfNameless(f File) error {
 // EvictAll is [File.Evict] for every file under a folder.
 func EvictAll(fsys FS, dir string) error { return eachFile(fsys, dir, File.Evict) }
 
-// EvictUnshared is [EvictAll], but for the files that have other names too.
+// EvictUnshared is like [EvictAll], but skips files that have more than one hard link.
 func EvictUnshared(fsys FS, dir string) error {
 	return eachFile(fsys, dir, func(f File) error {
 		if links, err := f.Links(); err != nil || links > 1 {
@@ -116,7 +116,7 @@ func withFile(fsys FS, path string, do func(File) error) error {
 	return errors.Join(do(f), f.Close())
 }
 
-// Linked reports whether a file is known to have other names too.
+// Linked reports whether a file is known to have more than one hard link.
 func Linked(fsys FS, path string) bool {
 	var links int
 	err := withFile(fsys, path, func(f File) (err error) {
@@ -126,7 +126,8 @@ func Linked(fsys FS, path string) bool {
 	return err == nil && links > 1
 }
 
-// SameFile reports whether two paths are known to name one file. Only a file system with a method of this name can tell.
+// SameFile reports whether two paths are known to name one file. It always reports false unless fsys has a method
+// SameFile.
 func SameFile(fsys FS, a, b string) bool {
 	teller, ok := fsys.(interface{ SameFile(a, b string) bool })
 	return ok && teller.SameFile(a, b)
@@ -136,7 +137,7 @@ func SameFile(fsys FS, a, b string) bool {
 func RemoveAll(fsys FS, dir string) error {
 	err := removeTree(fsys, dir)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		// If it was gone already, that may not have been durable.
+		// The parent is synced even if the folder was already gone, since that removal may not have been durable.
 		err = fsys.SyncDir(filepath.Dir(filepath.Clean(dir)))
 	}
 	if errors.Is(err, fs.ErrNotExist) {

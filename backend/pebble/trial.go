@@ -52,7 +52,8 @@ type reading struct {
 	offset int64
 }
 
-// check fails if a piece reads otherwise than it did in the trial, which then proves nothing.
+// check records the checksum of a piece, and fails if an earlier read of the same piece gave other bytes. The trial
+// would then prove nothing about the real Open.
 func (r readings) check(name string, offset int64, piece []byte) error {
 	if filepath.Ext(name) != ".log" && !strings.HasPrefix(filepath.Base(name), "MANIFEST-") {
 		return nil

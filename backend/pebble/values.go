@@ -19,29 +19,30 @@ import (
 	"github.com/afloat-raft/afloat/internal/pebbledb"
 )
 
-// With Pebble's value separation, a flush writes entries to value files (Pebble
-// calls them blob files), and compactions move only keys. So no compaction reads an
-// entry that has been dropped, and a damaged entry can be replaced by a snapshot.
-// In a table it would fail every compaction of that table, and cost the instance.
+// With Pebble's value separation, a flush writes entries to value files (Pebble calls them blob files), and compactions
+// move only keys. So no compaction reads an entry that has been dropped, and a damaged entry can be replaced by a
+// snapshot. Inside a table, a damaged entry would fail every compaction of that table, and so lose the whole instance.
 //
-// Pebble v2.1.7 has two panics here, both on its own goroutines. Its job for
-// rewriting a value file panics on a failed read, so it is off, and sweeps do that
-// work. And it panics on opening a damaged value file, so it is never given one.
+// Pebble v2.1.7 has two panics here, both on its own goroutines. Its job for rewriting a value file panics on a failed
+// read, so that job is disabled, and sweeps do its work. Pebble also panics on opening a damaged value file, so each
+// file is checked before Pebble gets it.
 
 const (
 	valuesSuffix = ".blob"
 	// valuesDepth is how many value files a range of keys may be spread over before a compaction copies its values.
 	valuesDepth = 4096
-	// checkedBlockBytes is more than a footer has, and so little that Pebble is quick to give up on a shorter block.
+	// checkedBlockBytes is the smallest read that checkBlock verifies. It is larger than a footer, and small enough
+	// that Pebble quickly gives up on a shorter damaged block.
 	checkedBlockBytes = 1 << 10
-	// lostValueFile is what Pebble panics with, holding no lock, when it reads from a value file that was missing at the start.
+	// lostValueFile is the value with which Pebble panics, holding no lock, when it reads from a value file that was
+	// missing at Open.
 	lostValueFile = "unknown metadata type: <nil>"
 )
 
-// valuePolicy is asked by each compaction as it begins. Values are copied only into
-// the bottom level: higher up they are young, and writes wait for them. A compaction
-// that gets the answer meant for another costs only time. An ordinary compaction
-// copies too once there are thousands of value files, unless a copy has failed since the last sweep.
+// valuePolicy tells each compaction, as it begins, whether to copy values. A sweep copies them only into the bottom
+// level, since values higher up are young and writes wait for those compactions. If a compaction gets the answer that
+// was meant for another, only time is lost. An ordinary compaction copies too once there are thousands of value files,
+// unless a copy has failed since the last sweep.
 func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 	s, depth := &b.sweeper, math.MaxInt32
 	if s.copying.Load() && s.toBottom.Load() {
@@ -57,8 +58,8 @@ func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 
 func valueFileName(id uint64) string { return fmt.Sprintf("%06d%s", id, valuesSuffix) }
 
-// checkValueFiles makes sure that every value file in use exists, as Pebble does only for tables.
-// It would panic on reading from one that was missing when it opened.
+// checkValueFiles checks that every value file in use exists. Pebble makes that check only for tables, and would panic
+// on reading from a value file that was missing when it opened.
 func (b *instance) checkValueFiles() error {
 	present, _, err := b.listValueFiles()
 	if err != nil {
@@ -80,9 +81,10 @@ func (b *instance) checkValueFiles() error {
 	return pebbledb.Classify(err)
 }
 
-// countValueFiles decides whether a file is lost, or stock Pebble has rewritten it under another number. Pebble tells only how
-// many files are in use, and their size. So that no obsolete file stands in for a lost one, this waits until Pebble has deleted
-// those. It deletes none if it only reads, and a loss may then go unnoticed until a read fails.
+// countValueFiles decides whether an absent value file is lost, or was rewritten under another number by another
+// program's Pebble. Pebble reports only the number and total size of the files in use, so those are compared with the
+// folder. An obsolete file could hide a lost one, so this waits until Pebble has deleted the obsolete files. A
+// read-only Pebble deletes none, and a loss may then go unnoticed until a read fails.
 func (b *instance) countValueFiles(absent string) error {
 	for ; ; time.Sleep(time.Millisecond) {
 		before := b.db.Metrics().BlobFiles
@@ -110,7 +112,8 @@ func (b *instance) listValueFiles() (names map[string]bool, bytes uint64, err er
 	return names, bytes, err
 }
 
-// valueOf reads a value that may be in a value file. The start can miss the loss of one: see countValueFiles.
+// valueOf reads a value that may be in a value file. It turns Pebble's panic about a missing file into an error, since
+// Open can overlook such a loss (see countValueFiles).
 func valueOf(it *pebble.Iterator) (value []byte, err error) {
 	defer func() {
 		if r := recover(); r == lostValueFile {
@@ -122,9 +125,9 @@ func valueOf(it *pebble.Iterator) (value []byte, err error) {
 	return it.ValueAndErr()
 }
 
-// checkBlock is given what Pebble has read from a file. From a value file that is a short footer, or one block with its checksum.
-// Where that is wrong, Pebble sums the block again for each bit of its first 40 KiB, which takes a minute for an entry of 1 MB.
-// So such damage is reported here, as a failed read.
+// checkBlock verifies what Pebble has read from a value file, which is either a short footer or one block with its
+// checksum. If Pebble itself finds a bad checksum, it recomputes it with each bit of the first 40 KiB flipped, which
+// takes a minute for an entry of 1 MB. So such damage is reported here first, as a failed read.
 func (f *file) checkBlock(b []byte, offset int64) error {
 	end := len(b) - crc32.Size
 	if !f.readsValues.Load() || len(b) < checkedBlockBytes || unmask(b[end:]) == crc32.Checksum(b[:end], castagnoli) {

@@ -40,7 +40,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// AppendStamp appends a stamp, which says that an instance has synced so many commits.
+// AppendStamp appends a stamp: a checksummed record that an instance has synced the given number of commits.
 func AppendStamp(b []byte, instance, commits uint64) []byte {
 	start := len(b)
 	b = binary.BigEndian.AppendUint64(append(b, StampMagic...), instance)

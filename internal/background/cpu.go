@@ -8,13 +8,13 @@ import (
 	"time"
 )
 
-// Go polls the network when a processor has nothing to run. Otherwise it does so every
-// 10 ms, and what it then finds waits in a queue that busy processors seldom look at. So on
-// one core a restore could keep a peer's message unread for 300 ms. Background work
-// therefore stops after each slice of time, all of it together, until the network has been
-// polled. It waits on a pipe for that, since only the poller can end such a wait.
+// Go polls the network when a processor has nothing to run. Otherwise it polls only every 10 ms, and the goroutines
+// that it then wakes wait in a queue that busy processors seldom check. So on one core a restore could keep a peer's
+// message unread for 300 ms. All background work therefore pauses after each time slice, until the network has been
+// polled. It waits for that by reading from a pipe, since only the poller can end such a wait.
 
-// slice is how long background work runs between two polls. On one core a write waits for a slice at each of its several steps.
+// slice is how long background work runs between two polls. It is short because on one core a write may wait for a
+// slice at each of its several steps.
 const slice = 200 * time.Microsecond
 
 // cpu is shared by all hosts in the process, as the processors are.
@@ -30,7 +30,8 @@ var started = time.Now()
 
 func inSlice() bool { return int64(time.Since(started)) < cpu.sliceEnd.Load() }
 
-// Yield is called by background work after each small piece. It takes next to no time, unless the process has more urgent things to run.
+// Yield pauses background work, if its time slice is over, until the network has been polled. Background work calls it
+// after each small piece. It takes almost no time unless the process has more urgent things to run.
 func Yield() {
 	if inSlice() {
 		return
@@ -44,7 +45,8 @@ func Yield() {
 	}
 }
 
-// awaitPoll needs the lock. It ignores errors: without a pipe, work goes on as Go schedules it.
+// awaitPoll returns after the runtime has polled the network. The caller holds cpu.waiting. Errors are ignored: without
+// a pipe, the work goes on as Go schedules it.
 func awaitPoll() {
 	if cpu.reader == nil {
 		var err error
@@ -52,7 +54,8 @@ func awaitPoll() {
 			return
 		}
 	}
-	// On a processor that is short of time, this goroutine runs only once the read has begun to wait.
+	// If the processors are busy, this goroutine runs only after the read below has blocked, so that the read needs a
+	// poll.
 	go func() { _, _ = cpu.writer.Write([]byte{0}) }()
 	_, _ = cpu.reader.Read(make([]byte, 1))
 }

@@ -26,7 +26,8 @@ const (
 	kinds
 )
 
-// Priority says who waits for some work. Each has places of its own, so urgent work never queues behind the rest.
+// Priority says whether requests wait for a piece of work. Each priority has its own places, so urgent work never
+// queues behind normal work.
 type Priority uint8
 
 // The priorities.
@@ -46,7 +47,7 @@ func UrgentIf(condition bool) Priority {
 	return Normal
 }
 
-// Client is what asks for places: one replica. Its zero value needs only Wake.
+// Client is one replica that asks the scheduler for places. Only Wake needs to be set.
 type Client struct {
 	// Wake is called when it is the client's turn. The client must then ask again, before EndTurn.
 	Wake           func()
@@ -56,17 +57,17 @@ type Client struct {
 // EndTurn gives up any turn that the client has not used.
 func (c *Client) EndTurn() { c.called = [kinds][priorities]bool{} }
 
-// Place is the right to do one piece of work.
+// Place is a permit to run one piece of work. Each kind and priority has a limited number.
 type Place struct {
 	queue *queue
-	// stirred is set by the work as it goes, and cleared by Sweep.
+	// stirred is set by the work as it makes progress, and cleared by Sweep.
 	stirred atomic.Bool
 }
 
-// Stir says, from any goroutine, that the work is not stuck.
+// Stir records that the work is making progress. It may be called from any goroutine.
 func (p *Place) Stir() { p.stirred.Store(true) }
 
-// Leave ends the work.
+// Leave frees the place when the work has ended.
 func (p *Place) Leave() {
 	p.queue.inside = slices.DeleteFunc(p.queue.inside, func(other *Place) bool { return other == p })
 }
@@ -79,21 +80,22 @@ type queue struct {
 
 func (q *queue) open() bool { return len(q.inside) < q.places }
 
-// Scheduler hands out places. It must be used by one goroutine, and sized before its first use.
+// Scheduler hands out places. It must be used by one goroutine, and Resize must be called before its first use.
 type Scheduler struct{ queues [kinds][priorities]queue }
 
-// Resize sets the number of places, for so many replicas on so many cores.
+// Resize sets the number of places for each kind of work, from the numbers of replicas and cores.
 func (s *Scheduler) Resize(replicas, cores int) {
 	normal := [kinds]int{
 		Restore: min(4, 2*cores), Load: 2, Refill: 2, Pull: 2,
-		// Nothing paces a replay, so a few long logs are read one at a time for each core, or their reads
-		// would queue ahead of every sync. Many short ones are scattered, and must overlap.
+		// Replays are not paced. A few long logs are therefore read one at a time for each core, or their reads would
+		// queue ahead of every sync. Many short logs are scattered over the disk, and are faster to read concurrently.
 		Replay: min(max(cores, 1+replicas/64), 4*cores),
-		// Among many replicas, each takes many small snapshots, whose time goes to waiting for syncs.
+		// With many replicas, snapshots are small and frequent, and spend their time waiting for syncs.
 		Snapshot: 2 + replicas/128,
 	}
-	// A place changes hands once in a round at most. Tens of thousands of replicas, which are small, would wait for rounds and not for the disk.
-	// Each that waits keeps its group awake, whose heartbeats make the rounds longer still. See journal/design/dense-restarts.md.
+	// A place changes hands at most once in each round of the shard's loop. With few places, tens of thousands of small
+	// replicas would be limited by the rate of rounds and not by the disk. Each waiting replica also keeps its group
+	// awake, whose heartbeats make the rounds longer still. See journal/design/dense-restarts.md.
 	many := min(max(0, replicas-4096), 1<<16)
 	least := [kinds]int{
 		Hash: min(replicas/16, 512), Restore: replicas/2048 + many/256, Pull: replicas / 2048, Replay: replicas/512 + many/64, Load: replicas/1024 + many/256,
@@ -104,7 +106,8 @@ func (s *Scheduler) Resize(replicas, cores int) {
 	}
 }
 
-// Enter returns a place, or else nil, and wakes the client when it is its turn.
+// Enter returns a place for the client. If none is free, it queues the client and returns nil, and Wake is called when
+// the client's turn comes.
 func (s *Scheduler) Enter(c *Client, kind Kind, priority Priority) *Place {
 	q := &s.queues[kind][priority]
 	if q.open() && (len(q.waiting) == 0 || c.called[kind][priority]) {
@@ -135,8 +138,8 @@ func (s *Scheduler) CallNext() {
 	}
 }
 
-// Sweep frees the places of the state machines that have not stirred since the last
-// call, so that one that is stuck holds up no other. Their work goes on uncounted.
+// Sweep frees the places of state machine work that has not called Stir since the last Sweep, so that a stuck state
+// machine holds up no other. That work goes on without a place.
 func (s *Scheduler) Sweep() {
 	for _, kind := range [...]Kind{Restore, Snapshot, Hash} {
 		for priority := range priorities {

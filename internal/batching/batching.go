@@ -1,13 +1,14 @@
-// Package batching is the one place that makes a write wait for company. It decides when a shard's requests leave, and when
-// the store syncs what they have changed: at once while CPU, disk operations and packets are plentiful, and otherwise in batches.
+// Package batching is the only place that delays a write in order to batch it with others. It decides when a shard
+// releases its waiting requests, and when the store syncs their changes: at once while CPU, disk operations and packets
+// are plentiful, and otherwise in batches.
 //
-// Scarcity shows as stalls, whatever runs short: a quota serves all at once until it
-// is spent, and then nothing. When stalls fill enough time to set the 99th percentile,
-// requests leave, and the host syncs, only once in each period (scarcity.go). A period is cut short when a peer's batch
-// arrives, which brings hosts that share groups into step without any common clock.
-// Their batches then share packets and syncs.
+// Whichever resource runs short, the symptom is stalls: a quota serves everything at once until it is spent, and then
+// nothing. When stalls fill enough time to set the 99th percentile, the host releases requests, and syncs, only once in
+// each period (scarcity.go). A period is cut short when a peer's batch arrives, which brings hosts that share groups
+// into step without any common clock. Their batches then share packets and syncs.
 //
-// At the peak nothing stalls, but the disk has a queue. New writes would wait in it anyway, so they wait here, where they come to share messages.
+// At peak load nothing stalls, but the disk has a queue. New writes would wait in that queue anyway, so they wait here
+// instead, where they can be combined into fewer messages.
 package batching
 
 import (
@@ -17,24 +18,28 @@ import (
 )
 
 const (
-	// fullBatch is the number of requests that need no more company.
+	// fullBatch is the number of waiting requests that are released without waiting for more.
 	fullBatch = 32
-	// fullSyncBytes is the same for one sync.
+	// fullSyncBytes is the number of bytes that are synced without waiting for more.
 	fullSyncBytes = 256 << 10
-	// Behind a queue, writes wait until they are one in queueShare of it, or for maxQueueWait. They would have waited several times as long in it.
+	// While the disk has a queue, new writes are held until they amount to 1/queueShare of the queued bytes, or for
+	// maxQueueWait. They would have waited several times as long in the queue.
 	queueShare, maxQueueWait = 4, 25 * time.Millisecond
-	// maxPeers is the number of peers beyond which a batch has too little for each to be worth a wait.
+	// maxPeers is the number of peers above which requests are not held, since a batch would have too few for each peer
+	// to be worth the wait.
 	maxPeers = 16
 )
 
 // Host is what the batchers of one host share, as its shards share its disk and its processors. The zero value is ready.
 type Host struct {
-	// calmFrom is the end of the scarcity's spell, so that a host with resources to spare takes no lock.
+	// calmFrom is an atomic copy of spellEnd, the time at which batching stops. With it, a host that is not batching
+	// takes no lock.
 	calmFrom atomic.Int64
 
 	mu sync.Mutex
 	scarcity
-	// periodAt is when the period began. syncAt is the time of the latest sync, which may be yet to come, and syncBytes is its size.
+	// periodAt is when the current period began. syncAt is the time of the latest sync, which may be in the future, and
+	// syncBytes is that sync's size.
 	periodAt, syncAt time.Duration
 	syncBytes        int
 }
@@ -52,7 +57,7 @@ type Batcher struct {
 	// holding means that requests are waiting for the end of the period that began at heldIn.
 	holding bool
 	heldIn  time.Duration
-	// writtenAt is when writes last left, and requestAt when a request last came or was committed.
+	// writtenAt is when writes were last released, and requestAt when a request last arrived or was committed.
 	writtenAt, requestAt time.Duration
 	usual                time.Duration // about the median time of a commit
 }
@@ -68,10 +73,12 @@ func (b *Batcher) SetPeers(peers int) { b.peers = peers }
 
 func (b *Batcher) calm() bool { return b.now >= time.Duration(b.host.calmFrom.Load()) }
 
-// holdsRequests reports whether requests wait for their period. A host with many peers holds none, but its syncs are still worth sharing.
+// holdsRequests reports whether requests are held until the next period. A host with many peers holds no requests, but
+// still batches its syncs.
 func (b *Batcher) holdsRequests() bool { return !b.calm() && b.peers <= maxPeers }
 
-// Period is the least time between two batches, unless a peer's cuts it short. It is 0 while nothing is scarce.
+// Period returns the least time between two batches, unless a peer's batch cuts it short. It is 0 while nothing is
+// scarce.
 func (b *Batcher) Period() time.Duration {
 	if !b.holdsRequests() {
 		return 0
@@ -81,7 +88,7 @@ func (b *Batcher) Period() time.Duration {
 	return b.host.period(b.now)
 }
 
-// Committed notes how long a commit took, from when its batch left.
+// Committed notes how long a commit took, from the release of its batch.
 func (b *Batcher) Committed(took time.Duration) {
 	b.requestAt = b.now
 	b.Waited(took)
@@ -92,7 +99,8 @@ func (b *Batcher) Committed(took time.Duration) {
 	}
 }
 
-// Waited notes a wait that has just ended, such as that of a timer which fired late.
+// Waited notes a wait that has just ended, such as that of a timer which fired late. A long enough wait counts as a
+// stall.
 func (b *Batcher) Waited(took time.Duration) {
 	if took < 2*b.usual+minStall {
 		return
@@ -114,16 +122,17 @@ func (b *Batcher) Arrived(requests int) {
 	}
 }
 
-// Waiting is what the batcher is told in each round.
+// Waiting describes a shard's waiting requests, for [Batcher.Release].
 type Waiting struct {
 	Reads, Writes, WriteBytes int
-	// QueuedBytes are those of the shard's earlier requests, if many of them queue for its disk.
+	// QueuedBytes is the size of the shard's earlier requests, if many of those are queued for the disk.
 	QueuedBytes int
 	// PeerBatch says that another host's writes have just arrived.
 	PeerBatch bool
 }
 
-// Release reports whether the waiting reads, and the waiting writes, leave now. Any that stay must be asked about again by the deadline.
+// Release reports whether the waiting reads, and the waiting writes, should be released now. If any are held, the
+// caller must call Release again by the deadline.
 func (b *Batcher) Release(w Waiting) (reads, writes bool, deadline time.Duration) {
 	if !b.holdsRequests() {
 		b.holding = false

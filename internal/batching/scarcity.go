@@ -3,58 +3,70 @@ package batching
 import "time"
 
 const (
-	// A spell begins with firstPeriod, which is doubled if the stalls go on.
+	// A spell of batching begins with firstPeriod, which rises to maxPeriod if the stalls go on.
 	firstPeriod, maxPeriod = 4 * time.Millisecond, 8 * time.Millisecond
-	// If they then still fill over direShare of the time, direPeriod is tried. That is the longest that a request waits.
+	// If stalls still fill over direShare of the time at maxPeriod, direPeriod is tried. That is the longest that a
+	// request waits.
 	direPeriod, direShare = 16 * time.Millisecond, 0.2
 
 	// A wait is a stall if it is longer than twice the usual one, and minStall more.
 	minStall = 10 * time.Millisecond
-	// Stalls add to a debt, of which each second pays off a hundredth of a second.
+	// Stalls add their length to a debt, which shrinks by 1/payoff of the time that passes.
 	payoff = 100
-	// They add at most maxDebtAtOnce in each debtWindow, so that one long pause, such as an election, changes nothing.
+	// Stalls add at most maxDebtAtOnce in each debtWindow, so that one long pause, such as an election, does not start
+	// batching.
 	debtWindow, maxDebtAtOnce = 250 * time.Millisecond, 25 * time.Millisecond
 	// beginningDebt begins a spell of batching, doublingDebt doubles its period, and prolongingDebt keeps it up.
 	beginningDebt, doublingDebt, prolongingDebt = 4 * maxDebtAtOnce, maxDebtAtOnce + minStall, 2*maxDebtAtOnce + minStall
 	// Each spell whose stalls do not return doubles the debt that begins the next, up to mostBeginningDebt.
 	mostBeginningDebt = 4 * beginningDebt
 
-	// The period is held, and then shrinks to nothing in half as long again: the slower that is, the shorter the first stall on a quota.
-	// The probe is that time, and watchTime more.
+	// A spell keeps its full period for a time, the hold. The period then shrinks to zero over half that time: the
+	// slower it shrinks, the shorter the first stall under a quota. The probe, in which the host watches for stalls to
+	// return, lasts for the shrinking and watchTime more.
 	watchTime = 2 * time.Second
-	// Stalls that fill relapseFactor times more of the probe than of the hold are a relapse, and only that makes the next hold longer.
+	// A relapse is a probe in which stalls fill over relapseFactor times as large a share of the time as they did in
+	// the hold. Only a relapse makes the next hold longer, by holdGrowth, from firstHold up to maxHold.
 	firstHold, maxHold, holdGrowth, relapseFactor = 1500 * time.Millisecond, 12 * time.Second, 4, 4
 
-	// Stalls that go on during a hold are judged from trialTime on. Batching ends unless it has left less than curedShare of them.
+	// If stalls go on during a hold, batching is evaluated after trialTime. It ends unless it has reduced the stalls to
+	// less than curedShare of what they were.
 	trialTime, curedShare = 3 * time.Second, 0.75
-	// memory is how long the outcome of a spell bears on the next, and quietTime how long clients that wait for their answers do.
+	// memory is how long the outcome of a spell affects the next. quietTime is how long batching stays off after the
+	// clients were found to wait for their answers.
 	memory, quietTime = 160 * time.Second, 10 * time.Second
 
-	// Waiting is in vain if fewer than one request in minLateShare arrives in the second half of a period.
-	// Then the clients are waiting for their answers and would only be slowed.
+	// Batching is useless if fewer than one request in minLateShare, out of arrivalsToJudge, arrives in the second half
+	// of a period. The clients are then waiting for their answers before they send more, and would only be slowed.
 	minLateShare, arrivalsToJudge = 8, 128
 )
 
-// scarcity finds, from a host's stalls, the period with which it should batch.
+// scarcity computes, from a host's stalls, the period with which the host should batch. A stretch of time in which it
+// batches is called a spell.
 //
-// Stalls have two kinds of cause. Those of a quota stay away while the host batches, and return as soon as it stops. Those of
-// a neighbour come and go whatever the host does. So a spell ends within 2.5 s of its last stall, unless a probe has shown the first kind.
+// Stalls have two kinds of cause. Stalls from a quota stop while the host batches, and return as soon as it no longer
+// does. Stalls from a noisy neighbour come and go whatever the host does. So a spell ends within 2.5 s of its last
+// stall, unless an earlier attempt to end it (a probe) has shown the first kind.
 type scarcity struct {
 	stalledUntil time.Duration // when the last stall ended
 	debt         time.Duration // as of then
 	windowEnd    time.Duration
 	windowDebt   time.Duration // how much has been added in this window
 
-	// The period is fullPeriod until holdEnd, and nothing from spellEnd. The probe lasts from holdEnd to probeEnd.
+	// The period is fullPeriod until holdEnd, and then shrinks to zero at spellEnd. The probe lasts from holdEnd to
+	// probeEnd.
 	fullPeriod, hold, holdEnd, spellEnd, probeEnd time.Duration
 
-	// unbatched is the sample of the stalls that began the spell. It starts when the debt begins to grow.
+	// unbatched, held and probed measure the stalls before the spell, during the hold and during the probe. unbatched
+	// starts when the debt begins to grow.
 	unbatched, held, probed sample
 	unbatchedShare          float64
-	// Stalls filled incurableShare of the last trial that failed. That is believed until incurableUntil.
+	// incurableShare is the share of time that stalls filled the last time that batching failed to reduce them. It
+	// applies until incurableUntil.
 	incurableShare float64
 	incurableUntil time.Duration
-	// A spell needs doubtedDebt to begin until doubtedUntil, since the last has had no relapse.
+	// If the last spell had no relapse, it may have been needless. So until doubtedUntil a new spell needs the higher
+	// debt doubtedDebt.
 	doubtedDebt, doubtedUntil time.Duration
 
 	// quietUntil is when a spell may begin again, after the clients were found to wait for their answers.
@@ -69,7 +81,7 @@ func (s sample) share(until time.Duration) float64 {
 	return float64(s.stalled) / float64(max(until-s.from, debtWindow))
 }
 
-// period is 0 outside a spell.
+// period returns the current batching period, which is 0 outside a spell.
 func (s *scarcity) period(now time.Duration) time.Duration {
 	if now >= s.spellEnd {
 		return 0
@@ -77,8 +89,8 @@ func (s *scarcity) period(now time.Duration) time.Duration {
 	return time.Duration(float64(s.fullPeriod) * min(1, float64(s.spellEnd-now)/float64(s.spellEnd-s.holdEnd)))
 }
 
-// noteStall takes in a stall that has just ended. Unless there are requests to feel it, it is taken for work that passes,
-// such as creating or restarting very many groups, and makes no hold longer.
+// noteStall records a stall that has just ended. felt says that there were recent requests. Otherwise the stall is put
+// down to temporary work, such as creating or restarting very many groups, and does not lengthen the hold.
 func (s *scarcity) noteStall(now, took time.Duration, felt bool) {
 	if now < s.quietUntil || now < s.stalledUntil {
 		return
@@ -128,7 +140,8 @@ func (s *scarcity) neededDebt(now time.Duration) time.Duration {
 	return beginningDebt
 }
 
-// beginSpell does nothing if the stalls are hardly more than batching has lately failed to cure.
+// beginSpell starts batching, unless the stalls are hardly worse than those that batching has recently failed to
+// reduce.
 func (s *scarcity) beginSpell(now time.Duration) {
 	s.debt, s.unbatchedShare = 0, s.unbatched.share(now)
 	if now < s.incurableUntil && s.incurableShare > curedShare*s.unbatchedShare {
@@ -139,8 +152,8 @@ func (s *scarcity) beginSpell(now time.Duration) {
 	s.holdUntil(now + firstHold)
 }
 
-// prolong follows a stall that batching has not prevented. Such stalls may be a neighbour's, so they
-// keep a hold up only for its trial, unless they go on all the time.
+// prolong extends the hold after a stall that batching has not prevented. Such stalls may come from a neighbour, so
+// they extend a hold only up to trialTime, unless they keep coming.
 func (s *scarcity) prolong(now time.Duration) {
 	if s.debt >= doublingDebt {
 		s.fullPeriod = max(s.fullPeriod, maxPeriod)
@@ -164,12 +177,13 @@ func (s *scarcity) holdUntil(end time.Duration) {
 	s.holdEnd, s.spellEnd, s.probeEnd, s.probed = end, end+s.hold/2, end+s.hold/2+watchTime, sample{from: end}
 }
 
-// endSpell follows a finding that batching is in vain.
+// endSpell stops batching at once, after it was found not to help.
 func (s *scarcity) endSpell(now time.Duration) {
 	s.holdEnd, s.spellEnd, s.probeEnd, s.debt = now, now, now, 0
 }
 
-// noteArrivals takes in requests that have come so long after their period began.
+// noteArrivals records requests that arrived intoPeriod after the current period began. It ends the spell if too few
+// arrive late in their period.
 func (s *scarcity) noteArrivals(now, intoPeriod time.Duration, requests int) {
 	if s.period(now) < s.fullPeriod {
 		return

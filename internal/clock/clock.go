@@ -1,8 +1,9 @@
-// Package clock finds a time that one host's wrong clock cannot move far.
+// Package clock provides a wall-clock time that one host's wrong clock cannot move far.
 //
 // A host asks a group's voters what their wall clocks show, and takes the median of a majority. It asks only when
-// somebody wants the time, and all of its groups share the answers. Between questions it counts on with its own monotonic
-// clock, but for two election timeouts at most. So a monotonic clock that races or jumps puts the time ahead by no more than that.
+// somebody wants the time, and all of its groups share the answers. Between questions it extrapolates with its own
+// monotonic clock, but for two election timeouts at most. So a monotonic clock that runs fast or jumps puts the time
+// ahead by no more than that.
 //
 // The time is only ever written into commands. No decision of Raft depends on it.
 package clock
@@ -88,7 +89,7 @@ func (h *Host) poll(voters []backend.HostID) (shown []time.Time, now time.Durati
 	return shown, now, h.news
 }
 
-// consult waits until the voters' clocks give a time, for two election timeouts at most.
+// consult polls the voters until their clocks yield an agreed time, for two election timeouts at most.
 func (h *Host) consult(voters []backend.HostID, stop <-chan struct{}) (reading, error) {
 	again := time.NewTicker(h.timeout / asksPerTimeout)
 	defer again.Stop()
@@ -107,8 +108,9 @@ func (h *Host) consult(voters []backend.HostID, stop <-chan struct{}) (reading, 
 	}
 }
 
-// agree chooses among the clocks of a majority of so many voters. If at most one is wrong, the median of three or more lies
-// between two that are right. Of two clocks nobody can tell which is right, so they must be within the tolerance of each other.
+// agree picks the median of the times in shown, which must come from a majority of the voters. If at most one clock is
+// wrong, the median of three or more lies between two that are right. With only two clocks, nobody can tell which is
+// right, so they must be within the tolerance of each other.
 func agree(shown []time.Time, voters int, tolerance time.Duration) (time.Time, error) {
 	if len(shown) <= voters/2 {
 		return time.Time{}, errTooFew
@@ -134,13 +136,14 @@ type Group struct {
 // Source is what a Group needs in order to ask for the time.
 type Source interface {
 	Clocks() *Host
-	// Voters may wait.
+	// Voters returns the group's voters. It may block.
 	Voters() ([]backend.HostID, error)
 	// Stopped is closed when nobody needs the time any more.
 	Stopped() <-chan struct{}
 }
 
-// Now returns the time if that needs no waiting. It asks ahead, so a group that is written steadily never waits.
+// Now returns the time if a recent enough reading exists, and never waits. It refreshes the reading in the background,
+// so a group that is written steadily always has one.
 func (g *Group) Now(s Source) (_ time.Time, known bool) {
 	r, h := g.agreed.Load(), s.Clocks()
 	now := h.now()

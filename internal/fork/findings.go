@@ -9,10 +9,10 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// maxExamples bounds those of one rule.
+// maxExamples is the most examples that are kept for one rule.
 const maxExamples = 3
 
-// Findings are what the trial's steps have shown.
+// Findings are the differences and faults that a rehearsal has found at the next level.
 type Findings struct {
 	Rules  []status.Rule  `json:"rules,omitempty"`
 	Faults []status.Fault `json:"faults,omitempty"`
@@ -67,7 +67,7 @@ func shapeOf(e status.Example) (shape string) {
 	return shape
 }
 
-// step is one run of a rule.
+// step is one execution of a rule, which is a named part of the application's logic.
 type step struct {
 	Rule, Key string
 	// Input describes the key and all else that the step was given.
@@ -81,7 +81,8 @@ type command struct {
 	Steps []step
 }
 
-// compare counts what a command has done at the next level, against what it has done at the live one. Steps with one rule and key are paired in order.
+// compare records how a command's steps at the next level differ from its steps at the live level. Steps with the same
+// rule and key are paired in order.
 func (f *Findings) compare(group backend.GroupID, live []step, next command) {
 	live = slices.Clone(live)
 	for _, s := range next.Steps {
@@ -104,7 +105,7 @@ func (f *Findings) compare(group backend.GroupID, live []step, next command) {
 	}
 }
 
-// notRun returns what stands for a step at a level that lacks it.
+// notRun returns a placeholder for s, for a level at which the step did not run.
 func (s step) notRun() *step {
 	s.Effects = []string{"does not run"}
 	return &s

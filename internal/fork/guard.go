@@ -16,11 +16,12 @@ import (
 )
 
 const (
-	// A command hangs once it has lasted for hangTime, and the guard has looked hangLooks times. The looks show that the process was neither frozen nor wholly starved.
+	// A command counts as hung once it has run for hangTime, and the guard has checked on it hangLooks times. The
+	// checks show that the process was not just frozen or starved of CPU.
 	hangTime, lookGap, hangLooks = 5 * time.Second, 20 * time.Millisecond, 10
 	// The process may take baseMemory, and memoryFactor times the bytes of the states that it holds in memory.
 	baseMemory, memoryFactor = 1 << 30, 4
-	// maxStackBytes ends an endless recursion long before it has taken that much.
+	// maxStackBytes ends an endless recursion long before it reaches the memory limit.
 	maxStackBytes = 32 << 20
 )
 
@@ -31,7 +32,8 @@ type place struct {
 	rule, input string
 }
 
-// guard ends the process if a command hangs, or the memory runs over, and first tells the host where.
+// guard ends the process if a command hangs or the memory limit is exceeded. It first tells the host which command was
+// running.
 type guard struct {
 	mu      sync.Mutex
 	replies *gob.Encoder
@@ -57,7 +59,7 @@ func startGuard(replies *gob.Encoder) *guard {
 	return g
 }
 
-// allow adds the memory for a state of so many bytes.
+// allow raises the memory limit to make room for a state of stateBytes.
 func (g *guard) allow(stateBytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -94,7 +96,7 @@ func (g *guard) look() *status.Fault {
 	return nil
 }
 
-// fault describes one at the present place.
+// fault returns a fault that names the group, command and rule that are running now.
 func (g *guard) fault(sort status.FaultSort, detail string) *status.Fault {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -112,7 +114,7 @@ func stackOfCommand() string {
 	return ""
 }
 
-// topOf returns the first frames of a stack trace, after so many of its lines.
+// topOf returns the first frames of a stack trace, after skipping skip lines.
 func topOf(stack string, skip int) string {
 	const frames = 5
 	lines := strings.Split(stack, "\n")

@@ -12,7 +12,8 @@ func startInOwnGroup(cmd *exec.Cmd) error {
 	return cmd.Start()
 }
 
-// lowerPriority takes a process group, since Linux has a priority for each thread.
+// lowerPriority gives a process group the lowest priority. It acts on the group because on Linux each thread has its
+// own priority.
 func lowerPriority(group int) {
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, group, 19) // A service manager may forbid it. The process still has only one processor.
 }

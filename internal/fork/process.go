@@ -19,7 +19,7 @@ import (
 
 // Process is the host's end of the pipes to a process that runs forks. Its methods must be called one at a time.
 type Process struct {
-	// Kinds has what the program knows, by name.
+	// Kinds has the kinds of state machine that the program knows, by name.
 	Kinds map[string]Kind
 
 	cmd      *exec.Cmd
@@ -27,14 +27,15 @@ type Process struct {
 	requests *gob.Encoder
 	replies  *gob.Decoder
 	stderr   firstBytes
-	// end ends the process, and says how it has ended.
+	// end kills the process, and returns its exit status.
 	end func() error
 }
 
-// helloTime is how long the program has to come to replay.Serve.
+// helloTime is how long the new process may take to reach replay.Serve.
 const helloTime = 20 * time.Second
 
-// Start starts this very program with dir as its folder for temporary files, on one processor and at the lowest priority. It ends when ctx does.
+// Start starts the running program again as a child process, on one processor and at the lowest priority, with dir as
+// its folder for temporary files. The process ends when ctx does.
 func Start(ctx context.Context, dir string) (*Process, error) {
 	program, err := os.Executable()
 	if runtime.GOOS == "linux" { // A rollout may have replaced the file.
@@ -71,7 +72,7 @@ func Start(ctx context.Context, dir string) (*Process, error) {
 // Close ends the process.
 func (p *Process) Close() { _ = p.end() }
 
-// Load makes a fork of a group.
+// Load creates a fork of a group in the process, from a snapshot.
 func (p *Process) Load(group backend.GroupID, state State, limit time.Duration) Reply {
 	return p.ask(request{Group: group, Load: &state}, limit)
 }
@@ -86,7 +87,8 @@ func (p *Process) Sum(group backend.GroupID, limit time.Duration) Reply {
 	return p.ask(request{Group: group, Sum: true}, limit)
 }
 
-// ask ends a process that gives no answer within a limit. Any failure is in [Reply.Stopped].
+// ask sends a request and returns the reply. It kills the process if no reply comes within limit. Any failure is
+// reported in [Reply.Stopped].
 func (p *Process) ask(req request, limit time.Duration) (r Reply) {
 	deadline := time.Now().Add(limit)
 	err := errors.Join(p.pipes[0].SetDeadline(deadline), p.pipes[1].SetDeadline(deadline))

@@ -1,9 +1,12 @@
-// Package fork runs copies of groups' state machines in a process of their own, which is the host's program started again.
+// Package fork runs copies (forks) of groups' state machines in a separate process, which is the host's program started
+// again.
 //
-// It owns both ends of the pipes to that process. It assumes that the program calls replay.Serve when it is started with [Argument].
-// It guarantees that the process is given nothing but a state, entries and a scratch folder, and that it ends if a command hangs or takes too much memory.
+// It owns both ends of the pipes to that process. It assumes that the program calls replay.Serve when it is started
+// with [Argument]. It guarantees that the process is given nothing but a state, entries and a scratch folder, and that
+// it ends if a command hangs or takes too much memory.
 //
-// A rehearsal has two such processes on a host. The control stays at the live level. The trial is raised, and compares its steps with the control's.
+// A rehearsal has two such processes on a host. The control stays at the live application level. The trial runs the
+// same commands at the next level, and compares its steps with the control's.
 package fork
 
 import (
@@ -22,7 +25,8 @@ const variable = "AFLOAT_FORK"
 // Linked is set by package replay. A program that lacks that package cannot know the argument, and is never started with it.
 var Linked atomic.Bool
 
-// request has one of its pointers set, or none to ask for the program's kinds. Both ends are one build, so these types may change freely.
+// request has one of Load, Run and Sum set, or none to ask for the program's kinds. Both ends of the pipe are the same
+// build, so these types may change freely.
 type request struct {
 	Group backend.GroupID
 	Load  *State
@@ -39,9 +43,9 @@ type State struct {
 // Batch is the next part of a group's log.
 type Batch struct {
 	Entries []backend.Entry
-	// After is the last entry that only brings the fork to where the rehearsal begins.
+	// After is the index after which the rehearsal begins. Entries up to it only bring the fork's state up to date.
 	After uint64
-	// Level is the application level at which the trial runs the later ones. It is 0 for the control.
+	// Level is the application level at which the trial runs the later entries. It is 0 for the control.
 	Level uint16
 	// Expected is the control's [Reply.Steps] for the same entries.
 	Expected []byte
@@ -49,11 +53,11 @@ type Batch struct {
 
 // Reply answers any request.
 type Reply struct {
-	// Kinds has what the program knows, by name.
+	// Kinds has the kinds of state machine that the program knows, by name.
 	Kinds map[string]Kind
-	// Steps are the control's, encoded so that the host need only pass them on.
+	// Steps has the control's steps, encoded so that the host need only pass them on to the trial.
 	Steps []byte
-	// Findings are the trial's, for this batch alone.
+	// Findings has what the trial found in this batch alone.
 	Findings
 	// Digests has a hash of all of the group's steps so far, by rule. Checksum is that of its state, if it was asked for.
 	Digests  map[string]uint64
@@ -66,7 +70,7 @@ type Reply struct {
 type Kind struct {
 	Level  uint16
 	OnDisk bool
-	// Comparable means that it promises equal checksums of equal states.
+	// Comparable means that the kind promises equal checksums for equal states.
 	Comparable bool
 	Rules      []string
 }

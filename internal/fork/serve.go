@@ -51,7 +51,7 @@ type server struct {
 	guard *guard
 }
 
-// fork is one group's.
+// fork is the copy of one group's state machine.
 type fork struct {
 	group   backend.GroupID
 	machine *machine.Machine
@@ -90,7 +90,8 @@ func (s *server) answer(req *request) (r Reply) {
 	return r
 }
 
-// Open opens a machine of a cluster that does not exist. So the files of a real replica would be refused, and never changed or deleted.
+// Open opens a state machine under a random cluster id. If it met the files of a real replica, it would therefore
+// refuse them, and never change or delete them.
 func Open(kind *statemachine.Kind, group backend.GroupID) (*machine.Machine, error) {
 	cluster := rand.Uint64()
 	bound := kind.Bind(context.Background(), func(backend.GroupID) statemachine.Replica {
@@ -188,7 +189,8 @@ func (f *fork) apply(sm statemachine.StateMachine, batch []*statemachine.Command
 	return nil
 }
 
-// explainBytes is for a kind that does not name its commands.
+// explainBytes is the default for a kind without an Explain function. It reports each command as one step, described by
+// its raw bytes.
 func explainBytes(sm statemachine.StateMachine, c *statemachine.Command, n statemachine.Narrator) error {
 	n.Begin("command", "", fmt.Sprintf("%.400q", c.Data))
 	err := sm.Apply([]*statemachine.Command{c})
@@ -219,7 +221,7 @@ func (f *fork) End(o statemachine.Outcome) {
 	f.guard.begin(place{group: f.group, index: c.Index})
 }
 
-// Describe returns the words for what a step was given.
+// Describe formats a step's key and input for a report.
 func Describe(key, input string) string {
 	if key == "" {
 		return input
@@ -230,7 +232,7 @@ func Describe(key, input string) string {
 // maxTextBytes bounds each text of a step.
 const maxTextBytes = 400
 
-// clip shortens a long text. That keeps a hash of the whole, so that texts which differ still do.
+// clip shortens a long text. The result includes a hash of the whole text, so that different texts stay different.
 func clip(text string) string {
 	if len(text) <= maxTextBytes {
 		return text

@@ -18,21 +18,22 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// File is a decoded file, in which later checks can find their lines.
+// File is a decoded file. Later checks of its values use it to add line numbers to their errors.
 type File struct {
 	text []byte
 	root hujson.Value // it has no Value until it is needed
 }
 
-// Decode refuses a key that into has no field for, or that an object has twice. into must point to a zero value.
+// Decode decodes data into *into, which must be a zero value. It refuses a key that has no matching field, or that an
+// object has twice.
 func Decode[T any](data []byte, into *T) (*File, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{text: append(text, '\n')} // The last line may be a comment.
-	// Building the tree takes ten times as long as this, and a host's processes read the list of all hosts five times for each start.
-	// This takes only plain JSON with every key spelled as the struct has it, once.
+	// This is a fast path for plain JSON in which every key appears once, spelled as the struct has it. Building the
+	// syntax tree takes ten times as long, and a host's processes read the list of all hosts five times for each start.
 	if plain := new(T); reflect.TypeFor[T]().Kind() == reflect.Struct && jsonv2.Unmarshal(text, plain, jsonv2.RejectUnknownMembers(true)) == nil {
 		*into = *plain
 		return f, nil
@@ -71,7 +72,7 @@ func (f *File) line(offset int) int {
 	return 1 + bytes.Count(f.text[:min(offset, len(f.text))], []byte("\n"))
 }
 
-// check refuses what package json would take in silence.
+// check refuses invalid UTF-8 and duplicate keys, which package json would silently accept.
 func (f *File) check(v *hujson.Value) error {
 	switch value := v.Value.(type) {
 	case hujson.Literal:
@@ -104,7 +105,8 @@ func (f *File) explain(err error) error {
 		}
 		return fmt.Errorf("line %d: %s cannot be a JSON %s", f.line(int(wrong.Offset)), wrong.Field, wrong.Value)
 	}
-	// Package json names an unknown key, but not its place. The key may be known in one kind of object, so each depth's first is a candidate.
+	// Package json names an unknown key, but not its position. The same key may be valid in another kind of object, so
+	// its first occurrence at each depth is reported as a candidate.
 	quoted, _ := strings.CutPrefix(err.Error(), "json: unknown field ")
 	key, unquoteErr := strconv.Unquote(quoted)
 	if unquoteErr != nil {
@@ -120,7 +122,8 @@ func (f *File) explain(err error) error {
 	return fmt.Errorf("line %s: unknown field %q", strings.Join(lines, " or "), key)
 }
 
-// search returns the line at which one of some values first has a key, or 0, and all the values that they hold.
+// search returns the first line on which an object among values has the key, or 0. It also returns the children of all
+// the values.
 func (f *File) search(values []hujson.Value, key string) (line int, inner []hujson.Value) {
 	for _, v := range values {
 		switch value := v.Value.(type) {

@@ -10,10 +10,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// The commands of the fleet's directory have other names and rules in the first format. So its snapshot and log are applied
-// here, by those rules. The imported log has no-ops in the commands' places, and ends with one command that installs the outcome.
+// In the first format, the commands of the fleet's directory have other names and rules. So the directory's snapshot
+// and log are replayed here, by those old rules. The imported log has no-ops in place of the commands, and ends with
+// one command that installs the resulting state.
 //
-// The forced recovery that must follow an import applies the whole log of the longest copy, so it comes to the same directory.
+// The forced recovery that must follow an import applies the whole log of the longest copy, so it arrives at the same
+// directory.
 
 const directoryKind = "afloat.directory"
 
@@ -27,7 +29,8 @@ type directoryReplay struct {
 	Claim     claim     `json:"claim"`
 }
 
-// directory has the fields of the first format, which the current one reads alike. Only a commit's LeftBackends is new.
+// directory has the fields of the first format, which the current format reads the same way. Only commit.LeftBackends
+// is new.
 type directory struct {
 	Version uint64           `json:"version"`
 	Cluster string           `json:"cluster"`
@@ -65,7 +68,7 @@ type commit struct {
 	LeftBackends []string                 `json:"left_backends,omitempty"`
 }
 
-// claim has what decides whether a driver's command takes effect.
+// claim is the fencing lock, which decides whether a controller's (driver's) command takes effect.
 type claim struct {
 	Epoch  uint64 `json:"epoch"`
 	Driver string `json:"driver"`
@@ -85,7 +88,8 @@ type command struct {
 	Commit      *commit             `json:"commit,omitzero"`
 }
 
-// convert is given the directory's updates in order.
+// convert replays the commands in an update of the directory's group, and replaces them with no-ops. The updates must
+// come in order.
 func (d *directoryReplay) convert(u *backend.Update) error {
 	if u.State != nil && u.State.Snapshot.Blob != 0 {
 		r := field.NewReader(d.snapshot)

@@ -22,19 +22,20 @@ func Import(r io.Reader, headed bool, dst backend.Backend) error {
 	return backend.ImportWith(r, c, c.decodeState)
 }
 
-// converter turns what passes into a backend into the current format.
+// converter wraps a backend, and converts everything that is written to it into the current format.
 type converter struct {
 	backend.Backend
-	// format is "" for the current one. It is known from the first state on.
+	// format is the stream's format, or "" for the current one. It is detected from the first state, which sets known.
 	format Format
 	known  bool
-	// snapshots has those of the first format, from when their state is read until it is applied.
+	// snapshots has a converter for each snapshot of the first format, from when its state is read until that state is
+	// applied.
 	snapshots map[backend.GroupID]*snapshotConverter
 	// directory is nil unless the stream is of the first format and has the fleet's directory.
 	directory *directoryReplay
 }
 
-// decodeState comes before the group's chunks and entries.
+// decodeState decodes a group's state, and prepares the conversion of the chunks and entries that follow it.
 func (c *converter) decodeState(b []byte, last uint64) (backend.State, error) {
 	if !c.known {
 		c.known = true
@@ -56,7 +57,7 @@ func (c *converter) decodeState(b []byte, last uint64) (backend.State, error) {
 	return state, err
 }
 
-// isSound tells a state from the bytes of another format's that happen to decode.
+// isSound reports whether a decoded state is plausible. It rejects bytes of another format that happen to decode.
 func isSound(s backend.State, err error) bool {
 	levels := s.Snapshot.Levels
 	return err == nil && s.Base.Index <= s.Snapshot.Index && s.Snapshot.Term <= s.Term &&
@@ -109,8 +110,9 @@ func (c *converter) convert(u *backend.Update) error {
 	return nil
 }
 
-// capAfter lowers the After of a command's request id to below the command's own index. The first format ran a command
-// whose After was higher. The current one would refuse that command in a replay, and so lose an acknowledged write.
+// capAfter lowers the After field of a command's request id to below the command's own index. The first format executed
+// a command whose After was higher. The current format would refuse that command in a replay, and so lose an
+// acknowledged write.
 func capAfter(data []byte, index uint64) []byte {
 	r := field.NewReader(data)
 	if !r.Bool() {

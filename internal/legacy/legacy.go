@@ -1,7 +1,8 @@
-// Package legacy reads the two storage formats that came before the current one: those of the builds a6566c3 and 65a2d14.
+// Package legacy reads the two storage formats that came before the current one: those of the builds a6566c3 and
+// 65a2d14.
 //
-// A store in such a format is only recognised, so that a start can name it. Its export is converted as it is imported.
-// docs/internals/formats/earlier.md lists the differences.
+// A store in such a format cannot be opened. It is only recognised, so that the error can name the format. An export of
+// such a store is converted as it is imported. docs/internals/formats/earlier.md lists the differences.
 package legacy
 
 import (

@@ -16,7 +16,8 @@ type snapshotConverter struct {
 	dst backend.Backend
 	// unread is how many of the old snapshot's bytes are still to come.
 	unread int64
-	// pending has not been stored. Until converted is set, it is the beginning of the old snapshot.
+	// pending has the bytes that are not stored yet. Until converted is set, they are the beginning of the old
+	// snapshot.
 	pending   []byte
 	converted bool
 
@@ -52,7 +53,7 @@ func (s *snapshotConverter) add(blob backend.BlobID, chunk []byte) error {
 	return nil
 }
 
-// describe makes a header fit the snapshot that was stored.
+// describe sets a header's size and checksum to those of the converted snapshot.
 func (s *snapshotConverter) describe(header *backend.Snapshot) {
 	header.Size, header.Sum = s.size, [sha256.Size]byte(s.sum.Sum(nil))
 }

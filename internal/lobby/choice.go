@@ -5,19 +5,21 @@ import (
 	"time"
 )
 
-// handshakeTime is more than a true client needs to show its credential, even from afar.
+// handshakeTime is more than a legitimate client needs to present its credential, even over a long distance.
 const handshakeTime = 2 * time.Second
 
-// In a flood from more than manySources, the one with the most places may well be a true client's.
+// In a flood from more than manySources sources, the source with the most connections may well be a legitimate
+// client's.
 const manySources = 64
 
-// fewStrangers from one source are no flood.
+// Up to fewStrangers unauthenticated connections from one source never count as a flood.
 const fewStrangers = 4
 
-// source is an IPv4 address, or the first half of an IPv6 one, since one machine may have all of the rest.
+// source identifies where a connection comes from. It is an IPv4 address, or the /64 prefix of an IPv6 address, since
+// one machine may own the whole prefix.
 type source [16]byte
 
-// crowd counts the strangers from one source. The lobby's mutex guards it.
+// crowd counts the strangers (unauthenticated connections) from one source. The lobby's mutex guards it.
 type crowd struct {
 	source  source
 	size    int
@@ -39,15 +41,17 @@ func (l *Lobby) hasMany(s source) bool {
 	return c != nil && c.size > fewStrangers && 2*c.size*len(l.crowds) >= len(l.strangers)
 }
 
-// floods reports whether a source has many strangers, has greeted more often than a crowd of true clients could before the first
-// of them is admitted, and has never shown a credential. The lobby's mutex must be held.
+// floods reports whether a source is flooding the port. Such a source has many strangers, and has never presented a
+// credential. It has also sent more TLS ClientHellos than legitimate clients could before the first of them is
+// admitted. The lobby's mutex must be held.
 func (l *Lobby) floods(s source) bool {
 	return l.hasMany(s) && l.crowds[s].greeted > 2*l.room && !l.proven[s]
 }
 
-// leastPromising chooses the stranger to close. That is the oldest, if it has had its time. Otherwise there is
-// a flood, in which the oldest may be a true client. So if some sources have many of the places, one of theirs goes,
-// and if most of those have sent nothing, one of these. A newcomer is safe in any case, since it is never the oldest of so many.
+// leastPromising chooses the stranger to close. It chooses the oldest, if that has had handshakeTime. Otherwise there
+// is a flood, and the oldest may be a legitimate client. The candidates are then the strangers from the sources that
+// have the most connections. If most candidates have sent nothing, the oldest silent one is closed, and otherwise the
+// oldest candidate. A new connection is always safe, since it is never the oldest of so many.
 func leastPromising(strangers []*Guest) *Guest {
 	if time.Since(strangers[0].entered) > handshakeTime {
 		return strangers[0]

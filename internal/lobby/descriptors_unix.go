@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-// descriptors returns how many files the process may have open. Go has raised that as far as it can.
+// descriptors returns how many files the process may have open. Go has already raised that limit as far as it can.
 func descriptors() int {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {

@@ -1,8 +1,9 @@
-// Package lobby bounds a port's connections, so that those who have no credential can neither
-// use up the process's memory or file descriptors, nor keep out those who have one.
+// Package lobby limits a port's connections, so that callers without a credential can neither use up the process's
+// memory or file descriptors, nor keep out callers who have one.
 //
-// A connection is a stranger until its server admits it. Only so many strangers may wait, and each may send only
-// so much. When the lobby is full, a stranger is closed and not the newcomer, so to sit there keeps nobody out.
+// A connection is a stranger until its server has authenticated and admitted it. The number of strangers is limited,
+// and so are the bytes that each may send. When the lobby is full, it closes a stranger instead of refusing the new
+// connection, so idle connections cannot keep anybody out.
 package lobby
 
 import (
@@ -21,12 +22,13 @@ const (
 	maxStrangerBytes = 32 << 10
 	// maxLeaving bounds the strangers that were closed, and whose servers still hold their memory.
 	maxLeaving = 64
-	// maxProven bounds the sources that are remembered to have shown a credential.
+	// maxProven bounds the number of sources that are remembered for having presented a credential.
 	maxProven = 16 << 10
 
-	// A crowd of true clients must not push one another out. So at a full lobby a newcomer first waits for a
-	// place, while the kernel queues those behind it. If strangers could cause that wait, they would keep the kernel's
-	// queue full. So the wait is paid for from the lobby's patience, which only admissions restore.
+	// A burst of legitimate clients must not push one another out. So when the lobby is full, a new connection first
+	// waits for a place, while the kernel queues those behind it. If strangers could cause that wait at will, they
+	// would keep the kernel's queue full. So the time comes out of a budget (patience) of at most maxPatience, which
+	// only admissions refill.
 	maxPatience, patiencePerAdmission = time.Second, 5 * time.Millisecond
 )
 
@@ -49,8 +51,8 @@ type Lobby struct {
 	patience          time.Duration
 }
 
-// New returns a lobby for so many connections, or for fewer if they would take more than
-// one in every share of the process's file descriptors. Strangers get half of that part at most.
+// New returns a lobby for the given number of connections, or for fewer if they would take more than 1/share of the
+// process's file descriptors. Strangers get at most half of those descriptors.
 func New(connections, share int) *Lobby { return newLobby(connections, descriptors()/share) }
 
 func newLobby(connections, descriptors int) *Lobby {
@@ -65,9 +67,9 @@ func newLobby(connections, descriptors int) *Lobby {
 // Limit returns how many connections the lobby takes.
 func (l *Lobby) Limit() int { return l.limit }
 
-// Enter takes a connection that was just accepted. It may wait a moment for a place, and may close a stranger's
-// connection. It returns nil if admitted connections have every place, or if the connection is part of a flood of TLS greetings.
-// Otherwise the caller must see to [Guest.Leave].
+// Enter registers a connection that was just accepted. It may wait briefly for a place, and may close a stranger's
+// connection. It returns nil if admitted connections have every place, or if the connection is part of a flood of TLS
+// handshakes. Otherwise the caller must eventually call [Guest.Leave].
 func (l *Lobby) Enter(conn net.Conn) *Guest {
 	l.door.Lock()
 	defer l.door.Unlock()
@@ -84,7 +86,8 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 		case l.greetings.Load() > 0 && l.floods(from):
 			return nil // to wait for a place would keep every other source waiting behind it, in the kernel's queue
 		case l.leaving >= maxLeaving, l.greetings.Load() > 0:
-			// To close strangers faster than greetings are answered would leave a true client's to chance.
+			// If strangers were closed faster than handshakes are answered, a legitimate client's handshake would
+			// succeed only by luck.
 			l.await(maxPatience)
 		default:
 			g := leastPromising(l.strangers)
@@ -103,7 +106,7 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 	return g
 }
 
-// await lets go of the lock until a guest has changed its state. It returns how much of the time it has used.
+// await releases the lock, and waits up to most for a guest to change its state. It returns how long it waited.
 func (l *Lobby) await(most time.Duration) time.Duration {
 	l.mu.Unlock()
 	defer l.mu.Lock()
@@ -115,7 +118,7 @@ func (l *Lobby) await(most time.Duration) time.Duration {
 	return min(time.Since(began), most)
 }
 
-// Guest is one connection's place.
+// Guest is one connection's place in the lobby.
 type Guest struct {
 	lobby   *Lobby
 	conn    net.Conn
@@ -136,7 +139,8 @@ const (
 	gone
 )
 
-// Admit says that the caller has proved its credential. It costs next to nothing to repeat.
+// Admit records that the connection has authenticated, so that it is no longer a stranger. Calling it again is very
+// cheap.
 func (g *Guest) Admit() {
 	if g.trusted.Load() {
 		return
@@ -194,8 +198,8 @@ func (l *Lobby) count(s state, n int) {
 	}
 }
 
-// Meter wraps the guest's connection, so that reads fail once it has sent 32 KiB as a
-// stranger. It belongs beneath TLS, which would keep a quarter of a MiB of a handshake.
+// Meter wraps the guest's connection, so that reads fail once it has sent 32 KiB as a stranger. It belongs beneath TLS,
+// which would otherwise buffer up to 256 KiB of a handshake.
 func (g *Guest) Meter(conn net.Conn) net.Conn { return metered{conn, g} }
 
 type metered struct {

@@ -130,7 +130,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	}
 }
 
-// SetWriteBuffer lets so many bytes more than bufferBytes be unread.
+// SetWriteBuffer enlarges the connection's send buffer to bufferBytes plus bytes.
 func (c *conn) SetWriteBuffer(bytes int) error {
 	c.out.change(func() { c.out.extraBytes = bytes })
 	return nil

@@ -1,8 +1,8 @@
-// Package onebit finds the one bit by which some bytes fail their CRC-32C.
+// Package onebit finds and corrects a single flipped bit in bytes that fail their CRC-32C.
 //
-// In up to 256 MiB, each wrong bit changes the checksum in a way of its own, which no two wrong bits do together. Worse
-// damage to n bytes passes for one bit about once in 2^28/n times. So a caller believes
-// the result only if a second checksum, of another kind, confirms it.
+// In up to 256 MiB, each single flipped bit changes the checksum differently, and no two flipped bits together look
+// like one. Worse damage to n bytes looks like one flipped bit about once in 2^28/n times. So a caller must accept a
+// correction only if a second checksum, of another kind, confirms it.
 package onebit
 
 import (
@@ -10,8 +10,8 @@ import (
 	"math/bits"
 )
 
-// Mend is given the exclusive or of the checksum that b has and the one that it should have. If one bit explains
-// that, Mend turns it and returns the offset of its byte. That is len(b) if the bit is in the checksum itself.
+// Mend is given the XOR of b's actual and expected checksums. If one flipped bit explains that difference, Mend
+// corrects the bit and returns the offset of its byte. The offset is len(b) if the bit is in the checksum itself.
 func Mend(b []byte, difference uint32) (at int, ok bool) {
 	if bits.OnesCount32(difference) == 1 {
 		return len(b), true
@@ -27,7 +27,8 @@ func Mend(b []byte, difference uint32) (at int, ok bool) {
 	return 0, false
 }
 
-// Try turns each bit of b in turn, and leaves the first with which sound holds. It is for the few bytes that say what a checksum covers.
+// Try flips each bit of b in turn, keeps the first flip with which sound returns true, and returns the offset of its
+// byte. It is for short headers, which say what a checksum covers.
 func Try(b []byte, sound func() bool) (at int, ok bool) {
 	for bit := range 8 * len(b) {
 		if b[bit/8] ^= 1 << (bit % 8); sound() {

@@ -10,11 +10,13 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Chain is the prefix of the keys that count a series of commits, each of which ends before the next begins.
+// Chain numbers a series of commits that do not overlap, so that a missing one can be detected. Its value is the prefix
+// of the keys that it uses.
 //
-// Pebble takes a bad record of its manifest for the end of the file. It then forgets a flush, and replays the later logs all the same.
-// A log that is missing leaves such a hole too. So the first commit writes the keys 0 and 1, and each later one writes its own key and
-// deletes that of the one before. A whole history leaves the key 0 and the last. A hole at its start leaves no 0, and any other a third key.
+// Pebble mistakes a bad record in its manifest for the end of the file. It then forgets a flush, but still replays the
+// later logs. A missing log leaves such a hole too. So the first commit writes the keys 0 and 1, and each later commit
+// writes its own key and deletes that of the previous one. A complete history leaves only the key 0 and the last key. A
+// hole at the start leaves no key 0, and any other hole leaves a third key.
 type Chain []byte
 
 // Key returns the key of a commit.
@@ -22,7 +24,8 @@ func (c Chain) Key(commit uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, len(c)+8), c...), commit)
 }
 
-// Extend makes a batch the commit that follows so many. Adding to a batch that has no index cannot fail.
+// Extend adds to b the keys that make it commit number commits+1, with the given value. Adding to an unindexed batch
+// cannot fail.
 func (c Chain) Extend(b *pebble.Batch, commits uint64, value []byte) {
 	if commits == 0 {
 		_ = b.Set(c.Key(0), make([]byte, len(value)), nil)

@@ -1,12 +1,14 @@
-// Package pebbledb is the one way in which Afloat opens Pebble: for the backend's log, and for the kit's state.
+// Package pebbledb is the only way in which Afloat opens Pebble, both for the backend's log and for the kit's state.
 //
-// Pebble alone would end the process on some I/O errors, retry others for ever, and open without complaint after losing the middle
-// of its history to damage. Here it reaches the disk only through package disk (files.go), is never told of a failed write (fuse.go),
-// compacts only when and as fast as it is allowed to (schedule.go), and has its commits chained, so that a hole shows (chain.go).
+// Pebble alone would end the process on some I/O errors, retry others forever, and open without complaint after losing
+// the middle of its history to damage. Here it reaches the disk only through package disk (files.go), is never told of
+// a failed write (fuse.go), compacts only when and as fast as it is allowed to (schedule.go), and has its commits
+// numbered, so that a missing one is detected (chain.go).
 //
-// One more trap is left to the caller, who knows which commits matter to which reads. Pebble can begin to flush a batch before that is
-// visible, and a snapshot or an iterator from that instant later reads what its keys held before the memtable. So take either only
-// while no commit to those keys is under way. See journal/design/one-pebble.md.
+// One more hazard is left to the caller, who knows which commits matter to which reads. Pebble can begin to flush a
+// batch before that batch is visible. A snapshot or an iterator that is created at that instant may later read, for the
+// batch's keys, the values from before the flushed memtable. So create either only while no commit to the keys of
+// interest is under way. See journal/design/one-pebble.md.
 package pebbledb
 
 import (
@@ -26,28 +28,31 @@ type Engine struct {
 	gate sync.RWMutex
 }
 
-// New returns an engine on some files, to which it gives their fuse and their scheduler.
+// New returns an engine on files, and sets files.Fuse and files.Scheduler.
 func New(files *Files, log *slog.Logger) *Engine {
 	files.Fuse, files.Scheduler = NewFuse(), newScheduler()
 	return &Engine{Files: files, log: log}
 }
 
-// Options returns what every database needs. The caller adds its sizes, and the listeners for DataCorruption and BackgroundError.
-// By default the first ends the process. The second must blow the fuse or change something, since Pebble tries again at once.
+// Options returns the options that every database needs. The caller adds its sizes, and listeners for DataCorruption
+// and BackgroundError. Pebble's default for DataCorruption ends the process. The listener for BackgroundError must blow
+// the fuse or remove the cause, since Pebble retries at once.
 func (e *Engine) Options() *pebble.Options {
 	files := e.Files
 	o := &pebble.Options{
 		FS: files, ReadOnly: files.ReadOnly, Logger: logger{e.log},
-		// Named, so that a newer Pebble cannot raise it behind an older release's back.
+		// The version is fixed, so that a newer Pebble cannot raise it beyond what an older release can read.
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		// A compaction's file is synced on the way by its pacing, and a flush would only be kept waiting.
+		// Periodic syncs are off. The paced file system already syncs a compaction's output as it is written, and a
+		// flush would only be delayed.
 		BytesPerSync:          math.MaxInt32,
 		L0CompactionThreshold: 2 * compactDepth, // Pebble counts the depth twice
 		L0StopWritesThreshold: math.MaxInt32,    // see Scheduler
 		EventListener: &pebble.EventListener{
 			TableCreated:    func(t pebble.TableCreateInfo) { files.created(t.Path, t.Reason) },
 			BlobFileCreated: func(v pebble.BlobFileCreateInfo) { files.created(v.Path, v.Reason) },
-			// Some compactions only delete tables, and the scheduler does not hear of those.
+			// Some compactions only delete tables. They bypass the scheduler, so it is told here that the tree has
+			// changed.
 			CompactionEnd: func(pebble.CompactionInfo) { signal(files.Scheduler.stale) },
 		},
 	}
@@ -105,8 +110,9 @@ func (e *Engine) Watch(db *pebble.DB, measured func(*pebble.Metrics)) {
 	}
 }
 
-// Close closes the database, which may be nil, and all its files. The fuse must have blown, and Watch returned.
-// So Pebble stops as a kill would stop it, which spares the wait for compactions and leaves one way to start instead of two.
+// Close closes the database, which may be nil, and all its files. The fuse must have blown, and Watch must have
+// returned. So the files are left as if the process had been killed. That avoids waiting for compactions, and makes
+// every Open take the same recovery path.
 func (e *Engine) Close(db *pebble.DB) {
 	e.gate.Lock()
 	defer e.gate.Unlock()

@@ -15,7 +15,8 @@ import (
 // File is one of Pebble's open files.
 type File struct {
 	Name string
-	// Direct is nil if the file was never really made. paced is a second handle, opened when it is first needed.
+	// Direct is the unpaced handle, and is nil if the file was not created because the fuse has blown. paced is a
+	// second handle, opened through Bulk when it is first needed.
 	Direct, paced disk.File
 	Size          int64 // when it was opened, which is when Pebble asks
 	Offset        int64 // of the next Read or Write
@@ -39,8 +40,9 @@ func (f *File) BeginPaced() bool {
 // EndPaced follows a call of BeginPaced that has returned true.
 func (f *File) EndPaced() { f.files.Scheduler.paced.Add(-1) }
 
-// change picks a handle anew for each call: a compaction can become urgent midway.
-// A write is repeatable, and a sync is not.
+// change runs a write or a sync through the fuse. It chooses between the paced and the direct handle for each call,
+// since a compaction can become urgent midway. repeatable says that the call may be retried, which is true of a write
+// but not of a sync.
 func (f *File) change(repeatable bool, do func(disk.File) error) {
 	f.files.Fuse.Change(func() (err error) {
 		if !f.BeginPaced() {
@@ -52,7 +54,8 @@ func (f *File) change(repeatable bool, do func(disk.File) error) {
 				return err
 			}
 		}
-		// Bulk work is refused room before the log is, but to fail here would blow the fuse.
+		// When the disk is nearly full, Bulk refuses writes before FS does. A failure here would blow the fuse, so the
+		// write is retried through FS.
 		if err = do(f.paced); disk.OutOfSpace(err) && repeatable {
 			return do(f.Direct)
 		}
@@ -60,7 +63,7 @@ func (f *File) change(repeatable bool, do func(disk.File) error) {
 	})
 }
 
-// ReadNext is Read, by way of a file that may embed this one.
+// ReadNext implements Read with the ReadAt of from, which is f or a type that embeds it.
 func (f *File) ReadNext(from io.ReaderAt, p []byte) (int, error) {
 	n, err := from.ReadAt(p, f.Offset)
 	if f.Offset += int64(n); n > 0 && err == io.EOF {
@@ -75,13 +78,13 @@ func (f *File) IsOpen() bool {
 	return open
 }
 
-// Untrack is the first half of Close. It returns true only once.
+// Untrack is the first half of Close: it removes the file from the set of open files. It returns true only once.
 func (f *File) Untrack() bool {
 	_, open := f.files.opened.LoadAndDelete(f)
 	return open
 }
 
-// CloseHandles is the second half of Close.
+// CloseHandles is the second half of Close: it closes the underlying files.
 func (f *File) CloseHandles() {
 	for _, handle := range []disk.File{f.Direct, f.paced} {
 		if handle != nil {

@@ -14,15 +14,15 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// Files is Pebble's view of its one folder, which must exist. Changes pass through the fuse.
-// What a write can come to wait for goes to FS, and the rest to Bulk.
+// Files is the file system that Pebble sees: one folder, which must exist. All changes pass through the fuse. I/O that
+// a write may have to wait for uses FS, and the rest uses the rate-limited Bulk.
 type Files struct {
 	Dir      string
 	FS, Bulk disk.FS
 	ReadOnly bool
-	// Scarce, unless nil, reports whether room is wanted on the disk.
+	// Scarce, unless nil, reports whether the disk is nearly full.
 	Scarce func() bool
-	// OnRefusal, unless nil, hears of each read that the disk refuses.
+	// OnRefusal, unless nil, is called with the error of each read that fails.
 	OnRefusal func(error)
 
 	// [New] sets these.
@@ -33,7 +33,7 @@ type Files struct {
 	lock   io.Closer // nil until Pebble asks for it
 }
 
-// Track notes a file as open, and returns as. That is f, or a type that embeds it.
+// Track records f as open, and returns as, which is the value that Pebble gets: f itself, or a type that embeds it.
 func (fsys *Files) Track(f *File, as vfs.File) vfs.File {
 	fsys.opened.Store(f, as)
 	return as
@@ -56,7 +56,8 @@ func (fsys *Files) closeAll() {
 	}
 }
 
-// Refused marks a read's error, except those by which Pebble finds its way.
+// Refused wraps the error of a read in [ReadError]. It passes io.EOF and fs.ErrNotExist on unchanged, since Pebble's
+// logic depends on them.
 func (fsys *Files) Refused(err error) error {
 	if err == nil || err == io.EOF || errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -73,16 +74,17 @@ func HoldsData(name string) bool {
 	return ext == ".log" || ext == ".sst" || ext == ".blob"
 }
 
-// orderNames makes earlier names durable before any other kind of file is made or removed, which is rare.
-// Pebble makes a manifest, makes the marker that names it, removes the old marker,
-// and only then syncs the folder. A power loss may keep any of the three.
+// orderNames syncs the folder before a metadata file, such as a manifest or a marker, is created or removed, which is
+// rare. Pebble itself creates a manifest, creates the marker that names it, removes the old marker, and only then syncs
+// the folder. Without orderNames, a power loss could keep any subset of those three changes.
 func (fsys *Files) orderNames(name string) {
 	if !HoldsData(name) {
 		fsys.Fuse.Change(func() error { return fsys.FS.SyncDir(fsys.Dir) })
 	}
 }
 
-// created hears from Pebble why it has made a table or a value file, before it writes to it.
+// created records whether a compaction has created a table or a value file. Pebble calls it before it writes to the
+// file.
 func (fsys *Files) created(name, reason string) {
 	for f := range fsys.opened.Range {
 		if f := f.(*File); f.Name == name { //nolint:forcetypeassert // nothing else is put there
@@ -91,7 +93,7 @@ func (fsys *Files) created(name, reason string) {
 	}
 }
 
-// CreateFile is Create for a caller that tracks the file. A failure blows the fuse.
+// CreateFile is like Create, for a caller that calls Track itself. A failure blows the fuse.
 func (fsys *Files) CreateFile(name string) *File {
 	fsys.orderNames(name)
 	f := &File{Name: name, files: fsys}
@@ -102,7 +104,8 @@ func (fsys *Files) CreateFile(name string) *File {
 	return f
 }
 
-// ReuseFile is ReuseForWrite for a caller that tracks the file. It renames a log, and opens it with FS.Edit, or FS.Create to empty it.
+// ReuseFile is like ReuseForWrite, for a caller that calls Track itself. It renames a log and opens it with open, which
+// is FS.Edit, or FS.Create to empty it.
 func (fsys *Files) ReuseFile(oldname, newname string, open func(string) (disk.File, error)) *File {
 	f := &File{Name: newname, files: fsys}
 	fsys.Fuse.Change(func() (err error) {
@@ -117,7 +120,7 @@ func (fsys *Files) ReuseFile(oldname, newname string, open func(string) (disk.Fi
 	return f
 }
 
-// OpenFile is Open for a caller that tracks the file.
+// OpenFile is like Open, for a caller that calls Track itself.
 func (fsys *Files) OpenFile(name string) (*File, error) {
 	if err := fsys.Fuse.Cause(); err != nil {
 		return nil, ReadError{err}
@@ -134,12 +137,13 @@ func (fsys *Files) OpenFile(name string) (*File, error) {
 	return &File{Name: name, Direct: direct, Size: size, files: fsys}, nil
 }
 
-// RemoveWith is Remove, but first removes a companion, if that is not "" and it can.
+// RemoveWith is like Remove, but first tries to remove the file companion, unless that is "".
 func (fsys *Files) RemoveWith(name, companion string) {
 	fsys.orderNames(name)
 	through, remove := fsys.FS, disk.FS.Remove
-	// Pebble removes these from a goroutine that nothing waits for, once no start will read them.
-	// They go at once when room is wanted, as it may be at a start, which has just copied its logs.
+	// Pebble removes data files once no recovery will read them, on a goroutine that nothing waits for, so their
+	// removal is normally paced. It is not paced when space is needed, as it may be during Open, which has just copied
+	// the logs.
 	hurry := fsys.Scheduler.urgent() || !fsys.Scheduler.HasStarted() || fsys.Scarce != nil && fsys.Scarce()
 	if HoldsData(name) && !hurry {
 		through, remove = fsys.Bulk, disk.RemoveInSteps
@@ -205,7 +209,7 @@ func (fsys *Files) List(dir string) (names []string, _ error) {
 
 func (fsys *Files) Stat(name string) (vfs.FileInfo, error) { return fsys.StatBy(name, fsys.Open) }
 
-// StatBy is Stat for a caller that has its own Open.
+// StatBy is like Stat, for a caller that has its own Open.
 func (fsys *Files) StatBy(name string, open func(string, ...vfs.OpenOption) (vfs.File, error)) (vfs.FileInfo, error) {
 	if name == fsys.Dir || name == filepath.Dir(fsys.Dir) {
 		return fileInfo{name: name, mode: fs.ModeDir}, nil
@@ -227,8 +231,8 @@ func (fsys *Files) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: uint64(free)}, nil
 }
 
-// Lock keeps every other Pebble out of the folder. It lasts until closeAll, since a Pebble that has panicked
-// would never release it. An instance that only reads takes none, for it may not even make the file.
+// Lock keeps every other Pebble out of the folder. The lock is held until closeAll, since a Pebble that has panicked
+// would never release it. A read-only instance takes no lock, since it must not create the lock file.
 func (fsys *Files) Lock(name string) (io.Closer, error) {
 	if fsys.ReadOnly {
 		return io.NopCloser(nil), nil

@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// ErrFailedWrite is matched by the cause of a fuse that a failed write has blown.
+// ErrFailedWrite matches the error from [Fuse.Cause] if a failed write has blown the fuse.
 var ErrFailedWrite = errors.New("pebble has stopped after a failed write")
 
 // Fuse cuts Pebble off from the disk at the first failed write.
@@ -27,7 +27,7 @@ type Fuse struct {
 	panicked atomic.Bool
 }
 
-// NewFuse returns a fuse that holds.
+// NewFuse returns a fuse that has not blown.
 func NewFuse() *Fuse {
 	f := new(Fuse)
 	f.Context, f.Blow = context.WithCancelCause(context.Background())
@@ -45,7 +45,7 @@ func (f *Fuse) Cause() error {
 	return context.Cause(f.Context)
 }
 
-// Change makes a change to the disk while the fuse holds.
+// Change runs do, which changes the disk, unless the fuse has blown. If do fails, the fuse blows.
 func (f *Fuse) Change(do func() error) {
 	if f.Cause() != nil {
 		return
@@ -61,8 +61,8 @@ type ReadError struct{ Err error }
 func (e ReadError) Error() string { return e.Err.Error() }
 func (e ReadError) Unwrap() error { return e.Err }
 
-// Classify explains an error from Pebble. It is never told of failed writes, so
-// unless a read was refused, it has found its files missing or wrong.
+// Classify turns an error from Pebble into [backend.ErrDamaged], unless it is a [ReadError]. Pebble is never told of
+// failed writes, so any other error means that it has found its files missing or corrupt.
 func Classify(err error) error {
 	if err == nil || errors.As(err, new(ReadError)) {
 		return err

@@ -6,22 +6,22 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Depths of level 0, which are how many of its tables hold any one key in their range.
+// These are thresholds for the depth of level 0, which is how many of its tables overlap at one key.
 const (
 	// compactDepth is where Pebble compacts level 0.
 	compactDepth = 4
 	// urgentDepth is where compactions are no longer paced.
 	urgentDepth = 10
-	// StopDepth is where writes wait for them.
+	// StopDepth is where writes wait for compactions.
 	StopDepth = 24
 )
 
-// Scheduler is a [pebble.CompactionScheduler]. It decides when compactions start,
-// whether they are paced, and when they are so far behind that writes must wait.
+// Scheduler is a [pebble.CompactionScheduler]. It decides when compactions start, whether they are paced, and when they
+// are so far behind that writes must wait.
 //
-// Pebble's own starts compactions while opening, which then needs time and room
-// for them, and retries failed ones for ever. And a writer that waits at Pebble's
-// own limit on level 0 cannot be woken if they fail.
+// Pebble's own scheduler starts compactions during Open, which then needs time and space for them, and it retries
+// failed compactions forever. Also, a writer that waits at Pebble's own limit on level 0 cannot be woken if compactions
+// fail.
 type Scheduler struct {
 	db pebble.DBForCompaction
 	// started is set by Start. No compaction begins before
@@ -55,8 +55,8 @@ func (s *Scheduler) Start() {
 	}
 }
 
-// step takes in the tree's shape, and starts the compactions that are due. Only
-// Engine.Watch calls it, so none starts once the fuse has blown.
+// step records the depth of level 0, and starts the compactions that are due. Only Engine.Watch calls it, so no
+// compaction starts once the fuse has blown.
 func (s *Scheduler) step(m *pebble.Metrics) {
 	// This is the measure by which Pebble picks compactions, so a write never waits for one that will not come.
 	s.depth.Store(int64(m.Levels[0].FillFactor * compactDepth))

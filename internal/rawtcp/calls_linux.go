@@ -9,7 +9,8 @@ import (
 
 const supported = true
 
-// maxRawBytes bounds a call that the runtime is not told of, since it cannot stop the world meanwhile.
+// maxRawBytes is the largest transfer that uses a raw system call. The runtime cannot stop the world during such a
+// call, so it must be short.
 const maxRawBytes = 64 << 10
 
 func read(fd uintptr, p []byte) (int, error) { return transfer(syscall.SYS_READ, fd, p) }

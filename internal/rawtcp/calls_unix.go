@@ -7,7 +7,8 @@ import (
 	"syscall"
 )
 
-// The race detector gets these too, since they tell it which bytes the kernel touches.
+// Builds with the race detector use these ordinary calls on Linux too, since they tell the detector which bytes the
+// kernel touches.
 
 const supported = true
 

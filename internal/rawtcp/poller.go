@@ -24,10 +24,12 @@ const (
 
 // Poller runs the readers of quiet connections on one goroutine. It needs Linux; elsewhere each reader keeps its own.
 type Poller struct {
-	// AfterSweep is called on that goroutine, once every readable connection has had its turn.
+	// AfterSweep is called on the Poller's goroutine after each sweep, in which every readable connection has had a
+	// turn.
 	AfterSweep func()
 
-	// sweeps is odd during a sweep. lastSeen is its value at the last Relieve, and stuckAt the one at which that found it stuck.
+	// sweeps is incremented as each sweep begins and ends, so it is odd during one. lastSeen is its value at the last
+	// Relieve, and stuckAt its value when Relieve last found a sweep stuck.
 	sweeps, lastSeen, stuckAt atomic.Uint64
 
 	mu      sync.Mutex
@@ -41,16 +43,19 @@ type Poller struct {
 // guest is a connection that a Poller serves.
 type guest struct {
 	id uint32
-	// resume runs the reader until it yields. In the Poller, it yields whether it stays there. On its own goroutine, it yields only to join.
+	// resume runs the reader until it yields. In the Poller, the reader yields true to stay there, and false to leave.
+	// On its own goroutine, it yields only to join the Poller.
 	resume func() (stays, alive bool)
 	yield  func(stays bool) bool
 	// recall wakes the connection's own goroutine.
 	recall chan struct{}
 
-	// turn is held by the Poller while it runs the reader. The rest belongs to whoever runs it.
+	// turn is held by the Poller while it runs the reader. The fields below belong to whichever goroutine is running
+	// the reader.
 	turn   sync.Mutex
 	polled bool
-	// drained means that the socket has nothing more, and so the Poller will hear of whatever comes next.
+	// drained means that the socket has been read empty, so edge-triggered epoll will report the next bytes. hungUp
+	// means that epoll has reported a close or an error.
 	drained, hungUp bool
 	bytes           int // in this turn
 	readsToJoin     int
@@ -78,7 +83,7 @@ func (p *Poller) Serve(c *Conn, read func()) {
 	}
 }
 
-// keepStack adds its origin to a panic, which iter.Pull would repeat on another stack.
+// keepStack adds the original stack trace to a panic, since iter.Pull repeats the panic on another stack.
 func keepStack() {
 	if cause := recover(); cause != nil {
 		panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
@@ -213,7 +218,8 @@ func (c *Conn) readAsGuest(g *guest, p []byte) (int, error) {
 			g.drained = true
 			continue
 		}
-		// A short read has emptied the socket. But the end of the stream may have come with those bytes, and is not announced again.
+		// A short read means that the socket is empty. But if the peer has hung up, the reader must read again to see
+		// the end of the stream, which epoll does not report twice.
 		g.drained, g.bytes = n < len(p) && !g.hungUp, g.bytes+n
 		return n, err
 	}

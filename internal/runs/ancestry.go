@@ -10,16 +10,17 @@ import (
 // maxAncestors bounds an Ancestry.
 const maxAncestors = 64
 
-// Ancestry names the latest runs that have led to a point, so that an old copy can tell where the two disks have parted.
-// The zero Ancestry says nothing.
+// Ancestry identifies the latest runs that have led to a point, so that an old copy can tell where its history diverged
+// from the other disk's. The zero Ancestry says nothing.
 type Ancestry struct {
-	// hashes has two bytes for each run. If another run has the same, it merely passes for a common one.
+	// hashes has a two-byte hash for each of those runs. After a collision, a run is merely taken for one that both
+	// disks share.
 	hashes string
-	// since is a generation before which each of the other runs has begun.
+	// since is a generation before which each run that is not in hashes began.
 	since uint64
 }
 
-// Ancestry returns that of the last run's points.
+// Ancestry returns the ancestry of the points of the last run.
 func (h History) Ancestry() Ancestry {
 	first := max(0, len(h.ends)+1-maxAncestors)
 	hashes := appendHash(nil, h.last)
@@ -31,7 +32,8 @@ func (h History) Ancestry() Ancestry {
 
 func appendHash(b []byte, run uint64) []byte { return binary.LittleEndian.AppendUint16(b, uint16(run)) }
 
-// beganAt returns the generation that the start of a run has found. The runs are numbered as in ends, and the last follows those.
+// beganAt returns the generation that the disk had when run i began. The runs are numbered as in ends, and the last run
+// follows those.
 func (h History) beganAt(i int) uint64 {
 	if i == 0 {
 		return h.forgotten.Generation
@@ -39,7 +41,8 @@ func (h History) beganAt(i int) uint64 {
 	return h.ends[i-1].Generation
 }
 
-// FollowsFork reports whether one of this disk's runs is known to have begun after the disk parted from the one that has told a point.
+// FollowsFork reports whether run, one of this disk's runs, is known to have begun after this disk diverged from the
+// disk that reported p.
 func (h History) FollowsFork(run uint64, p Point) bool {
 	i := slices.IndexFunc(h.ends, func(end Point) bool { return end.Run == run })
 	if run == h.last {

@@ -11,7 +11,7 @@ const maxRuns = 4096
 
 // History says which runs have led to a disk, and how much of each the disk holds. The zero History covers no point.
 type History struct {
-	// last is the run that was begun last. Only the next start can see where it has ended.
+	// last is the most recent run. Where it ended is known only at the next start.
 	last uint64
 	// ends has the end of each earlier run, oldest first, without the store's id.
 	ends []Point
@@ -19,12 +19,12 @@ type History struct {
 	forgotten Point
 }
 
-// Forgotten returns the history of a disk that has come to some point, by runs that are not known.
+// Forgotten returns the history of a disk that has reached upTo through runs that are not known.
 func Forgotten(upTo Point) History { return History{forgotten: upTo} }
 
-// Begin returns the history with one more run, whose start has found the disk at some generation and sequence.
+// Begin returns the history with one more run, which found the disk at the given generation and sequence.
 //
-// The runs of a build that keeps no history pass for a part of the run before them.
+// The runs of a build that keeps no history count as a part of the run before them.
 func (h History) Begin(run, generation, sequence uint64) History {
 	if h.last != 0 {
 		h.ends = append(slices.Clip(h.ends), Point{Run: h.last, Generation: generation, Sequence: sequence})
@@ -44,7 +44,7 @@ func (h History) Has(run uint64) bool {
 // IsNew reports whether no run is listed before the last.
 func (h History) IsNew() bool { return len(h.ends) == 0 }
 
-// Covers reports whether the disk may hold all that its store had at some point.
+// Covers reports whether the disk may hold everything that its store had at point p. If not, the disk is an old copy.
 func (h History) Covers(p Point) bool {
 	if i := slices.IndexFunc(h.ends, func(end Point) bool { return end.Run == p.Run }); i >= 0 {
 		return h.ends[i].Reaches(p)

@@ -6,9 +6,10 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Answer is what a host has said to a start.
+// Answer is a host's reply to another host that has just started, and asks whether its disk is old.
 type Answer struct {
-	// Notes are its notes of the asker's stores. Hosts is how many hosts it knows, with itself and the retired ones, or 0 if it does not say.
+	// Notes are the answering host's notes of the asker's stores. Hosts is how many hosts it knows, including itself
+	// and the retired ones, or 0 if it does not say.
 	Notes []Point
 	Hosts int
 }
@@ -19,16 +20,17 @@ type HostAnswer struct {
 	Answer
 }
 
-// RanOnAnother reports whether the host of a store was last heard on another store. That may have fenced in its place.
+// RanOnAnother reports whether the asking host was last seen running on a store other than the given one. That other
+// store may have made a fence in this store's place.
 func (a Answer) RanOnAnother(store uint64) bool {
 	return len(a.Notes) > 0 && a.Notes[len(a.Notes)-1].Store != store
 }
 
-// Start is what a host knows as it begins to ask.
+// Start is what a starting host knows when it begins its inquiry.
 type Start struct {
 	Host  backend.HostID
 	Store uint64
-	// Known are the other hosts, and Roster those that the disk has on record, or none. Both are in order.
+	// Known are the other hosts, and Roster those that the disk has on record, if any. Both are sorted.
 	Known, Roster []backend.HostID
 	// Peers are the members of the host's groups.
 	Peers map[backend.HostID]bool
@@ -36,15 +38,17 @@ type Start struct {
 	Retired int
 }
 
-// Inquiry counts the answers to the question of one start.
+// Inquiry counts the answers that a starting host gets when it asks the other hosts whether its disk is an old copy.
 type Inquiry struct {
 	start   Start
 	keepers []backend.HostID
-	// unanswered is in order. It is replaced and never changed, so that it can be shared.
+	// unanswered is sorted. It is replaced and never modified, so that it can be shared.
 	unanswered []backend.HostID
-	// missing has the known hosts, and those of the roster, that have given no answer which counts. heard has those that have given any.
+	// missing has the hosts of Known and Roster that have not given an answer which counts. heard has the hosts that
+	// have given any answer.
 	missing, heard map[backend.HostID]bool
-	// unseen is by how many hosts the largest fleet that an answer has named exceeds this start's, counting the retired ones in both.
+	// unseen is the number of hosts that have joined without this host's knowledge: the largest fleet size in any
+	// answer, minus the size known here. Both sizes include retired hosts.
 	unseen int
 }
 
@@ -57,10 +61,11 @@ func NewInquiry(s Start) Inquiry {
 	return q
 }
 
-// hosts returns the size of the fleet by this start.
+// hosts returns the size of the fleet as the starting host knows it.
 func (q *Inquiry) hosts() int { return len(q.start.Known) + 1 }
 
-// Take counts the first answer of each known host among some. If one shows the store to be old, the store must have been told so.
+// Take counts the given answers, but only the first from each known host. If an answer shows the store to be old, the
+// caller must already have told the store so.
 func (q *Inquiry) Take(answers ...HostAnswer) {
 	var taken []backend.HostID
 	for _, a := range answers {
@@ -99,8 +104,9 @@ func (q *Inquiry) Keepers() (heard, all int) {
 	return countFunc(q.keepers, func(host backend.HostID) bool { return q.heard[host] }), len(q.keepers)
 }
 
-// MeetsFences reports whether the answers would have shown a disk from before any fence to be old. That goes by the roster, of which
-// each host that has been retired since is as good as silent. So is each host that has joined unseen, since it may have become a keeper.
+// MeetsFences reports whether enough hosts have answered that a disk which was copied before any fence would have been
+// shown to be old. It counts against the roster on the disk. A host of the roster that has since been retired counts as
+// silent. So does each host that has joined unseen, since it may have become a keeper.
 func (q *Inquiry) MeetsFences() bool {
 	roster, missing := len(q.start.Roster)+1, len(q.missing)+q.unseen
 	silentPeers := countFunc(q.unanswered, func(host backend.HostID) bool { return q.start.Peers[host] })
@@ -109,13 +115,15 @@ func (q *Inquiry) MeetsFences() bool {
 	return hosts >= LargeFleet && mayDoWithout(hosts, missing, silentPeers, keepers-heard)
 }
 
-// mayDoWithout is the rule for a large fleet. Peers hear a store sooner than its keepers, and may hear it while those are cut off.
-// So only one of them may be silent, as in any fleet.
+// mayDoWithout reports whether a start in a large fleet may proceed although the given numbers of hosts are silent.
+// Peers learn a store's progress sooner than its keepers do, and may learn it while the keepers are cut off. So only
+// one peer may be silent, as in any fleet.
 func mayDoWithout(hosts, silent, silentPeers, silentKeepers int) bool {
 	return silent <= MayBeSilent(hosts) && silentPeers <= 1 && silentKeepers <= mostSilentKeepers
 }
 
-// WouldMeetFences reports what [Inquiry.MeetsFences] would come to after a blackout of the whole fleet, if some known hosts stayed silent.
+// WouldMeetFences reports what [Inquiry.MeetsFences] would return after a blackout of the whole fleet, if the hosts in
+// silent did not answer.
 func WouldMeetFences(self backend.HostID, known, peers, silent []backend.HostID) bool {
 	isSilent := func(host backend.HostID) bool { return slices.Contains(silent, host) }
 	silentKeepers := 0
@@ -125,18 +133,20 @@ func WouldMeetFences(self backend.HostID, known, peers, silent []backend.HostID)
 	return len(known)+1 >= LargeFleet && mayDoWithout(len(known)+1, len(silent), countFunc(peers, isSilent), silentKeepers)
 }
 
-// enoughKeepers is one more than the other hosts of a cell of five, which may have been restored too.
+// enoughKeepers is one more than the four other hosts of a copyset of five, which may have been restored together with
+// this one.
 const enoughKeepers = 5
 
-// KeepersNeeded returns how many keepers a replica waits for that needs no other host to prove it.
-// A majority of the fleet is always enough, so that trusted disks serve as in plain Raft where every host is a voter.
+// KeepersNeeded returns how many keepers must answer for a replica that can become proven without any other host. A
+// majority of the fleet is always enough, so that where every host is a voter, trusted disks serve as in plain Raft.
 func KeepersNeeded(hosts int) int { return min(enoughKeepers, hosts/2) }
 
-// LacksKeepers reports whether too few keepers have answered for such a replica.
+// LacksKeepers reports whether fewer than [KeepersNeeded] keepers have answered, and more than one host is still
+// silent.
 func (q *Inquiry) LacksKeepers() bool {
 	heard, _ := q.Keepers()
 	return heard < KeepersNeeded(q.hosts()) && len(q.unanswered) > 1
 }
 
-// HasFewHosts reports whether the fleet is not a large one.
+// HasFewHosts reports whether the fleet has fewer than [LargeFleet] hosts.
 func (q *Inquiry) HasFewHosts() bool { return q.hosts() < LargeFleet }

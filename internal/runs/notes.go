@@ -8,10 +8,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// maxStores is for how many of a peer's stores a host keeps notes. The one that comes back may not be the last.
+// maxStores is for how many of a peer's stores a host keeps notes. It keeps several, since a peer may return on an
+// earlier store than its last.
 const maxStores = 8
 
-// Notes has the last point that each store of each peer has told, with the store that began a run last at the end.
+// Notes has, for each peer, the last point that each of its stores has reported. The store that most recently began a
+// run comes last.
 type Notes map[backend.HostID][]Point
 
 // Change is what a point has done to the notes.
@@ -22,13 +24,15 @@ const (
 	Unchanged Change = iota
 	// Advanced means that the noted run has come further.
 	Advanced
-	// NewRun means that another run has taken the note. That should be durable before the run's messages are heeded.
+	// NewRun means that the note is now of another run. The note should be durable before that run's messages are
+	// processed.
 	NewRun
 	// Contested means that the note is of another run, and the sender has not checked its history against it. It needs a new handshake.
 	Contested
 )
 
-// Take notes a point that a peer has told, on a connection in whose handshake the peer has found itself to cover the notes in shown.
+// Take records a point that a peer has reported on a connection. shown has the notes that were sent in that
+// connection's handshake, and that the peer found its history to cover.
 func (n Notes) Take(host backend.HostID, p Point, shown []Point) Change {
 	notes := n[host]
 	switch i := slices.IndexFunc(notes, func(note Point) bool { return note.Store == p.Store }); {

@@ -7,17 +7,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// A fence finds an old copy out only if the hosts that note it and the hosts that the copy asks have enough in common. But the fleet
-// may have been another when the disk was copied. So a store keeps its roster, which is the other hosts that it knows. A start counts
-// the answers of the roster on its disk, and a fence reaches enough hosts of each roster that a copy may have.
+// A fence exposes an old copy only if the hosts that hold its note overlap enough with the hosts that the copy asks.
+// But the fleet may have had other members when the disk was copied. So a store records its roster, which is the other
+// hosts that it knows. A starting host counts the answers from the roster on its disk, and a fence must reach enough
+// hosts of every roster that a copy may have.
 
-// Rosters are those that a store has had, oldest first. The zero Rosters has none. A Rosters is never changed, so it can be shared.
+// Rosters are the rosters that a store has had, oldest first. The zero value has none. A Rosters is never modified, so
+// it can be shared.
 type Rosters struct{ changes []rosterChange }
 
 // rosterChange leads from one roster to the next.
 type rosterChange struct{ joined, left []backend.HostID }
 
-// Last returns the newest roster, in order.
+// Last returns the newest roster, sorted.
 func (rs Rosters) Last() (roster []backend.HostID) {
 	for _, c := range rs.changes {
 		roster = append(without(roster, c.left), c.joined...)
@@ -26,8 +28,8 @@ func (rs Rosters) Last() (roster []backend.HostID) {
 	return roster
 }
 
-// With returns the rosters with one more, which is in order, and reports whether that differs from the last.
-// A fleet that has never been large enough for fences needs none.
+// With returns rs with roster, which must be sorted, as the newest, and reports whether that changed anything. A fleet
+// that has never been large enough for fences records no roster.
 func (rs Rosters) With(roster []backend.HostID) (Rosters, bool) {
 	last := rs.Last()
 	if slices.Equal(last, roster) || rs.changes == nil && FenceSize(len(roster)+1) == 0 {
@@ -47,7 +49,8 @@ func (rs Rosters) OnlyLast() Rosters {
 // Len returns the number of rosters.
 func (rs Rosters) Len() int { return len(rs.changes) }
 
-// Unfenced returns the newest roster of which too few hosts count towards a fence, or nil if the fence has passed.
+// Unfenced returns the newest roster in which too few hosts count towards a fence, or nil if the fence is complete.
+// counts reports whether a host counts.
 func (rs Rosters) Unfenced(counts func(backend.HostID) bool) []backend.HostID {
 	size, counted, upTo := 1, 0, 0
 	for i, c := range rs.changes {
@@ -59,7 +62,7 @@ func (rs Rosters) Unfenced(counts func(backend.HostID) bool) []backend.HostID {
 	return Rosters{rs.changes[:upTo]}.Last()
 }
 
-// without returns those of some hosts that are not in a sorted list.
+// without returns the hosts that are not in sorted.
 func without(hosts, sorted []backend.HostID) []backend.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(host backend.HostID) bool {
 		_, found := slices.BinarySearch(sorted, host)

@@ -1,11 +1,13 @@
-// Package runs lets a store learn from other hosts that it is an old copy.
+// Package runs lets a store learn from other hosts that it is an old copy. A run is one start of a store, up to its
+// next stop.
 //
-// The mark shows that only until the machine reboots. So each host tells its peers what [Point] its store has reached, and they keep
-// that in their [Notes]. A store keeps the [History] of its own runs. Each handshake returns the peer's notes, and a store whose history
-// does not cover one of them is old: it was put back, or a copy of it has gone on elsewhere.
+// The watermark exposes an old copy only until the machine reboots. So each host reports to its peers the [Point] that
+// its store has reached, and they keep it in their [Notes]. A store keeps the [History] of its own runs. Each handshake
+// returns the peer's notes, and a store whose history does not cover one of them is old: it was restored, or a copy of
+// it has continued elsewhere.
 //
-// A point is durable before it is told, so no crash or power loss makes a sound disk look old. A note may lag or be lost, so notes never
-// show that a disk is current. test/spec/runs.pml is a model of these rules.
+// A point is durable before it is reported, so no crash or power loss makes a current disk look old. A note may lag or
+// be lost, so notes never prove that a disk is current. test/spec/runs.pml is a model of these rules.
 package runs
 
 import (
@@ -24,11 +26,13 @@ type Point struct {
 	Generation, Sequence uint64
 	// Ancestry is the same for all points of a run.
 	Ancestry Ancestry
-	// WentBack, in a note, means that a peer on version 0.0.6 has since met the host on a build that tells no points.
+	// WentBack, in a note, means that a peer on version 0.0.6 has since met the host running a build that reports no
+	// points.
 	WentBack bool
 }
 
-// Reaches compares two points of one run. The generation decides, since an offline rollback raises that and may lower the sequence.
+// Reaches reports whether p is at or after other, a point of the same run. The generation is compared first, since an
+// offline rollback raises it and may lower the sequence.
 func (p Point) Reaches(other Point) bool {
 	return cmp.Or(cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Sequence, other.Sequence)) >= 0
 }
@@ -52,7 +56,7 @@ func ReadPoints(in *field.Reader) (points []Point) {
 	return points
 }
 
-// AppendDetails encodes the rest of some points.
+// AppendDetails encodes the fields of the points that AppendPoints leaves out.
 func AppendDetails(b []byte, points []Point) []byte {
 	for _, p := range points {
 		b = field.AppendBool(p.Ancestry.Append(b), p.WentBack)

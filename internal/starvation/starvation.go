@@ -21,14 +21,16 @@ type Meter struct {
 	ran, waited int64
 	readAt      time.Time
 	factor      float64
-	// pace is what the piece of work took at timedAt, and result keeps the compiler from leaving that work out.
+	// pace is the result of the last measurement by Pace, which was made at timedAt. result keeps the compiler from
+	// optimizing the timed loop away.
 	pace    time.Duration
 	timedAt time.Time
 	result  uint64
 	theft   theft
 }
 
-// Starvation returns how many times as long the threads have taken for their work since an earlier call, as they would have without waiting.
+// Starvation returns the factor by which waiting for a processor has slowed the process's threads since an earlier
+// call. It is 1 if they have not waited.
 func (m *Meter) Starvation() float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -43,11 +45,13 @@ func (m *Meter) Starvation() float64 {
 	return m.factor
 }
 
-// paceSteps makes a piece of work of about 20 µs. The quickest of paceTries counts, so that no wait for a processor does.
+// paceSteps makes the timed loop last about 20 µs. The quickest of paceTries timings is used, which excludes any wait
+// for a processor.
 const paceSteps, paceTries = 10_000, 4
 
-// Pace returns what the processor takes for a fixed piece of work, with a hypervisor's share of that time. Each step needs the result of the last, so a busy
-// thread on the same core hardly slows it. Hosts compare their paces, so every build must time the same work.
+// Pace returns how long the processor takes for a fixed piece of work, scaled up by the time that a hypervisor steals.
+// Each step of the work needs the result of the last, so a busy thread on the same core hardly slows it. Hosts compare
+// their paces, so every build must time the same work.
 func (m *Meter) Pace() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()

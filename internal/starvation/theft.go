@@ -2,17 +2,18 @@ package starvation
 
 import "fmt"
 
-// leastTicks is the least processor time over which theft is judged. Linux counts it in hundredths of a second.
+// leastTicks is the least CPU time over which steal time is measured, in Linux's ticks of 10 ms.
 const leastTicks = 25
 
-// theft follows the time that a hypervisor takes from this machine. Neither a thread's waits nor the quickest of a few timings show that.
+// theft tracks steal time, which a hypervisor takes from this machine. It shows neither in the threads' waiting times
+// nor in the quickest of a few timings.
 type theft struct {
 	// worked and stolen are the machine's ticks as of the last change of ratio.
 	worked, stolen int64
 	ratio          float64
 }
 
-// update takes the text of /proc/stat, and returns how long the machine has lately been kept waiting for each second that it has worked.
+// update takes the text of /proc/stat, and returns the recent ratio of stolen to worked CPU time.
 func (t *theft) update(stat string) float64 {
 	var user, nice, system, idle, ioWait, irq, softIRQ, stolen int64
 	if _, err := fmt.Sscanf(stat, "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &stolen); err != nil {

@@ -31,8 +31,8 @@ func Run(t *testing.T, body func(*testing.T)) {
 	RunOnFakeClock(t, body)
 }
 
-// RunOnFakeClock is [Run] for a test of what must happen within some time, which on the real clock would time the machine.
-// Its body must keep to the network in memory.
+// RunOnFakeClock is like [Run], but always uses the fake clock. It is for a test of a time limit, which on the real
+// clock would measure the machine's speed. The body must use only the in-memory network.
 func RunOnFakeClock(t *testing.T, body func(*testing.T)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
@@ -42,7 +42,7 @@ func RunOnFakeClock(t *testing.T, body func(*testing.T)) {
 	})
 }
 
-// Listen listens on a TCP address of the network that suits [Run].
+// Listen listens on a TCP address: a real one with RealClock, and otherwise one of the in-memory network.
 func Listen(address string) (net.Listener, error) {
 	if RealClock {
 		return net.Listen("tcp", address)

@@ -13,8 +13,8 @@ func Settle() {
 	synctest.Wait()
 }
 
-// Sleeper returns the way to sleep on the fake clock for one of up to ten goroutines, which are numbered from 0.
-// The runtime would run those that wake at one instant in any order. Here each wakes in a nanosecond of its own,
+// Sleeper returns a sleep function on the fake clock for one of up to ten goroutines, which are numbered from 0. The
+// runtime would run goroutines that wake at the same instant in any order. Here each wakes in a different nanosecond,
 // so the seed alone decides the order.
 func Sleeper(seed uint64, goroutine int) func(time.Duration) {
 	order := rand.New(rand.NewPCG(seed, uint64(goroutine)))

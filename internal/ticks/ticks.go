@@ -9,7 +9,7 @@ type Ticks int64
 
 // The lengths that both the protocol and the leadership policy use. Each of those packages names its own in its timing.go.
 const (
-	// Tick is how often a replica that is not idle runs its timers. Beat is how often every replica does.
+	// Tick is how often a replica that is not idle runs its timers. Beat is how often every replica runs them.
 	Tick, Beat Ticks = 1, 20
 	// Timeout is the election timeout: how long a silent leader or follower is waited for.
 	Timeout Ticks = 200
@@ -21,7 +21,7 @@ const (
 	StartDelay = 2 * Beat
 	// PrepareTime bounds the preparation of a leadership transfer. Writes go on meanwhile.
 	PrepareTime = 2 * Timeout
-	// Memory is how long a passing trouble, such as a slow disk or a refused write, is remembered.
+	// Memory is how long a temporary problem, such as a slow disk or a refused write, is remembered.
 	Memory = 5 * Timeout
 	// LongestBackOff is the longest wait before something that keeps failing is tried again.
 	LongestBackOff = 30 * Timeout
@@ -32,13 +32,13 @@ type Clock struct {
 	Now, ElectionTimeout time.Duration
 }
 
-// Span returns the length of some ticks.
+// Span converts t ticks to a duration.
 func (c *Clock) Span(t Ticks) time.Duration {
 	return c.ElectionTimeout * time.Duration(t) / time.Duration(Timeout)
 }
 
-// In returns the time that is some ticks from now.
+// In returns the time t ticks from now.
 func (c *Clock) In(t Ticks) time.Duration { return c.Now + c.Span(t) }
 
-// Elapsed reports whether some ticks have passed since a time.
+// Elapsed reports whether at least t ticks have passed since the given time.
 func (c *Clock) Elapsed(t Ticks, since time.Duration) bool { return c.Now-since >= c.Span(t) }

@@ -1,5 +1,6 @@
-// Package tombstones keeps the records of removed replicas in little memory. A tombstone never expires, since an old disk may bring
-// its replica back at any time. So a host that founds and dissolves groups collects them without end.
+// Package tombstones keeps the records of removed replicas in little memory. A tombstone never expires, since an old
+// disk may bring its replica back at any time. So a host that creates and dissolves groups accumulates tombstones
+// without limit.
 package tombstones
 
 import (
@@ -15,11 +16,12 @@ import (
 type Tombstone struct {
 	Group       backend.GroupID
 	Incarnation backend.Incarnation
-	// Index is a committed one at which the host was no member, or backend.Dissolved.
+	// Index is a committed index at which the host was not a member, or backend.Dissolved.
 	Index uint64
 }
 
-// Of returns the tombstone that a state is. It reports false for nil, and for a state that says anything more.
+// Of converts a state to a tombstone. It reports false for nil, and for a state that holds anything more than a
+// tombstone's fields.
 func Of(s *backend.State) (t Tombstone, ok bool) {
 	if s == nil || s.Removed == 0 {
 		return t, false
@@ -37,7 +39,7 @@ func (t Tombstone) State() *backend.State {
 type Set struct {
 	// sorted is in the order of the groups.
 	sorted []item
-	// indexes has those that are not backend.Dissolved.
+	// indexes has the Index of each tombstone for which it is not backend.Dissolved.
 	indexes map[backend.GroupID]uint64
 }
 
@@ -108,7 +110,8 @@ func (s *Set) All() iter.Seq[Tombstone] {
 	}
 }
 
-// Absorb adds the tombstones among some records, and returns the other records: in a new slice, unless they are all.
+// Absorb adds the tombstones among records to the set, and returns the other records. It returns records itself if no
+// replica in it is removed, and otherwise a new slice.
 func (s *Set) Absorb(records []backend.Replica) (others []backend.Replica) {
 	if !slices.ContainsFunc(records, func(r backend.Replica) bool { return r.Removed != 0 }) {
 		return records
@@ -123,7 +126,8 @@ func (s *Set) Absorb(records []backend.Replica) (others []backend.Replica) {
 	return others
 }
 
-// Among returns the set's records among others, which are in the order of their groups. So is the result, which may be the same slice.
+// Among merges the set's tombstones, as records, into others, which must be sorted by group. The result is sorted too,
+// and may be the same slice.
 func (s *Set) Among(others []backend.Replica) []backend.Replica {
 	if s.Len() == 0 {
 		return others
