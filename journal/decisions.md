@@ -209,6 +209,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [What is left of a rollout's p99](design/a-rollouts-tail.md), and a slow mirror that never switched.
 - [One sync for a write: a copy of the batch beside the log](design/one-sync.md).
 - [One thread, and one flush, for a batch and its copy](design/one-thread-for-a-batch.md), with where the time of one write goes.
+- [One flush after the switch](design/one-flush-after-the-switch.md): built, measured beside its bound, and not merged.
 - [A large host's snapshots are read once](design/one-reading-of-a-large-host.md).
 - [A wave does not wait for its slowest tenth](design/stragglers.md).
 - [The kit's tests under the race detector](testing/kit-tests-under-the-race-detector.md): starved, and no replica that cannot catch up.
