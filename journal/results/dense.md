@@ -21,6 +21,9 @@ After a restart, every group now has a read waiting at once, which is retried un
 | a blackout, likewise | **44 s** | 10 s |
 | a commit, which compares every group and raises its level | 28 s, of which 17 compare | 60 s |
 
+One more run at bb4f1f528, without `-fleet`, had a quiet 32-core machine to itself (`-steps idle,kill,pebble,restart`). A host idled at 0.019 cores, and a kill paused a busy group for 144 ms.
+After a restart on Pebble all groups had answered in **12.4 s**, of which the start took 4.6. That still misses the 10 s. The blackout was not run again.
+
 ## Earlier, with 1,024 reads at a time
 
 The ranges are over one to six runs, on a machine that other work kept at a load of 40 to 120 on 32 cores. The work is bound by the latency of memory, so neighbours slow it: with four such fleets

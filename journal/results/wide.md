@@ -32,6 +32,23 @@ An idle host has 26 connections open among 50, 27 among 600 and 28 among 1,000. 
 
 The operator's commands are linear in the fleet. For each host, `status` takes 1.6 ms of CPU and `rollout forward` 67 ms. At 600 hosts the driver kept 1.2 cores busy, so give it several.
 
+## Again, with the doors' mend
+
+The same method at bb4f1f528, on a quiet 32-core machine. The first three rows ran twice, and the others once. The first run of 50 was also the first to touch the machine's memory.
+
+| for each host | CPU ms (a), 50 hosts | 600 | ratio | dials (a), 50 hosts | 600 | ratio | seconds, 600 |
+|---|---|---|---|---|---|---|---|
+| all start empty, with the idling | 328, 139 | 195, 166 | 0.6, 1.2 | 17, 16 | 15, 16 | 0.9, 1.0 | 4.2, 3.7 |
+| `init`, with the idling | 203, 161 | 392, 308 | **1.9, 1.9** | 41, 41 | 43, 43 | 1.1, 1.0 | 10.5, 8.6 |
+| a client writes eight keys at each door | 52, 39 | 54, 52 | 1.0, 1.3 | 8.8, 8.5 | 11.7, 10.7 | 1.3, 1.3 | 9.6, 9.6 |
+| all restart, doors too | 159 | 191 | 1.2 | 69 | 89 | 1.3 | 8.5 |
+| forward | 418 | 501 | 1.2 | 108 | 113 | 1.0 | 35 |
+| commit | 45 | 133 | **3.0** | 4.9 | 2.1 | 0.4 | 11.7 |
+| a blackout | 296 | 404 | 1.4 | 101 | 172 | **1.7** | 17 |
+
+**The doors now meet the aim of 1.5 times. The commit's CPU and a blackout's dials no longer do, and `init` still does not.** Less the idling, `init` cost 85 and 65 ms among 50, and 170 and 125 among 600, which is 2.0 and 1.9 times.
+The commit is the least sure: its figure is what is left of 149 and 405 ms when an estimate of the idling is taken off, and the step took 11.7 s where it had taken 5.2. That the rehearsal's survey of an idle fleet is the cause is a guess. Neither was traced.
+
 ## 10,000 hosts, on paper
 
 This extends the straight line through 50 and 600 hosts, at 6.67 groups a host. Where the line through 1,000 is steeper, that is the upper figure. The last three rows were measured at full size, once, with an earlier build.
