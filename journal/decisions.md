@@ -173,6 +173,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [timer-slack](design/timer-slack.md): timer slack.
 - [what-limits-speed](design/what-limits-speed.md): what limits the aims that are missed.
 - [trying-to-break-the-keepers](testing/trying-to-break-the-keepers.md): an independent test of keepers and fences, on real processes.
+- [the-scripts-of-the-kits-faults](testing/the-scripts-of-the-kits-faults.md): which pass as they stand, and why three need an edit.
 - [trying-to-break-the-runs-and-the-archive](testing/trying-to-break-the-runs-and-the-archive.md): an independent test of the kit's storage, and of the archive from its page.
 - [trying-to-break-the-kits-fixes](testing/trying-to-break-the-kits-fixes.md): an independent test of the kit and of probation, on real processes.
 - [probing-recoveries-and-the-kit](testing/probing-recoveries-and-the-kit.md): probing forced recoveries, the kit and read-only replicas.

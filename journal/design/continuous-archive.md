@@ -3,7 +3,7 @@
 Decision: one archiver pauses all hosts for a few milliseconds, takes one log position for each group, and copies the log between two such cuts into few objects.
 A restore has the application's program apply that log to the snapshots, and is from there the restore of a backup.
 It holds.
-The code is in `pause.go`, `internal/replica/archive.go`, `fleet/archive*.go`, `fleet/archive/{timeline,s3,keys}`, `replay/apply.go` and `cmd/afloat/{archive*,standby}.go`.
+The code is in `pause.go`, `internal/replica/archive.go`, `fleet/archive*.go`, `fleet/archive/{timeline,s3,keys}`, `replay/apply.go` and `cmd/afloat/{archive*,standby,promote}.go`.
 
 ## The problem
 
@@ -76,9 +76,72 @@ The first of those made 20 objects: nine cuts, a fence, and ten with data.
 **A test that showed nothing.** With the pause taken out, the first test of cuts passed six times of six: every host held every group, so one host's sample was the whole cut.
 `TestACutIsOneInstantThoughHostsHearOfItAtDifferentTimes` gives each group a host of its own, and fails every time without the pause.
 
+## What a promotion does before it fences
+
+The first promotion fenced first, because only the fence made the standby let go of its folder. So a wrong `--program` ended the archive for nothing, and without a sound archive nothing could be promoted, though the folder had a whole cut.
+
+Now the promotion asks for the folder with a file, applies all of the log, has the hosts plan the restore, and only then fences. It reads the archive once more, for cuts that came meanwhile. If it is refused, the standby goes on.
+
+| when the archive is damaged or out of reach | verdict |
+|---|---|
+| Fall back to the folder's cut unasked | A standby that has been stuck for an hour would give up an hour, under `--yes`, for one failed request. Not built. |
+| Fence the old fleet through its hosts | They are what is out of reach. Not built. |
+| **Refuse, name the folder's cut and its age, and take `--cut` or `--no-fence`** | The operator chooses the loss. A fence needs only the last cut's number, so it goes behind a damaged one. A later run without `--no-fence` only fences. |
+
+Three more faults showed while this was written.
+- An update that had to begin anew emptied the folder first, so a damaged snapshot would have destroyed the only whole cut. The old files now stay until the new are complete.
+- A promotion listed all cuts three times. A week has 120,000, or 120 requests in a row for each listing. It now lists from the folder's cut on. That was counted, and not timed.
+- An archive that had lost its newest cuts would have taken the folder back to an older one without a word. That is now damage.
+
+## A group without a quorum
+
+No cut of one instant can be had without that group: the archiver cannot tell a group that commits nothing from one that it cannot reach.
+
+| option | verdict |
+|---|---|
+| Store nothing, as before | After five minutes the replicas stop keeping log, so one group's outage could cost new snapshots of all. The others' writes were nowhere. |
+| Let that group stand still, and call the cut restorable | A payment that it had sent since its last position would be credited and never debited. |
+| **Let it stand still, and mark the cut** | After two turns the others' log is stored again. No restore or standby takes such a cut unless `--inconsistent` is given. The group's log goes on from where it stood. |
+
+The directory's own quorum is still needed, and so is a replica off probation that can give each log.
+
+## A large standby
+
+Three hosts and the command shared four cores and one disk of a busy machine. The archive had 2.9 GiB in 64 groups of three, and no log to apply.
+
+| the promotion | seconds |
+|---|---|
+| before | 74, 56 |
+| before, with `--pacing=false` on the hosts | 24 |
+| **hosts do not pace while their directory is being restored** | 25, 25; a third run, while others saturated the disk, was stopped with 28% done after 22 s |
+
+The hosts had slowed their copies for the sake of syncs that no client waited for. The work is now bound by CPU: each host takes 26 s of it. With 1.9 GiB and a log in every group, 3.5 s of writes were lost, and the standby served 21 s after the kill (`KEYS=500000 SIZE=4096 time-an-archive.sh 3 64 2000 0`, one run).
+
+## Fifty and a hundred hosts
+
+`FOR=10 FREEZE=1 time-an-archive.sh N 4000 10000 1`, as processes on 32 cores, which they kept half to two thirds busy. Each cell is the p99 of writes in ms, without the archiver and with it.
+
+| hosts | core-seconds that the machine's host withheld | all up | one host frozen | the pauses, ms | failed attempts |
+|---|---|---|---|---|---|
+| 50 | 806 | 200, 124 | 75, 168 | 5 to 41 | 1 |
+| 50 | 522 | 46, 47 | 53, 49 | 4 to 14 | 0 |
+| 50 | 87 | 11.7, 13.8 | 11.0, 18.5 | 3 to 6 | 0 |
+| 100 | 704 | 116, 121 | 89, 98 | 5 to 29 | 3 |
+| 100 | 533 | 149, 80 | 66, 97 | 8 to 28 | 3 |
+| 100 | 3 | 34, 30 | 29, 33 | 4 to 10 | 0 |
+
+Only the last run of each size was on a quiet machine, and three of its four pairs are more than a tenth apart to the archiver's cost. So **the aim of a tenth was not shown beyond ten hosts.** With two cuts in each figure, a single pair says little. The hosts' CPU differed by at most 3.3% in those runs.
+Every run stored 7 cuts or so in 7 or 8 data objects, at either size. A frozen host fails the call before the pause, so nobody is paused for it, but it delays each cut by a second.
+
+## The page against SeaweedFS
+
+A script ran the page's commands as they stand, with `examples/payments`, SeaweedFS 4.18 and age's own `age-keygen`. Eight payers recorded each transfer. The server was killed three times, for 1, 12 and 3 s.
+The archiver and the standby went on, and the lag was back 22 to 24 s after each start, which is how long that server holds conditional writes. The check passed. A restore to a time, and a promotion with the server dead, each fitted one instant of the record and added up to 0.
+With the server frozen, the promotion gave its advice after 15 s. Once the server was back, a second run fenced the old fleet's archiver.
+One fault showed: the archiver printed nothing through all three outages, since its store retried in silence. It now tells of each failed write.
+
 ## What stands in the way
 
-- A promotion copies the state to the hosts, at the speed of a restore: 8 to 9 s for 500 MiB on one disk. A minute is therefore out of reach beyond a few GiB for each disk. That takes hosts that follow the archive as replicas.
+- A promotion copies the state to the hosts, at about 120 MiB a second for three hosts on four cores. So the minute ends at about 7 GiB there. Beyond that it takes hosts that follow the archive as replicas.
 - All bytes pass through one archiver and one standby.
-- One group without a quorum stops all cuts, since no consistent one can be had without it.
-- The pause waits for the slowest host, and was not tried beyond ten.
+- The pause waits for the slowest host. It was not tried beyond a hundred, nor on separate machines, and is in no model.

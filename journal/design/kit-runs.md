@@ -92,7 +92,27 @@ A stream of frames in place of one HTTP request for each pack is the next step t
 A rollout of three hosts at half of that peak takes 6 s. In fifths of a second, the p99 was 26 to 95 ms while hosts restarted and caught up, against 32 at rest.
 **The worst of it was the commit,** at 194 ms. The host calls `Sync` in every group as its level rises, and each began a write-back. The kit has nothing to convert, so a busy group now declines that one. In one run each on four cores, that removed the spike.
 
-A host that is killed applies its log again while the load goes on. With each of the three killed as soon as the fleet was healthy, the p99 was 451 ms. That was not traced.
+A host that is killed applies its log again while the load goes on. With each of the three killed as soon as the fleet was healthy, the p99 was 451 ms.
+A later run waited 1.5 s before each restart, and printed the p99 of each quarter of a second. **The kill itself cost 39 to 81 ms.** The rest, 180 to 305 ms, came 0.3 to 1 s after the restart, while the host led nothing and used some 20 cores for 10 to 13 s of CPU.
+So it most likely starves the other hosts and the callers, which share its machine in this benchmark. That was not confirmed on separate machines. Kills that come 1.2 s apart add their backlogs up, to 580 ms.
+
+## Cuts beside writes, and ids that expire
+
+These are single runs on a shared machine.
+
+The phase `audits` adds up a million accounts without pause, at half the peak. On 32 cores the p99 rose from 21 ms to 370, and was 190 and 670 in two more runs. All audits added up.
+**A wrong guess:** that the scans were to blame. They take 6% of the CPU. A group that passes a cut first puts all rows that it has not written back into a B-tree, inside `Apply` and on every replica. That takes 14 to 19%, and the first cut after a peak is the worst.
+
+| tried | result |
+|---|---|
+| a scan yields the processor every 64 rows | p99 1,491 ms against 1,556, on four cores |
+| two groups are scanned at once, in place of 16 | 745 ms, at a lower rate, and a scan takes 2.5 times as long |
+| the rows are sorted before they go into the tree | no change in its share of the CPU |
+
+None was kept. A capture would have to keep the table's chunks as they are, and sort them only when it is read.
+
+With `-keep-ids 1m` for 200 s on four cores, 23 million ids were made, so generations expired twice or more. A transfer took 27 µs, and every balance was right. Each 10 s had 0.8 to 1.5 million transfers, and fewest in the last quarter. The p99 of each was 16 to 32 ms, but once 110; that was not traced.
+A new profile on 32 shared cores showed 24 to 25 µs at 420,000 to 450,000 a second, and no function above 7%. That is at a lower rate than the figures above, so it does not replace them.
 
 ## What stands in the way
 
@@ -102,4 +122,4 @@ A host that is killed applies its log again while the load goes on. With each of
 - **Half the rate with a large book.** A transfer misses about 1.4 times on each replica, at 6 µs each, and about half of that is the system call. Write-backs are small, so runs are merged more often.
   The hosts then write 1,700 bytes for a transfer in place of 750, and four in ten transfers meet a slow sync of the log. A run need not be synced until the log is cut, and most would be merged away by then. That is the next step.
 - **Ids beyond their filters.** With the default cache the filters hold 80 million ids at 13 bits each, which is two minutes at the peak. With 8 MiB and 6 million ids, or 5 bits each, the rate fell from 282,000 to 226,000 a second.
-  Without any filter, a new id costs the guide of each of its generations' runs, which are up to seven for each factor of seven in size. No run was long enough for that, or for ids to expire.
+  Without any filter, a new id costs the guide of each of its generations' runs, which are up to seven for each factor of seven in size. No run was long enough for that.

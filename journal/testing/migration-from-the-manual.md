@@ -19,4 +19,4 @@ All 192,743 commands were answered, and all 341 cuts added up. In the feed, the 
 | `v2 as one` and `level 3.1` in status | Nothing said that `v2` is Afloat's release, or which half of the level is the service's. | `docs/kit.md`, glossary |
 | `0 commands` in status, under load | The rates take about five seconds to recover after a rollout. | `docs/kit.md` |
 
-Not mended, since it takes code: the error of step 2 names no field ("unknown field at map element index 0"). Status also shows the build as `unknown+17d6445a`, and no page that was read says how to name it.
+The error of step 2 named no field ("unknown field at map element index 0"), and has since been mended. Status also shows the build as `unknown+17d6445a`, and no page that was read says how to name it.
