@@ -130,7 +130,7 @@ The hosts had slowed their copies for the sake of syncs that no client waited fo
 | 100 | 533 | 149, 80 | 66, 97 | 8 to 28 | 3 |
 | 100 | 3 | 34, 30 | 29, 33 | 4 to 10 | 0 |
 
-Only the last run of each size was on a quiet machine, and three of its four pairs are more than a tenth apart to the archiver's cost. So **the aim of a tenth was not shown beyond ten hosts.** With two cuts in each figure, a single pair says little. The hosts' CPU differed by at most 3.3% in those runs.
+Only the last run of each size was on a fairly quiet machine, and three of those four pairs are more than a tenth apart to the archiver's cost. So **the aim of a tenth was not shown beyond ten hosts.** With two cuts in each figure, a single pair says little. The hosts' CPU differed by at most 3.3% in those runs.
 Every run stored 7 cuts or so in 7 or 8 data objects, at either size. A frozen host fails the call before the pause, so nobody is paused for it, but it delays each cut by a second.
 
 ## The page against SeaweedFS

@@ -93,7 +93,7 @@ A rollout of three hosts at half of that peak takes 6 s. In fifths of a second, 
 **The worst of it was the commit,** at 194 ms. The host calls `Sync` in every group as its level rises, and each began a write-back. The kit has nothing to convert, so a busy group now declines that one. In one run each on four cores, that removed the spike.
 
 A host that is killed applies its log again while the load goes on. With each of the three killed as soon as the fleet was healthy, the p99 was 451 ms.
-A later run waited 1.5 s before each restart, and printed the p99 of each quarter of a second. **The kill itself cost 39 to 81 ms.** The rest, 180 to 305 ms, came 0.3 to 1 s after the restart, while the host led nothing and used some 20 cores for 10 to 13 s of CPU.
+A later run waited 1.5 s before each restart, and printed the p99 of each quarter of a second. **The kill itself cost 49 to 81 ms.** The rest, 180 to 305 ms, came 0.3 to 1 s after the restart, while the host led nothing and used some 20 cores for 10 to 13 s of CPU.
 So it most likely starves the other hosts and the callers, which share its machine in this benchmark. That was not confirmed on separate machines. Kills that come 1.2 s apart add their backlogs up, to 580 ms.
 
 ## Cuts beside writes, and ids that expire
@@ -111,7 +111,7 @@ The phase `audits` adds up a million accounts without pause, at half the peak. O
 
 None was kept. A capture would have to keep the table's chunks as they are, and sort them only when it is read.
 
-With `-keep-ids 1m` for 200 s on four cores, 23 million ids were made, so generations expired twice or more. A transfer took 27 µs, and every balance was right. Each 10 s had 0.8 to 1.5 million transfers, and fewest in the last quarter. The p99 of each was 16 to 32 ms, but once 110; that was not traced.
+With `-keep-ids 1m` for 200 s on four cores, 23 million ids were made. A host then held 549 MiB, against 449 in a run with 11 million that did not expire. A transfer took 27 µs, and every balance was right. Each 10 s had 0.8 to 1.5 million transfers, and fewest in the last quarter. The p99 of each was 16 to 32 ms, but once 110; that was not traced.
 A new profile on 32 shared cores showed 24 to 25 µs at 420,000 to 450,000 a second, and no function above 7%. That is at a lower rate than the figures above, so it does not replace them.
 
 ## What stands in the way
