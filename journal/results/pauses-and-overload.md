@@ -71,3 +71,16 @@ This is a small run: ten hosts of 40 MB that are not aged, and whose links have 
 - The rollout is shorter because [migrations are](migration.md), so its p99 is less diluted by quiet seconds. We did not separate that from this change.
 - A loss of power was not measured. To its peers, a frozen host looks the same.
 - In the first run of 65a2d14, the 80 s for `kill` ran out before all leaders were home again.
+
+## Before the release
+One run of each stage at 97bb5015e, with seed 2, on four cores. All passed, and so did `payments`.
+
+| stage | figure |
+|---|---|
+| `flood-of-writes`, `flood-in-rollout`, `flood-of-reads` | Every payment was done, with a p99 of 614, 400 and 158 ms. |
+| `overload` | No election, and no unknown outcome. |
+| `burst` | 244,000 writes a second, after 212,000 at the peak. No unknown outcome and no election by timeout, but two handovers. Of 360 single writes 43 were refused, and **their p99 of 1.7 s misses one election timeout.** |
+| `slow-machine-leader`, `starved-leader`, `narrow-leader` | The leader was replaced after 1.3, 1.9 and 2.1 s. In `all-slow` it stayed. |
+| `frozen-early` | The slowest request took 112 to 127 ms. |
+
+The handovers in a burst, the payments beside a flood with four shards, and what is left of pauses-4 and pauses-13 were not worked on. So close to a release, a new rule for them would have risked more than it could gain.
