@@ -92,8 +92,7 @@ func (h *Host) rostersToFence() runs.Rosters {
 	return all
 }
 
-// fence runs one fence. It has enough hosts of each roster note this store's progress, beginning with the newest
-// roster.
+// fence runs one fence. For each roster, newest first, it asks hosts to note this store's progress until enough have.
 func (h *Host) fence() error {
 	point, rosters, counted := h.store.Point(), h.rostersToFence(), map[HostID]bool{}
 	for {

@@ -9,7 +9,7 @@
 //
 // # A service
 //
-// Make one [Service], and declare its parts before any host starts, as a rule in package variables:
+// Make one [Service], and declare its parts before any host starts, usually in package variables:
 //
 //	[NewValue], [NewTable]  what each key stores
 //	[NewCommand]            what clients can do, exactly once

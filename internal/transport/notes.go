@@ -104,7 +104,7 @@ func (c *conn) appendPoint(t *Transport, frames []byte) []byte {
 }
 
 // takePoint records the last point among some whole, verified frames. If the point is from a new run of the peer's
-// store, it waits until the note is durable, so that it is before that run's messages are delivered.
+// store, it waits for the note to be saved before that run's messages are delivered.
 func (r *reader) takePoint(frames []byte) error {
 	t := r.from.t
 	point, ok := wire.LastPoint(frames)
