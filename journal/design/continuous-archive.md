@@ -113,7 +113,7 @@ Three hosts and the command shared four cores and one disk of a busy machine. Th
 |---|---|
 | before | 74, 56 |
 | before, with `--pacing=false` on the hosts | 24 |
-| **hosts do not pace while their directory is being restored** | 25, 25; a third run, while others saturated the disk, was stopped with 28% done after 22 s |
+| **hosts do not pace while their directory is being restored** | 25, 25; a third run, while the disk was far busier, was stopped with 28% done after 22 s |
 
 The hosts had slowed their copies for the sake of syncs that no client waited for. The work is now bound by CPU: each host takes 26 s of it. With 1.9 GiB and a log in every group, 3.5 s of writes were lost, and the standby served 21 s after the kill (`KEYS=500000 SIZE=4096 time-an-archive.sh 3 64 2000 0`, one run).
 
