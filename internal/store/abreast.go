@@ -6,18 +6,18 @@ import (
 	"sync/atomic"
 )
 
-// Before a switch, each pass verifies what was written during the last. With thousands
-// of busy groups one goroutine reads no faster than they are written, so the passes
-// stop shrinking, and the hold lasts as long as one of them. Several readers mend that.
-// They also shorten the reading of a long log, which waits mostly for the device.
+// Before a switch, each pass verifies what was written during the last. With thousands of busy groups one goroutine
+// reads no faster than they are written, so the passes stop shrinking, and the writer is paused for as long as a whole
+// pass. So several goroutines read concurrently. That also speeds up the reading of a long log, which waits mostly for
+// the device.
 const (
 	maxReaders = 4
 	// abreastBytes bounds the reading for each group.
 	abreastBytes = 16 << 10
 )
 
-// verifyAbreast verifies some entries of the next groups in todo, several groups at a time, while a switch is pending.
-// It records only what it finds equal. All else is left to verifySome, which says what is wrong.
+// verifyAbreast verifies some entries of the next groups in todo, several groups concurrently, while a switch is
+// pending. It records only what it finds equal. It leaves any failure to verifySome, which reports it.
 func (m *mirror) verifyAbreast() {
 	count, each := maxReaders, m.stride/maxReaders
 	if m.approach.close {
@@ -66,7 +66,8 @@ func (s *Store) inParallel(n int, do func(i int)) {
 	readers.Wait()
 }
 
-// verifyNext changes nothing but c. It returns how many entries it has found equal, and their size.
+// verifyNext verifies a group's next entries, and returns how many it has found equal, and their size. It changes
+// nothing but c, so it may run concurrently for different groups.
 func (m *mirror) verifyNext(c *shadow, maxBytes int) (entries, bytes int) {
 	if c == nil || !c.current() || len(c.digests.within(c.checked, everything)) > 0 {
 		return 0, 0

@@ -12,7 +12,8 @@ import (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// noteRecordSum writes the second checksum that [record.Mend] needs. Without it nothing is mended, so it is not synced, and may fail.
+// noteRecordSum writes the second checksum of STORE, which [record.Mend] needs. Without it STORE merely cannot be
+// repaired, so the file is not synced, and failures are ignored.
 func (s *Store) noteRecordSum(r *record.Record) {
 	if f, err := s.options.FS.Create(filepath.Join(s.options.Dir, record.SumName)); err == nil {
 		sum := sha256.Sum256(r.Encode())
@@ -41,8 +42,8 @@ func (s *Store) amend(change func(*record.Record) error) error {
 	return err
 }
 
-// stage writes the next record beside the present one. Nothing reads it there,
-// so a failure, such as a full disk, leaves the store running. It needs recordMu.
+// stage writes the next record to a temporary file. Nothing reads that file, so a failure, such as a full disk, leaves
+// the store running. It needs recordMu.
 func (s *Store) stage(change func(*record.Record) error) (*record.Record, error) {
 	s.mu.Lock()
 	sequence, err := s.sequence, s.err
@@ -72,8 +73,8 @@ func (s *Store) stage(change func(*record.Record) error) (*record.Record, error)
 	return next, nil
 }
 
-// install makes the staged record the record. After a failure nobody knows
-// which of the two a restart will find, so the store stops. It needs recordMu.
+// install durably renames the staged record to STORE, and advances the watermark. After a failure nobody knows which of
+// the two records a restart will find, so the store stops. It needs recordMu.
 func (s *Store) install(next *record.Record) error {
 	s.carryUnseen(next)
 	s.mu.Lock()

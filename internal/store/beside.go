@@ -7,27 +7,32 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A batch's copy (copies.go) is saved while the log is. The cheap way is for the thread that syncs the log to take the copy along:
-// it gives the disk both writes, and then syncs the two files in turn. On many disks the second sync then has next to nothing left to do.
-// Where it has, as on a file system that starts no write before it is synced, a second thread saves the copy.
+// A batch's copy (copies.go) is saved concurrently with the log. The cheap way is for the thread that syncs the log to
+// save the copy too: it gives the disk both writes, and then syncs the two files in turn. On many disks the second sync
+// then has almost nothing left to do. Where the second sync is slow, as on a file system that starts no write before it
+// is synced, a second thread saves the copy instead.
 
 const (
-	// worthAThread is about the processor time that a second thread costs a batch. The first takes the copy along while that delays it by less.
+	// worthAThread is the approximate CPU time that a second thread costs for each batch. The log's thread saves the
+	// copy as long as that delays it by less.
 	worthAThread = 100 * time.Microsecond
-	// apartBatches is how many copies the second thread saves before the first tries again. A write waits for several hosts, whose tries together must stay out of the 99th percentile.
+	// apartBatches is how many copies the second thread saves before the log's thread tries again. It is large because
+	// a write waits for several hosts, whose slow tries together must stay out of the 99th percentile.
 	apartBatches = 1024
-	// mostPatience is the delay, beyond worthAThread for each, that copies may add up to before the second thread takes over.
+	// mostPatience is how much delay, beyond worthAThread for each copy, may accumulate before the second thread takes
+	// over.
 	mostPatience = 4 * time.Millisecond
 )
 
-// sideBySide saves copies beside the log. Only the writer uses it, but for the offer.
+// sideBySide saves copies concurrently with the log, on one thread or two. Only the writer uses it, except for the
+// field offer.
 type sideBySide struct {
-	// offer is where the log's next sync finds a copy to take along.
+	// offer is where the log's next sync finds a copy to save along with it.
 	offer *copyOffer
 	// patience is what is left of mostPatience, and apart is how many more copies go to the second thread.
 	patience time.Duration
 	apart    int
-	// jobs and done lead to and from that thread's goroutine, once there is one.
+	// jobs and done are the channels to and from the second thread's goroutine, once that exists.
 	jobs chan disk.Write
 	done chan error
 }
@@ -47,7 +52,7 @@ func newCopyOffer() *copyOffer {
 	return &copyOffer{make(chan disk.Write, 1), make(chan savedCopy, 1)}
 }
 
-// saveLog saves a write to the log, with any copy that is on offer.
+// saveLog writes and syncs the log, together with the offered copy if there is one.
 func (o *copyOffer) saveLog(log disk.Write) error {
 	select {
 	case batchCopy := <-o.copies:
@@ -75,7 +80,7 @@ func (b *sideBySide) save(batchCopy disk.Write, log func() error) error {
 		saved.delay = time.Since(began)
 	case saved = <-b.offer.saved:
 	}
-	// One stall of the disk takes only a part of the patience.
+	// Each delay counts for a quarter of mostPatience at most, so that a single stall of the disk changes nothing.
 	if b.patience = min(b.patience+worthAThread-min(saved.delay, mostPatience/4), mostPatience); b.patience < 0 {
 		b.patience, b.apart = 0, apartBatches
 	}

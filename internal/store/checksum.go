@@ -12,23 +12,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// A store's checksum is the SHA-256 of each group's record, which holds the SHA-256 of
-// its snapshot, and of the sum of its entries after that snapshot. The entries before it
-// are compared too, but are left out: they are dropped a few at a time, as new ones come.
+// A store's checksum is a SHA-256 over all groups. For each group it covers the record, which includes the SHA-256 of
+// the snapshot, and the sum of the entries after that snapshot. The entries before the snapshot are compared too, but
+// are left out of the checksum, since they are dropped a few at a time as new ones come.
 //
-// The sum of some entries is the exclusive or of their SHA-256s. Unlike a chain of
-// hashes, it can be put together from ranges that were read at different times,
-// and it outlasts the loss of ranges at either end of the log.
+// The sum of some entries is the XOR of their SHA-256s. Unlike a chain of hashes, it can be put together from ranges
+// that were read at different times, and it survives the loss of ranges at either end of the log.
 
-// mergedBytes bounds a range that is made of smaller ones. A cut or a snapshot
-// inside a range costs one more reading of what is left of it.
+// mergedBytes bounds a range that is made by merging smaller ones. If a cut or a snapshot falls inside a range, the
+// rest of that range must be read again.
 const mergedBytes = 4 << 20
 
 type entrySum [sha256.Size]byte
 
 func (s *entrySum) add(other entrySum) { subtle.XORBytes(s[:], s[:], other[:]) }
 
-// digest stands for a range of entries as they were read from a backend.
+// digest is the checksum of a range of entries, as they were read from a backend.
 type digest struct {
 	first, last uint64
 	term        uint64 // that of the last
@@ -112,7 +111,8 @@ func (c *checksummer) add(state *backend.State, last uint64, entries entrySum) {
 
 func (c *checksummer) String() string { return hex.EncodeToString(c.hash.Sum(nil)) }
 
-// checksum returns that of both backends. Everything must be copied and verified.
+// checksum returns the store's checksum, which is the same for both backends. Everything must have been copied and
+// verified.
 func (m *mirror) checksum() string {
 	sum := newChecksummer()
 	for _, g := range slices.Sorted(maps.Keys(m.shadows)) {

@@ -17,33 +17,38 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// After a power loss, a last batch that is damaged looks like one that was never synced. A stamp can tell the two apart, but it must wait for
-// the batch's sync. A copy of the batch need not wait: if it is whole a start puts the batch back (mend.go), and to revive one that
-// was never acknowledged is harmless. If it is torn, the batch was not acknowledged. Like a stamp, it fails only if both files are damaged.
+// After a power loss, a damaged last batch looks like one that was never synced. A stamp, which records that the batch
+// was synced, can tell the two apart, but it must wait for the batch's sync. A copy of the batch need not wait. If the
+// copy is intact, a start restores the batch from it (mend.go), and restoring a batch that was never acknowledged is
+// harmless. If the copy is torn, the batch was not acknowledged. Like a stamp, this fails only if both files are
+// damaged.
 //
-// So the writer syncs a copy beside the log, and a write waits for one sync. A large batch is cheaper to stamp, in the same place.
-// Two files take turns, so that a torn copy leaves the one before. Each also shows that all earlier batches were synced, which is how
-// wider damage is noticed. They serve the way back too, and lie beside the authority's folder so that they outlast its loss.
-// test/spec/switch.pml is a model, and docs/internals/formats/store.md has the bytes.
+// So the writer syncs a copy concurrently with the log, and a write waits for one sync. For a large batch a stamp is
+// cheaper, and goes into the same file. Two files are used in turn, so that a torn copy leaves the previous one intact.
+// Each copy also shows that all earlier batches were synced, which is how wider damage is noticed. The copies serve the
+// rollback mirror too, and lie outside the authority's folder so that they survive its loss. test/spec/switch.pml is a
+// model, and docs/internals/formats/store.md has the bytes.
 
 const (
 	copyMagic = "AFLOATQ1"
-	// mostCopiedBytes takes a disk about as long to write as a sync does.
+	// mostCopiedBytes is the largest batch that is copied. Writing that much takes a disk about as long as a sync does.
 	mostCopiedBytes = 128 << 10
 	// stateBytes is about the size of a group's state.
 	stateBytes = 256
 )
 
-// batchCopy is the content of one file.
+// batchCopy is the content of one of the two files: a copy of a batch, or a stamp.
 type batchCopy struct {
 	backend.Batch
-	// wayBack is the mirror that was given the batch to sync, and has no stamp of its own for it, or 0.
+	// wayBack is the id of the rollback mirror that also syncs this batch, and relies on this file in place of a stamp
+	// of its own. It is 0 if there is none.
 	wayBack uint64
 	// stamp means that the batch was synced before this was written, and that its updates are left out.
 	stamp bool
 }
 
-// encode uses the memory of b. Entries may hold CRCs of their own, which could hide a tear from another CRC.
+// encode returns the file's bytes, in b's memory. The checksum is xxHash, since entries may hold CRCs of their own,
+// which could hide a torn write from another CRC.
 func (c *batchCopy) encode(b []byte, authority uint64) []byte {
 	b = append(append(b[:0], 0, 0, 0, 0), copyMagic...)
 	b = field.AppendUint(field.AppendUint(field.AppendUint(b, authority), c.wayBack), c.Sequence)
@@ -64,7 +69,8 @@ func (c *batchCopy) encode(b []byte, authority uint64) []byte {
 	return binary.BigEndian.AppendUint64(b, xxhash.Sum64(b))
 }
 
-// decodeCopy ignores what a longer copy has left after the checksum.
+// decodeCopy decodes one of the given authority's files. It ignores bytes after the checksum, which are left from an
+// earlier, longer copy.
 func decodeCopy(b []byte, authority uint64) (c batchCopy, whole bool) {
 	const bodyAt, sumBytes = 4 + len(copyMagic), 8
 	if len(b) < bodyAt+sumBytes {
@@ -103,7 +109,7 @@ func readUpdate(in *field.Reader) backend.Update {
 	return u
 }
 
-// copyPaths names the files of an instance. The first is for even sync numbers.
+// copyPaths names the two copy files of an instance. The first is for even sync numbers.
 type copyPaths [2]string
 
 func copyPathsOf(p record.Place, storeDir string) copyPaths {
@@ -111,7 +117,7 @@ func copyPathsOf(p record.Place, storeDir string) copyPaths {
 	return copyPaths{stem + ".0", stem + ".1"}
 }
 
-// remove is durable.
+// remove durably deletes both files.
 func (paths copyPaths) remove(fsys disk.FS) error {
 	first, second := fsys.Remove(paths[0]), fsys.Remove(paths[1])
 	if err := cmp.Or(ignoreAbsent(first), ignoreAbsent(second)); err != nil {
@@ -120,7 +126,7 @@ func (paths copyPaths) remove(fsys disk.FS) error {
 	return ignoreAbsent(fsys.SyncDir(filepath.Dir(paths[0])))
 }
 
-// removeCopies follows the deletion of an instance.
+// removeCopies deletes the copy files of an instance that has been deleted.
 func (s *Store) removeCopies(p record.Place) error {
 	if !s.current().KeepsCopies() {
 		return nil
@@ -128,7 +134,8 @@ func (s *Store) removeCopies(p record.Place) error {
 	return copyPathsOf(p, s.options.Dir).remove(s.fs)
 }
 
-// readCopies returns those that an authority has left, oldest first. A file that cannot be read proves nothing.
+// readCopies returns the intact copies and stamps that an authority has left, oldest first. An unreadable file proves
+// nothing, and is skipped.
 func (s *Store) readCopies(authority record.Place) (copies lastCopies) {
 	if !s.current().KeepsCopies() {
 		return nil
@@ -143,7 +150,7 @@ func (s *Store) readCopies(authority record.Place) (copies lastCopies) {
 	return copies
 }
 
-// copier writes an instance's copies while that is the authority. Only the writer uses it then.
+// copier writes an instance's copy files while that instance is the authority. Only the writer uses it then.
 type copier struct {
 	fs        disk.FS
 	paths     copyPaths
@@ -156,8 +163,9 @@ type copier struct {
 	beside sideBySide
 }
 
-// open makes the files, or empties them. All that they held must be synced in the authority, and counted in STORE.
-// A copy that a start could not read must not turn up again once its sync number has gone to another batch.
+// open creates the two files, or empties them. Everything that they held must already be synced in the authority, and
+// counted in STORE. They are emptied so that a copy which a start could not read cannot reappear after its sync number
+// has been given to another batch.
 func (c *copier) open(roomIsShort bool) (err error) {
 	if c.files[1] != nil {
 		return nil
@@ -182,7 +190,8 @@ func (c *copier) open(roomIsShort bool) (err error) {
 	return nil
 }
 
-// takes reports whether a batch is small enough to be copied. While room is short, the files do not grow for one.
+// takes reports whether a batch is small enough to be copied. While the disk is nearly full, a copy must also fit in
+// the file's current size.
 func (c *copier) takes(batch backend.Batch, limit int, roomIsShort bool) bool {
 	bytes := 0
 	for i := 0; i < len(batch.Updates) && bytes <= limit; i++ {
@@ -201,7 +210,7 @@ func (c *copier) prepare(content batchCopy) disk.Write {
 	return disk.Write{File: c.files[turn], Bytes: c.buffer, Overwrites: len(c.buffer) <= c.sizes[turn]}
 }
 
-// noteSize follows an attempt to save the copy that was last prepared.
+// noteSize records the file's new size if the last prepared copy was saved, and returns err.
 func (c *copier) noteSize(sequence uint64, err error) error {
 	if err == nil {
 		c.sizes[sequence%2] = max(c.sizes[sequence%2], len(c.buffer))
@@ -213,12 +222,14 @@ func (c *copier) save(content batchCopy) error {
 	return c.noteSize(content.Sequence, c.prepare(content).Save())
 }
 
-// stamp records that a batch has been synced, by the authority and by any way back that it names.
+// stamp records that a batch has been synced by the authority, and also by the mirror with the id wayBack, unless that
+// is 0.
 func (c *copier) stamp(sequence, wayBack uint64) error {
 	return c.save(batchCopy{Batch: backend.Batch{Sequence: sequence}, wayBack: wayBack, stamp: true})
 }
 
-// saveBeside saves a copy while it calls log, and fails if either does. Unless they may overlap, the two take turns to go first, so that a crash can leave either ahead.
+// saveBeside saves a copy while it calls log, and fails if either does. Without overlap the two run one after the
+// other, in alternating order, so that a simulated crash can leave either ahead.
 func (c *copier) saveBeside(content batchCopy, overlap bool, log func() error) error {
 	if !overlap {
 		if content.Sequence/2%2 == 0 { // the backends take turns by the lowest bit
@@ -239,7 +250,8 @@ func (c *copier) close() {
 	*c = copier{fs: c.fs, paths: c.paths, authority: c.authority, beside: c.beside}
 }
 
-// discard comes before a former authority is written as the mirror, whose sync number can fall below theirs.
+// discard deletes the copies of a former authority. It must be called before that backend is written as the mirror,
+// since its sync number can then fall below those of the copies.
 func (c *copier) discard() error {
 	c.close()
 	return c.paths.remove(c.fs)

@@ -11,19 +11,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// Once a mirror has caught up it is attached. The writer then gives each batch to both
-// backends, and syncs only the authority. Meanwhile the batch is read back from the mirror and
-// compared (readback.go), and the mark says so before anything is acknowledged. So after a crash of the
-// process, the mark and the mirror's sync number show whether the mirror is complete.
+// Once a mirror has caught up, it is attached. The writer then gives each batch to both backends, and syncs only the
+// authority. Meanwhile the batch is read back from the mirror and compared (readback.go), and the watermark records
+// that before anything is acknowledged. So after a crash of the process, the watermark and the mirror's sync number
+// show whether the mirror is complete.
 //
-// A mirror that fails, keeps the writer waiting or lacks a snapshot is detached. It catches up as a new one
-// does (reconcile.go), and is attached again. The writer does more to keep the way back attached: see way_back.go.
+// A mirror that fails, keeps the writer waiting or lacks a snapshot is detached. It catches up as a new mirror does
+// (reconcile.go), and is attached again. The writer does more to keep a rollback mirror attached: see way_back.go.
 
 const (
-	// The writer waits for a mirror that no earlier release needs for at most mirrorPatience at a stretch, and for a new one
-	// that is about to be switched to for at most firstPatience. In the long run it waits for those for half of its time at most.
+	// mirrorPatience is the longest that the writer waits at a stretch for a mirror that no earlier release needs. For
+	// a new mirror that is about to be switched to, the limit is firstPatience. In the long run the writer spends at
+	// most half of its time waiting for either.
 	mirrorPatience = 250 * time.Millisecond
-	// unfeltWait is the part of each wait that does not count.
+	// unfeltWait is the part of each wait that is too short to count towards those limits.
 	unfeltWait = time.Millisecond
 )
 
@@ -32,18 +33,19 @@ var (
 	errLacksSnapshot = errors.New("it lacks a snapshot")
 )
 
-// attachment is one spell of dual-writing.
+// attachment is one period during which the writer writes to the mirror too.
 type attachment struct {
 	mirror         *instance
 	pair           uint64 // see record.pair
 	mayHaveWitness bool
 
-	// credit is how long the writer would have waited at waitedUntil. These are the writer's alone.
+	// credit is how much longer the writer was willing to wait for the mirror, as of waitedUntil. It refills over time,
+	// up to patience. Only the writer uses these fields.
 	patience, credit time.Duration
 	waitedUntil      time.Time
 
-	// unsettled counts what is under way for the last batch: the mirror's work, and
-	// the ledger's. ended says why the writer has ended the spell. They are under Store.mu.
+	// unsettled counts the unfinished parts of the last batch: the mirror's write, and the update of the ledger. ended
+	// says why the writer has detached the mirror. Both are under Store.mu.
 	unsettled int
 	ended     error
 	// leaving says that the mirror is about to be reopened, and witnessTried that bearWitness has run. They are under Store.mu.
@@ -60,7 +62,7 @@ type delivery struct {
 	inCopy bool
 }
 
-// wayBack returns what the batch's copy says of the mirror. d may be nil.
+// wayBack returns the mirror's id if the batch's copy should name the mirror, and otherwise 0. d may be nil.
 func (d *delivery) wayBack() uint64 {
 	if d == nil || !d.inCopy {
 		return 0
@@ -68,8 +70,8 @@ func (d *delivery) wayBack() uint64 {
 	return d.to.mirror.id
 }
 
-// planDelivery returns nil unless a mirror is attached, and can take a batch. deliver must follow.
-// It is told whether a copy or a stamp of the batch is yet to be written.
+// planDelivery prepares to give a batch to the mirror, and the caller must then call deliver. It returns nil unless a
+// mirror is attached and can take the batch. beforeCopy says that the batch's copy or stamp has yet to be written.
 func (s *Store) planDelivery(batch backend.Batch, beforeCopy bool) *delivery {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -81,7 +83,8 @@ func (s *Store) planDelivery(batch backend.Batch, beforeCopy bool) *delivery {
 	return d
 }
 
-// deliver starts to give the batch to the mirror, or without overlap does so. d may be nil.
+// deliver gives the batch to the mirror: on another goroutine if overlap is set, and otherwise before it returns. d may
+// be nil.
 func (s *Store) deliver(d *delivery, overlap bool) {
 	switch {
 	case d == nil:
@@ -96,7 +99,8 @@ func (s *Store) deliver(d *delivery, overlap bool) {
 	}
 }
 
-// carry makes a delivery, and stays for the next. A new goroutine for each batch would have to grow its stack each time.
+// carry makes a delivery, and then waits for further ones. A new goroutine for each batch would have to grow its stack
+// each time.
 func (s *Store) carry(d *delivery) {
 	for {
 		s.putDelivery(d)
@@ -108,7 +112,8 @@ func (s *Store) carry(d *delivery) {
 	}
 }
 
-// prepareDelivery needs mu.
+// prepareDelivery returns a delivery for the attached mirror. It detaches the mirror and returns nil if that is paused,
+// replaced or lacks a snapshot that the batch refers to. It needs mu.
 func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 	a, r := s.attached, s.current()
 	if a == nil || r.Paused || r.Pair() != a.pair { // the mirror's own goroutine may be slow to see a command
@@ -149,7 +154,8 @@ func (s *Store) putDelivery(d *delivery) {
 	}
 }
 
-// await returns what the mark should say once the mirror has the batch, or else why it must be detached.
+// await waits for the mirror to take the batch, and returns the pair that the watermark should record as mirrored. An
+// error says why the mirror must be detached. d may be nil.
 func (d *delivery) await(syncTime time.Duration) (mirrored uint64, err error) {
 	if d != nil {
 		if err = d.outcome(syncTime); err == nil {
@@ -182,8 +188,8 @@ func (d *delivery) outcome(syncTime time.Duration) error {
 	}
 }
 
-// settleDelivery detaches a mirror that has not taken a batch in time. It reports whether the
-// ledger should count the batch as given to the mirror, which then has it, will have it, or has failed. It needs mu.
+// settleDelivery ends a delivery, and detaches the mirror if err is set. It reports whether the ledger should count the
+// batch as given to the mirror, which then has it, will have it, or has failed. It needs mu.
 func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 	if d == nil {
 		return false
@@ -197,7 +203,7 @@ func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 	return s.ledger.attachment == d.to
 }
 
-// syncLazily syncs a mirror, if it has been written to. It needs the lock for writing.
+// syncLazily syncs a mirror if it has unsynced writes. The caller holds i.writing.
 func (i *instance) syncLazily() error {
 	if i.unsyncedBytes > 0 {
 		if err := i.Sync(); err != nil {
@@ -208,8 +214,8 @@ func (i *instance) syncLazily() error {
 	return nil
 }
 
-// shouldAttach reports whether the mirror is detached, and would be complete if it were given what it lacks.
-// All that it was found with must have been compared by then, and so must every snapshot that was copied.
+// shouldAttach reports whether the mirror is detached, and would be complete once it is given what it lacks. The
+// entries that it had when it was opened must have been verified by then, and so must every snapshot that was copied.
 func (m *mirror) shouldAttach() bool {
 	switch {
 	case m.attachment != nil || m.mustReopen:
@@ -227,8 +233,8 @@ func (m *mirror) shouldAttach() bool {
 	return true
 }
 
-// tryAttach holds the writer while the mirror is given the little that it lacks.
-// If the writes keep outrunning a way back, they wait until it has caught up.
+// tryAttach pauses the writer while the mirror is given the little that it still lacks, and then attaches it. If the
+// writes keep outrunning a rollback mirror, they wait until it has caught up.
 func (m *mirror) tryAttach() error {
 	m.s.setOutrun(m.attachTries >= patientTries && needsWayBack(m.s.current()))
 	defer m.s.setOutrun(false)
@@ -245,8 +251,8 @@ func (m *mirror) tryAttach() error {
 	return err
 }
 
-// attach copies what is left, and has the writer write to the mirror from its next batch on.
-// The hold is nil if there is no writer yet.
+// attach copies what is left, and makes the writer write to the mirror from its next batch on. h is nil during a start,
+// when there is no writer yet.
 func (m *mirror) attach(h *hold) error {
 	if m.attachment != nil {
 		return nil
@@ -267,7 +273,8 @@ func (m *mirror) attach(h *hold) error {
 	if err != nil {
 		return err
 	}
-	// The mark says so before the status does. If the hold has ended, the writer's next batch takes that back.
+	// The watermark records that the mirror is complete before the status shows it. If the hold has already ended, the
+	// writer's next batch withdraws that record.
 	s := m.s
 	if err := s.mark.VouchFor(m.pair(), m.sequence); err != nil {
 		return err
@@ -281,12 +288,12 @@ func (m *mirror) attach(h *hold) error {
 	return nil
 }
 
-// pair names the authority and the open mirror, which STORE may have replaced meanwhile.
+// pair identifies the authority together with the open mirror, which STORE may no longer name.
 func (m *mirror) pair() uint64 {
 	return (&record.Record{Authority: m.s.current().Authority, Mirror: m.place}).Pair()
 }
 
-// beginDualWriting needs mu.
+// beginDualWriting attaches the mirror, so that the writer gives it each batch. It needs mu.
 func (m *mirror) beginDualWriting() {
 	s, r := m.s, m.s.current()
 	a := &attachment{mirror: m.instance, pair: m.pair(), mayHaveWitness: m.mayHaveWitness(), patience: firstPatience}
@@ -298,14 +305,14 @@ func (m *mirror) beginDualWriting() {
 	m.pace(disk.PaceNothing)
 }
 
-// detach has the writer leave the mirror alone from its next batch on.
+// detach makes the writer stop writing to the mirror, from its next batch on.
 func (m *mirror) detach() {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
 	m.s.attached, m.s.completePair = nil, 0
 }
 
-// noteDetached follows a spell of dual-writing, once nothing of it is under way.
+// noteDetached updates the mirror's own state after it was detached, once its last delivery has finished.
 func (m *mirror) noteDetached(why error) {
 	m.attachment = nil
 	m.pace(disk.PaceWrites)
@@ -326,13 +333,14 @@ func (m *mirror) putOffAttaching() {
 	m.attachTries++
 }
 
-// resume attaches the mirror before a start takes any write, if it held all that was acknowledged
-// up to a sync number. Otherwise a release that crashes soon after each start would leave it incomplete.
-// A start must not hang on what the host may have fled from, so this is only for a backend that the
-// release lists first, or before the authority's, and only on a disk that the host cannot do without.
+// resume attaches the mirror during a start, before any write, if the mirror held every acknowledged write up to the
+// given sync number. Otherwise a release that crashes soon after each start would leave the mirror incomplete. A start
+// must not hang on a backend or a disk that the operator may have switched away from for that reason. So this applies
+// only to a backend that the release lists first, or before the authority's, and only on a disk that the host needs
+// anyway.
 //
-// It fails only if a way back lacks the last batch, and the authority cannot read that. It was
-// not acknowledged, but would be once the host served, and the way back would then never have it.
+// It fails only if a rollback mirror lacks the last batch, and the authority cannot read that batch. The batch was not
+// acknowledged, but would be once the host served, and the rollback mirror could then never get it.
 func (m *mirror) resume(sequence, boot uint64) error {
 	s, r := m.s, m.s.current()
 	if !s.isOlder(r.Mirror, r.Authority) || r.Paused || r.Mismatch != "" || r.Mirror.Parent != "" && r.Mirror.Parent != r.Authority.Parent {

@@ -13,19 +13,21 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A mirror may answer a read-back from its memory, and store something else. A pass finds that within seconds, by comparing the device
-// with the authority. But a rollback may come first, and the authority may be why. So the store keeps sums of what the mirror was
-// given: one of all its records, and one of the entries that VERIFIED does not cover yet. They follow each batch's note (readback.go),
-// in the same write, where earlier builds do not look. Whoever opens the mirror holds it to them.
+// A mirror may answer a read-back from its memory, and store something else. A verification pass finds that within
+// seconds, by comparing the device with the authority. But a rollback may come first, perhaps because the authority is
+// unreadable. So the store keeps checksums of what the mirror was given: one of all its group records, and one of the
+// entries that the file VERIFIED does not cover yet. They are appended to each batch's note (readback.go), in the same
+// write, where earlier builds do not look. Whoever opens the mirror checks it against them.
 
 const (
 	givenMagic = "AFLOATU1"
-	// maxTails keeps the sums within the page that the note is written to anyway. The entries of further groups have none.
+	// maxTails is the most groups whose entries have checksums. It keeps the checksums within the page that the note is
+	// written to anyway.
 	maxTails = 200
 )
 
-// given is what a mirror should hold. It is under the instance's lock for writing. A sum is of hashes, and wraps around.
-// A nil given has no sums.
+// given has the checksums of what a mirror should hold. Each is a sum of hashes, modulo 2^64. It is under the
+// instance's writing lock. A nil given has no checksums.
 type given struct {
 	records   map[backend.GroupID]givenRecord
 	recordSum uint64
@@ -38,7 +40,7 @@ type givenRecord struct{ stateHash, last uint64 }
 // hash is 0 for a group that is not stored.
 func (r givenRecord) hash() uint64 { return r.stateHash * (2*r.last + 1) }
 
-// tail is the end of one group's log. It is never empty.
+// tail has the hashes of the newest entries of one group. It is never empty.
 type tail struct {
 	first   uint64
 	entries []givenEntry
@@ -49,7 +51,7 @@ type givenEntry struct{ term, hash uint64 }
 
 func (t *tail) last() uint64 { return t.first + uint64(len(t.entries)) - 1 }
 
-// newGiven begins with the records that a mirror has, and no tails.
+// newGiven returns the checksums of the records that a mirror has now, with no entries covered.
 func newGiven(mirror backend.Backend) (*given, error) {
 	replicas, err := mirror.Replicas()
 	g := &given{records: make(map[backend.GroupID]givenRecord, len(replicas)), tails: map[backend.GroupID]*tail{}}
@@ -59,7 +61,7 @@ func newGiven(mirror backend.Backend) (*given, error) {
 	return g, err
 }
 
-// beginGiven makes a mirror's sums, unless it has them or needs none. It needs the lock for writing.
+// beginGiven creates a mirror's checksums, unless it has them or needs none. The caller holds i.writing.
 func (i *instance) beginGiven() error {
 	if i.given != nil || i.previews() {
 		return nil
@@ -88,7 +90,7 @@ func (g *given) setRecord(group backend.GroupID, r givenRecord) {
 	}
 }
 
-// keep leaves a group's tail only the entries after one index, up to another.
+// keep trims a group's tail to the entries with an index above after, and at most upTo.
 func (g *given) keep(group backend.GroupID, after, upTo uint64) {
 	t := g.tails[group]
 	if t == nil {
@@ -122,7 +124,8 @@ func (g *given) extend(group backend.GroupID, entries []backend.Entry) {
 	}
 }
 
-// add takes in what a batch leaves. The batches by which a mirror catches up may be huge, so their entries get no sums.
+// add updates the checksums with what a batch leaves. The batches by which a mirror catches up may be huge, so their
+// entries are not hashed.
 func (g *given) add(portions []portion, catchingUp bool) {
 	if g == nil {
 		return
@@ -146,7 +149,8 @@ func (g *given) add(portions []portion, catchingUp bool) {
 	}
 }
 
-// dropVerified drops the entries that VERIFIED now covers. The writer may have replaced a verified entry since, which its term then shows.
+// dropVerified drops the hashes of the entries that VERIFIED now covers. It compares terms, since the writer may have
+// replaced an entry after it was verified.
 func (g *given) dropVerified(v *verified) {
 	if g == nil {
 		return
@@ -158,7 +162,7 @@ func (g *given) dropVerified(v *verified) {
 	}
 }
 
-// firstSummed returns the index from which a group's entries have a sum. g may be nil.
+// firstSummed returns the index from which a group's entries have hashes, or everything if none has. g may be nil.
 func (g *given) firstSummed(group backend.GroupID) uint64 {
 	if g == nil || g.tails[group] == nil {
 		return everything
@@ -166,7 +170,7 @@ func (g *given) firstSummed(group backend.GroupID) uint64 {
 	return g.tails[group].first
 }
 
-// check holds entries that were read from the mirror to their hashes, where they have any.
+// check compares entries that were read from the mirror with their hashes, where they have any.
 func (g *given) check(group backend.GroupID, entries []backend.Entry) error {
 	for i := range entries {
 		e := &entries[i]
@@ -181,7 +185,8 @@ func (g *given) check(group backend.GroupID, entries []backend.Entry) error {
 	return nil
 }
 
-// append appends the sums to a note. They name the mirror and the sync number, since an earlier build overwrites only the note.
+// append appends the checksums to a note. They name the mirror and the sync number, since an earlier build overwrites
+// only the note, and may leave old checksums behind it.
 func (g *given) append(note []byte, instance, sequence uint64) []byte {
 	if g == nil {
 		return note
@@ -199,8 +204,8 @@ func (g *given) append(note []byte, instance, sequence uint64) []byte {
 	return field.AppendBytes(note, g.buffer)
 }
 
-// recallGiven holds a mirror that has just been opened to the sums that were noted with its last batch, and returns what it was
-// given. It returns nil if there are no such sums, and an error that matches [ErrMismatch] if the mirror differs from them.
+// recallGiven checks a newly opened mirror against the checksums that were noted with its last batch, and returns them.
+// It returns nil if there are none, and an error that matches [ErrMismatch] if the mirror differs from them.
 func (s *Store) recallGiven(mirror *instance) (*given, error) {
 	sequence := mirror.Sequence()
 	beside, _ := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))

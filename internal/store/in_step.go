@@ -10,28 +10,34 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// STORE's flag inStep says that the mirror has synced every batch that was acknowledged. Every build takes such a mirror up
-// without a note, and every build clears the flag before it acknowledges a batch that the mirror has not synced.
+// The flag InStep in STORE says that the mirror has synced every acknowledged batch. Every build rolls back to such a
+// mirror without needing a note, and every build clears the flag before it acknowledges a batch that the mirror has not
+// synced.
 //
-// So where it can, a running store keeps its witness (witness.go) in that flag. A batch then costs
-// syncs only side by side, where a note would put one before the mirror's. The notes have two jobs, and each is done otherwise:
+// So where it can, a running store uses that flag as its witness (witness.go). All syncs of a batch are then
+// concurrent, whereas a note must be synced before the mirror's write. The notes have two jobs, and each is done in
+// another way:
 //
-//   - They show a last batch that was stored wrongly. A backend that previews writes no batch that has not been compared.
-//   - They show a mirror whose volume alone was put back. The copy of the last batch shows that too (mend.go), so only a store that keeps copies uses the flag.
+//   - They reveal a last batch that was stored wrongly. A backend with Driver.Previews writes no batch that has not
+//     been compared.
+//   - They reveal a mirror whose volume alone was restored. The copy of the last batch reveals that too (mend.go), so
+//     only a store that keeps copies uses the flag.
 
-// witnessFitsRecord reports whether a record's mirror is a way back for the old release, whose witness can be the flag.
+// witnessFitsRecord reports whether the flag InStep can serve as the witness of r's mirror. That must be a rollback
+// mirror on the release's first backend, which previews, in a store of format 2 with both backends in its own folder.
 func (s *Store) witnessFitsRecord(r *record.Record) bool {
 	first := s.options.Drivers[0]
 	return r.KeepsCopies() && r.WayBack && r.Mirror.Backend == first.Name && first.Previews && r.Mirror.Parent == "" && r.Authority.Parent == ""
 }
 
-// recordVouchesFor reports whether the flag shows a mirror to hold all that was acknowledged, and nothing that was not compared.
+// recordVouchesFor reports whether the flag InStep shows that a mirror holds every acknowledged write, and nothing that
+// was not compared.
 func (s *Store) recordVouchesFor(mirror backend.Backend) bool {
 	r := s.current()
 	return r.InStep && s.witnessFitsRecord(r) && mirror.Sequence() >= r.Sequence
 }
 
-// setInStep sets the flag, unless STORE has given the mirror up meanwhile.
+// setInStep durably sets the flag, unless STORE names another mirror by now.
 func (s *Store) setInStep(mirror record.Place) error {
 	return s.amend(func(r *record.Record) error {
 		if r.InStep || r.Mirror != mirror {
@@ -42,8 +48,10 @@ func (s *Store) setInStep(mirror record.Place) error {
 	})
 }
 
-// endFlagOfSwitch comes before a batch. A switch sets the flag even where the witness is to be a file, so that the way back is open from its first
-// instant. As a rule the writer has waited for that file (way_back.go), and the flag has gone with its coming. Otherwise it must go now, since it would vouch for a batch that nobody has read back.
+// endFlagOfSwitch runs before each batch, and clears an InStep flag that a switch has left. A switch sets the flag even
+// where the witness must be a file, so that a rollback is possible from the first instant. Normally the writer has
+// waited for that file (way_back.go), and the flag was cleared when the file was written. Otherwise it must be cleared
+// now, since it would cover a batch that nobody has read back.
 func (s *Store) endFlagOfSwitch() error {
 	if r := s.current(); !r.InStep || s.witnessFitsRecord(r) || !s.isServing() {
 		return nil
@@ -66,7 +74,8 @@ func (s *Store) clearInStep() error {
 	return nil
 }
 
-// ForgetWitness leaves a stopped store, whose backends are both in its own folder, as if it had never had room for a witness. It is for tests.
+// ForgetWitness removes the witness of a stopped store whose backends are both in its own folder, as if there had never
+// been space for one. It is for tests.
 func ForgetWitness(fsys disk.FS, dir string) error {
 	b, err := disk.ReadFile(fsys, filepath.Join(dir, record.Name))
 	if err != nil {

@@ -24,18 +24,19 @@ type instance struct {
 	names   *folder.Names
 	outside outside
 	reserve *folder.Reserve // that of its disk
-	// readsBackFromFiles says that it has no memory to answer a read-back from. Where no sum covers its entries (given.go), that read-back is their proof.
+	// readsBackFromFiles says that the backend cannot answer a read-back from memory. Where no hash covers its entries
+	// (given.go), that read-back is the proof that they were stored correctly.
 	readsBackFromFiles bool
 	canPreview         bool
 	copier             copier
-	// pacing applies to the I/O that would be the log's if this were the authority.
+	// pacing is the [disk.Pacing] of the backend's log I/O (Options.FS), which is paced while it is a detached mirror.
 	pacing atomic.Int32
 	synced folder.SyncedFiles
 	// tidying is held to reclaim space, delete blobs or reread.
 	tidying sync.Mutex
 	// renewing is set during a call of Renew.
 	renewing atomic.Bool
-	// undeleted are the dead blobs whose deletion has failed. They are under that lock.
+	// undeleted are the dead blobs whose deletion has failed. They are guarded by tidying.
 	undeleted []backend.BlobID
 
 	// writing is held to call a mirror's Apply or Sync, and guards what follows.
@@ -49,20 +50,22 @@ type instance struct {
 	users   int // calls in flight that keep it from being closed
 	blobs   map[backend.BlobID]bool
 	garbage []backend.BlobID // dead blobs, not yet deleted
-	// arrivals says how each snapshot that was finished since it was opened has come into it.
+	// arrivals says, for each snapshot that was finished since the instance was opened, how it got into this instance.
 	arrivals map[backend.BlobID]arrival
-	// stalled counts the snapshots whose arrival nobody waits for any more. closing says that no more should begin.
+	// stalled counts the snapshot transfers into this instance that were abandoned as too slow, and are still running.
+	// closing says that no more should begin.
 	stalled int
 	closing bool
-	// slow is set from when the writer gives up on it until it is next tried.
+	// slow is set from when the writer detaches this mirror until the next attempt to attach it.
 	slow bool
-	// fault is the first failure of work that was done on a mirror by another goroutine than its own.
+	// fault is the first error from a write to this mirror that was not made by the mirror's own goroutine.
 	fault error
 }
 
 func (i *instance) pace(p disk.Pacing) { i.pacing.Store(int32(p)) }
 
-// previews reports whether it writes no batch that has not been compared, so that its entries need neither a read-back nor sums. That never ends.
+// previews reports whether each batch is compared before this backend writes it, so that its entries need neither a
+// read-back nor hashes. Once true, it stays true.
 func (i *instance) previews() bool { return i.canPreview && i.store.current().KeepsCopies() }
 
 func (i *instance) inUse() bool { return i != nil && i.users > 0 }
@@ -76,7 +79,7 @@ func (o *Options) driver(name string) (backend.Driver, bool) {
 	return backend.Driver{}, false
 }
 
-// scarcePressure is the pressure on the disk from which room is worth more than speed.
+// scarcePressure is the [Space.Pressure] above which saving space matters more than speed.
 const scarcePressure = 0.75
 
 // access is the way in which an instance is opened.
@@ -95,8 +98,8 @@ func (s *Store) retryingReads(fsys disk.FS) disk.FS {
 	return folder.RetryingFS{FS: fsys, Now: s.options.Now, RealTime: s.realTime}
 }
 
-// openInstance opens a place, or makes it afresh if it was never completely
-// created. It returns the blobs in order besides.
+// openInstance opens the instance at p, or creates it afresh if it was never completely created. It also returns the
+// instance's blobs, in order.
 func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backend.Blob, err error) {
 	driver, ok := s.options.driver(p.Backend)
 	if !ok {
@@ -167,7 +170,7 @@ func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backe
 	return i, blobs, nil
 }
 
-// recover opens the backend, with any last batch that only its copy has.
+// recover opens the backend, and restores any last batch that exists only in the copy files.
 func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Options) (err error) {
 	s, r := i.store, i.store.current()
 	var copies lastCopies
@@ -180,7 +183,8 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 		}
 	}
 	o.MinSequence = copies.leastSequence()
-	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
+	// Only the authority is repaired as it is opened. A mirror's damage must be reported, and the mirror can be copied
+	// afresh.
 	if i.Backend, err = openReaching(driver, o); errors.Is(err, backend.ErrDamaged) && p.Created && p.Instance == r.Authority.Instance {
 		o.Mend = true
 		s.mended.Store(true)
@@ -205,7 +209,7 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 	return err
 }
 
-// Close closes the backend, and lets go of its folder.
+// Close closes the backend, and releases its folder.
 func (i *instance) Close() error {
 	defer i.outside.release()
 	i.copier.close()
@@ -222,8 +226,8 @@ func (s *Store) borrowAuthority() (*instance, error) {
 	return s.authority, nil
 }
 
-// borrowForBackground is for background work, which ends as soon as the store stops or begins
-// to close: it then returns nil. It needs mu.
+// borrowForBackground returns the authority for background work, and keeps it open until giveBack. It returns nil once
+// the store has stopped or begun to close. It needs mu.
 func (s *Store) borrowForBackground() *instance {
 	if s.err != nil || s.closing {
 		return nil

@@ -12,8 +12,8 @@ import (
 // everything is an index beyond any log.
 const everything = math.MaxUint64
 
-// extent is what a backend holds of a group. A nil state is nothing at all.
-// States are immutable, so two extents that are == hold the same record.
+// extent is what a backend holds of a group: its state and its last index. A nil state means that the group is not
+// stored. States are immutable, so two extents that are == hold the same record.
 type extent struct {
 	state *backend.State
 	last  uint64
@@ -23,7 +23,7 @@ func extentOf(r backend.Replica) extent { return extent{&r.State, r.Last} }
 
 func (e extent) replica() backend.Replica { return backend.Replica{State: *e.state, Last: e.last} }
 
-// replicas returns the record, if there is one.
+// replicas returns the group's record as a list of one, or nil if the group is not stored.
 func (e extent) replicas() []backend.Replica {
 	if e.state == nil {
 		return nil
@@ -56,7 +56,7 @@ func (e extent) after(u *backend.Update) extent {
 	return e
 }
 
-// holds returns those of some consecutive entries that come after the base, and up to an index.
+// holds returns those of the given consecutive entries whose index is above e's base, and at most last.
 func (e extent) holds(entries []backend.Entry, last uint64) []backend.Entry {
 	if e.state == nil || len(entries) == 0 {
 		return nil
@@ -82,11 +82,12 @@ type ledger struct {
 	groups map[backend.GroupID]*account
 	// tombstones have no account, unless the ledger is watched. The set is then empty.
 	tombstones tombstones.Set
-	// watched is set while a mirror collects the changes, and attachment is that mirror's latest, or nil.
+	// watched is set while a mirror collects the changes. attachment is that mirror's latest attachment, or nil.
 	watched    bool
 	attachment *attachment
 	changed    []backend.GroupID
-	// retired are blobs that the writer has had the mirror stop naming. bytes counts the entries that were saved.
+	// retired are blobs that the mirror no longer refers to, because of batches that the writer gave it. bytes is the
+	// size of the entries saved since the last collect.
 	retired []backend.BlobID
 	bytes   int
 }
@@ -94,8 +95,8 @@ type ledger struct {
 type account struct {
 	extent
 	change
-	// rewriting says that a batch which does more than append is being applied. It is
-	// visible to reads before it is posted here.
+	// rewriting says that a batch which does more than append is being applied. Reads can see that batch before post
+	// has entered it here.
 	rewriting bool
 	// rewrites counts the updates that have replaced entries, for readers other than the mirror.
 	rewrites uint64
@@ -114,7 +115,7 @@ type change struct {
 
 var noChange = change{intact: everything}
 
-// find returns a group's account, or nil. That of a tombstone may be made for the caller.
+// find returns a group's account, or nil. For a tombstone it may build a temporary account.
 func (l *ledger) find(g backend.GroupID) *account {
 	a := l.groups[g]
 	if a == nil {
@@ -134,7 +135,7 @@ func (l *ledger) all() []backend.GroupID {
 	return groups
 }
 
-// enter opens an account for a record that the authority was found with.
+// enter adds an account for a record that the authority had when it was opened.
 func (l *ledger) enter(r backend.Replica) {
 	a := &account{extent: extentOf(r), change: noChange}
 	l.tombstones.Take(r.Group)
@@ -142,7 +143,7 @@ func (l *ledger) enter(r backend.Replica) {
 	l.settle(r.Group, a)
 }
 
-// settle closes an account that holds only a tombstone, or nothing. The ledger must not be watched.
+// settle removes an account that holds only a tombstone, or nothing. The ledger must not be watched.
 func (l *ledger) settle(g backend.GroupID, a *account) {
 	if t, ok := tombstones.Of(a.state); ok && a.last == 0 {
 		l.tombstones.Put(t)
@@ -159,7 +160,8 @@ func (l *ledger) extentOf(g backend.GroupID) extent {
 	return extent{}
 }
 
-// announce comes before a batch is applied.
+// announce sets rewriting for each group to which a batch does more than append. It is called before the batch is
+// applied.
 func (l *ledger) announce(updates []backend.Update) {
 	for i := range updates {
 		if changesRecord(&updates[i]) {
@@ -170,7 +172,8 @@ func (l *ledger) announce(updates []backend.Update) {
 	}
 }
 
-// post enters a synced update, which the mirror may have been given too. It returns the blob that it stops naming, if any.
+// post enters a synced update. given says that the mirror was given it too. It returns the blob that the group no
+// longer refers to, if any.
 func (l *ledger) post(u *backend.Update, given bool) (superseded backend.BlobID) {
 	a := l.groups[u.Group]
 	if a == nil {
@@ -203,7 +206,7 @@ func (l *ledger) post(u *backend.Update, given bool) (superseded backend.BlobID)
 	return superseded
 }
 
-// collect hands over each changed account, and starts it afresh.
+// collect calls visit for each changed account, and then resets its change.
 func (l *ledger) collect(visit func(backend.GroupID, *account)) {
 	for _, g := range l.changed {
 		a := l.groups[g]
@@ -215,7 +218,7 @@ func (l *ledger) collect(visit func(backend.GroupID, *account)) {
 	l.changed, l.retired, l.bytes = l.changed[:0], nil, 0
 }
 
-// watch begins to keep changes.
+// watch begins to record changes for a mirror.
 func (l *ledger) watch() {
 	for t := range l.tombstones.All() {
 		l.groups[t.Group] = l.find(t.Group)
@@ -223,7 +226,7 @@ func (l *ledger) watch() {
 	l.watched, l.tombstones = true, tombstones.Set{}
 }
 
-// unwatch stops keeping changes.
+// unwatch stops recording changes.
 func (l *ledger) unwatch() {
 	l.collect(func(backend.GroupID, *account) {})
 	l.watched, l.attachment = false, nil
@@ -239,20 +242,20 @@ func (l *ledger) moved(g backend.GroupID, first, last uint64) bool {
 	return a == nil || a.rewriting || a.intact < last || a.state.Base.Index >= first
 }
 
-// names reports whether a durable state names a blob.
+// names reports whether a group's durable state refers to the blob.
 func (l *ledger) names(id backend.BlobID) bool {
 	a := l.groups[id.Group]
 	return a != nil && a.blob() == id
 }
 
-// savedState returns nil if the store has no replica of the group.
+// savedState returns a group's durable state, or nil if the store has no replica of the group.
 func (s *Store) savedState(g backend.GroupID) *backend.State {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.ledger.extentOf(g).state
 }
 
-// HasSaved reports whether a group's durable state names a blob.
+// HasSaved reports whether a group's durable state refers to the given blob.
 func (s *Store) HasSaved(g backend.GroupID, blob uint64) bool {
 	return extent{state: s.savedState(g)}.blob().Number == blob
 }

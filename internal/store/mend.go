@@ -10,13 +10,15 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Whoever opens an instance gets it with the batches that only their copies have (copies.go). An opening for writing stores them.
-// One for reading shows them as if it had, so that no tool exports or takes up a log that a start would have made longer.
+// When an instance is opened, its last batches may exist only in the copy files (copies.go). Opening it for writing
+// stores those batches in the backend. Opening it read-only overlays them in memory, so that no offline tool exports,
+// or rolls back to, a shorter log than a start would have had.
 
-// lastCopies are the whole copies of an authority's last two batches, oldest first.
+// lastCopies are the intact copies or stamps of an authority's last two batches, oldest first.
 type lastCopies []batchCopy
 
-// leastSequence returns the lowest sync number from which they make the authority whole.
+// leastSequence returns the lowest sync number that the authority may have, such that the copies supply every later
+// batch.
 func (copies lastCopies) leastSequence() (least uint64) {
 	for _, c := range slices.Backward(copies) {
 		if least = max(least, c.Sequence); least == c.Sequence && !c.stamp {
@@ -36,8 +38,10 @@ func (copies lastCopies) after(sequence uint64) (batches []backend.Batch) {
 	return batches
 }
 
-// copiesFor returns the copies that are the way back's too. Only a witness shows that the mirror's sync number still names one of the authority's
-// batches. Where that has notes, a batch whose note is not synced was not acknowledged, and would leave the mirror with nothing to be held to.
+// copiesFor returns those of the authority's copies that may be restored into the rollback mirror too. That needs a
+// witness, since nothing else shows that the mirror's sync number still refers to one of the authority's batches. If
+// the witness is the file with notes, a batch without a synced note is left out: it was not acknowledged, and the
+// mirror could not be checked against anything after it.
 func (s *Store) copiesFor(mirror *instance) lastCopies {
 	r := s.current()
 	return slices.DeleteFunc(s.readCopies(r.Authority), func(c batchCopy) bool {
@@ -49,14 +53,15 @@ func (s *Store) copiesFor(mirror *instance) lastCopies {
 	})
 }
 
-// lacksCopied reports whether a mirror that has been opened lacks a batch which, by the copies, its witness had promised.
+// lacksCopied reports whether the copy files show that an opened mirror lacks a batch which its witness had promised.
 func (s *Store) lacksCopied(mirror *instance) bool {
 	sequence := mirror.Sequence()
 	return slices.ContainsFunc(s.readCopies(s.current().Authority), func(c batchCopy) bool { return sequence < c.Sequence-1 }) ||
 		slices.ContainsFunc(s.copiesFor(mirror), func(c batchCopy) bool { return sequence < c.Sequence })
 }
 
-// openReaching opens a backend, and refuses one that ends before o.MinSequence though it has not noticed that.
+// openReaching opens a backend, and refuses it if its log ends before o.MinSequence, in case the driver has not checked
+// that.
 func openReaching(driver backend.Driver, o backend.Options) (backend.Backend, error) {
 	b, err := driver.Open(o)
 	if err != nil {
@@ -69,7 +74,8 @@ func openReaching(driver backend.Driver, o backend.Options) (backend.Backend, er
 	return b, nil
 }
 
-// putBack gives an instance that has just been opened the batches that it lacks.
+// putBack gives a newly opened instance the copied batches that it lacks. With onlyShown it overlays them in memory
+// instead of writing them.
 func (i *instance) putBack(copies lastCopies, onlyShown bool) (err error) {
 	batches := copies.after(i.Sequence())
 	if len(batches) == 0 {
@@ -88,14 +94,15 @@ func (i *instance) putBack(copies lastCopies, onlyShown bool) (err error) {
 	return i.Sync()
 }
 
-// mended is a read-only backend with some more batches, which are in memory.
+// mended is a read-only backend, overlaid with further batches that are only in memory.
 type mended struct {
 	backend.Backend
 	sequence uint64
 	groups   map[backend.GroupID]*mendedGroup
 }
 
-// mendedGroup is a group that those batches have changed. The backend has its entries before the first of tail.
+// mendedGroup is a group that the overlaid batches have changed. tail has its newest entries, and the backend has the
+// earlier ones.
 type mendedGroup struct {
 	extent
 	tail []backend.Entry

@@ -14,26 +14,28 @@ import (
 const (
 	// stepBytes is about how much one step copies or verifies.
 	stepBytes = 1 << 20
-	// pieceBytes is about how much of that is read between two chances to yield the processor.
+	// pieceBytes is about how much a step reads between two chances to yield the processor.
 	pieceBytes = 128 << 10
-	// turnCostBytes is what a step counts for each look at a group, so that it
-	// is bounded however small the groups are.
+	// turnCostBytes is what a step is charged for each group that it looks at, so that a step is bounded however small
+	// the groups are.
 	turnCostBytes = 2 << 10
 	// The mirror is synced after this many bytes or this much time. Small syncs
 	// keep the log's own from queueing behind them.
 	lazySyncBytes = 256 << 10
 	lazySyncTime  = time.Second
-	// verifyInterval is how often new data is verified while no switch is
-	// pending. What is compacted sooner than that never has to be read.
+	// verifyInterval is how often new data is verified while no switch is pending. Entries that are compacted sooner
+	// than that never have to be read.
 	verifyInterval = 5 * time.Second
-	// That is done in steps too small for a write to feel, trickleInterval apart. Each
-	// reads trickleBytes, and trickleFactor times what has been written since the last.
+	// That routine verification goes in steps that are too small to delay a write, trickleInterval apart. Each step
+	// reads trickleBytes, plus trickleFactor times what has been written since the last step.
 	trickleInterval = 10 * time.Millisecond
 	trickleBytes    = 8 << 10
 	trickleFactor   = 4
-	// After a start, verification waits for so many surveyGaps, which is 20 s for 100,000 groups. Their elections need the processors more.
+	// After a start, verification waits for startRestFactor times surveyGap, which is 20 s for 100,000 groups. Their
+	// elections need the processors more.
 	startRestFactor = 20
-	// Beyond mostTrickleBytes a step, verification falls behind the writer, and does not take the disk from it.
+	// mostTrickleBytes caps what a routine step reads for new writes. Under a heavier load, verification falls behind
+	// instead of competing with the writer for the disk.
 	mostTrickleBytes = 256 << 10
 )
 
@@ -52,22 +54,24 @@ const (
 // session is what is known of a mirror while it is in use.
 type session struct {
 	shadows map[backend.GroupID]*shadow
-	// sequence is the authority's, as of the shadows' want.
+	// sequence is the authority's sync number at the time that the shadows' want fields describe.
 	sequence uint64
-	// retired are blobs that the mirror names no longer, once its batch is synced.
+	// retired are blobs that the mirror will no longer refer to once its current batch is synced.
 	retired []backend.BlobID
-	// complete means that when it was opened, it was known to hold all that had been acknowledged.
+	// complete means that the mirror was known to hold every acknowledged write when it was opened.
 	complete bool
-	// readBack means that all which it then held is known to have been compared as it was written.
+	// readBack means that everything the mirror held when it was opened is known to have been compared as it was
+	// written.
 	readBack bool
 
-	// attachment is set from when the writer begins to write to the mirror until it has quite ended.
+	// attachment is set from when the writer begins to write to the mirror until the last such write has finished.
 	attachment                                  *attachment
 	attachedAt, attachAt, witnessAt, shortcutAt time.Duration
-	// attachTries counts the recent failures to attach it, or to keep it so, and catchUps the passes since the last try.
+	// attachTries counts the recent failures to attach the mirror or to keep it attached. catchUps counts the passes
+	// since the last try.
 	attachTries, catchUps int
 
-	// overstated means that the file VERIFIED may vouch for entries which have been cut since.
+	// overstated means that the file VERIFIED may list entries which have been cut since.
 	overstated bool
 
 	batch             []backend.Update // not yet applied
@@ -80,29 +84,31 @@ type session struct {
 	todo  []backend.GroupID
 	// goal is what the first group in todo held when its turn began.
 	goal *extent
-	// full is set until a pass has verified everything from nothing. requested
-	// says that the operator asked for it, and mustReopen that the mirror is to be reopened first.
+	// full is set until a pass has verified everything from scratch. requested says that the operator asked for that
+	// pass, and mustReopen that the mirror is to be reopened first.
 	full, requested, mustReopen bool
-	// passedOver says that the full pass has met damage in the authority.
+	// passedOver says that the full pass has skipped damage in the authority.
 	passedOver bool
-	// rereading is set from a switch until the former authority has been read from the
-	// device. cached says that what it wrote may still be in the page cache.
+	// rereading is set from a switch until the former authority has been read from the device. cached says that the
+	// mirror's files may still be in the page cache.
 	rereading, cached bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
-	// restUntil puts off an attached mirror's first pass after a switch back, and after the start of a dense host.
+	// restUntil delays an attached mirror's first pass after a switch back, and after the start of a host with very
+	// many groups.
 	restUntil  time.Duration
 	approach   approach
 	lastSurvey lastSurvey
 	// rereadBegun is set while routineReread is under way: see rereadIfDue.
 	rereadBegun   bool
 	routineReread rereading
-	// diskBytes is the mirror's size, which is next asked for at measureAt.
+	// diskBytes is the mirror's size, which is next measured at measureAt.
 	diskBytes int64
 	measureAt time.Duration
 }
 
-// errMoved reports a read of the authority that a write overtook. The next step will know of that write.
+// errMoved reports that a write changed the authority while it was being read. The next step sees that write, and reads
+// again.
 var errMoved = errors.New("the authority has moved on")
 
 // startOver forgets what was verified, and begins a full pass.
@@ -117,7 +123,7 @@ func (m *mirror) startOver(requested bool) {
 	m.enter(copying)
 }
 
-// enter begins a phase, with the groups that have need of it. Before verifying, the mirror must be synced.
+// enter begins a phase, and lists the groups that need it. The mirror must be synced before the verifying phase begins.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
 	m.synced.Ahead.Store(nil)
@@ -134,7 +140,7 @@ func (m *mirror) enter(p phase) {
 	slices.Sort(m.todo)
 }
 
-// work is one step: look at what the writer has done, then go on with the pass.
+// work runs one step: it collects the writer's changes, and then continues the pass.
 func (m *mirror) work(pending bool) (effort, error) {
 	did, before := rested, m.sequence
 	written, err := m.follow()
@@ -203,16 +209,17 @@ func (m *mirror) work(pending bool) (effort, error) {
 	} else if moved {
 		did = progress
 	}
-	// The last rounds before a switch read only what was just written. To slow
-	// them would let more be written meanwhile, and save the disk nothing.
+	// The last passes before a switch are not paced. They read only what was just written, so slowing them would let
+	// more be written meanwhile, and save the disk nothing.
 	if unpaid := m.synced.Ahead.Load().Unpaid(m.spent); unpaid > 0 && !m.approach.close {
 		m.s.budget.Spend(unpaid)
 	}
 	return did, spoiling(err)
 }
 
-// tidy gives back some of the mirror's space. One that flushes slowly takes few steps, and many snapshots may die between two.
-// It would then be given no new ones (mirrorKeepsUp), so that a switch always found one missing. So it deletes all but a few.
+// tidy frees some of the mirror's space, and deletes all but a few of its dead snapshots. A mirror that flushes slowly
+// takes few steps, and many snapshots may die between two. If those piled up, the mirror would be given no new
+// snapshots (mirrorKeepsUp), and a switch would always find one missing.
 func (m *mirror) tidy() (more bool, err error) {
 	m.s.mu.Lock()
 	surplus := len(m.garbage) - spareSnapshots/8
@@ -224,7 +231,7 @@ func (m *mirror) tidy() (more bool, err error) {
 	return more, err
 }
 
-// advance does a step's worth of the pass, and reports whether it got anywhere.
+// advance does one step's worth of the pass, and reports whether it made progress.
 func (m *mirror) advance(pending bool) (bool, error) {
 	if m.attachment != nil && !pending && !m.requested && m.s.options.Now() < m.restUntil {
 		return false, nil
@@ -276,14 +283,15 @@ func (m *mirror) advance(pending bool) (bool, error) {
 
 func (m *mirror) stepBytes() int { return cmp.Or(m.s.options.StepBytes, stepBytes) }
 
-// verifyDue reports whether a pass should verify as well as copy. A detached mirror may be waiting for that.
+// verifyDue reports whether a pass should verify as well as copy. A detached mirror may need that before it can be
+// attached.
 func (m *mirror) verifyDue() bool {
 	now := m.s.options.Now()
 	return m.full || m.rereading || now >= m.verifyAt || m.attachment == nil && now >= m.attachAt
 }
 
-// takeTurns calls some for the first group in todo until that says it is done,
-// then for the next, up to a step's worth.
+// takeTurns calls some for the first group in todo until it reports done, and then for the next groups, until the
+// step's bytes are used up.
 func (m *mirror) takeTurns(some func(c *shadow, goal extent) (done bool, err error)) error {
 	for len(m.todo) > 0 && m.spent < m.stride {
 		done := true
@@ -305,7 +313,8 @@ func (m *mirror) takeTurns(some func(c *shadow, goal extent) (done bool, err err
 	return nil
 }
 
-// yield lets requests have the processor, unless the writer waits for this very work. A whole step would keep them waiting for milliseconds.
+// yield lets requests have the processor, unless the writer is waiting for the mirror's work. A whole step without
+// yielding would delay requests by milliseconds.
 func (m *mirror) yield() {
 	m.s.mu.Lock()
 	may := m.s.running && m.s.hold == nil && !m.s.wayBackIsAway()
@@ -350,7 +359,8 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 	return true, m.verifyRecords()
 }
 
-// leaveMemory sees to it that the mirror's next reads of what it holds come from the device.
+// leaveMemory syncs and flushes the mirror and evicts it from the page cache, so that its next reads come from the
+// device.
 func (m *mirror) leaveMemory() error {
 	err := m.sync()
 	if flusher, ok := m.Backend.(backend.Flusher); ok && err == nil {
@@ -362,11 +372,11 @@ func (m *mirror) leaveMemory() error {
 	return cmp.Or(err, m.synced.Evict())
 }
 
-// readsShared reports whether a snapshot that both backends name is to be read. It is equal to itself, but
-// the operator's verification and a switch both say that the mirror is complete.
+// readsShared reports whether to read a snapshot file that both backends share. Such a file needs no comparison, but a
+// requested verification and a switch both claim that the mirror is complete, so they check that it is readable.
 func (m *mirror) readsShared() bool { return m.requested || m.approach.pending }
 
-// evict empties the page cache of the mirror. Files that it shares stay, unless they are to be read.
+// evict drops the mirror's files from the page cache. Shared snapshot files stay, unless they are to be read.
 func (m *mirror) evict() error {
 	dir := m.place.Dir(m.s.options.Dir)
 	if m.cached = false; m.readsShared() {
@@ -375,8 +385,8 @@ func (m *mirror) evict() error {
 	return disk.EvictUnshared(m.s.fs, dir)
 }
 
-// reopen closes the mirror, empties the page cache of it and opens it, so that what is
-// verified is what its recovery finds on the device, not what it remembers having been given.
+// reopen closes the mirror, drops it from the page cache and opens it again. So verification sees what the mirror's
+// recovery finds on the device, and not what it has in memory.
 func (m *mirror) reopen() (bool, error) {
 	before := m.instance
 	if err := m.sync(); err != nil || !m.close() {
@@ -416,7 +426,8 @@ func (m *mirror) endPass(pending bool) (bool, error) {
 	return m.nearSwitch()
 }
 
-// apply hands the batch to a detached mirror. It has no sync number, since the mirror is not known to be complete up to any.
+// apply writes the pending updates to a detached mirror. The batch has sync number 0, since the mirror is not known to
+// be complete up to any batch.
 func (m *mirror) apply() error {
 	if len(m.batch) == 0 {
 		return nil
@@ -448,7 +459,7 @@ func (m *mirror) write(batch backend.Batch) error {
 	return m.syncLazily()
 }
 
-// sync makes the mirror durable, and lets go of the snapshots that it has replaced.
+// sync makes the mirror durable, and then allows the deletion of the snapshots that it no longer refers to.
 func (m *mirror) sync() error {
 	if err := m.apply(); err != nil {
 		return err

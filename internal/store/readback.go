@@ -16,26 +16,30 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// Each batch that a mirror is given is read back, and compared in its canonical form. A kill can
-// come in between, and the old program cannot read the authority to make up for that. So what the batch
-// should leave is first noted beside the mark, and whoever opens the mirror after a kill compares it then.
-// A mirror that previews has the bytes of each batch compared before it writes them, and only its records are read back.
+// Each batch that a mirror is given is read back, and compared in its canonical form. The process can be killed between
+// the write and the comparison, and the old release cannot read the authority to make up for that. So a note with a
+// checksum of what the batch should leave is first written beside the watermark, and whoever opens the mirror after a
+// kill compares it with that note.
+//
+// For a mirror with Driver.Previews, the bytes of each batch are compared before they are written, and only its group
+// records are read back.
 
 const lastBatchMagic = "AFLOATB1"
 
-// lastBatchName alternates between two files. A start that takes a batch back must keep its note until then.
+// lastBatchName returns the name of a batch's note. Two files are used in turn, since a start that undoes a batch must
+// keep that batch's note until the undo is done.
 func lastBatchName(host backend.HostID, store, sequence uint64) string {
 	return fmt.Sprintf("host-%d-%016x.%d.batch", host, store, sequence%2)
 }
 
-// portion is part of what a batch leaves of a group: some entries, or else its record.
+// portion is a part of what a batch leaves of one group: either some entries, or the group's record.
 type portion struct {
 	group   backend.GroupID
 	entries []backend.Entry
 	record  extent
 }
 
-// recordsAfter returns what a batch leaves of each group to which it does more than append.
+// recordsAfter returns the resulting record of each group to which a batch does more than append.
 func recordsAfter(updates []backend.Update, before func(backend.GroupID) extent) (records map[backend.GroupID]extent) {
 	for i := range updates {
 		if u := &updates[i]; changesRecord(u) {
@@ -53,7 +57,8 @@ func recordsAfter(updates []backend.Update, before func(backend.GroupID) extent)
 	return records
 }
 
-// portionsOf returns all that a batch leaves. It is given what recordsAfter returns.
+// portionsOf returns everything that a batch leaves in a backend, without the entries that it drops again. records
+// comes from recordsAfter.
 func portionsOf(updates []backend.Update, records map[backend.GroupID]extent) []portion {
 	portions := make([]portion, 0, len(updates))
 	intact := map[backend.GroupID]uint64{} // how much of each log the later updates have left alone
@@ -74,7 +79,7 @@ func portionsOf(updates []backend.Update, records map[backend.GroupID]extent) []
 	return portions
 }
 
-// span says where a portion is. The first index of a record is 0.
+// span locates a portion. first is 0 if the portion is a record.
 type span struct {
 	group       backend.GroupID
 	first, last uint64
@@ -98,7 +103,7 @@ func (p *portion) append(b []byte) []byte {
 	return b
 }
 
-// readPortion reads what a mirror has in a span, up to about so many bytes.
+// readPortion reads what a mirror has in a span, up to about the given number of bytes.
 func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err error) {
 	if p.group = at.group; at.first != 0 {
 		p.entries, err = readMirror(mirror, at.group, at.first, at.last, bytes)
@@ -110,7 +115,8 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 	return p, err
 }
 
-// put applies a batch to a mirror, and compares what the mirror has made of it. It is given what recordsAfter returns, and needs the lock for writing.
+// put applies a batch to a mirror, and compares what the mirror has stored with the batch. records comes from
+// recordsAfter. The caller holds i.writing.
 func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) error {
 	s := i.store
 	r, witnessed := s.current(), s.witness.syncing.Load() == i
@@ -150,7 +156,8 @@ func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) 
 	return nil
 }
 
-// applyCompared applies a batch. A mirror that previews writes it only if its bytes say the same.
+// applyCompared applies a batch. With previews, the backend writes it only if its encoded bytes decode to the same
+// batch.
 func (i *instance) applyCompared(batch backend.Batch, previews bool) error {
 	if previews {
 		ours := batch
@@ -191,7 +198,8 @@ func sameEntry(a, b backend.Entry) bool {
 	return a.Index == b.Index && a.Term == b.Term && a.Kind == b.Kind && a.Level == b.Level && bytes.Equal(a.Data, b.Data)
 }
 
-// compareReadBack compares the mirror with the portions that its last batch should have left, but for entries that were previewed.
+// compareReadBack reads back the portions that the mirror's last batch should have left, and compares them. It skips
+// entries that were previewed.
 func (i *instance) compareReadBack(portions []portion, previews bool) error {
 	for n := range portions {
 		ours, at := &portions[n], portions[n].span()
@@ -213,15 +221,16 @@ func (i *instance) compareReadBack(portions []portion, previews bool) error {
 	return nil
 }
 
-// lastBatchFiles are those that describe the last batches which a mirror was given.
+// lastBatchFiles are the two notes, beside the watermark, that describe the last batches which a mirror was given.
 type lastBatchFiles struct {
 	mu sync.Mutex
-	// files are those of a store id, which a start may change. Each is nil until it is needed.
+	// files are named after the store id in store, which a start may change. Each is nil until it is needed.
 	store uint64
 	files [2]disk.File
 }
 
-// encodeNote appends a length, and then the sync number, the span of each portion and the checksum of them all.
+// encodeNote appends a batch's note: a length, and then the sync number, the span of each portion and one checksum of
+// all portions.
 func encodeNote(to []byte, sequence uint64, portions []portion, scratch *[]byte) []byte {
 	b, sum := field.AppendUint(field.AppendUint([]byte(lastBatchMagic), sequence), len(portions)), uint32(0)
 	for i := range portions {
@@ -233,8 +242,8 @@ func encodeNote(to []byte, sequence uint64, portions []portion, scratch *[]byte)
 	return field.AppendBytes(to, record.Seal(field.AppendUint(b, sum)))
 }
 
-// noteLastBatch writes a note beside the mark. Without one, only a kill during
-// this very batch closes the way back. So a failure just removes what is there.
+// noteLastBatch writes a batch's note beside the watermark. If that fails, it only removes the old file. A missing note
+// makes a rollback impossible only after a kill during this very batch.
 func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	f := &s.lastBatch
 	f.mu.Lock()
@@ -261,7 +270,8 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	}
 }
 
-// removeLastBatchNotes follows the deletion of the mirror. A note that stays misleads nobody.
+// removeLastBatchNotes deletes the notes after the mirror has been deleted. It ignores failures, since a leftover note
+// does no harm.
 func (s *Store) removeLastBatchNotes() {
 	f := &s.lastBatch
 	f.mu.Lock()
@@ -273,7 +283,8 @@ func (s *Store) removeLastBatchNotes() {
 	}
 }
 
-// comparedUpTo reports whether a mirror has all up to the mark's sync number, and has stored its last batch rightly.
+// comparedUpTo reports whether a mirror has every batch up to marked, the watermark's sync number, and has stored its
+// last batch correctly. marked may also be the constant witnessed.
 func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	sequence := mirror.Sequence()
 	switch {
@@ -291,7 +302,7 @@ func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	return same || !noted && sequence == marked // then that was compared before it was acknowledged
 }
 
-// openNote reports whether a note is whole and has a sync number, and returns what follows that.
+// openNote reports whether a note is intact and is for the given sync number, and returns a reader of the rest of it.
 func openNote(note []byte, sequence uint64) (field.Reader, bool) {
 	file := field.NewReader(note)
 	body, err := record.Unseal(file.Bytes(), lastBatchMagic)
@@ -300,7 +311,8 @@ func openNote(note []byte, sequence uint64) (field.Reader, bool) {
 	return in, matches
 }
 
-// matchesNote reports whether a note is of the mirror's last batch, and if so whether the mirror has what that should leave.
+// matchesNote reports whether a note is for the mirror's last batch, and if so whether the mirror holds what that batch
+// should have left.
 func matchesNote(mirror backend.Backend, note []byte) (noted, same bool) {
 	in, noted := openNote(note, mirror.Sequence())
 	if !noted {

@@ -15,27 +15,34 @@ type shadow struct {
 	// want is what the authority held when the mirror last looked. have is what
 	// the mirror holds, counting the batch that is not yet applied.
 	want, have extent
-	// intact and erased are the ledger's, for changes that mend has not yet passed on.
+	// intact and erased accumulate the ledger's fields of the same names (see change), until mend has applied those
+	// changes to the mirror.
 	intact uint64
 	erased bool
-	// unrelated is set for a group that was found in the mirror, until it is
-	// known how much of it is the authority's log.
+	// unrelated is set for a group that the mirror had when it was opened, until relate has found how much of that log
+	// matches the authority's.
 	unrelated bool
-	// inherited is the index up to which it was found with entries that nobody is known to have compared.
+	// inherited is the last index of the entries that the mirror had when it was opened, if those are not known to have
+	// been compared.
 	inherited uint64
-	// checked is the index up to which entries were read from the device and found equal. checkedTerm is that entry's, or 0.
+	// checked is the index up to which entries were read from the device and found equal. checkedTerm is that entry's
+	// term, or 0.
 	checked, checkedTerm uint64
-	// onceChecked is how far that had come before the verdicts were last taken back.
+	// onceChecked is the highest value that checked had before forgetVerified reset it.
 	onceChecked uint64
-	// sums are of those that come after the snapshot. One is lost when a cut or a snapshot falls inside its range.
+	// sums has the checksums of the verified entries after the snapshot. A checksum is dropped when a cut or a snapshot
+	// falls inside its range.
 	sums digests
-	// doubted is how much was checked before the pending switch was asked for, and reread how much of that has been read since.
+	// doubted is the value that checked had when the pending switch was requested. reread is the index up to which
+	// those entries have been read again since.
 	doubted, reread uint64
 	// synced is how much of the log was on the device when this pass began to verify.
 	synced uint64
-	// askFrom keeps a replica that was asked in vain to drop its log from being asked again for a way back, until it has a snapshot at that index or later.
+	// askFrom is set after the replica has ignored a request to compact its log. It is not asked again on behalf of a
+	// rollback mirror until it has a snapshot at that index or later.
 	askFrom uint64
-	// digests are of the ranges that the copy read from the authority.
+	// digests has the checksums of the ranges that the copy read from the authority, so that verification need not read
+	// them again.
 	digests digests
 	blob    shadowBlob
 }
@@ -87,7 +94,7 @@ func (c *shadow) toCheck(limit uint64) (first, last uint64) {
 	return first, limit
 }
 
-// keepUpTo takes back all that was known of the entries after an index.
+// keepUpTo forgets what was verified or read of the entries after index.
 func (c *shadow) keepUpTo(index uint64) {
 	if index < c.checked {
 		c.checked, c.checkedTerm = index, 0
@@ -97,7 +104,8 @@ func (c *shadow) keepUpTo(index uint64) {
 	c.digests = c.digests.within(0, index)
 }
 
-// forgetVerified takes back every verdict, except that a file which both backends name is equal to itself.
+// forgetVerified forgets everything that was verified of the group. A snapshot file that both backends share still
+// counts as equal.
 func (c *shadow) forgetVerified() {
 	if c.inherited <= c.checked { // they have been compared, whatever has become of them since
 		c.inherited = 0
@@ -118,8 +126,8 @@ func (m *mirror) shadow(g backend.GroupID) *shadow {
 	return c
 }
 
-// follow learns what the writer has done since the last look, and returns the size of its entries.
-// It returns errMoved, and learns nothing, while a detached mirror may still be given a batch.
+// follow updates the shadows with the writer's changes since the last call, and returns the size of the new entries. It
+// returns errMoved, and collects nothing, while a batch may still be on its way to a mirror that has been detached.
 func (m *mirror) follow() (bytes int, err error) {
 	type changed struct {
 		group backend.GroupID
@@ -163,7 +171,7 @@ func (m *mirror) followGroup(c *shadow, a *account) error {
 		superseded := c.blob.id
 		c.blob = shadowBlob{id: id}
 		m.retire(superseded)
-		// At once, or the old snapshot would take its room until the next pass.
+		// The new snapshot is linked at once, or the old one would keep its space until the next pass.
 		if _, err := m.findSnapshot(c); err != nil {
 			return err
 		}
@@ -177,14 +185,13 @@ func (m *mirror) followGroup(c *shadow, a *account) error {
 	return nil
 }
 
-// mend adds the update that makes the mirror's copy of a group a prefix of the
-// authority's, with its state, and then appends those of entries that come next.
-// Every change to a detached mirror's log goes through here.
+// mend queues the update that gives the mirror the authority's state for a group, and cuts the mirror's log back to a
+// prefix of the authority's. The update also appends those of the given entries that come next. Every change to a
+// detached mirror's log goes through here.
 //
-// The mirror must have the state's snapshot. Until it does, it keeps the group as it
-// was, with the old snapshot. So each of its records names a snapshot that is all
-// there, and has a prefix of the log that it describes: it is a whole replica, if an
-// older one, once staleUpTo has trimmed the description.
+// The mirror must already have the state's snapshot. Until it does, it keeps the group as it was, with the old
+// snapshot. So each of the mirror's records refers to a complete snapshot, and has a prefix of the log that it
+// describes. It is therefore a valid, if older, replica, once staleUpTo has trimmed the description.
 func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 	u, before := backend.Update{Group: c.group}, c.have
 	if before.state != nil {
@@ -211,7 +218,8 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 	}
 }
 
-// noteMended follows a change that has given the mirror the authority's state, and has left its entries alone up to an index.
+// noteMended updates a shadow after the mirror was given the authority's state, by a change that left its entries up to
+// index kept as they were.
 func (m *mirror) noteMended(c *shadow, kept uint64) {
 	m.overstated = m.overstated || kept < c.checked
 	c.keepUpTo(kept)
@@ -256,7 +264,7 @@ func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
 	return false, err
 }
 
-// relate finds how much of a group that was in the mirror is worth keeping.
+// relate compares a group that the mirror already had with the authority's log, and cuts whatever differs.
 func (m *mirror) relate(c *shadow) error {
 	if !c.erased && continues(c.have.state, c.want.state) {
 		agreed, err := lastAgreed(c.want.state.Base.Index, min(c.have.last, c.want.last), func(index uint64) (bool, error) {
@@ -313,7 +321,8 @@ func (m *mirror) copyEntries(c *shadow) error {
 	return nil
 }
 
-// copySnapshot links the snapshot, or else copies its next chunk. It leaves alone one that its writer is still sending.
+// copySnapshot hard-links the snapshot into the mirror, or else copies its next chunk. It skips a snapshot that its
+// SnapshotWriter is still sending to the mirror.
 func (m *mirror) copySnapshot(c *shadow) (done bool, err error) {
 	m.spent += 8 * turnCostBytes
 	if busy, err := m.findSnapshot(c); busy || err != nil || !c.awaitsSnapshot() {
@@ -322,7 +331,8 @@ func (m *mirror) copySnapshot(c *shadow) (done bool, err error) {
 	return false, m.copyChunk(c)
 }
 
-// findSnapshot learns how much the mirror has of a snapshot, and links it if that is nothing.
+// findSnapshot finds out how much of the wanted snapshot the mirror has. If it has nothing, findSnapshot tries to
+// hard-link the authority's file.
 func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 	s, b := m.s, &c.blob
 	if b.chunks > 0 || !c.awaitsSnapshot() {
@@ -362,7 +372,7 @@ func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 	return false, nil
 }
 
-// noteBlobs takes in blobs that were found in the mirror.
+// noteBlobs updates the shadows with the blobs that were found in the mirror.
 func (m *mirror) noteBlobs(found []backend.Blob) {
 	for _, b := range found {
 		if c := m.shadows[b.Group]; c != nil && c.blob.id == b.BlobID {
@@ -373,7 +383,8 @@ func (m *mirror) noteBlobs(found []backend.Blob) {
 	}
 }
 
-// noteShared takes in a snapshot that both backends name, and that has not been read back.
+// noteShared records a snapshot file that both backends share. It counts as verified, unless readsShared says that it
+// must be read.
 func (m *mirror) noteShared(b *shadowBlob) {
 	if b.checked = b.chunks; m.readsShared() {
 		b.checked = 0
@@ -413,10 +424,9 @@ func (m *mirror) noteRead(entries, bytes int) {
 	m.entrySum += int64(bytes)
 }
 
-// readUnmoved reads entries that the authority held when the mirror last
-// looked. Were it to return some that have replaced those since, the mirror
-// could end with one log and begin with another, and comparing terms after a
-// crash would not show it.
+// readUnmoved reads entries that the authority held at the last follow, and returns errMoved if they may have been
+// replaced since. If it returned the replacements, the mirror could begin with one log and end with another, and
+// comparing terms after a crash would not reveal that.
 func (m *mirror) readUnmoved(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := m.s.authority.Entries(g, first, last, max(maxBytes, 1))
 	switch {
@@ -434,7 +444,8 @@ func (m *mirror) moved(g backend.GroupID, first, last uint64) bool {
 	return m.s.ledger.moved(g, first, last)
 }
 
-// readAuthorityChunk does not hold the blob: once it is superseded the rest of it is not wanted.
+// readAuthorityChunk reads a chunk of a snapshot, or returns errMoved if that snapshot has been superseded. It does not
+// keep the blob alive, since the rest of a superseded snapshot is not needed.
 func (m *mirror) readAuthorityChunk(id backend.BlobID, n int) ([]byte, error) {
 	s := m.s
 	chunk, err := s.authority.Chunk(id, n)

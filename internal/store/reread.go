@@ -6,11 +6,12 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A verdict says what the device held when it was read, which may be days ago. So a switch has all that was verified
-// before it was asked for read again. That takes only the mirror: the entries after the snapshot are held to the sums that were
-// found equal then, and all else to its own checksums. The verdicts stand meanwhile, so the mirror stays attached, and VERIFIED whole.
+// A verification says what the device held when it was read, which may be days ago. So a switch reads again everything
+// that was verified before the switch was requested. That reads only the mirror: the entries after the snapshot are
+// compared with the checksums that were found equal earlier, and everything else with its own checksums. The earlier
+// results stay valid meanwhile, so the mirror stays attached, and VERIFIED unchanged.
 
-// doubt has all that is verified so far read again.
+// doubt marks everything that is verified so far to be read again.
 func (c *shadow) doubt() {
 	c.reread, c.doubted = 0, c.checked
 	b := &c.blob
@@ -20,7 +21,7 @@ func (c *shadow) doubt() {
 	b.checked = 0
 }
 
-// toReread returns the entries that are still in doubt. If there are none, first > last.
+// toReread returns the range of entries that have yet to be read again. If there are none, first > last.
 func (c *shadow) toReread() (first, last uint64) {
 	return max(c.reread, c.want.state.Base.Index) + 1, c.doubted
 }
@@ -30,7 +31,7 @@ func (c *shadow) inDoubt() bool {
 	return first <= last
 }
 
-// rereadNext reads some of the entries that are in doubt, up to about so many bytes unless one sum covers more.
+// rereadNext reads again the next entries in doubt: about maxBytes of them, or more if one checksum covers more.
 func (c *shadow) rereadNext(mirror backend.Source, maxBytes int) (count, bytes int, err error) {
 	first, last := c.toReread()
 	if i := slices.IndexFunc(c.sums, func(d digest) bool { return d.last >= first }); i >= 0 {

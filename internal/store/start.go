@@ -11,8 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// start takes a store into service. A crash between any two of its steps leaves
-// one that the next start judges no more kindly, and no more harshly, than this.
+// start takes a store into service. After a crash between any two of its steps, the next start trusts the disk neither
+// more nor less than this one does.
 func (s *Store) start() error {
 	s.starting = true
 	if err := cmp.Or(s.admit(s.current()), s.admitPlace(s.current().Authority), s.admitAnchorDir()); err != nil {
@@ -34,8 +34,9 @@ func (s *Store) start() error {
 	}
 	s.atStart = freshness.Judge(evidence)
 	verdict, found := s.atStart.Disk, evidence.Mark
-	// This comes before STORE names a sync number that the mirror may lack. It comes before standings are
-	// lowered too, or a crash could leave the authority two batches ahead: after a take-up it would then pass for a newer disk.
+	// The mirror is attached before STORE gets a sync number that the mirror may lack. It is also attached before
+	// standings are lowered. Otherwise a crash could leave the authority two batches ahead, and after an offline
+	// rollback that backend would be mistaken for a newer disk.
 	complete, mirroredUpTo := s.mirror.expected != nil, evidence.Sequence
 	if !complete && verdict == freshness.Current && found.Mirrored == s.current().Pair() {
 		complete, mirroredUpTo = true, found.Sequence
@@ -113,7 +114,8 @@ func (s *Store) gatherEvidence() (e freshness.Evidence, boot uint64, err error) 
 	return e, boot, nil
 }
 
-// beginBoot changes STORE so that it names this run, and so that the next start can still judge the mark if this one crashes before replacing that.
+// beginBoot changes r so that it names this run. It also keeps enough of the previous run that the next start can still
+// judge the old watermark, if this start crashes before replacing it.
 func (s *Store) beginBoot(r *record.Record, boot uint64, e freshness.Evidence) {
 	priorBoot := uint64(0)
 	switch s.atStart.Disk {
@@ -127,11 +129,12 @@ func (s *Store) beginBoot(r *record.Record, boot uint64, e freshness.Evidence) {
 	r.Boot, r.PriorBoot = boot, priorBoot
 }
 
-// markStart ends a start by writing its mark. complete says that the mirror has every batch that was acknowledged, and
-// witnessInRecord that the flag InStep is to go on saying so.
+// markStart ends a start by writing its watermark. complete says that the mirror has every acknowledged batch, and
+// witnessInRecord that the flag InStep stays set as the mirror's witness.
 func (s *Store) markStart(complete, witnessInRecord, memoryRestored bool) error {
-	// Without a mark, the tallies may belong to another copy of the store that is running. They are not needed either,
-	// since at worst they would make the replicas unproven, which those are already.
+	// Without a valid watermark, the transport's counters (tallies) may belong to another copy of the store that is
+	// running. They are not needed either, since at worst they would make the replicas unproven, which those are
+	// already.
 	if s.atStart.Disk == freshness.Unknown && !s.options.TrustDisk {
 		if err := s.mark.DropTallies(); err != nil {
 			return fmt.Errorf("%w; the runtime folder must be writable", err)
@@ -174,8 +177,9 @@ func (s *Store) lower(e freshness.Evidence) error {
 			return errUnchanged
 		}
 		if v.Disk == freshness.Behind {
-			// Lowering takes a sync number, and may so bring the disk level with the mark. It must first stop naming
-			// that mark's boot. The operator's acceptance stays with the newer disk, which may yet come back.
+			// Lowering the standings takes a sync number, which could make the disk appear to have reached the
+			// watermark. So STORE must first stop naming the watermark's boot. The operator's acceptance stays with the
+			// newer disk, which may yet come back.
 			r.Boot, r.PriorBoot, r.LeftMarks, r.Accepted = 0, 0, nil, false
 		}
 		return nil
@@ -184,8 +188,8 @@ func (s *Store) lower(e freshness.Evidence) error {
 		return err
 	}
 	if e.TakenUpStale {
-		// The take-up's batch took no new sync number, and may have gone back by one. STORE
-		// and the mark must come to name a number that the backend never had without that batch.
+		// The offline rollback's batch took no new sync number, and may have lowered the number by one. STORE and the
+		// watermark must move on to a number that the backend never had without that batch.
 		s.sequence += 2
 	}
 	var updates []backend.Update
@@ -196,7 +200,7 @@ func (s *Store) lower(e freshness.Evidence) error {
 			updates = append(updates, backend.Update{Group: state.Group, State: &state})
 		}
 	}
-	// Even with nobody to lower, the authority must come level with STORE.
+	// Even if no replica is lowered, the authority's sync number must catch up with the one in STORE.
 	if len(updates) == 0 && s.authority.Sequence() == s.sequence {
 		return nil
 	}
@@ -206,7 +210,8 @@ func (s *Store) lower(e freshness.Evidence) error {
 	return s.commit(s.authority, updates)
 }
 
-// TakenOnTrust reports whether this start has found no mark, and has proven replicas only by [Options.TrustDisk].
+// TakenOnTrust reports whether this start has found no watermark, and has kept replicas proven only because of
+// [Options.TrustDisk].
 func (s *Store) TakenOnTrust() bool { return s.atStart.TakenOnTrust }
 
 // TrustsDisk returns [Options.TrustDisk].

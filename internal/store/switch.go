@@ -12,28 +12,30 @@ import (
 )
 
 const (
-	// A hold gives up after firstPatience, and in later tries after up to
-	// lastPatience. Both are in addition to a few of this disk's ordinary syncs.
+	// A hold of the writer times out after firstPatience, and in later tries after up to lastPatience. A few times this
+	// disk's ordinary sync time is added to both.
 	firstPatience = 25 * time.Millisecond
 	lastPatience  = 200 * time.Millisecond
 	patientTries  = 3 // after which a hold may last that long
-	// But a switch must end, also where its last step always takes longer, as on a starved processor. So its own
-	// holds go on growing, up to utmostPatience. The host first gives up its leaderships, so that few wait for it.
+	// But a switch must eventually succeed, even where its last step always takes longer, as on a starved processor. So
+	// the timeout of a switch's holds goes on growing, up to utmostPatience. The host first gives up its leaderships,
+	// so that few writes wait for it.
 	utmostPatience = 1600 * time.Millisecond
-	// A switch that gave up is tried again after a wait between these.
+	// A switch that timed out is tried again after a wait that doubles from firstSwitchRetry to lastSwitchRetry.
 	firstSwitchRetry = 250 * time.Millisecond
 	lastSwitchRetry  = 8 * time.Second
 
-	// A switch is tried after a pass that read no more than nearBytes, or else
-	// after nearRounds of passes: under a heavy load they may get no smaller.
+	// A switch is tried after a pass that read no more than nearBytes, or else after nearRounds passes, since under a
+	// heavy load the passes may get no smaller.
 	nearBytes  = 256 << 10
 	nearRounds = 8
 
-	// closeBytes is the most that may be left for a switch to count as close.
+	// closeBytes is the largest backlog with which a switch counts as close (approach.close).
 	closeBytes = 16 << 20
 
-	// A switch back is usually followed by a drain, and by a release that lacks the other backend.
-	// To flush and read that backend meanwhile would only slow the drain, so this waits for restAfterGoingBack.
+	// A switch back is usually followed by a drain, and by a restart on a release that lacks the other backend.
+	// Flushing and verifying that backend meanwhile would only slow the drain, so the verification waits for
+	// restAfterGoingBack.
 	restAfterGoingBack = 2 * time.Second
 )
 
@@ -42,35 +44,34 @@ type approach struct {
 	pending bool
 	// rounds counts the passes since the mirror was first verified in full.
 	rounds int
-	// close says that only recent writes are left.
+	// close says that only recent writes are left to copy and verify.
 	close bool
 	tries int
 	tryAt time.Duration
-	// rereadBytes is how much reread has read.
+	// reread verifies the files that the mirror's next Open would read, and rereadBytes is how much it has read.
 	reread      rereading
 	rereadBytes int64
 }
 
-// patience is how long its next hold may last.
+// patience returns the timeout of the switch's next hold.
 func (a *approach) patience() time.Duration { return doubled(firstPatience, utmostPatience, a.tries) }
 
-// hold keeps the writer from starting a batch. It is under Store.mu.
+// hold pauses the writer: it starts no batch while Store.hold is set. A hold is under Store.mu.
 //
-// It is the writer that ends a hold which lasts too long, by setting Store.hold
-// to nil. So the bound does not depend on the mirror ever returning from a call.
+// It is the writer that ends a hold which lasts too long, by setting Store.hold to nil. So the timeout does not depend
+// on the mirror ever returning from a call.
 type hold struct {
 	patience, began time.Duration
-	// replacing is the old record, from the moment that the switch is decided.
-	// After that there is no giving up.
+	// replacing is the old record, from the moment that the switch is decided. After that the hold cannot time out.
 	replacing *record.Record
 	ended     chan struct{}
-	// steps counts the mirror's steps under it.
+	// steps counts the mirror's steps during the hold, by which the writer sees progress.
 	steps int
 }
 
 var errGaveUp = errors.New("the writer would wait no longer")
 
-// awaitSwitch is the writer's side of a hold. It needs mu.
+// awaitSwitch makes the writer wait until the current hold has ended or timed out. It needs mu.
 func (s *Store) awaitSwitch() {
 	h := s.hold
 	if h == nil {
@@ -90,8 +91,9 @@ func (s *Store) awaitSwitch() {
 	s.hold = nil
 }
 
-// intend notes whether a switch is pending. One that has just become so rests on nothing that was read before (reread.go).
-// A backend that may answer from its memory is reopened for that.
+// intend notes whether a switch is pending. A newly requested switch trusts nothing that was read before it, so
+// everything is marked to be read again (reread.go). A backend that may answer reads from its memory is reopened for
+// that.
 func (m *mirror) intend(pending bool) {
 	if pending == m.approach.pending {
 		return
@@ -122,8 +124,8 @@ func (m *mirror) maySwitch() bool {
 	return s.mirrorHasUnsavedSnapshots() && s.asked.verifies == m.asked.verifies && s.options.Now() >= m.approach.tryAt
 }
 
-// nearSwitch ends a pass while a switch is pending: it switches if little is
-// left. It reports whether the next pass should follow at once.
+// nearSwitch ends a pass while a switch is pending, and tries the switch if little is left. It reports whether the next
+// pass should follow at once.
 func (m *mirror) nearSwitch() (bool, error) {
 	a, left := &m.approach, m.survey()
 	a.rounds++
@@ -156,7 +158,7 @@ func (m *mirror) nearSwitch() (bool, error) {
 	return true, err
 }
 
-// trySwitch holds the writer, proves the mirror equal, and makes it the authority.
+// trySwitch pauses the writer, proves the mirror equal to the authority, and makes it the authority.
 func (m *mirror) trySwitch() error {
 	candidate := m.instance
 	err := m.whileHeld(m.approach.patience(), func(h *hold) error {
@@ -181,7 +183,8 @@ func (m *mirror) trySwitch() error {
 	return err
 }
 
-// stampForSwitch has the next authority stamp its last batch, since the copies stay with the former one.
+// stampForSwitch makes the next authority record that its last batch is synced (Attest), since the copy files stay with
+// the former authority.
 func (m *mirror) stampForSwitch() error {
 	if !m.s.current().KeepsCopies() {
 		return nil
@@ -194,7 +197,8 @@ func (m *mirror) stampForSwitch() error {
 	return spoiling(m.Attest())
 }
 
-// whileHeld holds the writer for a while, and calls do once the shadows know all that it has saved.
+// whileHeld pauses the writer for about patience at most, and calls do once the shadows reflect all that the writer has
+// saved.
 func (m *mirror) whileHeld(patience time.Duration, do func(*hold) error) error {
 	s := m.s
 	if err := m.sync(); err != nil { // so that little is left to sync under the hold
@@ -216,7 +220,7 @@ func (m *mirror) whileHeld(patience time.Duration, do func(*hold) error) error {
 	return err
 }
 
-// beginHold returns once the batch in flight is done.
+// beginHold pauses the writer, and returns once the batch in flight is done.
 func (s *Store) beginHold(patience time.Duration) *hold {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -243,7 +247,7 @@ func (s *Store) holds(h *hold) bool {
 	return s.hold == h
 }
 
-// goesOn is holds, and also tells the writer that the mirror is at work.
+// goesOn reports whether h is still in force, and tells the writer that the mirror is making progress.
 func (s *Store) goesOn(h *hold) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -251,7 +255,7 @@ func (s *Store) goesOn(h *hold) bool {
 	return s.hold == h
 }
 
-// finishPhase does the whole of a phase under a hold, or before there is a writer. It leaves its last batch unapplied.
+// finishPhase runs a whole phase during a hold, or with a nil h during a start. It leaves its last batch unapplied.
 func (m *mirror) finishPhase(h *hold, p phase, some func(*shadow, extent) (bool, error)) error {
 	for m.enter(p); len(m.todo) > 0; {
 		if err := m.apply(); err != nil {
@@ -304,7 +308,8 @@ func (m *mirror) proveEqual(h *hold) error {
 	return compareRecords(ours, theirs)
 }
 
-// decide replaces STORE, unless the writer or the operator has got in first.
+// decide replaces STORE with a record in which the roles are swapped, unless the hold has timed out or an operator's
+// command has intervened. It reports whether it has.
 func (m *mirror) decide(h *hold) (bool, error) {
 	s, checksum := m.s, m.checksum()
 	s.recordMu.Lock()
@@ -338,8 +343,9 @@ func (m *mirror) decide(h *hold) (bool, error) {
 	return true, nil
 }
 
-// swap exchanges the roles. The two backends are equal, so the way back is complete from the start. But what
-// the former authority wrote was read from its caches, so that is verified again, against the sums that are known.
+// swap exchanges the roles in memory. The two backends are equal, so the rollback mirror is complete from the start.
+// But the comparison read the former authority from its caches, so that backend is verified again from the device,
+// against the known checksums.
 func (m *mirror) swap(held time.Duration) {
 	s := m.s
 	m.approach, m.measureAt = approach{}, 0

@@ -7,31 +7,34 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// proof is how a start after a power loss will tell damage to a batch from a write that was never synced.
+// proof is the means by which a start after a power loss will tell a damaged batch from one that was never synced.
 type proof int
 
 const (
 	// unproved is for the batches of a start or an offline tool, which acknowledge nothing.
 	unproved proof = iota
-	// byBackendsStamp is a second sync of each backend, after its first. A store of the first format has no other way.
+	// byBackendsStamp means that each backend records, with a second sync, that the batch was synced (Attest). A store
+	// of format 1 has no other way.
 	byBackendsStamp
-	// byCopy is a copy that is synced beside the logs: see copies.go.
+	// byCopy means that a copy of the batch is synced concurrently with the logs: see copies.go.
 	byCopy
-	// byStampInCopy is one stamp in the copy's place, once both logs are synced.
+	// byStampInCopy means that, once both logs are synced, a short record of that fact (a stamp) is synced to the
+	// copy's file.
 	byStampInCopy
 )
 
-// syncOrder says what waits for what in saving one batch.
+// syncOrder is the plan for saving one batch: which writes and syncs wait for which.
 type syncOrder struct {
 	proof proof
-	// mirrorAtOnce has an attached mirror given the batch beside the authority, and not after its sync.
+	// mirrorAtOnce means that an attached mirror gets the batch concurrently with the authority, and not after the
+	// authority's sync.
 	mirrorAtOnce bool
-	// overlap is set if the store has goroutines.
+	// overlap is set if the store runs its own goroutines, so that the writes can be concurrent.
 	overlap bool
 	bytes   int
 }
 
-// orderSyncs needs mu.
+// orderSyncs chooses the syncOrder for a batch. It needs mu.
 func (s *Store) orderSyncs(authority *instance, batch backend.Batch, bytes int) syncOrder {
 	order := syncOrder{overlap: s.running, bytes: bytes}
 	switch {
@@ -44,8 +47,10 @@ func (s *Store) orderSyncs(authority *instance, batch backend.Batch, bytes int) 
 	default:
 		order.proof = byStampInCopy
 	}
-	// A start must take back a batch that only the mirror has. Appends it just cuts, but for a compaction it copies the group's log again.
-	// That is worth a sync for each vote and snapshot only beside a copy, which leaves the mirror ahead after few power losses.
+	// After a crash, a start must undo a batch that only the mirror has. It undoes appends with a cut, but to undo a
+	// compaction it must copy the group's log again. So the mirror normally gets anything but appends after the
+	// authority's sync. When the batch has a copy, few power losses leave the mirror ahead, so a rollback mirror then
+	// gets new states at once too. That saves a sync for each vote and snapshot.
 	mustFollow := changesRecord
 	if order.proof == byCopy && s.attached != nil && s.witness.syncing.Load() == s.attached.mirror {
 		mustFollow = rewritesLog

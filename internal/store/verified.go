@@ -15,20 +15,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// The file VERIFIED says what has been read back from the mirror and found equal
-// to the authority. After a restart that need not be compared again, and a release
-// which cannot read the authority knows how much of the mirror to believe.
+// The file VERIFIED says what has been read back from the mirror and found equal to the authority. After a restart that
+// need not be compared again, and a release which cannot read the authority knows how much of the mirror to trust.
 //
-// The file lists only what is synced, and may be missing. The mirror's log may have been cut since it
-// was written, so a group's part counts only if the mirror still has the last entry that it names.
-// A copy can put that very entry back, so the file is brought up to date before one.
+// The file lists only what is synced, and may be missing. The mirror's log may have been cut since the file was
+// written, so a group's part counts only if the mirror still has the last entry that it names. Copying can bring that
+// very entry back, so after a cut the file is updated before anything is copied.
 
 const (
 	verifiedName  = "VERIFIED"
 	verifiedMagic = "AFLOATV1"
 )
 
-// verified is the content of VERIFIED. The zero value vouches for nothing.
+// verified is the content of VERIFIED. The zero value says that nothing is verified.
 type verified struct {
 	// mirror is the instance that was read.
 	mirror uint64
@@ -106,8 +105,8 @@ func (s *Store) forgetVerified() error {
 	return nil
 }
 
-// recall gives the shadow of a mirror that was just opened what was verified before. By Log
-// Matching, a log that has the last of those entries has all the others.
+// recall restores, in the shadow of a newly opened mirror, what was verified before. It checks only the last verified
+// entry: by Log Matching, a log that has that entry has all the earlier ones.
 func (v *verified) recall(c *shadow, mirror backend.Source) {
 	saved, state := v.groups[c.group], c.have.state
 	if state == nil || saved.incarnation != state.Incarnation {
@@ -124,7 +123,8 @@ func (v *verified) recall(c *shadow, mirror backend.Source) {
 	}
 }
 
-// saveVerified rewrites the file. If that fails it removes it, so that it never says too much.
+// saveVerified rewrites the file. If that fails it removes the file, so that it never lists entries that are no longer
+// verified.
 func (m *mirror) saveVerified() error {
 	v := verified{mirror: m.place.Instance, sequence: m.sequence, groups: map[backend.GroupID]verifiedGroup{}}
 	records := newChecksummer()

@@ -15,11 +15,11 @@ import (
 // rangeEntries is the width of the aligned ranges that entries are compared in.
 const rangeEntries = 1024
 
-// verifySome reads a piece of goal back from both backends, and compares it. It
-// takes only what the mirror has synced, since that has left the page cache.
+// verifySome reads a piece of goal back from both backends, and compares it. It takes only what the mirror has synced,
+// since only that has been evicted from the page cache.
 //
-// A store does not know what is committed. It verifies whatever is there, and
-// mend takes back the verdict on entries that are later replaced.
+// A store does not know what is committed. It verifies whatever is there, and mend forgets the result for entries that
+// are later replaced.
 func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 	if !c.current() {
 		return true, nil
@@ -91,10 +91,10 @@ func (c *shadow) matched(d digest) {
 
 func endOfRange(index uint64) uint64 { return index | (rangeEntries - 1) }
 
-// verifyChunk reads the next chunk back, and after the last checks the SHA-256
-// in the authority's header. If the file is shared, or was just copied, a good sum
-// vouches for both backends, and the authority is read again only to locate a fault.
-// A shared file is read only for a switch, or if the operator has asked for that.
+// verifyChunk reads the next chunk of a snapshot back from the mirror, and after the last one checks the SHA-256 in the
+// authority's header. If the file is shared, or was just copied, a correct SHA-256 covers both backends, and the
+// authority is read again only to locate a fault. A shared file is read only for a switch, or for a verification that
+// the operator has requested.
 func (m *mirror) verifyChunk(c *shadow) error {
 	b := &c.blob
 	if m.wasRestored(b) {
@@ -104,7 +104,7 @@ func (m *mirror) verifyChunk(c *shadow) error {
 	readBoth := b.copied < c.wantChunks() && !b.linked
 	chunk, err := readMirrorChunk(m, b.id, b.checked)
 	if err != nil {
-		// Damage to a file that they share is the authority's, and its replica mends both.
+		// Damage to a shared file counts as the authority's, and the replica's repair replaces it in both backends.
 		_, damage := m.readAuthorityChunk(b.id, b.checked)
 		if b.linked && m.passesOver(damage) {
 			b.checked = b.chunks
@@ -156,7 +156,7 @@ func (m *mirror) verifyRecords() error {
 	return compareRecords(given, stored)
 }
 
-// verifyBlobs checks that an opening has found all the snapshots that the mirror was given.
+// verifyBlobs checks that a reopened mirror has found all the snapshots that it was given.
 func (m *mirror) verifyBlobs(found []backend.Blob) error {
 	chunks := map[backend.BlobID]int{}
 	for _, b := range found {
@@ -178,7 +178,8 @@ func (m *mirror) records() ([]backend.Replica, error) {
 	return stored, nil
 }
 
-// unlessPassing returns a verdict on a read that has failed, unless it was the process that lacked something.
+// unlessPassing returns verdict for a failed read. If the read failed only for lack of file descriptors or memory,
+// which says nothing about the data, it returns err.
 func unlessPassing(err, verdict error) error {
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
 		return err
@@ -186,7 +187,8 @@ func unlessPassing(err, verdict error) error {
 	return verdict
 }
 
-// rereadForSwitch has a mirror that is about to be switched to read on in what its next start would need, such as votes.
+// rereadForSwitch does one step of verifying the files that the mirror's next Open would need, such as those with the
+// votes. It does nothing unless a switch is pending.
 func (m *mirror) rereadForSwitch() (done bool, err error) {
 	if !m.approach.pending {
 		return true, nil
@@ -199,8 +201,9 @@ func (m *mirror) rereadForSwitch() (done bool, err error) {
 	return done, unopenable(err)
 }
 
-// rereadIfDue does a step of the same after a switch, and in each pass of the scrub. Those read the entries by themselves.
-// It reads more than was written since the last step, so that it ends under any load. It reports whether it did anything.
+// rereadIfDue does a step of the same verification as rereadForSwitch, after a switch and in each pass of the scrub,
+// both of which read the entries separately. A step reads more than was written since the last one, so that it ends
+// under any load. It reports whether it did anything.
 func (m *mirror) rereadIfDue(written int) (bool, error) {
 	switch {
 	case m.full || m.approach.pending, !m.rereadDue && !m.rereadBegun:
@@ -219,7 +222,7 @@ func (m *mirror) rereadIfDue(written int) (bool, error) {
 	return true, unopenable(hindersStart(err))
 }
 
-// unopenable is the verdict on a mirror whose next start would fail.
+// unopenable turns an error in the files that the mirror's next Open needs into a mismatch.
 func unopenable(err error) error {
 	if err == nil {
 		return nil
@@ -227,8 +230,8 @@ func unopenable(err error) error {
 	return unlessPassing(err, mismatch("it could not be opened again: "+err.Error()))
 }
 
-// readMirror reads entries that should add up to so many bytes. A checksum that
-// cannot be computed is a mismatch.
+// readMirror reads entries from the mirror that should add up to the given number of bytes. A failed read counts as a
+// mismatch.
 func readMirror(mirror backend.Source, g backend.GroupID, first, last uint64, bytes int) ([]backend.Entry, error) {
 	theirs, err := mirror.Entries(g, first, last, bytes+1)
 	if err != nil || len(theirs) == 0 {
@@ -260,7 +263,7 @@ func compareChunks(id backend.BlobID, n int, ours, theirs []byte) error {
 	return nil
 }
 
-// compareRecords compares two lists of records, both by group, in their canonical bytes.
+// compareRecords compares two lists of group records, both sorted by group, in their canonical bytes.
 func compareRecords(ours, theirs []backend.Replica) error {
 	var a, b []byte
 	for i := range max(len(ours), len(theirs)) {

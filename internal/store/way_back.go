@@ -8,20 +8,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// The old release cannot read a write that only the new backend has. So while the way back has all that was
-// acknowledged, the writer keeps it so: it waits for the way back to take each batch (dual.go), gives it any snapshot
-// that it lacks, and begins no batch while it is being opened. The host then runs at the pace of the slower backend.
+// The old release cannot read a write that only the new backend has. So while the rollback mirror (the way back) has
+// every acknowledged write, the writer keeps it that way: it waits for the mirror to take each batch (dual.go), gives
+// it any snapshot that it lacks, and begins no batch while the mirror is being opened. The host then runs at the pace
+// of the slower backend.
 //
-// Only a fault or the operator ends that: the way back fails, differs, finds no room, hangs or is paused.
-// None of those may stop the authority, since one cause can strike the mirrors of all hosts at once.
+// Only a fault or the operator ends that: the mirror fails, differs, runs out of space, hangs or is paused. None of
+// those may stop the authority, since one cause can strike the mirrors of all hosts at once.
 
 const (
-	// hangPatience is how long a way back may do nothing for a writer that waits, before it is taken to hang.
-	// That must cost less than an election, since the host's groups may have no replica to spare.
+	// hangPatience is how long the writer waits for a rollback mirror that makes no progress, before it treats the
+	// mirror as hung. The wait must cost less than an election, since the host's groups may have no replica to spare.
 	hangPatience = 500 * time.Millisecond
-	// Load slows both backends. So for a batch, the way back also gets loadSyncs times what the authority took.
+	// Load slows both backends. So for each batch the rollback mirror also gets loadSyncs times as long as the
+	// authority took.
 	loadSyncs = 6
-	// oldestBackend is the one that all releases have, so a store on it has no need of a way back.
+	// oldestBackend is the backend that all releases have, so a store on it needs no rollback mirror.
 	oldestBackend = "flat"
 )
 
@@ -32,20 +34,22 @@ func needsWayBack(r *record.Record) bool {
 	return r.WayBack && r.Mirror.Exists() && r.Authority.Backend != oldestBackend
 }
 
-// keepsWayBack reports whether the next batch must reach the way back before it is acknowledged.
-// Without Run nothing could happen while the writer waited. It needs mu.
+// keepsWayBack reports whether the next batch must reach the rollback mirror before it is acknowledged. It is false
+// without Run, since nothing else could make progress while the writer waited. It needs mu.
 func (s *Store) keepsWayBack() bool {
 	r := s.current()
 	return s.running && s.err == nil && s.completePair == r.Pair() && needsWayBack(r) && !r.Paused && r.Mismatch == ""
 }
 
-// wayBackIsAway reports whether such a way back cannot take a batch just now. It needs mu.
+// wayBackIsAway reports whether the next batch must reach the rollback mirror, and that mirror cannot take it yet. It
+// needs mu.
 func (s *Store) wayBackIsAway() bool {
 	a := s.attached
 	return s.keepsWayBack() && !s.closing && (a == nil || a.leaving || !a.witnessTried && s.lacksWitness())
 }
 
-// awaitMirror is what the writer waits for before a batch. It needs mu.
+// awaitMirror makes the writer wait, before a batch, for the rollback mirror to be ready and for any hold to end. It
+// needs mu.
 func (s *Store) awaitMirror() {
 	for again := true; again; again = s.wayBackIsAway() {
 		s.awaitWayBack()
@@ -53,7 +57,8 @@ func (s *Store) awaitMirror() {
 	}
 }
 
-// awaitWayBack needs mu, and lets go of it meanwhile.
+// awaitWayBack waits until the rollback mirror can take a batch. After hangPatience it gives up, and the mirror no
+// longer counts as complete. It needs mu, and releases it meanwhile.
 func (s *Store) awaitWayBack() {
 	if !s.wayBackIsAway() {
 		return
@@ -72,7 +77,7 @@ func (s *Store) awaitWayBack() {
 	}
 }
 
-// watch measures a wait in ticks, so that the time for which the whole process stood still does not count.
+// watch measures a wait by counting ticks, so that time during which the whole process was frozen does not count.
 type watch struct {
 	ticks <-chan time.Time
 	left  time.Duration
@@ -80,7 +85,8 @@ type watch struct {
 
 func newWatch(limit time.Duration) watch { return watch{time.Tick(tick), limit} }
 
-// awaitWayBack returns the outcome of a delivery to the way back, or errSlow if that hangs or has no room.
+// awaitWayBack returns the outcome of a delivery to the rollback mirror, or errSlow if that mirror hangs or has no
+// space.
 func (d *delivery) awaitWayBack(syncTime time.Duration) error {
 	s := d.to.mirror.store
 	for wait := newWatch(s.hangPatience() + loadSyncs*syncTime); wait.left > 0; wait.left -= tick {
@@ -105,7 +111,8 @@ func (s *Store) setOutrun(outrun bool) {
 	s.wayBackOutrun = outrun
 }
 
-// awaitCatchingUp is the writer's side of a hold that lasts for as long as the mirror gets on. It needs mu, and lets go of it meanwhile.
+// awaitCatchingUp keeps the writer paused in a hold for as long as the mirror makes progress. It needs mu, and releases
+// it meanwhile.
 func (s *Store) awaitCatchingUp(h *hold) {
 	for wait, steps := newWatch(s.hangPatience()), h.steps; s.hold == h && wait.left > 0 && !s.closing && !s.mirrorLacksRoom() && !s.current().Paused; {
 		s.mu.Unlock()
@@ -120,8 +127,9 @@ func (s *Store) awaitCatchingUp(h *hold) {
 	}
 }
 
-// supplyWayBack gives the way back the snapshots that a batch names, if it was not there to take them as they were finished.
-// A copy to another disk would take too long. It needs mu, and lets go of it meanwhile.
+// supplyWayBack gives the rollback mirror the snapshots that a batch refers to, if it missed them when they were
+// finished. It does nothing for a mirror on another disk, since that copy would take too long. It needs mu, and
+// releases it meanwhile.
 func (s *Store) supplyWayBack(updates []backend.Update) {
 	if s.current().LiesApart() {
 		return
@@ -138,7 +146,8 @@ func (s *Store) supplyWayBack(updates []backend.Update) {
 	}
 }
 
-// detachToReopen detaches the mirror. The way back first gets the batch in flight, and the next one waits for its return.
+// detachToReopen detaches the mirror so that it can be reopened. A rollback mirror first gets the batch in flight, and
+// the next batch waits until it is attached again.
 func (m *mirror) detachToReopen() {
 	s := m.s
 	s.mu.Lock()
@@ -150,7 +159,7 @@ func (m *mirror) detachToReopen() {
 	s.attached = nil
 }
 
-// isAwaited reports whether the writer begins no batch until the mirror is attached.
+// isAwaited reports whether the writer is waiting for the mirror to be attached before it begins another batch.
 func (m *mirror) isAwaited() bool {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()

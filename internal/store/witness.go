@@ -16,37 +16,42 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A power loss takes the mark, and whatever the mirror had not synced. So an attached way back is synced for each batch,
-// and a witness says so. It is durably withdrawn before any batch is acknowledged without that.
-// The witness is a flag in STORE where that will do (in_step.go). Otherwise it is the file WITNESS, with notes:
+// A power loss destroys the watermark, and whatever the mirror had not synced. So an attached rollback mirror is synced
+// for each batch, and a durable record, the witness, says so. The witness is durably removed before any batch is
+// acknowledged that the mirror has not synced. Where possible it is a flag in STORE (in_step.go). Otherwise it is the
+// file WITNESS.
 //
-// The mirror's last batch may reach the device before it has been read back. So the note of
-// what that should leave (readback.go) is synced before the mirror is given it.
+// The file comes with notes, because the mirror's last batch may reach the device before it has been read back. A note
+// describes what a batch should leave in the mirror (readback.go), and is synced before the mirror is given that batch.
 //
-// The writer must be able to remove the file however the mirror fails, so it lies beside the authority. So do
-// the notes, and a mirror whose volume has been put back by more than a batch therefore matches neither, unless the
-// roles have changed since. What the notes cannot show, the authority's other file does within a second (reached.go).
+// The writer must be able to remove WITNESS however the mirror fails, so the file lies beside the authority. So do the
+// notes of the last two batches. A mirror whose volume has been restored to more than one batch earlier therefore
+// matches neither note, unless the roles have changed since. What the notes cannot show, the file REACHED beside the
+// authority shows within a second (reached.go).
 
 const (
 	witnessMagic = "AFLOATW1"
 	// witnessRetry is how long a mirror goes without a witness after one could not be written.
 	witnessRetry = 5 * time.Second
-	// witnessed takes the place of the mark's sync number, where it is the witness that vouches for the mirror.
+	// witnessed is passed in place of the watermark's sync number when it is the witness that shows the mirror to be
+	// complete.
 	witnessed = everything - 1
 )
 
 type witness struct {
-	// syncing is the mirror that is synced for each batch, or nil. It is set under that mirror's lock for writing.
+	// syncing is the mirror that is synced for each batch, or nil. It is set under that mirror's writing lock.
 	syncing atomic.Pointer[instance]
-	// notes are under the same lock, by their paths.
+	// notes has the open note files, by path. It is under the same lock.
 	notes map[string]disk.File
-	// written says that the file is durable, for as long as syncing stays as it is.
+	// written says that the witness is durable. It is valid only while syncing is unchanged.
 	written atomic.Bool
-	// stood says that this start has found the last run's file. It names another boot by the time that some mirrors are opened.
+	// stood says that this start found a valid WITNESS from the last run. It is remembered because some mirrors are
+	// opened only after the file has come to name another boot.
 	stood bool
 
 	mu sync.Mutex
-	// stands has the paths at which a file may be that names this boot. One beside a former authority counts again after a switch back to that.
+	// stands has the paths at which a WITNESS that names this boot may exist. One beside a former authority becomes
+	// valid again after a switch back to that backend.
 	stands map[string]bool
 	// lapsed is the last attachment whose mirror has missed a batch.
 	lapsed *attachment
@@ -60,7 +65,8 @@ func noteBeside(witnessPath string, sequence uint64) string {
 	return fmt.Sprintf("%s.%d", witnessPath, sequence%2)
 }
 
-// mayHaveWitness reports whether the open mirror has been the authority. The store cannot know which backends an earlier release has, so any may be its way back.
+// mayHaveWitness reports whether the open mirror has been the authority. The store cannot know which backends an
+// earlier release has, so any such mirror may be needed for a rollback.
 func (m *mirror) mayHaveWitness() bool {
 	r := m.s.current()
 	return r.WayBack && r.Mirror == m.place
@@ -74,21 +80,23 @@ func (s *Store) isOlder(mirror, authority record.Place) bool {
 	return rank(mirror) >= 0 && rank(mirror) < max(rank(authority), 1)
 }
 
-// needsWitness reports whether such a mirror is attached, and is not yet synced for each batch, or still has notes though the store has been upgraded.
+// needsWitness reports whether bearWitness is due: a rollback mirror is attached, and either is not yet synced for each
+// batch, or still uses notes although the flag in STORE would now do.
 func (m *mirror) needsWitness() bool {
 	s, r := m.s, m.s.current()
 	lacks := s.witness.syncing.Load() != m.instance || !r.InStep && s.witnessFitsRecord(r)
 	return m.attachment != nil && m.mayHaveWitness() && lacks && s.options.Now() >= m.witnessAt
 }
 
-// lacksWitness reports whether such a mirror is attached, and a power loss would close the old release's way to it. It needs mu.
+// lacksWitness reports whether a rollback mirror is attached without a durable witness, so that the old release could
+// not roll back to it after a power loss. It needs mu.
 func (s *Store) lacksWitness() bool {
 	a := s.attached
 	return a != nil && a.mayHaveWitness && (s.witness.syncing.Load() != a.mirror || !s.witness.written.Load())
 }
 
-// witnessSyncs is how many of the authority's syncs the writer allows for those that the witness
-// takes on the same disk: two for a batch, three more for bearWitness, and one to spare.
+// witnessSyncs is how much extra time the writer allows the mirror for the witness's syncs on the same disk, as a
+// multiple of the authority's sync time: two for a batch, three more while bearWitness runs, and one to spare.
 func (a *attachment) witnessSyncs() time.Duration {
 	switch {
 	case a.mirror.store.witness.syncing.Load() == a.mirror:
@@ -99,8 +107,9 @@ func (a *attachment) witnessSyncs() time.Duration {
 	return 0
 }
 
-// bearWitness syncs the mirror, has that done for each batch from now on, and then says so. The file names the boot, so that no start
-// of any build leaves it in force. A start that renews it names its own boot as well, before STORE does.
+// bearWitness syncs the mirror, has it synced for each batch from now on, and then writes the witness. The file names
+// the current boot, so that it lapses at the next start of any build. A start that renews the file passes its own boot
+// as nextBoot, so that the file names it before STORE does.
 func (m *mirror) bearWitness(nextBoot uint64) error {
 	s, w, r := m.s, &m.s.witness, m.s.current()
 	w.written.Store(false)
@@ -155,21 +164,22 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	return failure
 }
 
-// writeWitness needs the witness's lock, unless the store is starting.
+// writeWitness durably writes the file WITNESS. It needs witness.mu, unless the store is starting.
 func (s *Store) writeWitness(r *record.Record, mirror record.Place, nextBoot uint64) error {
 	s.witness.stands[s.witnessPath()] = true
 	return disk.ReplaceFile(s.options.FS, s.witnessPath(), record.AppendNumbers(nil, witnessMagic, r.Authority.Instance, mirror.Instance, r.Boot, cmp.Or(nextBoot, r.Boot)))
 }
 
-// carryWitness keeps the last run's witness in force through a start that does not open the mirror. That start must know that the mirror has
-// the authority's very last batch, since a host that serves can acknowledge what it has found without another write.
+// carryWitness keeps the last run's witness valid through a start that does not open the mirror. That start must know
+// that the mirror has the authority's very last batch, since a serving host can acknowledge the entries that it has
+// found without another write.
 func (s *Store) carryWitness(nextBoot uint64) {
 	if s.witnessStands() {
 		_ = s.writeWitness(s.current(), s.current().Mirror, nextBoot) // bearWitness tries again once the mirror is attached, and warns
 	}
 }
 
-// syncNote overwrites a file in place. It needs the mirror's lock for writing.
+// syncNote writes and syncs a batch's note, in place. It needs the mirror's writing lock.
 func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
 	path := s.notePathOf(sequence)
 	f := s.witness.notes[path]
@@ -185,7 +195,8 @@ func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
 	return disk.Write{File: f, Bytes: note}.Save()
 }
 
-// keepWitnessTrue comes before a batch is acknowledged. It is told whether the mirror has taken that batch, if it was given it.
+// keepWitnessTrue durably removes the witness unless the mirror has synced the batch. It is called before each batch is
+// acknowledged. d is the batch's delivery, or nil, and taken says whether the mirror has stored the batch.
 func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 	w := &s.witness
 	if taken && w.syncing.Load() == d.to.mirror {
@@ -221,7 +232,8 @@ func (s *Store) witnessStands() bool {
 	return s.witnessNames(s.current().Authority, s.current().Mirror)
 }
 
-// takenUpOnAWitness reports whether the last run's witness vouches for what is now the authority. No start has followed its take-up then.
+// takenUpOnAWitness reports whether the last run's witness is for the backend that is now the authority. That means
+// that an offline rollback has switched to it, and that the host has not started since.
 func (s *Store) takenUpOnAWitness() bool {
 	r := s.current()
 	if before := (record.Record{Authority: r.Mirror, Mirror: r.Authority, WayBack: r.WayBack, Extensions: r.Extensions}); s.witnessFitsRecord(&before) {
@@ -238,7 +250,8 @@ func (s *Store) witnessNames(authority, mirror record.Place) bool {
 	return ok && n[0] == authority.Instance && n[1] == mirror.Instance && boot != 0 && slices.Contains(n[2:], boot)
 }
 
-// matchesSyncedNote reports whether a mirror has one of the last two batches that it was to be given, and has stored that rightly.
+// matchesSyncedNote reports whether a mirror's last batch is one of the two that have a synced note, and was stored
+// correctly.
 func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
 	_, same := s.compareWithNoteBeside(s.current().Authority, mirror)
 	return same
@@ -255,7 +268,8 @@ func (s *Store) compareWithNoteBeside(authority record.Place, mirror backend.Bac
 	return matchesNote(mirror, b)
 }
 
-// removeWitnessOf deletes the files beside a backend that has been dropped. Those in the store's folder are used again.
+// removeWitnessOf deletes the witness and the notes beside a dropped backend in another folder. Those in the store's
+// own folder stay, since they are reused.
 func (s *Store) removeWitnessOf(dropped record.Place) error {
 	if dropped.Parent == "" {
 		return nil
@@ -268,7 +282,7 @@ func (s *Store) removeWitnessOf(dropped record.Place) error {
 	return nil
 }
 
-// closeNotes is for when the mirror is being closed, so that no batch is on its way to it.
+// closeNotes closes the note files. It is called as the mirror is closed, when no batch is on its way to it.
 func (w *witness) closeNotes() {
 	for _, f := range w.notes {
 		_ = f.Close() // each write was synced
