@@ -10,15 +10,16 @@ import (
 // authority can go on taking snapshots and starting files.
 func reserveBytes(authorityBytes int64) int64 { return max(128<<20, authorityBytes/10) }
 
-// expectsToShare reports whether two instances should be able to link each other's
-// snapshots. Two folders on one file system can too, but only trying shows that.
+// expectsToShare reports whether two instances should be able to hard-link each other's snapshots, because they have
+// the same parent folder. Different folders on one file system can too, but only trying shows that.
 func (s *Store) expectsToShare(a, b record.Place) bool {
 	first, _ := s.options.driver(a.Backend)
 	second, _ := s.options.driver(b.Backend)
 	return first.SharesBlobs && second.SharesBlobs && a.Parent == b.Parent
 }
 
-// mirrorBytes estimates the free space that a new mirror needs: what it takes by the time of the switch, and what it must leave.
+// mirrorBytes estimates the free space that a new mirror needs: its size by the time of the switch, plus the space that
+// it must leave free.
 func (s *Store) mirrorBytes(p record.Place) int64 {
 	shares := s.expectsToShare(s.current().Authority, p)
 	s.mu.Lock()
@@ -35,14 +36,15 @@ func (s *Store) mirrorBytes(p record.Place) int64 {
 	case !shares:
 		log += snapshots
 	case s.options.Compacts:
-		// The replicas turn a longer log into snapshots, which frees more than it takes.
+		// A longer log is not copied, since the replicas first compact it into snapshots, which frees more than it
+		// takes.
 		log = min(log, snapshots/LogWorthCopying)
 	}
 	return log + reserveBytes(s.space.usedBytes)
 }
 
-// checkSpace refuses to make a mirror that would leave its disk too full.
-// It needs room for what it will copy, less what is about to be freed.
+// checkSpace refuses to create a mirror that would leave its disk too full. freedBytes is space that is about to be
+// freed, and counts as free.
 func (s *Store) checkSpace(p record.Place, freedBytes int64) error {
 	if p.Created {
 		return nil // watchSpace drops it, should its disk run short

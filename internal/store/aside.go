@@ -18,18 +18,18 @@ import (
 
 const (
 	asideFolder = "set-aside"
-	// A replica is set aside as a backup, or else, if it is damaged, as its remains.
+	// A quarantined replica is written as a backup. If it is damaged, its readable parts (remains) are written in
+	// another format.
 	asideSuffix, remainsSuffix = ".backup", ".damaged"
 	remainsMagic               = "AFLOATD1"
 )
 
-// SetAside durably writes one replica, as a backup, to a new file in the store's
-// folder, and returns its path. The replica must have stopped, and its writes be
-// done. The caller may then erase it. Only an operator ever deletes the file.
-// Of a replica that is known to be damaged, it keeps every part that can still be read.
+// SetAside quarantines one replica: it durably writes the replica, as a backup, to a new file in the store's folder,
+// and returns the path. The replica must have stopped, and its writes must be done. The caller may then erase it. Only
+// an operator ever deletes the file. Of a replica that is known to be damaged, the file has every part that can still
+// be read.
 //
-// It blocks for as long as the copy takes. If the store has no such replica, the
-// error matches [backend.ErrNotFound].
+// It blocks for as long as the copy takes. If the store has no such replica, the error matches [backend.ErrNotFound].
 func (s *Store) SetAside(g backend.GroupID) (string, error) {
 	s.asideMu.Lock()
 	defer s.asideMu.Unlock()
@@ -51,7 +51,7 @@ func (s *Store) SetAside(g backend.GroupID) (string, error) {
 	return path, nil
 }
 
-// checkRoomAside refuses to begin a copy that would only fill the disk.
+// checkRoomAside fails if the disk has too little free space to quarantine a group's replica.
 func (s *Store) checkRoomAside(g backend.GroupID) error {
 	c := s.capture(g)
 	defer c.release()
@@ -75,7 +75,7 @@ func (s *Store) newAsidePath(g backend.GroupID, suffix string) (string, error) {
 	return s.freeAsidePath(fmt.Sprint("group-", g), suffix)
 }
 
-// freeAsidePath makes the folder, and returns the path in it with the lowest number that is free.
+// freeAsidePath creates the quarantine folder, and returns the unused path in it that has the lowest number.
 func (s *Store) freeAsidePath(name, suffix string) (string, error) {
 	dir := filepath.Join(s.options.Dir, asideFolder)
 	if err := s.fs.MkdirAll(dir); err != nil {
@@ -108,8 +108,8 @@ func (s *Store) writeAside(fsys disk.FS, path string, write func(io.Writer) erro
 	return s.fs.SyncDir(filepath.Dir(path))
 }
 
-// writeRemains writes a stopped replica's state, and each chunk and entry that can be read.
-// That is no backup, since a replica with gaps must never run. See docs/internals/formats/store.md.
+// writeRemains writes a stopped replica's state, and each chunk and entry that can be read. The format is not that of a
+// backup, since a replica with gaps must never run. See docs/internals/formats/store.md.
 func (s *Store) writeRemains(w io.Writer, g backend.GroupID) error {
 	s.mu.Lock()
 	held := s.ledger.extentOf(g)
@@ -135,7 +135,7 @@ func (s *Store) writeRemains(w io.Writer, g backend.GroupID) error {
 	return out.Flush()
 }
 
-// remains writes the records of such a file. It repeats its first error at Flush.
+// remains writes the records of a damaged replica's quarantine file. Flush returns the first error of any write.
 type remains struct{ *bufio.Writer }
 
 func (s *Store) beginRemains(w io.Writer) remains {
@@ -161,7 +161,7 @@ func (s *Store) putEntries(out remains, read func(backend.GroupID, uint64, uint6
 	return nil
 }
 
-// setAsideFiles returns the paths of the replicas that were set aside.
+// setAsideFiles returns the paths of the quarantined replicas.
 func (s *Store) setAsideFiles() (paths []string, err error) {
 	dir := filepath.Join(s.options.Dir, asideFolder)
 	list, err := s.fs.List(dir)

@@ -15,8 +15,8 @@ import (
 // Verification is documented in package status.
 type Verification = status.StoreVerification
 
-// VerifyOffline reads all of a stopped store's authority, checking every
-// checksum, and compares with it whatever the mirror should have the same of.
+// VerifyOffline reads all of a stopped store's authority, and checks every checksum. It also compares the mirror with
+// the authority, in all that the two should have in common.
 func VerifyOffline(o Options) (v Verification, err error) {
 	err = view(o, func(s *Store) error {
 		if err := s.checkLogEnd(s.authority.Sequence()); err != nil {
@@ -46,7 +46,8 @@ func VerifyOffline(o Options) (v Verification, err error) {
 	return v, err
 }
 
-// checkLaggingMirror tells a mirror that has lost something from one that has yet to catch up. That is a whole replica, if an older one, and no witness says that it was synced for each batch.
+// checkLaggingMirror distinguishes a mirror that has lost data, which is an error, from one that has yet to catch up.
+// The latter holds valid, if older, replicas, and no witness says that it was synced for each batch.
 func (s *Store) checkLaggingMirror() error {
 	readable, err := readableParts(s.follower)
 	if err != nil {

@@ -12,17 +12,18 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// captureTries bounds the attempts to read a group's log between two changes to it.
+// captureTries is how often a backup tries to read a group's log without a cut or a compaction intervening.
 const captureTries = 20
 
-// heldLogBytes, with the size of its snapshot, is how much of a group's log a backup keeps in memory. That
-// is all of a log that is being compacted. A longer one, as behind a failed state machine, stays in the store to be read again.
+// heldLogBytes, plus the size of the group's snapshot, is how much of a group's log a backup keeps in memory. That is
+// enough for any log that is compacted normally. Of a longer log, such as that of a failed state machine, the rest is
+// read from the store a second time.
 const heldLogBytes = 256 << 20
 
 // A backup is a header with the cluster id, and then the canonical form.
 const backupMagic = "AFLOATB1"
 
-// headlessMagic is that of the canonical form. It begins an export of version 0.0.1, which has no header.
+// headlessMagic begins the canonical form, and so begins an export of version 0.0.1, which has no header.
 const headlessMagic = "AFLOATC1"
 
 // beginBackup returns a writer that sends the header ahead of its first bytes, so
@@ -64,16 +65,16 @@ func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 	return numbers[0], nil
 }
 
-// Backup writes the store's cluster id and canonical form while it serves. Each group is as it
-// was at one moment, though not all at the same one. It keeps one group's log in
-// memory at a time, up to heldLogBytes, so that a slow w never holds up compaction.
+// Backup writes the store's cluster id and canonical form while the store serves. Each group is captured at one moment,
+// though not all at the same one. Backup keeps one group's log in memory at a time, up to heldLogBytes, so that a slow
+// w never holds up compaction.
 //
-// A group that cannot be captured is left out, so that it does not cost the others their
-// backup. The stream is then whole, and the error matches [ErrPartialBackup].
+// A group that cannot be captured is left out, so that the others are still backed up. The stream is then valid, and
+// the error matches [ErrPartialBackup].
 func (s *Store) Backup(w io.Writer) error { return s.BackupEach(w, nil, func(backend.Replica) {}) }
 
-// BackupEach is Backup, and shows each replica or tombstone that goes into it to included.
-// It also leaves out each group in withheld, for the reason given there.
+// BackupEach is like Backup, and calls included for each replica or tombstone that goes into the backup. It leaves out
+// each group in withheld, and reports the reason given there.
 func (s *Store) BackupEach(w io.Writer, withheld map[backend.GroupID]error, included func(backend.Replica)) error {
 	s.mu.Lock()
 	groups := s.ledger.all()
@@ -109,7 +110,7 @@ var ErrPartialBackup = errors.New("the backup can be imported, but it is partial
 // ErrThin refuses a backup that would lack a state machine's state.
 var ErrThin = errors.New("its state machine keeps the state on a disk of its own, so only the running host can back it up")
 
-// captureFull is capture with a snapshot that is not thin.
+// captureFull is like capture, but first has a thin snapshot replaced by a full one.
 func (s *Store) captureFull(g backend.GroupID) *capture {
 	for {
 		if state := s.savedState(g); state == nil || !state.Snapshot.Thin {
@@ -146,7 +147,7 @@ func (s *Store) backUp(w io.Writer, groups []backend.GroupID, inMemory map[strin
 // capture is one group at one moment, as a [backend.Source].
 type capture struct {
 	extent
-	// entries begin the log, which has logBytes in all. Any others must be read again.
+	// entries are the first entries of the log, whose whole size is logBytes. Any later entries must be read again.
 	entries  []backend.Entry
 	logBytes int
 	store    *Store
@@ -194,7 +195,8 @@ func (c *capture) read(s *Store, g backend.GroupID) (err error) {
 	return c.judge(err)
 }
 
-// judge takes the outcome of reading the log, and returns errMoved if that is no longer the one that was captured.
+// judge is given the error from reading the log. It returns errMoved instead if the log has been cut or compacted since
+// it was captured.
 func (c *capture) judge(err error) error {
 	s, a := c.store, c.account
 	s.mu.Lock()
@@ -211,7 +213,8 @@ func (c *capture) judge(err error) error {
 	return asDamage(err)
 }
 
-// checkSnapshot reads the snapshot through, since a group cannot be left out once the stream has a part of it.
+// checkSnapshot reads the whole snapshot in advance, since a group cannot be left out once a part of it has been
+// written to the stream.
 func (c *capture) checkSnapshot() (err error) {
 	if c.snapshot != nil {
 		for n := 0; n < c.state.Snapshot.Chunks() && err == nil; n++ {

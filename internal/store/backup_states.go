@@ -16,7 +16,7 @@ func BackupStates(r io.Reader) ([]backend.State, error) {
 	return dst.states, err
 }
 
-// stateLister is as much of a backend as an import uses. It keeps only the states.
+// stateLister implements only the methods of a backend that an import calls. It keeps only the states.
 type stateLister struct {
 	backend.Backend
 	states []backend.State

@@ -8,33 +8,35 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// The cheapest log to copy is one that is gone. Before a new mirror takes a group,
-// the group's replica is asked to drop the log that its snapshot covers, and to take
-// a new snapshot if much log is left after it. The mirror then starts at that snapshot.
+// A log that has been compacted need not be copied. So before a group is copied to a new mirror, its replica is asked
+// to drop the log that its snapshot covers, and to take a new snapshot if much log is left after it. The mirror then
+// starts at that snapshot.
 //
-// Both backends still hold the same canonical form, so nothing else knows of this,
-// and a replica that never answers only makes its group's copy longer.
+// Both backends still hold the same canonical form, so no other code needs to know of this. A replica that never
+// answers only makes its group's copy take longer.
 
 const (
-	// LogWorthCopying is how many times a snapshot must outweigh the log after it, for that
-	// log to be copied rather than replaced. A copied byte is read, written twice by Pebble, read back from
-	// both backends and stored in both, and the way back waits for that. journal/design/short-logs.md has the figures.
+	// LogWorthCopying decides whether the log after a snapshot is copied, or replaced by a new snapshot. It is copied
+	// if the snapshot is at least this many times larger. Copying is costly: each byte is read, written twice by
+	// Pebble, read back from both backends and stored in both, and a rollback must wait for that.
+	// journal/design/short-logs.md has the figures.
 	LogWorthCopying = 16
 	// compactionPatience is how long the mirror waits while no replica answers or writes a snapshot.
 	compactionPatience = 30 * time.Second
-	// shortcutRest lies between the end of one request and the next on behalf of a way back that has fallen behind.
+	// shortcutRest is the pause between two requests for compaction on behalf of a rollback mirror that has fallen
+	// behind.
 	shortcutRest = 5 * time.Second
 )
 
-// compaction is the mirror's open request. It is under Store.mu.
+// compaction is the mirror's current request that groups compact their logs. It is under Store.mu.
 type compaction struct {
 	wanted   map[backend.GroupID]bool
 	giveUpAt time.Duration
-	// latest, unless 0, is when it is given up though other replicas answer, or write snapshots.
+	// latest, unless 0, is when the request is abandoned even if replicas are still answering or writing snapshots.
 	latest time.Duration
 }
 
-// askForCompaction asks for the groups that the mirror must copy from their beginning.
+// askForCompaction asks the groups to compact whose logs the mirror would have to copy from the beginning.
 func (m *mirror) askForCompaction() {
 	s := m.s
 	if !s.options.Compacts {
@@ -51,9 +53,10 @@ func (m *mirror) askForCompaction() {
 	s.compaction = compaction{wanted: wanted, giveUpAt: s.options.Now() + compactionPatience}
 }
 
-// considerShortcut follows each step of a way back that is detached. Where the processors are full it copies more slowly than the log
-// grows, and would never be complete again. So once it is far behind, the logs that outweigh their snapshots are dropped, and it
-// tries to attach right after that, while it lacks least. It needs mu.
+// considerShortcut runs after each step of a detached rollback mirror. When the processors are saturated, such a mirror
+// copies more slowly than the log grows, and would never be complete again. So once it is far behind, the groups whose
+// uncopied logs are larger than their snapshots are asked to compact. The mirror tries to attach right after that, when
+// it lacks least. It needs mu.
 func (m *mirror) considerShortcut(now time.Duration, left backlog) {
 	s := m.s
 	if !s.options.Compacts || left.lagBytes <= closeBytes || now < m.shortcutAt || len(s.compaction.wanted) > 0 {
@@ -72,7 +75,7 @@ func (m *mirror) considerShortcut(now time.Duration, left backlog) {
 	}
 }
 
-// WantsCompacted returns the groups whose logs are about to be copied to a mirror, in
+// WantsCompacted returns the groups that should compact their logs because those are about to be copied to a mirror, in
 // order. Each is copied once [Store.Compacted] has been called for it.
 func (s *Store) WantsCompacted() []backend.GroupID {
 	s.mu.Lock()
@@ -80,7 +83,7 @@ func (s *Store) WantsCompacted() []backend.GroupID {
 	return slices.Sorted(maps.Keys(s.compaction.wanted))
 }
 
-// Compacted says that a group's log is as short as it is going to get, and that this is saved.
+// Compacted tells the store that a group has compacted its log as far as it will, and that the compaction is durable.
 func (s *Store) Compacted(g backend.GroupID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -95,7 +98,8 @@ func (s *Store) awaitsCompaction(g backend.GroupID) bool {
 	return s.compaction.wanted[g]
 }
 
-// someAwaitCompaction reports whether the copy should wait for more answers.
+// someAwaitCompaction reports whether the copy should wait for more groups to compact. It abandons the request once its
+// time is up.
 func (m *mirror) someAwaitCompaction() bool {
 	s, now := m.s, m.s.options.Now()
 	s.mu.Lock()

@@ -11,12 +11,13 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A copy is complete if a fresh start from its files, by name and from the device, would give the canonical form that it has now.
-// That takes three things: the files have their names (names.go), what only a start reads is as it was written
-// ([instance.rereadSome]), and every entry and snapshot can be read. The mirror's own passes see to those (verify.go).
-// This file checks the authority, for the scrub, for `storage verify`, and before any other copy is deleted.
+// A backend is a complete copy if a fresh start from its files, found by name and read from the device, would give the
+// canonical form that it has now. That takes three things: the files still have their names (names.go), the files that
+// only a start reads are as they were written ([instance.rereadSome]), and every entry and snapshot can be read. The
+// mirror's own passes check those for the mirror (verify.go). This file checks the authority: for the scrub, for
+// `storage verify`, and before any other copy is deleted.
 
-// verdictTime is how long after its end a check may clear a deletion that asks only now and then.
+// verdictTime is how long the result of a check stays valid for a deletion that polls for it.
 const verdictTime = 30 * time.Second
 
 // scope says how much of the authority a check reads.
@@ -29,10 +30,10 @@ const (
 
 var errChecking = errors.New("the authority is being checked")
 
-// check is one check of the authority. It is under Store.mu, and the rest never changes once done is closed.
+// check is one check of the authority. It is under Store.mu, and its fields never change once done is closed.
 type check struct {
 	scope scope
-	// urgent means that it is not paced, since the disk is waiting for the mirror's room.
+	// urgent means that the check is not paced, since a full disk is waiting for the mirror to be deleted.
 	urgent bool
 	done   chan struct{}
 
@@ -53,16 +54,18 @@ func (c *check) ended() bool {
 
 // checks is under Store.mu.
 type checks struct {
-	// next has not begun, so all who ask before it does can share it. It may be nil.
+	// next is the check that has been requested and has not begun, or nil. All who ask before it begins share it.
 	next *check
-	// clearing is the one that the store's own deletions wait for, or nil.
+	// clearing is the check that must pass before the store deletes another copy by itself, or nil.
 	clearing *check
-	// fault says why a start could not open the instance faulty, until a check finds that it could. That is tried at retryAt.
+	// fault says why a start could not open the instance whose id is faulty. It stays until a later check passes, and
+	// the next check is due at retryAt.
 	fault            error
 	faulty           uint64
 	retryAt, backoff time.Duration
 	bytes            int64 // read since the store was opened
-	// loggedBytes were saved since the last step. A step reads more than that, so that a check ends under any load.
+	// loggedBytes counts the bytes written since the check's last step. A step reads more than that, so that a check
+	// ends under any load.
 	loggedBytes int
 }
 
@@ -72,7 +75,7 @@ type checking struct {
 	of     *instance
 	stage  checkStage
 	reread rereading
-	// renewed says that the check has had the backend do that.
+	// renewed says that the check has already made the backend rewrite the files that only a start reads.
 	renewed bool
 	walk    walk
 	damage  error // the first that the walk has met
@@ -90,7 +93,8 @@ const (
 // rereading is an instance's function from [backend.Rereader], or nil until that is first needed.
 type rereading func(maxBytes int) (bytes int, done bool, err error)
 
-// rereadSome reads on in what only the instance's next start would read, and ends with the names of its open files. It needs the lock for tidying.
+// rereadSome does one step of verifying the files that only the instance's next Open would read. The last step checks
+// that its open files still have their names. The caller holds i.tidying.
 func (i *instance) rereadSome(next *rereading, maxBytes int) (bytes int, done bool, err error) {
 	if rereader, ok := i.Backend.(backend.Rereader); ok {
 		if *next == nil {
@@ -104,7 +108,8 @@ func (i *instance) rereadSome(next *rereading, maxBytes int) (bytes int, done bo
 	return bytes, err == nil, err
 }
 
-// hindersStart returns an error of rereadSome unless that is only about entries, which a start does not read.
+// hindersStart returns err, which is from rereadSome, or nil if the damage is only in entries, which a start does not
+// read.
 func hindersStart(err error) error {
 	if _, ok := errors.AsType[*backend.EntryError](err); ok {
 		return nil
@@ -146,7 +151,8 @@ func (s *Store) awaitCheck(c *check) error {
 	}
 }
 
-// prepareDeletion has the check begin that clearDeletion will wait for. It needs mu.
+// prepareDeletion requests the check that clearDeletion will wait for, unless one is under way or has a recent result.
+// It needs mu.
 func (s *Store) prepareDeletion() *check {
 	c := s.checks.clearing
 	if c == nil || c.ended() && (c.instance != s.authority.id || s.options.Now() > c.endedAt+verdictTime) {
@@ -155,7 +161,8 @@ func (s *Store) prepareDeletion() *check {
 	return s.checks.clearing
 }
 
-// clearDeletion returns nil once the store may delete another copy by itself, and errChecking until that is known.
+// clearDeletion returns nil once the authority has been found complete, so that the store may delete another copy by
+// itself. It returns errChecking while that check runs.
 func (s *Store) clearDeletion() error {
 	s.mu.Lock()
 	if known := s.knownFault(); known != nil {
@@ -176,7 +183,8 @@ func (s *Store) clearDeletion() error {
 	return err
 }
 
-// evictionAwaitsCheck reports whether only a check stands between a full disk and the mirror's room.
+// evictionAwaitsCheck reports whether the mirror is to be deleted because the disk is full, and only a check of the
+// authority is still awaited.
 func (s *Store) evictionAwaitsCheck() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -192,7 +200,7 @@ func (s *Store) knownFault() error {
 	return s.startFault()
 }
 
-// startFault returns why the authority is known not to open again, or nil. It needs mu.
+// startFault returns the known reason why a restart could not open the authority, or nil. It needs mu.
 func (s *Store) startFault() error {
 	if s.authority == nil || s.authority.id != s.checks.faulty {
 		return nil
@@ -260,7 +268,8 @@ func (s *Store) checkSome(c *checking, stride int) (bytes int, done bool, err er
 	return s.checkPiece(c)
 }
 
-// leaveMemory sees to it that the check's reads come from the device. It flushes nothing, since that may wait for the room of the very mirror that waits for the check.
+// leaveMemory checks STORE, and evicts the authority from the page cache, so that the check reads from the device. It
+// does not flush the backend, since a flush may wait for the space of a mirror whose deletion waits for this check.
 func (s *Store) leaveMemory(c *checking) error {
 	if err := s.amend(s.unlessRecordReads); err != nil {
 		return err
@@ -271,7 +280,8 @@ func (s *Store) leaveMemory(c *checking) error {
 	return disk.EvictAll(s.fs, c.of.dir)
 }
 
-// checkStart reads on in what only a start would. If that is damaged, the backend writes it afresh from its memory, and it is read once more.
+// checkStart does one step of verifying the files that only a start reads. If they are damaged, the backend rewrites
+// them from its memory, and they are read once more.
 func (s *Store) checkStart(c *checking, stride int) (bytes int, done bool, err error) {
 	if !c.of.tidying.TryLock() { // whoever has it may be waiting for the budget, or for room
 		s.pause()
@@ -342,7 +352,7 @@ func (s *Store) checkPiece(c *checking) (bytes int, done bool, err error) {
 	return bytes, false, nil
 }
 
-// pause lets a moment pass if other goroutines are at work on the store.
+// pause sleeps for a moment, if the store has other goroutines that could make progress meanwhile.
 func (s *Store) pause() {
 	if s.isRunning() {
 		time.Sleep(time.Millisecond)

@@ -12,12 +12,11 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
-// All damage in the authority takes one path. Whoever was reading (a replica, a
-// migration, a backup, the scrub, or the backend while it reclaims space), a read
-// that fails makes a suspect of what was asked for. The store reads that again,
-// narrows it down to one entry or one snapshot, and lists it in [Store.Damage]
-// until it reads well or is no longer stored. The replica that owns it replaces
-// it: see internal/replica/repair.go. The store itself deletes nothing.
+// All damage in the authority takes one path. Whoever was reading (a replica, a migration, a backup, the scrub, or the
+// backend while it reclaims space), a failed read marks the requested data as a suspect. The store reads that data
+// again, narrows the failure down to one entry or one snapshot, and lists it in [Store.Damage] until it is readable
+// again or is no longer stored. The replica that owns the data replaces it: see internal/replica/repair.go. The store
+// itself deletes nothing.
 
 const (
 	// lastingTime is how long after an EIO the read is tried again. If it fails then too, it is damage.
@@ -89,7 +88,7 @@ func unreadable(err error) bool {
 	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, syscall.EIO)
 }
 
-// Entries reads from the backend, and makes a suspect of what it cannot read.
+// Entries reads from the backend, and marks entries that it cannot read as a suspect.
 func (i *instance) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := i.Backend.Entries(g, first, last, maxBytes)
 	if unreadable(err) && i.store.suspect(i, piece{group: g, first: first, last: last, maxBytes: maxBytes}, err) {
@@ -98,7 +97,8 @@ func (i *instance) Entries(g backend.GroupID, first, last uint64, maxBytes int) 
 	return entries, err
 }
 
-// Chunk does the same. A snapshot whose file is lost is not found, and that is damage too.
+// Chunk reads from the backend, and marks a chunk that it cannot read as a suspect. That includes ErrNotFound, which is
+// what a lost snapshot file gives.
 func (i *instance) Chunk(id backend.BlobID, n int) ([]byte, error) {
 	chunk, err := i.Backend.Chunk(id, n)
 	if unreadable(asDamage(err)) && i.store.suspect(i, piece{group: id.Group, blob: id.Number, chunk: n}, err) {
@@ -107,7 +107,8 @@ func (i *instance) Chunk(id backend.BlobID, n int) ([]byte, error) {
 	return chunk, err
 }
 
-// Reclaim does the same for an entry that the authority has had to leave where it is.
+// Reclaim calls the backend's Reclaim, and marks an entry that the authority could not read while moving it as a
+// suspect.
 func (i *instance) Reclaim() (more bool, err error) {
 	more, err = i.Backend.Reclaim()
 	if e, ok := errors.AsType[*backend.EntryError](err); ok && unreadable(err) {
@@ -118,8 +119,8 @@ func (i *instance) Reclaim() (more bool, err error) {
 	return more, err
 }
 
-// suspect has a piece checked, and reports whether it is the authority's.
-// What the mirror cannot read is a matter for its verification.
+// suspect queues a piece to be read again, and reports whether i is the authority. A failed read of the mirror is left
+// to the mirror's verification.
 func (s *Store) suspect(i *instance, p piece, cause error) bool {
 	checkAt := s.options.Now()
 	if errors.Is(cause, syscall.EIO) {
@@ -138,7 +139,7 @@ func (s *Store) suspect(i *instance, p piece, cause error) bool {
 	return true
 }
 
-// newSuspect returns nil unless the piece should be stored. It needs mu.
+// newSuspect returns a suspect for a piece, or nil if the authority no longer needs to have that piece. It needs mu.
 func (s *Store) newSuspect(p piece, checkAt time.Duration) *suspect {
 	if a := s.ledger.groups[p.group]; a != nil {
 		if c := (&suspect{piece: p, account: a, rewrites: a.rewrites, failedAt: s.options.Now(), checkAt: checkAt}); s.stores(c) {
@@ -148,14 +149,14 @@ func (s *Store) newSuspect(p piece, checkAt time.Duration) *suspect {
 	return nil
 }
 
-// repeats reports whether checking c would add nothing to other. Entries before
-// the known damage are news, since a replica may need them first.
+// repeats reports whether checking c would add nothing to other. Entries before a known damaged entry are still worth
+// checking, since a replica may need them first.
 func (c *suspect) repeats(other *suspect) bool {
 	return c.group == other.group && c.blob == other.blob &&
 		(c.blob != 0 || other.damage == nil || c.first >= other.first)
 }
 
-// stores reports whether the authority should still hold any of a suspect. It needs mu.
+// stores reports whether the authority should still hold any part of a suspect. It needs mu.
 func (s *Store) stores(c *suspect) bool {
 	a := s.ledger.groups[c.group]
 	switch {
@@ -189,7 +190,7 @@ func (s *Store) knownDamage() (all []Damage) {
 	return all
 }
 
-// suspected marks the error of a read that has made a suspect.
+// suspected wraps the error of a failed read of the authority, whose data is now a suspect.
 type suspected struct {
 	error
 	group backend.GroupID
@@ -197,8 +198,9 @@ type suspected struct {
 
 func (e suspected) Unwrap() error { return e.error }
 
-// awaitsRepair reports whether err is of a read of the authority that is worth making again shortly.
-// A stopped store has no replica to mend anything, so it waits only to learn whether the failure lasts.
+// awaitsRepair reports whether err is from a read of the authority that is worth repeating shortly, because the damage
+// may be repaired. An offline tool has no replica to repair anything, so it waits only to learn whether the failure
+// lasts.
 func (s *Store) awaitsRepair(err error) bool {
 	e, ok := errors.AsType[suspected](err)
 	if !ok {
@@ -240,7 +242,8 @@ func (s *Store) checkSuspect(authority *instance) bool {
 	return true
 }
 
-// locate reads a piece again. If it is unreadable, locate returns the chunk or the first entry that is.
+// locate reads a piece again. If that fails, it returns the unreadable chunk or the first unreadable entry, with the
+// error.
 func locate(from backend.Source, p piece) (piece, error) {
 	_, _, err := p.read(from)
 	if p.blob != 0 {
@@ -268,8 +271,8 @@ func locate(from backend.Source, p piece) (piece, error) {
 	return p, nil
 }
 
-// confirm lists a suspect as damage, and reports whether that is news.
-// Of two damaged entries in a group it keeps the earlier. It needs mu.
+// confirm lists a suspect as damage, and reports whether that damage is new. Of two damaged entries in a group it keeps
+// the earlier. It needs mu.
 func (s *Store) confirm(c *suspect, cause error) bool {
 	if !s.stores(c) {
 		return false
@@ -300,7 +303,8 @@ func (s *Store) logDamage(d *Damage) {
 	s.log.Error("damage found; the replica will replace what it cannot read", "group", d.Group, "err", d.Err)
 }
 
-// wrongSum reports a snapshot whose chunks can be read, and are not the bytes that its header names.
+// wrongSum lists as damage a snapshot whose chunks can be read but fail the SHA-256 in its header, and returns the
+// error.
 func (s *Store) wrongSum(id backend.BlobID, index uint64) error {
 	err := fmt.Errorf("%w: snapshot %d of group %d fails its SHA-256", backend.ErrDamaged, index, id.Group)
 	s.mu.Lock()

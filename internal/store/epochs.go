@@ -15,20 +15,23 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A salvage must not join the entries behind a lost batch to a state from before it, if that batch gave the group another history.
-// The file EPOCHS rules that out. A start lists in it the epoch of each group that was ever recovered by force, and the writer durably
-// lists the new epoch before a replica changes its history. It names the boot, so it lapses with any start of a build that ignores it.
+// A salvage must not join the entries after a lost batch to a state from before it, if that batch gave the group
+// another incarnation. The file EPOCHS lets a salvage rule that out. A start lists in it the epoch of each group that
+// was ever recovered by force, and the writer durably lists the new epoch before a replica changes its incarnation. The
+// file names the boot, so it lapses at any start of a build that ignores it.
 //
-// An epoch names one history only while it rises, as it does with every recovery. After any other change the group is struck out.
+// An epoch identifies an incarnation only as long as the group's epochs rise, as they do with every recovery. After any
+// other change of incarnation the group gets struckEpoch.
 
 const epochsName, epochsMagic = "EPOCHS", "AFLOATE1"
 
-// struckEpoch is that of no incarnation.
+// struckEpoch is a value that matches no incarnation's epoch.
 const struckEpoch = math.MaxUint64
 
 func (s *Store) epochsPath() string { return filepath.Join(s.options.Dir, epochsName) }
 
-// noteEpochs ends a start. It only warns, since a host with a full disk must start.
+// noteEpochs writes EPOCHS at the end of a start. A failure only logs a warning, since a host with a full disk must
+// start.
 func (s *Store) noteEpochs() {
 	s.epochs = map[backend.GroupID]uint64{}
 	for i := range s.opened {
@@ -50,7 +53,8 @@ func (s *Store) writeEpochs() error {
 	return disk.ReplaceFile(s.options.FS, s.epochsPath(), record.Seal(b))
 }
 
-// changingHistory returns the states by which a batch makes EPOCHS untrue, in order.
+// changingHistory returns, in order, the states in a batch that would make EPOCHS untrue, because they change a group's
+// incarnation.
 func (l *ledger) changingHistory(updates []backend.Update) (states []*backend.State) {
 	for i := range updates {
 		u := &updates[i]
@@ -74,7 +78,8 @@ func (l *ledger) changingHistory(updates []backend.Update) (states []*backend.St
 	return states
 }
 
-// raiseEpochs comes before such a batch. If the file cannot be written, as on a full disk, it goes altogether.
+// raiseEpochs records the epochs of those states, before their batch is written. If the file cannot be written, as on a
+// full disk, it is deleted.
 func (s *Store) raiseEpochs(states []*backend.State) error {
 	if s.epochs != nil {
 		for _, state := range states {
@@ -103,7 +108,8 @@ func (s *Store) forgetEpochs() error {
 	return nil
 }
 
-// recallEpochs returns [backend.Options.IsLastHistory].
+// recallEpochs reads EPOCHS, and returns the function for [backend.Options.IsLastHistory]. It returns nil if the file
+// is missing or has lapsed.
 func (s *Store) recallEpochs() func(backend.GroupID, backend.Incarnation) bool {
 	boot, epochs := uint64(0), map[backend.GroupID]uint64{}
 	err := s.readSealed(epochsName, epochsMagic, func(in *field.Reader) {

@@ -47,7 +47,7 @@ func (m mismatch) Error() string {
 
 func (m mismatch) Unwrap() error { return ErrMismatch }
 
-// asDamage is for reads of what must be there: its absence is damage.
+// asDamage turns [backend.ErrNotFound] into [backend.ErrDamaged]. It is for reads of data that must exist.
 func asDamage(err error) error {
 	if errors.Is(err, backend.ErrNotFound) {
 		return fmt.Errorf("%w: %w", backend.ErrDamaged, err)

@@ -4,7 +4,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// Upgrade durably gives the store the second format, which [record.Record.Format] describes.
+// Upgrade durably changes the store to format 2, which [record.Record.Format] describes.
 func (s *Store) Upgrade() error {
 	return s.amend(func(r *record.Record) error {
 		if r.KeepsCopies() {

@@ -11,10 +11,11 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A store remembers the groups that it has been told were founded, as an empty file for each. It keeps them beside its anchor too,
-// where the next store of its host and cluster finds them.
+// A store remembers which groups it knows to have been bootstrapped (founded), with an empty file for each. It keeps
+// those files beside its anchor too, where the next store of the same host and cluster finds them.
 
-// joinedName is a file among the store's own. It says that the store joined a cluster that was founded already, and so may have missed foundings.
+// joinedName is a file that exists only in the store's own folder. It says that the store joined an existing cluster,
+// and so may have missed the bootstraps of groups.
 const joinedName = "joined"
 
 // proposalPrefix and a group's id name the file for [Store.Proposes].
@@ -34,7 +35,7 @@ func (s *Store) foundingsFolders(cluster uint64) []foundingsFolder {
 	return folders
 }
 
-// recallFoundings reads what was noted in a cluster, unless that is 0.
+// recallFoundings reads which groups of the cluster are recorded as bootstrapped. It does nothing if cluster is 0.
 func (s *Store) recallFoundings(cluster uint64) error {
 	if cluster == 0 {
 		return nil
@@ -58,13 +59,14 @@ func (s *Store) recallFoundings(cluster uint64) error {
 	return nil
 }
 
-// KnowsFounding reports whether a group's founding has been noted. It never blocks.
+// KnowsFounding reports whether the store has recorded that a group was bootstrapped. It never blocks.
 func (s *Store) KnowsFounding(group backend.GroupID) bool {
 	_, known := s.founded.Load(group)
 	return known
 }
 
-// NoteFounding durably notes that a group has been founded. After an error, it is still known for as long as the store is open.
+// NoteFounding durably records that a group has been bootstrapped. Even after an error, KnowsFounding reports true for
+// as long as the store is open.
 func (s *Store) NoteFounding(group backend.GroupID) error {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
@@ -88,16 +90,19 @@ func (s *Store) noteJoined(cluster uint64) error {
 	return nil
 }
 
-// Newcomer reports whether the store joined after its cluster was founded, so that its lack of a note shows nothing.
+// Newcomer reports whether the store joined after its cluster was bootstrapped. If so, a group may exist although
+// KnowsFounding reports false.
 func (s *Store) Newcomer() bool { return s.joinedLater.Load() }
 
-// Proposes reports whether every note of a group's founding is from an unfinished one that this very store has begun. It never blocks.
+// Proposes reports whether every record of a group's bootstrap comes from an unfinished bootstrap that this very store
+// has begun. It never blocks.
 func (s *Store) Proposes(group backend.GroupID) bool {
 	_, proposes := s.proposed.Load(group)
 	return proposes
 }
 
-// NoteProposal durably makes Proposes true. The file is not kept beside the anchor, since the next store cannot know what became of the founding.
+// NoteProposal durably makes Proposes true. The file is not kept beside the anchor, since the host's next store cannot
+// know what became of the bootstrap.
 func (s *Store) NoteProposal(group backend.GroupID) error {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()

@@ -12,9 +12,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// Import makes a store in an empty folder from a backup, on the named
-// backend, or with "" the first. Its replicas are stale, since their groups may
-// have gone on, and its floors are the highest levels that they mention.
+// Import creates a store in an empty folder from a backup. It uses the named backend, or the release's first if to is
+// "". The replicas are stale, since their groups may have gone on since the backup. The floors are the highest levels
+// that the replicas mention.
 func Import(o Options, to string, r io.Reader) error {
 	if to == "" && len(o.Drivers) > 0 {
 		to = o.Drivers[0].Name
@@ -81,12 +81,12 @@ func Unpack(backup io.Reader, dst backend.Backend) error {
 	return fill(dst)
 }
 
-// importer lowers the standings, and notes the levels, of what passes into a backend.
+// importer wraps a backend. It makes each imported replica stale, and records the levels that it sees.
 type importer struct {
 	backend.Backend
 	kind   string // of the group that is being imported
 	levels map[string]backend.Level
-	// inMemory is what the backup's carrier said, if it had one: see in_memory.go.
+	// inMemory has the levels from the backup's carrier record, if it had one: see in_memory.go.
 	inMemory map[string]backend.Level
 }
 

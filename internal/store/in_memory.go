@@ -15,10 +15,11 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A build that keeps a kind's state in memory needs all of it in the store. If the next build keeps it in files of its
-// own, and takes thin snapshots, there is no way back. So each such build leaves word of the highest level that it supports,
-// and the kind's snapshots stay full until the store's floor shuts that build out anyway. A leader passes the word on to the stores that it fills,
-// and a backup to those that are made from it.
+// A build that keeps a kind's state in memory needs the whole state in the store. If the next build keeps that state in
+// files of its own, and takes thin snapshots, a rollback becomes impossible. So each in-memory build records, in the
+// file IN-MEMORY, the highest level that it supports. The kind's snapshots then stay full until the store's floor
+// excludes that build anyway. A leader passes the record on to the stores that it fills, and a backup to the stores
+// that are made from it.
 
 const (
 	inMemoryName  = "IN-MEMORY"
@@ -41,21 +42,24 @@ func (s *Store) NoteInMemory(kinds []string) {
 
 func (s *Store) inMemoryPath() string { return filepath.Join(s.options.Dir, inMemoryName) }
 
-// readInMemory returns the stored word and its bytes. It reports false if the file is missing or damaged.
+// readInMemory returns the levels in IN-MEMORY, and the file's bytes. It reports false if the file is missing or
+// damaged.
 func (s *Store) readInMemory() (levels map[string]backend.Level, found []byte, ok bool) {
 	found, _ = disk.ReadFile(s.fs, s.inMemoryPath())
 	levels, ok = decodeInMemory(found)
 	return levels, found, ok
 }
 
-// saveInMemory only warns, since a host with a full disk must start and go on. Unless a file from an earlier start is there, the next one presumes the same.
+// saveInMemory writes IN-MEMORY. A failure only logs a warning, since a host with a full disk must start and go on. The
+// next start then uses presumeInMemory, unless a file from an earlier start exists.
 func (s *Store) saveInMemory() {
 	if err := disk.ReplaceFile(s.fs, s.inMemoryPath(), encodeInMemory(*s.inMemory.Load())); err != nil {
 		s.log.Warn("could not record which kinds a build keeps in memory", "err", err)
 	}
 }
 
-// LearnInMemory takes a peer's word of such a build, which may never have run on this store. The next write saves it. It never waits for I/O.
+// LearnInMemory records a peer's report of a build that keeps kind in memory and supports up to level. That build may
+// never have run on this store. The next write saves the record. It never waits for I/O.
 func (s *Store) LearnInMemory(kind string, level backend.Level) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -67,7 +71,8 @@ func (s *Store) LearnInMemory(kind string, level backend.Level) {
 	}
 }
 
-// InMemoryUpTo is that word, or the zero level once the store's floor has shut the build out. It never blocks.
+// InMemoryUpTo returns the highest level of a build that keeps kind in memory, or the zero level once the store's floor
+// excludes that build. It never blocks.
 func (s *Store) InMemoryUpTo(kind string) backend.Level {
 	if !s.NeedsWholeState(kind) {
 		return backend.Level{}
@@ -75,7 +80,8 @@ func (s *Store) InMemoryUpTo(kind string) backend.Level {
 	return (*s.inMemory.Load())[kind]
 }
 
-// presumeInMemory stands in for the word of a build that has left none. It names the kinds that have served here, and have no thin snapshot.
+// presumeInMemory guesses the levels when IN-MEMORY is missing. It assumes that every kind which has served here, and
+// has no thin snapshot, was kept in memory.
 func (s *Store) presumeInMemory() map[string]backend.Level {
 	levels, replicas := map[string]backend.Level{}, s.Replicas()
 	for _, r := range replicas {
@@ -97,14 +103,16 @@ func (s *Store) NeedsWholeState(kind string) bool {
 	return ever && level.Covers(s.Floor(kind))
 }
 
-// A backup's format is frozen, since earlier builds must import it. So the word travels as the kind of one more tombstone, the
-// carrier. An earlier build stores that tombstone, which stops nothing, since no replica has its incarnation.
+// A backup's format is frozen, since earlier builds must import it. So the content of IN-MEMORY is encoded in the Kind
+// field of one extra tombstone, the carrier. An earlier build just stores that tombstone, which blocks nothing, since
+// no replica has its incarnation.
 const (
 	carrierGroup  = math.MaxUint64
 	carrierPrefix = inMemoryName + " "
 )
 
-// carrier returns the last part of a backup that has some groups. It is empty if there is no word, or if a group has the carrier's id.
+// carrier returns the carrier tombstone, as the last part of a backup of the given groups. The part is empty if levels
+// is, or if a group has the carrier's id.
 func carrier(levels map[string]backend.Level, groups []backend.GroupID) *capture {
 	if len(levels) == 0 || slices.Contains(groups, carrierGroup) {
 		return &capture{}
@@ -113,7 +121,7 @@ func carrier(levels map[string]backend.Level, groups []backend.GroupID) *capture
 	return &capture{extent: extent{state: &backend.State{Group: carrierGroup, Kind: kind, Removed: 1}}}
 }
 
-// carried returns the word that a backup's record carries, if it is the carrier.
+// carried returns the levels that a backup's record holds, if that record is the carrier.
 func carried(s *backend.State) (levels map[string]backend.Level, ok bool) {
 	if s == nil || s.Group != carrierGroup || s.Incarnation != 0 {
 		return nil, false

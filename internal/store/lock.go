@@ -12,14 +12,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A store on a real disk holds two locks. The lock on its folder needs no file, so it also covers a folder that is empty or
-// read-only. But NFS and FUSE keep that lock on one machine, and pass on only the locks of regular files. So the store locks LOCK too.
+// A store on a real disk holds two locks. The lock on its folder needs no file, so it also covers a folder that is
+// empty or read-only. But on NFS and FUSE that lock is local to one machine, and only locks of regular files reach the
+// server. So the store locks the file LOCK too.
 const lockName = "LOCK"
 
 // fileLock is the lock on LOCK.
 type fileLock struct {
 	held io.Closer // nil if the file is not locked
-	// provisional means that this store has made the file, and that its opening may still fail.
+	// provisional means that this store has created LOCK, and must remove it again if Open fails.
 	provisional bool
 }
 
@@ -65,7 +66,8 @@ func (s *Store) makeLockFile() error {
 	return nil
 }
 
-// unlockFile follows the last write. An opening that has failed, as on a damaged backend, takes away the file that it made.
+// unlockFile releases LOCK after the last write. If Open created the file and then failed, as on a damaged backend, the
+// file is removed.
 func (s *Store) unlockFile() error {
 	if s.fileLock.held == nil {
 		return nil

@@ -9,21 +9,24 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// The authority and the mirror may be on two volumes, and one of those may be put back alone: the authority's, or that of STORE,
-// to a time when the roles were the other way round. After a reboot no mark shows that. But the mirror is given a batch
-// at most one ahead of the authority, so one that is further ahead proves that the authority has lost acknowledged writes.
+// The authority and the mirror may be on two volumes, and one volume alone may be restored from a backup: the
+// authority's, or that of STORE, to a time when the roles were the other way round. After a reboot no watermark shows
+// that. But a mirror is normally at most one batch ahead of the authority, so a mirror that is further ahead proves
+// that the authority has lost acknowledged writes.
 
 const (
 	// lookPatience is how long a start waits to see the mirror's sync number. A mirror that hangs must not stop the host.
 	lookPatience = 20 * time.Second
-	// unreachable is more batches than a store can save between finding a newer mirror and stopping.
+	// unreachable is added to the sync number in STORE so that every later start finds the authority behind. It is more
+	// batches than a store can save between finding a newer mirror and stopping.
 	unreachable = 1 << 32
 )
 
 var errNewerMirror = errors.New("the mirror is newer than the authority, which must have been restored")
 
-// addBackends adds STORE and the authority's sync number to the evidence, once the authority is open and before it serves.
-// Unless the mark vouches for the authority, it adds the mirror's number too. A mirror that is newer is durably kept at once.
+// addBackends adds STORE and the authority's sync number to the evidence, once the authority is open and before it
+// serves. Unless the watermark shows the authority to be current, it adds the mirror's sync number too. If the mirror
+// is newer, it is at once durably recorded as kept.
 func (s *Store) addBackends(e *freshness.Evidence) error {
 	r, sequence := s.current(), s.authority.Sequence()
 	e.Record, e.Sequence = r, sequence
@@ -95,8 +98,9 @@ func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	}
 }
 
-// keepNewerMirror keeps a mirror that may hold the last copy of acknowledged writes. It may lack some too, so no undo can make its
-// replicas count. The same write gives STORE a sync number that the authority lacks, so any start from here on finds the disk behind.
+// keepNewerMirror records as kept a mirror that may hold the last copy of acknowledged writes. The mirror may also lack
+// some, so its replicas can only ever be restored as stale. The same write gives STORE a sync number that the authority
+// lacks, so that every later start finds the disk behind.
 func (s *Store) keepNewerMirror(p record.Place, sequence, authority uint64) error {
 	s.log.Error(errNewerMirror.Error()+"; it is kept, and the replicas are stale", "mirror", p.Dir(s.options.Dir))
 	return s.amend(func(r *record.Record) error {
@@ -106,7 +110,8 @@ func (s *Store) keepNewerMirror(p record.Place, sequence, authority uint64) erro
 	})
 }
 
-// checkNotNewer stops the store if the mirror that has just been opened is newer than the authority, or than that was at a start which could not see it.
+// checkNotNewer stops the store if the newly opened mirror is newer than the authority. If a start could not see the
+// mirror, the comparison uses the sync number that the authority had at that start.
 func (m *mirror) checkNotNewer() error {
 	s := m.s
 	s.mu.Lock()
@@ -122,7 +127,8 @@ func (m *mirror) checkNotNewer() error {
 	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, mirrored, authority)))
 }
 
-// checkUnseen does the same before the deletion of a mirror that could not be opened since the start. Its volume may have come meanwhile.
+// checkUnseen is like checkNotNewer, before the deletion of a mirror that could not be opened since the start. Its
+// volume may have been mounted meanwhile.
 func (m *mirror) checkUnseen(dropped record.Place) error {
 	if m.unseen.instance != dropped.Instance {
 		return nil

@@ -27,7 +27,7 @@ func (s *Store) notePath(name string) (string, error) {
 	return filepath.Join(s.options.Dir, notesFolder, name), s.Err()
 }
 
-// noteOwner begins a note's body, and ties it to its name, a store's id and the cluster.
+// noteOwner returns the prefix of a note's body, which ties the note to its name, a store id and the cluster.
 func (s *Store) noteOwner(name string, id uint64) []byte {
 	return field.AppendBytes(field.AppendUint(field.AppendUint(nil, id), s.current().ClusterID), name)
 }
@@ -67,7 +67,8 @@ func (s *Store) Note(name string) ([]byte, error) {
 	return s.note(name, s.current().ID)
 }
 
-// LastingNote is [Store.Note] for a note that must outlast [Store.Renew] being cut off, which leaves it under the store's former id.
+// LastingNote is like [Store.Note], but also finds a note under the store's former id, where an interrupted
+// [Store.Renew] leaves it.
 func (s *Store) LastingNote(name string) ([]byte, error) {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()
@@ -78,7 +79,8 @@ func (s *Store) LastingNote(name string) ([]byte, error) {
 	return data, err
 }
 
-// keepingNotes carries the notes over a change of the store's id. The application is running, and would not save them again.
+// keepingNotes calls changeID, and then saves the notes again under the store's new id. The running application would
+// not do that itself.
 func (s *Store) keepingNotes(changeID func() error) error {
 	s.noteMu.Lock()
 	defer s.noteMu.Unlock()

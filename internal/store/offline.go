@@ -12,9 +12,9 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// This file, audit.go, rollback.go and import.go have the tools for a stopped store. They obey
-// STORE, and take its lock. Except for Import they read the cluster and host from it
-// if the options leave those out, and they ignore the floors, since they interpret no entry.
+// This file, audit.go, rollback.go and import.go have the tools for a stopped store. They take the store's lock, and
+// use the backends in the roles that STORE gives them. Except for Import, they take the cluster and the host from STORE
+// if the options leave those out. They ignore the floors, since they interpret no entry.
 
 // Report is documented in package status.
 type Report = status.StoreReport
@@ -41,7 +41,8 @@ func (s *Store) admitOffline() error {
 	return fmt.Errorf("%w that is complete: the host has never finished starting", ErrNotStore)
 }
 
-// peekAtMark returns nil if the tool cannot see the mark, and so has only less evidence.
+// peekAtMark returns the watermark, or nil if the tool cannot see it. That is no error, and only leaves the tool with
+// less evidence.
 func (s *Store) peekAtMark() (found *record.Mark) {
 	if s.mark.Folder != nil || s.openRuntime(false) == nil {
 		evidence, _ := s.readMarks()
@@ -52,7 +53,8 @@ func (s *Store) peekAtMark() (found *record.Mark) {
 
 var errLostEnd = errors.New("its log has lost its end, or this is an old copy of the store")
 
-// checkLogEnd fails if the authority has opened without batches that STORE, or the mark of its last run, shows to have been saved.
+// checkLogEnd fails if the authority has opened without batches that STORE, or the watermark of its last run, shows to
+// have been synced.
 func (s *Store) checkLogEnd(sequence uint64) error {
 	r := s.current()
 	saved := r.Sequence
@@ -114,8 +116,8 @@ func WriteNote(o Options, name string, data []byte) error {
 	return errors.Join(s.SaveNote(name, data), s.release())
 }
 
-// Export writes a backup of a stopped store's authority. Of a damaged one it writes all that
-// can be read. The stream is then whole, and the error matches [ErrPartialBackup] and [backend.ErrDamaged].
+// Export writes a backup of a stopped store's authority. If the authority is damaged, Export writes all that can be
+// read. The stream is then valid, and the error matches [ErrPartialBackup] and [backend.ErrDamaged].
 func Export(o Options, w io.Writer) error {
 	s, err := begin(o, false, (*Store).admitOffline)
 	if err != nil {
@@ -167,7 +169,8 @@ func (s *Store) export(p record.Place, w io.Writer) error {
 	return nil
 }
 
-// leaveOutVoid drops the replicas whose snapshots are void, since those hold no state. It refuses any other thin snapshot.
+// leaveOutVoid drops the diverged replicas, whose void snapshots hold no state. It returns ErrThin for any other thin
+// snapshot.
 func (p *parts) leaveOutVoid() error {
 	var full []backend.Replica
 	for _, r := range p.replicas {

@@ -10,17 +10,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A command that gives up the mirror goes into STORE only once the authority has been found complete. Until then the file ORDERED
-// has it, so that it outlasts a restart. It names the boot, so it lapses with any start of an earlier build, which ignores it.
+// A command that drops the mirror is written to STORE only once the authority has been found complete. Until then the
+// file ORDERED holds the command, so that it survives a restart. The file names the boot, so it lapses at any start of
+// an earlier build, which ignores it.
 
 const orderedName, orderedMagic = "ORDERED", "AFLOATD1"
 
-// order is such a command. It migrates to a backend, or with "" only drops the mirror.
+// order is a command that waits for that check. It migrates to the backend to, or only drops the mirror if to is "".
 type order struct{ to, dir string }
 
 func (s *Store) orderedPath() string { return filepath.Join(s.options.Dir, orderedName) }
 
-// saveOrder does nothing without Run, since the command then does the check itself, at once.
+// saveOrder durably records an order, unless another command has intervened. It does nothing without Run, since the
+// command then does the check itself, at once.
 func (s *Store) saveOrder(o *order, commands uint64) error {
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
@@ -31,7 +33,8 @@ func (s *Store) saveOrder(o *order, commands uint64) error {
 	return s.carryOrder(s.current().Boot)
 }
 
-// carryOrder writes the order, if there is one, for STORE's boot and for another. A start calls it before STORE names its own.
+// carryOrder writes the pending order, if there is one, as valid for both the boot in STORE and nextBoot. A start calls
+// it before it writes its own boot to STORE.
 func (s *Store) carryOrder(nextBoot uint64) error {
 	o, r := s.ordered.Load(), s.current()
 	if o == nil {
@@ -51,7 +54,8 @@ func (s *Store) forgetOrder(o *order) error {
 	return errors.Join(ignoreAbsent(s.fs.Remove(s.orderedPath())), s.fs.SyncDir(s.options.Dir))
 }
 
-// recallOrder comes before a start changes STORE. A file that cannot be read orders nothing.
+// recallOrder reads the pending order, and must be called before a start changes STORE. An unreadable file counts as no
+// order.
 func (s *Store) recallOrder() {
 	b, _ := disk.ReadFile(s.fs, s.orderedPath())
 	body, err := record.Unseal(b, orderedMagic)

@@ -12,14 +12,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// An instance in another folder than its store's is covered neither by the store's lock nor by the pin on its folder, and every
-// copy of the store names it too. So it is pinned by itself, and has a file beside it that is locked while the instance
-// is written or deleted. That file says in which folder the host last ran. An offline tool changes the instance only
-// from that folder. A host takes the instance over by opening it, since its store may have been moved, unless another still runs there.
+// An instance outside the store's folder is covered neither by the store's lock nor by the pin on that folder, and
+// every copy of the store refers to it too. So it is pinned separately, and has an owner file beside it, which is
+// locked while the instance is written or deleted. The owner file says in which store folder the host last ran. An
+// offline tool may change the instance only from that folder. A host takes the instance over when it opens it, since
+// its store may have been moved, unless another host still runs in the former folder.
 
 const ownerMagic = "AFLOATO1"
 
-// outside is what a store holds of such an instance. The zero value holds nothing.
+// outside has the pin and the locks that a store holds on an instance outside its folder. The zero value holds nothing.
 type outside struct {
 	pinned *disk.Pinned
 	held   []io.Closer
@@ -39,10 +40,11 @@ func (o *outside) release() {
 	o.held = nil
 }
 
-// isReplaced reports whether the instance's path has come to lead elsewhere.
+// isReplaced reports whether the instance's folder has been moved, deleted or mounted over.
 func (o *outside) isReplaced() bool { return o.pinned != nil && o.pinned.Check() != nil }
 
-// isOutside is false on a simulated disk, whose folders have no identity.
+// isOutside reports whether an instance is outside the store's folder. It is false on a simulated disk, whose folders
+// have no identity.
 func (s *Store) isOutside(p record.Place) bool { return p.Parent != "" && s.pinned != nil }
 
 func (s *Store) isHost() bool {
@@ -51,7 +53,8 @@ func (s *Store) isHost() bool {
 	return s.serving || s.starting
 }
 
-// holdOutside comes before an instance is opened for writing. It holds nothing if the folder is missing, which is for the backend to report.
+// holdOutside pins and locks an outside instance before it is opened for writing. It holds nothing if the folder is
+// missing, which the backend will report.
 func (s *Store) holdOutside(o *outside, p record.Place) error {
 	if !s.isOutside(p) {
 		return nil
@@ -75,7 +78,7 @@ func (s *Store) holdOutside(o *outside, p record.Place) error {
 	return s.lockAsOwner(o, p)
 }
 
-// lockAsOwner locks the file beside an instance, if there is one, and fails unless this store may change the instance.
+// lockAsOwner locks an instance's owner file, if there is one, and fails unless this store may change the instance.
 func (s *Store) lockAsOwner(o *outside, p record.Place) error {
 	fsys, dir := s.options.FS, p.Dir(s.options.Dir)
 	if err := o.keep(fsys.Lock(p.OwnerPath())); err != nil {
@@ -102,7 +105,7 @@ func (s *Store) lockAsOwner(o *outside, p record.Place) error {
 	return nil
 }
 
-// hasCopyIn reports whether a path leads to another folder than the store's own, with a STORE that may be this host's.
+// hasCopyIn reports whether dir is a folder other than the store's own, with a STORE that may be this host's.
 func (s *Store) hasCopyIn(dir string) bool {
 	fsys, path := disk.OS(), filepath.Join(dir, record.Name)
 	if disk.SameFile(fsys, dir, s.options.Dir) || disk.Lost(fsys, path, nil) {
@@ -113,8 +116,9 @@ func (s *Store) hasCopyIn(dir string) bool {
 	return err != nil || theirs.Host == s.current().Host && theirs.Cluster == s.current().Cluster
 }
 
-// lockForDeletion refuses a host too, if that has not taken the instance over and the owner's store is still there.
-// It also takes the lock on the instance's folder. That is the backend's own, and the only one that a host of version 0.0.5 holds.
+// lockForDeletion is like lockAsOwner, but also refuses a host that has not taken the instance over, while the owner's
+// store still exists. It also takes the lock on the instance's folder. That is the backend's own lock, and the only one
+// that a host of version 0.0.5 holds.
 func (s *Store) lockForDeletion(o *outside, p record.Place) error {
 	if !s.isOutside(p) {
 		return nil
@@ -158,7 +162,7 @@ func (s *Store) removeInstance(fsys disk.FS, p record.Place) error {
 	return ignoreAbsent(s.fs.Remove(p.OwnerPath()))
 }
 
-// liesIn reports whether a path, which need not exist yet, leads to a folder or below it.
+// liesIn reports whether path, which need not exist yet, is dir or is below it.
 func (s *Store) liesIn(path, dir string) bool {
 	return s.findAbove(path, func(above string) bool { return disk.SameFile(disk.OS(), above, dir) })
 }
@@ -180,7 +184,8 @@ func (s *Store) isOwnFolder(dir string) bool {
 	return dir == filepath.Clean(s.options.Dir) || dir != "" && s.pinned != nil && disk.SameFile(disk.OS(), dir, s.options.Dir)
 }
 
-// storeAround returns the folder of this store, or of a copy of it, that a path leads to or into. It returns "" if there is none.
+// storeAround returns the folder of this store, or of a copy of it, that is or contains path. It returns "" if there is
+// none.
 func (s *Store) storeAround(path string) (folder string) {
 	s.findAbove(path, func(dir string) bool {
 		b, _ := disk.ReadFile(disk.OS(), filepath.Join(dir, record.Name))
@@ -192,8 +197,9 @@ func (s *Store) storeAround(path string) (folder string) {
 	return folder
 }
 
-// admitPlace keeps a copy of a store from serving from a backend that an earlier build has named by a path inside the original.
-// Whoever has moved a store empties the original. A start does not ask this of its mirror, whose volume may hang.
+// admitPlace refuses a backend that lies inside another copy of this store. An earlier build could name a backend by an
+// absolute path inside the store's folder, and a copy of the store would then use the original's files. After a real
+// move the original is empty, so nothing is refused. A start does not check its mirror, whose volume may hang.
 func (s *Store) admitPlace(p record.Place) error {
 	if store := s.storeAround(p.Parent); store != "" && !s.isOwnFolder(store) {
 		return fmt.Errorf("%w: its backend %s lies in another copy of this store; nothing was changed. If the host has moved here for good, remove only %s, "+
@@ -203,7 +209,8 @@ func (s *Store) admitPlace(p record.Place) error {
 	return nil
 }
 
-// readOwner returns the identity and the path of the owner's folder. The identity is 0 if none is recorded, or none can be compared with it.
+// readOwner returns the identity and the path of the store folder that owns an instance. The identity is 0 if none is
+// recorded, or if this store's folder has none to compare it with.
 func (s *Store) readOwner(p record.Place) (folder uint64, path string, err error) {
 	if s.Folder() == 0 {
 		return 0, "", nil

@@ -10,9 +10,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A mirror's own sync number does not always show that it is newer than its authority (newer_mirror.go): it has none while it
-// catches up, and the release may be unable to open it. So while the two are in different folders, a small file beside each
-// says how far the authority has come. Like the number in STORE it is never ahead of the truth, so a failure to write it costs only evidence.
+// A mirror's own sync number does not always show that it is newer than its authority (newer_mirror.go): it has none
+// while it catches up, and the release may be unable to open it. So while the two are in different folders, a small
+// file REACHED beside each records the authority's sync number. Like the number in STORE it is never too high, so a
+// failure to write it only loses evidence.
 
 const (
 	reachedMagic = "AFLOATR1"
@@ -26,7 +27,7 @@ type reachedNote struct {
 	dueAt                      time.Duration
 }
 
-// noteReached brings the files up to date. That beside the mirror is left alone until checkNotNewer has read it.
+// noteReached brings the files up to date. The file beside the mirror is not written until checkNotNewer has read it.
 func (m *mirror) noteReached(r *record.Record) {
 	s := m.s
 	if !r.Mirror.Created || r.Mirror.Parent == r.Authority.Parent {
@@ -58,7 +59,8 @@ func (s *Store) writeReached(beside record.Place, note reachedNote) error {
 	return overwrite(s.options.FS, beside.ReachedPath(s.options.Dir), record.AppendNumbers(nil, reachedMagic, note.pair, note.sequence, note.generation))
 }
 
-// overwrite writes a file of a fixed size in place, which needs no room. One that is torn counts as none.
+// overwrite writes and syncs a file of fixed size in place, which needs no free space. Readers treat a torn file as
+// missing.
 func overwrite(fsys disk.FS, path string, content []byte) error {
 	f, err := fsys.Edit(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -75,9 +77,9 @@ func overwrite(fsys disk.FS, path string, content []byte) error {
 	return errors.Join(err, f.Close())
 }
 
-// readReached returns a sync number that the authority is known to have made durable, going by the file beside its mirror, or 0.
-// A stale take-up lowers the number, and an earlier build may then form the same pair again and leave the file as it was.
-// That shows in STORE, which otherwise has at least the file's number if it was written later.
+// readReached returns a sync number that the authority is known to have made durable, from the file beside its mirror,
+// or 0. A stale rollback lowers the authority's number, and an earlier build may then form the same pair again without
+// updating the file. So the file is ignored if STORE was written later and yet has a lower number.
 func (s *Store) readReached(r *record.Record) uint64 { return s.reachedBeside(r.Mirror, r) }
 
 func (s *Store) reachedBeside(p record.Place, r *record.Record) uint64 {

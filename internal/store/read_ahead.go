@@ -4,9 +4,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/folder"
 )
 
-// beginReadingAhead comes before a verification, once the mirror has left the page cache. It leaves out the last small
-// passes before a switch, and a routine pass that has fallen behind, since that may never come to most of what it would fetch.
-// A mirror that does not preview is read by the writer too, which must not wait for the budget.
+// beginReadingAhead turns on read-ahead for a verification, after the mirror has been evicted from the page cache. It
+// skips the last small passes before a switch, and a routine pass that has fallen behind, which may never use most of
+// what it would fetch. It also skips a mirror that does not preview, since the writer reads that one too, and must not
+// wait for the I/O budget.
 func (m *mirror) beginReadingAhead() {
 	if !m.previews() || m.approach.close {
 		return

@@ -10,7 +10,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// parts is a source without what cannot be read of it.
+// parts is a [backend.Source] that has only the readable parts of another.
 type parts struct {
 	backend.Source
 	replicas []backend.Replica
@@ -20,7 +20,8 @@ type parts struct {
 
 func (p *parts) Replicas() ([]backend.Replica, error) { return p.replicas, nil }
 
-// describeLosses names every group, however many there are: the list is all that tells an operator what to restore.
+// describeLosses names every affected group, however many there are, since only this list tells an operator what to
+// restore.
 func (p *parts) describeLosses() string {
 	return cmp.Or(strings.Join(p.losses, "; "), "none that can be named")
 }
@@ -86,7 +87,7 @@ func readableUpTo(from backend.Source, r *backend.Replica) (uint64, error) {
 	return done, nil
 }
 
-// checkSnapshot reads a snapshot, if the state names one, against its SHA-256.
+// checkSnapshot reads a state's snapshot, if it has one, and checks its SHA-256.
 func checkSnapshot(from backend.Source, state *backend.State) error {
 	id, sum := extent{state: state}.blob(), sha256.New()
 	if id.Number == 0 {

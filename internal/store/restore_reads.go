@@ -2,19 +2,22 @@ package store
 
 import "github.com/afloat-raft/afloat/backend"
 
-// A rollout restarts a host and then migrates it. The restart reads every snapshot and checks its SHA-256, and the switch would do just
-// that again, which is most of a large host's migration. So such a start reads from the device, and a switch may be asked for as of that start.
-// It then reads only the shared snapshots that no restore has found sound. Any other switch reads them all.
+// A rollout restarts a host and then migrates it. The restart reads every snapshot and checks its SHA-256. The switch
+// would do the same again, which is most of a large host's migration. So such a start reads the snapshots from the
+// device, and a switch may be requested as of that start. That switch reads only the shared snapshots that no restore
+// has verified. Any other switch reads them all.
 
-// restoreReads is under Store.mu.
+// restoreReads records which snapshots a restore has verified. It is under Store.mu.
 type restoreReads struct {
 	// sound has the live snapshots that were read whole from the device since the store was opened.
 	sound map[backend.BlobID]bool
-	// count is set from MigrateSinceStart until the next command.
+	// count says that those restores count for the pending switch. It is set from MigrateSinceStart until the next
+	// command.
 	count bool
 }
 
-// MigrateSinceStart is [Store.Migrate] for a caller that has had the store opened for this switch, with Options.ExpectsSwitch.
+// MigrateSinceStart is like [Store.Migrate], but the switch does not read snapshots again that were restored from the
+// device since Open. The caller must have opened the store for this switch, with Options.ExpectsSwitch.
 func (s *Store) MigrateSinceStart(to, dir string) error {
 	err := s.Migrate(to, dir)
 	s.mu.Lock()
@@ -23,7 +26,8 @@ func (s *Store) MigrateSinceStart(to, dir string) error {
 	return err
 }
 
-// leaveCache comes before the first read of a restore, and reports whether the snapshot will come from the device.
+// leaveCache evicts the snapshot from the page cache before a restore, if a switch is expected. It reports whether the
+// reads will come from the device.
 func (r *SnapshotReader) leaveCache() (left bool) {
 	if r.s.options.ExpectsSwitch && r.header.Chunks() > 1 { // A small one costs the switch little, and a dense host has very many.
 		_ = r.use(func(home *instance) error { // the read meets any error
@@ -42,7 +46,8 @@ func (s *Store) noteRestored(id backend.BlobID) {
 	}
 }
 
-// wasRestored reports whether a restore stands for the pending switch's reading of a snapshot. Each does so once.
+// wasRestored reports whether the pending switch may skip reading a snapshot, because a restore has verified it. Each
+// restore counts only once.
 func (m *mirror) wasRestored(b *shadowBlob) bool {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()

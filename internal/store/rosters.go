@@ -12,7 +12,7 @@ import (
 
 const rostersName, rostersMagic = "ROSTERS", "AFLOATL1"
 
-// ReadRosters returns the rosters that were saved last. It does without a file that it cannot read.
+// ReadRosters returns the rosters that were saved last. If the file cannot be read, it logs that and returns none.
 func (s *Store) ReadRosters() (rosters runs.Rosters) {
 	if err := s.readSealed(rostersName, rostersMagic, func(in *field.Reader) { rosters = runs.ReadRosters(in) }); err != nil {
 		s.log.Error("this host has lost its list of the hosts that it knew, so after this reboot it waits for all but one; check the disk", "file", rostersName, "err", err)

@@ -9,17 +9,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A store that a peer shows to be old (see package runs) becomes what a start makes of one that is behind its mark, but while it serves:
+// When a peer shows the store to be an old copy (see package runs), the store reaches the same state as after a start
+// that finds it behind its watermark, but without a restart:
 //
-//  1. [Store.RecordOld] makes the news durable, and takes the acceptance away. Any start from then on does the rest by itself.
-//  2. The owner makes its replicas stale, and waits for those writes.
-//  3. [Store.Renew] draws a new id. The peers' notes stay with the newer disk, which may yet come back.
+//	1. [Store.RecordOld] durably records the finding, and clears the acceptance. Any later start does the
+//	   remaining steps by itself.
+//	2. The caller makes its replicas stale, and waits for those writes.
+//	3. [Store.Renew] draws a new id. The peers' notes stay with the newer disk, which may yet come back.
 
 // ErrOld refuses to accept a store that is an old copy.
 var ErrOld = errors.New("the store is an old copy")
 
-// beginRun adds this start to the history, and reports whether the history lacked the run before it. It comes before the start
-// advances the disk, so that no number of starts brings an old disk level with a peer's note.
+// beginRun adds this start to the history, and reports whether the history lacked the previous run. It is called before
+// the start advances the disk's counters, so that no number of starts can bring an old disk up to a peer's note.
 func (s *Store) beginRun(boot uint64) (unrecordedRun bool, _ error) {
 	past := s.history.Recover(runs.Point{Generation: s.found.Generation, Sequence: s.sequence})
 	unrecordedRun = !past.Has(s.current().Boot)
@@ -103,11 +105,12 @@ func (s *Store) NotePeer(peer backend.HostID, p runs.Point, shown []runs.Point) 
 // SavePeerNotes makes the notes durable, if they have changed. Only one call may run at a time.
 func (s *Store) SavePeerNotes() error { return s.peers.Save() }
 
-// NoteCaughtUp says that a replica was proven anew in this run, and holds all that it has heard a present leader commit. It does no I/O.
+// NoteCaughtUp records that a replica was proven anew in this run, and holds every entry that it knows a current leader
+// to have committed. It does no I/O.
 func (s *Store) NoteCaughtUp(group backend.GroupID) { s.peers.NoteCaughtUp(group) }
 
-// HasHealed reports whether a replica has caught up since this disk parted from each newer copy that the notes show.
-// It must be asked before [Store.Renew].
+// HasHealed reports whether a replica has caught up since this disk diverged from each newer copy that the notes show.
+// It must be called before [Store.Renew].
 func (s *Store) HasHealed(group backend.GroupID, notes []runs.Point) bool {
 	return s.history.FollowsForks(s.peers.CaughtUpIn(group), notes)
 }

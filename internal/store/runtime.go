@@ -11,8 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// openRuntime sets s.mark.Folder. If the error matches folder.ErrUnfit, no mark can be kept.
-// Without create, a folder that does not exist is left so, and s.mark.Folder nil.
+// openRuntime opens the runtime folder as s.mark.Folder. If the error matches folder.ErrUnfit, no watermark can be
+// kept. Without create, a missing folder is not created, and s.mark.Folder stays nil.
 func (s *Store) openRuntime(create bool) error {
 	o := &s.options
 	switch {
@@ -31,28 +31,30 @@ func (s *Store) openRuntime(create bool) error {
 	return nil
 }
 
-// renewRuntime makes the mark and its folder again if they were deleted. The notes of the last batch are the store's only other files there.
+// renewRuntime recreates the watermark and its folder if they were deleted. It closes the notes of the last batch,
+// which are the store's only other files there.
 func (s *Store) renewRuntime() {
 	s.lastBatch.mu.Lock()
 	defer s.lastBatch.mu.Unlock()
 	s.mark.Renew(s.options.RuntimeDir, s.lastBatch.close)
 }
 
-// The file RUNTIME names the folder in which the host last kept its mark, so that an offline tool need not be told.
-// It is only a hint: that folder is judged like any other, and a mark there counts only by its own store id and boot.
+// The file RUNTIME names the folder in which the host last kept its watermark, so that an offline tool need not be
+// told. It is only a hint: that folder must pass the usual checks, and a watermark there counts only if its store id
+// and boot match.
 const (
 	runtimeName  = "RUNTIME"
 	runtimeMagic = "AFLOATD1"
 )
 
-// recallRuntimeDir returns "" if the file is missing or damaged.
+// recallRuntimeDir returns the folder that RUNTIME names, or "" if the file is missing or damaged.
 func (s *Store) recallRuntimeDir() string {
 	b, _ := disk.ReadFile(s.fs, filepath.Join(s.options.Dir, runtimeName))
 	dir, _ := record.Unseal(b, runtimeMagic)
 	return string(dir)
 }
 
-// rememberRuntimeDir follows the first write of a real mark.
+// rememberRuntimeDir writes RUNTIME, after a start has written its watermark to a real folder.
 func (s *Store) rememberRuntimeDir() {
 	if s.mark.Folder == nil || s.options.RuntimeFS != nil {
 		return

@@ -12,14 +12,16 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A start whose authority is too damaged to open salvages it. It copies what can be read into a new instance of the same backend,
-// makes that the authority in one write of STORE, and moves the damaged folder to set-aside/, where only an operator deletes it.
+// A start whose authority is too damaged to open salvages it. It copies what can be read into a new instance of the
+// same backend, makes that the authority in one write of STORE, and moves the damaged folder to set-aside/, where only
+// an operator deletes it.
 //
-// Each replica of the copy is one that the store once had, or has only the beginning of that one's log. But what is lost may have been
-// any group's vote or acknowledged entry, or a whole group. So the store goes on exactly as an old copy of its disk does:
-// every replica is stale, and the store takes a new id and loses its acceptance.
+// Each salvaged replica is one that the store once had, perhaps with only a prefix of its log. But the lost data may
+// have been any group's vote or acknowledged entry, or a whole group. So the store goes on exactly as an old copy of
+// its disk does: every replica is stale, and the store takes a new id and loses its acceptance.
 
-// salvage replaces an authority that was refused for the given cause. If it does not, it returns that cause, and the authority is as it was.
+// salvage replaces an authority that failed to open with the given cause. If it cannot, or should not, it returns that
+// cause, and leaves the authority as it was.
 func (s *Store) salvage(cause error) error {
 	r := s.current()
 	driver, _ := s.options.driver(r.Authority.Backend)
@@ -62,14 +64,16 @@ func (s *Store) salvage(cause error) error {
 	return nil
 }
 
-// hasWayBack reports whether the mirror is one that a rollback can take up. If that is complete, a rollback loses no write and no standing, unlike a salvage.
+// hasWayBack reports whether the store has a rollback mirror that opens. If that mirror is complete, an offline
+// rollback loses no write and no standing, unlike a salvage.
 func (s *Store) hasWayBack() bool {
 	r := s.current()
 	return r.WayBack && r.Mirror.Created && r.Mismatch == "" && s.tryOpening(r.Mirror, readOnly) == nil
 }
 
-// staysDamaged reports whether the authority, opened once more, is refused for its content or for a read that fails at every try.
-// If it is not, the cause may have been a write, a read that failed by chance, or a volume that has since been mounted. Those have lost nothing.
+// staysDamaged opens the authority once more, and reports whether it is refused for its content or for a read that
+// fails at every try. Otherwise the cause may have been a failed write, a transient read error, or a volume that has
+// since been mounted, none of which has lost anything.
 func (s *Store) staysDamaged(cause error) bool {
 	how := asAuthority // Some damage shows only in an opening for writing.
 	if errors.Is(cause, syscall.EIO) {
@@ -95,7 +99,8 @@ func (s *Store) openRemains(p record.Place) (backend.Remains, error) {
 	return driver.Salvage(backend.Options{Dir: p.Dir(s.options.Dir), Instance: p.Instance, FS: s.fs, IsLastHistory: s.recallEpochs(), Logger: s.log.With("backend", p.Backend)})
 }
 
-// copyRemains fills a new instance with stale replicas. STORE lists that as one to delete meanwhile, so a crash leaves nothing behind for good.
+// copyRemains fills a new instance with stale replicas. Meanwhile STORE lists that instance in Dropping, so that it is
+// deleted after a crash.
 func (s *Store) copyRemains(remains backend.Remains, replicas []backend.Replica, fresh record.Place) error {
 	for _, wreck := range s.current().Dropping {
 		_ = s.deleteDropped(wreck) // This only makes room.
@@ -165,7 +170,8 @@ func copyBlob(from backend.Source, to backend.Backend, id backend.BlobID, chunks
 	return nil
 }
 
-// setDamagedAside moves a former authority's folder to set-aside/ on its own disk, and returns where it is. STORE no longer names it, so it is safe either way.
+// setDamagedAside moves a former authority's folder to set-aside/ on its own disk, and returns where the folder is now.
+// STORE no longer names it, so it is safe even if the move fails.
 func (s *Store) setDamagedAside(p record.Place) string {
 	dir := p.Dir(s.options.Dir)
 	aside := filepath.Join(filepath.Dir(dir), asideFolder, filepath.Base(dir)+remainsSuffix)

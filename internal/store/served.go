@@ -10,14 +10,17 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A volume may come only after a host has started on an old STORE, which takes the backend on it for a mirror, though that has since been
-// the authority. Sync numbers (newer_mirror.go) show that only until the host has outrun them. So a file beside an authority in another folder
-// names the run that it last served. No store changes or deletes that backend unless its own history has that run.
-// A backend there that has no such file is deleted only by a run that has made or opened it. Any other sets it aside.
+// A host may start on an old STORE while another volume is not yet mounted. That STORE may list the backend on that
+// volume as the mirror, although it has since been the authority. Sync numbers (newer_mirror.go) reveal that only until
+// the host has written past them. So a file SERVED, beside an authority outside the store's folder, names the last run
+// that it served. No store changes or deletes that backend unless its own history has that run.
+//
+// An outside backend without such a file is deleted only by a run that has created or opened it. Any other run
+// quarantines it.
 
 const servedMagic = "AFLOATZ1"
 
-// noteServed writes the file after a start or a switch. A failure costs only evidence, and is tried again.
+// noteServed writes SERVED after a start or a switch. A failure only loses evidence, and is retried.
 func (m *mirror) noteServed(r *record.Record) {
 	s := m.s
 	if r.Authority == m.served || s.options.Now() < m.servedAt || !s.isServing() {
@@ -35,7 +38,8 @@ func (m *mirror) noteServed(r *record.Record) {
 	m.served = r.Authority
 }
 
-// keepIfServedLater comes before a mirror is opened, or a former one deleted. If that has served a run which this disk lacks, it is kept instead, and the call fails.
+// keepIfServedLater is called before a mirror is opened, or a former one is deleted. If that backend has served a run
+// which this disk's history lacks, it is recorded as kept instead, and the store stops.
 func (s *Store) keepIfServedLater(p record.Place) error {
 	if p.Parent == "" {
 		return nil
@@ -69,8 +73,9 @@ func (s *Store) readServed(p record.Place) (runs.Point, bool) {
 	return runs.Point{Store: n[0], Run: n[1], Generation: n[2]}, true
 }
 
-// forgetServedEarlier is for a start that has found no RUNS. Only it can tell which files name a run that led to this disk,
-// and it may never open the mirror, as when that is paused. Without STORE.sum no build that writes them has run here, so an upgrade waits for no mirror's volume.
+// forgetServedEarlier is for a start that has found no RUNS. It deletes the SERVED files whose runs have led to this
+// disk. Only this start can tell which those are, and it may never open the mirror, as when that is paused. Without
+// STORE.sum, no build that writes SERVED has run here, so an upgrade need not wait for any mirror's volume.
 func (s *Store) forgetServedEarlier() {
 	if len(s.current().MirrorsOutside()) == 0 || disk.Lost(s.fs, filepath.Join(s.options.Dir, record.SumName), nil) {
 		return
@@ -82,7 +87,8 @@ func (s *Store) forgetServedEarlier() {
 	}
 }
 
-// forgetServed is for a backend whose writes are no longer needed.
+// forgetServed deletes the SERVED file of a backend whose writes are no longer needed, and allows the backend's
+// deletion.
 func (s *Store) forgetServed(p record.Place) error {
 	if p.Parent == "" {
 		return nil
@@ -91,7 +97,8 @@ func (s *Store) forgetServed(p record.Place) error {
 	return ignoreAbsent(s.fs.Remove(p.ServedPath()))
 }
 
-// setAsideIfUnknown moves a backend in another folder to set-aside/ there, unless this run knows that it has no write which the store lacks.
+// setAsideIfUnknown quarantines a backend outside the store's folder, by moving it to set-aside/ there. It does nothing
+// if this run knows that the backend has no write which the store lacks.
 func (s *Store) setAsideIfUnknown(p record.Place) error {
 	dir := p.Dir(s.options.Dir)
 	if _, known := s.expendable.Load(p.Instance); known || p.Parent == "" {

@@ -10,14 +10,15 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// A snapshot is written to one backend, and put into the other as it is finished: by a
-// hard link if they can share the file, and otherwise by a copy that is read back. So the mirror
-// has it before any state names it, and a switch need wait for no snapshot that is being written.
+// A snapshot is written to one backend, and passed to the other as soon as it is finished: by a hard link if they can
+// share the file, and otherwise by a copy that is read back. So the mirror has the snapshot before any state refers to
+// it, and a switch need not wait for a snapshot that is being written.
 
 const (
 	// sharePatience is how long a snapshot waits for the other backend to take one chunk.
 	sharePatience = 5 * time.Second
-	// A mirror may keep a dead snapshot for each group, and spareSnapshots more.
+	// A mirror gets no new snapshots while it has more undeleted dead ones than one for each group, plus
+	// spareSnapshots.
 	spareSnapshots = 64
 )
 
@@ -34,10 +35,10 @@ const (
 	linkedAndRead // from the device, since a switch was pending
 )
 
-// hasWhole reports whether a snapshot is known to have arrived. It needs mu.
+// hasWhole reports whether the instance is known to have all of a snapshot. It needs mu.
 func (i *instance) hasWhole(id backend.BlobID) bool { return i != nil && i.arrivals[id] > arriving }
 
-// inheritArrivals tells a mirror that was reopened which snapshots it had whole. They count as not yet read back.
+// inheritArrivals carries the record of complete snapshots over to a reopened mirror. They count as not yet read back.
 func (m *mirror) inheritArrivals(before *instance) {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
@@ -48,7 +49,8 @@ func (m *mirror) inheritArrivals(before *instance) {
 	}
 }
 
-// share puts a finished snapshot into the other backend. It fails only if the authority is then without it.
+// share passes a finished snapshot to the other backend. It fails only if the authority then lacks the snapshot, which
+// can happen after a switch.
 func (w *SnapshotWriter) share(home *instance) error {
 	s := w.s
 	s.mu.Lock()
@@ -69,8 +71,8 @@ func (w *SnapshotWriter) share(home *instance) error {
 	return nil
 }
 
-// mirrorKeepsUp reports whether the mirror should be given new snapshots as they are finished. If not, it
-// fetches those that it needs. One that hangs deletes none, and must not collect them. It needs mu.
+// mirrorKeepsUp reports whether the mirror should be given new snapshots as they are finished. If not, it later copies
+// those that it needs. A mirror that hangs deletes no snapshots, and must not accumulate them. It needs mu.
 func (s *Store) mirrorKeepsUp() bool {
 	m, dead := s.follower, len(s.follower.garbage)
 	for id := range m.blobs {
@@ -81,7 +83,8 @@ func (s *Store) mirrorKeepsUp() bool {
 	return s.ledger.watched && !s.current().Paused && !m.closing && !m.slow && m.stalled == 0 && dead <= len(s.ledger.groups)+spareSnapshots
 }
 
-// sendSnapshot returns once the snapshot has arrived, has failed to, or has stalled. It needs mu, and lets go of it meanwhile.
+// sendSnapshot transfers a snapshot from one backend to the other. It returns once the transfer has finished, has
+// failed, or has stalled for sharePatience. It needs mu, and releases it meanwhile.
 func (s *Store) sendSnapshot(blob backend.Blob, from, to *instance) {
 	to.blobs[blob.BlobID], to.arrivals[blob.BlobID] = true, arriving
 	s.holdBlob(blob.BlobID)
@@ -124,7 +127,8 @@ func (s *Store) sendSnapshot(blob backend.Blob, from, to *instance) {
 	}
 }
 
-// transferBlob returns only the receiver's errors. If the sender cannot be read, the snapshot just does not arrive.
+// transferBlob links or copies a snapshot. It returns only the receiving backend's errors. If the sender cannot be
+// read, it returns 0 and no error.
 func transferBlob(blob backend.Blob, from, to *instance, progressed func()) (arrival, error) {
 	if ok, err := linkBlob(blob, from, to); err != nil {
 		return 0, err
@@ -154,7 +158,8 @@ func transferBlob(blob backend.Blob, from, to *instance, progressed func()) (arr
 	return copied, nil
 }
 
-// readLinked reads a new snapshot back at once, so that no run of them can put off a switch. If it fails, the mirror's pass finds out why.
+// readLinked reads a newly linked snapshot from the device at once, so that a series of new snapshots cannot keep
+// delaying a switch. If the read fails, the mirror's pass finds out why.
 func (i *instance) readLinked(blob backend.Blob, progressed func()) arrival {
 	i.evictBlob(blob.BlobID)
 	for n := range blob.Chunks {
@@ -168,7 +173,8 @@ func (i *instance) readLinked(blob backend.Blob, progressed func()) arrival {
 	return linkedAndRead
 }
 
-// evictBlob has the next reads of a shared snapshot come from the device. They also report a file that cannot be opened.
+// evictBlob drops a shared snapshot from the page cache, and reports whether it has. It ignores errors, which the next
+// read will report.
 func (i *instance) evictBlob(id backend.BlobID) (evicted bool) {
 	if file, err := i.sharer.BlobFile(id); err == nil {
 		if f, err := i.store.fs.Open(file.Path); err == nil {
@@ -178,7 +184,7 @@ func (i *instance) evictBlob(id backend.BlobID) (evicted bool) {
 	return false
 }
 
-// linkBlob gives one backend the other's file of a snapshot, if the two can share it.
+// linkBlob hard-links a snapshot's file from one backend into the other, and reports false if they cannot share it.
 func linkBlob(blob backend.Blob, from, to *instance) (bool, error) {
 	if from.sharer == nil || to.sharer == nil {
 		return false, nil
@@ -203,7 +209,8 @@ func (m *mirror) sharesFile(id backend.BlobID) bool {
 	return ourErr == nil && theirErr == nil && disk.SameFile(m.s.options.FS, ours.Path, theirs.Path)
 }
 
-// hasLinked reports whether the file of a snapshot has more names than one. It serves where the other backend cannot be asked.
+// hasLinked reports whether a snapshot's file has more than one hard link. It stands in for sharesFile when the other
+// backend is not open.
 func (i *instance) hasLinked(id backend.BlobID) bool {
 	if i.sharer == nil {
 		return false
@@ -212,7 +219,8 @@ func (i *instance) hasLinked(id backend.BlobID) bool {
 	return err == nil && disk.Linked(i.store.fs, file.Path)
 }
 
-// mirrorHasUnsavedSnapshots reports whether the mirror has every snapshot that a write may be about to name. It needs mu.
+// mirrorHasUnsavedSnapshots reports whether the mirror has every finished snapshot that a coming write may refer to. It
+// needs mu.
 func (s *Store) mirrorHasUnsavedSnapshots() bool {
 	for id, h := range s.blobs.held {
 		if h.unsaved && !s.ledger.names(id) && !s.follower.hasWhole(id) {

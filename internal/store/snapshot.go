@@ -9,26 +9,26 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// blobHolds tracks the blobs that are being written or read. A blob lives while
-// it is held or a durable state names it, and one that has died never lives
-// again. It is under Store.mu.
+// blobHolds tracks the blobs that are being written or read. A blob is live while a reader or a writer holds it, or a
+// durable state refers to it. A dead blob never becomes live again. blobHolds is under Store.mu.
 type blobHolds struct {
 	held map[backend.BlobID]*blobHold
 	// writers counts unreleased writers.
 	writers  int
 	last     uint64 // the last number given out
 	doubtful []backend.BlobID
-	// mirrored are the blobs that the mirror keeps even when they have died, because
-	// a state of its own names them, or is about to.
+	// mirrored are the blobs that the mirror keeps even when they are dead, because one of its own states refers to
+	// them, or is about to.
 	mirrored map[backend.BlobID]bool
 }
 
 type blobHold struct {
 	count int
-	// home has the blob. It is the authority, except for a blob that at the time of a switch was not
-	// yet finished, or no longer named. It is nil for an unfinished one whose home has been closed.
+	// home is the instance that has the blob. It is the authority, except for a blob that was unfinished, or no longer
+	// referred to, at the time of a switch. It is nil for an unfinished blob whose home has been closed.
 	home *instance
-	// unfinished is set until its writer has finished it, and unsaved from then until that writer is released.
+	// unfinished is set until the blob's SnapshotWriter has finished it, and unsaved from then until that writer is
+	// released.
 	unfinished, unsaved bool
 }
 
@@ -36,7 +36,7 @@ func (s *Store) blobLives(id backend.BlobID) bool {
 	return s.ledger.names(id) || s.blobs.held[id] != nil
 }
 
-// review hands a blob over for deletion if it has died. It needs mu.
+// review queues a blob for deletion if it is dead. It needs mu.
 func (s *Store) review(id backend.BlobID) {
 	if s.blobLives(id) {
 		return
@@ -52,7 +52,7 @@ func (s *Store) review(id backend.BlobID) {
 	}
 }
 
-// holdBlob and letGo need mu.
+// holdBlob keeps a blob live until a matching letGo. Both need mu.
 func (s *Store) holdBlob(id backend.BlobID) *blobHold {
 	h := s.blobs.held[id]
 	if h == nil {
@@ -78,8 +78,8 @@ type blobHandle struct {
 	released bool // under Store.mu
 }
 
-// use calls do with the blob's home. The call has a hold of its own, so that a
-// Release from another goroutine cannot have the blob deleted under it.
+// use calls do with the instance that has the blob. It holds the blob during the call, so that a Release from another
+// goroutine cannot get it deleted meanwhile.
 func (b *blobHandle) use(do func(home *instance) error) error {
 	s := b.s
 	s.mu.Lock()
@@ -112,11 +112,11 @@ type SnapshotWriter struct {
 	size   int64
 	sum    hash.Hash
 	err    error
-	// admitted is the size that it was expected to reach.
+	// admitted is the size that the snapshot was expected to reach, for which space was set aside.
 	admitted int64
 }
 
-// CreateSnapshot is [Store.CreateSnapshotOf] for one that may be as large as any that is expected.
+// CreateSnapshot calls [Store.CreateSnapshotOf] with the largest size that was passed to [Store.ExpectSnapshot].
 func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
 	s.mu.Lock()
 	bytes := s.space.largestSnapshot()
@@ -124,8 +124,8 @@ func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
 	return s.CreateSnapshotOf(g, bytes)
 }
 
-// CreateSnapshotOf begins a snapshot that is expected to take at most so many bytes, without I/O.
-// If it must wait for room or for its turn, the error is [ErrBusy], and the caller should soon ask again.
+// CreateSnapshotOf begins a snapshot of at most about the given size, and does no I/O. If the snapshot must wait for
+// space or for its turn, the error is [ErrBusy], and the caller should soon ask again.
 func (s *Store) CreateSnapshotOf(g backend.GroupID, bytes int64) (*SnapshotWriter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -185,8 +185,7 @@ func (w *SnapshotWriter) Finish(h *backend.Snapshot) error {
 	return nil
 }
 
-// Release is called after the write whose state names the blob is done, or to
-// abandon the blob. It does no I/O.
+// Release must be called once the write whose state refers to the blob is done, or to abandon the blob. It does no I/O.
 func (w *SnapshotWriter) Release() {
 	s := w.s
 	s.mu.Lock()
@@ -214,7 +213,8 @@ type SnapshotReader struct {
 	fromDevice bool
 }
 
-// OpenSnapshot holds a snapshot, without I/O. It returns [backend.ErrNotFound] if that is gone.
+// OpenSnapshot returns a reader that keeps a snapshot from being deleted, and does no I/O. It returns
+// [backend.ErrNotFound] if the snapshot is gone.
 func (s *Store) OpenSnapshot(g backend.GroupID, h backend.Snapshot) (*SnapshotReader, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -248,9 +248,8 @@ func (r *SnapshotReader) chunk(n int) (chunk []byte, err error) {
 	return chunk, err
 }
 
-// Read reads the bytes in order and at full speed, for restoring. It fails with
-// [backend.ErrDamaged] rather than give the last chunk of bytes with the wrong
-// sum, so a reader that stops short of io.EOF is told too.
+// Read reads the bytes in order and without pacing, for a restore. If the snapshot fails its SHA-256, Read returns
+// [backend.ErrDamaged] in place of the last chunk, so that a caller that never reads up to io.EOF sees the error too.
 func (r *SnapshotReader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
 		if r.next == r.header.Chunks() {
@@ -277,8 +276,8 @@ func (r *SnapshotReader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// nextChunk takes turns with the other restores, so that the log's sync finds one
-// read ahead of it, not one for each. A last chunk is often tiny, and need not wait.
+// nextChunk reads the next chunk. Concurrent restores take turns, so that the log's sync waits behind one read and not
+// one for each restore. A last chunk is often tiny, and need not wait.
 func (r *SnapshotReader) nextChunk() ([]byte, error) {
 	if r.next+1 < r.header.Chunks() {
 		r.s.restoreMu.Lock()
@@ -287,7 +286,7 @@ func (r *SnapshotReader) nextChunk() ([]byte, error) {
 	return r.chunk(r.next)
 }
 
-// Release lets the snapshot go. It does no I/O.
+// Release ends the reading, and allows the snapshot's deletion. It does no I/O.
 func (r *SnapshotReader) Release() {
 	r.s.mu.Lock()
 	defer r.s.mu.Unlock()

@@ -13,17 +13,19 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A disk that is filling costs, in this order: kept log, the mirror, and new writes.
-// This file measures the disk, drops the mirror and makes it again. The replicas give up
-// the other two, by what [Store.Space] tells them. docs/internals/damage.md has the thresholds.
+// As its disk fills, a host gives up three things, in this order: the log that it keeps behind its snapshots, the
+// mirror, and new writes. This file measures the disk, drops the mirror and makes it again. The replicas give up the
+// other two, as [Store.Space] tells them. docs/internals/damage.md has the thresholds.
 
 const (
 	// spaceInterval is how often a backend is asked for its size, and failed upkeep tried again.
 	spaceInterval = time.Second
-	// lasting is how long a shortage must last to cost the mirror, and room to bring it back.
-	// The latter doubles each time, up to an hour, in case the mirror was itself the cause.
+	// lasting is how long a shortage must last before the mirror is dropped, and how long there must be room before it
+	// is made again. The second time doubles with each repetition, up to an hour, in case the mirror itself caused the
+	// shortage.
 	lasting = 20 * time.Second
-	// foresight is how long before the log would fill the disk, at its present rate, the pressure begins to rise.
+	// foresight sets when Space.Pressure begins to rise: this long before the log would fill the disk, at its present
+	// rate.
 	foresight = time.Minute
 	// brakingTime is about how long the files go on growing once writes are refused.
 	brakingTime = 2 * time.Second
@@ -31,8 +33,8 @@ const (
 
 // Space says how much room the authority's disk has.
 type Space struct {
-	// Pressure is how much of their usual log the replicas should do without: 0 while
-	// there is plenty of room, and 1 before the mirror is dropped or a write refused.
+	// Pressure is the share of their usual log that the replicas should drop to save space. It is 0 while there is
+	// plenty of room, and reaches 1 before the mirror is dropped or a write is refused.
 	Pressure float64
 	// Full means that what is left is needed for compaction, so writes that add data should be refused.
 	Full bool
@@ -46,18 +48,20 @@ type Space struct {
 type space struct {
 	usedBytes, freeBytes int64
 	measureAt, tidyAt    time.Duration
-	// loggedBytes were saved since usedBytes was measured, and unwatchedBytes since freeBytes was.
+	// loggedBytes counts the bytes written since usedBytes was measured, and unwatchedBytes those since freeBytes was.
 	loggedBytes, unwatchedBytes int64
-	// unfinishedBytes are in snapshots that are being written, which may come to admittedBytes.
+	// unfinishedBytes is the size so far of the snapshots that are being written, and admittedBytes their expected
+	// final size.
 	unfinishedBytes, admittedBytes int64
 	judged                         bool // there has been a verdict since the start
-	// lasted is how long, as of judgedAt, the disk has been too short for the mirror,
-	// or has had room for one that was dropped. returns counts those that were made again.
+	// lasted is how long, as of judgedAt, the disk has been too full for the mirror, or has had room for a mirror that
+	// was dropped. returns counts how often a dropped mirror was made again.
 	lasted, judgedAt time.Duration
 	returns          int
-	// shortBytes were saved since the disk last had room for the mirror.
+	// shortBytes counts the bytes written since the disk last had room for the mirror.
 	shortBytes int64
-	// refusedUntil is a moment after the mirror last found no space. Nothing else shows a quota on its disk.
+	// refusedUntil is a moment after a write to the mirror last found no space. Nothing else reveals a quota on the
+	// mirror's disk.
 	refusedUntil time.Duration
 	// expected has the size of the largest snapshot that each caller of ExpectSnapshot may take.
 	expected map[any]int64
@@ -67,11 +71,11 @@ type space struct {
 	undeletable map[record.Place]time.Duration
 }
 
-// Space never waits.
+// Space returns the latest assessment of the authority's disk. It never waits.
 func (s *Store) Space() Space { return *s.verdict.Load() }
 
-// ExpectSnapshot has the store keep room for a snapshot of so many bytes, since a
-// replica can drop its log only after it has written one. It replaces the caller's last figure.
+// ExpectSnapshot makes the store keep room for a snapshot of the given size, since a replica can drop its log only
+// after it has written one. It replaces the same caller's last figure.
 func (s *Store) ExpectSnapshot(caller any, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,18 +89,19 @@ func (s *space) largestSnapshot() (largest int64) {
 	return largest
 }
 
-// claim is a group's place at the head of the line for a snapshot. It lapses unless the group asks again, and holds
-// the others back for no longer than foresight, since what it waits for may be stuck.
+// claim is a group's place at the head of the queue for a snapshot. It lapses unless the group asks again. It holds the
+// other groups back for no longer than foresight, since whatever it waits for may be stuck.
 type claim struct {
-	// blob is the number of the group's last snapshot, so the lower it is, the older is the group's log.
+	// blob is the number of the group's last snapshot. A lower number means an older log.
 	blob         uint64
 	group        backend.GroupID
 	since, until time.Duration
 }
 
-// admitSnapshot reports whether a group may begin a snapshot of so many bytes. It must fit twice, beside the
-// rest of those that are being written, and while the dead ones are still there; or else be the only one. Of the groups that
-// must wait, the one with the oldest log goes next: all share the log's files, so little is freed until it has compacted. It needs mu.
+// admitSnapshot reports whether a group may begin a snapshot of the given size. The snapshot must fit twice, after
+// allowing for those that are still being written and the dead ones that are not yet deleted, unless there are none of
+// either. Of the groups that must wait, the one with the oldest log goes next: all groups share the log's files, so
+// little is freed until that one has compacted. It needs mu.
 func (s *Store) admitSnapshot(g backend.GroupID, bytes int64) bool {
 	now, dead := s.options.Now(), s.deadSnapshots()
 	mine, next := claim{group: g, since: now, until: now + spaceInterval}, &s.space.next
@@ -129,8 +134,8 @@ func (s *Store) makingRoom() bool {
 	return s.blobs.writers > 0 && s.Space().Pressure > 0
 }
 
-// deadSnapshots counts those that are about to be deleted. A shared file is freed only with
-// its last name, so a mirror that is at work on the same disk may be the one to count. It needs mu.
+// deadSnapshots counts the snapshots that are about to be deleted. A shared file is freed only with its last link, so
+// if an active mirror on the same disk has more dead snapshots, its count is used. It needs mu.
 func (s *Store) deadSnapshots() int {
 	r, mirrored := s.current(), 0
 	if s.follower != nil && s.ledger.watched && r.Mirror.Exists() && !r.Paused && r.Mirror.Parent == r.Authority.Parent {
@@ -155,7 +160,8 @@ func (s *Store) measureSpace(authority *instance) {
 	s.space.measureAt = s.options.Now() + spaceInterval
 }
 
-// noteLogged has the disk watched more closely the faster the log grows. It needs mu.
+// noteLogged counts newly written bytes, and wakes watchSpace after enough of them, so that a faster log is watched
+// more closely. It needs mu.
 func (s *Store) noteLogged(bytes int) {
 	s.space.loggedBytes += int64(bytes)
 	s.space.shortBytes += int64(bytes)
@@ -165,8 +171,8 @@ func (s *Store) noteLogged(bytes int) {
 	}
 }
 
-// watchSpace refills the reserve, and judges the room that is left. It has a goroutine
-// to itself, since any other may be waiting for the budget, or for room.
+// watchSpace refills the reserve, and assesses the space that is left. It has a goroutine to itself, since any other
+// may be waiting for the I/O budget, or for space.
 func (s *Store) watchSpace() {
 	s.mu.Lock()
 	var authority *instance
@@ -211,8 +217,8 @@ func (s *Store) watchSpace() {
 	}
 }
 
-// refill keeps a reserve at eight to sixteen times the bytes that it protects, within its
-// bounds, so that a small store holds little. It returns the free space that is left.
+// refill keeps a reserve at eight to sixteen times storedBytes, within its bounds, so that a small store reserves
+// little. It returns the free space that is left.
 func (s *Store) refill(r *folder.Reserve, dir string, storedBytes int64) (freeBytes int64, err error) {
 	if freeBytes, err = s.fs.Free(dir); err != nil {
 		return 0, err
@@ -231,11 +237,12 @@ func (s *Store) refill(r *folder.Reserve, dir string, storedBytes int64) (freeBy
 	return max(0, freeBytes+held-r.HeldBytes()), nil
 }
 
-// judgeSpace publishes a verdict, and returns what must be done about the mirror, if anything.
+// judgeSpace computes and publishes the value of [Store.Space]. It returns the function that drops or remakes the
+// mirror, if either is due.
 func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func()) {
 	r, reserve, last, now := s.current(), authority.reserve, s.Space(), s.options.Now()
 	logRate := s.budget.LogRate()
-	// Free space beyond a whole reserve. It is negative once the reserve is in use.
+	// room is the free space that would be left if the reserve were full. It is negative once the reserve is in use.
 	room := freeBytes + reserve.Left(folder.MirrorAllowance)
 	mirrorRoom, beside := room, r.Mirror.Parent == r.Authority.Parent
 	_, awaited := s.options.driver(r.Evicted)
@@ -256,8 +263,9 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	s.space.judged = true
 	// The room for compaction is the largest snapshot, less what is being written now.
 	headroom := max(0, s.space.largestSnapshot()-s.space.unfinishedBytes)
-	// The log grows for as long as the snapshots take, so they must begin the earlier the larger they are, and the
-	// faster it grows. A store's size bounds that: to rewrite a small one takes no time, and a burst should not cost its log.
+	// The log grows while snapshots are written, so the larger they are and the faster it grows, the earlier they must
+	// begin. The store's size bounds that margin: a small store is rewritten quickly, and should not drop its log
+	// because of one burst.
 	growth, stored := logRate*int64(foresight/time.Second), s.space.usedBytes
 	if beside {
 		growth, stored = 2*growth, stored+s.progress.mirrorBytes
@@ -274,9 +282,10 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if last.Full {
 		writesNeed = mirrorNeeds // so that the verdict does not flap
 	}
-	// The mirror may have the only sound copy of what the authority cannot read, so it stays until that is replaced.
+	// The mirror may have the only intact copy of what the authority cannot read, so it is not dropped until that
+	// damage is repaired.
 	expendable := s.knownFault() == nil
-	// No more writes are refused while what was given up is still being deleted.
+	// Writes are not newly refused while a dropped mirror or dead snapshots are still being deleted.
 	relief := dropping || dead && room > 0 && !first
 	switch {
 	case beside && needsWayBack(r) && (s.blobs.writers > 0 || dead): // writes that outrun the snapshots must not cost the way back
@@ -291,7 +300,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	next.SnapshotBytes = max(0, freeBytes+reserve.Left(folder.BulkAllowance))
 	s.verdict.Store(&next)
 
-	// A compaction takes room before it gives more back, so the clock stands still for it, unless writes are refused, or the mirror's.
+	// A compaction takes space before it frees more, so that time does not count as a shortage, unless writes to the
+	// authority or the mirror are being refused.
 	compacting := (s.blobs.writers > 0 || dead) && !next.Full && now >= s.space.refusedUntil
 	short := r.Mirror.Exists() && (mirrorRoom < mirrorNeeds || now < s.space.refusedUntil)
 	roomy := awaited && !dropping && mirrorRoom >= mirrorNeeds
@@ -304,7 +314,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if s.space.judgedAt = now; !short {
 		s.space.shortBytes = 0
 	}
-	// A shortage has also lasted long enough once new entries are about to use up their share of the reserve.
+	// The mirror is dropped sooner if new entries are about to use up their share of the reserve.
 	half := reserve.Pieces(folder.AppendAllowance / 2)
 	switch {
 	case short && expendable && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
@@ -322,7 +332,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	return nil
 }
 
-// evictMirror drops the mirror to make room, once the authority has been found complete, and records why there is none.
+// evictMirror drops the mirror to free space, once the authority has been found complete, and records in STORE that it
+// was evicted.
 func (s *Store) evictMirror() {
 	doomed, err := s.current().Mirror, error(nil)
 	if doomed.Created {
@@ -342,7 +353,8 @@ func (s *Store) evictMirror() {
 		if r.Mirror.Instance != doomed.Instance || !doomed.Exists() {
 			return errUnchanged
 		}
-		// STORE cannot remember another folder, a pause or a mismatch, so such a mirror waits for the operator.
+		// An evicted rollback mirror is normally made again by itself. STORE cannot remember its outside folder, a
+		// pause or a mismatch, so a mirror with any of those waits for the operator.
 		pending, returns := r.Pending, r.WayBack && doomed.Parent == "" && !r.Paused && r.Mismatch == ""
 		r.DropMirror()
 		r.Evicted, r.Abandoned, r.WayBack = doomed.Backend, pending, returns
@@ -355,8 +367,9 @@ func (s *Store) evictMirror() {
 	s.log.Error("the disk is nearly full, so the mirror is deleted; to switch to it now needs a new copy", "backend", doomed.Backend)
 }
 
-// evictIfShort is for a mirror that has failed for want of space, and so is lost anyway. A disk that is still
-// short evicts it at once, rather than have it made afresh. It does nothing, and reports false, during a start or Close.
+// evictIfShort is for a mirror that has failed for lack of space, and so is lost anyway. If the disk is still too full,
+// it evicts the mirror at once, instead of letting it be copied afresh. It does nothing, and reports false, during a
+// start or Close.
 func (s *Store) evictIfShort() bool {
 	s.mu.Lock()
 	open := !s.closing && !s.starting
@@ -368,7 +381,7 @@ func (s *Store) evictIfShort() bool {
 	return open
 }
 
-// remakeMirror begins a new copy of the way back that evictMirror has dropped.
+// remakeMirror begins a new copy of the rollback mirror that evictMirror has dropped.
 func (s *Store) remakeMirror() {
 	err := s.amend(func(r *record.Record) error {
 		if r.Evicted == "" || !r.WayBack {

@@ -27,7 +27,7 @@ const (
 	Failed    = status.StageFailed
 )
 
-// bulkBytes is how much work on the mirror is worth giving leadership away for.
+// bulkBytes is the mirror's backlog above which the host should give its leaderships away (see [Store.Copying]).
 const bulkBytes = 16 << 20
 
 // tally counts the mirror's work since the store was opened.
@@ -41,7 +41,7 @@ type tally struct {
 // progress is the mirror's report after each of its steps. It is under Store.mu.
 type progress struct {
 	tally
-	// pair tells which two instances the report is of. A switch does not change it.
+	// pair identifies the two instances that the report is about. A switch does not change it.
 	pair        uint64
 	asked       requests
 	stage       Stage
@@ -71,7 +71,7 @@ func (m *mirror) report() {
 		case m.phase != copying:
 			p.stage = Verifying
 		}
-		// Once begun it lasts to the end, so that leadership moves only once.
+		// Once set, bulk stays set until the switch or the verification ends, so that leadership moves only once.
 		bulk = (r.Pending || m.requested) && !r.Paused && (s.copying.Load() || p.left.leftBytes > bulkBytes || m.approach.patience() > lastPatience)
 	}
 
@@ -95,7 +95,7 @@ func (m *mirror) report() {
 	s.progress = p
 }
 
-// lastSurvey is what estimate last found, when, and as of which of the authority's batches.
+// lastSurvey caches the result of survey for estimate, with its time and the authority's sync number at that time.
 type lastSurvey struct {
 	left     backlog
 	at       time.Duration
@@ -104,16 +104,17 @@ type lastSurvey struct {
 	resting bool
 }
 
-// idleSurveyFactor is how many times longer a survey holds good while nothing is written.
+// idleSurveyFactor is how many times longer a cached survey stays valid while nothing is written.
 const idleSurveyFactor = 30
 
-// surveyGap is about fifty times as long as a look at every group takes. It is 0 for up to a thousand groups.
+// surveyGap returns the least time between two surveys, which is about fifty times as long as one takes. It is 0 for up
+// to a thousand groups.
 func (m *mirror) surveyGap() time.Duration {
 	return time.Duration(len(m.shadows)/1024) * 10 * time.Millisecond
 }
 
-// estimate is survey for reports, and for whether a pass is worth beginning. It may be out of date by a surveyGap, so no verdict
-// may rest on it.
+// estimate returns a cached survey, for reports and for deciding whether to begin a pass. It may be out of date by a
+// surveyGap, so no decision about safety may rest on it.
 func (m *mirror) estimate() backlog {
 	last, now, gap := &m.lastSurvey, m.s.options.Now(), m.surveyGap()
 	if last.resting && last.sequence == m.sequence && !m.approach.pending {
@@ -140,7 +141,7 @@ func (m *mirror) ownBytes(r *record.Record) int64 {
 // lot of data, so that the host would do better not to lead.
 func (s *Store) Copying() bool { return s.copying.Load() }
 
-// Status never waits for I/O.
+// Status describes the backends, the migration and the disk. It never waits for I/O.
 func (s *Store) Status() Status {
 	rate, ordered := s.budget.Rate(), s.ordered.Load() // before the record, which takes the order's place
 	s.mu.Lock()
@@ -186,7 +187,7 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// heldUp needs mu.
+// heldUp says what is delaying the work on the mirror, or returns "". It needs mu.
 func (s *Store) heldUp() string {
 	if f := s.follower; f != nil && f.closing {
 		for _, h := range s.blobs.held {
@@ -198,7 +199,8 @@ func (s *Store) heldUp() string {
 	return s.progress.heldUp
 }
 
-// stageOf goes by the record first, so that it shows a command as soon as that has returned.
+// stageOf returns the migration's stage. It looks at the record before the mirror's last report, so that a command's
+// effect shows as soon as the command has returned.
 func (s *Store) stageOf(r *record.Record) (Stage, error) {
 	p := &s.progress
 	_, linked := s.options.driver(r.Mirror.Backend)

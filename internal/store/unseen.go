@@ -9,19 +9,22 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A start that could not see its mirror leaves the comparison of their sync numbers (newer_mirror.go) for later. The mirror's volume may come
-// only after further starts, whose mark vouches for the authority, and by then that may have outrun the mirror. So a file carries the authority's
-// number from start to start, until the mirror has been seen. It counts only at the generation of STORE that it was written for: whatever
-// advances the mirror without knowing of the file, such as an earlier build or a stale take-up, first writes STORE.
+// A start that could not open its mirror must compare the two sync numbers (newer_mirror.go) later. The mirror's volume
+// may be mounted only after further starts, whose watermark shows the authority to be current, and by then the
+// authority may have passed the mirror's number. So the file UNSEEN carries the authority's original number from start
+// to start, until the mirror has been seen. The file is valid only for the generation of STORE that it was written for.
+// Anything that advances the mirror without knowing of the file, such as an earlier build or a stale rollback, first
+// writes STORE, and so invalidates it.
 
 const unseenName, unseenMagic = "UNSEEN", "AFLOATU2"
 
-// unseenMirror is one whose sync number a start could not read, with the number that the authority had then. After the start, to change it takes recordMu too.
+// unseenMirror identifies a mirror whose sync number a start could not read, with the sync number that the authority
+// had then. After the start, changing it needs recordMu too.
 type unseenMirror struct{ instance, authority uint64 }
 
 func (s *Store) unseenPath() string { return filepath.Join(s.options.Dir, unseenName) }
 
-// recallUnseen comes before STORE is changed.
+// recallUnseen reads UNSEEN. It must be called before STORE is changed.
 func (s *Store) recallUnseen() {
 	r := s.current()
 	if len(r.MirrorsOutside()) == 0 {
@@ -33,7 +36,8 @@ func (s *Store) recallUnseen() {
 	}
 }
 
-// carryUnseen comes just before a record is installed, and needs recordMu. A full disk must not hinder a start, so a failure costs only evidence.
+// carryUnseen rewrites UNSEEN for the record that is about to be installed. A failure only logs a warning, since a full
+// disk must not prevent a start. It needs recordMu.
 func (s *Store) carryUnseen(next *record.Record) {
 	u := s.mirror.unseen
 	if u.instance == 0 || !next.HasMirrorOutside(u.instance) {
@@ -44,7 +48,8 @@ func (s *Store) carryUnseen(next *record.Record) {
 	}
 }
 
-// forgetUnseen comes before the first write to a mirror that has been found no newer, which would make it look so.
+// forgetUnseen deletes UNSEEN once the mirror has been found to be no newer. It must come before the first write to
+// that mirror, which would make it look newer.
 func (m *mirror) forgetUnseen() error {
 	s := m.s
 	if m.unseen.instance != m.place.Instance {

@@ -7,8 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// upkeep is one step of giving back the authority's space. It has a goroutine
-// to itself, so that a mirror that hangs cannot make the disk fill.
+// upkeep does one step of freeing the authority's unused space. It has a goroutine to itself, so that a mirror that
+// hangs cannot make the disk fill.
 func (s *Store) upkeep() bool {
 	if err := s.checkFolder(); err != nil { // an idle store would not find out otherwise
 		_ = s.stop(err)
@@ -28,7 +28,7 @@ func (s *Store) upkeep() bool {
 	}
 	more, err := s.tidy(authority)
 	if err != nil {
-		// No saved write depends on this. If the disk is gone, the writer will find out.
+		// No acknowledged write depends on this. If the disk is gone, the writer will find out.
 		s.log.Warn("could not give back disk space; will try again", "err", err)
 		s.mu.Lock()
 		s.space.tidyAt = now + spaceInterval
@@ -65,7 +65,8 @@ func (s *Store) tidy(i *instance) (bool, error) {
 	return more, err
 }
 
-// deleteOrPutOff leaves a blob that cannot be deleted until there is nothing else to do, so that it holds up no other.
+// deleteOrPutOff deletes a blob. If that fails, the blob is retried only when there is nothing else to do, so that it
+// holds up no other.
 func (i *instance) deleteOrPutOff(id backend.BlobID) error {
 	err := i.DeleteBlob(id)
 	if err != nil {

@@ -257,7 +257,8 @@ func (n *Names) Look(now time.Duration) (lost string, err error) {
 	return lost, err
 }
 
-// name stands for a path from when a file is made there until the backend removes it. A later file at the same path gets another.
+// name represents a path from when a file is created there until the backend removes it. A later file at the same path
+// gets a new name value.
 type name struct {
 	path string
 	made bool // false while the call that makes it is in flight

@@ -22,7 +22,8 @@ type PatientFS struct {
 	Freed func()
 }
 
-// opening repeats a call that takes a path while it finds no descriptor. Even a rename or a removal needs one, since it opens the file's folders.
+// opening repeats a call that takes a path, for as long as it finds no free file descriptor. Even a rename or a removal
+// needs one, since it opens the file's folders.
 func (p *PatientFS) opening(do func() error) error {
 	for {
 		if err := do(); !OutOfDescriptors(err) || !p.AwaitDescriptor() {
@@ -31,7 +32,8 @@ func (p *PatientFS) opening(do func() error) error {
 	}
 }
 
-// naming also repeats the call while the disk is full. It is for a call that makes a name, and so may need an inode, or a block for the folder.
+// naming is like opening, but also repeats the call while the disk is full. It is for a call that creates a name, and
+// so may need an inode, or a block for the folder.
 func (p *PatientFS) naming(do func() error) error {
 	for {
 		if err := p.opening(do); !disk.OutOfSpace(err) || !p.MakeRoom(0) {

@@ -16,9 +16,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// privateFolder is a real runtime folder that is fit for marks: it is in memory, on another file system than
-// the store, and only this user can change it. Those checks are made on its descriptor, which is then
-// held open, so no other folder can be put in its place afterwards.
+// privateFolder is a real runtime folder that is fit to hold watermarks (marks): it is in memory, on another file
+// system than the store, and only this user can change it. Those checks are made on its descriptor, which is then held
+// open, so no other folder can be put in its place afterwards.
 type privateFolder struct {
 	*os.File
 	stat unix.Stat_t
@@ -48,7 +48,7 @@ func OpenPrivate(dir, storeDir string, create bool) (Runtime, error) {
 	case folder.private():
 		return folder, nil
 	case folder.stat.Mode&unix.S_ISVTX != 0 && (folder.stat.Uid == 0 || ours(&folder.stat)):
-		// The sticky bit keeps the others from moving a folder of ours.
+		// The sticky bit keeps other users from moving this user's subfolder.
 		defer folder.Close()
 		inner, err := folder.inner(create)
 		if err != nil {
@@ -130,8 +130,8 @@ func (p *privateFolder) openIfPrivate(name string) (*privateFolder, error) {
 	return folder, err
 }
 
-// Open treats a link, or a file that another user owns or may write, as absent, since that may date from
-// when the folder was not private. With create, such a file is replaced.
+// Open implements [Runtime]. It treats a link, or a file that another user owns or may write, as absent, since that may
+// date from when the folder was not private. With create, such a file is replaced.
 func (p *privateFolder) Open(name string, create bool) (disk.File, error) {
 	path, flags := filepath.Join(p.Name(), name), unix.O_RDWR|unix.O_NOFOLLOW|unix.O_CLOEXEC
 	var stat unix.Stat_t
@@ -158,8 +158,9 @@ func (p *privateFolder) Open(name string, create bool) (disk.File, error) {
 	return disk.FileOf(f), nil
 }
 
-// holdMark locks a mark from its first opening until the folder is closed. A store and its copies share one mark,
-// which must not vouch for two of them at once: each would vote and count without knowing what the other has promised.
+// holdMark locks a watermark from its first opening until the folder is closed. A store and its copies share one
+// watermark, which must not show two of them to be current at once: each would vote and count without knowing what the
+// other has promised.
 func (p *privateFolder) holdMark(name string, f *os.File) (disk.File, error) {
 	held := p.held[name]
 	if held != nil && sameFile(held, f) {

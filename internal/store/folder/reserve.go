@@ -15,7 +15,7 @@ import (
 // at a time, because the program that filled the disk may take whatever the store does not use at once.
 const ReservePieces, crumbsPerPiece = 64, 32
 
-// Allowance is how many pieces of the reserve may be gone before a kind of write gets no more.
+// Allowance is how many pieces of the reserve may be used up before one kind of write is refused more.
 type Allowance int64
 
 const (
@@ -25,9 +25,9 @@ const (
 	AppendAllowance Allowance = 12
 	// BulkAllowance is for snapshots and compactions, which need a little room in order to free more.
 	BulkAllowance Allowance = 22
-	// LogAllowance is for every write to the log, and so leaves some room for terms and votes once entries have stopped.
-	// A start flushes Pebble's log into tables. So what is left after this allowance must hold a second copy
-	// of what the allowance let through, and of what the log held before, which is an eighth of the reserve at most.
+	// LogAllowance is for every write to the log, and so leaves some room for terms and votes once entries have
+	// stopped. A start flushes Pebble's log into tables. So the rest of the reserve must hold a second copy of what
+	// this allowance let through, and of what the log held before, which is an eighth of the reserve at most.
 	LogAllowance Allowance = 26
 	// EvictionAllowance lets the batch in flight finish when the mirror is to be deleted for room. The deletion waits for
 	// a check of the authority, and that check could wait for locks which the backend holds during the batch.
@@ -107,7 +107,7 @@ func (r *Reserve) Refill(wantedBytes, freeBytes int64) error {
 	defer r.mu.Unlock()
 	defer func() { r.loggedBytes.Store(min(r.loggedBytes.Load(), max(0, -r.Left(MirrorAllowance)))) }()
 	held, before := r.heldBytes.Load(), r.wantedBytes.Load()
-	// To want more than the disk can give would leave every allowance used up.
+	// The target grows only as far as the disk can supply. Otherwise every allowance would count as used up.
 	for wantedBytes > before && wantedBytes-held > freeBytes/2 {
 		wantedBytes = max(before, wantedBytes/2)
 	}
@@ -149,7 +149,7 @@ func (r *Reserve) resize(size int64) error {
 	} else {
 		err = errors.Join(err, f.Truncate(size))
 	}
-	// A journaling file system lets nobody use freed blocks before this.
+	// A journaling file system does not reuse the freed blocks until this sync.
 	err = errors.Join(err, f.Sync())
 	if actual, err := f.Size(); err == nil {
 		r.heldBytes.Store(actual)

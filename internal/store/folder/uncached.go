@@ -52,7 +52,7 @@ func (s *SyncedFiles) Evict() (err error) {
 type UncachedFS struct {
 	disk.FS
 	Synced *SyncedFiles
-	// SaveLog, unless nil, makes each write that the backend asks to be synced at once. Only the view for the log has it.
+	// SaveLog, unless nil, replaces [disk.Write.Save] for the files of this view. Only the view for the log sets it.
 	SaveLog func(disk.Write) error
 }
 

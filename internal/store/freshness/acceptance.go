@@ -9,9 +9,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A replica that is refilled on a new disk learns from its group that another store of its host, its predecessor, was accepted.
-// It cannot tell which of the two the operator accepted last. So each acceptance leaves a note in the runtime folder, which names
-// the store. The note outlasts a restart, but neither a reboot nor a start of the host on another store.
+// A replica that is refilled on a new disk learns from its group that another store of its host, its predecessor, was
+// accepted. It cannot tell which of the two the operator accepted last. So each acceptance leaves a note in the runtime
+// folder, which names the store. The note survives a restart, but neither a reboot nor a start of the host on another
+// store.
 const acceptedMagic = "AFLOATY1"
 
 func (f *MarkFile) acceptedName() string {

@@ -27,14 +27,18 @@ var ErrNoAnchor = errors.New("the store's anchor is missing")
 var ErrAnchorMoved = errors.New("the anchor is not as this process left it, so this machine was put back together with its memory, " +
 	"or a copy of its store has run")
 
-// Anchor is a synced copy of the mark, in a folder that is never restored with the store or with the machine. It is written before
-// each acknowledgement, so it judges a disk after a reboot exactly as the mark does after a restart. test/spec/anchor.pml is a model.
+// Anchor is a synced copy of the watermark, in a folder that is never restored with the store or with the machine. It
+// is written before each acknowledgement, so it judges a disk after a reboot exactly as the watermark does after a
+// restart. test/spec/anchor.pml is a model.
 //
-//   - If the store ran without advancing its anchor, that would vouch for the disk as it was before the run. So STORE names the folder,
-//     in a layout that a build without anchors refuses, and a start that is to do without the anchor first empties it.
-//   - A process that was restored with its memory finds that the anchor is not as it left it. It checks before it saves or answers anything.
-//   - That process may have been restored to the moment after a check, and then makes one write unchecked. So there are two files, and each
-//     write replaces the older with a value that is newer than both. One stray write then cannot remove all evidence of the later run.
+//   - If the store ran without advancing its anchor, the anchor would show a copy of the disk from before that run to
+//     be current. So STORE names the folder, in a layout that a build without anchors refuses, and a start that is to
+//     do without the anchor first empties it.
+//   - A process that was restored with its memory finds that the anchor is not as it left it. It checks before it saves
+//     or answers anything.
+//   - That process may have been restored to the moment after a check, and then makes one write unchecked. So there are
+//     two files, and each write replaces the older with a value that is newer than both. One stray write then cannot
+//     remove all evidence of the later run.
 //
 // Until Keep is called, and in a store that has no anchor, Check and Advance do nothing.
 type Anchor struct {
@@ -103,8 +107,9 @@ func (a *Anchor) Read(dir string) (marks []record.Mark, _ error) {
 	return marks, nil
 }
 
-// readSynced syncs a file before it reads it. A killed process may have left a value unsynced. If a start relied on that value,
-// and a power cut then took it back, the anchor would name a boot that the disk no longer does, and the disk would look old.
+// readSynced syncs a file before it reads it. A killed process may have left a value unsynced. If a start relied on
+// that value, and a power cut then undid it, the anchor would name a boot that the disk no longer does, and the disk
+// would look old.
 func readSynced(fsys disk.FS, path string) ([]byte, error) {
 	file, err := fsys.Edit(path)
 	if err != nil {
@@ -116,8 +121,9 @@ func readSynced(fsys disk.FS, path string) ([]byte, error) {
 	return disk.ReadFile(fsys, path)
 }
 
-// Place makes next, the record that a start is about to write, name dir as the anchor's folder, and makes the files there.
-// It empties an anchor in any other folder. That destroys evidence, so the standings must have been lowered durably.
+// Place sets dir as the anchor's folder in next, the record that a start is about to write, and creates the files
+// there. It empties an anchor in any other folder. That destroys evidence, so the standings must already have been
+// lowered durably.
 func (a *Anchor) Place(next *record.Record, dir string) error {
 	present := a.owner.Record()
 	if next.AnchorDir != "" && next.AnchorDir != dir && next.ID == present.ID { // An old copy has taken a new id, and leaves the anchor to the newer disk.
@@ -137,7 +143,8 @@ func (a *Anchor) Place(next *record.Record, dir string) error {
 		}
 	}
 	err := a.NameLastStore(next)
-	// An earlier build has anchored the store without that file, and a full disk must not hinder the upgrade.
+	// An earlier build may have anchored the store without the file that NameLastStore writes, and a full disk must not
+	// prevent the upgrade.
 	if disk.OutOfSpace(err) && present.AnchorDir == dir {
 		a.owner.Log.Warn("the anchor will not tell this store from an earlier one of the host, until a start finds room in its folder", "err", err)
 		return nil
@@ -155,8 +162,8 @@ func (a *Anchor) Empty(r *record.Record) error {
 	return nil
 }
 
-// Rename goes on in the empty files of the store's new id, after a peer has shown the disk to be old.
-// The former files stay. They are ahead of every STORE with the former id, and so vouch for none.
+// Rename switches to the empty anchor files of the store's new id, after a peer has shown the disk to be old. The
+// former files stay. They are ahead of every STORE with the former id, and so show none of those to be current.
 func (a *Anchor) Rename() error {
 	r := a.owner.Record()
 	a.turn.Lock()

@@ -15,8 +15,8 @@ import (
 type catchUps struct {
 	// runs has 0 for a replica that is not known to have caught up.
 	runs map[backend.GroupID]uint64
-	// otherwise is the run of each group that runs lacks. Its replica has caught up in that run, or was created in or after it.
-	// After begin, it is the present run.
+	// otherwise is the run for each group that is not in runs. Such a group's replica has caught up in that run, or was
+	// created in or after it. After begin, it is the present run.
 	otherwise uint64
 	// encoded caches the result of encode, and is nil after a change.
 	encoded []byte

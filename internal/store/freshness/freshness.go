@@ -1,18 +1,22 @@
-// Package freshness decides whether a store's disk is current: whether it still holds everything that the store has acknowledged.
+// Package freshness decides whether a store's disk is current: whether it still holds everything that the store has
+// acknowledged.
 //
-// Raft assumes that a disk never goes back in time. A restored backup, a cloned volume or a reverted virtual machine breaks that:
-// the replica has forgotten votes and entries, and cannot tell so from its own files. So a store leaves evidence of how far
-// it has come in places that are not restored with the disk:
+// Raft assumes that a disk never goes back in time. A restored backup, a cloned volume or a reverted virtual machine
+// breaks that: the replica has forgotten votes and entries, and cannot tell so from its own files. So a store leaves
+// evidence of how far it has come in places that are not restored with the disk:
 //
-//   - The [MarkFile] is in memory, and outlives the process but not a reboot.
+//   - The [MarkFile] holds a watermark, called the mark. It is in memory, and survives the process but not a reboot.
 //   - The [Anchor], which is optional, is a synced copy of the mark on another volume.
-//   - The [Peers] of a host each note how far its store has come, and the store checks their notes against its [History].
+//   - The [Peers] of a host each note how far its store has come, and the store checks their notes against its
+//     [History].
 //
-// At each start, package store collects the [Evidence], and [Judge] turns it into a [Verdict]. Judge does no I/O. The store then
-// durably lowers the standing of its replicas as the verdict says, before it changes any of the evidence and before it serves.
+// At each start, package store collects the [Evidence], and [Judge] turns it into a [Verdict]. Judge does no I/O. The
+// store then durably lowers the standing of its replicas as the verdict says, before it changes any of the evidence and
+// before it serves.
 //
-// The package assumes that the runtime folder and the anchor's folder are never restored. It guarantees that a disk is judged
-// current only if a mark or an anchor vouches for it. docs/internals/store.md lists the rules, and test/spec has models of them.
+// The package assumes that the runtime folder and the anchor's folder are never restored. It guarantees that a disk is
+// judged current only if it has reached a mark or an anchor. docs/internals/store.md lists the rules, and test/spec has
+// models of them.
 package freshness
 
 import (
@@ -28,7 +32,7 @@ import (
 type Owner struct {
 	// Record returns what STORE holds now. The store's id in it, which names the mark and the anchor, changes if the disk is found old.
 	Record func() *record.Record
-	// Dir is the store's folder. FolderID tells it from any folder that holds a copy of its files, or returns 0.
+	// Dir is the store's folder. FolderID returns an identity of that folder which no copy of its files shares, or 0.
 	Dir      string
 	FolderID func() uint64
 	// FS reaches Dir, and may use up the reserve if the disk is full. PlainFS never does. RetryingFS repeats reads that fail.
@@ -38,7 +42,7 @@ type Owner struct {
 	// Stop ends all writing, and returns the error that Err returns from then on.
 	Stop func(cause error) error
 	Err  func() error
-	// Disown is Stop for a machine that was restored together with its memory. It also voids the mark.
+	// Disown is like Stop, for a machine that was restored together with its memory. It also invalidates the watermark.
 	Disown func(cause error)
 }
 

@@ -50,7 +50,8 @@ func (h *History) Read() (past Past, err error) {
 	return past, err
 }
 
-// Recover is Read for a start. If the file is damaged, it returns a history which has forgotten all before now, the disk's present point.
+// Recover is like Read, for a start. If the file is damaged, it returns a history that lists no runs, and covers every
+// point up to now, the disk's present point.
 func (h *History) Recover(now runs.Point) Past {
 	past, err := h.Read()
 	if err != nil {
@@ -94,10 +95,12 @@ func (h *History) NoteStanding(state *backend.State) {
 // HasCounted reports whether NoteStanding has seen a proven replica.
 func (h *History) HasCounted() bool { return h.hasCounted.Load() }
 
-// IsBehind reports whether a peer's notes show the store to be an old copy: one of them names a point that this disk has never passed.
+// IsBehind reports whether a peer's notes show the store to be an old copy: one of them names a point that this disk
+// has never passed.
 //
-// A host may have been rolled back to a build that reports no points, been restored there, and have caught up. So a note
-// from before such a rollback is ignored if the verdict of this start says that the disk has just come forward from that build.
+// A host may have been rolled back to a build that reports no points, been restored there, and have caught up. So a
+// note from before such a rollback is ignored if this start's verdict says that the disk has just been upgraded from
+// that build (CameForward).
 func (h *History) IsBehind(notes []runs.Point, atStart Verdict) bool {
 	id, past := h.owner.Record().ID, h.Past()
 	return slices.ContainsFunc(notes, func(p runs.Point) bool {
@@ -105,7 +108,8 @@ func (h *History) IsBehind(notes []runs.Point, atStart Verdict) bool {
 	})
 }
 
-// FollowsForks reports whether a run of this disk came after the disk parted from each newer copy that the notes show.
+// FollowsForks reports whether the given run of this disk began after the disk diverged from each newer copy that the
+// notes show.
 func (h *History) FollowsForks(run uint64, notes []runs.Point) bool {
 	id, past := h.owner.Record().ID, h.Past()
 	return !slices.ContainsFunc(notes, func(p runs.Point) bool { return p.Store == id && !past.Covers(p) && !past.FollowsFork(run, p) })

@@ -32,11 +32,11 @@ func NewPeers(owner *Owner) *Peers { return &Peers{owner: owner} }
 
 func (p *Peers) path() string { return filepath.Join(p.owner.Dir, peersName) }
 
-// Begin loads the file at the start of a run, whose replicas it is given. It does without a file that it cannot read,
+// Begin loads the file at the start of a run, which has the given replicas. If the file cannot be read it starts empty,
 // since the peers soon report their points again.
 //
-// With outdated it discards the notes. That is for a disk on which a build has run that takes none:
-// a peer may have been restored meanwhile, and have caught up long ago.
+// With outdated it discards the notes. That is for a disk on which a build has run that takes no notes: a peer may have
+// been restored meanwhile, and have caught up long ago.
 func (p *Peers) Begin(run uint64, replicas []backend.Replica, outdated bool) error {
 	p.notes = runs.Notes{}
 	err := record.ReadSealed(p.owner.RetryingFS, p.path(), peersMagic, func(in *field.Reader) {

@@ -12,16 +12,17 @@ import (
 
 const lastStoreMagic = "AFLOATA2"
 
-// LastStorePath names the file in an anchor's folder that says which store of a host, in one cluster, an operator has accepted last.
+// LastStorePath names the file in an anchor's folder that says which store of a host, in one cluster, an operator has
+// accepted last.
 //
 // The anchor itself compares only the copies of one store. But a host that has had several stores, as after a new disk
-// or an import, can also be restored onto an earlier one, whose own anchor still vouches for it.
+// or an import, can also be restored onto an earlier store, which its own anchor still shows to be current.
 func LastStorePath(dir string, r *record.Record) string {
 	return filepath.Join(dir, fmt.Sprintf("host-%d-%016x.store", r.Host, r.ClusterID))
 }
 
-// NameLastStore durably makes that file name the store, if r is accepted, anchored and in a cluster.
-// The store calls it before it writes any record that may be the first to be all three.
+// NameLastStore durably writes the store's id to the file at [LastStorePath], if r is accepted, anchored and in a
+// cluster. The store calls it before it writes any record that may be the first to be all three.
 func (a *Anchor) NameLastStore(r *record.Record) error {
 	if !r.Accepted || r.AnchorDir == "" || r.ClusterID == 0 {
 		return nil
@@ -36,7 +37,8 @@ func (a *Anchor) NameLastStore(r *record.Record) error {
 	return nil
 }
 
-// forgetLastStore deletes that file when the anchor is given up, since nothing would keep it true from then on.
+// forgetLastStore deletes the file at [LastStorePath] when the anchor is given up, since nothing would keep it true
+// from then on.
 func (a *Anchor) forgetLastStore(r *record.Record) error {
 	if err := cmp.Or(ignoreAbsent(a.FS.Remove(LastStorePath(r.AnchorDir, r))), a.FS.SyncDir(r.AnchorDir)); err != nil {
 		return fmt.Errorf("give up the anchor: %w", err)
@@ -44,10 +46,12 @@ func (a *Anchor) forgetLastStore(r *record.Record) error {
 	return nil
 }
 
-// WasReplaced reports whether another store has been accepted after this one. Like Read, it looks in the folder that STORE names and in dir.
+// WasReplaced reports whether another store has been accepted after this one. Like Read, it looks in the folder that
+// STORE names and in dir.
 //
-// A store that is not accepted is not judged so, with one exception. A start that has found the store replaced takes away its
-// acceptance and its boot together. If that start was cut off, the next must come to the same verdict.
+// A store that is not accepted never counts as replaced, unless its boot is 0. A start that has found the store
+// replaced clears its acceptance and its boot together, and if that start was interrupted, the next must reach the same
+// verdict.
 func (a *Anchor) WasReplaced(dir string) (bool, error) {
 	r := a.owner.Record()
 	for _, dir := range []string{r.AnchorDir, dir} {

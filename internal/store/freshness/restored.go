@@ -11,8 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/store/record"
 )
 
-// A virtual machine that is restored together with its memory has a mark that matches its old disk.
-// Two files beside the mark reveal such a restore, even if the process restarts before anyone has noticed.
+// A virtual machine that is restored together with its memory has a watermark that matches its old disk. Two files
+// beside the watermark reveal such a restore, even if the process restarts before anyone has noticed.
 const (
 	// TalliesSuffix ends the name of the file with the transport's counters, which the peers check for having gone back.
 	TalliesSuffix, talliesMagic = ".tallies", "AFLOATT1"
@@ -95,7 +95,8 @@ func (f *MarkFile) SaveTallies(content []byte) error {
 	return f.writeCompanion(&f.tallies)
 }
 
-// DropTallies deletes counters that may have gone back. The peers would stop every later process that went on from them.
+// DropTallies deletes the transport's counters, which a restore may have set back. The peers would stop every later
+// process that continued from those values.
 func (f *MarkFile) DropTallies() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -140,8 +141,9 @@ func (f *MarkFile) MemoryWasRestored(vmGeneration func() uint64) (bool, error) {
 // VMGeneration returns the hypervisor's generation as MemoryWasRestored has seen it.
 func (f *MarkFile) VMGeneration() uint64 { return f.vmGeneration }
 
-// KeepCompanions replaces the evidence of a restore with this start's generation. So it must come after the standings
-// are durably lowered. It must also come before Keep, so that no new mark is without its generation.
+// KeepCompanions replaces the evidence of a restore with the hypervisor's generation at this start. So it must come
+// after the standings are durably lowered. It must also come before Keep, so that no new watermark is without its
+// generation.
 func (f *MarkFile) KeepCompanions(memoryRestored bool) error {
 	if memoryRestored {
 		if err := ignoreAbsent(f.owner.FS.Remove(f.disownedPath())); err != nil {

@@ -13,7 +13,7 @@ type Evidence struct {
 	// Record is STORE, and Sequence is the sync number of the backend that is judged, as they were when that had been opened.
 	Record   *record.Record
 	Sequence uint64
-	// Mark is the mark or the anchor, whichever [Choose] has chosen, or nil if there is neither.
+	// Mark is the watermark or the anchor's value, whichever [Choose] has chosen, or nil if there is neither.
 	Mark *record.Mark
 
 	// MirrorSequence is the highest sync number that the mirror may have been given.
@@ -42,9 +42,10 @@ type Evidence struct {
 type State int
 
 const (
-	// Unknown means that no mark vouches for the disk, and nothing shows it to be old. That is normal after a reboot without an anchor.
+	// Unknown means that no watermark shows the disk to be current, and nothing shows it to be old. That is normal
+	// after a reboot without an anchor.
 	Unknown State = iota
-	// Current means that the disk holds all that the mark says was acknowledged.
+	// Current means that the disk holds all that the watermark says was acknowledged.
 	Current
 	// Behind means that the disk has lost something that was acknowledged.
 	Behind
@@ -58,7 +59,8 @@ type Verdict struct {
 	// Limit is the highest standing that a replica may keep. Unless that is Proven, Why gives the reason, for the log.
 	Limit backend.Standing
 	Why   string
-	// KeptLimit is the same for the replicas in former authorities, which a stale take-up does not lower.
+	// KeptLimit is the highest standing for the replicas in kept former authorities. Unlike Limit, a stale offline
+	// rollback does not lower it.
 	KeptLimit backend.Standing
 
 	// MirrorIsNewer means that the mirror may have acknowledged writes that the authority lacks, and so must be kept.
@@ -133,8 +135,8 @@ func (e Evidence) mirrorIsNewer(byMark State) bool {
 	return e.MirrorSequence > e.Sequence+1
 }
 
-// Choose returns the mark by which to judge a disk whose STORE has the given generation, or nil.
-// mark is the one in the runtime folder, or nil. anchors has the value of each anchor file that is whole.
+// Choose returns the watermark by which to judge a disk whose STORE has the given generation, or nil. mark is the one
+// in the runtime folder, or nil. anchors has the value of each intact anchor file.
 func Choose(mark *record.Mark, anchors []record.Mark, generation uint64) *record.Mark {
 	if len(anchors) == 0 {
 		return mark

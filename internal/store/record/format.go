@@ -8,9 +8,10 @@ const (
 	// upgradedFloor is the lowest protocol level that only builds with the second format support.
 	upgradedFloor = 3
 
-	// UpgradedClusterBits, as the low bits of a cluster's id, say that every initial member knew the second format, much as a UUID names its version.
-	// So a new store learns that with the id, from whoever tells it. A build that knows only the first format draws such an id by chance
-	// once in 2²⁴ times, and then refuses the stores that this build has added to the cluster.
+	// UpgradedClusterBits, as the low bits of a cluster's id, say that every initial member knew the second format,
+	// much as a UUID names its version. So a new store learns its format together with the id. A build that knows only
+	// the first format draws such an id by chance once in 2²⁴ times, and then refuses the stores that this build has
+	// added to the cluster.
 	upgradedClusterMask, UpgradedClusterBits = 1<<24 - 1, 0x5ec0d2
 )
 
@@ -31,12 +32,13 @@ func (r *Record) KeepsCopies() bool {
 
 // Format returns the store's format, 1 or 2, which never falls.
 //
-// In the first, a batch is synced and then stamped as complete, and version 0.0.6 can take the store over at any moment.
-// In the second, a copy of the batch is synced beside the log instead. That release would overlook that copy, and so
-// mistake a damaged last batch for a torn one. So the second format is a required extension, which that release refuses.
+// In format 1, a batch is synced and then a second sync records it as complete, and version 0.0.6 can take the store
+// over at any moment. In format 2, a copy of the batch is synced concurrently with the log instead. Version 0.0.6 would
+// overlook that copy, and so mistake a damaged last batch for a torn one. So format 2 is a required extension, which
+// that version refuses.
 //
-// A store is upgraded once no rollout can lead it back to that release: when it joins a cluster that was bootstrapped
-// without that release, when its protocol floor passes what that release supports, or on the owner's request.
+// A store is upgraded once no rollout can lead it back to that version: when it joins a cluster that was bootstrapped
+// without it, when its protocol floor passes what that version supports, or on the owner's request.
 func (r *Record) Format() int {
 	if r.KeepsCopies() {
 		return 2

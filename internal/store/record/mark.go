@@ -25,10 +25,11 @@ func (m Mark) Compare(other Mark) int {
 	return cmp.Or(cmp.Compare(m.Generation, other.Generation), cmp.Compare(m.Sequence, other.Sequence))
 }
 
-// LastMarks returns the highest marks that the disk's last run can have left, given the authority's sync number.
+// LastMarks returns the highest watermarks that the disk's last run can have left, given the authority's sync number.
 //
-// A start writes STORE before the mark, so the mark may still name the prior boot. An older copy of the disk cannot
-// pass that way: it names only boots that came before the copy was made, and the mark never returns to one of those.
+// A start writes STORE before the watermark, so the watermark may still name the prior boot. An older copy of the disk
+// gains nothing from that: it names only boots that came before the copy was made, and the watermark never returns to
+// one of those.
 func (r *Record) LastMarks(sequence uint64) (marks []Mark) {
 	for _, boot := range []uint64{r.PriorBoot, r.Boot} {
 		if boot != 0 {
@@ -38,7 +39,7 @@ func (r *Record) LastMarks(sequence uint64) (marks []Mark) {
 	return marks
 }
 
-// LeaveMark notes that a start has not found the last run's mark, which may yet turn up.
+// LeaveMark records in LeftMarks that a start has not found the last run's watermark, which may yet turn up.
 func (r *Record) LeaveMark(sequence uint64) {
 	r.LeftMarks = append(r.LeftMarks, r.LastMarks(sequence)...)
 	r.LeftMarks = r.LeftMarks[max(len(r.LeftMarks)-MaxLeftMarks, 0):]

@@ -31,7 +31,8 @@ type Record struct {
 	Host    backend.HostID
 	// Release is the last release to have written the record.
 	Release string
-	// ID is random, and names the store's mark. Copies of the store share it, until one of them is found to be old.
+	// ID is random, and is part of the name of the store's watermark. Copies of the store share it, until one of them
+	// is found to be old.
 	ID uint64
 	// ClusterID is 0 until the store joins a cluster, and never changes after that.
 	ClusterID uint64
@@ -44,13 +45,13 @@ type Record struct {
 	Sequence uint64
 	// Boot is the random number of the store's last start.
 	Boot uint64
-	// PriorBoot is the boot of the mark that the last start found and matched, or 0.
-	// That mark still counts, since a crash may have come before the start replaced it.
+	// PriorBoot is the boot of the watermark that the last start found and matched, or 0. That watermark still counts,
+	// since a crash may have come before the start replaced it.
 	PriorBoot uint64
-	// LeftMarks, oldest first, say where the store stood at each start that found no mark.
-	// If such a mark turns up later, they show whether the disk has run past it or has never reached it.
+	// LeftMarks, oldest first, say where the store stood at each start that found no watermark. If such a watermark
+	// turns up later, they show whether the disk has run past it or has never reached it.
 	LeftMarks []Mark
-	// AnchorDir, unless "", is the folder of the store's anchor, a synced copy of the mark on another volume.
+	// AnchorDir, unless "", is the folder of the store's anchor, a synced copy of the watermark on another volume.
 	AnchorDir string
 
 	// Authority is the backend that serves reads and writes. Mirror, if it exists, is being kept equal to it.
