@@ -146,7 +146,7 @@ func readMembership(r *field.Reader) (ms Membership) {
 		if m.Role&hasAddress != 0 {
 			m.Role &^= hasAddress
 			if m.Address = string(r.Bytes()); m.Address == "" {
-				r.Fail() // or two encodings would mean the same
+				r.Fail() // otherwise a member without an address would have two encodings
 			}
 		}
 		ms = append(ms, m)

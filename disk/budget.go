@@ -306,7 +306,7 @@ func (b *Budget) adjust(now time.Duration) {
 	b.respace(modest)
 
 	switch {
-	case harmed && modest && b.bulkRate < b.rate/2: // not our doing
+	case harmed && modest && b.bulkRate < b.rate/2: // the harm is not caused by bulk work
 	case harmed:
 		// One stall can span several windows, and must lower the ceiling only once.
 		if b.ceiling == 0 || now-b.harmedAt > 3*budgetWindow {

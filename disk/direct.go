@@ -14,7 +14,7 @@ const directBytes = 128 << 10
 // Such a write is no more durable than another, and reading it back is slower.
 func Aligned(buf *[]byte, size int, offset int64) []byte {
 	if cap(*buf) < size+PageBytes {
-		*buf = make([]byte, 0, size+size/4+PageBytes) // to grow it would copy what it held
+		*buf = make([]byte, 0, size+size/4+PageBytes) // a new buffer, since growing the old one would copy its contents
 	}
 	skip := misalignment(*buf, offset)
 	return (*buf)[skip:skip]

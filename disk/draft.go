@@ -41,7 +41,7 @@ func NewDraft(dir, prefix string) (*Draft, error) {
 		}
 		d, err := lockDraft(path)
 		if errors.Is(err, ErrLocked) || errors.Is(err, fs.ErrNotExist) {
-			continue // Another run has taken it for dead before it was locked.
+			continue // Another process took the draft for a dead one, and deleted it, before it was locked.
 		} else if err != nil {
 			return nil, errors.Join(err, os.Remove(path))
 		}
@@ -54,7 +54,7 @@ func lockDraft(path string) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Lstat(path); err != nil { // The lock's last holder has deleted it, or given it its name.
+	if _, err := os.Lstat(path); err != nil { // The lock's last holder has deleted or renamed the draft.
 		return nil, errors.Join(err, lock.Close())
 	}
 	return &Draft{path, lock}, nil

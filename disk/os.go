@@ -128,7 +128,7 @@ func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
 		return n, err
 	}
 	n, err := direct.WriteAt(b[from:to], offset+int64(from))
-	if err != nil && !errors.Is(err, syscall.EINVAL) { // which only says that the disk's pages are larger
+	if err != nil && !errors.Is(err, syscall.EINVAL) { // EINVAL only means that direct I/O on this disk needs a larger alignment
 		return from + n, err
 	}
 	rest, err := f.File.WriteAt(b[from+n:], offset+int64(from+n))

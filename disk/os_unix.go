@@ -65,7 +65,7 @@ func freeBytes(stat *unix.Statfs_t) int64 {
 	if stat.Files > 0 && stat.Ffree == 0 { // some file systems do not count inodes
 		return 0
 	}
-	if stat.Blocks == 0 && stat.Bavail == 0 { // nor blocks, so only a write that fails can tell
+	if stat.Blocks == 0 && stat.Bavail == 0 { // some do not count blocks either, so only a failed write shows that they are full
 		return 1 << 50
 	}
 	return int64(stat.Bavail) * blockBytes(stat)

@@ -117,7 +117,7 @@ func (f *pacedFile) WriteAt(p []byte, offset int64) (int, error) {
 func inPieces(p []byte, offset int64, size int, transfer func([]byte, int64) (int, error)) (done int, err error) {
 	for done < len(p) && err == nil {
 		piece := p[done:]
-		if len(piece) > size+size/4 { // a header's worth over is not worth a piece
+		if len(piece) > size+size/4 { // a small excess, such as a header, does not get a piece of its own
 			piece = piece[:size]
 		}
 		var n int

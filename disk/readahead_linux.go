@@ -38,7 +38,7 @@ func limitReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_
 // Prefetch starts reading a part of a file into the page cache. It is only a hint, and has an effect only for real
 // files on Linux.
 func Prefetch(fsys FS, path string, offset, bytes int64) {
-	_ = withFile(fsys, path, func(f File) error { // the read that needs those bytes meets any error
+	_ = withFile(fsys, path, func(f File) error { // any error is reported by the later read
 		if own, ok := f.(*osFile); ok {
 			return unix.Fadvise(int(own.Fd()), offset, bytes, unix.FADV_WILLNEED)
 		}
@@ -61,7 +61,7 @@ func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
 // cached. It ignores errors, which the ordinary read that follows will report.
 func (f *osFile) readDirect(p []byte, offset int64) (done int) {
 	from, to := directPart(p, offset)
-	if from == 0 || f.writable { // At the start of a page, any large buffer is aligned.
+	if from == 0 || f.writable { // At the start of a page any large buffer is aligned, not only one from ForOneReading.
 		return 0
 	}
 	if done, _ = f.File.ReadAt(p[:from], offset); done < from || f.readCached(p[from:][:PageBytes], offset+int64(from)) > 0 {

@@ -30,7 +30,7 @@ func (r *rig) atSteps(h *history, sampleOneIn int, f func() error, crash func(*r
 		var image *rig
 		promised := h.fork(dice.Uint64(), func() { image = r.on(r.sim.Clone()) })
 		image.seed = dice.Uint64()
-		image.sim.Reseed(image.seed) // or every clone would have the same luck
+		image.sim.Reseed(image.seed) // otherwise every clone would lose the same changes
 		if err := crash(image, promised); err != nil {
 			failure = fmt.Errorf("crash before step %d (%v %s): %w", step, op.Kind, op.Path, err)
 		}

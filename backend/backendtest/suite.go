@@ -115,7 +115,7 @@ type rig struct {
 	Suite
 	seed uint64
 	fs   disk.FS
-	sim  *disk.Sim // fs, unless the files are real
+	sim  *disk.Sim // the same as fs, or nil if the files are real
 	dir  string
 }
 
@@ -148,7 +148,7 @@ func (r *rig) with(o backend.Options, f func(backend.Backend) error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", errOpen, err)
 	}
-	defer b.Close() // which may fail, on a disk that is failing
+	defer b.Close() // Close may fail on a failing disk, so its error is ignored
 	return f(b)
 }
 

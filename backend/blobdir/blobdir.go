@@ -144,7 +144,7 @@ func (d *Dir) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
 	}
 	if err := d.writeChunk(blob, n, chunk); err != nil {
 		if n == 0 {
-			_ = d.bulk.Remove(d.path(blob, 0)) // to free its space; failing that, the next start does
+			_ = d.bulk.Remove(d.path(blob, 0)) // frees the space; if this fails, the next Open removes the file
 		}
 		return err
 	}

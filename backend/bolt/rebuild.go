@@ -44,13 +44,13 @@ func (b *instance) rebuild(committed uint64) error {
 	if err == nil {
 		lost, err = b.copyTo(next, committed)
 	}
-	if err == nil && lost { // the fault may pass, and these may be the last copies
+	if err == nil && lost { // The old file is kept: the fault may be temporary, and it may have the last copies.
 		if err = fsys.Link(b.path, fmt.Sprintf("%s.damaged-%d", b.path, b.head.commits)); err == nil {
 			err = fsys.SyncDir(b.options.Dir)
 		}
 	}
 	if next.closeEngine(); err != nil {
-		_ = fsys.Remove(staged) // failing that, the next rebuild does
+		_ = fsys.Remove(staged) // if this fails, the next rebuild removes the file
 		return err
 	}
 	b.closeEngine()
@@ -88,7 +88,7 @@ func (b *instance) copyTo(next *instance, committed uint64) (lost bool, err erro
 		body, err := unseal(key, bytes.Clone(value))
 		if err != nil || !isEntry || b.groups.Holds(group, index, index) != nil || held[string(key)] != nil {
 			return nil //nolint:nilerr // it is as if it had not been found
-		} else if next.bucket.Get(key) != nil { // one of the two is out of date
+		} else if next.bucket.Get(key) != nil { // the key was found twice, and either value may be the outdated one
 			body = nil
 		}
 		return put(bytes.Clone(key), body)
@@ -144,7 +144,7 @@ func (b *instance) salvage(committed uint64, visit visitor) error {
 				return malformed(page, "is missing from the list of free pages")
 			}
 			w.lastKey = nil
-			_ = w.node(page, content, nil, maxDepth, 0, func(key, value []byte) error { // at that depth it refuses a branch
+			_ = w.node(page, content, nil, maxDepth, 0, func(key, value []byte) error { // passing maxDepth makes node skip branch pages
 				err = visit(key, value)
 				return err
 			})

@@ -26,7 +26,7 @@ func salvageFolder(o backend.Options) (_ backend.Remains, err error) {
 		}
 	}()
 	o = salvage.Options(o)
-	blobs, err := blobdir.Open(o) // A folder without even that is a volume that is not mounted.
+	blobs, err := blobdir.Open(o) // If even the blob folder is missing, the volume is not mounted.
 	if err = errors.Join(err, syncguard.RefuseOther(o)); err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (v *salvager) collect(f disk.File) error {
 		return err
 	}
 	v.walker = &walker{file: f, meta: m, seen: make([]bool, size/pageBytes)}
-	var leaf uint64 // 0 for a bucket that lies in its parent
+	var leaf uint64 // 0 for a bucket that is inlined in its parent page
 	v.around = func(page uint64, _ []byte, check func() error) error {
 		leaf, v.lastKey = page, nil // a damaged key must not put those of later pages out of order
 		return unlessDamaged(check())

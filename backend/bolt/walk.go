@@ -102,7 +102,7 @@ func (w *walker) walkBuckets(only []byte, visit visitor) error {
 		case len(bucket) < 16+headerBytes || native.Uint64(bucket[16:]) != 0:
 			err = malformed(root, "has no bucket")
 		case only != nil || len(bucket) > 16+headerBytes || native.Uint16(bucket[24:]) != leafPage || native.Uint16(bucket[26:]) != 0:
-			err = w.node(root, bucket[16:], nil, maxDepth, 0, visit) // small enough to lie in its parent, and not empty
+			err = w.node(root, bucket[16:], nil, maxDepth, 0, visit) // a non-empty bucket that is inlined in its parent page
 		}
 	}
 	if n := uint64(len(w.seen)); err == nil && w.seenSum != n*(n+1)/2 {

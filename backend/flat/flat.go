@@ -63,7 +63,7 @@ type instance struct {
 	options   backend.Options
 	fileBytes atomic.Int64 // of all files but the blobs
 
-	mended    []mendedByte // by the start
+	mended    []mendedByte // the repairs that Open has made in memory
 	reclaimer reclaimer
 	writer    writer
 

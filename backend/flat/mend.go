@@ -36,7 +36,7 @@ func (fs *frames) turnBack(confirmed func(frame) bool) (at int, ok bool) {
 	body := b[headerBytes:end]
 	difference := littleEndian.Uint32(b[16:]) ^ fs.salt.checksum(body, fs.offset)
 	if at, ok = onebit.Mend(body, difference); ok && !sound() {
-		_, _ = onebit.Mend(body, difference) // the same bit again
+		_, _ = onebit.Mend(body, difference) // flips the same bit back
 		return 0, false
 	}
 	return headerBytes + at, ok

@@ -25,7 +25,7 @@ func (s salt) maskLength(length uint32) uint32 { return (length ^ uint32(s)) &^ 
 // soundParts searches b, which lies at the given offset of the file, for intact parts. For every one, it calls each
 // with the encoded changes and the offset at which the part ends.
 func (s salt) soundParts(b []byte, offset uint32, each func(changes []byte, end uint32)) {
-	lastBytes := []byte{sealCut >> 63, 0} // of the cut, and the count of entries
+	lastBytes := []byte{sealCut >> 63, 0} // the last byte of a trailer's cut, and its count of entries
 	for done, end := 0, 0; ; {
 		skip := bytes.Index(b[end:], lastBytes)
 		if skip < 0 {

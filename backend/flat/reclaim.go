@@ -145,7 +145,7 @@ func (in *instance) forget(s *segment) {
 }
 
 func (in *instance) remove(s *segment) error {
-	s.file.Close() // first, or the blocks would be freed by the closing, which is not paced
+	s.file.Close() // before the removal, or Close would free all blocks at once, unpaced
 	r, same := &in.reclaimer, func(other *segment) bool { return other == s }
 	r.undeleted = slices.DeleteFunc(r.undeleted, same)
 	if err := disk.RemoveInSteps(in.options.Bulk, s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -176,7 +176,7 @@ func (in *instance) prepareSpare() (err error) {
 func (in *instance) reuse(old *segment) (*segment, error) {
 	s := in.nextSegment(logKind)
 	if err := in.options.Bulk.Rename(old.path, s.path); err != nil {
-		if errors.Is(err, fs.ErrNotExist) { // a removal has failed after it took the name away
+		if errors.Is(err, fs.ErrNotExist) { // an earlier removal unlinked the file, and then failed
 			in.forget(old)
 		}
 		return nil, err

@@ -20,10 +20,10 @@ type rereader struct {
 func (in *instance) Reread() func(int) (int, bool, error) { return (&rereader{in: in}).next }
 
 func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
-	r.in.reclaimer.Lock() // against Renew
+	r.in.reclaimer.Lock() // excludes Renew
 	defer r.in.reclaimer.Unlock()
 	if r.checkpoint == (position{}) && r.in.replaysMuch() {
-		_ = r.in.saveCheckpoint() // failing that, the log is read
+		_ = r.in.saveCheckpoint() // if this fails, the whole log after the last checkpoint is read
 	}
 	in, saved := r.in, r.in.reclaimer.saved
 	if r.checkpoint != saved {
@@ -44,7 +44,7 @@ func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
 	}
 	w := &in.writer
 	w.Lock()
-	synced := r.at // just after a rotation, nothing is known to be
+	synced := r.at // just after a rotation, nothing further is known to be synced
 	if w.active != nil && (w.unsynced == nil || w.unsynced == w.active) {
 		synced = position{w.active.id, w.synced}
 	}

@@ -25,7 +25,7 @@ func (t tuning) salvage(o backend.Options) (backend.Remains, error) {
 }
 
 func (in *instance) collect() (backend.Remains, error) {
-	blobs, err := blobdir.Open(in.options) // A folder without even that is a volume that is not mounted.
+	blobs, err := blobdir.Open(in.options) // If even the blob folder is missing, the volume is not mounted.
 	if err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ func (in *instance) createSegment(fsys disk.FS, k kind, fill func(*segment, disk
 		err = in.adopt(fsys, s)
 	}
 	if err != nil {
-		_ = fsys.Remove(s.path) // failing that, it is garbage to the next start
+		_ = fsys.Remove(s.path) // if this fails, the file is garbage to the next Open
 		in.resize(s, 0)
 		return nil, err
 	}

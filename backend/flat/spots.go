@@ -17,8 +17,8 @@ const pageSpots = 1024
 // Adding and dropping never overwrite memory that the list has used. A copy of the struct is therefore a snapshot, as
 // long as nobody writes through a pointer from [spotList.at].
 type spotList struct {
-	full [][]spot // pageSpots each
-	last []spot   // fewer
+	full [][]spot // pages of pageSpots spots each
+	last []spot   // the last page, which is not full
 	skip int      // how many spots of full[0] have been dropped
 }
 

@@ -16,7 +16,7 @@ const (
 	keptBufferBytes = 16 << 20
 )
 
-// writer appends to the log. Its lock is held across foreground I/O, but never across rate-limited I/O.
+// writer appends to the log. Its lock is held across I/O through Options.FS, but never across I/O through Options.Bulk.
 type writer struct {
 	sync.Mutex
 	failure error // why nothing more can be written
@@ -32,7 +32,7 @@ type writer struct {
 
 	encoder
 	previewer previewer
-	pending   map[backend.GroupID]bounds // as the changes checked so far leave them
+	pending   map[backend.GroupID]bounds // each group's bounds after the batch's changes so far
 	marker    [headerBytes]byte
 }
 

@@ -32,7 +32,7 @@ func (p *Packed) Pack() {
 	for _, r := range p.tombstones.Absorb(removed.Replicas()) {
 		p.Table[r.Group] = &r
 	}
-	p.Table = maps.Collect(maps.All(p.Table)) // A map keeps its room.
+	p.Table = maps.Collect(maps.All(p.Table)) // A Go map never shrinks, so it is copied.
 }
 
 // Apply is [Table.Apply].

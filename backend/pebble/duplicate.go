@@ -74,7 +74,7 @@ func (b *instance) dropDuplicates(ctx context.Context) {
 	for _, path := range paths {
 		if f, err := b.options.FS.Open(duplicateOf(path)); err == nil {
 			if _ = f.Close(); ctx.Err() == nil && b.checkTable(path) == nil && b.isDurable(path) {
-				_ = b.options.FS.Remove(duplicateOf(path)) // failing that, it goes with its table
+				_ = b.options.FS.Remove(duplicateOf(path)) // if this fails, the duplicate is removed with its table
 			}
 		}
 	}

@@ -70,7 +70,7 @@ func (fsys *files) dropDuplicateOfManifest() {
 		}
 		if f, err := fsys.FS.Open(path); err == nil && errors.Join(f.Evict(), f.Close()) == nil {
 			if found, _ := disk.ReadFile(fsys.FS, path); bytes.HasPrefix(found, written) {
-				_ = fsys.FS.Remove(duplicate) // failing that, it goes with the manifest
+				_ = fsys.FS.Remove(duplicate) // if this fails, the duplicate is removed with the manifest
 			}
 		}
 	}

@@ -112,7 +112,7 @@ func (p *parity) lostPages(f disk.File) map[int64][]byte {
 // bytes, so it may overlap with anything, and a crash during it changes no intact byte. Damage that it cannot repair is
 // reported by the next read.
 func (b *instance) mendTable(path string) {
-	b.restoreTable(path) // a table need have no duplicate, as on a disk that is short of room
+	b.restoreTable(path) // the parity below is for a table without a duplicate, as on a nearly full disk
 	known, _ := b.files.parities.Load(path)
 	p, ok := known.(*parity)
 	if !ok || b.fuse.Cause() != nil {
@@ -137,7 +137,7 @@ func (b *instance) mendTable(path string) {
 
 // mendTables tries to repair every table, after a failure that does not say which one is damaged.
 func (b *instance) mendTables() {
-	list, _ := b.options.FS.List(b.files.Dir) // failing that, the next start or read finds the duplicate
+	list, _ := b.options.FS.List(b.files.Dir) // if this fails, the next Open or read finds the duplicate
 	for _, info := range list {
 		if table, ok := tableOf(info.Name); ok {
 			b.restoreTable(filepath.Join(b.files.Dir, table))

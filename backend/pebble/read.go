@@ -45,7 +45,7 @@ func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes i
 	for {
 		removals := b.spills.removals.Load()
 		entries, err := b.entries(group, first, last, maxBytes)
-		if !errors.Is(err, backend.ErrDamaged) || b.spills.removals.Load() == removals { // Otherwise its view may have pointed into a file that has gone.
+		if !errors.Is(err, backend.ErrDamaged) || b.spills.removals.Load() == removals { // Otherwise the read may have followed a pointer into a spill file that was just removed.
 			return entries, err
 		}
 	}
@@ -84,7 +84,7 @@ func (b *instance) ShortLogs(maxBytes int) iter.Seq2[backend.GroupID, []backend.
 	return func(yield func(backend.GroupID, []backend.Entry) bool) {
 		reader := b.newSpillReader()
 		defer reader.close()
-		_ = b.use(func() error { // Entries explains any failure.
+		_ = b.use(func() error { // After a failure the caller uses Entries, which reports it.
 			b.mu.RLock()
 			replicas := b.groups.Replicas()
 			it, err := b.db.NewIter(nil)

@@ -126,7 +126,7 @@ func (b *instance) load() error {
 	if err := b.checkValueFiles(); err != nil {
 		return err
 	}
-	if b.options.ReadOnly { // An opening for writing follows such a one.
+	if b.options.ReadOnly { // An Open for writing has already passed this check in its read-only trial.
 		if err := b.refuseLostKeys(); err != nil {
 			return err
 		}
@@ -188,7 +188,7 @@ func (b *instance) loadStates(it *pebble.Iterator) error {
 // key for each append.
 func (b *instance) loadLastIndexes(it *pebble.Iterator) error {
 	defer b.groups.Pack()
-	for _, group := range slices.Sorted(maps.Keys(b.groups.Table)) { // No block is cached, so only in this order do groups share the reading of one.
+	for _, group := range slices.Sorted(maps.Keys(b.groups.Table)) { // No block is cached, so only in key order can several groups share one read of a block.
 		r := b.groups.Table[group]
 		if it.SetBounds(entryKey(group, r.Base.Index), endOfEntries(group)); it.Last() {
 			if len(it.Key()) != len(entryKey(group, 0)) {

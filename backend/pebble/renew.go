@@ -21,7 +21,7 @@ func (b *instance) Renew() (bytes int, done bool, err error) {
 		err = b.checkTables()
 	}
 	if err == nil {
-		err = b.write(b.flush) // after which no start reads the log so far
+		err = b.write(b.flush) // after a flush, no Open needs the log so far
 	}
 	return 0, true, errors.Join(err, b.folder.Renew())
 }
@@ -53,7 +53,7 @@ func (c *copies) addMarker(path string) {
 
 // move follows a file to its new name, or forgets it if that is "".
 func (c *copies) move(from, to string) {
-	if pebbledb.HoldsData(from) { // such a file must not wait for a mending
+	if pebbledb.HoldsData(from) { // data files have no copy, and must not wait for the lock that mendCopies holds
 		return
 	}
 	c.Lock()
@@ -71,7 +71,7 @@ func (fsys *files) mendCopies() error {
 	defer fsys.copies.Unlock()
 	for name, want := range fsys.copies.of {
 		f, err := fsys.FS.Edit(name)
-		if errors.Is(err, fs.ErrNotExist) && !fsys.isOpen(name) && fsys.Fuse.Cause() == nil { // Pebble would go on writing to the one that is open
+		if errors.Is(err, fs.ErrNotExist) && !fsys.isOpen(name) && fsys.Fuse.Cause() == nil { // An open file is not recreated, since Pebble would go on writing to the deleted one.
 			if f, err = fsys.FS.Create(name); err == nil {
 				fsys.Fuse.Change(func() error { return errors.Join(f.Sync(), fsys.FS.SyncDir(fsys.Dir)) })
 			}
@@ -79,7 +79,7 @@ func (fsys *files) mendCopies() error {
 		if err != nil {
 			return err
 		}
-		_ = f.Evict() // failing that, the cache is read
+		_ = f.Evict() // if this fails, the page cache is read instead
 		found := make([]byte, len(want))
 		if n, _ := f.ReadAt(found, 0); !bytes.Equal(found[:n], want) {
 			fsys.Fuse.Change(func() error {

@@ -98,7 +98,7 @@ func (r *rereader) check(path string) (int, error) {
 		return 0, pebbledb.Classify(err)
 	}
 	read, err := r.checkValues(path)
-	if err != nil { // a start needs only the file's name
+	if err != nil { // Open needs only a value file's name, so the damage affects only entries
 		err = &backend.EntryError{Err: err}
 	}
 	return read, err
@@ -137,7 +137,7 @@ func (r *rereader) checkCopies() (read int, err error) {
 		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(found, want[from:]) {
 			err = notAsWritten(path)
 		}
-		if err != nil && r.b.files.copies.all()[path] != nil { // or else it has just been replaced
+		if err != nil && r.b.files.copies.all()[path] != nil { // otherwise Pebble has just replaced the file
 			return read, err
 		}
 		r.appended[path], read = len(want), read+len(found)

@@ -73,7 +73,7 @@ func (v *salvager) close() error {
 
 func (v *salvager) collect(s settings) (backend.Remains, error) {
 	o := v.options
-	blobs, err := blobdir.Open(o) // A folder without even that is a volume that is not mounted.
+	blobs, err := blobdir.Open(o) // If even the blob folder is missing, the volume is not mounted.
 	if err == nil {
 		err = syncguard.RefuseOther(o)
 	}
@@ -189,7 +189,7 @@ func (v *salvager) openTables(s settings) error {
 		for _, level := range v.db.DebugCurrentVersion().Levels { // SSTables fails if one is missing
 			for table := range level.All() {
 				path := filepath.Join(v.files.Dir, table.TableBacking.DiskFileNum.String()+".sst")
-				spoilsStates := v.damaged[path] && table.Smallest().UserKey[0] < entryPrefix // All states are read at once.
+				spoilsStates := v.damaged[path] && table.Smallest().UserKey[0] < entryPrefix // All states are read in one scan, which one damaged block would end.
 				if _, err := v.files.Stat(path); (err != nil || spoilsStates) && !v.view.lost[path] {
 					v.view.lost[path], again = true, true
 				}
@@ -230,7 +230,7 @@ func (v *salvager) collectTables(s settings) (whole bool, err error) {
 			v.found.Gap()
 		}
 		for group, r := range v.groups.Table {
-			if !whole && salvage.IsRecovered(&r.State) { // A lost table may have erased the entries of the history before.
+			if !whole && salvage.IsRecovered(&r.State) { // A lost table may have held the deletion of an earlier incarnation's entries.
 				continue
 			}
 			v.collectKeys(group, max(r.Base.Index, r.Snapshot.Index)+1)

@@ -107,7 +107,7 @@ func (v *salvager) appendCommits(commits []commit, path string, number uint32) (
 		damaged = append(soundParts(log[:own[0].end], v.options.Instance, func(n uint64) bool { return n < own[0].number }),
 			soundParts(log, v.options.Instance, isDamaged)...)
 	}
-	if own = append(own, damaged...); len(own) > 0 { // A start uses the number of a torn commit again.
+	if own = append(own, damaged...); len(own) > 0 { // Open reuses the number of a torn commit, so a later log supersedes it.
 		first := slices.MinFunc(own, byNumber).number
 		commits = slices.DeleteFunc(commits, func(c commit) bool { return c.batch == nil && c.number >= first })
 	}
@@ -219,7 +219,7 @@ func (c commit) replay(found *salvage.Index[*loggedRun]) {
 // replayRecord decodes a batch that stage has written, and reports its changes to found.
 func replayRecord(record []byte, found *salvage.Index[*loggedRun]) {
 	for r := batchrepr.Read(record); ; {
-		kind, k, value, ok, _ := r.Next() // the first reading has met any error
+		kind, k, value, ok, _ := r.Next() // the record was decoded once before, without an error
 		if !ok {
 			return
 		} else if kind == pebble.InternalKeyKindLogData || len(k) < len(stateKey(0)) {

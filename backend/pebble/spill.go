@@ -120,7 +120,7 @@ func (s *spills) nextNumber(fsys disk.FS) (uint64, error) {
 // finishOpen closes the open spill file, so that the next batch begins another. The caller holds mu.
 func (s *spills) finishOpen() {
 	if s.open != nil {
-		_ = s.open.Close() // what counts of it was synced
+		_ = s.open.Close() // every run that a pointer refers to was synced
 		s.open = nil
 	}
 }

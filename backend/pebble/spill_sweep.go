@@ -98,7 +98,7 @@ func (b *instance) removeDeadSpills(sizes map[uint64]int64) (map[uint64]int64, e
 	if err != nil || len(dead) == 0 {
 		return live, err
 	}
-	if err := b.write(b.flush); err != nil { // Now no crash can bring back a pointer that the view has lacked.
+	if err := b.write(b.flush); err != nil { // After the flush, no crash can bring back a pointer that the scan did not see.
 		return live, err
 	}
 	b.spills.removals.Add(1)

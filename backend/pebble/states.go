@@ -62,7 +62,7 @@ func (b *instance) forgetCompacted(checked []string) {
 	slices.Sort(live)
 	for _, path := range checked {
 		if _, inUse := slices.BinarySearch(live, path); err == nil && !inUse {
-			_ = b.options.FS.Remove(duplicateOf(path)) // failing that, the next opening does
+			_ = b.options.FS.Remove(duplicateOf(path)) // if this fails, the next Open removes the file
 		}
 	}
 }
@@ -84,10 +84,10 @@ func (b *instance) tables(filter ...pebble.SSTablesOption) (paths []string, err 
 func (b *instance) checkTable(path string) error {
 	for _, name := range [...]string{path, duplicateOf(path)} {
 		if f, err := b.options.FS.Open(name); err == nil {
-			_, _ = f.Evict(), f.Close() // failing that, the cache is read
+			_, _ = f.Evict(), f.Close() // if this fails, the page cache is read instead
 		}
 	}
-	duplicated := b.files.readDuplicate(b.options.Bulk, path) != nil // first, or a table that goes meanwhile would get a new one
+	duplicated := b.files.readDuplicate(b.options.Bulk, path) != nil // checked first, or a table that is deleted meanwhile would get a new duplicate
 	content, err := b.readTable(path)
 	if err != nil {
 		b.mendTable(path)

@@ -77,7 +77,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 // runSweeps sweeps whenever it is woken and a sweep is due, until ctx ends.
 func (b *instance) runSweeps(ctx context.Context) {
 	s := &b.sweeper
-	s.dropped.Store(true) // by an earlier process
+	s.dropped.Store(true) // an earlier process may have dropped entries
 	for last := time.Now(); ; {
 		select {
 		case <-s.wanted:
@@ -158,7 +158,7 @@ func (b *instance) backgroundFailed(err error) {
 		b.sweeper.shunCopies.Store(true)
 		b.sweeper.copyFailed.Store(true)
 	} else {
-		b.mendTables() // or every start would meet the same damage, with no parity
+		b.mendTables() // now, since the parity is only in memory, and every later Open would meet the same damage
 		b.fuse.Blow(pebbledb.Classify(err))
 	}
 }

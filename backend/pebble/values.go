@@ -51,7 +51,7 @@ func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 		depth = valuesDepth
 	}
 	if depth <= valuesDepth {
-		s.excused.Store(maxCompactions) // each that is running may have had this answer
+		s.excused.Store(maxCompactions) // each running compaction may have been told to copy
 	}
 	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 32, MaxBlobReferenceDepth: depth, TargetGarbageRatio: 1}
 }

@@ -19,7 +19,7 @@ const (
 	Restore  Kind = iota // opening or restoring a state machine
 	Replay               // reading the stored log, to apply it
 	Load                 // reading the stored log for a follower
-	Refill               // as that follower, waiting for the disk's budget
+	Refill               // catching up as a follower, paced by the disk's budget
 	Pull                 // pulling a snapshot from a peer
 	Snapshot             // taking a snapshot
 	Hash                 // hashing a state machine, to compare it

@@ -49,7 +49,7 @@ const (
 // stall, unless an earlier attempt to end it (a probe) has shown the first kind.
 type scarcity struct {
 	stalledUntil time.Duration // when the last stall ended
-	debt         time.Duration // as of then
+	debt         time.Duration // as of stalledUntil
 	windowEnd    time.Duration
 	windowDebt   time.Duration // how much has been added in this window
 

@@ -65,7 +65,7 @@ func Start(ctx context.Context, dir string) (*Process, error) {
 	if p.Kinds = hello.Kinds; hello.Stopped != nil {
 		return nil, fmt.Errorf("the program does not call replay.Serve when it is started with %s: %s", Argument, hello.Stopped.Detail)
 	}
-	lowerPriority(p.cmd.Process.Pid) // On a busy machine it could not have started in time so.
+	lowerPriority(p.cmd.Process.Pid) // Only now: at the lowest priority on a busy machine, it might not have started in time.
 	return p, nil
 }
 

@@ -98,7 +98,7 @@ func (c *converter) convert(u *backend.Update) error {
 	}
 	for i := range u.Entries {
 		switch e := &u.Entries[i]; {
-		case e.Kind == backend.EntryRejoin: // It proved a boot that has ended, and named no seat.
+		case e.Kind == backend.EntryRejoin: // The old entry confirmed a run that has ended, and names no seat.
 			e.Kind, e.Data = backend.EntryNoop, nil
 		case c.format == First && (e.Kind == backend.EntryCommand || e.Kind == backend.EntryCompressed):
 			e.Data = capAfter(e.Data, e.Index)

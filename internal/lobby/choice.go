@@ -23,7 +23,7 @@ type source [16]byte
 type crowd struct {
 	source  source
 	size    int
-	greeted int // the TLS greetings that they have sent, since the source last had no stranger
+	greeted int // the TLS ClientHellos that they have sent, since the source last had no stranger
 }
 
 func sourceOf(conn net.Conn) (s source) {

@@ -41,7 +41,7 @@ type Lobby struct {
 	door        sync.Mutex    // held throughout Enter
 	turns       chan struct{} // see awaitTurn
 	turnsOfFew  chan struct{} // the same for the sources that have few of the places
-	greetings   atomic.Int64  // that wait for a turn
+	greetings   atomic.Int64  // the TLS handshakes that are waiting for a turn
 
 	mu                sync.Mutex
 	strangers         []*Guest // oldest first

@@ -82,7 +82,7 @@ func (e *Engine) Use(f func() error) (err error) {
 		if r := recover(); r != nil {
 			fuse.panicked.Store(true)
 			cause := fmt.Errorf("pebble panicked: %v", r)
-			if e.Files.ReadOnly { // Then only its files can be at fault, as with some damage to its log.
+			if e.Files.ReadOnly { // A read-only Pebble panics only because of its files, as with some damage to its log.
 				cause = Classify(cause)
 			}
 			fuse.Blow(cause)

@@ -244,7 +244,7 @@ func (fsys *Files) Lock(name string) (io.Closer, error) {
 		lock, err = fsys.FS.Lock(name)
 	}
 	if err != nil {
-		return nil, ReadError{err} // which is not damage
+		return nil, ReadError{err} // a failed lock must not be classified as damage
 	}
 	fsys.lock = lock
 	return io.NopCloser(nil), nil

@@ -118,7 +118,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 func (c *Conn) Close() error {
 	err := c.Conn.Close()
 	if g := c.guest.Load(); g != nil {
-		g.sendHome() // The kernel tells no Poller of a close.
+		g.sendHome() // epoll does not report a local close, so the reader is woken here.
 	}
 	return err
 }

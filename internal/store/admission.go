@@ -47,7 +47,7 @@ func (s *Store) mirrorBytes(p record.Place) int64 {
 // freed, and counts as free.
 func (s *Store) checkSpace(p record.Place, freedBytes int64) error {
 	if p.Created {
-		return nil // watchSpace drops it, should its disk run short
+		return nil // an existing mirror is dropped by watchSpace if its disk runs short
 	}
 	dir := p.Parent
 	if dir == "" {

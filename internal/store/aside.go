@@ -102,7 +102,7 @@ func (s *Store) writeAside(fsys disk.FS, path string, write func(io.Writer) erro
 		err = s.fs.Rename(staged, path)
 	}
 	if err != nil {
-		_ = s.bulk.Remove(staged) // the disk may be full of it
+		_ = s.bulk.Remove(staged) // the partial file may have filled the disk
 		return err
 	}
 	return s.fs.SyncDir(filepath.Dir(path))

@@ -6,7 +6,7 @@ import "github.com/afloat-raft/afloat/backend"
 type backlog struct {
 	dirty, unchecked                 int // groups
 	totalBytes, leftBytes, blobBytes int64
-	lagBytes                         int64 // of those left, the ones to be copied
+	lagBytes                         int64 // the part of leftBytes that has yet to be copied
 }
 
 // bytesPerEntry estimates the size of an entry, from the entries that the mirror has handled so far.

@@ -161,7 +161,7 @@ func (s *Store) capture(g backend.GroupID) *capture {
 	for try := 1; ; try++ {
 		c := &capture{}
 		if c.err = c.read(s, g); !errors.Is(c.err, errMoved) {
-			s.budget.Spend(c.logBytes) // afterwards, so as to be quicker than compaction
+			s.budget.Spend(c.logBytes) // paced only afterwards, so that the read finishes before a compaction intervenes
 			return c
 		}
 		c.release()

@@ -80,7 +80,7 @@ func (b *sideBySide) save(batchCopy disk.Write, log func() error) error {
 		saved.delay = time.Since(began)
 	case saved = <-b.offer.saved:
 	}
-	// Each delay counts for a quarter of mostPatience at most, so that a single stall of the disk changes nothing.
+	// Each delay counts for a quarter of mostPatience at most, so that one stall of the disk cannot use all of it.
 	if b.patience = min(b.patience+worthAThread-min(saved.delay, mostPatience/4), mostPatience); b.patience < 0 {
 		b.patience, b.apart = 0, apartBatches
 	}

@@ -30,7 +30,7 @@ func (s *entrySum) add(other entrySum) { subtle.XORBytes(s[:], s[:], other[:]) }
 // digest is the checksum of a range of entries, as they were read from a backend.
 type digest struct {
 	first, last uint64
-	term        uint64 // that of the last
+	term        uint64 // the term of the last entry
 	bytes       int
 	sum         entrySum
 }

@@ -289,7 +289,7 @@ func (s *Store) checkStart(c *checking, stride int) (bytes int, done bool, err e
 	}
 	bytes, done, err = c.of.rereadSome(&c.reread, stride)
 	c.of.tidying.Unlock()
-	if err != nil && hindersStart(err) == nil { // Reading the entries shows whether any that is still needed is harmed.
+	if err != nil && hindersStart(err) == nil { // The damage is only in entries, so reading them all shows whether any is still needed.
 		s.mu.Lock()
 		c.scope, err = wholeCopy, nil
 		s.mu.Unlock()
@@ -329,7 +329,7 @@ func (s *Store) checkPiece(c *checking) (bytes int, done bool, err error) {
 		return 0, true, cmp.Or(c.damage, c.of.names.CheckOpen())
 	}
 	before := c.walk.turn
-	if bytes, err = s.readPiece(&c.walk.turn, c.of, p); err != nil { // one error may be a device's passing fault
+	if bytes, err = s.readPiece(&c.walk.turn, c.of, p); err != nil { // a single error may be transient, so the piece is read again
 		c.walk.turn = before
 		bytes, err = s.readPiece(&c.walk.turn, c.of, p)
 	}

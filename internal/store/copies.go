@@ -229,10 +229,10 @@ func (c *copier) stamp(sequence, wayBack uint64) error {
 }
 
 // saveBeside saves a copy while it calls log, and fails if either does. Without overlap the two run one after the
-// other, in alternating order, so that a simulated crash can leave either ahead.
+// other, in alternating order, so that a crash can leave either ahead.
 func (c *copier) saveBeside(content batchCopy, overlap bool, log func() error) error {
 	if !overlap {
-		if content.Sequence/2%2 == 0 { // the backends take turns by the lowest bit
+		if content.Sequence/2%2 == 0 { // the order of the two backends alternates by the lowest bit, so this uses the next
 			return cmp.Or(c.save(content), log())
 		}
 		return cmp.Or(log(), c.save(content))

@@ -36,7 +36,7 @@ var (
 // attachment is one period during which the writer writes to the mirror too.
 type attachment struct {
 	mirror         *instance
-	pair           uint64 // see record.pair
+	pair           uint64 // see record.Record.Pair
 	mayHaveWitness bool
 
 	// credit is how much longer the writer was willing to wait for the mirror, as of waitedUntil. It refills over time,
@@ -143,14 +143,14 @@ func (s *Store) putDelivery(d *delivery) {
 		err = spoiling(mirror.Attest())
 	}
 	if err != nil {
-		_ = s.mark.VouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next
+		_ = s.mark.VouchFor(0, everything) // at once, since the mirror may hold a wrong batch; the writer's next write of the watermark reports any error
 	}
 	s.mu.Lock()
 	d.to.unsettled--
 	mirror.fault = cmp.Or(mirror.fault, err)
 	s.mu.Unlock()
 	if d.done <- err; err == nil && mirror.unsyncedBytes >= lazySyncBytes {
-		_ = mirror.syncLazily() // the next call fails too
+		_ = mirror.syncLazily() // if this fails, the next write fails too
 	}
 }
 
@@ -220,7 +220,7 @@ func (m *mirror) shouldAttach() bool {
 	switch {
 	case m.attachment != nil || m.mustReopen:
 		return false
-	case m.isAwaited(): // it has missed nothing, so that was done before
+	case m.isAwaited(): // the mirror has missed no batch, so it was verified before
 		return true
 	case m.s.options.Now() < m.attachAt:
 		return false
@@ -267,7 +267,7 @@ func (m *mirror) attach(h *hold) error {
 	last := backend.Batch{Sequence: m.sequence, Updates: m.batch}
 	m.batch = nil
 	err := m.write(last)
-	if err == nil && found >= m.sequence { // the authority may give that number to another batch, and a power loss must not bring it back
+	if err == nil && found >= m.sequence { // the authority may reuse that sync number, so a power loss must not bring the mirror's old batch back
 		err = m.sync()
 	}
 	if err != nil {

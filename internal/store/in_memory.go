@@ -126,7 +126,7 @@ func carried(s *backend.State) (levels map[string]backend.Level, ok bool) {
 	if s == nil || s.Group != carrierGroup || s.Incarnation != 0 {
 		return nil, false
 	}
-	encoded, _ := hex.DecodeString(strings.TrimPrefix(s.Kind, carrierPrefix)) // The word has a checksum.
+	encoded, _ := hex.DecodeString(strings.TrimPrefix(s.Kind, carrierPrefix)) // decodeInMemory verifies a checksum.
 	return decodeInMemory(encoded)
 }
 

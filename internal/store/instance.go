@@ -23,7 +23,7 @@ type instance struct {
 	dir     string
 	names   *folder.Names
 	outside outside
-	reserve *folder.Reserve // that of its disk
+	reserve *folder.Reserve // the reserve on this instance's disk
 	// readsBackFromFiles says that the backend cannot answer a read-back from memory. Where no hash covers its entries
 	// (given.go), that read-back is the proof that they were stored correctly.
 	readsBackFromFiles bool
@@ -131,7 +131,7 @@ func (s *Store) openInstance(p record.Place, how access) (_ *instance, _ []backe
 		i.reserve.Measure()
 	}
 	if how == asMirror {
-		i.pace(disk.PaceAll) // a recovery may read a lot, and nobody else pays for it
+		i.pace(disk.PaceAll) // a recovery may read a lot, and no caller charges those reads to the budget
 		defer i.pace(disk.PaceWrites)
 	}
 	i.synced.IsMirror.Store(how == asMirror)
@@ -200,7 +200,7 @@ func (i *instance) recover(driver backend.Driver, p record.Place, o backend.Opti
 	if driver.SharesBlobs {
 		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
 	}
-	if isMirror && i.Sequence() != 0 { // which is the number of one that is catching up
+	if isMirror && i.Sequence() != 0 { // a mirror that is catching up has sync number 0
 		copies = s.copiesFor(i)
 	}
 	if err = i.putBack(copies, o.ReadOnly); err != nil {

@@ -32,7 +32,7 @@ func (s *Store) watchNames() {
 	}
 	path := filepath.Join(s.options.Dir, record.Name)
 	if gone := disk.Lost(s.options.FS, path, nil); s.recordGone.Swap(gone) != gone && gone {
-		s.askForCheck(startOnly) // which writes it again
+		s.askForCheck(startOnly) // the check writes STORE again
 	}
 }
 

@@ -43,7 +43,7 @@ func (s *Store) addBackends(e *freshness.Evidence) error {
 		return nil
 	}
 	e.MirrorSequence = mirrored
-	if mirrored == sequence+2 && byMark != freshness.Behind { // It costs reads, and bears on no other verdict.
+	if mirrored == sequence+2 && byMark != freshness.Behind { // This costs reads, and matters in no other case.
 		e.MirrorWasAuthority = s.takenUpOnAWitness()
 	}
 	if !freshness.Judge(*e).MirrorIsNewer {
@@ -62,7 +62,7 @@ func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 	}
 	seen := make(chan sight, 1)
 	p := r.Mirror
-	p.Created = true // a STORE that was put back may not know that it was
+	p.Created = true // a restored STORE may date from before the mirror was created
 	look := func() {
 		if noted := s.readReached(r); noted > authority {
 			seen <- sight{sequence: noted + 1}
@@ -72,7 +72,7 @@ func (s *Store) lookAt(r *record.Record, authority uint64) (uint64, error) {
 			return
 		}
 		i, _, err := s.openInstance(p, readOnly)
-		if err != nil { // only an error that lasts hides it
+		if err != nil { // a transient error must not hide the mirror, so it is opened once more
 			i, _, err = s.openInstance(p, readOnly)
 		}
 		if err != nil {

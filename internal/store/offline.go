@@ -61,7 +61,7 @@ func (s *Store) checkLogEnd(sequence uint64) error {
 	if found := s.peekAtMark(); found != nil && found.Boot == r.Boot {
 		saved = max(saved, found.Sequence)
 	}
-	if sequence >= saved || r.JustTakenUp() { // a stale take-up is known to lack some
+	if sequence >= saved || r.JustTakenUp() { // after a stale rollback the authority is known to lack some batches
 		return nil
 	}
 	return fmt.Errorf("%w: %d batches were saved, and %s has only %d; %w",

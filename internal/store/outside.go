@@ -143,7 +143,7 @@ func (s *Store) mayDelete(p record.Place) error {
 
 // removeInstance is the only way in which an instance's folder is deleted.
 func (s *Store) removeInstance(fsys disk.FS, p record.Place) error {
-	for _, other := range s.current().Places() { // An earlier build has admitted such a folder.
+	for _, other := range s.current().Places() { // An earlier build allowed one backend inside another's folder.
 		if dir := p.Dir(s.options.Dir); other.Parent != "" && s.liesIn(other.Parent, dir) {
 			return fmt.Errorf("%s is not deleted, since %s lies in it", dir, other.Dir(s.options.Dir))
 		}

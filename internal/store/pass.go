@@ -176,7 +176,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 	m.intend(pending)
 	progress := laboured
 	if m.spent, m.stride = 0, m.stepBytes(); m.attachment != nil && !pending && !m.full && !m.rereading {
-		if m.s.makingRoom() { // the snapshots need the budget more, and will drop those entries
+		if m.s.makingRoom() { // snapshots need the I/O budget more, and will drop the new entries anyway
 			written = 0
 		}
 		progress, m.stride = trickled, min(trickleBytes, m.stride)+min(trickleFactor*written, mostTrickleBytes)
@@ -191,7 +191,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 	if err := m.apply(); err != nil {
 		return did, err
 	}
-	if moved && m.isAwaited() { // all else can wait
+	if moved && m.isAwaited() { // the writer is waiting for the mirror, so all other work is put off
 		return laboured, nil
 	}
 	if len(m.retired) > 0 || m.s.options.Now() >= m.syncAt {
@@ -250,7 +250,7 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		return m.reopen()
 	case verifying:
 		if m.shouldAttach() {
-			break // that comes first, and no verdict is lost by it
+			break // attaching comes first, and loses no verification result
 		}
 		m.verifyAbreast()
 		switch err := m.takeTurns(m.verifySome); {
@@ -353,7 +353,7 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 		return true, err
 	}
 	m.enter(verifying)
-	if m.beginReadingAhead(); m.attachment != nil { // then each record was read back as it was written
+	if m.beginReadingAhead(); m.attachment != nil { // an attached mirror's records were read back as they were written
 		return true, nil
 	}
 	return true, m.verifyRecords()

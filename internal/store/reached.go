@@ -45,7 +45,7 @@ func (m *mirror) noteReached(r *record.Record) {
 	if open && !m.outside.isReplaced() {
 		err = s.writeReached(r.Mirror, note)
 	}
-	if s.options.Now() >= m.reached.dueAt { // the authority's disk gets no more syncs than that
+	if s.options.Now() >= m.reached.dueAt { // the authority's disk gets at most one such sync in each reachedInterval
 		err = errors.Join(err, s.writeReached(r.Authority, note))
 	} else {
 		note.dueAt = m.reached.dueAt
@@ -65,7 +65,7 @@ func overwrite(fsys disk.FS, path string, content []byte) error {
 	f, err := fsys.Edit(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if f, err = fsys.Create(path); err == nil {
-			_ = fsys.SyncDir(filepath.Dir(path)) // failing that, a power loss may take the file
+			_ = fsys.SyncDir(filepath.Dir(path)) // if this fails, a power loss may lose the file
 		}
 	}
 	if err != nil {

@@ -266,7 +266,7 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	if err != nil {
 		_, _ = f.close(), s.mark.Folder.Remove(lastBatchName(s.options.Host, f.store, sequence))
 	} else if s.witness.syncing.Load() != nil {
-		_ = f.close() // the witness keeps its own notes open, and beside its syncs an opening costs nothing
+		_ = f.close() // saves a descriptor: the witness keeps its own notes open, and next to its syncs reopening costs nothing
 	}
 }
 
@@ -299,7 +299,7 @@ func (s *Store) comparedUpTo(mirror *instance, marked uint64) bool {
 	}
 	b, _ := folder.ReadFile(s.mark.Folder, lastBatchName(s.options.Host, s.current().ID, sequence))
 	noted, same := matchesNote(mirror, b)
-	return same || !noted && sequence == marked // then that was compared before it was acknowledged
+	return same || !noted && sequence == marked // without a note, the last batch was acknowledged, and so was compared
 }
 
 // openNote reports whether a note is intact and is for the given sync number, and returns a reader of the rest of it.

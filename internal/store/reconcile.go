@@ -107,7 +107,7 @@ func (c *shadow) keepUpTo(index uint64) {
 // forgetVerified forgets everything that was verified of the group. A snapshot file that both backends share still
 // counts as equal.
 func (c *shadow) forgetVerified() {
-	if c.inherited <= c.checked { // they have been compared, whatever has become of them since
+	if c.inherited <= c.checked { // the inherited entries have been compared once, which is enough for attaching
 		c.inherited = 0
 	}
 	c.onceChecked = max(c.onceChecked, c.checked)

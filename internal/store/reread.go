@@ -16,7 +16,7 @@ func (c *shadow) doubt() {
 	c.reread, c.doubted = 0, c.checked
 	b := &c.blob
 	if b.checked == b.chunks {
-		b.copied = b.chunks // so that the SHA-256 in the header stands for the authority
+		b.copied = b.chunks // so that the SHA-256 in the header is checked, in place of reading the authority
 	}
 	b.checked = 0
 }

@@ -29,8 +29,8 @@ func (s *Store) MigrateSinceStart(to, dir string) error {
 // leaveCache evicts the snapshot from the page cache before a restore, if a switch is expected. It reports whether the
 // reads will come from the device.
 func (r *SnapshotReader) leaveCache() (left bool) {
-	if r.s.options.ExpectsSwitch && r.header.Chunks() > 1 { // A small one costs the switch little, and a dense host has very many.
-		_ = r.use(func(home *instance) error { // the read meets any error
+	if r.s.options.ExpectsSwitch && r.header.Chunks() > 1 { // A small snapshot costs the switch little, and a host may have very many.
+		_ = r.use(func(home *instance) error { // the following read reports any error
 			left = home.sharer != nil && home.evictBlob(r.id)
 			return nil
 		})

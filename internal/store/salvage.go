@@ -42,7 +42,7 @@ func (s *Store) salvage(cause error) error {
 	}
 	fresh := record.Place{Backend: r.Authority.Backend, Instance: s.newID(), Parent: r.Authority.Parent}
 	if err := s.copyRemains(remains, parts.replicas, fresh); err != nil {
-		_ = s.deleteDropped(fresh) // Failing that, the next start does.
+		_ = s.deleteDropped(fresh) // If this fails, the next start deletes it.
 		return fmt.Errorf("%w. What can be read of it could not be copied, which needs room for its log: %v", cause, err)
 	}
 	err = s.amend(func(r *record.Record) error {
@@ -60,7 +60,7 @@ func (s *Store) salvage(cause error) error {
 	}
 	s.log.Error("the store was damaged, and what could be read of it is salvaged. Beyond the known losses, any group may lack its last writes, or be missing. "+
 		"Its replicas are stale until they have caught up with their peers; check the disk, and accept the store",
-		"replicas", len(parts.replicas), "known_losses", parts.describeLosses(), "damaged_files", s.setDamagedAside(r.Authority), "cause", errors.Unwrap(cause)) // without its remedy
+		"replicas", len(parts.replicas), "known_losses", parts.describeLosses(), "damaged_files", s.setDamagedAside(r.Authority), "cause", errors.Unwrap(cause)) // Unwrap strips the advice from the error
 	return nil
 }
 

@@ -55,7 +55,7 @@ func (s *Store) keepIfServedLater(p record.Place) error {
 	if past.Covers(served) {
 		s.expendable.Store(p.Instance, true)
 		return nil
-	} else if past.IsNew() && served.Generation <= s.found.Generation { // RUNS was lost since that run, which no later start could tell
+	} else if past.IsNew() && served.Generation <= s.found.Generation { // RUNS was lost after that run, which a later start could no longer tell
 		return s.forgetServed(p)
 	}
 	s.mu.Lock()

@@ -30,9 +30,9 @@ type arrival int
 const (
 	arriving arrival = iota + 1
 	written
-	copied // and read back from the device
+	copied // copied, and read back from the device
 	linked
-	linkedAndRead // from the device, since a switch was pending
+	linkedAndRead // linked, and read from the device because a switch was pending
 )
 
 // hasWhole reports whether the instance is known to have all of a snapshot. It needs mu.

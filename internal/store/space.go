@@ -140,7 +140,7 @@ func (s *Store) deadSnapshots() int {
 	r, mirrored := s.current(), 0
 	if s.follower != nil && s.ledger.watched && r.Mirror.Exists() && !r.Paused && r.Mirror.Parent == r.Authority.Parent {
 		mirrored = len(s.follower.garbage)
-		for id := range s.follower.blobs { // Unlike the other set, it has nothing for a group without a snapshot.
+		for id := range s.follower.blobs { // Unlike s.blobs.mirrored, this set has nothing for a group without a snapshot.
 			if s.follower.blobs[id] && s.blobs.mirrored[id] && !s.blobLives(id) {
 				mirrored++
 			}
@@ -152,7 +152,7 @@ func (s *Store) deadSnapshots() int {
 // measureSpace asks the authority for its size.
 func (s *Store) measureSpace(authority *instance) {
 	used := authority.DiskBytes()
-	free, _ := s.fs.Free(authority.dir) // only for show
+	free, _ := s.fs.Free(authority.dir) // only for the status
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.space.usedBytes, s.space.freeBytes = used, free
@@ -230,7 +230,7 @@ func (s *Store) refill(r *folder.Reserve, dir string, storedBytes int64) (freeBy
 	}
 	held := r.HeldBytes()
 	if err := r.Refill(wanted, freeBytes); disk.OutOfSpace(err) {
-		return 0, nil // whatever the file system says, since that does not show a quota
+		return 0, nil // no space is left, whatever Free has said, since that does not show a quota
 	} else if err != nil {
 		s.log.Debug("could not refill the reserve; will try again", "err", err)
 	}
@@ -288,9 +288,9 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	// Writes are not newly refused while a dropped mirror or dead snapshots are still being deleted.
 	relief := dropping || dead && room > 0 && !first
 	switch {
-	case beside && needsWayBack(r) && (s.blobs.writers > 0 || dead): // writes that outrun the snapshots must not cost the way back
+	case beside && needsWayBack(r) && (s.blobs.writers > 0 || dead): // writes that outrun the snapshots are refused, so that the rollback mirror is not dropped
 		writesNeed, relief = writesNeed+growth/int64(foresight/brakingTime), dropping
-	case beside && expendable: // its room is there to be had, and will be before the reserve runs out
+	case beside && expendable: // the mirror's space counts as free, since it will be dropped before the reserve runs out
 		writesNeed -= s.progress.mirrorBytes
 	}
 

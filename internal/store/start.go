@@ -124,7 +124,7 @@ func (s *Store) beginBoot(r *record.Record, boot uint64, e freshness.Evidence) {
 	case freshness.Unknown:
 		r.LeaveMark(e.Sequence)
 	case freshness.Behind:
-		r.ID = s.newID() // an old copy goes on as another store, and the mark stays with the newer disk
+		r.ID = s.newID() // an old copy goes on as another store, and the watermark stays with the newer disk
 	}
 	r.Boot, r.PriorBoot = boot, priorBoot
 }
@@ -150,10 +150,10 @@ func (s *Store) markStart(complete, witnessInRecord, memoryRestored bool) error 
 	if err := s.keepMark(first); err != nil {
 		return err
 	}
-	if err := s.authority.Attest(); err != nil { // the first may need a new file, for which only a start has a spare inode
+	if err := s.authority.Attest(); err != nil { // the first Attest may create a file, and only a start may use a spare inode
 		return err
 	}
-	if s.current().KeepsCopies() { // likewise
+	if s.current().KeepsCopies() { // the copy files are created now for the same reason
 		if err := s.authority.copier.open(s.Space().Pressure > scarcePressure); err != nil {
 			return err
 		}

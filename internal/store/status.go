@@ -84,7 +84,7 @@ func (m *mirror) report() {
 	} else if s.sprint = (sprint{}); free && r.WayBack && m.attachment == nil && m.entries > 0 {
 		m.considerShortcut(now, p.left)
 	}
-	s.copying.Store((bulk || s.sprint.credit(now) > 0) && s.err == nil) // credit does not slow what this host leads
+	s.copying.Store((bulk || s.sprint.credit(now) > 0) && s.err == nil) // credit does not slow the groups that this host leads, so a sprint also gives up leadership
 	p.rate, p.ratedBytes, p.ratedAt = last.rate, last.ratedBytes, last.ratedAt
 	if elapsed := now - last.ratedAt; elapsed >= time.Second {
 		p.rate, p.ratedBytes, p.ratedAt = int64(float64(done-last.ratedBytes)/elapsed.Seconds()), done, now
@@ -143,7 +143,7 @@ func (s *Store) Copying() bool { return s.copying.Load() }
 
 // Status describes the backends, the migration and the disk. It never waits for I/O.
 func (s *Store) Status() Status {
-	rate, ordered := s.budget.Rate(), s.ordered.Load() // before the record, which takes the order's place
+	rate, ordered := s.budget.Rate(), s.ordered.Load() // the order is loaded before the record, in which it ends up
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r, p := s.current(), &s.progress

@@ -16,7 +16,7 @@ const (
 	// disk's ordinary sync time is added to both.
 	firstPatience = 25 * time.Millisecond
 	lastPatience  = 200 * time.Millisecond
-	patientTries  = 3 // after which a hold may last that long
+	patientTries  = 3 // the number of tries after which the timeout has reached lastPatience
 	// But a switch must eventually succeed, even where its last step always takes longer, as on a starved processor. So
 	// the timeout of a switch's holds goes on growing, up to utmostPatience. The host first gives up its leaderships,
 	// so that few writes wait for it.
@@ -144,7 +144,7 @@ func (m *mirror) nearSwitch() (bool, error) {
 	}
 	switches := m.tally.switches
 	err := m.trySwitch()
-	if m.tally.switches > switches { // not under the hold, since a log can block
+	if m.tally.switches > switches { // logged after the hold, since logging can block
 		r := m.s.current()
 		m.s.log.Info("switched backends", "authority", r.Authority.Backend, "checksum", r.Checksum, "held", m.tally.hold)
 	}
@@ -210,7 +210,7 @@ func (m *mirror) whileHeld(patience time.Duration, do func(*hold) error) error {
 		err = do(h)
 	}
 	s.endHold(h)
-	err = cmp.Or(m.apply(), err) // what was left by a try that gave up
+	err = cmp.Or(m.apply(), err) // applies the updates that a timed-out try has left
 	if m.enter(resting); m.attachment == nil {
 		m.pace(disk.PaceWrites)
 	}
@@ -281,7 +281,7 @@ func (m *mirror) proveEqual(h *hold) error {
 	if err := m.attach(h); err != nil {
 		return err
 	}
-	endHurry := m.s.budget.Hurry() // a flush is bulk work, and this one the writer waits for
+	endHurry := m.s.budget.Hurry() // a flush is normally paced, but the writer is waiting for this one
 	err := m.leaveMemory()
 	if endHurry(); err != nil {
 		return err

@@ -97,7 +97,7 @@ func (s *Store) syncBatch(authority *instance, batch backend.Batch, order syncOr
 	case err != nil:
 	case order.proof == byBackendsStamp:
 		err = authority.Attest()
-	case order.proof == byStampInCopy && toMirror.wayBack() == 0: // Otherwise the stamp must wait for the way back too.
+	case order.proof == byStampInCopy && toMirror.wayBack() == 0: // Otherwise the stamp must wait for the rollback mirror too.
 		err = authority.copier.stamp(batch.Sequence, 0)
 	}
 	return toMirror, took, err

@@ -56,7 +56,7 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 		most := min((m.stride-m.spent)/2, pieceBytes)
 		entries, err := m.readAuthority(c.group, first, last, most)
 		upTo := m.standsInUpTo(c, first)
-		if upTo == everything && errors.Is(err, syscall.EIO) { // the damage that has lasted may be another group's
+		if upTo == everything && errors.Is(err, syscall.EIO) { // the confirmed damage may be another group's, so this read gets a second try
 			entries, err = m.readAuthority(c.group, first, last, most)
 		}
 		if first <= upTo && m.passesOver(err) {
@@ -119,7 +119,7 @@ func (m *mirror) verifyChunk(c *shadow) error {
 		if err == nil {
 			err = compareChunks(b.id, b.checked, ours, chunk)
 		}
-		if err != nil && !m.passesOver(err) { // the SHA-256 judges the mirror's copy
+		if err != nil && !m.passesOver(err) { // if the authority is damaged, the SHA-256 alone checks the mirror's copy
 			return err
 		}
 	}

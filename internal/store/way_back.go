@@ -98,7 +98,7 @@ func (d *delivery) awaitWayBack(syncTime time.Duration) error {
 		s.mu.Lock()
 		roomless := s.mirrorLacksRoom()
 		s.mu.Unlock()
-		if roomless { // to make room takes writes
+		if roomless { // freeing space takes writes, so the writer must not wait for it
 			break
 		}
 	}

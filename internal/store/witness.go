@@ -121,18 +121,18 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	}()
 	m.writing.Lock()
 	s.mu.Lock()
-	failure := m.fault // then its last batch may be wrong, and the note of that must stay
+	failure := m.fault // after a failure the mirror's last batch may be wrong, and that batch's note must stay
 	s.mu.Unlock()
 	if failure == nil {
 		failure = cmp.Or(m.syncLazily(), m.beginGiven())
 	}
-	if failure == nil && r.KeepsCopies() { // No copy of its last batch names it.
+	if failure == nil && r.KeepsCopies() { // No copy file of the mirror's last batch names the mirror, so it needs its own stamp.
 		failure = spoiling(m.Attest())
 	}
 	err, inRecord := failure, s.witnessFitsRecord(r)
 	if err == nil && !inRecord {
 		note := m.given.append(encodeNote(nil, m.Sequence(), nil, new([]byte)), m.id, m.Sequence())
-		err = cmp.Or(s.syncNote(m.Sequence(), note), s.syncNote(m.Sequence()+1, note)) // over any that an earlier run has left
+		err = cmp.Or(s.syncNote(m.Sequence(), note), s.syncNote(m.Sequence()+1, note)) // both files, to replace any notes that an earlier run has left
 	}
 	if err == nil {
 		w.syncing.Store(m.instance)
@@ -237,7 +237,7 @@ func (s *Store) witnessStands() bool {
 func (s *Store) takenUpOnAWitness() bool {
 	r := s.current()
 	if before := (record.Record{Authority: r.Mirror, Mirror: r.Authority, WayBack: r.WayBack, Extensions: r.Extensions}); s.witnessFitsRecord(&before) {
-		return r.Sequence == s.authority.Sequence() // the take-up has cleared the flag, and left only this
+		return r.Sequence == s.authority.Sequence() // the offline rollback has cleared the flag, so this is the only evidence
 	}
 	_, same := s.compareWithNoteBeside(r.Mirror, s.authority)
 	return s.witnessNames(r.Mirror, r.Authority) && same

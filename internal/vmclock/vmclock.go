@@ -52,8 +52,9 @@ func Open(path string) (*Counter, error) {
 	return mapCounter(f)
 }
 
-// Load returns a value that changes whenever the machine is loaded from a snapshot. It makes no system call.
-// It needs neither the structure's sequence lock nor its byte order, since the counter is one aligned word and any change is news.
+// Load returns a value that changes whenever the machine is loaded from a snapshot. It makes no system call. It ignores
+// the structure's sequence lock and byte order, since the counter is one aligned word and callers only compare it for
+// equality.
 func (c *Counter) Load() uint64 {
 	value := c.value.Load()
 	runtime.KeepAlive(c)

@@ -63,7 +63,7 @@ func (r *Reserve) WantedBytes() int64 { return r.wantedBytes.Load() }
 // Measure learns the size of the file that an earlier process has left, if there is one. It changes nothing on disk.
 func (r *Reserve) Measure() {
 	if f, err := r.FS.Open(r.Path); err == nil {
-		size, _ := f.Size() // failing that, the next refill finds out
+		size, _ := f.Size() // if this fails, the next Refill finds the size
 		r.heldBytes.Store(size)
 		if size > 0 { // The full size was a power of two, and a running store leaves over half of it.
 			r.wantedBytes.Store(1 << bits.Len64(uint64(size-1)))

@@ -12,8 +12,9 @@ import (
 // all its replicas have caught up in the authority, or until an operator discards it.
 type Kept struct {
 	Place
-	// Limit is the highest standing that its replicas may have if it becomes the authority again. Whatever lowers the
-	// authority's replicas lowers this too, since they may have voted or acknowledged entries meanwhile.
+	// Limit is the highest standing that the kept replicas may have if they are restored to the authority. Whatever
+	// lowers the standings of the authority's replicas lowers Limit too, since those may have voted or acknowledged
+	// entries meanwhile.
 	Limit backend.Standing
 	// Sequence is a sync number that the backend is known to have reached. If its files show less, they are an old copy.
 	Sequence uint64
