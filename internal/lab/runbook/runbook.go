@@ -16,7 +16,8 @@ type Step string
 
 var block = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
-// Steps returns the blocks under a second-level heading of a Markdown file. It fails the test unless there are just so many.
+// Steps returns the shell blocks under a second-level heading of a Markdown file. It fails the test unless there are
+// exactly count of them.
 func Steps(t testing.TB, file, heading string, count int) (steps []Step) {
 	t.Helper()
 	page, err := os.ReadFile(file)

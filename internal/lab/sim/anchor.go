@@ -10,7 +10,8 @@ import (
 
 const anchorDir = "/anchor"
 
-// makeAnchorDisk gives a machine the device that no restore puts back. A process can die at any of its operations.
+// makeAnchorDisk gives a machine the disk for its anchor, which is never restored. A process can die at any operation
+// on that disk.
 func (h *host) makeAnchorDisk() {
 	h.anchor = disk.NewSim(h.world.seed)
 	if err := h.anchor.MkdirAll(anchorDir); err != nil {
@@ -26,7 +27,8 @@ func (h *host) anchorDir() string {
 	return ""
 }
 
-// giveUpAnchor does what a refusal tells the operator of a copy on another machine: it makes an empty file for the missing one.
+// giveUpAnchor does what the refusal tells an operator to do when a store was copied to another machine without its
+// anchor: it makes an empty file in place of the missing one.
 func (h *host) giveUpAnchor(refusal error) {
 	var missing *fs.PathError
 	if !errors.As(refusal, &missing) || disk.ReplaceFile(h.anchor, missing.Path, nil) != nil && !h.dying {
@@ -34,7 +36,8 @@ func (h *host) giveUpAnchor(refusal error) {
 	}
 }
 
-// revokeAcceptance is the step of an operator who has accepted the wrong store of a host, which is stopped now, and gives up all that it wrote.
+// revokeAcceptance deletes the anchor's record of the host's accepted store. An operator does that after accepting the
+// wrong store, once that store is stopped, and so gives up all that it wrote.
 func (h *host) revokeAcceptance(cluster uint64) {
 	if !h.world.Anchored {
 		return

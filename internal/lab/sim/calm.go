@@ -27,7 +27,8 @@ func (w *world) calm() {
 		}
 	}
 	w.awaitWithHelp(func() error {
-		// amiss excuses a garbled mirror, but the operator stays until the abort of one that was found out has taken effect.
+		// amiss ignores a garbled mirror. But if verification has found one, the operator must go on helping until its
+		// abort has taken effect.
 		for _, h := range w.hosts {
 			if h.running != nil && h.garbled && !h.flipped && h.running.store.Status().Stage == store.Failed {
 				return fmt.Errorf("host %d still has a mirror that has failed", h.id)
@@ -69,8 +70,8 @@ func (w *world) awaitWithHelp(amiss func() error) {
 	})
 }
 
-// serveWithout demands that each group takes a write while one host is down,
-// whatever the storm has left in its logs. Only founding needs every host.
+// serveWithout demands that each group takes a write while one host is down, whatever the storm has left in its logs.
+// Only a bootstrap needs every host.
 func (w *world) serveWithout(dead *host, groups []*group) {
 	dead.note("stays down", "")
 	writes := make([]*operation, len(groups))
@@ -87,7 +88,7 @@ func (w *world) serveWithout(dead *host, groups []*group) {
 	})
 }
 
-// help is what an operator would do for a host.
+// help takes the next step that the documents ask of an operator, to heal this host.
 func (h *host) help(v *vouchings) {
 	switch restarting := h.upgrade(); {
 	case restarting:
@@ -111,7 +112,8 @@ func (h *host) help(v *vouchings) {
 	}
 }
 
-// upgrade restarts a host whose release is in the way, and reports whether it is down or going down.
+// upgrade restarts a host on the release that it should run, which is the new one once a level has been raised. It
+// reports whether the host is down or going down.
 func (h *host) upgrade() (restarting bool) {
 	w, p := h.world, h.running
 	if w.raised && h.release == w.oldest() {
@@ -123,8 +125,9 @@ func (h *host) upgrade() (restarting bool) {
 	return p == nil || p.release != h.release
 }
 
-// vouchings limits how often the operator vouches for a replica: once as soon as that is needed, which may be before the
-// candidates have spoken, and once more when its group has had no leader for two election timeouts. That must be enough.
+// vouchings limits how often the operator vouches for a replica: once as soon as that is needed, which may be before
+// the candidates have asked for votes, and once more when the group has had no leader for two election timeouts. Those
+// two must be enough.
 type vouchings struct {
 	began     time.Duration
 	settledAt time.Duration // since when no host has started, been frozen or had its disk stalled, and no message has been late or waited for a dial
@@ -154,8 +157,9 @@ func (v *vouchings) watch(w *world) {
 	}
 }
 
-// awaitsDialFrom reports whether votes or their requests wait for a dial to a host that runs, and that dial began before some time.
-// One that began in a cut outlasts it. Later ones are no excuse, since those to a host that refuses them never end.
+// awaitsDialFrom reports whether votes or requests for votes are queued behind a dial to a running host, and that dial
+// began earlier than before. A dial that began during a partition can outlast it. Later dials are no excuse, since
+// dials to a host that refuses them are repeated for ever.
 func (p *process) awaitsDialFrom(before time.Duration) bool {
 	return slices.ContainsFunc(p.peers, func(pe *peer) bool {
 		l := &pe.lanes[controlLane]
@@ -163,8 +167,9 @@ func (p *process) awaitsDialFrom(before time.Duration) bool {
 	})
 }
 
-// isDue reports whether the operator now vouches for a host, which has an unproven replica in a group that pays the known price,
-// or a replica whose status asks for that.
+// isDue reports whether the operator should now vouch for a host. That is so if the host has an unproven replica in a
+// group that cannot elect a leader by itself (see paysThePrice), or a replica whose status asks for it (see
+// asksInVain).
 func (v *vouchings) isDue(h *host) (due bool) {
 	w := h.world
 	isGiven := func(g *group, final bool) bool {
@@ -184,7 +189,8 @@ func (v *vouchings) isDue(h *host) (due bool) {
 	return due
 }
 
-// givesUpNewerLog reports whether the operator now restarts a host, as its status advises, since a log that it was shown has not been elected in time.
+// givesUpNewerLog reports whether the operator should now restart a vouched host, as its status advises. The host waits
+// for a peer that has shown a newer log, and that peer has not been elected in time.
 func (v *vouchings) givesUpNewerLog(h *host) bool {
 	w := h.world
 	return h.running.vouched && slices.ContainsFunc(w.groups, func(g *group) bool {
@@ -193,8 +199,9 @@ func (v *vouchings) givesUpNewerLog(h *host) bool {
 	})
 }
 
-// asksInVain reports whether a replica's status asks for a vouching, because two of the hosts that it waits for can be neither
-// started nor accepted. Those are dead, or on an empty folder that has joined no cluster.
+// asksInVain reports whether a replica's status asks the operator to vouch, and nothing else would help: two of the
+// hosts that it waits for can be neither started nor accepted. Those hosts are dead, or run on an empty folder that has
+// joined no cluster.
 func (p *process) asksInVain(st *replica.Status) bool {
 	beyondHelp := 0
 	for _, id := range p.inquiry.Unanswered() {
@@ -204,8 +211,9 @@ func (p *process) asksInVain(st *replica.Status) bool {
 	return beyondHelp > 1 && st.Leader == 0 && strings.Contains(st.Withholds, "have not answered since the reboot")
 }
 
-// paysThePrice reports whether, with a lost disk or a dead host among them, or with fewer than three, too few voters count
-// in a configuration that some member goes by, or its roll call cannot end.
+// paysThePrice reports whether the group is in a state in which, by design, it needs an operator to vouch. In some
+// member's configuration, either too few voters count, because one has lost its disk or is dead or there are fewer than
+// three, or the roll call of the learners cannot end.
 func (g *group) paysThePrice() bool {
 	for _, h := range g.world.hosts {
 		g := g
@@ -222,8 +230,9 @@ func (g *group) paysThePrice() bool {
 	return false
 }
 
-// mayHaveGrownOntoADeadHost reports whether, by some members, a dead host may be the only voter that has a write and is not on an old disk.
-// A learner that has lost its disk since it was seated is as good as dead.
+// mayHaveGrownOntoADeadHost reports whether voters with the given membership must wait for a dead learner. They cannot
+// rule out that they are old disks, and that the learner was promoted and is the only voter with some write. A learner
+// that has lost its disk since it got its seat counts as dead.
 func (g *group) mayHaveGrownOntoADeadHost(members backend.Membership, st *replica.Status) bool {
 	var voters, learners, deadLearners int
 	for i, m := range members {
@@ -252,8 +261,8 @@ func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) b
 	return (lost > 0 || voters < 3) && proven <= voters/2 && (counted < voters || voters < 3)
 }
 
-// standing returns what a replica counts for. One that is missing, stopped or dead is as good as stale,
-// and so is one whose seat has been given away.
+// standing returns the effective standing of the host's replica. A replica that is missing, stopped or dead counts as
+// stale, and so does one whose seat has been given to another store.
 func (h *host) standing(g *group) backend.Standing {
 	if h.retired || !g.keepsSeat(h) {
 		return backend.Stale
@@ -275,7 +284,7 @@ func count(condition bool) int {
 	return 0
 }
 
-// amiss returns the first thing that has not healed.
+// amiss returns an error for the first host or group that has not healed, or nil.
 func (w *world) amiss() error {
 	for _, h := range w.hosts {
 		if err := h.amiss(); err != nil {
@@ -316,8 +325,8 @@ func (h *host) amiss() error {
 	return nil
 }
 
-// canTellRemoved reports whether a replica is no member, and knows somebody who can tell it so.
-// One that knows nobody is an orphan. It does no harm, and waits for an operator.
+// canTellRemoved reports whether a replica is no longer a member, and knows a host that can tell it so. A removed
+// replica that knows no such host is an orphan. It does no harm, and waits for an operator.
 func (g *group) canTellRemoved(h *host, st *replica.Status) bool {
 	if st.Stopped != "" || g.incarnation.Replaces(st.Incarnation) || (!g.dissolved && isMember(g.head().members, h.id)) {
 		return false
@@ -375,13 +384,14 @@ func (w *world) finish() {
 
 // probeAll waits for the last delayed message, and demands that every replica serves.
 func (w *world) probeAll() {
-	// A repeat of a write that is still on its way could rightly overload a leader.
+	// A duplicate of a write that is still in the network could rightly overload a leader, so wait until the last has
+	// arrived.
 	patience := w.requestTimeout
 	if w.lastLateAt+w.requestTimeout/10 > w.now { // a delayed message is a fault that has not ended
 		patience = healingTime
 	}
 	raised := w.raised
-	// So could a state machine or a disk that is still in a step which the storm has slowed.
+	// A state machine or a disk that is still in a step which the storm has slowed could also cause overload.
 	w.pass(max(0, w.lastLateAt-w.now, w.laggingUntil-w.now) + 2*w.latency + 2*w.roundGap)
 	w.await(patience, func() error {
 		if w.raised && !raised { // the storm's first raise has only now begun, and old hosts rightly block it
@@ -421,7 +431,7 @@ func (w *world) checkAtRest() {
 // probe demands that every replica of a group serves a write and a read.
 func (w *world) probe(g *group) {
 	for _, m := range g.head().members {
-		// A damaged disk may be found out by this very request.
+		// A host with a damaged disk is skipped, since this very request may be what discovers the damage.
 		if h := w.host(m.Host); !g.dissolved && !h.retired && !h.flipped {
 			w.awaitSuccess(w.write(g, h, replica.Request{Level: g.head().active.App}, false), h)
 			w.awaitSuccess(w.read(g, h), h)
@@ -439,7 +449,7 @@ func (w *world) awaitSuccess(op *operation, h *host) {
 	}
 }
 
-// leak returns something that a host at rest still holds.
+// leak returns an error if an idle host still holds memory, a request or a snapshot file that it should have released.
 func (h *host) leak() error {
 	p := h.running
 	if p == nil {

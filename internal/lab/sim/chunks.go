@@ -7,20 +7,21 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A seed may draw tiny chunks for a slow disk or a narrow link. Its snapshots then need more than any fixed
-// time, though nothing is wrong. So a wait that is late goes on while they get further, for as long as their chunks have cost.
+// A seed may draw tiny snapshot chunks together with a slow disk or a narrow link. Its snapshots then need more than
+// any fixed time, though nothing is wrong. So world.await extends its deadline while snapshots make progress, by at
+// most the time that their chunks have cost.
 
-// overtime is what the chunks have earned one wait.
+// overtime is the extension that snapshot chunks have earned for one call of world.await.
 type overtime struct {
-	// arrived is how many chunks each replica has had of the snapshot that it has got furthest in.
-	// A chunk that comes again earns nothing, even if it is of another snapshot, or goes to another process.
+	// arrived has, for each replica, the most chunks that it has received of any one snapshot. A chunk whose number has
+	// arrived before earns nothing, even if it is of another snapshot, or goes to another process.
 	arrived map[puller]uint64
-	// installed has those that have stored a snapshot since their first chunk. That may be
-	// too old by now, or mend only part of the damage, so the count starts once more.
-	// It does so only once, and so the overtime has a bound.
+	// installed has the replicas that have stored a snapshot since their first chunk. That snapshot may be too old by
+	// now, or may repair only part of the damage, so their count in arrived starts again. It does so only once, which
+	// bounds the overtime.
 	installed map[puller]bool
 	earned    time.Duration
-	// movedAt is when the last was earned, or when the wait began.
+	// movedAt is when overtime was last earned, or when the wait began.
 	movedAt time.Duration
 }
 
@@ -29,13 +30,15 @@ type puller struct {
 	group backend.GroupID
 }
 
-// noteChunkArrival credits a new chunk with the time since the last, or with the most that it can have taken by itself if that is less.
+// noteChunkArrival adds overtime for a new chunk: the time since the last chunk, but no more than one chunk can take by
+// itself.
 func (w *world) noteChunkArrival(m *raft.Message) {
 	o, to := &w.overtime, puller{m.To, m.Group}
 	if o.arrived == nil || m.Type != raft.MsgChunk || len(m.Data) == 0 || m.Index < o.arrived[to] {
 		return
 	}
-	// A request and an answer, each with a round, and a read between them. Each takes up to one and a half of its typical time.
+	// A chunk costs a request and an answer, each with a round of the event loop, and a disk read between them. Each of
+	// those takes up to one and a half times its typical time.
 	cost := 3*(w.latency+w.roundGap+w.syncTime) + w.crossingTime(m)
 	o.arrived[to], o.earned, o.movedAt = m.Index+1, o.earned+min(cost, w.now-o.movedAt), w.now
 }
@@ -46,7 +49,8 @@ func (o *overtime) noteInstall(by puller) {
 	}
 }
 
-// isLate reports whether a wait is past its deadline, and has used up its overtime, or has had no new chunk for as long as it takes to finish after the last.
+// isLate reports whether a wait has failed. It must be past its deadline, and must either have used up its overtime, or
+// have had no new chunk for afterLastChunk election timeouts.
 func (w *world) isLate(deadline time.Duration) bool {
 	o := &w.overtime
 	return w.now >= deadline && (w.now >= deadline+o.earned || w.now >= o.movedAt+afterLastChunk*w.electionTimeout)
@@ -55,7 +59,7 @@ func (w *world) isLate(deadline time.Duration) bool {
 // afterLastChunk is how many election timeouts a replica has to install its snapshot, catch up and be proven, in overtime.
 const afterLastChunk = 10
 
-// crossingTime is how long a message takes up a narrow link.
+// crossingTime returns how long a message occupies a narrow link.
 func (w *world) crossingTime(m *raft.Message) time.Duration {
 	if m.Type != raft.MsgChunk {
 		return 0
@@ -63,8 +67,9 @@ func (w *world) crossingTime(m *raft.Message) time.Duration {
 	return w.chunkTime * time.Duration(len(m.Data)) / time.Duration(w.limits.ChunkBytes)
 }
 
-// cross returns when a segment has arrived whole, whose first byte could arrive at some time. Chunks and entries take
-// their turns on a connection. Meanwhile their bytes show that it is alive.
+// cross returns the time by which a segment has arrived whole, if its first byte could arrive at the given time. Chunks
+// and entries cross a connection one after another. Meanwhile partial segments show the receiver that the connection is
+// alive.
 func (s *socket) cross(seg *segment, at time.Duration) time.Duration {
 	w := s.owner.world
 	var takes time.Duration

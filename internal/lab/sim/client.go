@@ -20,7 +20,7 @@ const (
 	maxOpenReads = 12
 )
 
-// clients is all that was asked of the cluster.
+// clients has every request that was sent to the cluster.
 type clients struct {
 	operations []*operation
 	attempts   []*attempt // of writes, by the number in their command
@@ -38,11 +38,12 @@ type operation struct {
 	request replica.Request
 	session *session
 	tries   int
-	// These say how its id is misused.
+	// These say how the write's request id is misused: its After is ahead of the group's log, or it is the id of
+	// another write.
 	afterAhead, borrowsID bool
 	// padding is the least that its command is padded by.
 	padding int
-	// Unless it is nil, insistOn is the host through which it is retried, without a limit, until insistUntil.
+	// insistOn, unless nil, is the host through which the write is retried, any number of times, until insistUntil.
 	insistOn    *host
 	insistUntil time.Duration
 	attempt     *attempt
@@ -56,7 +57,8 @@ type operation struct {
 	appliedAt uint64
 }
 
-// attempt is what a command names: a write, with all its tries, since they must carry the same bytes.
+// attempt is the write whose number a command carries. It covers all tries of that write, since they must carry the
+// same bytes.
 type attempt struct {
 	*operation
 	number uint64
@@ -111,7 +113,8 @@ func (w *world) misuseID(op *operation) {
 	}
 }
 
-// anyHost returns the leader or a member, or now and then any host, which may only think that it is one.
+// anyHost returns the leader or a member. Now and then it returns any host, which may wrongly believe that it is a
+// member.
 func (g *group) anyHost() *host {
 	w := g.world
 	if p := g.leader(); p != nil && w.chance(0.3) {
@@ -329,7 +332,8 @@ func (w *world) checkHistory() {
 	}
 }
 
-// firstWrites returns, for each register, a write from before all others that gives it its first value.
+// firstWrites returns, for each register, a made-up write that precedes all others and gives the register its initial
+// value.
 func (g *group) firstWrites() *[keys][]porcupine.Operation {
 	var writes [keys][]porcupine.Operation
 	for key, value := range g.first.Values {

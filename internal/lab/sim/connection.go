@@ -23,9 +23,11 @@ type socket struct {
 	// backlog is what has been written, and cannot leave yet. arrivalAt is when all that has left will have arrived.
 	backlog   []segment
 	arrivalAt time.Duration
-	// These are the ticks of the watchdog at which it last wrote, at which a message last passed, and since which it has listened in vain.
+	// These are ticks of the watchdog: when this end last wrote, when a message last passed, and since when this end
+	// has expected to hear something and has not.
 	wroteAt, activeAt, silentSince int
-	// shown are the notes in its half of the handshake, and nextPointAt is the tick from which it may write another point.
+	// shown are the notes that this end sent in its handshake. nextPointAt is the tick from which it may report its
+	// store's progress again.
 	shown       []runs.Point
 	nextPointAt int
 }
@@ -108,8 +110,8 @@ func (w *world) retransmit() {
 // launch puts a segment on the wire.
 func (s *socket) launch(seg segment) {
 	w, to := s.owner.world, s.far.owner.host
-	// On a narrow link each chunk arrives by itself, and a storm does no worse than TCP.
-	// Each answer that overtook its chunk would add a copy, and those would outlast the storm.
+	// On a narrow link each chunk arrives by itself, and a storm does not reorder or repeat them. Otherwise each answer
+	// that overtook its chunk would cause another copy to be sent, and those copies would outlast the storm.
 	narrow := w.chunkTime > 0 && s.number == bulkLane
 	if narrow && len(seg.messages) > 1 {
 		for one := range slices.Chunk(seg.messages, 1) {
@@ -134,7 +136,7 @@ func (s *socket) launch(seg segment) {
 	w.after(at-w.now, func() { s.far.receive(seg, p) })
 }
 
-// receive is given a segment, and what the network has left of its messages.
+// receive handles a segment that arrives. pk has those of its messages that the storm has not lost or delayed.
 func (s *socket) receive(seg segment, pk packet) {
 	p := s.owner
 	w := p.world
@@ -161,7 +163,7 @@ func (s *socket) receive(seg segment, pk packet) {
 	}
 }
 
-// reset has the far end close, unless this machine cannot tell it.
+// reset sends a TCP reset, which closes the far end, unless this machine is off or cut off.
 func (s *socket) reset() {
 	w, from, to := s.owner.world, s.owner.host, s.far.owner.host
 	if !from.poweredOff && !w.isCut(from, to) && !s.far.closed {
@@ -172,7 +174,8 @@ func (s *socket) reset() {
 	}
 }
 
-// close ends the connection, or the dial, at this end. If the far machine has hung up on the last, its process is taken for dead.
+// close ends the connection, or the dial, at this end. If the far machine has closed the last connection, the shard is
+// told that the peer is down.
 func (s *socket) close(why closeReason) {
 	p := s.owner
 	if s.closed || !p.alive() {
@@ -198,7 +201,7 @@ func (p *process) hangUpAll() {
 	}
 }
 
-// powerOff closes no connection, and loses what they had yet to send.
+// powerOff drops the unsent data of the machine's connections. It closes none of them, so peers get no hint.
 func (h *host) powerOff() {
 	h.poweredOff = true
 	for _, s := range h.world.backlogged {

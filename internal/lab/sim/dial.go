@@ -16,7 +16,7 @@ const (
 	otherCluster = 0xbad
 )
 
-// synRetry is when the kernel repeats an unanswered SYN. The rest are the transport's.
+// synRetry is when the kernel repeats an unanswered SYN. The other times are those of the transport.
 const (
 	synRetry, dialTimeout  = time.Second, 2 * time.Second
 	minBackoff, maxBackoff = 10 * ms, 250 * ms
@@ -85,7 +85,7 @@ func (p *process) accept(far *socket, hello *wire.Hello) {
 	s.attach()
 }
 
-// finishDial is given the acceptor's half of the handshake.
+// finishDial completes a dial, when the acceptor's half of the handshake arrives.
 func (s *socket) finishDial(hello *wire.Hello) {
 	switch p := s.owner; {
 	case s.closed || !p.meet(hello):
@@ -137,8 +137,8 @@ func (p *process) meet(hello *wire.Hello) bool {
 	return err == nil && p.alive()
 }
 
-// sendStrangers gives the hosts of another cluster our addresses for a while. They get no further than
-// the handshake, so that is all there is of them here. The disaster foundAgain has strangers with replicas.
+// sendStrangers has the hosts of another cluster dial our hosts for a while. They get no further than the handshake, so
+// only that is simulated here. The disaster foundAgain has foreign hosts with replicas.
 func (w *world) sendStrangers() {
 	idle, founding := w.chance(0.3), w.chance(0.3)
 	for at, end := time.Duration(0), w.outage(); at < end; at += w.around(end / 10) {

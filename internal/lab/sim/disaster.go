@@ -31,7 +31,8 @@ func (w *world) maybeDisaster() {
 	}
 }
 
-// keepBusy sends requests to a history for a while, through those of the hosts that hold it. It returns at once.
+// keepBusy schedules requests to a history for the time d, through those of the given hosts that hold it. It returns at
+// once.
 func (g *group) keepBusy(through []*host, d time.Duration) {
 	w := g.world
 	w.busyUntil = max(w.busyUntil, w.now+d)
@@ -101,8 +102,8 @@ func (h *host) remount(how ending) {
 	h.start()
 }
 
-// loseEveryVolume starts every host on an empty folder, has the application join the cluster and call Create as if
-// the group were new, and then gives the volumes back. Nobody has accepted those folders, so nothing may be founded.
+// loseEveryVolume starts every host on an empty folder, has the application join the cluster and call Create as if the
+// group were new, and then gives the volumes back. Nobody has accepted those folders, so no group may be bootstrapped.
 func (g *group) loseEveryVolume() {
 	w := g.world
 	marked := make([]bool, len(w.hosts))
@@ -142,9 +143,10 @@ func (p *process) join(cluster uint64, accepted bool) {
 	}
 }
 
-// foundAgain gives some hosts empty folders, and founds the group again on them behind a partition: in the same cluster,
-// where the operator accepts the wrong disks, or in a second one of the same name. When the partition heals, both histories
-// are busy. Neither may take anything from the other, nor stop, nor delete anything. Then the first gets its volumes back.
+// foundAgain gives some hosts empty folders, and bootstraps the group again on them behind a partition. That happens
+// either in the same cluster, where the operator accepts the wrong disks, or in a second cluster of the same name. When
+// the partition heals, both histories are busy. Neither may take anything from the other, nor stop, nor delete
+// anything. Then the first history gets its volumes back.
 func (g *group) foundAgain() {
 	w, first := g.world, pick(g.world, g.voterHosts()...)
 	side, c := []*host{first}, charter{kind: g.kind, founders: []backend.HostID{first.id}, level: backend.FirstLevel}

@@ -12,35 +12,36 @@ import (
 type files struct {
 	image
 	stamp statemachine.Stamp
-	// level is the highest that the machine has been told of.
+	// level is the highest application level that the machine has been told of.
 	level uint16
-	// damaged makes the machine say so, in Open or in a later call.
+	// damaged makes the machine report damage, in Open or in a later call.
 	damaged bool
 
-	// The machine does not know the rest. It says where the stamp is from, unless that has been garbled.
+	// Only the observer knows these three fields. They say where the stamp is from, unless the stamp has been garbled.
 	group       backend.GroupID
 	incarnation backend.Incarnation
 	stampedAt   uint64
-	// tentative means that a recovery has applied entries to them which it did not know to be committed.
+	// tentative means that a forced recovery has applied entries to the files without knowing them to be committed.
 	tentative bool
 }
 
-// shelf is a disk with the files of each group.
+// shelf is the disk on which a host's state machines keep their files, by group.
 type shelf map[backend.GroupID]files
 
 var errDamagedFiles = fmt.Errorf("%w: %w", errMachine, statemachine.ErrDamaged)
 
 func (f files) isStamped() bool { return f.stamp != statemachine.Stamp{} }
 
-// predateGroup reports whether the files hold data of the application's that no group has been given.
+// predateGroup reports whether the files hold application data from before the group's bootstrap, which has no stamp.
 func (f files) predateGroup() bool { return !f.isStamped() && f.image != image{} }
 
-// isForeignTo reports whether the files have a stamp, and that is not of a history.
+// isForeignTo reports whether the files have a stamp of another group or incarnation than the given ones.
 func (f files) isForeignTo(group backend.GroupID, incarnation backend.Incarnation) bool {
 	return f.isStamped() && (f.group != group || f.incarnation != incarnation)
 }
 
-// setAside is Kind.SetAside. Sound files of the right history may go only if they are ahead of the store.
+// setAside implements Kind.SetAside, and fails the run if the files are quarantined without cause. Sound files of the
+// right history may be quarantined only if they are ahead of the store.
 func (p *process) setAside(id backend.GroupID) error {
 	w, f, last := p.world, p.files[id], p.opened[id]
 	doubted := p.doubted[id]
@@ -72,7 +73,8 @@ func (p *process) setAside(id backend.GroupID) error {
 	return nil
 }
 
-// hasDamagedFiles ignores those that have been put in place for a group which keeps its state in memory, and opens none.
+// hasDamagedFiles reports whether the group's files on this host are damaged. It ignores files that a fault has planted
+// for a group which keeps its state in memory, and so opens none.
 func (h *host) hasDamagedFiles(g *group) bool { return g.kind == diskKind && h.files[g.id].damaged }
 
 // useDamagedFiles sends a read to each replica whose files are damaged, since only a request may bring that to light.

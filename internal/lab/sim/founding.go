@@ -10,26 +10,27 @@ import (
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
-// Each attempt to found a group is a history of its own. The first of them
-// to commit an entry becomes the group that clients use, and no other may commit one.
+// Each attempt to bootstrap (found) a group is a history of its own. The first attempt to commit an entry becomes the
+// group that clients use, and no other may commit one.
 
-// charter is what the application asks of a founding.
+// charter has the parameters with which the application bootstraps a group. The founders are its initial members.
 type charter struct {
 	kind     string
 	founders []backend.HostID
 	level    backend.Level
-	// given, unless nil, is the first snapshot that it gives.
+	// given, unless nil, is the first snapshot that the application supplies.
 	given *image
 	// cluster is the id of the cluster that the founders belong to.
 	cluster uint64
 }
 
-// newGroup has the application found a group with an empty state, at the first level.
+// newGroup has the application bootstrap a group with an empty state, at the first level.
 func (w *world) newGroup(kind string, founders []backend.HostID) *group {
 	return w.found(charter{kind: kind, founders: founders, level: backend.FirstLevel, cluster: ourCluster})
 }
 
-// foundAny founds a group, now and then at a level, from a first snapshot, or on files that the founders have.
+// foundAny bootstraps a group, now and then at a raised level, from a first snapshot, or on files that the initial
+// members already have.
 func (w *world) foundAny(founders []backend.HostID) {
 	c := charter{kind: pick(w, kinds...), founders: founders, level: backend.FirstLevel, cluster: ourCluster}
 	if w.foundsAtTop || w.chance(0.08) {
@@ -71,13 +72,14 @@ func (w *world) found(c charter) *group {
 
 func (g *group) isFounded() bool { return g.commit() > 1 }
 
-// mayCreateAgain is false for a dissolved group whose tombstones may all be lost, which Create would rightly found anew.
+// mayCreateAgain is false for a dissolved group whose tombstones may all be lost, since Create would rightly bootstrap
+// that anew.
 func (g *group) mayCreateAgain(proposer *host) bool {
 	return !g.dissolved || proposer.stored[g.id].Removed != 0
 }
 
-// create calls Create on a proposer that knows of some other hosts, until the group is founded.
-// It does what the errors ask for, and tells the host its cluster's id if it has none.
+// create calls Create on this process, with the known hosts as peers, until the group is bootstrapped. It does what the
+// errors ask of an operator, and gives the host its cluster's id if it has none.
 func (p *process) create(g *group, known []*host) {
 	w := p.world
 	again := func() {
@@ -146,7 +148,7 @@ func (p *process) propose(g *group, known []*host, then func(error)) {
 	p.enqueue(func() { p.shard.Create(founding, func(err error) { done(replica.Result{}, err) }) })
 }
 
-// beginAttempt starts the history of a first snapshot that a proposer has stored.
+// beginAttempt starts the history of a bootstrap attempt, once the first initial member has stored its first snapshot.
 func (h *host) beginAttempt(r *backend.Replica) {
 	w := h.world
 	wanted := w.wanted[r.Group-1]
@@ -171,7 +173,7 @@ func (h *host) beginAttempt(r *backend.Replica) {
 	w.ambush(pick(w, h, w.host(pick(w, g.founders...))))
 }
 
-// checkFirstEntry demands that every founder has its ticket before the group's first entry is made.
+// checkFirstEntry demands that every initial member has its ticket before the group's first entry is made.
 func (g *group) checkFirstEntry(e *entry) {
 	for _, s := range e.seats {
 		if !slices.Contains(g.ticketed, s.holder.lineage) {
@@ -182,7 +184,8 @@ func (g *group) checkFirstEntry(e *entry) {
 	g.world.ambush(g.world.host(g.founders[0]))
 }
 
-// adopt makes an attempt that has committed an entry the group that its clients have been waiting for, and returns that.
+// adopt turns a bootstrap attempt that has committed an entry into the group that clients have been waiting for, and
+// returns that group.
 func (w *world) adopt(attempt *group) *group {
 	g := attempt.attemptAt
 	if g.isFounded() {
@@ -216,9 +219,9 @@ func (w *world) adopt(attempt *group) *group {
 	return g
 }
 
-// holdsLostAttempt reports whether the host has an entry of a founding that was given up, or cannot go on, because
-// a founder has run on an old copy of its disk. The host cannot tell that from a group that has existed.
-// A founding must outlast a disk that is merely lost.
+// holdsLostAttempt reports whether the host has an entry of a bootstrap that was given up, or cannot go on, because an
+// initial member has run on an old copy of its disk. The host cannot tell such an attempt from a group that has served,
+// so an operator must wipe it. A disk that is merely lost is no such excuse.
 func (h *host) holdsLostAttempt() bool {
 	w := h.world
 	return slices.ContainsFunc(w.groups, func(g *group) bool {

@@ -14,13 +14,15 @@ import (
 const (
 	// writesPerTimeout is the rate that is offered. A sound group does all of it, since simulated work takes no processor.
 	writesPerTimeout = 200
-	// A slowdown lasts for so many election timeouts in each of three spans. In the first the group may find a better leader.
-	// The writes of the second are judged. The third is how long each has for its answer, which is the bound on a pause.
+	// A slowdown has three spans, whose lengths are given here in election timeouts. In the first, the group may find a
+	// better leader. The writes of the second are judged. The third is how long each write has for its answer, which
+	// equals the bound on a pause.
 	settlingTimeouts, judgedTimeouts, answerTimeouts = 4, 4, 2
 )
 
-// slowdown is an impairment that leaves a host working. It draws one of its delays, from a 500th of an election timeout up
-// to some percent of one. The mild ones are the harder to get right, because the slow replica never falls far behind.
+// slowdown returns an impairment that leaves a host working, but slower. It draws the given delay from between a 500th
+// of an election timeout and mostPercent of one. Mild slowdowns are the harder to handle, because the slow replica
+// never falls far behind.
 func slowdown(name string, delay func(*ordeal) *time.Duration, mostPercent time.Duration) impairment {
 	return impairment{name, 1, nil, func(o *ordeal) {
 		*delay(o) = o.between(o.electionTimeout/500, o.electionTimeout*mostPercent/100)

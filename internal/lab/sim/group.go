@@ -10,7 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
-// group is the truth about one history of a group, as the observer has pieced it together.
+// group is what the observer knows of one history (incarnation) of a Raft group, from all the messages and disk writes
+// that it has seen.
 type group struct {
 	world *world
 	id    backend.GroupID
@@ -18,8 +19,8 @@ type group struct {
 	origin
 	recovery
 
-	// entries has all that were ever sent or stored. They form a tree, and
-	// committed is the one path through it that must never change.
+	// entries has every entry that was ever sent or stored. They form a tree, and committed is the one path through
+	// that tree which must never change.
 	entries   map[backend.Position]*entry
 	committed []*entry // by index, from an empty one at 0
 	dissolved bool
@@ -30,9 +31,10 @@ type group struct {
 	speakers []backend.HostID
 	// rejoins has the Rejoin entries that may yet be committed, and some that no longer may.
 	rejoins []*entry
-	// quoted has the records that pre-votes have shown before their entries were seen.
+	// quoted has the seats that requests for votes and pre-votes have cited before the observer saw the entries that
+	// gave them.
 	quoted []backend.Seat
-	// countedAt has, for each store, when it last said that it is not stale.
+	// countedAt has, for each store, the last time at which its replica sent a message as one that is not stale.
 	countedAt map[*lineage]time.Duration
 	// confirmedAt is when a heartbeat was last answered. A sole voter needs no answer to serve a read.
 	confirmedAt  time.Duration
@@ -53,7 +55,7 @@ type blobOffer struct {
 	blob uint64
 }
 
-// entry is a log entry, with the state of the log that ends in it.
+// entry is a log entry, together with the membership, level and seats of the log that ends in it.
 type entry struct {
 	backend.Entry
 	previous *entry
@@ -66,7 +68,8 @@ type entry struct {
 	run      *tentativeRun // nil unless a recovery has applied it
 	// committedIn is the term in which it was committed, or 0.
 	committedIn uint64
-	// mayBeLastCommit marks a leader's own Rejoin that had its quorum in the round in which that leader's replica was removed.
+	// mayBeLastCommit marks a leader's own Rejoin entry that had a quorum in the round in which that leader's replica
+	// was removed. See noteLastRejoin.
 	mayBeLastCommit bool
 }
 
@@ -75,7 +78,7 @@ func (g *group) commit() uint64 { return uint64(len(g.committed) - 1) }
 // head is the last committed entry.
 func (g *group) head() *entry { return g.committed[g.commit()] }
 
-// see checks an entry that was sent or stored after one of some term. This is
+// see records and checks an entry that was sent or stored, and whose predecessor has the term previousTerm. It checks
 // Log Matching: one position has one content, and one predecessor.
 func (g *group) see(e *backend.Entry, previousTerm uint64) *entry {
 	at := backend.Position{Index: e.Index, Term: e.Term}
@@ -93,8 +96,8 @@ func (g *group) see(e *backend.Entry, previousTerm uint64) *entry {
 	return known
 }
 
-// extend checks a new entry. No voter may be left behind by a level: neither by
-// activating one that it has not pinned, nor by being promoted without the pin.
+// extend checks and returns an entry that is seen for the first time. Every voter must have pinned the active level,
+// both when a level is activated and when a learner is promoted.
 func (g *group) extend(previous *entry, made *backend.Entry) *entry {
 	w := g.world
 	e := &entry{Entry: *made, previous: previous, change: previous.change, members: previous.members, active: previous.active, seats: previous.seats}
@@ -141,7 +144,8 @@ func (g *group) checkPinned(e *entry) {
 	}
 }
 
-// elect notes that a process leads a term, which no other may, nor any later boot of its host.
+// elect records that a process leads a term. It fails the run if another process has led that term, even one of the
+// same host.
 func (g *group) elect(p *process, term uint64) {
 	if other := g.leaders[term]; other != nil && other != p {
 		g.world.fail("group %d: term %d was won twice, by hosts %d and %d", g.id, term, other.id, p.id)
@@ -164,7 +168,8 @@ func (p *process) onLeader(id backend.GroupID, leader backend.HostID, term uint6
 	p.world.ambush(p.host)
 }
 
-// watchCommits runs after each round. Only leaders decide what is committed.
+// watchCommits checks and records what the process's leaders have committed. It runs after each round, and ignores
+// followers, since only leaders decide what is committed.
 func (p *process) watchCommits() {
 	kept := 0
 	for i := range p.leads {
@@ -186,8 +191,8 @@ func (p *process) watchCommits() {
 	p.leads = p.leads[:kept]
 }
 
-// noteLastCommit is for a leader that has committed a dissolve and removed its replica within one round,
-// so that no status or message shows that commit. It gets the same checks as any other.
+// noteLastCommit handles a leader that has committed a Dissolve entry and removed its replica within one round, so that
+// no status or message shows that commit. The commit gets the same checks as any other.
 func (p *process) noteLastCommit(l *lead) {
 	g, last := l.group, p.stored[l.group.id]
 	if g.dissolved || !p.shard.WasRemoved(g.id) || last.Incarnation != g.incarnation || last.Term != l.term {
@@ -206,8 +211,9 @@ func (p *process) noteLastCommit(l *lead) {
 	}
 }
 
-// noteLastRejoin is for a leader that may have committed its own Rejoin in the round in which it was told of its group's end.
-// Only its ticket can show that commit, and that is synced later. So the quorum is counted now, and checkTicket does the rest.
+// noteLastRejoin handles a leader that may have committed its own Rejoin entry in the round in which it learnt that its
+// group was dissolved. Only the leader's ticket can show that commit, and the ticket is synced later. So the quorum is
+// counted now, and checkTicket records the commit.
 func (p *process) noteLastRejoin(l *lead) {
 	g := l.group
 	if !g.dissolved || !p.shard.WasRemoved(g.id) {
@@ -246,8 +252,9 @@ func (g *group) advance(to backend.Position, latest backend.Membership) {
 	}
 }
 
-// checkQuorum demands that an entry is on enough stores that count, and on one that the operator knows of.
-// The leader may have appended the latest membership after it counted.
+// checkQuorum demands that a committed entry is synced by a majority of voters that are not stale, on the stores in
+// their seats, and on at least one accepted store. A majority of either the entry's membership or the latest one will
+// do, since the leader may have appended the latest after it counted.
 func (g *group) checkQuorum(e *entry, latest backend.Membership) {
 	w := g.world
 	switch counted, seated := g.holders(e); {
@@ -358,7 +365,8 @@ func membersOf(st *replica.Status) (members backend.Membership) {
 	return members
 }
 
-// checkApply holds a state machine to the committed log, to the other replicas, and to what clients were told.
+// checkApply checks an applied command against the committed log, the other replicas' states, and what clients were
+// told.
 func (m *machine) checkApply(cmd replica.Command, a *attempt, result uint64) {
 	p, g := m.process, m.group
 	w := p.world

@@ -7,18 +7,19 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// A group that is founded again, or recovered by force, has more than one history. The observer
-// keeps a group value for each, and holds every message and record to that of its incarnation.
+// A group that is bootstrapped again, or recovered by force, has more than one history. The observer keeps a group
+// value for each, and checks every message and record against the history of its incarnation.
 
 // origin is where a history comes from.
 type origin struct {
-	// incarnation is 0 for a group that is still to be founded.
+	// incarnation is 0 for a group that is still to be bootstrapped.
 	incarnation backend.Incarnation
 	// first is the state before any write that was sent to this history.
 	first image
-	// attemptAt, unless nil, is the group that this history will be if it commits an entry.
+	// attemptAt, unless nil, marks this history as a bootstrap attempt. It is the group that the attempt becomes if it
+	// commits an entry.
 	attemptAt *group
-	// ticketed has the founders' stores that have been proven.
+	// ticketed has the initial members' stores that have been proven.
 	ticketed []*lineage
 
 	// parent is nil unless the history comes from a recovery.
@@ -26,7 +27,8 @@ type origin struct {
 	recoveredFrom *lineage
 	// recorded means that the operator has put the recovery on record.
 	recorded bool
-	// forgotSessions means that its first state was ahead of the session table.
+	// forgotSessions means that the history's first state was ahead of its session table, so request ids may have been
+	// forgotten.
 	forgotSessions bool
 }
 
@@ -94,7 +96,7 @@ func (h *host) checkIncarnation(r *backend.Replica, lastIndex uint64) {
 	}
 }
 
-// stateAt returns the state whose last command has an index.
+// stateAt returns the state after the command at the given index.
 func (g *group) stateAt(index uint64) image {
 	if index == g.first.Index {
 		return g.first

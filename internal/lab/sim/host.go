@@ -12,81 +12,89 @@ import (
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
-// host is a machine: what outlives its processes.
+// host is a simulated machine. It has the disks and all other state that outlives a process.
 type host struct {
 	world  *world
 	id     backend.HostID
 	logger *slog.Logger
-	// release is the one that it starts next.
+	// release is the release that the host's next process runs.
 	release *release
 	running *process // nil while it is down
-	// life changes whenever a process ends, which voids all that was planned for it.
+	// life is incremented whenever a process ends, which cancels any start that was scheduled before.
 	life int
 	// unpaced lets all its replicas campaign and tick at once, as a build without permits does.
 	unpaced bool
-	// retired keeps it down.
+	// retired keeps the host down.
 	retired bool
 	// poweredOff lasts from a power loss to the next start. Meanwhile it answers no packet.
 	poweredOff bool
-	// proposes has the groups that it is the first founder of.
+	// proposes has the groups whose first initial member this host is.
 	proposes []*group
-	// processes has all that have run under its id, on any machine.
+	// processes has every process that has run under the host's id, on any machine.
 	processes []*process
 
-	// The volume that is mounted is its own, or else the disk beneath that, which is nil until it is needed.
+	// The embedded volume is the one that is mounted. It is either the host's own, or the disk beneath the mount point,
+	// which is nil until it is needed.
 	*volume
 	own, beneath *volume
-	// held keeps the volume that a script has mounted.
+	// held makes the next starts keep the volume that a script has mounted.
 	held    bool
 	runtime *disk.Sim
 	anchor  *disk.Sim
 	backups []backup // of its own volume
-	// attachedOn is the volume of the last process, if that ended with its way back attached, and neither the power nor the disk has failed since.
+	// attachedOn is the volume of the last process, if that process ended with its rollback mirror attached, and
+	// neither the power nor the disk has failed since.
 	attachedOn *volume
-	// foundOldAs, unless 0, is the id of a store that a peer has shown to be old, and that has yet to draw another.
+	// foundOldAs, unless 0, is the id of a store that a peer has shown to be an old copy, and that has yet to draw a
+	// new id.
 	foundOldAs uint64
-	// greeted is set once the call that founds the cluster has reached the host, or if it never will.
+	// greeted is set once the call that bootstraps the cluster has reached the host, or if it never will.
 	greeted bool
 	// everPinned has the highest floors that any store has had under this id.
 	everPinned map[string]backend.Level
 
-	// double is a second machine that runs under this id, or nil. On that one, original is the first.
+	// double is a second machine that runs under this host's id, or nil. On the second machine, original points to the
+	// first.
 	double, original *host
-	// A double that replaces the original keeps it down, and has its address. One that listens shares the address.
+	// These are set on a second machine. With replaces, it keeps the original down and has its address. With listens,
+	// it shares the address.
 	replaces, listens bool
 	absence
 	// ranOnOldCopy means that it has ever started on a disk that was restored, copied, imported or damaged, and had replicas,
 	// or on a byte copy of an accepted store on a second machine.
 	ranOnOldCopy bool
 	trouble
-	// heard has the last message that arrived for each token.
+	// heard has the last message that arrived for each peer, group and token, for maybeEcho to replay.
 	heard map[topic]echo
 }
 
-// trouble is what is wrong with a host for now.
+// trouble has the faults that affect a host at present.
 type trouble struct {
 	pausedUntil, stalledUntil time.Duration
 	handicap
-	// stepsToCrash and stepsToError count down I/O operations, unless they are 0.
+	// stepsToCrash and stepsToError count the I/O operations until an injected crash or EIO. At 0, none is planned.
 	stepsToCrash, stepsToError int
-	// callsToMachineError counts down the calls of a state machine that can fail, unless it is 0.
+	// callsToMachineError counts the calls of a state machine until one fails. At 0, no failure is planned.
 	callsToMachineError int
-	// batchesToGarble counts down the batches that the new backend is given as a mirror, unless it is 0.
+	// batchesToGarble counts the batches that the new backend is given as a mirror, until it garbles one. At 0, none is
+	// garbled.
 	batchesToGarble int
 	// hearsOnly, unless it is 0, is the one group whose messages arrive.
 	hearsOnly backend.GroupID
 	// dying means that the process has ended in mid-call: it can do no more I/O.
 	dying bool
-	// hadError excuses a store that stops, or does not open, in this life.
+	// hadError means that the present process was given an I/O error, which excuses a store that stops or does not
+	// open.
 	hadError bool
-	// errorsGiven counts the single EIOs of this life by file name, which a snapshot has in both backends.
-	// Two on one file cannot be told from a bad sector.
+	// errorsGiven counts the EIOs that the present process was given, by the file's base name, which a snapshot shares
+	// in both backends. Two errors on one file cannot be told from a bad sector.
 	errorsGiven map[string]int
-	// mirrorHadNoRoom means that a full disk has failed a mirror in this life.
+	// mirrorHadNoRoom means that a full disk has failed a mirror in the present process.
 	mirrorHadNoRoom bool
-	// failedReads has the reads of entries that got one in this life. An entry may move to another file between two.
+	// failedReads has the reads of entries that got an EIO in the present process. errorsGiven is not enough, since an
+	// entry may move to another file between two reads.
 	failedReads []failedRead
-	// spared is set while the observer reads.
+	// spared turns the injection of faults off while the observer itself uses the disk.
 	spared  bool
 	changes int // I/O operations that changed the disk
 }
@@ -96,7 +104,8 @@ type ending string
 
 const (
 	killed ending = "kill"
-	// The runtime folder is on tmpfs, and goes with the power, unless it was put somewhere that lasts.
+	// The watermark is in the runtime folder, which is normally on tmpfs and is lost with the power. keptMarks stands
+	// for a runtime folder on durable storage.
 	rebooted  ending = "power loss"
 	keptMarks ending = "power loss that keeps the mark"
 )
@@ -121,7 +130,8 @@ func (w *world) newHost() *host {
 
 const (
 	diskBytes = 1 << 40
-	// reserveBytes is raised with the segments, by which flat grows its files ahead of the log.
+	// reserveBytes is the least size of the store's reserve of space. The reserve grows with the segment size, since
+	// flat extends its files ahead of the log by that much.
 	reserveBytes = 64 << 10
 )
 
@@ -164,7 +174,8 @@ func (h *host) onDiskOp(op disk.Op) error {
 	return syscall.EIO
 }
 
-// copiedBytes is so low that some batches are stamped in an upgraded store too. Two seeds in five make such stores, and the others get them by protocol level 3.
+// copiedBytes is the largest batch that a store of format 2 copies. It is so low that such a store also stamps some
+// batches. Two seeds in five create stores in format 2, and in the others a store gets it at protocol level 3.
 const copiedBytes = 1 << 10
 
 func (h *host) storeOptions(r *release) store.Options {
@@ -256,7 +267,7 @@ func (h *host) crash(how ending) {
 	h.end(how)
 }
 
-// end cleans up after a process, and has the next one start.
+// end cleans up after a process, and schedules the start of the next one.
 func (h *host) end(how ending) {
 	w, p := h.world, h.running
 	if p != nil {

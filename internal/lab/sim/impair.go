@@ -10,12 +10,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
-// impairment is one lasting way for a host, and so for one replica of each group, to be of little use.
+// impairment is a lasting fault of one host, and so of one replica of each group.
 type impairment struct {
 	name string
-	// hosts is how many it strikes. It is judged in groups of more than twice as many voters.
+	// hosts is how many hosts it affects. Pauses are judged only in groups of more than twice as many voters.
 	hosts int
-	// prepare may be nil. It lets time pass, and pauses are measured only after it.
+	// prepare, unless nil, sets the scene. It lets time pass, and pauses are measured only after it.
 	prepare func(*ordeal)
 	begin   func(*ordeal)
 }
@@ -51,13 +51,14 @@ var impairments = []impairment{
 	slowdown("slower links", func(o *ordeal) *time.Duration { return &o.bad.linkDelay }, 12),
 }
 
-// handicap is what an impairment does to a host, beyond the troubles of a storm.
+// handicap has the effects of an impairment on a host that the faults of a storm (trouble) do not cover.
 type handicap struct {
 	// No delay lasts beyond handicapUntil.
 	handicapUntil                       time.Duration
 	diskDelay, applyDelay, restoreDelay time.Duration
 	losesLargeSent, losesLargeReceived  bool
-	// commandDelay is for each command that is applied, where applyDelay is for each batch. linkDelay is for each way.
+	// commandDelay is added for each command that is applied, whereas applyDelay is added for each batch. linkDelay is
+	// added in each direction.
 	commandDelay, linkDelay time.Duration
 	// roundDelay is how long the process waits for a processor after each round.
 	roundDelay time.Duration
@@ -66,12 +67,13 @@ type handicap struct {
 	losesChunks bool
 }
 
-// delay returns as much of a handicap's delay as is still to be served.
+// delay returns d, cut off at the end of the handicap.
 func (h *host) delay(d time.Duration) time.Duration {
 	return max(0, min(d, h.handicapUntil-h.world.now))
 }
 
-// Starvation takes a round to need a millisecond of the processor.
+// Starvation reports how long the process waits for a processor, as a factor. It assumes that a round needs a
+// millisecond of processor time.
 func (h *host) Starvation() float64 { return 1 + float64(h.delay(h.roundDelay)/ms) }
 
 // Pace is the same on every host.
@@ -103,7 +105,8 @@ func (o *ordeal) die() {
 	o.bad.crash(pick(o.world, killed, rebooted))
 }
 
-// cutLinks cuts each link from a host, and each link to it, by its chance.
+// cutLinks cuts, for d, each link from a host with the probability outward, and each link to it with the probability
+// inward.
 func (o *ordeal) cutLinks(h *host, outward, inward float64, d time.Duration) {
 	for _, other := range o.hosts {
 		if other != h && o.chance(outward) {
@@ -117,7 +120,7 @@ func (o *ordeal) cutLinks(h *host, outward, inward float64, d time.Duration) {
 	}
 }
 
-// flap strikes for one length of time, lets go for another, and so on.
+// flap applies a fault for one random length of time, lifts it for another, and repeats that until the ordeal ends.
 func (o *ordeal) flap(strike func(time.Duration)) {
 	on, off := o.between(o.electionTimeout/10, 3*o.electionTimeout), o.between(2*ms, o.electionTimeout)
 	o.bad.tracef("flaps: %v impaired, %v sound", on, off)
@@ -173,7 +176,7 @@ func (o *ordeal) restoreForLong() {
 	o.bad.crash(killed)
 }
 
-// restartAll lets a replica that is restoring win the first election.
+// restartAll restarts every host, so that the replica which never finishes restoring can win the first election.
 func (o *ordeal) restartAll() {
 	o.bad.restoreDelay = never
 	for _, h := range o.hosts {
@@ -185,14 +188,15 @@ func (o *ordeal) restartAll() {
 	o.pass(0)
 }
 
-// addGroup founds a group whose pauses are not judged.
+// addGroup bootstraps a group whose pauses are not judged.
 func (o *ordeal) addGroup() {
 	o.newGroup(diskKind, o.someHosts(len(o.hosts)))
 	o.awaitWithHelp(o.amiss)
 	o.snapshotAll()
 }
 
-// restartAllIntoRestores leaves no host that is free of restores to take over.
+// restartAllIntoRestores restarts every host, and keeps the healthy ones restoring the added group. So every host that
+// could take over has some restore under way.
 func (o *ordeal) restartAllIntoRestores() {
 	for _, h := range o.hosts {
 		if h != o.bad {
@@ -202,7 +206,7 @@ func (o *ordeal) restartAllIntoRestores() {
 	o.restartAll()
 }
 
-// leaveBehind keeps a host down until the others have dropped log that it lacks.
+// leaveBehind keeps a host down until the others have compacted entries that it lacks.
 func (o *ordeal) leaveBehind(h *host) {
 	o.away, h.retired = h, true
 	h.crash(killed)
@@ -220,7 +224,7 @@ func (o *ordeal) comeBack() {
 	o.away.startAfter(0)
 }
 
-// silenceTwo gives nobody a hint that the two are gone.
+// silenceTwo cuts off or freezes the two hosts, so that no closed connection tells their peers that they are gone.
 func (o *ordeal) silenceTwo() {
 	for _, h := range o.struck {
 		if o.chance(0.5) {

@@ -13,8 +13,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// Hosts ask, tell and fence as the transport and package afloat have them do. None of that leaves a connection that carries messages,
-// so it needs no sockets here.
+// In this file a starting host asks its peers for their notes, hosts report their progress to their keepers, and
+// leaders fence promotions, as the transport and package afloat do. None of that leaves a connection that carries Raft
+// messages, so it needs no sockets here.
 
 const tellInterval = time.Second
 
@@ -30,7 +31,8 @@ func (p *process) others() (known []backend.HostID) {
 	return known
 }
 
-// call returns the process with which a handshake would succeed just now, or nil. It has checked this store against that one's notes.
+// call returns the process of host id, if a handshake with it would succeed just now, or else nil. behind reports
+// whether that process's notes show this store to be an old copy, in which case this store becomes stale.
 func (p *process) call(id backend.HostID, as string) (q *process, behind bool) {
 	w, far := p.world, p.world.host(id).atItsAddress()
 	if q = far.running; q == nil || q.pausedUntil > w.now || w.isCut(p.host, far) || w.isCut(far, p.host) || q.store.ClusterID() != p.store.ClusterID() {
@@ -44,7 +46,7 @@ func (p *process) call(id backend.HostID, as string) (q *process, behind bool) {
 	return q, behind
 }
 
-// askPeers stands for Host.askPeersAtStart.
+// askPeers stands in for Host.askPeersAtStart.
 func (p *process) askPeers() {
 	needsKeepers := p.shard.HasSoleVoter() || p.store.TakenOnTrust()
 	if p.store.ClusterID() == 0 || !p.shard.HasUnproven() && !needsKeepers {
@@ -79,7 +81,7 @@ func (p *process) keepAsking(id backend.HostID) {
 	})
 }
 
-// tell has another host note this store's point, and returns that host's process, or nil.
+// tell has another host note how far this store has come, and returns that host's process, or nil if that fails.
 func (p *process) tell(id backend.HostID) *process {
 	point, ok := p.store.Reached()
 	if !ok {
@@ -108,7 +110,7 @@ func (p *process) tellKeepers() {
 	})
 }
 
-// beginFence stands for Host.beginFence. It tells no more hosts than it must.
+// beginFence stands in for Host.beginFence. It reports to no more hosts than the fence needs.
 func (p *process) beginFence() raft.Fence {
 	w := p.world
 	lacking := runs.FenceSize(len(w.hosts))
@@ -140,7 +142,8 @@ func (p *process) beginFence() raft.Fence {
 	}
 }
 
-// hasLostItsKeepers reports whether a sole voter's status asks for a vouching, and its keepers are dead or cut off for good.
+// hasLostItsKeepers reports whether a sole voter's status asks the operator to vouch, and too many of its keepers are
+// dead or permanently cut off.
 func (p *process) hasLostItsKeepers() bool {
 	if !p.inquiry.LacksKeepers() || !p.shard.HasSoleVoter() || p.world.now < p.startedAt+4*p.world.electionTimeout {
 		return false

@@ -42,8 +42,8 @@ func (w *world) drawLimits(p *plan) {
 		p.snapshotPaddedBytes, p.groupCount = backend.ChunkBytes*pick(w, 1, 2), 1
 		l.ChunkBytes = backend.ChunkBytes / pick[int64](w, 1, 2)
 	}
-	// A replica catches up by one batch in each round trip and sync. Where those are slow,
-	// the smallest batches could not bring it through a storm's log within healingTime.
+	// A replica catches up by one batch in each round trip and sync. Where those are slow, the smallest batches could
+	// not get it through a storm's log within healingTime, so the limits have a minimum.
 	least := int((2*p.latency + 3*p.syncTime) * catchUpBytesPerSecond / time.Second)
 	l.InFlightBytes = max(l.InFlightBytes, least)
 	l.LoadBytes = max(l.LoadBytes, least)
@@ -85,7 +85,8 @@ type flow struct {
 	acknowledged uint64
 }
 
-// checkAppendSize holds an append to the limits. The entry that passes a limit may still be in it.
+// checkAppendSize demands that an append keeps to the limits on its size. Its last entry may be the one that exceeds a
+// limit.
 func (p *process) checkAppendSize(g *group, m *raft.Message) {
 	if len(m.Entries) == 0 {
 		return

@@ -16,23 +16,28 @@ import (
 // loss is what has happened to a host's disk, and has not healed.
 type loss struct {
 	lost bool
-	// replaced lasts until the next start, and flipped until the disk is replaced.
+	// replaced means that the disk was swapped for another, and lasts until the next start. flipped means that the disk
+	// was damaged, and lasts until it is replaced.
 	replaced, flipped bool
 	// onlyFlipped means that nothing else has happened to the disk, and that every start since has found all that was synced.
 	onlyFlipped bool
 	// stateLost means that its state machines may have less than they had made durable.
 	stateLost bool
-	// takenUp means that the disk was replaced by nothing but its own mirror. That must never go unnoticed.
+	// takenUp means that the only change is an offline rollback to the store's own mirror. If that loses a write, the
+	// replicas must be stale.
 	takenUp bool
-	// former, unless nil, is what the store held before that. undone means that the operator has just gone back to it.
+	// former, unless nil, is what the store held before that rollback. undone means that the operator has just undone
+	// the rollback, and undoneAtOnce that the host had not run in between.
 	former               *holdings
 	undone, undoneAtOnce bool
-	// keptAnew says that a rollback has kept a backend since the disk was last put back or wiped. One that finds its mirror complete keeps nothing.
+	// keptAnew means that a rollback has kept the former authority since the disk was last restored or wiped. A
+	// rollback that finds its mirror complete keeps nothing.
 	keptAnew bool
-	// keptUnseen says that a take-up may have kept a backend of a disk that was put back, before any start had shown what that held.
+	// keptUnseen means that a rollback may have kept the authority of a restored disk, before any start had shown the
+	// observer what that authority held.
 	keptUnseen bool
-	// shownOld means that a peer has shown the disk to be an old copy since a take-up last kept a backend, which is then old too.
-	// shownOldInCalm means that a peer has shown that after the faults had ended.
+	// shownOld means that a peer has shown the disk to be an old copy since a rollback last kept a backend, so the kept
+	// backend is old too. shownOldInCalm means that a peer has shown that after the faults had ended.
 	shownOld, shownOldInCalm bool
 	// imported means that the store has been made from a backup, and has not run since.
 	imported bool
@@ -58,7 +63,8 @@ func (h *host) leavesAMajority() bool {
 	return w.countHosts(func(other *host) bool { return other != h && (!other.honest() || other.retired || other.displaced()) }) < w.voters/2
 }
 
-// honest reports whether all that the host's own volume ever lost has healed.
+// honest reports whether the host's own volume has lost nothing, or has caught up on all that it lost. In the latter
+// case it clears the record of the loss.
 func (h *host) honest() bool {
 	if !h.own.lost {
 		return true
@@ -80,8 +86,8 @@ func (h *host) honest() bool {
 	return true
 }
 
-// deservesVouching reports whether it is true that the host's own volume is no old copy.
-// A flipped disk is never honest again, but once the faults have ended it is vouched for if it has lost nothing.
+// deservesVouching reports whether an operator could truthfully say that the host's own volume is not an old copy. A
+// damaged disk is never honest again, but once the faults have ended it is vouched for if it has lost nothing.
 func (h *host) deservesVouching() bool {
 	return h.honest() || (!h.world.stormy && h.onlyFlipped && !h.stateLost)
 }
@@ -95,7 +101,8 @@ func (h *host) hasRestored(g *group) bool {
 	return err != nil || (st.Applied >= st.Snapshot && !h.hasDamagedFiles(g))
 }
 
-// judgeLoss notes what a start has made of the disk.
+// judgeLoss checks the standings that a start has given the replicas against what has happened to the disk, and counts
+// the case.
 func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 	w := h.world
 	switch {
@@ -120,7 +127,7 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 		w.reach("start with unproven replicas")
 	}
 	for id, r := range found {
-		// Otherwise any crash could cost a group its quorum.
+		// A sound disk must never become stale, or any crash could cost a group its quorum.
 		if r.Standing == backend.Stale && r.Removed == 0 && h.stored[id].Standing != backend.Stale && !h.lost && len(h.doubtful) == 0 {
 			w.fail("host %d took its own sound disk for an old one", h.id)
 		}
@@ -128,7 +135,8 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 			w.fail("host %d has an anchor, and a start has lowered a standing on its own sound disk", h.id)
 		}
 	}
-	// Even without a replica, an accepted copy beside its original can have the other founders give up the original's attempt.
+	// Even without a replica, an accepted copy that runs beside its original can make the other initial members give up
+	// the original's bootstrap.
 	if (len(found) > 0 || (h.original != nil && h.lineage.accepted)) && (h.replaced || h.flipped) {
 		w.host(h.id).ranOnOldCopy = true
 		for _, g := range w.groups {
@@ -166,7 +174,8 @@ func (w *world) wipeHost() {
 	}
 }
 
-// wipeFounders replaces the disks of all of a group's founders at once, if it has outgrown them.
+// wipeFounders replaces the disks of all of a group's initial members at once, if the group has grown enough to survive
+// that.
 func (w *world) wipeFounders() {
 	g, wiped := pick(w, w.groups...), 0
 	for _, id := range g.founders {
@@ -188,7 +197,7 @@ func (h *host) backUp() {
 	}
 }
 
-// restoreHost puts back one of a host's backups, or takes one to be put back soon.
+// restoreHost restores one of a host's backups, or takes a backup that is restored soon after.
 func (w *world) restoreHost() {
 	h := w.victim()
 	if len(h.backups) > 0 && w.chance(0.4) {
@@ -217,7 +226,8 @@ func (h *host) restore(n int) {
 	}
 }
 
-// flipBit damages a file, with wrong bytes or with a lasting EIO. That counts as hidden, since damage to the newest batch can pass for a torn write.
+// flipBit damages a file, with wrong bytes or with a lasting EIO. The host may not notice that (see mayLose), since
+// damage to the newest batch can look like a torn write.
 func (w *world) flipBit() {
 	h := w.victim()
 	h.spared = true
@@ -250,8 +260,8 @@ func (w *world) garbleMirror() {
 	}
 }
 
-// maybeGarble changes a command or a vote in the batch that was chosen for it. Three commands
-// in four are remembered as they were given, so that they pass the read-back, and only verification can find them.
+// maybeGarble changes a command or a vote in the batch that garbleMirror has chosen. For three commands in four, reads
+// still return the original, so that the read-back passes and only verification can find the fault.
 func (h *host) maybeGarble(batch backend.Batch, remembered map[backend.GroupID]backend.Entry) backend.Batch {
 	if h.batchesToGarble == 0 || len(batch.Updates) == 0 {
 		return batch

@@ -29,13 +29,13 @@ const keys = 3
 // image is the state of the simulated application: some registers, which a write swaps.
 type image struct {
 	Index uint64
-	// History is a hash of every command so far, so that no difference ever heals.
+	// History is a hash of every command so far, so that two replicas which have once differed never look equal again.
 	History uint64
 	Values  [keys]uint64
 }
 
-// padding follows the image in a snapshot. It differs from one state and one place to
-// the next, so that a chunk out of order, or from another snapshot, shows.
+// padding returns the bytes that follow the image in a snapshot. They differ for each state and offset, so that a chunk
+// which is out of order, or from another snapshot, is detected.
 func (i *image) padding(size int) []byte {
 	b := make([]byte, 0, size+8)
 	for next := i.History; len(b) < size; {
@@ -47,7 +47,7 @@ func (i *image) padding(size int) []byte {
 
 // machine is the state machine of one replica.
 type machine struct {
-	// files is what it would save now.
+	// files is the present state, which the machine saves as its files.
 	files
 	process *process
 	id      backend.GroupID
@@ -113,7 +113,8 @@ func (p *process) kinds() []replica.Kind {
 	}}
 }
 
-// closeMachine deletes the files if it is told to, which only the end of the replica's membership may bring about.
+// closeMachine implements Kind.Close. It deletes the files if removed is set, and fails the run unless the replica has
+// really left its group.
 func closeMachine(sm replica.StateMachine, removed bool) {
 	m, _ := sm.(*machine)
 	m.findHistory()
@@ -149,7 +150,8 @@ func (h *host) machineError(call string) error {
 	return errMachine
 }
 
-// failMachine makes one of the next calls fail. A restart brings those of Open and Restore about.
+// failMachine makes one of a state machine's next calls fail. Half of the time it also restarts the host, so that the
+// call may be Open or Restore.
 func (w *world) failMachine() {
 	h := w.victim()
 	if h.callsToMachineError = 1 + w.random.IntN(3); w.chance(0.5) {
@@ -164,7 +166,8 @@ func (m *machine) findHistory() {
 	m.group = m.process.world.history(m.id, m.incarnation)
 }
 
-// use begins each call. It returns an error if the files are damaged.
+// use is called at the start of each method. It fails the run if the machine is closed or has another history's files,
+// and returns an error if the files are damaged.
 func (m *machine) use() error {
 	switch m.findHistory(); {
 	case m.closed:
@@ -194,7 +197,8 @@ func (m *machine) Apply(batch []*replica.Command) error {
 	m.process.jobTakes += m.process.delay(m.process.commandDelay * time.Duration(len(batch)))
 	for _, cmd := range batch {
 		cmd.Result = m.apply(*cmd)
-		// Applies are so many that most must pass, or no other call would ever be the one to fail.
+		// Apply is called so often that most calls must be skipped here, or no other method would ever be the one to
+		// fail.
 		if m.process.callsToMachineError > 0 && w.chance(0.2) {
 			if err := m.process.machineError("Apply"); err != nil {
 				return err // the rest of the batch is left out, and its start may be on disk
@@ -204,7 +208,7 @@ func (m *machine) Apply(batch []*replica.Command) error {
 	return nil
 }
 
-// A command is the number of an attempt, and then padding.
+// apply runs a command, which is the number of an attempt and then padding, and returns the register's former value.
 func (m *machine) apply(cmd replica.Command) []byte {
 	w := m.process.world
 	a := w.attempts[binary.LittleEndian.Uint64(cmd.Data)]
@@ -259,8 +263,8 @@ func (m *machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	return binary.LittleEndian.AppendUint64(nil, m.Values[query[0]]), nil
 }
 
-// checkPoint holds an index and its level to the committed log, and to the state. A founding
-// and a recovery also take snapshots, of states that are not committed.
+// checkPoint checks the index and level that the engine has given the machine against the committed log, and against
+// the machine's state. It allows for a bootstrap and a recovery, which take snapshots of states that are not committed.
 func (m *machine) checkPoint(at replica.Point) {
 	g := m.group
 	if at.Index < m.Index || (at.Index > 0 && g.survivor != m.process.host && (at.Index > g.commit() || at.Level != g.committed[at.Index].active.App)) {

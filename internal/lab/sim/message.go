@@ -7,7 +7,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// checkMessage holds what a replica says against what its disk has synced.
+// checkMessage checks a message that a replica sends against what its disk has synced.
 func (p *process) checkMessage(m *raft.Message) {
 	w, g, stored := p.world, p.world.history(m.Group, m.Incarnation), p.stored[m.Group]
 	if w.Messages {
@@ -39,7 +39,8 @@ func (p *process) checkMessage(m *raft.Message) {
 		g.countedAt[p.lineage] = w.now
 	}
 	grant := (m.Type == raft.MsgVoteReply || m.Type == raft.MsgPreVoteReply) && !m.Reject
-	// A proposer leads before it has its ticket, but only to hand the first snapshot round.
+	// In a bootstrap, the first initial member leads before it has its ticket, but only to distribute the first
+	// snapshot.
 	leads := m.Type.FromLeader() && (m.Term > 1 || m.Commit > 1 || len(m.Entries) > 0)
 	complaint := ""
 	switch {
@@ -73,8 +74,8 @@ func (p *process) noteMessage(m *raft.Message, g *group, stored backend.Replica,
 	w := p.world
 	switch m.Type {
 	case raft.MsgAppend:
-		// If the entry before these was never sent or synced, the sender must have made
-		// it, and so have led its term. No follower can take them; they are seen later.
+		// If the entry before these was never sent or synced, the sender must have made that entry, and so must have
+		// led its term. No follower can accept these entries yet, so they are checked when they appear again.
 		term := m.LogTerm
 		if g.entries[backend.Position{Index: m.Index, Term: term}] == nil {
 			if !p.stood[g.ballot(term)] && g.leaders[term] != p {
@@ -94,7 +95,8 @@ func (p *process) noteMessage(m *raft.Message, g *group, stored backend.Replica,
 	case raft.MsgHeartbeatReply:
 		g.confirmedAt = w.now
 	case raft.MsgPreVote, raft.MsgVote:
-		// A former leader may quote a Rejoin of its own that it has neither sent nor synced. No other entry can ever have that position.
+		// A former leader may cite a Rejoin entry of its own that it has neither sent nor synced. No other entry can
+		// ever have that position.
 		if at := m.Ticket.Proof; g.entries[at] == nil && (p.stood[g.ballot(at.Term)] || g.leaders[at.Term] == p) {
 			g.quoted = append(g.quoted, backend.Seat{Host: m.To, Began: m.Ticket.Began, Proof: at})
 		}
@@ -144,7 +146,7 @@ func (p *process) checkArrival(m *raft.Message) {
 	}
 }
 
-// levelOf returns what it takes to read a message, whatever the message claims.
+// levelOf returns the level that is needed to read a message, judged by its content and not by what it claims to need.
 func (g *group) levelOf(m *raft.Message) backend.Level {
 	level := backend.FirstLevel
 	for i := range m.Entries {

@@ -27,7 +27,7 @@ type route struct{ from, to *host }
 type link struct {
 	cutUntil time.Duration
 	messages int
-	// The dialect is chosen afresh whenever either process is another.
+	// The dialect is chosen afresh whenever either end is a new process.
 	from, to *process
 	dialect  wire.Dialect
 	encoder  wire.Encoder
@@ -59,7 +59,8 @@ func (w *world) transit(from, to *host) time.Duration {
 	return w.around(w.latency) + from.delay(from.linkDelay) + to.delay(to.linkDelay)
 }
 
-// disturb returns what is left of a packet, and whether any message was lost, delayed or repeated.
+// disturb applies the storm's faults to a packet. It returns the messages that still arrive on time, and whether any
+// was lost, delayed or repeated.
 func (w *world) disturb(p packet) (left packet, disturbed bool) {
 	if !w.stormy && p.to.hearsOnly == 0 {
 		return p, false
@@ -94,22 +95,22 @@ func (w *world) sendAfter(delay time.Duration, p packet, m raft.Message) {
 	w.after(delay, func() { w.deliver(p) })
 }
 
-// topic is what a question and its answer have in common.
+// topic identifies a request and its answer.
 type topic struct {
 	peer  backend.HostID
 	group backend.GroupID
 	token uint64
 }
 
-// echo is a message that a process was once given.
+// echo is a message that a process once received, and that can be replayed.
 type echo struct {
 	from, to *process
 	sentAt   time.Duration
 	message  raft.Message
 }
 
-// maybeEcho answers a message with what the peer said under the same token to an earlier process, or in
-// an earlier term. A random delay seldom brings an old answer just when it could be taken for a new one.
+// maybeEcho may answer a message with a replay of what the peer sent under the same token to an earlier process, or in
+// an earlier term. A random delay alone seldom delivers an old answer just when it could be mistaken for a new one.
 func (p *process) maybeEcho(m *raft.Message) {
 	w := p.world
 	if !w.stormy || w.echoRate == 0 {

@@ -7,7 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// Hosts tell each other how far their stores have come, as the transport and package afloat have them do: see package runs.
+// noteInterval is how often a host saves its notes of how far its peers' stores have come. This file exchanges those
+// notes as the transport and package afloat do: see package runs.
 
 const noteInterval = 5 * time.Second
 
@@ -19,7 +20,8 @@ func (s *socket) greeting() *wire.Hello {
 	return hello
 }
 
-// duePoint returns the point that goes ahead of this end's next write, or nil.
+// duePoint returns the report of the store's progress (its point) that precedes this end's next write, or nil if none
+// is due.
 func (s *socket) duePoint() *runs.Point {
 	if !s.owner.world.keepsNotes || s.owner.ticks < s.nextPointAt {
 		return nil
@@ -53,7 +55,8 @@ func (p *process) keepNotes() {
 	})
 }
 
-// isBehind reports whether a handshake shows the store to be old. That must never be said of a sound disk.
+// isBehind reports whether the notes in a peer's handshake show the store to be an old copy. It fails the run if they
+// say that of a sound disk.
 func (p *process) isBehind(hello *wire.Hello) bool {
 	behind := p.store.IsBehind(hello.Notes)
 	if behind && !p.lineage.copied && !p.flipped {
@@ -62,7 +65,8 @@ func (p *process) isBehind(hello *wire.Hello) bool {
 	return behind
 }
 
-// becomeStale stands for Host.onBehind.
+// becomeStale stands in for Host.onBehind: it makes the replicas stale once a peer's notes have shown the store to be
+// an old copy.
 func (p *process) becomeStale(notes []runs.Point) {
 	if p.oldID == p.store.ID() {
 		return

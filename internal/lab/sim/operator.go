@@ -33,7 +33,8 @@ func (g *group) leader() (leader *process) {
 	return leader
 }
 
-// runTask starts a task. It must be called in a round. then may be nil.
+// runTask starts an operator's task, such as a transfer. It must be called in a round of the event loop. then, unless
+// nil, is given the outcome.
 func (p *process) runTask(g *group, name string, task replica.Task, then func(error)) {
 	w := p.world
 	deadline := w.now + taskTimeout
@@ -76,7 +77,8 @@ func (p *process) runTaskAtAnyMember(g *group, name string, task replica.Task, t
 	p.runTask(g, name, task, then)
 }
 
-// checkChanged demands that a change which is reported as done has been committed, at or after an index.
+// checkChanged demands that a change of members which is reported as done has been committed, at the index from or
+// later.
 func (g *group) checkChanged(c *raft.Change, from uint64) {
 	g.asked = slices.DeleteFunc(g.asked, func(other *raft.Change) bool { return other == c })
 	for index := g.commit(); index >= from && index > 0; index-- {
@@ -97,7 +99,7 @@ func (g *group) checkChanged(c *raft.Change, from uint64) {
 	g.world.fail("the change %+v of group %d was reported as done, and is not committed", c, g.id)
 }
 
-// ask returns the task for a change, whose steps may be committed from now on.
+// ask returns the task for a change of members, and records that its steps may be committed from now on.
 func (g *group) ask(c *raft.Change) replica.Task {
 	g.asked = append(g.asked, c)
 	return replica.ChangeMembers(*c)
@@ -186,11 +188,11 @@ func (w *world) foundOrDissolve() {
 	}
 }
 
-// changeAny changes some group's members. One change at a time, worked out from
-// its leader's own log, is what keeps the group from ever having too few voters.
+// changeAny changes a random group's members. A group has only one change under way, which is worked out from its
+// leader's own log, so it never has too few voters.
 func (w *world) changeAny() { pick(w, w.groups...).changeMembers(w.drawChange) }
 
-// growAny adds one voter to a group that has yet to grow. The founder is backed up first.
+// growAny adds one voter to a group that has fewer than the plan's voters. A sole voter is backed up first.
 func (w *world) growAny() {
 	g, h := pick(w, w.groups...), pick(w, w.hosts...)
 	if voters := g.voterHosts(); !g.grown() && !slices.Contains(voters, h) {
@@ -271,7 +273,8 @@ func (w *world) drawChange(members backend.Membership) (c raft.Change) {
 	return c
 }
 
-// vouch is the operator's word that the disk in use is no old copy, which is only given if it is true when the host takes it.
+// vouch has the operator vouch for the disk that the host runs on. The host's own volume is vouched for only if it
+// really is not an old copy, at the moment when the host takes the command.
 func (h *host) vouch() {
 	if p := h.running; p != nil {
 		p.enqueue(func() {
@@ -344,12 +347,13 @@ func (p *process) migrate() {
 	p.command("migrate to "+other, func() error { return p.store.Migrate(other, "") })
 }
 
-// command gives the store an order, which it may refuse.
+// command runs an operator's command on the store, which may refuse it.
 func (p *process) command(name string, do func() error) {
 	p.onDisk(0, func() { p.tracef("is told to %s: %v", name, do()) })
 }
 
-// mendMirror does what a store's status asks of an operator once the disk is sound again.
+// mendMirror resumes or aborts a paused or failed mirror, as the store's status asks of an operator once the disk is
+// sound again.
 func (p *process) mendMirror() {
 	switch st := p.store.Status(); {
 	case st.Stage != store.Paused && st.Stage != store.Failed:

@@ -15,11 +15,12 @@ import (
 type ordeal struct {
 	*world
 	impairment impairment
-	// struck are voters of target. bad is the first of them, and is usually its leader.
+	// struck are the impaired hosts, which are voters of target. bad is the first of them, and is usually the leader of
+	// target.
 	target *group
 	struck []*host
 	bad    *host
-	// away, unless it is nil, has been kept down so that it lacks log.
+	// away, unless nil, is a host that has been kept down so that it lacks entries.
 	away *host
 	// judged are the groups with enough voters to do without the struck hosts.
 	judged []*group
@@ -29,14 +30,15 @@ type ordeal struct {
 	offered  []offer
 }
 
-// pauses is what the clients of one group saw of an ordeal.
+// pauses measures the longest pause of one group's writes during an ordeal.
 type pauses struct {
 	group *group
 	// healthy are the members that writes go through, and writes has the one that is open at each.
 	healthy []*host
 	writes  []*operation
 	turn    int
-	// A write has been waiting since waitingSince, and none has completed. It is never if none waits.
+	// waitingSince is the time since which some write has been waiting, and none has completed. It is the constant
+	// never if no write waits.
 	waitingSince time.Duration
 
 	longest, longestEnd time.Duration
@@ -120,7 +122,8 @@ func (o *ordeal) healthyMembers(g *group) []*host {
 	return slices.DeleteFunc(g.liveMembers(), func(h *host) bool { return slices.Contains(o.struck, h) })
 }
 
-// undergo lets the impairment last, while each judged group is sent a write every gap.
+// undergo applies the impairment for length, and sends each judged group a write in every gap. It returns the pauses of
+// those groups.
 func (o *ordeal) undergo(length, gap time.Duration) (all []*pauses) {
 	if o.impairment.prepare != nil {
 		o.impairment.prepare(o)
@@ -140,7 +143,7 @@ func (o *ordeal) undergo(length, gap time.Duration) (all []*pauses) {
 			}
 		}
 	}
-	// It strikes a group at rest, or else one with a write on its way.
+	// The impairment begins either while the groups are idle, or while a write is in flight.
 	lead := pick(o.world, 0, 3*gap+o.between(o.latency/2, 4*(o.latency+o.syncTime)))
 	o.until = o.now + lead + length
 	run(o.now + lead)
@@ -173,7 +176,7 @@ func (p *pauses) elections() uint64 {
 	return uint64(len(began))
 }
 
-// term is the highest that a healthy member has stored.
+// term returns the highest term that a healthy member has stored.
 func (p *pauses) term() (term uint64) {
 	for _, h := range p.healthy {
 		term = max(term, h.stored[p.group.id].Term)
@@ -195,7 +198,7 @@ func (p *pauses) send(until time.Duration) {
 	w.try(op, op.insistOn)
 }
 
-// collect takes in the writes that have ended, and the time that has passed.
+// collect updates the longest pause from the writes that have ended, and from the time that has passed.
 func (p *pauses) collect() {
 	var answers []time.Duration
 	for i, op := range p.writes {
@@ -223,7 +226,7 @@ func (p *pauses) waitedUntil(end time.Duration) {
 	}
 }
 
-// judge holds the goodput and the pauses to their promises.
+// judge fails the run if the goodput or a pause is worse than promised.
 func (o *ordeal) judge(all []*pauses) {
 	o.judgeGoodput()
 	name := o.impairment.name

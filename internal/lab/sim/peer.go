@@ -19,28 +19,29 @@ const (
 	laneCount
 )
 
-// The watchdog's times, as in the transport.
+// The watchdog's times in ticks, as in the transport.
 const keepaliveTicks, silenceTicks = 2, 8
 
-// peer is what a process has for one host id.
+// peer has a process's connections to one host id, and its failure detector for that host.
 type peer struct {
 	owner *process
 	id    backend.HostID
 	lanes [laneCount]lane
-	// last is the process that it last connected to.
+	// last is the peer's process at the latest connection.
 	last      *process
 	processes transport.Processes
 	detector  transport.Detector
-	// signs gathers what the detector is shown at the next beat.
+	// signs gathers the signs of life that the detector is given at its next beat.
 	signs transport.Signs
 }
 
-// lane keeps one connection that it has dialled and one that it has accepted.
+// lane is one of the three lanes to a peer. It keeps up to two connections: one that it has dialled and one that it has
+// accepted.
 type lane struct {
 	*peer
 	number int
 	open   [2]*socket // by side
-	// current is the one that it sends on.
+	// current is the connection that the lane sends on.
 	current *socket
 	// lost means that messages may have been lost since the shard was last told.
 	lost bool
@@ -129,7 +130,8 @@ func (s *socket) hear(seg *segment) {
 	s.signs.Reported = max(s.signs.Reported, seg.silence)
 }
 
-// attach puts a connection to work at one end. It replaces the older one of the same side, and all of another process.
+// attach starts to use a connection at one end. It closes the lane's older connection of the same side, and all
+// connections to another process of that host.
 func (s *socket) attach() {
 	p, far := s.owner, s.far.owner
 	s.wroteAt, s.activeAt, s.silentSince = p.ticks, p.ticks, p.ticks
@@ -170,7 +172,7 @@ func (l *lane) disown(s *socket) {
 	}
 }
 
-// every repeats something by the process's own clock, and tells it how many times a pause has left out.
+// every calls do at each gap of the process's own clock, and tells it how many calls were missed during a pause.
 func (p *process) every(gap time.Duration, do func(missed int)) {
 	var next func()
 	last := p.clock()
@@ -242,7 +244,7 @@ func (pe *peer) beat(pace transport.Pace, missed int) {
 	}
 }
 
-// speak writes for the detector, or dials if there is no connection.
+// speak writes a segment that the failure detector has asked for, or dials if there is no connection.
 func (l *lane) speak(seg segment) {
 	if l.current != nil {
 		l.current.write(seg)
@@ -251,7 +253,8 @@ func (l *lane) speak(seg segment) {
 	}
 }
 
-// inspect is one tick of the watchdog. An end keeps talking for longer after a message than the other listens.
+// inspect is one tick of the watchdog, which sends keepalives and closes a silent connection. After a message, an end
+// sends keepalives for longer than the other end expects them.
 func (s *socket) inspect() {
 	now := s.owner.ticks
 	unused := now - s.activeAt

@@ -13,32 +13,35 @@ import (
 	"github.com/afloat-raft/afloat/internal/runs"
 )
 
-// plan is the shape of a run. Each seed draws its own, and leaves most faults
-// out: a bug that needs three of them together hides in a mix of thirty.
+// plan has the parameters of a run. Each seed draws its own, and leaves most kinds of fault out: a bug that needs three
+// faults together is seldom hit by a mix of thirty.
 type plan struct {
 	hostCount, groupCount int
-	// voters is how many a group is founded with, and the fewest that it ever has. But unless
-	// founderCount is 0, the first groups are founded with only that many, and then grown.
+	// voters is how many voters a group is bootstrapped with, and the fewest that it ever has. The exception is a
+	// founderCount other than 0: the first groups are then bootstrapped with only that many voters, and grow.
 	voters, founderCount int
 	// oldShare of the hosts begin on the old release.
 	oldShare float64
-	// lateShare of the hosts are not known when the cluster is founded. They join by a handshake, and are not accepted.
+	// lateShare of the hosts are not known when the cluster is bootstrapped. They join by a handshake, and their stores
+	// are not accepted.
 	lateShare float64
 
 	stormTime, faultGap, choreGap, requestGap time.Duration
 	// longestOutage bounds how long one fault lasts.
 	longestOutage time.Duration
-	// These have each action as often as it is likely.
+	// The storm picks from these lists at random, so an action is repeated in them in proportion to its probability.
+	// Chores are the operator's actions.
 	faults, chores []action
-	// ambushRate is the chance of a fault at each delicate moment.
+	// ambushRate is the chance of a fault at each delicate moment (see world.ambush).
 	ambushRate float64
 	// misuseRate is the chance that a write breaks the rules for request ids.
 	misuseRate float64
 	// casualty ends the storm with a host that stays down until the others have shown that they serve.
 	casualty bool
-	// foundsInStorm begins the storm at once. A founding needs every founder, so it may then take most of the storm.
+	// foundsInStorm begins the storm before the groups are bootstrapped. A bootstrap needs every initial member, so it
+	// may then take most of the storm.
 	foundsInStorm bool
-	// foundsAtTop founds every group at the highest level, at which it sleeps when it is idle.
+	// foundsAtTop bootstraps every group at the highest level, at which an idle group sleeps.
 	foundsAtTop bool
 	// hasOrdeal puts the healed cluster through an ordeal.
 	hasOrdeal bool
@@ -46,7 +49,7 @@ type plan struct {
 	trueClocks bool
 
 	electionTimeout, requestTimeout time.Duration
-	// entryByteTime is what a byte of entries takes on any connection. The sweep leaves it at 0.
+	// entryByteTime is how long one byte of entries takes to cross a connection. The sweep leaves it at 0.
 	entryByteTime time.Duration
 
 	latency, syncTime, roundGap          time.Duration
@@ -55,9 +58,10 @@ type plan struct {
 	keepLogBytes, segmentBytes           int64
 	maxPendingBytes, snapshotPaddedBytes int
 	trustDisk, createAtEveryStart        bool
-	// keepsNotes is off in a third of the seeds, as among builds that keep none, so that old disks often go unnoticed.
+	// keepsNotes makes hosts note how far their peers' stores have come. It is off in a third of the seeds, as among
+	// builds without that feature, so that old disks often go unnoticed.
 	keepsNotes bool
-	// chunkTime is how long a full chunk takes up its link. The sweep draws none.
+	// chunkTime is how long a full snapshot chunk occupies its link. The sweep leaves it at 0.
 	chunkTime time.Duration
 	// sharesBlobs makes the two backends link their snapshots, and not copy them.
 	sharesBlobs bool
@@ -108,7 +112,7 @@ func (w *world) drawPlan() plan {
 	return p
 }
 
-// drawActions returns some of the actions, each as often as it is to be likely.
+// drawActions returns a random subset of the actions, in which each is repeated in proportion to its probability.
 func (w *world) drawActions(all []action) (drawn []action) {
 	for share := pick(w, 0.1, 0.25, 0.5, 1); len(drawn) == 0; {
 		for _, a := range all {
@@ -120,7 +124,8 @@ func (w *world) drawActions(all []action) (drawn []action) {
 	return drawn
 }
 
-// focuses lean some seeds towards what takes many steps to go wrong.
+// focuses bias the plans of some seeds towards scenarios that take many steps to go wrong. A nil leaves the plan as it
+// is.
 var focuses = []func(*world, *plan){
 	nil, nil, nil,
 	func(w *world, p *plan) { // membership, mostly at the level that has joint consensus
@@ -161,7 +166,7 @@ var focuses = []func(*world, *plan){
 	},
 }
 
-// favour makes one action as likely as all that were drawn together.
+// favour returns drawn with the named action added, so that it is as likely as all the drawn actions together.
 func favour(drawn, all []action, name string) []action {
 	i := slices.IndexFunc(all, func(a action) bool { return a.name == name })
 	return append(drawn, slices.Repeat(all[i:i+1], len(drawn))...)
@@ -180,14 +185,14 @@ func newRelease(r afloat.Release) *release {
 
 func (r *release) supports() backend.Level { return backend.Level{Protocol: r.Level, App: r.appLevel} }
 
-// The backends. The second is the first under another name, since Pebble has
-// goroutines and a clock of its own. The store cannot tell.
+// The names of the two backends. The second is flat under another name, because Pebble has goroutines and a clock of
+// its own. The store cannot tell the difference.
 const (
 	oldBackend = "flat"
 	newBackend = "twin"
 )
 
-// assembleReleases makes the old release, the new one held to the old dialect, and the new one.
+// assembleReleases makes the three releases: the old one, the new one limited to the old dialect, and the new one.
 func (w *world) assembleReleases() {
 	driver := flat.Driver(flat.SegmentBytes(w.segmentBytes))
 	driver.Previews = w.seed%7 > 1 // In an upgraded store the way back's witness is then the flag in STORE, and otherwise the file with its notes.
@@ -226,7 +231,7 @@ func (w *world) someHosts(n int) (hosts []backend.HostID) {
 	return hosts
 }
 
-// config is what a host gives its shard.
+// config returns the configuration of the process's shard.
 func (p *process) config() replica.Config {
 	w := p.world
 	limits := w.limits

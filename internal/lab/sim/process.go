@@ -16,12 +16,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// process is one start of a host. It owns a shard as the event loop of package
-// afloat does, but every goroutine's step is an event with a delay.
+// process is one run of a host's program, from its start to its end. It owns a shard as the event loop of package
+// afloat does, but what goroutines do there is done here by scheduled events.
 type process struct {
 	*host
 	release *release
-	// lineage and folder are those of the store that it runs on, and boot is what it gives its shard.
+	// lineage and folder identify the store that the process runs on, and boot is the boot id that it gives its shard.
 	lineage *lineage
 	folder  uint64
 	boot    uint64
@@ -29,7 +29,8 @@ type process struct {
 	shard   *replica.Shard
 
 	startedAt time.Duration
-	// Its clock starts at 0. It showed clockWas at setAt, and runs at so many percent of the true one.
+	// The process's clock starts at 0. It showed clockWas at the true time setAt, and runs at speed percent of the true
+	// clock.
 	clockWas, setAt, speed time.Duration
 	roundAt                time.Duration
 	// busyUntil is when its processor has done the work of the last round.
@@ -67,19 +68,20 @@ type process struct {
 	flows      map[follower]flow
 }
 
-// parcel is what a round has for one host id.
+// parcel has the messages that one round of the event loop sends to one host id.
 type parcel struct {
 	to       backend.HostID
 	messages []raft.Message
 }
 
-// lead is one term of one group.
+// lead is a term of a group in which the process is the leader.
 type lead struct {
 	group *group
 	term  uint64
 }
 
-// ballot names a term of a history for good, even one of an attempt that later becomes the group.
+// ballot identifies a term of a history. It stays valid when a bootstrap attempt is adopted as the group, which a
+// *group would not.
 type ballot struct {
 	group       backend.GroupID
 	incarnation backend.Incarnation
@@ -131,7 +133,8 @@ func (h *host) run(st *store.Store) {
 
 func (p *process) alive() bool { return p.running == p }
 
-// after has something happen in this process, if that lives, and once it is not paused.
+// after schedules do in this process. It is dropped if the process has ended by then, and delayed while the process is
+// paused.
 func (p *process) after(delay time.Duration, do func()) {
 	p.world.after(delay, func() {
 		switch wait := p.pausedUntil - p.world.now; {
@@ -144,7 +147,8 @@ func (p *process) after(delay time.Duration, do func()) {
 	})
 }
 
-// onDisk is after for what does I/O. The process may end in the middle of it.
+// onDisk is like after, for work that does I/O. The work also waits while the disk is stalled, and the process may end
+// in the middle of it.
 func (p *process) onDisk(delay time.Duration, do func()) {
 	p.after(delay, func() {
 		if wait := p.stalledUntil - p.world.now; wait > 0 {
@@ -156,7 +160,7 @@ func (p *process) onDisk(delay time.Duration, do func()) {
 	})
 }
 
-// checkIO ends the process if its last I/O has.
+// checkIO ends the process if its last I/O was chosen to crash it, or has stopped the store.
 func (p *process) checkIO() {
 	switch err := p.store.Err(); {
 	case p.dying:
@@ -170,7 +174,8 @@ func (p *process) checkIO() {
 	}
 }
 
-// awaitGreeting stands for Host.Init, which repeats its handshake with each host that it knows until that has joined.
+// awaitGreeting stands in for Host.Init, which repeats its handshake with each known host until that host has joined
+// the cluster.
 func (p *process) awaitGreeting() {
 	if p.greeted || p.volume != p.own {
 		return
@@ -183,13 +188,13 @@ func (p *process) awaitGreeting() {
 	})
 }
 
-// enqueue has f called in a round.
+// enqueue has f called in the next round of the event loop.
 func (p *process) enqueue(f func()) {
 	p.inbox = append(p.inbox, f)
 	p.wake(p.world.around(p.world.roundGap))
 }
 
-// wake makes sure of a round within some time.
+// wake schedules a round of the event loop within the given time, unless one is due sooner.
 func (p *process) wake(within time.Duration) {
 	within = max(within, p.busyUntil-p.world.now)
 	if at := p.world.now + within; at < p.roundAt {
@@ -257,7 +262,7 @@ func (p *process) emptyInbox() {
 	}
 }
 
-// flush is the store's writer.
+// flush does one step of the store's writer.
 func (p *process) flush() {
 	p.flushing, p.writingTo = false, p.store.Status().Authority
 	wrote := p.store.Flush()
@@ -267,7 +272,7 @@ func (p *process) flush() {
 	}
 }
 
-// work is the store's upkeep and its mirror.
+// work schedules the next step of the store's upkeep and of its mirror.
 func (p *process) work() {
 	w := p.world
 	p.onDisk(w.around(200*ms), p.workStep)
@@ -306,8 +311,8 @@ func (p *process) stop() {
 	}
 }
 
-// closeStore is the store's writer for the last time: Close tries once more to store the
-// writes that have found no room. An empty write behind them tells how that has ended.
+// closeStore closes the store, and watches the writer's last step: Close tries once more to store the writes that have
+// found no room. An empty write is queued behind them, and its callback shows whether they were stored.
 func (p *process) closeStore() {
 	p.writingTo = p.store.Status().Authority
 	p.store.Submit(store.Write{Done: func(err error) {
@@ -382,5 +387,5 @@ func (p *process) starter(job replica.Job) func() {
 	}
 }
 
-// trackedJob gives a job an identity.
+// trackedJob wraps a job, so that the job can be found by its pointer.
 type trackedJob struct{ replica.Job }

@@ -2,7 +2,8 @@ package sim
 
 import "time"
 
-// processor bounds what a process gets done. With the zero value, which the sweep uses, work takes no time and no queue is ever full.
+// processor limits how much work a process gets done. With the zero value, which the sweep uses, work takes no time and
+// no queue is ever full.
 type processor struct {
 	// messageTime is how long it takes to send or to handle one message, and advanceTime to advance one replica. The next round begins only after that.
 	messageTime, advanceTime time.Duration
@@ -18,7 +19,7 @@ func (p *process) takeMessages() int {
 	return len(p.messages)
 }
 
-// spend keeps the process busy for as long as some work takes.
+// spend keeps the process busy for as long as it takes to handle so many messages, and to advance so many replicas.
 func (p *process) spend(messages, advances int) {
 	w := p.world
 	p.busyUntil = max(p.busyUntil, w.now) + time.Duration(messages)*w.messageTime + time.Duration(advances)*w.advanceTime

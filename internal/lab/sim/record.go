@@ -16,11 +16,12 @@ import (
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
-// record is what a host's disk must hold. The observer keeps it by watching the
-// store's writer, and holds every start to it, whichever backend that start finds.
+// record is what a host's disk must hold. The observer builds it by watching the store's writer, and checks every start
+// against it, whichever backend that start finds.
 type record struct {
 	stored replicas
-	// doubtful is a batch that was applied and not acknowledged. A start may find it or not.
+	// doubtful is a batch that was given to the authority and not yet acknowledged. After a crash, a start may find it
+	// or not.
 	doubtful []backend.Update
 	synced   int // of those updates
 	// takenAway has what each disk held when it was replaced, until that disk returns.
@@ -34,13 +35,15 @@ type record struct {
 	// mirroring is set during a step of the mirror's work.
 	mirroring bool
 	instances map[string]backend.Backend // the last opened of each backend
-	// keptForDamage means that the mirror waits for the operator, with cause: see noteKeptMirror.
+	// keptForDamage means that a failed mirror rightly waits for the operator, because the authority seemed damaged:
+	// see noteKeptMirror.
 	keptForDamage bool
 }
 
 type replicas map[backend.GroupID]backend.Replica
 
-// holdings is all that a disk must show at a start: its replicas, without or with the batch in doubt, and its floors.
+// holdings is all that a disk must show at a start: its replicas, either without or with the unacknowledged batch, and
+// its floors.
 type holdings struct {
 	stored, withDoubtful replicas
 	floors               map[string]backend.Level
@@ -54,13 +57,14 @@ func firstFloors() map[string]backend.Level {
 	return map[string]backend.Level{memoryKind: backend.FirstLevel, diskKind: backend.FirstLevel}
 }
 
-// watched is a backend that the observer listens to.
+// watched wraps a backend, so that the observer sees its calls and can garble its batches.
 type watched struct {
 	backend.Backend
 	backend.Sharer
 	host *host
 	name string
-	// remembered has what it was given, for the entries that it has garbled since its last sync.
+	// remembered has the original form of each entry that was garbled since the last sync. Reads return the original,
+	// as from a backend's memory.
 	remembered map[backend.GroupID]backend.Entry
 }
 
@@ -131,7 +135,8 @@ func (b watched) noteRead(g backend.GroupID, first, last uint64, err error) {
 	}
 }
 
-// entryFailedTwice reports whether cause is of a read of one entry, which a read had also failed to get a second or more before.
+// entryFailedTwice reports whether cause is the error of a read of one entry, and another read of that entry had failed
+// a second or more before.
 func (h *host) entryFailedTwice(cause error) bool {
 	i := slices.IndexFunc(h.failedReads, func(r failedRead) bool { return r.first == r.last && errors.Is(cause, r.err) })
 	return i >= 0 && slices.ContainsFunc(h.failedReads, func(r failedRead) bool {
@@ -173,7 +178,8 @@ func (p *process) acknowledged() {
 	p.doubtful, p.synced = nil, 0
 }
 
-// apply is the backend contract, for all but the entries' content.
+// apply models what a backend must do with an update, apart from storing the entries' content. It returns the updated
+// replica.
 func (rs replicas) apply(u *backend.Update) backend.Replica {
 	r := rs[u.Group]
 	if u.Erase {
@@ -192,7 +198,8 @@ func (rs replicas) apply(u *backend.Update) backend.Replica {
 	return r
 }
 
-// positionIn returns an entry's position, from base to last.
+// positionIn returns the index and term of a replica's entry. The index must lie between the replica's base and its
+// last entry.
 func positionIn(r *backend.Replica, index uint64) backend.Position {
 	at := backend.Position{Index: index, Term: r.Base.Term}
 	for _, first := range r.Terms {
@@ -203,7 +210,7 @@ func positionIn(r *backend.Replica, index uint64) backend.Position {
 	return at
 }
 
-// checkUpdate takes a synced update into the record.
+// checkUpdate checks a synced update, and adds it to the record.
 func (h *host) checkUpdate(u *backend.Update) {
 	w, before := h.world, h.stored[u.Group]
 	after := h.stored.apply(u)
@@ -219,7 +226,8 @@ func (h *host) checkUpdate(u *backend.Update) {
 	h.seeEntries(&after, u.Entries)
 	for index := max(u.Cut, after.Base.Index+1); u.Cut != 0 && index <= before.Last && after.Incarnation == before.Incarnation; index++ {
 		w.reach("entry replaced")
-		// A leader from before the commit may still replace it on a replica that knows no better.
+		// A replica may drop a committed entry only if its term is below the one in which the entry was committed,
+		// since a leader from before the commit can still reach it.
 		at := positionIn(&before, index)
 		if e := g.entries[at]; e.committedIn != 0 && e.committedIn <= before.Term && (index > after.Last || positionIn(&after, index) != at) {
 			w.fail("host %d dropped the committed entry %d of group %d", h.id, index, g.id)
@@ -249,7 +257,8 @@ func (h *host) seeEntries(r *backend.Replica, entries []backend.Entry) {
 	}
 }
 
-// checkLevel is for what a host stores: no release that cannot read it may open the store.
+// checkLevel demands that the store's floor covers a level that the host has stored, so that no release which cannot
+// read that level may open the store.
 func (h *host) checkLevel(g *group, level backend.Level) {
 	if !h.floors[g.kind].Covers(level) {
 		h.world.fail("host %d stores level %v of group %d above its floor of %v", h.id, level, g.id, h.floors[g.kind])
@@ -296,7 +305,8 @@ func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
 func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 	switch index := tombstone.Removed; {
 	case index == 0 && before.Last <= 1 && (before.Standing == backend.Stale || !g.isFounded() || h.world.countHosts(func(h *host) bool { return h.away }) > 0):
-		// It holds no entry. If it counts, its founding has failed, or looks so while the stores that have an entry are away.
+		// The replica holds no entry. It is either stale, or its bootstrap has failed, or the bootstrap seems to have
+		// failed because the stores that have an entry are not mounted.
 		h.note("blank replica gives way", "group %d", g.id)
 	case index == 0 && (h.world.group(g.id).incarnation.Replaces(before.Incarnation) || h.world.history(g.id, before.Incarnation).isAbandoned()):
 		h.checkSetAside(before)
@@ -332,15 +342,15 @@ func isMember(members backend.Membership, host backend.HostID) bool {
 	return ok
 }
 
-// checkRecovery holds a store that has just opened to the record. A disk that
-// was tampered with may hold less, but then none of its replicas may be proven.
+// checkRecovery checks a store that has just opened against the record. A disk that was tampered with may hold less,
+// but then none of its replicas may be proven.
 func (h *host) checkRecovery(st *store.Store) {
 	w, found, best := h.world, replicas{}, backend.Stale
 	for _, r := range st.Replicas() {
 		found[r.Group], best = r, max(best, r.Standing)
 	}
 	withDoubtful := h.withDoubtful()
-	// Only tampering excuses the loss of a batch that was synced, even if nobody was told.
+	// Only tampering excuses the loss of a batch that was synced, even if it was never acknowledged.
 	owed := h.synced == len(h.doubtful) && !h.replaced && !h.flipped
 	whole := found.recovers(withDoubtful) || (!owed && found.recovers(h.stored))
 	for _, kind := range kinds {
@@ -393,7 +403,8 @@ func (r *record) withDoubtful() replicas {
 	return rs
 }
 
-// hasItsDiskBack reports whether a replaced disk is one that was taken away, with all that it held then.
+// hasItsDiskBack reports whether the disk that has replaced the host's last one is a disk that was taken away earlier,
+// and still holds all that it held then.
 func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas, best backend.Standing) bool {
 	held := holdings{h.stored, withDoubtful, maps.Clone(h.floors)}
 	if !h.replaced {
@@ -413,7 +424,8 @@ func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas, bes
 	return back
 }
 
-// recovers reports whether rs is what a start may make of want: the same, with no standing higher.
+// recovers reports whether rs is a valid result of starting on want: the same replicas, whose standings may be lower
+// but not higher.
 func (rs replicas) recovers(want replicas) bool {
 	return maps.EqualFunc(rs, want, func(a, b backend.Replica) bool {
 		b.Standing = min(a.Standing, b.Standing)
@@ -444,8 +456,9 @@ func (h *host) readBack(st *store.Store, r *backend.Replica) {
 // read error. A checksum that cannot be computed counts as a mismatch.
 func unreadable(st *store.Status) bool { return strings.HasSuffix(st.Mismatch, syscall.EIO.Error()) }
 
-// noteKeptMirror allows for a mirror that has failed, and is not replaced since it may have what the authority cannot read.
-// On a sound disk that takes three injected errors in one life: one for the mirror, unless that has run out of room, and two that pass for damage.
+// noteKeptMirror sets keptForDamage if a failed mirror is rightly not replaced, since it may have what the authority
+// cannot read. On a sound disk that takes three injected errors in one process: two that look like damage to the
+// authority, and one that fails the mirror. A full disk can take the place of the last.
 func (p *process) noteKeptMirror(st *store.Status) {
 	given := 0
 	for _, n := range p.errorsGiven {

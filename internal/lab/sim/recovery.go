@@ -18,26 +18,27 @@ import (
 
 // recovery is what the observer knows of the operator's attempt to recover a history by force.
 type recovery struct {
-	// survivor is the host that has been told to, or nil.
+	// survivor is the host that has been told to recover the group, or nil.
 	survivor *host
-	// captured is the last state that its machine has given a snapshot of, and the point that that was named by.
+	// captured is the last state that the survivor's state machine has given a snapshot of, and capturedAt is the index
+	// of that snapshot.
 	captured   image
 	capturedAt uint64
-	// filesAt is how far its files had come when they were last opened.
+	// filesAt is the index that the survivor's files had reached when they were last opened.
 	filesAt uint64
-	// cutOff means that the attempt will never be put on record.
+	// cutOff means that the operator is interrupted, and never records this recovery.
 	cutOff bool
 }
 
-// tentativeRun is what came of an entry that a survivor applied although it was not committed.
+// tentativeRun is the outcome of an entry that a survivor applied although it was not committed.
 type tentativeRun struct {
 	attempt *attempt
 	state   image
 	result  uint64
 }
 
-// recoverByForce cuts one replica off, recovers the group from it, and brings the others back.
-// Those may only have been thought to be dead, and have gone on with the old history all along.
+// recoverByForce cuts one replica off, recovers the group from it, and brings the other replicas back. The others may
+// be dead meanwhile, or may only seem dead and go on serving the old history.
 func (g *group) recoverByForce() {
 	w, members := g.world, g.liveMembers()
 	if w.chance(0.4) {
@@ -103,7 +104,8 @@ func (g *group) recoverByForce() {
 	}
 }
 
-// goOnWithout lets a history meet the survivor of a recovery that is on no record. That must stop nobody, and become a member again.
+// goOnWithout lets the old history meet the survivor of a recovery that was never recorded. The survivor must stop no
+// other replica, and must become a member of the old history again.
 func (g *group) goOnWithout(recovered *group, survivor *host) {
 	w := g.world
 	w.pass(2 * w.requestTimeout) // so that no request for the new history is still to be sent
@@ -122,7 +124,8 @@ func (g *group) goOnWithout(recovered *group, survivor *host) {
 // isAbandoned reports whether a history comes from a recovery that its group has gone on without.
 func (g *group) isAbandoned() bool { return g.parent != nil && g.parent == g.world.group(g.id) }
 
-// recoverTask has a clock that is anywhere in a century, so that it often goes back.
+// recoverTask returns a task for a forced recovery. Its clock shows a random time within about a century, so it is
+// often behind that of an earlier recovery.
 func (w *world) recoverTask() replica.Task {
 	random := w.random.Uint64()
 	return replica.Recover(random, time.Unix(int64(random>>32), 0))
@@ -131,7 +134,7 @@ func (w *world) recoverTask() replica.Task {
 // keepsRecord reports whether the operator keeps a record of recoveries, which survivors wait for.
 func (w *world) keepsRecord() bool { return w.seed%2 == 0 }
 
-// awaitRecord has a process that holds a recovered history hear, after a while, that this is on record.
+// awaitRecord tells a process that holds a recovered history, after a delay, that the recovery has been recorded.
 func (p *process) awaitRecord(g *group) {
 	if w := p.world; w.keepsRecord() && g.parent != nil && !g.parent.cutOff {
 		p.after(w.between(ms, w.electionTimeout), func() {
@@ -144,14 +147,16 @@ func (p *process) awaitRecord(g *group) {
 	}
 }
 
-// checkRecorded follows an answer to a client.
+// checkRecorded is called after each answer to a client. It demands that a recovered group answers only once its
+// recovery has been recorded.
 func (g *group) checkRecorded() {
 	if g.world.keepsRecord() && g.parent != nil && !g.recorded {
 		g.world.fail("group %d has answered before its recovery was on record", g.id)
 	}
 }
 
-// recoverNeedlessly asks for a recovery while every member is up: at rest, in a handover, or before the first election after a restart.
+// recoverNeedlessly demands that a recovery is refused while every member is up: at rest, in a leadership transfer, or
+// before the first election after a restart.
 func (g *group) recoverNeedlessly() {
 	w, members := g.world, g.liveMembers()
 	switch w.random.IntN(3) {
@@ -172,8 +177,8 @@ func (g *group) recoverNeedlessly() {
 	w.awaitWithHelp(w.amiss)
 }
 
-// recoverFrom repeats the call until there is a new history, which it returns. If the survivor
-// crashes on the way, the operator may also think better of it, and the old history is returned.
+// recoverFrom calls Recover on the survivor until there is a new history, which it returns. If the survivor crashes on
+// the way, the operator may give up instead, and the old history is returned.
 func (g *group) recoverFrom(survivor *host) *group {
 	w := g.world
 	g.survivor = survivor
@@ -252,8 +257,8 @@ func (g *group) change(c raft.Change) {
 	})
 }
 
-// applyTentatively checks a command that a survivor applies, and reports whether that is beyond the committed log.
-// It must then be from the survivor's own log, and must not have run before in that.
+// applyTentatively checks a command that a survivor applies, and reports whether the command is beyond the committed
+// log. Such a command must be from the survivor's own log, and must not have run earlier in that log.
 func (m *machine) applyTentatively(cmd replica.Command, a *attempt, result uint64) bool {
 	p, g := m.process, m.group
 	st, err := p.shard.Status(g.id)
@@ -280,8 +285,8 @@ func (m *machine) applyTentatively(cmd replica.Command, a *attempt, result uint6
 	return true
 }
 
-// fork starts the history that a recovery makes of the survivor's state. That must be
-// the state after its whole log, unless its files had come to an entry that the log lacks.
+// fork starts the history that a recovery makes from the survivor's state. That must be the state after the survivor's
+// whole log, unless its files had reached an entry that the log lacks.
 func (g *group) fork(h *host, r *backend.Replica, lastIndex uint64) *group {
 	w := g.world
 	if (g.capturedAt < lastIndex && g.capturedAt != g.filesAt) || g.capturedAt < g.filesAt || r.Snapshot.Index <= max(lastIndex, g.capturedAt) {
@@ -308,7 +313,8 @@ func (g *group) fork(h *host, r *backend.Replica, lastIndex uint64) *group {
 	return next
 }
 
-// checkSetAside demands a copy of a replica that a recovery has replaced, such as would outlast a power loss.
+// checkSetAside demands that a replica which is about to be erased has been quarantined, in a copy that would survive a
+// power loss.
 func (h *host) checkSetAside(r *backend.Replica) {
 	durable := h.disk.Clone()
 	durable.PowerLoss()

@@ -29,7 +29,7 @@ func (w *world) crashIntoOldRelease() {
 	}
 }
 
-// noteWayBack takes the last status that a process could have shown.
+// noteWayBack records, as the process ends, whether its status showed the rollback mirror (the way back) as attached.
 func (p *process) noteWayBack() {
 	if p.ending {
 		return
@@ -40,10 +40,11 @@ func (p *process) noteWayBack() {
 	}
 }
 
-// hasWayBack reports whether the old release must be able to take the store as it is.
+// hasWayBack reports whether the old release must be able to roll the store back without losing anything.
 func (h *host) hasWayBack() bool { return h.attachedOn == h.volume && !h.replaced && !h.flipped }
 
-// checkStillAttached is for a start, which must take no write that the way back lacks. Otherwise a second kill would close it.
+// checkStillAttached demands that a start attaches a rollback mirror that was attached at the kill. Otherwise the host
+// would take writes that the mirror lacks, and a second kill would make the rollback impossible.
 func (h *host) checkStillAttached(st *store.Store) {
 	if !h.hasWayBack() || h.hadError || h.full {
 		return
@@ -57,7 +58,8 @@ func (h *host) checkStillAttached(st *store.Store) {
 	}
 }
 
-// checkStandingsKept is for a start. A kill costs no replica its standing, whichever backend the host returns on.
+// checkStandingsKept demands that a kill with the rollback mirror attached has lowered no replica's standing, whichever
+// backend the host starts on.
 func (h *host) checkStandingsKept(found, withDoubtful replicas) {
 	for _, g := range h.world.groups {
 		if had := min(h.stored[g.id].Standing, withDoubtful[g.id].Standing); h.hasWayBack() && found[g.id].Standing < had {
@@ -69,14 +71,14 @@ func (h *host) checkStandingsKept(found, withDoubtful replicas) {
 // goBackOrForward rolls a switched store back offline, or else starts the new release again.
 func (h *host) goBackOrForward() {
 	w := h.world
-	// It is seldom that a host may be taken up stale, so that chance is seldom let go.
+	// A stale rollback is seldom allowed, so most chances of one are taken.
 	seizes := !h.hasWayBack() && h.mayLose(false) && w.chance(0.8)
 	if !seizes && w.chance(0.3) {
 		h.release = w.newest()
 		return
 	}
-	// The old release cannot read the authority, and on a full disk the new one cannot copy it.
-	// With the operator's flag either may then take up a mirror that is stale, which is a loss.
+	// The old release cannot read the authority, and on a full disk the new release cannot copy it. With AllowStale,
+	// either may then roll back to an incomplete mirror, which counts as a lost disk.
 	tool := pick(w, w.newest(), w.oldest())
 	if seizes {
 		tool = w.oldest()
@@ -128,8 +130,9 @@ func (h *host) rollBack(tool *release, o store.Options) {
 	}
 }
 
-// restorable returns what an undo may bring back after one more take-up. An earlier authority is kept as long as a replica
-// has not caught up. So one that is still stale may become what that authority has, as it may after a single take-up.
+// restorable returns the replicas that an undo may bring back after one more stale rollback. An earlier authority is
+// kept as long as a replica has not caught up. So a replica that is still stale may become what that authority has, as
+// it may after a single rollback.
 func (h *host) restorable() replicas {
 	rs := maps.Clone(h.stored)
 	if h.former == nil {
@@ -156,7 +159,7 @@ func (h *host) toolOptions(tool *release) store.Options {
 	return o
 }
 
-// undoTakeUp goes back to the former authority, whether or not the host has run on the stale one meanwhile.
+// undoTakeUp undoes a stale rollback (take-up), whether or not the host has run on the stale backend meanwhile.
 func (h *host) undoTakeUp() {
 	w := h.world
 	if h.volume != h.own || h.former == nil || h.flipped || h.full || h.double != nil {
@@ -177,8 +180,8 @@ func (h *host) undoTakeUp() {
 	}
 }
 
-// isOfAnOlderStaleKept reports whether an undo has done the last take-up, and has then rightly refused to trust what an earlier one had kept,
-// or what was kept of an old copy.
+// isOfAnOlderStaleKept reports whether err is a rightful refusal by an undo. Such an undo has undone the last stale
+// rollback, and has then refused to trust a backend that an earlier rollback had kept, or that was kept of an old copy.
 func (h *host) isOfAnOlderStaleKept(err error) bool {
 	if !strings.Contains(err.Error(), "may have made promises since") {
 		return false
@@ -191,8 +194,8 @@ func (h *host) isOfAnOlderStaleKept(err error) bool {
 	return slices.ContainsFunc(older, func(k status.Kept) bool { return k.Stale && strings.Contains(err.Error(), k.Dir) })
 }
 
-// isUndone reports whether each replica that counts is either the one that ran last, or else, if that
-// has promised nothing, the one that the former authority had.
+// isUndone reports whether an undo has left valid replicas. Each replica that is not stale must be either the one that
+// ran last, or the former authority's, if the one that ran last has promised nothing.
 func (h *host) isUndone(found, withDoubtful replicas) bool {
 	for _, g := range h.world.groups {
 		r, last := found[g.id], h.stored[g.id]

@@ -11,14 +11,15 @@ import (
 	"github.com/afloat-raft/afloat/status"
 )
 
-// The engine matches tickets with seats, since it cannot see which disk a message comes from. The observer
-// can. It works out the seats from the entries by itself, and holds each to the store that was really given it.
+// A seat is the record in a group's log of which store is a member's, and a ticket is a replica's copy of that record.
+// The engine can only match tickets with seats, since it cannot see which disk a message comes from. The observer can.
+// It works out the seats from the entries by itself, and checks each against the store that was really given it.
 
-// seat is a member's record, with the process whose boot that names.
+// seat is a member's seat, together with the process whose boot id the seat names.
 type seat struct {
 	backend.Seat
 	holder *process
-	// former is the last accepted record, while this one is not accepted. Snapshots keep it.
+	// former is the host's last accepted seat, while the present one is not accepted. Snapshots keep it.
 	former backend.Seat
 }
 
@@ -32,7 +33,8 @@ func (e *entry) seat(host backend.HostID) seat {
 
 func (s seat) isHeldBy(l *lineage) bool { return s.holder != nil && s.holder.lineage == l }
 
-// booted returns the process that a host's boot belongs to. Its replicas count up from the boot that it was given.
+// booted returns the process that a host's boot id belongs to. The boot ids of a process's replicas count up from the
+// one that the process was given.
 func (w *world) booted(id backend.HostID, boot uint64) *process {
 	var nearest *process
 	for _, p := range w.host(id).processes {
@@ -128,14 +130,16 @@ func (e *entry) hasSeats(seats []backend.Seat) bool {
 	return total == len(seats)
 }
 
-// heldTicket is one that a replica has had on its disk. It goes on showing it until it learns that the next is synced.
+// heldTicket is a ticket that a replica has had on its disk. The replica goes on sending it until it learns that the
+// next ticket is synced.
 type heldTicket struct {
 	group       backend.GroupID
 	incarnation backend.Incarnation
 	backend.Ticket
 }
 
-// checkTicket allows a replica to count for more only by a committed record that names this very process, or on the operator's word.
+// checkTicket checks a stored change of a replica's standing or ticket. The standing may rise only by a committed entry
+// that names this very process, or because the operator has vouched for it.
 func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 	w, p, ticket := h.world, h.running, after.Ticket
 	if after.Standing == backend.Stale || (after.Standing <= before.Standing && ticket == before.Ticket) {
@@ -172,7 +176,8 @@ func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 // mayCommit reports whether an entry is not committed, and still could be.
 func (g *group) mayCommit(e *entry) bool { return e.Index > g.commit() && e.Term >= g.head().Term }
 
-// keepsSeat reports whether the host's replica has the ticket for its seat, and has not been left for a copy, in every log that could yet be committed.
+// keepsSeat reports whether the host's replica still holds its seat in every log that could yet be committed: its
+// ticket must match the seat, and a copy of its store must not have been proven since.
 func (g *group) keepsSeat(h *host) bool {
 	r := h.stored[g.id]
 	loses := func(e *entry) bool {
@@ -185,8 +190,8 @@ func (g *group) keepsSeat(h *host) bool {
 		!slices.ContainsFunc(g.rejoins, func(e *entry) bool { return g.mayCommit(e) && subject(&e.Entry) == h.id && loses(e) })
 }
 
-// hasTakenBack reports whether the group is done with any other store that ran under a host's id.
-// It is not while its leader has last heard from that one, since it may still give it the seat.
+// hasTakenBack reports whether the group is done with any other store that ran under the host's id. That is false while
+// the leader has last heard from the other store, since the leader may still give it the seat.
 func (g *group) hasTakenBack(h *host) bool {
 	leader := g.leader()
 	if leader == nil {
@@ -198,7 +203,7 @@ func (g *group) hasTakenBack(h *host) bool {
 	return i < 0 || (st.Members[i].Standing == status.Proven && !pending && h.stored[g.id].Ticket.Proof == g.head().seat(h.id).Proof)
 }
 
-// accept is the operator's word that the host is on its real volume, which is only given when it is true.
+// accept has the operator accept the host's store, but only if the host really runs on its own volume.
 func (h *host) accept() {
 	if p := h.running; p != nil && h.volume == h.own && h.original == nil && !p.store.Accepted() {
 		p.lineage.accepted = true

@@ -1,15 +1,19 @@
-// Package sim is the deterministic simulator: a whole cluster on one goroutine,
-// with a clock, a network and disks that a seed decides.
+// Package sim is the deterministic simulator: a whole cluster on one goroutine, with a clock, a network and disks that
+// a seed decides.
 //
-// It runs the production protocol, replicas, store, flat backend, dialects and failure
-// detector, and stands in only for the event loop and the rest of the transport. A
-// run injects faults while clients and an operator work, then ends the faults and
-// demands that everything heals. An observer that sees every message, every sync
-// and every applied command checks the promises at each step.
+// It runs the production protocol, replicas, store, flat backend, dialects and failure detector, and stands in only for
+// the event loop and the rest of the transport. A run has these phases:
 //
-// It assumes that the code under test has no clock or randomness of its own. It
-// guarantees that a seed replays exactly. docs/internals/simulator.md has the faults, the
-// checks, and what is left out.
+//	storm     random faults strike, while clients and an operator work
+//	calm      the faults end, and everything must heal
+//	ordeal    in some runs, one host has a lasting impairment, and pauses are bounded
+//	disaster  in some runs, a group needs a forced recovery or loses every volume
+//
+// The observer is the checking code of this package. It sees every message, every sync and every applied command, and
+// checks the promises at each step. A history is one incarnation of a group, and to found a group is to bootstrap it.
+//
+// The package assumes that the code under test has no clock or randomness of its own. It guarantees that a seed replays
+// exactly. docs/internals/simulator.md has the faults, the checks, and what is left out.
 package sim
 
 import (
@@ -30,10 +34,10 @@ type Options struct {
 	// Release is the newer of the two releases that hosts move between; the older
 	// is afloat.V1. Its backends are ignored: the simulator brings its own.
 	Release afloat.Release
-	// Trace, unless nil, is told what happens. With Messages, that includes every message.
+	// Trace, unless nil, receives a line for each notable event. With Messages, that includes every message.
 	Trace    io.Writer
 	Messages bool
-	// Anchored gives each machine an anchor, which no restore puts back.
+	// Anchored gives each machine an anchor, on a disk that is never restored.
 	Anchored bool
 }
 
@@ -42,7 +46,7 @@ type Counts map[string]int
 
 // Result is the outcome of one seed.
 type Result struct {
-	// Hash is of all that happened, so two runs with one hash were the same run.
+	// Hash covers every event of the run, so two runs with the same hash were the same run.
 	Hash    uint64
 	Reached Counts
 	// Err is a *Failure, or nil.
@@ -71,7 +75,7 @@ func Run(seed uint64, o Options) Result {
 	})
 }
 
-// judge runs a script up to the first broken promise. A panic is one.
+// judge runs a script until it ends or a promise is broken. A panic counts as a broken promise.
 func (w *world) judge(script func()) (result Result) {
 	defer w.cancelStreams()
 	defer func() {
@@ -98,8 +102,8 @@ func (w *world) cancelStreams() {
 	}
 }
 
-// Sweep runs count seeds from first on, on some goroutines. It calls report with
-// each result, one at a time, and stops early if that returns an error.
+// Sweep runs count seeds, starting at first, on workers goroutines. It calls report with each result, one at a time,
+// and stops early if report returns an error.
 func Sweep(ctx context.Context, first, count uint64, workers int, o Options, report func(Result) error) error {
 	var taken atomic.Uint64
 	var reporting sync.Mutex

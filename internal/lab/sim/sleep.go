@@ -38,7 +38,7 @@ func (w *world) sleepless() error {
 	return nil
 }
 
-// checkSleep holds a follower that falls asleep to having synced all that its leader has shown it to be committed.
+// checkSleep demands that a follower which falls asleep has synced every entry that it knows to be committed.
 func (p *process) checkSleep(g *group, m *raft.Message) {
 	w, stored := p.world, p.stored[m.Group]
 	if st, _ := p.shard.Status(m.Group); st.Asleep && !g.holdsPrefix(&stored, m.Term, st.Commit) {

@@ -37,7 +37,7 @@ var faults = []action{
 	{"restore", 4, (*world).restoreHost},
 }
 
-// absences are the faults by which a host runs on another store than its own.
+// absences are the faults that make a host run on a store other than its own.
 var absences = []action{
 	{"missing volume", 2, (*world).breakMount},
 	{"every volume missing", 1, (*world).breakEveryMount},
@@ -100,7 +100,7 @@ func (w *world) inStorm(delay time.Duration, do func()) {
 	})
 }
 
-// repeatInStorm repeats something, about once a gap but at times in bursts.
+// repeatInStorm calls do again and again until the storm ends, about once in each gap, but at times in bursts.
 func (w *world) repeatInStorm(gap time.Duration, do func()) {
 	w.inStorm(w.around(pick(w, gap/20, gap, 2*gap)), func() {
 		do()
@@ -108,8 +108,8 @@ func (w *world) repeatInStorm(gap time.Duration, do func()) {
 	})
 }
 
-// ambush may strike a host that is at a delicate moment: just elected, just voted,
-// just pinned, about to switch. Faults at random times would seldom hit those.
+// ambush may inject a fault into a host that is at a delicate moment: it has just been elected, voted or pinned a
+// level, or is about to switch backends. Faults at random times would seldom hit those moments.
 func (w *world) ambush(h *host) {
 	if w.delicate = h; !w.stormy || !w.chance(w.ambushRate) {
 		return

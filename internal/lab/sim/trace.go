@@ -26,7 +26,7 @@ func (w *world) tracef(format string, args ...any) {
 	}
 }
 
-// name tells a second machine from the first by a prime.
+// name returns the host's name in the trace. A second machine under the same id gets a prime.
 func (h *host) name() string {
 	if h.original != nil {
 		return fmt.Sprintf("host %d'", h.id)
@@ -135,8 +135,8 @@ func describeAll(rs replicas) string {
 	return strings.Join(all, "; ")
 }
 
-// logHandler traces a host's log. That is also where a replica says that it has
-// stopped, which needs an excuse.
+// logHandler traces a host's log. It also fails the run if the log reports a stopped replica, or damage, that no
+// injected fault explains.
 type logHandler struct{ host *host }
 
 func (l logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }

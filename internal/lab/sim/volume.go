@@ -18,11 +18,12 @@ import (
 // volume is a disk that a host can start on, with what the observer knows of it.
 type volume struct {
 	disk *disk.Sim
-	// files share the disk's fate, as a rule.
+	// files are those of the state machines. They are usually lost or restored together with the disk.
 	files shelf
 	// lineage changes when the disk is emptied or replaced.
 	lineage *lineage
-	// folder is kept by a copy of the whole disk, and not by a copy of its files.
+	// folder identifies the store's folder. A copy of the whole disk has the same number, and a copy of only its files
+	// gets a new one.
 	folder uint64
 	// garbled means that a mirror on this disk has stored the wrong thing.
 	garbled bool
@@ -33,10 +34,10 @@ type volume struct {
 	loss
 }
 
-// lineage is one store and all its byte copies, which only their folders can tell from it.
+// lineage identifies one store together with all its byte copies, which differ from it only in their folders.
 type lineage struct {
 	host backend.HostID
-	// accepted means that the operator has called it the host's real store.
+	// accepted means that the operator has accepted the store as the host's real one.
 	accepted bool
 	// copied means that a byte copy of it has been put to use.
 	copied bool
@@ -44,10 +45,12 @@ type lineage struct {
 
 // absence is a host's time away from its own volume.
 type absence struct {
-	// Until brokenUntil, each start comes up on the disk beneath, by the chance of missRate.
+	// Until brokenUntil, each start fails to mount the volume with the probability missRate, and runs on the disk
+	// beneath.
 	brokenUntil time.Duration
 	missRate    float64
-	// away is set when another store runs under the host's id, and until its own has all its seats back.
+	// away is set when another store runs under the host's id, and stays set until the host's own store has all its
+	// seats back.
 	away bool
 	// quietAt is when the last message from that other store has arrived.
 	quietAt time.Duration
@@ -88,7 +91,7 @@ func (h *host) mount() {
 	}
 }
 
-// noteReturn is for when the other store that ran under the host's id has stopped.
+// noteReturn sets quietAt, once the other store that ran under the host's id has stopped.
 func (h *host) noteReturn() {
 	w := h.world
 	if h.quietAt = w.now + 2*w.latency; w.lateRate+w.repeatRate+w.echoRate > 0 {
@@ -103,8 +106,9 @@ func (w *world) countHosts(such func(*host) bool) (n int) {
 	return n
 }
 
-// mayLeave reports whether the host may run on another store now. Its own may then lose its seats, and
-// be of no more use than an empty one. So either that leaves a majority, or no store has lost anything.
+// mayLeave reports whether the host may run on another store now. Its own store may then lose its seats, and be of no
+// more use than an empty one. So that is allowed only if it leaves a sound majority, or if no host is dead or has lost
+// anything.
 func (h *host) mayLeave() bool {
 	w := h.world
 	return h.original == nil && (h.leavesAMajority() || w.countHosts(func(h *host) bool { return h.retired || !h.honest() }) == 0)
@@ -125,7 +129,8 @@ func (w *world) breakMount() {
 	w.inStorm(h.brokenUntil-w.now, func() { h.crash(pick(w, killed, rebooted)) })
 }
 
-// breakEveryMount restarts the hosts one at a time without their volumes, and then mends the mounts and restarts them together.
+// breakEveryMount restarts the hosts one at a time without their volumes, and then repairs the mounts and restarts all
+// hosts together.
 func (w *world) breakEveryMount() {
 	gap, how := w.between(w.electionTimeout/10, 2*w.electionTimeout), pick(w, killed, rebooted, rebooted)
 	end := gap*time.Duration(len(w.hosts)) + w.outage()
@@ -246,7 +251,7 @@ type backup struct {
 	files   shelf
 	lineage *lineage
 	folder  uint64
-	// alone means that the host was then the only voter of the first group.
+	// alone means that the host was the only voter of the first group when the backup was taken.
 	alone              bool
 	garbled, stateLost bool
 }
@@ -256,7 +261,7 @@ func (h *host) takeBackup() backup {
 	return backup{h.disk.Clone(), maps.Clone(h.files), h.lineage, h.folder, alone, h.garbled, h.stateLost}
 }
 
-// putBack replaces the host's disk with a byte copy.
+// putBack replaces the host's disk with a byte copy from a backup.
 func (h *host) putBack(b backup) {
 	restored := b.disk.Clone()
 	b.lineage.copied = true

@@ -11,11 +11,12 @@ import (
 
 const ms = time.Millisecond
 
-// world is one run: its time, its luck, and all that lives in it.
+// world is the state of one run: its clock, its random source, and its hosts, groups, network and clients.
 type world struct {
-	// failure is the first. It is kept here since a replica recovers from a panic in its state machine.
+	// failure is the run's first failure. fail panics with it, but it is also kept here, since a replica recovers from
+	// a panic in its state machine.
 	failure *Failure
-	// charged is the first breach of the rule on seats, or "".
+	// charged describes the first breach of the rule on seats, or is "". Such a breach fails the run only at its end.
 	charged string
 
 	Options
@@ -27,27 +28,29 @@ type world struct {
 	agenda agenda
 	// stormy is true while faults are injected.
 	stormy bool
-	// laggingUntil is when the last step that a storm has slowed is over.
+	// laggingUntil is when the last step that the storm has slowed will be over.
 	laggingUntil time.Duration
 	// busyUntil is when keepBusy sends its last request.
 	busyUntil time.Duration
-	// target, unless nil, is the host that an ambush is after.
+	// target, unless nil, is the host at which an ambush aims its fault.
 	target *host
-	// delicate is the last host that was at a delicate moment.
+	// delicate is the last host that was at a moment worth an ambush, such as just after a vote.
 	delicate *host
-	// overtime is that of the last wait.
+	// overtime is the extra time that snapshot transfers have earned for the latest call of await.
 	overtime overtime
-	// folders counts those that stores have been put in.
+	// folders counts the folders that stores have been put in, and so gives each a unique number.
 	folders uint64
 
 	releases []*release // oldest first
 	hosts    []*host    // host n is at n-1
 	doubles  []*host    // second machines that run under their ids
 	groups   []*group   // and so is group n: the history that clients use
-	// histories has all of them for each group, oldest first. wanted has the one that the application last asked for.
+	// histories has all incarnations of each group, oldest first. wanted has the one that the application last asked to
+	// bootstrap.
 	histories [][]*group
 	wanted    []*group
-	// hadCopiedFounder has the groups of which a founder has run on an old copy since they were first asked for.
+	// hadCopiedFounder has the groups in which an initial member has run on an old copy of its disk since the bootstrap
+	// was first requested.
 	hadCopiedFounder map[backend.GroupID]bool
 	network
 	clients
@@ -65,10 +68,11 @@ func newWorld(seed uint64, o Options) *world {
 func (w *world) host(id backend.HostID) *host    { return w.hosts[id-1] }
 func (w *world) group(id backend.GroupID) *group { return w.groups[id-1] }
 
-// after has something happen later. Things due at one time happen in the order that they were asked for.
+// after schedules do to run after a delay. Events that are due at the same time run in the order in which they were
+// scheduled.
 func (w *world) after(delay time.Duration, do func()) { w.agenda.push(w.now+max(0, delay), do) }
 
-// pass lets time pass.
+// pass advances the clock by d, and runs the events that fall due.
 func (w *world) pass(d time.Duration) {
 	end := w.now + d
 	for len(w.agenda.events) > 0 && w.agenda.events[0].at <= end {
@@ -80,7 +84,8 @@ func (w *world) pass(d time.Duration) {
 	w.now = end
 }
 
-// await lets time pass until nothing is amiss, and fails if that takes longer than patience, and the overtime for chunks.
+// await advances the clock until amiss returns nil. It fails the run if that takes longer than patience, plus any
+// overtime that snapshot transfers earn (see chunks.go).
 func (w *world) await(patience time.Duration, amiss func() error) {
 	deadline := w.now + patience
 	w.overtime = overtime{arrived: map[puller]uint64{}, installed: map[puller]bool{}, movedAt: w.now}
@@ -101,7 +106,7 @@ func mixed(hash, n uint64) uint64 {
 	return hash ^ hash>>29
 }
 
-// fail ends the run.
+// fail records a broken promise, and ends the run with a panic that judge recovers.
 func (w *world) fail(format string, args ...any) {
 	reason := fmt.Sprintf(format, args...)
 	w.tracef("FAILED: %s", reason)
@@ -114,7 +119,8 @@ func (w *world) fail(format string, args ...any) {
 	panic(w.failure)
 }
 
-// charge fails the run at its end. Until then it goes on, so that the report shows what harm the breach does.
+// charge records a breach that fails the run at its end. The run goes on until then, so that the report shows what harm
+// the breach does.
 func (w *world) charge(format string, args ...any) {
 	if w.charged == "" {
 		w.charged = fmt.Sprintf("at %.6fs, %s", w.now.Seconds(), fmt.Sprintf(format, args...))
@@ -122,7 +128,7 @@ func (w *world) charge(format string, args ...any) {
 	}
 }
 
-// reach counts a situation.
+// reach counts that the run has reached a situation. The tests demand that a sweep reaches certain situations.
 func (w *world) reach(situation string) { w.reached[situation]++ }
 
 func (w *world) chance(p float64) bool { return p > 0 && w.random.Float64() < p }
@@ -143,7 +149,8 @@ func (w *world) between(low, high time.Duration) time.Duration {
 	return min(high, low+time.Duration(w.random.Int64N(int64(low))))
 }
 
-// lag is how long something takes that is quick, except now and then in a storm.
+// lag returns the duration of a step. That is about typical, except that a storm now and then makes it up to two
+// election timeouts.
 func (w *world) lag(typical time.Duration) time.Duration {
 	if w.stormy && w.chance(w.lagRate) {
 		lag := w.between(10*ms, 2*w.electionTimeout)

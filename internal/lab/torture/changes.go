@@ -13,9 +13,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
-// A change is something that an operator does. It is prepared while the fleet is
-// healthy, and the work then runs beside a fault. Every command may be run again
-// after a failure, so the operator does that until it succeeds.
+// A change is something that an operator does. It is prepared while the fleet is healthy, and its work then runs
+// concurrently with a fault. Every command is safe to run again after a failure, so the operator repeats it until it
+// succeeds.
 type change struct {
 	name    string
 	prepare func(*round) (work func())
@@ -46,7 +46,7 @@ func rollout(name string, p Promise, roll func(*fleet.Client, context.Context, f
 	}}
 }
 
-// partly is a rollout whose driver is stopped at some step, which leaves a mixed fleet.
+// partly returns a rollout whose controller is stopped at a random step, which leaves a mixed fleet.
 func partly(whole change) change {
 	return change{name: whole.name + ", cut short", lasts: time.Second, prepare: func(r *round) func() {
 		steps := 3 + r.random.IntN(25)
@@ -64,7 +64,7 @@ func partly(whole change) change {
 
 // command runs an operator's command until it succeeds. It accepts new disks only if the command asks for that.
 func (r *run) command(p Promise, name string, do func(context.Context, *fleet.Client) error) {
-	// A driver that gives up soon is run again often.
+	// A short timeout makes the controller give up soon, so that running it again is tested often.
 	client, err := fleet.NewClient(r.cluster.Spec(), fleet.ClientOptions{Patience: 4 * electionTimeout})
 	if r.must(err); err != nil {
 		return
@@ -141,8 +141,8 @@ func prepareMove(r *round) func() {
 	}
 }
 
-// prepareReplacement starts a new host. Two founders always stay, since a host
-// with an empty disk knows no others to ask.
+// prepareReplacement starts a new host that is to replace a member. Hosts 1 and 2 are never replaced, since a host with
+// an empty disk knows only the initial hosts.
 func prepareReplacement(r *round) func() {
 	if len(r.cluster.Hosts()) >= mostHosts {
 		return prepareMove(r)

@@ -89,7 +89,8 @@ func (c *clients) start(step func(id int, random *rand.Rand), done func()) {
 
 func (c *clients) going() bool { return !c.stopping.Load() && c.ctx.Err() == nil }
 
-// visit adds two clients that talk only to one host, of which one only reads, and a third that talks to the host's door.
+// visit adds three clients for one host: two that talk directly to it, of which one only reads, and a third that talks
+// to its proxy (door).
 func (c *clients) visit(host afloat.HostID) {
 	writer, reader := c.plain(host), c.plain(host)
 	c.start(func(id int, random *rand.Rand) {

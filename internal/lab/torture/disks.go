@@ -14,9 +14,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
-// This file has the faults that change a stopped host's disk behind its back.
+// This file has the faults that tamper with a stopped host's disk.
 
-// wipe empties the killed victim's disk. It may lose its mark too.
+// wipe empties the killed victim's disk. Half of the time it deletes the watermark too.
 func (r *round) wipe() {
 	if r.ctx.Err() != nil {
 		return // the store is evidence
@@ -55,7 +55,8 @@ func wipedDisk(r *round) {
 	r.startAlone()
 }
 
-// twoWipedDisks leaves a bare majority to refill the others. A group of four would have none.
+// twoWipedDisks wipes two disks, which leaves a bare majority to refill them. A group of four would have no majority,
+// so it wipes only one if a group may lack a voter.
 func twoWipedDisks(r *round) {
 	wiped := r.hosts[:2]
 	if r.short {
@@ -80,7 +81,8 @@ func restoredDisk(r *round) {
 	r.startAlone()
 }
 
-// startAlone starts a host with an old disk where it cannot catch up, and then lets it.
+// startAlone starts the victim, which has an old disk, cut off from its peers. It checks that the victim answers
+// nothing, and then lets it catch up.
 func (r *round) startAlone() {
 	r.cut(links(r.hosts[:1], r.hosts[1:], true))
 	r.start(r.victim)
@@ -89,8 +91,8 @@ func (r *round) startAlone() {
 	r.cut(nil)
 }
 
-// oldDiskWithLaggards is where plain Raft loses writes. Three hosts save some
-// without the other two. One of the three forgets them, and joins those two.
+// oldDiskWithLaggards is the case in which plain Raft loses writes. Three hosts acknowledge writes without the other
+// two. One of the three then loses those writes, and can reach only the two that never had them.
 func oldDiskWithLaggards(r *round) {
 	wiped := r.random.IntN(3) == 0
 	if !wiped {
@@ -112,7 +114,8 @@ func oldDiskWithLaggards(r *round) {
 	r.cut(nil)
 }
 
-// expectSilence checks P7 on hosts that have a majority only if the victim's old disk counts.
+// expectSilence checks P7: the given hosts have a majority only if the victim's old disk counts, so none of them may
+// answer a read.
 func (r *round) expectSilence(hosts []afloat.HostID) {
 	if r.ctx.Err() != nil {
 		return
@@ -136,7 +139,7 @@ func (r *round) expectSilence(hosts []afloat.HostID) {
 	asking.Wait()
 }
 
-// flip flips one bit among the stopped victim's files whose paths contain some words.
+// flip flips one bit in one of the stopped victim's files whose path contains words.
 func (r *round) flip(words string) {
 	if r.ctx.Err() != nil {
 		return
@@ -216,7 +219,8 @@ func flippedBitInMirror(r *round, beginChange func()) {
 	r.renew()
 }
 
-// returnToOldRelease takes a crashed host back without the new release's help, and on its own data.
+// returnToOldRelease crashes a host, rolls its store back offline, and checks that the old release starts with all of
+// its replicas.
 func returnToOldRelease(r *round, beginChange func()) {
 	defer beginChange()
 	if r.committing.Load() {

@@ -14,12 +14,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/lab/torture/faulty"
 )
 
-// A fault does its harm, keeps it up for a while, and mends it.
+// A fault is injected, lasts for a while, and is then lifted.
 type fault struct {
 	name string
 	// severe faults do more than take one replica down, so P5 does not bound their pauses.
 	severe bool
-	// strike is called once the round's change is under way. aim, in its place, begins that itself.
+	// Only one of these is set. strike is called once the round's change is under way. aim is for a fault that chooses
+	// when the change begins, by calling beginChange.
 	strike func(*round)
 	aim    func(r *round, beginChange func())
 }
@@ -103,7 +104,7 @@ func (r *round) crash(power bool, ids ...afloat.HostID) {
 	}
 }
 
-// dawdle slows some disks for a moment, so that they have more to lose.
+// dawdle slows the hosts' syncs for a moment, so that a power loss finds more unsynced writes.
 func (r *round) dawdle(ids []afloat.HostID) {
 	delays := map[afloat.HostID]time.Duration{}
 	for _, id := range ids {
@@ -123,8 +124,8 @@ func pause(r *round) {
 	r.signal(r.hosts[:1], syscall.SIGCONT)
 }
 
-// pauseAndIsolate wakes a leader that was replaced and cannot hear of it. One that
-// is only cut off steps down too soon to be tempted into a stale read.
+// pauseAndIsolate wakes a frozen leader that has been replaced, and is cut off so that it cannot learn of that. This
+// tests for stale reads. A leader that is only cut off steps down too soon to serve one.
 func pauseAndIsolate(r *round) {
 	r.cut(links(r.hosts[:1], r.hosts[1:], true))
 	pause(r)
@@ -146,10 +147,10 @@ func links(from, to []afloat.HostID, both bool) (all []link) {
 	return all
 }
 
-// cut lets nothing pass over some links, and mends all others. Clients and operators still reach every host.
+// cut lets nothing pass over the given links, and restores all others. Clients and operators still reach every host.
 func (r *round) cut(all []link) { r.obstruct(all, faulty.Orders{}) }
 
-// obstruct gives every host the same orders, with its own ends of some links named in them.
+// obstruct gives every host the common orders, and has each host block its own end of the given links.
 func (r *round) obstruct(all []link, common faulty.Orders) {
 	each(r.hosts, func(id afloat.HostID) {
 		o := common
@@ -218,9 +219,8 @@ func (r *round) failingDisk(o faulty.Orders) {
 	r.start(r.victim)
 }
 
-// aftershock strikes again before the fleet has healed. It never leaves a group
-// with too few sound disks for a quorum: it adds no old disk to another, and no reboot to
-// an old disk in a group that is short of a voter.
+// aftershock injects a second fault before the fleet has healed. It never leaves a group with too few sound disks for a
+// quorum. So it adds no second old disk, and no reboot while there is an old disk and a group may lack a voter.
 func (r *round) aftershock() {
 	r.linger(0, pick(r.random, []time.Duration{tick, 10 * tick, electionTimeout}))
 	r.hosts = shuffled(r.random, r.hosts)
@@ -267,8 +267,9 @@ func (r *round) aftershock() {
 	r.reach("aftershock: "+name, 1)
 }
 
-// vouchIfAsked follows status after reboots and a lost disk, of which the first may not have healed. Unproven voters
-// count only if every voter does, so the groups may then need a vouching. The old disk gets none.
+// vouchIfAsked waits until every group has a leader, after a round with both reboots and a lost disk, and vouches if
+// status asks for that. Unproven voters count only in a quorum of every voter, so the groups may need it. The host with
+// the old disk is not vouched for.
 func (r *round) vouchIfAsked() {
 	r.insist(Heals, "a leader for every group, after reboots beside a lost disk", func(ctx context.Context) error {
 		status, err := r.cluster.Fleet().Status(ctx)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A register is used for this many operations, or until this many have had no
-	// answer. The checker's work can double with each of those.
+	// A register is replaced after registerOperations operations, or once registerUnknowns have had no answer. The
+	// checker's work can double with each unanswered one.
 	registerOperations, registerUnknowns = 300, 5
 	// checkTime is what the checker may take over one register before the run fails.
 	checkTime = time.Minute
@@ -137,8 +137,8 @@ func (h *history) add(reg *register, client int, q request, a response, sent, re
 		porcupine.Operation{ClientId: client, Input: q, Output: a, Call: int64(sent), Return: int64(returned)})
 }
 
-// check holds every register against the model. It returns a function that draws
-// the first one that failed, or else the last one used, with the run's story beside it.
+// check checks that every register's history is linearizable. It returns a function that draws the first register that
+// failed, or else the last one used, with the run's events beside it.
 func (h *history) check(r *record) (draw func(path string) error) {
 	var shown *register
 	for _, reg := range h.registers {

@@ -29,7 +29,7 @@ func (r *run) host(id afloat.HostID) fleet.Host    { return r.cluster.Hosts()[id
 func (r *run) panel(id afloat.HostID) faulty.Panel { return faulty.PanelOf(r.faultsDir(), id) }
 func (r *run) plain(id afloat.HostID) *plainClient { return &plainClient{addr: r.host(id).Client} }
 
-// order gives a host its faults, and waits until it has them or is down.
+// order sets a host's faults, and waits until the host has read them or is down.
 func (r *run) order(id afloat.HostID, o faulty.Orders) {
 	o.SlowDial = time.Duration(r.connectTime.Load())
 	r.must(r.panel(id).Give(o))
@@ -44,7 +44,7 @@ func (r *run) signal(ids []afloat.HostID, sig syscall.Signal) {
 	}
 }
 
-// kill stops all the hosts at one moment, and then kills them.
+// kill freezes all the given hosts at one moment, and then kills them.
 func (r *run) kill(ids ...afloat.HostID) {
 	r.signal(ids, syscall.SIGSTOP)
 	each(ids, func(id afloat.HostID) { r.must(r.cluster.Kill(r.ctx, id)) })
@@ -72,7 +72,7 @@ func (r *run) reboot(id afloat.HostID, random *rand.Rand) {
 	r.reach("disk: unsynced names lost", loss.Names)
 }
 
-// forgetMark deletes the marks of all the stores that a host has had.
+// forgetMark deletes the watermarks of all the stores that a host has had.
 func (r *run) forgetMark(id afloat.HostID) { r.must(os.RemoveAll(r.runtimeDir(id))) }
 
 func (r *run) runtimeDir(id afloat.HostID) string {
@@ -153,7 +153,7 @@ func (r *run) start(ids ...afloat.HostID) {
 	})
 }
 
-// staying returns the members, but for one that is being replaced.
+// staying returns the members, except for a host that is being replaced.
 func (r *run) staying() []afloat.HostID { return without(r.members, r.leaving) }
 
 func without(ids []afloat.HostID, gone ...afloat.HostID) []afloat.HostID {
@@ -203,7 +203,7 @@ var (
 	crashed = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 	damaged = regexp.MustCompile(`.*(the replica has stopped|the mirror differs|damaged).*`)
 	stale   = regexp.MustCompile(`.*to=stale.*`)
-	// notable are the lines of a host's log that show a situation to be reached.
+	// notable maps each situation that the report counts to the words in a host's log that show it.
 	notable = map[string]string{
 		"hosts: replicas made stale": "to=stale", "hosts: replicas made unproven": "to=unproven",
 		"hosts: stopped by a failed disk": "the store failed", "hosts: mirrors failed": "the mirror has failed",
@@ -212,8 +212,8 @@ var (
 	}
 )
 
-// readLogs looks through what the hosts have logged since the last time. Only one
-// whose bits were flipped may find damage, and only a rewound disk may seem old.
+// readLogs checks what the hosts have logged since the last call. Only the host whose bits were flipped may report
+// damage, and replicas may become stale only if a disk was wiped or restored (rewound).
 func (r *run) readLogs(flipped afloat.HostID, rewound bool) {
 	for _, h := range r.cluster.Hosts() {
 		log, err := os.ReadFile(r.cluster.LogFile(h.ID))

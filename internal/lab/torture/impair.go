@@ -21,7 +21,8 @@ const (
 	impairedTime = 8 * electionTimeout
 	// idleTime is a little more than it takes for an unused connection to fall silent.
 	idleTime = 4500 * time.Millisecond
-	// connectTime is what each new connection takes meanwhile. No group can wait for one and keep to the limit.
+	// connectTime is how long each new connection takes during an impairment. So a group that has to wait for a new
+	// connection exceeds impairedLimit.
 	connectTime = impairedLimit
 	// probeBytes is the size of the writes that measure the pauses. It is more than one packet.
 	probeBytes = 4 << 10
@@ -29,10 +30,10 @@ const (
 	AllImpairments = "all"
 )
 
-// An impairment is one lasting way for a host, and so for one replica of each group, to be of little use.
+// An impairment is a lasting fault of one host, and so of one replica of each group.
 type impairment struct {
 	name string
-	// hosts is how many it strikes.
+	// hosts is how many hosts it affects.
 	hosts int
 	// undergo does the harm, keeps it up for impairedTime, and leaves the hosts running.
 	undergo func(*round)
@@ -70,7 +71,7 @@ func (r *round) freeze(ids []afloat.HostID, d time.Duration) {
 	r.signal(ids, syscall.SIGCONT)
 }
 
-// flap strikes for one length of time, lets go for another, and so on.
+// flap applies a fault for one random length of time, lifts it for another, and repeats that for impairedTime.
 func (r *round) flap(strike func(time.Duration)) {
 	on, off := r.between(electionTimeout/10, 3*electionTimeout), r.between(tick, electionTimeout)
 	r.tell("  host %d flaps: %v impaired, %v sound", r.victim, on.Round(tick), off.Round(tick))
@@ -101,7 +102,7 @@ func restoring(r *round) {
 	r.sleep(impairedTime)
 }
 
-// waitingForSnapshot keeps a host down while the others drop log, and then lets no chunk reach it.
+// waitingForSnapshot keeps a host down while the others compact their logs, and then lets no snapshot chunk reach it.
 func waitingForSnapshot(r *round) {
 	r.kill(r.victim)
 	r.sleep(impairedTime / 2)
@@ -150,8 +151,8 @@ func (r *round) judge(i impairment) {
 	r.readLogs(0, false)
 }
 
-// idleLinks leaves the other hosts with nothing to say to each other: they drain, until their connections
-// have been dropped, as by a firewall, and any new ones have fallen silent. The victim still leads afterwards.
+// idleLinks makes the connections among the other hosts idle. It drains those hosts, so that the victim leads every
+// group. It then drops their connections, as a firewall might, and waits until any new ones have fallen silent.
 func (r *round) idleLinks() {
 	others, client := r.hosts[1:], r.cluster.Fleet()
 	for _, id := range others {

@@ -45,7 +45,8 @@ func (l *ledger) page(n int) []byte {
 	return b
 }
 
-// checkSum holds a counter against the adds that were saved. Too little is a lost write, and too much a doubled one.
+// checkSum checks a counter against the adds that were acknowledged. Too little means a lost write, and too much means
+// a write that ran twice.
 func checkSum(r *record, key string, got, want int64) {
 	r.expect(Durable, got >= want, "%s is %d after %d saved adds of 1", key, got, want)
 	r.expect(Once, got <= want, "%s is %d after %d adds of 1", key, got, want)
@@ -115,8 +116,8 @@ func (c *clients) audit(host afloat.HostID) {
 	}
 }
 
-// stopwatch measures each group's pause. It counts its own ticks and not the time,
-// so that a machine which stands still is not taken for a fleet that does.
+// stopwatch measures each group's pause. It counts its own ticks and not the time, so that a stall of the test machine
+// is not mistaken for a pause of the fleet.
 type stopwatch [groupCount]struct {
 	writes int64
 	paused time.Duration
@@ -131,7 +132,8 @@ func (s *stopwatch) tick(i int, writes int64) time.Duration {
 	return g.paused
 }
 
-// watchPauses checks P5.
+// watchPauses checks P5: it fails the run if a group completes no write for longer than pauseLimit, unless a severe
+// fault excuses that.
 func (c *clients) watchPauses() {
 	var watch stopwatch
 	for c.going() {
@@ -149,7 +151,7 @@ func (c *clients) watchPauses() {
 	}
 }
 
-// flow waits until every group has saved a write that was sent after the call.
+// flow waits until every group has acknowledged a write that was sent after the call.
 func (c *clients) flow() {
 	for _, l := range c.ledgers {
 		before := l.writes.Load()

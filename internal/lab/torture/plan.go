@@ -23,7 +23,8 @@ type round struct {
 	flipped afloat.HostID
 	// old is the last host whose disk was wiped or restored.
 	old afloat.HostID
-	// rewound is set once a disk was wiped or restored, and short while a group may lack a further voter.
+	// rewound is set once a disk was wiped or restored in this round. short is set while a group may lack one more
+	// voter.
 	rewound, short bool
 	// rebooted is set once a host has lost its power.
 	rebooted atomic.Bool
@@ -128,7 +129,7 @@ func (r *round) between(least, most time.Duration) time.Duration {
 
 func (r *round) linger(least, most time.Duration) { r.sleep(r.between(least, most)) }
 
-// endure keeps a fault up until every group has shown that it still takes writes, and a little longer.
+// endure waits, with the fault in force, until every group has shown that it still takes writes, and a little longer.
 func (r *round) endure() {
 	r.clients.flow()
 	if r.clients.excused.Load() == 0 {

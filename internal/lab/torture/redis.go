@@ -20,7 +20,7 @@ var errNotSent = errors.New("not connected")
 // do: they send a command again by themselves, and follow redirections.
 type plainClient struct {
 	addr string
-	// atDoor sends the commands to the host's door, and not to the host.
+	// atDoor sends the commands to the host's proxy, and not directly to the host.
 	atDoor bool
 	conn   net.Conn
 }
@@ -84,7 +84,8 @@ func (c *plainClient) close() {
 	}
 }
 
-// outcomeOf goes by the table of errors in docs/reference/redis.md. It fails for any that should not come.
+// outcomeOf classifies a reply by the table of errors in docs/reference/redis.md. It returns an error for a reply that
+// no fault explains.
 func outcomeOf(reply redcon.RESP, err error) (outcome, error) {
 	switch {
 	case errors.Is(err, errNotSent):

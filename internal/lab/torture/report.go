@@ -26,7 +26,7 @@ const (
 	Reversible   Promise = "P6"
 	CatchesUp    Promise = "P7"
 	Once         Promise = "P8"
-	// Heals is broken by a host that crashes by itself, or a fleet that stays ill once its faults are mended.
+	// Heals is broken by a host that crashes by itself, or a fleet that stays unhealthy once its faults have ended.
 	Heals Promise = "heals"
 	// Unchecked means that the torture, or a checker, could not finish.
 	Unchecked Promise = "unchecked"
@@ -152,7 +152,7 @@ func (r *record) events() []event {
 	return slices.Clip(r.story)
 }
 
-// storyText gives the time of day, as the hosts' logs do.
+// storyText returns the run's events, each with its time of day, so that they can be matched with the hosts' logs.
 func (r *record) storyText() (text []byte) {
 	for _, e := range r.events() {
 		text = fmt.Appendf(text, "%s %7.2fs  %s\n", r.began.Add(e.at).Format("15:04:05.000"), e.at.Seconds(), e.text)
@@ -209,7 +209,7 @@ func (r *record) pausedImpaired(d time.Duration) {
 	r.longestImpairedPause = max(r.longestImpairedPause, d)
 }
 
-// report is called once all else has stopped.
+// report returns the run's report. It must be called once everything else has stopped.
 func (r *record) report(seed uint64) *Report {
 	all := slices.Clone(verdicts)
 	for i := range all {

@@ -1,14 +1,12 @@
 // Package torture tries to make a fleet of real processes break its promises.
 //
-// A run is a series of rounds. In each, an operator changes the fleet while a
-// fault strikes it, and then the fault is mended and the fleet must heal. At the end,
-// one host is impaired in some lasting way, and no group may pause for long. Clients
-// work throughout, and record what they send and get. The seed decides the rounds,
-// their victims and their timing; the machine decides the rest, so a seed makes a
-// failure likely to come again, and not certain.
+// A run is a series of rounds. In each, an operator changes the fleet while a fault strikes it, and then the fault is
+// lifted and the fleet must heal. At the end, one host is impaired in some lasting way, and no group may pause for
+// long. Clients work throughout, and record what they send and get. The seed decides the rounds, their victims and
+// their timing. The machine decides the rest, so the same seed makes a failure likely to come again, but not certain.
 //
-// The faults stay within what Afloat assumes: one host at a time has a restored disk.
-// docs/internals/torture.md says how each promise is checked.
+// The faults stay within what Afloat assumes: one host at a time has a restored disk. P1 to P8 are the promises of
+// docs/concepts/promises.md, and docs/internals/torture.md says how each is checked.
 package torture
 
 import (
@@ -36,7 +34,7 @@ const (
 	// pauseLimit is P5's "one election": up to two timeouts to notice a silent leader, one
 	// to elect the next, and two for a client that waits on silent hosts to find it.
 	pauseLimit = 5 * electionTimeout
-	// patience is how long a fleet may take over anything, while nothing prevents it.
+	// patience is the timeout for any step of a fleet that no fault holds up.
 	patience = time.Minute
 	tick     = 10 * time.Millisecond
 )
@@ -44,14 +42,14 @@ const (
 // Options describe a run.
 type Options struct {
 	Seed uint64
-	// For is how long new rounds are begun. However short it is, the fleet goes
-	// forward, back and forward, and commits.
+	// For is the time after which no new round begins. However short it is, the fleet rolls forward, back and forward,
+	// and commits.
 	For time.Duration
 	// Releases are the two programs, built with [local.FaultsTag].
 	Releases []supervise.Release
 	// Dir is where the run makes its folder. The default is the temporary folder.
 	Dir string
-	// Log, unless nil, is told of each step.
+	// Log, unless nil, receives a line for each step.
 	Log io.Writer
 	// HostArgs are added to every host's flags.
 	HostArgs []string
@@ -80,9 +78,9 @@ type run struct {
 	// unmounted is set while some hosts may be running without their volumes.
 	unmounted atomic.Bool
 	operator  sync.WaitGroup
-	// connectTime is a duration that every host's orders add to its dials.
+	// connectTime is a time.Duration that is added to every dial of every host.
 	connectTime atomic.Int64
-	// read is how much of each host's log has been looked through.
+	// read is how many bytes of each host's log readLogs has checked.
 	read map[afloat.HostID]int
 }
 
@@ -133,7 +131,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 func (r *run) setUp() (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	// With little log, a host that was away for a moment needs snapshots. With more, a migration copies entries.
+	// If hosts keep little log, one that was down for a moment needs snapshots. If they keep more, a migration has
+	// entries to copy.
 	random := rand.New(rand.NewPCG(r.Seed, 3<<32))
 	flags := []string{"--keep-log", pick(random, []string{"4KiB", "24KiB", "24KiB", "1MiB"}), "--shards", pick(random, []string{"1", "3"})}
 	if r.runtime, err = os.MkdirTemp("/dev/shm", "afloat-torture-"); err != nil {
@@ -181,14 +180,14 @@ func (r *run) keepEvidence(picture func(path string) error) error {
 	)
 }
 
-// must fails the run if the torture itself could not go on.
+// must fails the run as unchecked if err, which is an error of the harness and not of the fleet, is not nil.
 func (r *run) must(err error) {
 	if err != nil {
 		r.broke(Unchecked, "%v", err)
 	}
 }
 
-// broke records a failure, unless it may be only the result of the run's ending.
+// broke records a broken promise, unless the run is ending, which may itself have caused the failure.
 func (r *run) broke(p Promise, format string, args ...any) {
 	if r.ctx.Err() == nil {
 		r.fail(p, format, args...)
@@ -212,7 +211,8 @@ func (r *run) within(limit time.Duration, condition func() bool) bool {
 	return false
 }
 
-// insist repeats a step until it succeeds. It breaks a promise if patience runs out first.
+// insist repeats a step until it succeeds, and reports whether it did. If that takes longer than patience, the promise
+// p counts as broken.
 func (r *run) insist(p Promise, what string, step func(context.Context) error) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()

@@ -13,7 +13,7 @@ import (
 
 // This file has the faults that kill a host at a chosen moment of its work on the disk.
 
-// recordSteps is how many changes replace STORE, from the write on: write, sync, rename, sync of the folder.
+// recordSteps is how many disk operations it takes to replace STORE: write, sync, rename, and sync of the folder.
 const recordSteps = 4
 
 func (r *round) arm(t faulty.Trap) {
@@ -21,7 +21,8 @@ func (r *round) arm(t faulty.Trap) {
 	r.order(r.victim, faulty.Orders{Trap: &t})
 }
 
-// caught waits for the trap, and kills the host anyway if it does not spring. Two times in three, power is lost too.
+// caught waits until the trap has killed the victim, or kills it when the limit has passed. Two times in three, the
+// victim loses power too.
 func (r *round) caught(moment string, limit time.Duration) {
 	panel := r.panel(r.victim)
 	r.within(limit, func() bool { return panel.Sprung() != "" || !r.cluster.Running(r.victim) })
@@ -66,8 +67,8 @@ func (r *round) migrateVictim(to string) (wait func()) {
 	return func() { <-done }
 }
 
-// crashInMigration sets a trap for a migration. The round's change begins only
-// once that is over, since the two would call each other off.
+// crashInMigration kills the victim at a chosen step of a migration. The round's change begins only once the migration
+// is over, since each would cancel the other.
 func (r *round) crashInMigration(moment string, trap func(to string) faulty.Trap, beginChange func()) {
 	to := r.otherBackend()
 	r.arm(trap(to))
@@ -92,8 +93,8 @@ func crashInCopy(r *round, beginChange func()) {
 	}, beginChange)
 }
 
-// crashInPin kills a voter as it raises its floor. If that did not reach its disk,
-// it has not acknowledged, and no group may use the level while it is down.
+// crashInPin kills a voter while it pins the new level in STORE. If the pin did not reach its disk, the voter has not
+// acknowledged it, and no group may use the level while that voter is down.
 func crashInPin(r *round, beginCommit func()) {
 	r.arm(faulty.Trap{Path: "/STORE", Spare: r.random.IntN(recordSteps + 2)})
 	beginCommit()
@@ -118,7 +119,8 @@ func crashInPin(r *round, beginCommit func()) {
 	r.start(r.victim)
 }
 
-// crashInInstall empties a disk, so that the first snapshots written to it are ones that it is sent.
+// crashInInstall kills the victim while it installs a snapshot. It empties the disk first, so that the first snapshots
+// written there come from peers.
 func crashInInstall(r *round) {
 	r.kill(r.victim)
 	r.wipe()

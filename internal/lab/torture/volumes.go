@@ -11,8 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// acceptDisks is the operator's answer to a new host, or a replaced or restored disk. The operator
-// looks at the mounts first, and so accepts nothing while a volume is missing.
+// acceptDisks accepts the stores that status lists as not accepted, which are those of new hosts and of replaced or
+// restored disks. A careful operator checks the mounts first, so nothing is accepted while a volume is missing.
 func (r *run) acceptDisks(ctx context.Context, status *fleet.Status) error {
 	hosts := without(status.Unaccepted, r.leaving)
 	if len(hosts) == 0 {
@@ -35,7 +35,8 @@ func mostVolumesMissing(r *round) { r.missVolumes(r.hosts[:len(r.hosts)-r.random
 func fewVolumesMissing(r *round)  { r.missVolumes(r.hosts[:1+r.random.IntN(hostCount/2)]) }
 
 // missVolumes reboots some hosts in turn, each on the empty folder beneath its volume, while clients write. Then the
-// mounts are mended, and all hosts reboot together. Every write that was saved meanwhile must be on a volume.
+// volumes are mounted again, and all hosts reboot together. Every write that was acknowledged meanwhile must be on a
+// volume.
 func (r *round) missVolumes(missing []afloat.HostID) {
 	// The volumes come back old, and until they have caught up no group has a voter to spare.
 	r.rewound, r.short = true, true
@@ -72,8 +73,8 @@ func (r *run) settled(id afloat.HostID) bool {
 	return true
 }
 
-// vouchUntilLed vouches for every host until each group has a leader. That includes the
-// volumes which have missed writes, so it is only their lost seats that keep those from counting.
+// vouchUntilLed vouches for every host until each group has a leader. That includes the hosts whose volumes have missed
+// writes, so only the loss of their seats keeps those from counting in a quorum.
 func (r *run) vouchUntilLed() {
 	r.insist(Heals, "a leader for every group, with the volumes back", func(ctx context.Context) error {
 		status, err := r.cluster.Fleet().Status(ctx)

@@ -38,7 +38,7 @@ type span struct {
 	pauseGroup                      int
 }
 
-// Check holds a history against the promises.
+// Check checks a history against the promises.
 func Check(history []Attempt, marks []Mark, limits Limits) *Verdict {
 	v := &Verdict{counts: map[string]int{}}
 	features := int64(math.MaxInt64)
@@ -143,10 +143,9 @@ func (v *Verdict) checkReadBack(history []Attempt, objects map[string][]*Attempt
 	}
 }
 
-// checkPauses finds each span's longest time in which some group completed no
-// new write. Clients write all the time, so that is a little over the true pause.
-// A pause belongs to the span in which it began, and is cut off at the next
-// mark only if that allows faults that no group is promised to ride out.
+// checkPauses finds each span's longest time in which some group completed no new write. Clients write all the time, so
+// that is a little over the true pause. A pause belongs to the span in which it began. It is cut off at a later mark
+// only if that mark allows faults on many replicas, which no group is promised to survive.
 func (v *Verdict) checkPauses(history []Attempt, limit time.Duration) {
 	done := map[int][]int64{}
 	for _, a := range history {
@@ -181,8 +180,8 @@ func (v *Verdict) checkPauses(history []Attempt, limit time.Duration) {
 
 func (s *span) offset() float64 { return time.Duration(s.pauseAt - s.At).Seconds() }
 
-// checkOverload demands that whatever was sent during an overload was either done or refused as
-// too much. Something must have been refused, or the span was no overload and shows nothing.
+// checkOverload demands that every command that was sent during an overload was either done or refused as overload.
+// Some command must have been refused, or the span was not an overload and shows nothing.
 func (v *Verdict) checkOverload(history []Attempt) {
 	for _, s := range v.spans {
 		if s.Kind != markOverload {

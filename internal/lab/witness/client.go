@@ -26,10 +26,9 @@ type request struct {
 	args []string
 }
 
-// A client has one request in flight, to one group. One that roams acts like a
-// stock client, and follows MOVED to the leader. One that does not stays with
-// its home, leader or not, so it keeps asking a replica that is cut off or has
-// just come back, and never waits for a host other than its own.
+// A client has one request in flight, to one group. A client that roams acts like a stock client, and follows MOVED to
+// the leader. Any other stays with its home host, leader or not. So it keeps asking a replica that is cut off or has
+// just come back, and never waits for another host.
 type client struct {
 	rec    *recorder
 	group  *group
@@ -83,7 +82,7 @@ func (c *client) run(ctx context.Context, think time.Duration) {
 	}
 }
 
-// draw picks the next request. Now and then a read goes to a key of the past.
+// draw picks the next request. Now and then a read goes to a key that the clients have stopped writing.
 func (c *client) draw() *request {
 	age := int64(time.Since(c.rec.start) / keyLife)
 	value := strconv.FormatUint(c.random.Uint64(), 36)
@@ -136,7 +135,7 @@ func (c *client) request(op, key, value string) *request {
 	return r
 }
 
-// digest stands for a long value in the history.
+// digest returns a hash that stands for a long value in the history, or a short value itself.
 func digest(value string) string {
 	if len(value) <= 64 {
 		return value
@@ -144,7 +143,7 @@ func digest(value string) string {
 	return fmt.Sprintf("%.12x", sha256.Sum256([]byte(value)))
 }
 
-// identify gives a write the next request id, and gives up the earlier ones.
+// identify gives a write the next request id, and tells the group that the earlier ids will not be sent again.
 func (c *client) identify(r *request) *request {
 	c.seq++
 	id, seq := strconv.FormatUint(c.id, 10), strconv.FormatUint(c.seq, 10)

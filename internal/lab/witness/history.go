@@ -1,12 +1,11 @@
-// Package witness records what clients of the reference service send and get
-// back, and holds that record against the promises in the README.
+// Package witness is a history checker. It records what clients of the Redis service send and get back, and checks that
+// record against the promises in the README.
 //
-// It was written from the documents alone, and imports nothing of Afloat's, so
-// that it shares no mistake with what it checks. It injects no faults: whoever
-// has the machines does that, with host.sh and operate.sh beside this file.
+// It was written from the documents alone, and imports nothing of Afloat's, so that it shares no mistake with what it
+// checks. It injects no faults: whoever has the machines does that, with host.sh and operate.sh beside this file.
 //
-// It assumes that one process records, so that all times come from one clock,
-// and that no group changes its members meanwhile.
+// It assumes that one process records, so that all times come from one clock, and that no group changes its members
+// meanwhile.
 package witness
 
 import (
@@ -78,7 +77,8 @@ func (a *Attempt) orderly() bool {
 	return a.Busy || slices.Contains([]string{"", "MOVED", "FEATURE"}, a.Error) || a.Error == "ERR" && a.refused()
 }
 
-// A Mark is a line that the operator wrote on the recorder's machine.
+// A Mark is a timestamped line that the operator wrote on the recorder's machine, to say which faults follow or what
+// has happened.
 type Mark struct {
 	At   int64 // Unix nanoseconds
 	Kind string

@@ -29,8 +29,8 @@ func apply(state string, a *Attempt) (next, reply string) {
 	return a.Value, "OK"
 }
 
-// model takes an *Attempt as input. Both keys of a pair are one object to it,
-// so an MSET that wrote only one of them is as wrong as a stale read.
+// model is Porcupine's model of one object, and takes an *Attempt as input. The two keys of a pair are one object, so
+// an MSET that wrote only one of them is as wrong as a stale read.
 var model = porcupine.Model{
 	Init: func() any { return "" },
 	Step: func(state, input, _ any) (bool, any) {
@@ -45,12 +45,11 @@ var model = porcupine.Model{
 	},
 }
 
-// operations turns one object's attempts into what Porcupine checks.
+// operations turns one object's attempts into the operations that Porcupine checks.
 //
-// A refused attempt is left out, so any effect of it is unexplained. One with
-// no answer may take effect at any later time. All attempts with one id are one
-// operation, from the first that was not refused to the earliest answer, so a
-// second effect is unexplained too. differ names an id that got two answers.
+// A refused attempt is left out, so the check fails if it had any effect. An attempt with no answer may take effect at
+// any later time. All attempts with one id are one operation, from the first that was not refused to the earliest
+// answer, so the check also fails if it took effect twice. differ is an id that got two different answers, or "".
 func operations(attempts []*Attempt) (ops []porcupine.Operation, differ string) {
 	byID := map[string]int{}
 	for _, a := range attempts {

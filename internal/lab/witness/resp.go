@@ -69,7 +69,7 @@ func (l *line) do(args ...string) (reply, error) {
 	return l.receive()
 }
 
-// directMark leads a connection past the door, to the host itself: see docs/internals/redis.md.
+// directMark makes a connection bypass the proxy, and go to the host itself: see docs/internals/redis.md.
 const directMark = "*0\r\n"
 
 // send writes commands all at once. The timeout is for their replies too.

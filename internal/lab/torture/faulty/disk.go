@@ -17,13 +17,14 @@ import (
 const (
 	// syncTime is what a healthy sync takes: long enough for a kill to land inside one.
 	syncTime = 500 * time.Microsecond
-	// trapTime ends the wait of a trap that is set off, and sees too few changes.
+	// trapTime is how long after a trap is set off it kills the host, even if fewer than Trap.Spare changes have
+	// followed.
 	trapTime = 100 * time.Millisecond
 )
 
 var backendName = regexp.MustCompile("flat|pebble|bolt")
 
-// faultyFS is the real file system, with orders obeyed and every change recorded.
+// faultyFS is the real file system, with the ordered faults injected and every change recorded for undoing.
 type faultyFS struct {
 	disk.FS
 	orders *standing
@@ -35,7 +36,7 @@ type faultyFS struct {
 	spared  int
 }
 
-// before is called ahead of every change, and may not return.
+// before is called ahead of every change. It kills the process if a trap says so.
 func (f *faultyFS) before(what, path string, data []byte) {
 	trap := f.orders.Load().Trap
 	if trap == nil {
@@ -70,7 +71,7 @@ func (f *faultyFS) full(path string) bool {
 	return o.Full && strings.Contains(path, o.Only)
 }
 
-// sync takes its time, and says whether it fails.
+// sync simulates a sync: it waits for as long as the orders say, and returns EIO if they make it fail.
 func (f *faultyFS) sync(path string) error {
 	for began := time.Now(); time.Since(began) < syncTime+f.orders.Load().SlowSync; {
 		time.Sleep(syncTime)
@@ -125,7 +126,8 @@ func (f *faultyFS) Link(from, to string) error {
 	return f.undo.change(func() error { return os.Link(from, to) }, to)
 }
 
-// MkdirAll syncs what the real one does: the name of each folder that it makes, and of the one it finds.
+// MkdirAll makes the same names durable as disk.OS does: that of each folder that it makes, and that of the first one
+// that it finds to exist.
 func (f *faultyFS) MkdirAll(dir string) error {
 	f.before("make", dir, nil)
 	if _, err := os.Stat(dir); err != nil {
@@ -175,7 +177,7 @@ func (f *faultyFile) Truncate(size int64) error {
 	return f.recordedFile.Truncate(size)
 }
 
-// Allocate takes no blocks: this disk is full when it is told to be.
+// Allocate only sets the size, and reserves no blocks, since this disk is full only when its orders say so.
 func (f *faultyFile) Allocate(size int64) error {
 	if now, err := f.Size(); err != nil || now >= size {
 		return err

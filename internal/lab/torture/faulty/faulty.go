@@ -1,12 +1,12 @@
-// Package faulty gives a real host process a disk, a network and state machines that fail on order.
+// Package faulty gives a real host process a disk, a network and state machines that fail on command.
 //
-// A host that is built with the tag afloat_lab, and started with --faults, calls
-// [Attach]. Whoever tortures it holds a [Panel]. The two share only a folder, so
-// orders stay in force when the host restarts, on either release.
+// A host that is built with the tag afloat_lab, and started with --faults, calls [Attach]. The test that injects the
+// faults holds a [Panel], through which it gives the host [Orders]. The two share only a folder, so orders stay in
+// force when the host restarts, on either release.
 //
-// The store's files are real, but a sync is not: the disk keeps a record of how
-// to undo every change, and a sync discards it. So a killed host keeps all that it
-// wrote, as with a page cache, until [Panel.CutPower] plays that record back.
+// The store's files are real, but a sync is not: the disk keeps a record of how to undo every change, and a sync
+// discards that record. So a killed host keeps all that it wrote, as with a page cache, until [Panel.CutPower] undoes
+// the unsynced changes.
 package faulty
 
 import (
@@ -35,7 +35,7 @@ type Orders struct {
 	Mute, Deaf []string
 	// OnlyLarge lets a connection to those peers work until it meets a full-sized packet.
 	OnlyLarge bool
-	// HangUp are addresses too. The connections that this host has dialled to them are closed, once.
+	// HangUp has addresses of peers too. The connections that this host has dialled to them are closed, once.
 	HangUp []string
 	// These are added to every dial, every sync, and every call of a state machine's Apply or Restore.
 	SlowDial, SlowSync, SlowApply, SlowRestore time.Duration
@@ -47,11 +47,11 @@ type Orders struct {
 
 // A Trap kills the host in the middle of its work on the disk. It springs once.
 type Trap struct {
-	// The first change to a path that contains Path sets it off. With Authority,
-	// that must be the write of a STORE record which names that backend first.
+	// The first change to a path that contains Path sets the trap off. If Authority is set, that change must be the
+	// write of a STORE record which names that backend as the authority.
 	Path, Authority string
-	// Spare is how many changes are let through from then on. They are counted in
-	// that path's folder, or with an empty Path anywhere.
+	// Spare is how many changes are let through from then on, before the host is killed. They are counted in that
+	// path's folder, or anywhere if Path is empty.
 	Spare int
 }
 
@@ -84,7 +84,7 @@ func (p Panel) Obeyed() bool {
 	return bytes.Equal(given, obeyed)
 }
 
-// Sprung returns the change that a trap killed the host before, or "".
+// Sprung returns the change that the host was about to make when a trap killed it, or "" if no trap has.
 func (p Panel) Sprung() string {
 	b, _ := os.ReadFile(p.path("sprung"))
 	return string(b)
@@ -116,7 +116,7 @@ func (s *standing) refresh() error {
 	return os.WriteFile(s.panel.path("obeyed"), text, 0o600)
 }
 
-// Attach puts a host's disk, network and state machines under a panel, for the life of the process.
+// Attach makes a host's disk, network and state machines obey a panel's orders, for the life of the process.
 func Attach(c *afloat.Config, p Panel) error {
 	orders := &standing{panel: p}
 	orders.Store(new(Orders))

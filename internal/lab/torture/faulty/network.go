@@ -30,7 +30,7 @@ func (s *standing) dial(ctx context.Context, addr string) (net.Conn, error) {
 	return wrapped, nil
 }
 
-// mute and deaf report whether so many bytes are held back on their way to a peer, or from it.
+// mute and deaf report whether a write or a read of the given size is held back on its way to a peer, or from it.
 func (s *standing) mute(addr string, bytes int) bool { return s.holds(s.Load().Mute, addr, bytes) }
 func (s *standing) deaf(addr string, bytes int) bool { return s.holds(s.Load().Deaf, addr, bytes) }
 
@@ -46,7 +46,7 @@ func (s *standing) hangUp(addrs []string) {
 	}
 }
 
-// conn holds back what may not pass, as TCP would: it arrives late, or never.
+// conn is a connection that holds data back while its link is cut, as TCP would: the data arrives late, or never.
 type conn struct {
 	net.Conn
 	orders *standing
@@ -69,7 +69,8 @@ func (c *conn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// Close does not tell a peer that cannot hear us until it can.
+// Close closes the connection at this end at once. If the link to the peer is cut, the peer learns of the close only
+// when the cut ends.
 func (c *conn) Close() error {
 	c.closed.Store(true)
 	c.orders.conns.Delete(c)
@@ -85,7 +86,7 @@ func (c *conn) Close() error {
 	return c.SetDeadline(time.Now())
 }
 
-// outlast waits until a cut is mended, and reports false if the connection is closed first.
+// outlast waits until a cut ends, and reports false if the connection is closed first.
 func (c *conn) outlast(cut func(string, int) bool, bytes int) bool {
 	for cut(c.addr, bytes) {
 		if c.closed.Load() {

@@ -13,18 +13,18 @@ import (
 
 const sectorBytes = 512
 
-// Loss counts what a power cut took back.
+// Loss counts the changes that a power cut has undone.
 type Loss struct{ Writes, TornWrites, Names int }
 
 // Flush makes all that a stopped host wrote durable, as time would. It must come
 // before anything else changes the store.
 func (p Panel) Flush() error { return os.RemoveAll(p.path("undo")) }
 
-// CutPower takes back changes that a stopped host made to its store and did not
-// sync: half of the time all, and otherwise any part that package disk allows.
+// CutPower undoes changes that a stopped host made to its store and did not sync. Half of the time it undoes all of
+// them, and otherwise any subset that the contract of package disk allows.
 func (p Panel) CutPower(store string, random *rand.Rand) (Loss, error) {
 	c := powerCut{panel: p, random: random, total: random.IntN(2) == 0}
-	// A folder is visited before it is read, so what comes back in it is visited too.
+	// WalkDir visits a folder before it lists it, so the files that undoNames restores there are visited too.
 	err := filepath.WalkDir(store, func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case path == store && errors.Is(err, fs.ErrNotExist):
@@ -46,8 +46,8 @@ type powerCut struct {
 	total  bool
 }
 
-// undoNames goes from the last change to the first. One that is kept keeps the
-// earlier changes of its names.
+// undoNames undoes a folder's unsynced changes of names, from the last to the first. If a change survives, so do the
+// earlier changes of the same names.
 func (c *powerCut) undoNames(dir string) error {
 	log, _ := os.ReadFile(filepath.Join(c.panel.namesOf(dir), "log"))
 	settled := map[string]bool{}
@@ -108,11 +108,11 @@ func (c *powerCut) undoEdits(path string) error {
 			return err
 		}
 	}
-	// The edits are spent, and a second name of the file must not find them.
+	// The record of edits is deleted, so that they are not undone again through a second hard link of the file.
 	return errors.Join(c.tear(f, edits[:kept]), os.Remove(c.panel.editsOf(info)))
 }
 
-// tear loses sectors. One that keeps a write keeps the earlier writes to it.
+// tear reverts random sectors of the edits. A sector that keeps a write also keeps the earlier writes to it.
 func (c *powerCut) tear(f *os.File, edits []edit) error {
 	settled := map[int64]bool{}
 	for _, e := range slices.Backward(edits) {

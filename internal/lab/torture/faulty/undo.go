@@ -55,7 +55,7 @@ func (p Panel) namesOf(dir string) string {
 	return p.path("undo", "names", url.PathEscape(filepath.Join(filepath.Base(filepath.Dir(dir)), filepath.Base(dir))))
 }
 
-// change records what some paths name, and then calls do, which changes them at one stroke.
+// change records what the paths name at present, and then calls do, which must change them atomically.
 func (u *undo) change(do func() error, paths ...string) error {
 	u.names.Lock()
 	defer u.names.Unlock()
@@ -87,8 +87,8 @@ func (u *undo) change(do func() error, paths ...string) error {
 	return do()
 }
 
-// create makes a file if there is none. It is made aside, so that it never has
-// its name together with the edits of a dead file that had the same inode.
+// create makes a file if there is none. The file is made in another folder and renamed, so that its name never exists
+// together with the recorded edits of a deleted file that had the same inode.
 func (u *undo) create(path string) error {
 	if _, err := os.Stat(path); err == nil {
 		return nil
@@ -160,7 +160,8 @@ func (f *recordedFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// Links counts the names that are kept for an undo too, so no file is shrunk that one may bring back.
+// Links also counts the hard links that are kept for an undo, so that the store does not shrink a file that an undo may
+// bring back.
 func (f *recordedFile) Links() (int, error) {
 	info, err := f.Stat()
 	if err != nil {
@@ -204,8 +205,8 @@ func (f *recordedFile) record(h editHeader) (err error) {
 	return err
 }
 
-// sync makes the edits so far durable, unless wait fails. Those that come
-// meanwhile wait too, so that none is made durable by luck.
+// sync makes the edits so far durable, unless wait fails. New edits are blocked meanwhile, so that none becomes durable
+// without a sync of its own.
 func (f *recordedFile) sync(wait func() error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
