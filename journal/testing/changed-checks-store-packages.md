@@ -10,3 +10,6 @@
 | `TestTalliesLastUntilARebootOrARestore`, "a void mark" | Nothing, but `Void` now also makes a later `Close` write `DISOWNED`. Only this test calls it without `Disown`. | The test's crash fails every write to the disk, so the void mark is still the only evidence. |
 | the planted bugs in `internal/store` | Their text follows the new names. | Each makes the same change. |
 | `mark-not-checked`, `mark-not-needed-after-a-stop-in-good-order`, `rollback-not-stale`, `mark-of-another-generation-believed`, `mark-moved-away-still-vouches`, `runs-notes-ignored` | They are planted in `freshness`. | Each breaks the same rule, and names the same checks. |
+
+Afterwards 21 planted bugs were run: all that moved to another file, and all whose wrong code was rewritten by hand. Each was caught by every check that it names.
+The store's other planted bugs still apply and compile, and were not run.
