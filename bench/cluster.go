@@ -23,10 +23,11 @@ import (
 	"github.com/afloat-raft/afloat/certs"
 )
 
-// minFreeBytes is where a run is ended, before it fills the disk.
+// minFreeBytes is the free space at which a run is ended, so that it does not fill the disk.
 const minFreeBytes = 8 << 30
 
-// slowDiskOperations is how many reads, and how many writes, a slow disk takes in a second. narrowDiskMiB is how much a narrow one does.
+// slowDiskOperations is how many reads, and how many writes, a slow disk takes in a second. narrowDiskMiB is how many
+// MiB a narrow disk transfers in a second.
 const slowDiskOperations, narrowDiskMiB = 500, 100
 
 // cluster is five processes of one contender.
@@ -46,7 +47,7 @@ type process struct {
 	reports *json.Decoder
 }
 
-// runtimeDir is where the Afloat process with some folder keeps its mark.
+// runtimeDir returns where the Afloat process whose data is in nodeDir keeps its watermark.
 func runtimeDir(nodeDir string) string {
 	return filepath.Join("/dev/shm", filepath.Base(filepath.Dir(nodeDir)))
 }
@@ -226,7 +227,7 @@ func (c *cluster) settle() error {
 	return errors.New("a mirror is still not attached")
 }
 
-// check reads every group, and holds it against all that was acknowledged.
+// check reads every group, and compares its state with all the writes that were acknowledged.
 func (c *cluster) check() error {
 	led, err := c.leaders()
 	if err != nil {

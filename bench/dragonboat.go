@@ -87,7 +87,8 @@ func (s dragonboatSetting) start(o nodeOptions) (system, error) {
 	return sys, nil
 }
 
-// leads also spreads the leaders before the first load, as evenly as Afloat's start out.
+// leads reports whether this process leads a group. Before the first load it also transfers leaderships, so that they
+// are spread as evenly as Afloat's are at the start.
 func (s *dragonboatSystem) leads(group int) bool {
 	leader, _, known, err := s.host.GetLeaderID(uint64(group))
 	leading := err == nil && known && leader == s.id

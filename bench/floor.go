@@ -15,12 +15,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The floor does the least that five replicas must. The first process sends each write to the other four,
-// all five checksum it and put it on the disk, and it counts once the first process and two others have it.
-// A read is the same round without the disk. There are no groups, terms or frames.
+// The floor is a contender that shows the lowest possible cost: it does the least that five replicas must. The first
+// process sends each write to the other four. All five checksum it and put it on the disk, and it counts once the first
+// process and two others have it. A read is the same round without the disk. There are no groups, terms or frames.
 //
-// Each process works on one thread, sleeps when it is idle, and overwrites one file past the page cache.
-// It calls the kernel behind the back of Go's scheduler, which would otherwise wake threads of its own.
+// Each process works on one thread, sleeps when it is idle, and overwrites one file, bypassing the page cache. It makes
+// raw system calls, since Go's scheduler would otherwise wake threads of its own.
 const floorName = "floor"
 
 func init() {
@@ -203,7 +203,8 @@ func sendAtOnce(socket int) error {
 	return unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 }
 
-// must ends a process of a cluster. The driver then shows the end of its log.
+// must ends a cluster's process if err is not nil. The benchmark's main process then shows the end of that process's
+// log.
 func must(err error) {
 	if err != nil {
 		log.Panic(err)

@@ -12,8 +12,8 @@ import (
 	wal "github.com/hashicorp/raft-wal"
 )
 
-// hashicorp/raft has one group a process. It runs on raft-wal, with large batches and a log cache.
-// With the others' window its peak is little more than half as high.
+// hashicorp/raft has one group in each process. It runs on raft-wal, with large batches and a log cache. It has a
+// smaller window of requests in flight, since with the default window its peak is little more than half as high.
 func init() { register(contender{name: "hashicorp-wal", window: 8192, start: startHashicorp}) }
 
 type hashicorpSystem struct {

@@ -20,8 +20,8 @@ type load struct {
 	Reads  bool // in place of writes
 	Bytes  int  // of each write: a multiple of 8, from 16 up
 	For    time.Duration
-	// Rate, unless 0, is writes a second, sent when due whatever is in flight.
-	// With 0, Window writes are kept in flight, which may be none.
+	// Rate, unless 0, is the writes a second, each of which is sent when it is due, however many are in flight. If Rate
+	// is 0, Window writes are kept in flight, and Window may be 0 too.
 	Rate   float64
 	Window int
 }
@@ -36,7 +36,7 @@ type outcome struct {
 	Starved int
 	// StaleReads counts wrong answers, so it must be 0.
 	StaleReads uint64
-	// FailedBy divides Failed by the error.
+	// FailedBy breaks Failed down by error.
 	FailedBy map[string]uint64
 }
 
@@ -234,7 +234,7 @@ func (g *generator) ledgers() []ledger {
 	return all
 }
 
-// check holds a group's state against its ledger. A failed write may have been applied.
+// check compares a group's state with its ledger. It allows for failed writes, which may have been applied.
 func (l ledger) check(group int, state checksum) error {
 	if state == l.checksum || (state.Count > l.Count && state.Count <= l.Count+l.Failed) {
 		return nil

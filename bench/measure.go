@@ -85,7 +85,7 @@ type totals struct {
 	rssBytes, diskBytes   float64
 	mirror                mirrorReport
 	latency               *hdr.Histogram
-	// failedBy divides failed by the error, as errorName gives it.
+	// failedBy breaks failed down by error, under the names that errorName gives.
 	failedBy map[string]float64
 }
 
@@ -230,9 +230,9 @@ func (t *trial) saturate(name string, l load) error {
 	return nil
 }
 
-// outlastBurst runs a load until the disk has taken all that it can take faster than its
-// sustained speed, and records the first seconds as the burst. It gives up on a
-// contender so slow that the disk is not what limits it.
+// outlastBurst runs a load until the disk's allowance for bursts is used up, so that later figures show its sustained
+// speed. It records the first seconds as the burst. It gives up on a contender so slow that the disk is not what limits
+// it.
 func (t *trial) outlastBurst(name string, l load) error {
 	const sliceLength, mostSlices = 5 * time.Second, 12
 	l.For = sliceLength

@@ -7,8 +7,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// mirror watches this process's mirror, if it has one. A store detaches a mirror that keeps
-// it waiting, and then runs at the speed of the authority alone, so a figure must say if it did.
+// mirror watches this process's mirror, if it has one. A store detaches a mirror that keeps it waiting, and then runs
+// at the speed of the authority alone. So each figure must say whether that happened.
 var mirror mirrorWatch
 
 type mirrorWatch struct {
@@ -16,9 +16,10 @@ type mirrorWatch struct {
 	looks, attached atomic.Uint64
 }
 
-// mirrorReport counts since the process began.
+// mirrorReport describes the mirror, with counts since the process began.
 type mirrorReport struct {
-	// Attached counts the Looks that found the mirror getting each write, and synced if it is the way back.
+	// Looks counts the polls of the mirror's status. Attached counts those that found the mirror getting each write,
+	// and, if it is the rollback mirror, also syncing each.
 	Looks, Attached uint64
 	Detaches        uint64
 	// Lagging means that the mirror is detached now.

@@ -21,7 +21,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// order is what the driver asks of a process, on its standard input. One field is set.
+// order is what the benchmark's main process (the driver) asks of a cluster's process, on its standard input. One field
+// is set.
 type order struct {
 	Leads   bool   `json:",omitempty"`
 	Load    *load  `json:",omitempty"`
@@ -31,7 +32,7 @@ type order struct {
 	Profile string `json:",omitempty"` // goes with Load
 }
 
-// report is the answer, on its standard output.
+// report is a process's answer to an order, on its standard output.
 type report struct {
 	Leads   []int
 	Outcome outcome

@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/bench/summary"
 )
 
-// fixed stands in for a peer's name where a target is a plain number.
+// fixed takes the place of a competing library's name where a target is a plain number.
 const fixed = summary.Fixed
 
 type row = summary.Row

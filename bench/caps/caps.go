@@ -20,10 +20,9 @@ import (
 // cpuPeriod is the kernel's default, and what a container's CPU limit uses.
 const cpuPeriod = 100 * time.Millisecond
 
-// Caps gives each host a slow disk, or all hosts one, and can ration each host's CPU.
-// They are cgroups of version 1 below our own. The kernel hands out a cap in slices
-// of 100 ms, so whoever overruns one stalls the whole group until the next.
-// The zero value caps nothing.
+// Caps gives each host a slow disk, or all hosts one shared slow disk, and can limit each host's CPU and memory. The
+// limits are cgroups of version 1, below this process's own. The kernel enforces a limit in slices of 100 ms, so a
+// process that uses up a slice stalls its whole cgroup until the next. The zero value limits nothing.
 type Caps struct {
 	// disks, cpus and memories hold each host's cgroup, in the order of the ids.
 	disks, cpus, memories []string
@@ -78,7 +77,7 @@ func (c *Caps) AddDevice(dir string) error {
 	return err
 }
 
-// Join returns shell commands that move the shell to a host's disk, CPU and memory.
+// Join returns shell commands that move the shell into a host's cgroups for disk, CPU and memory.
 func (c *Caps) Join(id afloat.HostID) string {
 	if !c.Active() {
 		return ""
@@ -148,7 +147,7 @@ func NumberAfter(file, label string) (number float64) {
 	return number
 }
 
-// Saturate is a neighbour that writes to a host's disk as fast as it can, until ctx ends.
+// Saturate plays a noisy neighbour, which writes to a host's disk as fast as it can until ctx ends.
 func (c *Caps) Saturate(ctx context.Context, id afloat.HostID, file string) error {
 	for {
 		err := exec.CommandContext(ctx, "sh", "-c", c.Join(id)+`exec dd if=/dev/zero of="$0" bs=1M count=64 conv=notrunc,fsync`, file).Run()
@@ -160,7 +159,7 @@ func (c *Caps) Saturate(ctx context.Context, id afloat.HostID, file string) erro
 	}
 }
 
-// Remove waits a little for processes that are still exiting.
+// Remove deletes the cgroups. It waits a little for processes that are still exiting.
 func (c *Caps) Remove() (failures error) {
 	for _, group := range slices.Concat(c.disks, c.cpus, c.memories) {
 		failures = errors.Join(failures, WhileBusy(func() error { return os.Remove(group) }))

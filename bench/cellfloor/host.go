@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// logBytes is the size of the file that is overwritten round and round, so that no sync has to allocate a block.
+	// logBytes is the size of the log file, which is overwritten as a ring so that no sync has to allocate a block.
 	logBytes = 4 << 20
 	// A frame's header has the number of its batch, that of the last batch that its sender has synced, and the length of its writes.
 	headerBytes = 24
@@ -27,7 +27,7 @@ type connection struct {
 	owed, acknowledged uint64
 }
 
-// heldReply waits until its batch is committed.
+// heldReply is a reply to a client that is held until its batch is committed.
 type heldReply struct {
 	to    *connection
 	batch uint64
@@ -157,7 +157,8 @@ func (h *host) takeFrame(peer *connection, input []byte) int {
 	return end
 }
 
-// answer sends the replies whose batch two followers have. The leader has synced each batch in the turn that sent it.
+// answer sends the replies whose batch two followers have synced. That makes a majority, since the leader syncs each
+// batch in the turn of the loop that sends it.
 func (h *host) answer() {
 	var synced [cellSize - 1]uint64
 	for i, peer := range h.peers {
@@ -214,7 +215,7 @@ func (c *connection) sendFrame(batch, synced uint64, writes []byte) {
 	c.flush()
 }
 
-// flush drops what a broken connection does not take.
+// flush writes the connection's pending output. It drops what a broken connection does not take.
 func (c *connection) flush() {
 	for rest, n := c.out, 1; len(rest) > 0 && n > 0; rest = rest[n:] {
 		n = transfer(unix.SYS_WRITE, c.fd, rest, 0)

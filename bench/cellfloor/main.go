@@ -1,11 +1,14 @@
-// Cellfloor is the floor of a fleet: it does the least that five replicas must, on the fleet's own machines and ports.
+// Cellfloor measures the lowest possible cost (the floor) of a fleet. It does the least that five replicas must, on the
+// fleet's own machines and ports.
 //
-// Each five hosts in a row of the cluster file are a cell, and each host leads its share of the cell's groups. Once a tick it
-// sends the requests that have come to the other four. All five write and sync them, and the clients are answered once the
-// leader and two others have. A read takes the same round without the disk. There are no terms, heartbeats, snapshots or recovery.
+// Each five consecutive hosts of the cluster file are a copyset (cell), and each host leads its share of the copyset's
+// groups. Once a tick, a host sends the requests that have come to the other four. All five write and sync them, and
+// the clients are answered once the leader and two others have. A read takes the same round without the disk. There are
+// no terms, heartbeats, snapshots or recovery.
 //
-// It speaks enough of the reference service's protocol for `afloat bench --watch=false` to load it and to check its answers.
-// One thread does everything, behind the back of Go's scheduler, so run it with GODEBUG=asyncpreemptoff=1.
+// It speaks enough of the Redis service's protocol for `afloat bench --watch=false` to load it and to check its
+// answers. One thread does everything, with raw system calls that bypass Go's scheduler, so run it with
+// GODEBUG=asyncpreemptoff=1.
 package main
 
 import (
@@ -53,7 +56,7 @@ func main() {
 	h.serve(clients)
 }
 
-// topologyOf deals the groups to the cells in turn, and each cell's groups to its hosts, as `afloat init` does.
+// topologyOf assigns the groups to the copysets in turn, and each copyset's groups to its hosts, as `afloat init` does.
 func topologyOf(cluster fleet.Cluster) []byte {
 	topology := kv.Topology{Hosts: map[afloat.HostID]string{}}
 	var ids []afloat.HostID

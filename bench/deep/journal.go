@@ -13,8 +13,8 @@ import (
 
 const kindName = "journal"
 
-// journal is a state machine that appends every command to a file. It costs next to nothing, so the library is what is measured.
-// Its stamp is kept in memory, which serves only because no host restarts.
+// journal is a state machine that appends every command to a file. It costs next to nothing, so the library is what is
+// measured. Its stamp is kept in memory, which is enough only because no host restarts.
 type journal struct {
 	file  *os.File
 	stamp *afloat.Stamp

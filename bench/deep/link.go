@@ -9,8 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startLink makes a long link of a fixed speed out of one tun device. Each packet for the far address comes back from
-// that address, for the near one. So the hosts' own TCP sees the round trip, which a proxy would hide.
+// startLink simulates a link with a long delay and a fixed speed, on one tun device. Each packet that is sent to the
+// far address comes back with the two addresses swapped. So the hosts' own TCP sees the round trip, which a proxy would
+// hide.
 func startLink(delay time.Duration, bytesPerSecond float64) (near, far string, err error) {
 	near, far = "10.9.0.1", "10.9.0.2"
 	tun, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)

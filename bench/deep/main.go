@@ -1,7 +1,8 @@
 // Deep measures the refill of one large group whose state is on disk, under load.
 //
-// Host 1 founds the group on a file of random bytes, and takes writes. Host 2 is then added. Both run in this process, and talk over TCP.
-// The program prints how long the refill took, what the stores and the memory grew to, and what the writes felt. It fails if the two files differ.
+// Host 1 bootstraps the group on a file of random bytes, and takes writes. Host 2 is then added. Both run in this
+// process, and talk over TCP. The program prints how long the refill took, how large the stores and the memory grew,
+// and the latency of the writes. It fails if the two files differ.
 package main
 
 import (
@@ -96,7 +97,8 @@ func start(id afloat.HostID, folder, listenOn, dialTo string) (*afloat.Host, err
 	})
 }
 
-// found returns once the group is at its level, and the store has let go of its first snapshot, which is a full one.
+// found bootstraps the group. It returns once the group is at its level, and the store has deleted the first snapshot,
+// which has a full copy of the state.
 func found(ctx context.Context, host *afloat.Host) error {
 	group, err := host.Create(ctx, 1, kindName, 1)
 	if err == nil {
@@ -148,7 +150,8 @@ func refill(ctx context.Context, hosts [2]*afloat.Host) error {
 	return nil
 }
 
-// load writes at a steady rate for as long as more says, which it asks every 10 ms. It returns the p99 and the longest latency.
+// load writes at a steady rate until more returns false, and calls more every 10 ms. It returns the p99 and the longest
+// latency.
 func load(group *afloat.Group, more func() bool, limit time.Duration) (summary string, failure error) {
 	var mu sync.Mutex
 	var pending sync.WaitGroup

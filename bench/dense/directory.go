@@ -12,7 +12,7 @@ import (
 	admin "github.com/afloat-raft/afloat/fleet"
 )
 
-// This file has what differs under -fleet.
+// This file has the code that runs only with -fleet.
 
 func (s settings) cluster() admin.Cluster {
 	c, addresses := admin.Cluster{Groups: s.groups}, strings.Split(s.peers, ",")
@@ -22,7 +22,8 @@ func (s settings) cluster() admin.Cluster {
 	return c
 }
 
-// startInFleet has the groups founded at the chosen protocol level. Their kind has a second level, for the commit to raise them to.
+// startInFleet starts a host of a fleet, whose groups are bootstrapped at the chosen protocol level. Their kind has a
+// second application level, so that the commit has a level to raise.
 func startInFleet(s settings, config afloat.Config) (*afloat.Host, error) {
 	config.Kinds[0].MinProtocol, config.Kinds[0].Level = uint16(s.level), 2
 	agent, err := admin.Start(config, admin.Options{Cluster: s.cluster()})
@@ -59,7 +60,8 @@ func initFleet(f *fleet) figures {
 	})
 }
 
-// commit also gives the seconds at which each of its phases began. The groups are compared before the first.
+// commit times the commit of a rollout, and also gives the second at which each of its phases began. The groups are
+// compared before the first phase.
 func commit(f *fleet) figures {
 	phases, began := figures{}, time.Now()
 	note := func(e admin.Event) {

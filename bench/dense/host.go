@@ -144,14 +144,14 @@ func (h *host) obey(ctx context.Context, o order, result figures) error {
 	return nil
 }
 
-// home returns a group's first founder.
+// home returns a group's first initial member, which is meant to lead it.
 func (h *host) home(g *afloat.Group) afloat.HostID {
 	return afloat.HostID((int(g.ID())-1)%h.hosts + 1)
 }
 
 func (h *host) isHome(g *afloat.Group) bool { return h.home(g) == h.ID() }
 
-// forGroups does something for each of the groups that it picks, for many at a time.
+// forGroups calls do for each group that pick accepts, for many groups at a time.
 func (h *host) forGroups(ctx context.Context, pick func(*afloat.Group) bool, do func(context.Context, *afloat.Group) error) error {
 	const atOnce = 1024
 	var next atomic.Int64
@@ -218,7 +218,8 @@ func (h *host) read(ctx context.Context, result figures) error {
 	return *cmp.Or(failure.Load(), new(error))
 }
 
-// await returns once no group has some trouble.
+// await polls count until it returns 0 or an error, or ctx ends. count returns how many groups still have the named
+// trouble.
 func await(ctx context.Context, poll time.Duration, trouble string, count func() (int, error)) error {
 	for ; ; time.Sleep(poll) {
 		if left, err := count(); left == 0 || err != nil {
@@ -267,7 +268,8 @@ func (h *host) count(ctx context.Context, result figures) error {
 	return err
 }
 
-// idle collects the garbage only afterwards, since Go then spends seconds on giving the memory back.
+// idle measures what an idle host costs. It collects the garbage only after measuring the CPU, since Go then spends
+// seconds on giving the memory back.
 func (h *host) idle(result figures) {
 	before := cpuSeconds()
 	took := seconds(func() { time.Sleep(h.idleFor) })

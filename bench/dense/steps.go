@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// steps are what can be measured. The faults strike the last host, and the first measures the pauses.
+// steps are what can be measured. The faults strike the last host, and the first host measures the pauses.
 var steps = map[string]func(*fleet) figures{
 	"alone": func(f *fleet) figures {
 		f.tell(1, order{Do: "create one"})
@@ -23,7 +23,8 @@ var steps = map[string]func(*fleet) figures{
 	"busy":    func(f *fleet) figures { return f.tell(1, order{Do: "busy"}) },
 	"scatter": func(f *fleet) figures { return f.tellAll("scatter") },
 	"switch":  func(f *fleet) figures { return f.watching(func() { f.tell(1, order{Do: "switch"}) }) },
-	// A host that has lately been short of processors, as in "create", goes on batching its requests for a while. "rest" outwaits that.
+	// A host that has lately been short of processors, as in "create", goes on batching its requests for a while.
+	// "rest" waits until that is over.
 	"rest": func(*fleet) figures { return figures{"s": seconds(func() { time.Sleep(12 * time.Second) })} },
 	"drain": func(f *fleet) figures {
 		defer f.tell(f.hosts, order{Do: "undrain"})
@@ -94,7 +95,8 @@ func freeze(f *fleet) figures {
 	})
 }
 
-// kill also times how long it takes after the host's return until every leader calls all its members healthy.
+// kill kills the last host and starts it again. It also times how long it takes after the host's return until every
+// leader calls all its members healthy.
 func kill(f *fleet) figures {
 	result := f.watching(func() {
 		f.kill(f.hosts)

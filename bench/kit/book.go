@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// book is what the callers know.
+// book is the callers' own record of what each account should hold, beside the ledger under test.
 type book struct {
 	ledger
 	inGroup [groups + 1][]int32
@@ -63,7 +63,8 @@ func (b *book) payee(from int, within bool) int {
 	}
 }
 
-// inParallel has the callers repeat a step until it reports that it was the last. Each has a deadline, as a server's callers do.
+// inParallel has each caller repeat a step until the step returns false. Each step has a deadline, as a server's
+// requests do.
 func inParallel(ctx context.Context, step func(ctx context.Context, caller int) (more bool, err error)) error {
 	var all errgroup.Group
 	for caller := range *callers {
@@ -114,8 +115,9 @@ type wait struct{ due, took time.Duration }
 
 const sampleEvery = 8
 
-// measure counts the time until the last credit has arrived.
-// In every phase but "within" and "between", transfers fall due at half of the last peak, whether or not earlier ones were answered, and their latency counts from then.
+// measure runs one phase and prints its figures. Its time lasts until the last credit has arrived. In every phase but
+// "within" and "between", transfers fall due at half of the last peak, whether or not earlier ones were answered, and
+// their latency counts from then.
 func (b *book) measure(ctx context.Context, phase string, duration time.Duration) error {
 	if b.peak == 0 && phase != "within" && phase != "between" {
 		return errors.New("the first phase must be within or between")
@@ -183,7 +185,8 @@ func (b *book) measure(ctx context.Context, phase string, duration time.Duration
 	return nil
 }
 
-// printStretches takes waits in the order of their lengths.
+// printStretches prints the latencies for each stretch of a phase's time. The waits must be sorted by how long they
+// took.
 func printStretches(waits []wait) {
 	stretches := map[time.Duration][]time.Duration{}
 	for _, w := range waits {

@@ -16,7 +16,8 @@ import (
 	"github.com/afloat-raft/afloat/kit"
 )
 
-// These are the transfer of examples/payments, but that an account may be overdrawn, as in the bbolt ledger.
+// These types make up the transfer of examples/payments, except that an account may be overdrawn, as in the bbolt
+// ledger.
 type (
 	account struct{ Cents, Held int64 }
 	payment struct {

@@ -41,7 +41,8 @@ var (
 
 // ledger is a system under test.
 type ledger interface {
-	// start starts a host, which listens for Raft and for its admin port. connect follows the founding.
+	// start starts a host, which listens for Raft and for its admin port. connect is called after the cluster's
+	// bootstrap.
 	start(spec hostSpec, listeners [2]net.Listener) error
 	connect(ctx context.Context, cluster fleet.Cluster) error
 	// transfer moves one cent, through the host that leads the payer's group.

@@ -59,7 +59,7 @@ func peakMiB() (peaks []int64) {
 	return peaks
 }
 
-// bytesIn leaves out write-ahead logs.
+// bytesIn returns the size of the files under a folder, without write-ahead logs.
 func bytesIn(dir string) (total int64) {
 	_ = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && filepath.Ext(path) != ".log" {

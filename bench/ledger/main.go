@@ -157,7 +157,7 @@ func size(path string) (bytes int64) {
 	return bytes
 }
 
-// pad stands for years of transfers, with a bucket of large values that the book never reads.
+// pad enlarges the book as years of transfers would, with a bucket of large values that the book never reads.
 func pad(dir string) error {
 	db, err := bolt.Open(dir+"/book-1", 0o600, &bolt.Options{InitialMmapSize: 64 << 30})
 	if err != nil {

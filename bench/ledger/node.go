@@ -77,7 +77,7 @@ func (r replica) load() (int64, error) {
 	return booked.Load(), err
 }
 
-// insist repeats a transfer until it has an answer, which its id makes safe.
+// insist repeats a transfer until it has an answer. That is safe because each transfer has an id.
 func (r replica) insist(command []byte) error {
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)

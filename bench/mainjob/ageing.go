@@ -18,10 +18,10 @@ const (
 	storedValueBytes = 4 << 10
 	// leastRoundBytes is the log that a host keeps by default. A round of ageing writes at least that much to each host.
 	leastRoundBytes = 1 << 30
-	// ageingRate is in bytes a second for each host: ten times the real load. At all that a disk
-	// takes, the log would leave snapshots too little of it, and any volume would fill.
+	// ageingRate is the rate of overwriting, in bytes a second for each host: ten times the real load. At the disk's
+	// full speed, the log would leave too little bandwidth for snapshots, and any volume would fill.
 	ageingRate = 10 * agedAppends * storedValueBytes
-	// stepsPerRound is how often in a round the rate is kept to, and the disk use looked at.
+	// stepsPerRound is how often in a round the writes are paced to the rate, and the disk use is measured.
 	stepsPerRound = 256
 	// A store has levelled off once a round's highest disk use is within levelTolerance of an earlier one's.
 	levelTolerance         = 1.03
@@ -123,13 +123,13 @@ func (r *rig) awaitMirror() error {
 	})
 }
 
-// levelled reports whether the last of some rounds' peaks is no higher than the earlier ones.
+// levelled reports whether the last round's peak of disk use is within levelTolerance of the earlier rounds' highest.
 func levelled(peaks []float64) bool {
 	last := len(peaks) - 1
 	return len(peaks) >= leastRounds && peaks[last] <= levelTolerance*slices.Max(peaks[:last])
 }
 
-// stored returns the bytes that a host's store takes. If it has volumes, the file systems say.
+// stored returns the bytes that a host's store takes. If the host has volumes of its own, it asks their file systems.
 func (r *rig) stored(id afloat.HostID) (total float64) {
 	if id != subject || len(r.volumes) == 0 {
 		return diskUse(r.cluster.data(id))

@@ -16,7 +16,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// The releases that `make build` makes.
+// The names of the two releases that `make build` builds.
 const oldRelease, newRelease = "v1", "v2"
 
 var programs = map[string]string{oldRelease: "afloat-v1", newRelease: "afloat"}

@@ -17,7 +17,7 @@ import (
 const (
 	scarceCores      = 0.15
 	scarceOperations = 500
-	// meanBurstFactor is by how much the bursts of offer raise its rate, over time.
+	// meanBurstFactor is the factor by which the bursts of rig.offer raise its average rate.
 	meanBurstFactor = 1.1
 )
 

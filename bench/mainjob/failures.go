@@ -9,10 +9,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
-// victims lead some groups each, as every host of the wide shape does.
+// victims are the hosts that faults strike. Each leads some groups, as every host of rig.wide does.
 var victims = []afloat.HostID{1, 4, 7}
 
-// afflict takes each victim down, in a phase of some name, and brings it back.
+// afflict takes each victim down in turn for downFor, and brings it back. It measures that as the named phase.
 func (r *rig) afflict(phase string, victims []afloat.HostID, downFor time.Duration, down, back func(afloat.HostID) error) error {
 	defer r.enter("")
 	for _, id := range victims {

@@ -13,7 +13,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
-// figures are named like "rollout.forward.p99" and "large.migrate_s".
+// figures are a run's measurements, under names such as "rollout.forward.p99" and "large.migrate_s".
 type figures map[string]float64
 
 // get returns NaN for what was not measured.
@@ -93,8 +93,8 @@ type electionCounter struct {
 	total map[string]uint64
 }
 
-// countElections looks at every host. The first look only sets the origin. A process
-// takes its count with it, so a scenario calls this before it ends one.
+// countElections reads every host's count of elections. The first call only sets the baseline. A count is lost when its
+// process ends, so a scenario calls this before it ends one.
 func (r *rig) countElections() {
 	status, err := r.cluster.status(r.ctx)
 	if err != nil {

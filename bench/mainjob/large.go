@@ -10,8 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/bench/caps"
 )
 
-// upLarge starts a slice of the wide shape on the real disk, freshly loaded, and migrates the subject.
-// Each host has its 33 replicas and 1,250 appends a second.
+// upLarge starts a few hosts on the real disk, fills them, and migrates the subject. Each host has the load of a host
+// in rig.wide: 33 replicas and 1,250 appends a second.
 func (r *rig) upLarge(storedMB int, subjectFlags string) error {
 	s := shape{
 		hosts: r.largeHosts, groups: 33, valueBytes: r.scale * 1e6 * float64(storedMB),
@@ -49,7 +49,8 @@ func large(r *rig) error {
 // unpaced shows the harm that pacing prevents. A tenth of the data is enough for that.
 func unpaced(r *rig) error { return r.upLarge(r.largeMB/10, "--pacing=false") }
 
-// watchMemory follows a host's resident memory, until it is asked by how many MiB that rose at most.
+// watchMemory follows a host's resident memory. The function that it returns ends that, and gives the largest rise in
+// MiB.
 func (r *rig) watchMemory(id afloat.HostID) (growth func() float64) {
 	pid, _ := r.cluster.pid(id)
 	residentKiB := func() float64 { return caps.NumberAfter(fmt.Sprintf("/proc/%d/status", pid), "VmRSS:") }

@@ -1,12 +1,10 @@
-// Mainjob measures what clients feel while a fleet is rolled, restarted and
-// broken. It runs the two real programs, one process a host on capped disks, under
-// an open-loop load through the service's own client, and checks every answer.
-// It uses only the programs' command lines and their Redis port, so -bin and
-// -against may name the programs of another commit.
+// Mainjob measures the latency that clients see while a fleet is rolled, restarted and broken. It runs the two real
+// programs, one process for each host, on capped disks, under an open-loop load through the service's own client, and
+// checks every answer. It uses only the programs' command lines and their Redis port, so -bin and -against may name the
+// programs of another commit.
 //
-// It prints a line for each scenario. A phase reads "name p50/p99/worst/p99.9/pause",
-// in milliseconds, of the writes to the groups that were being worked on. "Worst"
-// is the p99 of the worst ten seconds.
+// It prints a line for each scenario. A phase reads "name p50/p99/worst/p99.9/pause", in milliseconds, of the writes to
+// the groups that were being worked on. "Worst" is the p99 of the worst ten seconds.
 package main
 
 import (
@@ -89,7 +87,8 @@ func main() {
 	flag.Parse()
 	s.duration = max(time.Duration(s.scale*float64(s.duration)), time.Second)
 	s.idle = time.Duration(s.scale * float64(s.idle))
-	// A write's latency includes the generator's lateness, and at 70% of peak that was mostly its own collector.
+	// A write's latency includes any delay in sending it. At 70% of the peak, most of that delay comes from this
+	// program's own garbage collector, so it runs seldom.
 	debug.SetGCPercent(1000)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

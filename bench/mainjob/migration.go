@@ -15,14 +15,15 @@ const (
 	// agedValueBytes is what an aged host holds, in 33 replicas that take 1,250 appends a second.
 	agedValueBytes = 2.4e9
 	agedAppends    = 1250
-	// A roomy volume never makes a host save space. A tight one is what the customer has.
+	// On a roomy volume a host never has to save space. A tight one has the size of a small production volume.
 	roomyVolumeBytes, tightVolumeBytes = 32 << 30, 8 << 30
-	// tightMemoryBytes is what the customer's machine of 4 GiB has left beside its kernel. baseMemoryBytes of that do not scale with the data.
+	// tightMemoryBytes is what a machine of 4 GiB has left beside its kernel. baseMemoryBytes of that do not scale with
+	// the data.
 	tightMemoryBytes, baseMemoryBytes = 3750 << 20, 500 << 20
 )
 
-// upAged starts a slice of the wide shape: the subject on a capped volume, and peers
-// in memory that hold the same groups. So only the subject's disk can be felt.
+// upAged starts a few hosts, each loaded like a host in rig.wide. The subject is on a capped volume, and its peers keep
+// the same groups in memory. So only the subject's disk affects latency.
 func (r *rig) upAged(volumeBytes float64) error {
 	return r.up(shape{
 		hosts: r.agedHosts, groups: 33, valueBytes: r.scale * agedValueBytes, aged: r.aged, volumeBytes: r.scale * volumeBytes,
@@ -111,14 +112,14 @@ func (r *rig) noteDetaches() error {
 	return err
 }
 
-// uncapped is a step that is not measured, and so need not wait for the cap.
+// uncapped returns a step that runs without the caps on the disks. It is for steps that are not measured.
 func (r *rig) uncapped(step func() error) func() error {
 	return func() error {
 		return inTurn(func() error { return r.caps.LimitDisks(0, 0) }, step, r.capDisks)
 	}
 }
 
-// startSubject returns once the subject has caught up, and leads its groups again.
+// startSubject starts the subject on a release, and returns once it has caught up and leads its groups again.
 func (r *rig) startSubject(release string) error {
 	r.countElections()
 	return inTurn(func() error { return r.start(subject, release) }, r.awaitLeadersHome)

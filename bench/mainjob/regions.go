@@ -57,7 +57,8 @@ func regions(r *rig) error {
 	)
 }
 
-// proxy passes on a host's connections, delayed by the distance that their handshakes name.
+// proxy relays the connections to a host. It delays each by the distance between the two hosts that its handshake
+// names.
 func proxy(ctx context.Context, from, to string) {
 	listener, err := net.Listen("tcp", from)
 	if err != nil {
@@ -87,7 +88,7 @@ func proxy(ctx context.Context, from, to string) {
 	}
 }
 
-// relay copies with a delay, and then closes.
+// relay copies data with a delay, and closes the destination when the source ends.
 func relay(to net.Conn, from io.Reader, delay time.Duration) {
 	type packet struct {
 		data []byte

@@ -38,7 +38,7 @@ type rig struct {
 	// loads are running, and reports are of those that have ended.
 	loads   []*load.Generator
 	reports []*load.Report
-	// fillers are not timed. They check at the end what they have stored.
+	// fillers write the stored values, and are not timed. At the end they check what they have stored.
 	fillers     []*load.Filler
 	elections   electionCounter
 	background  sync.WaitGroup
@@ -141,7 +141,7 @@ func sideBySide[L any](ctx context.Context, loads []L, report func(L, context.Co
 	return reports
 }
 
-// between is the phase that no target is about. Its failures still count.
+// between is the name of the time between measured phases. No target covers it, but its failed requests still count.
 const between = "between"
 
 // enter begins a phase in which some hosts are worked on. With none, all writes count.
@@ -203,7 +203,7 @@ func (r *rig) sleep(d time.Duration) error {
 	}
 }
 
-// await polls the fleet until it is as wanted.
+// await polls the fleet's status until wanted returns true.
 func (r *rig) await(what string, wanted func(status) bool) error {
 	for {
 		if s, err := r.cluster.status(r.ctx); err == nil && wanted(s) {

@@ -18,8 +18,8 @@ func (r *rig) upWide() error {
 	return inTurn(func() error { return r.up(r.wide()) }, r.offer(wideWrites))
 }
 
-// letLinksGoIdle waits until the hosts have closed the connections that they do not use.
-// A fleet is rolled after weeks of calm, and its first handovers then have to dial.
+// letLinksGoIdle waits until the hosts have closed the connections that they do not use. A real fleet is rolled after
+// weeks of calm, and its first leadership transfers then have to dial.
 func (r *rig) letLinksGoIdle() error { return r.sleep(r.idle - time.Since(r.began)) }
 
 // rollout is the main job: rest on v1, forward, rest again, and back. Then a host is replaced.
@@ -63,9 +63,9 @@ func (r *rig) evictAll() error {
 	})
 }
 
-// drive runs a rollout. A host counts as worked on from the driver's first word of it
-// until the driver turns to the next wave, so that the return of its leaderships is included.
-// After the last wave that return is the phase "return".
+// drive runs a rollout. A host counts as worked on from the controller's first line about it until the controller turns
+// to the next wave, so that the return of its leaderships is included. After the last wave, that return is the phase
+// "return".
 func (r *rig) drive(phase string, command ...any) error {
 	var working []afloat.HostID
 	var migratingSince time.Time
@@ -104,8 +104,8 @@ func (r *rig) drive(phase string, command ...any) error {
 	return r.awaitLeadersHome()
 }
 
-// timeMigration follows the steps of one host in a rollout, and notes how long its migration took.
-// It is given, and returns, when the migration under way began.
+// timeMigration follows the steps of one host in a rollout, and notes how long its migration took. since is when the
+// migration under way began, or zero. The result is the value of since for the next call.
 func (r *rig) timeMigration(phase, step string, since time.Time) time.Time {
 	migrating := slices.Contains([]string{"copying", "verifying", "switching"}, strings.TrimRight(step, ",:"))
 	switch {
@@ -128,7 +128,7 @@ func (r *rig) replaceHost() error {
 	return r.timed("replace", r.command("host", "replace", "--host", subject, "--with", added), subject, added)
 }
 
-// mirror measures the week's steady states, all on v2: each backend alone, and with the other as its mirror.
+// mirror measures the steady states of a rollout, all on v2: each backend alone, and each with the other as its mirror.
 func mirror(r *rig) error {
 	onEach := func(args ...any) error {
 		return r.each(func(id afloat.HostID) error { return r.cluster.run(r.ctx, append(slices.Clip(args), "--host", id)...) })

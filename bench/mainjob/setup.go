@@ -17,7 +17,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
-// subject is the host that is worked on, or measured, where that is only one.
+// subject is the host that is worked on, or measured, in the scenarios that have only one such host.
 const subject afloat.HostID = 1
 
 // shape describes a scenario's cluster.
@@ -25,7 +25,8 @@ type shape struct {
 	hosts, groups int
 	// release is the one to start on. The default is the old one.
 	release string
-	// valueBytes is what each host holds, and aged says to overwrite it until disk use is level.
+	// valueBytes is the size of the values that each host holds. aged says to overwrite them until the disk use has
+	// levelled off.
 	valueBytes float64
 	aged       bool
 	// volumeBytes, if set, gives the subject a volume of its own, and keeps every other store in memory.
@@ -42,7 +43,7 @@ func (s shape) keys(bytesPerHost float64) int {
 	return int(bytesPerHost/storedValueBytes) * max(s.hosts, replicas) / replicas
 }
 
-// wide has 33 replicas on each of ten hosts.
+// wide returns the standard shape, with 33 replicas on each of ten hosts.
 func (r *rig) wide() shape {
 	return shape{hosts: 10, groups: 66, valueBytes: r.scale * 1e6 * float64(r.wideMB), aged: r.aged}
 }
@@ -87,7 +88,8 @@ func (r *rig) up(s shape) error {
 
 func (r *rig) capDisks() error { return r.caps.LimitDisks(r.diskMiB, r.diskOperations) }
 
-// checkRoom is a rough guard. A host holds a snapshot and up to as much log, and some get a mirror.
+// checkRoom checks roughly that the disk has room for the scenario. A host holds a snapshot and up to as much log, and
+// some hosts get a mirror.
 func (r *rig) checkRoom() error {
 	each := 2 * r.shape.valueBytes
 	if r.shape.aged {
@@ -173,8 +175,8 @@ func (r *rig) addVolume(dir string) error {
 	return r.caps.AddDevice(dir)
 }
 
-// close checks every answer, books the figures, and removes the cluster.
-// It has time of its own, so that a scenario that ran out of time still gives its figures.
+// close checks every answer, records the figures, and removes the cluster. It has its own timeout, so that a scenario
+// that ran out of time still gives its figures.
 func (r *rig) close() error {
 	const patience = 2 * time.Minute
 	r.end()

@@ -8,11 +8,11 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
-// allowedTail is the aim for the touched groups' p99 in a rollout, over that at rest.
+// allowedTail is the target for the touched groups' p99 in a rollout, as a multiple of the p99 at rest.
 const allowedTail = 1.25
 
-// tail takes the wide fleet forward and back several times, with a rest before, between and after. Each phase pools all of
-// its rounds, so that a disk whose latency drifts weighs on the rest as it does on the rollouts.
+// tail takes the wide fleet forward and back several times, with a rest before, between and after. Each phase pools all
+// of its rounds, so that a drift in the disk's latency affects the rests and the rollouts alike.
 func tail(r *rig) error {
 	steps := []func() error{r.upWide, r.letLinksGoIdle, r.steady("rest")}
 	for range r.rounds {
@@ -32,8 +32,8 @@ func touched(p *load.Phase) *load.Histogram {
 	return &p.Touched
 }
 
-// bookTails notes the p99 of each part of a rollout over that at rest. With -steps it also
-// says of each step what share it has of the part's writes, and of those that are slower than the aim.
+// bookTails notes the p99 of each part of a rollout, as a multiple of the p99 at rest. With -steps it also notes each
+// step's share of the part's writes, and of those writes that are slower than the target.
 func (r *rig) bookTails(report *load.Report) {
 	whole := map[string]*load.Histogram{"rest": {}, "forward": {}, "switched": {}, "back": {}}
 	for _, p := range report.Phases {

@@ -32,8 +32,8 @@ func targets(f figures) []row {
 	return j.rows
 }
 
-// compare returns, for each of our rows that the other programs have too, one that holds ours against theirs.
-// In every such row less is better.
+// compare returns a row that compares our figure with the other programs', for each row that both have. In every such
+// row less is better.
 func compare(ours, theirs []row, theirName string) (rows []row) {
 	for _, r := range ours {
 		if i := slices.IndexFunc(theirs, func(t row) bool { return t.Name == r.Name }); i >= 0 && r.Unit != completedUnit {
@@ -62,7 +62,8 @@ func (j *judge) add(scenario string, r row) {
 	}
 }
 
-// near holds a phase to a multiple of another's figure, or some milliseconds above it.
+// near adds a row whose target is that a phase's figure is at most factor times that of the phase base, or at most
+// above milliseconds more.
 func (j *judge) near(name, phase, base, figure string, factor, above float64) {
 	scenario, _, _ := strings.Cut(phase, ".")
 	ours, against := j.get(phase+"."+figure), j.get(scenario+"."+base+"."+figure)
@@ -70,7 +71,7 @@ func (j *judge) near(name, phase, base, figure string, factor, above float64) {
 	j.add(scenario, row{Name: name, Ours: ours, Against: against, AgainstName: base, Unit: "ms", Met: ours <= max(factor*against, against+above)})
 }
 
-// unfelt holds a phase's worst ten seconds against the worst at rest.
+// unfelt adds the rows that compare a phase's worst ten seconds, and its p99.9, with those at rest.
 func (j *judge) unfelt(what, phase string) {
 	j.near("touched p99 in the worst 10 s, "+what, phase, "rest", "worst", 1.25, 1)
 	j.near("touched p99.9, "+what, phase, "rest", "p999", 3, 10)
@@ -80,7 +81,7 @@ func (j *judge) atMost(scenario, name string, ours, limit float64, unit string) 
 	j.add(scenario, row{Name: name, Ours: ours, Against: limit, AgainstName: summary.Fixed, Unit: unit, Met: ours <= limit})
 }
 
-// capped holds one figure, such as "migrate.forward_s", to a limit.
+// capped adds a row that compares one figure, such as "migrate.forward_s", with a fixed limit.
 func (j *judge) capped(name, figure string, limit float64, unit string) {
 	scenario, _, _ := strings.Cut(figure, ".")
 	j.atMost(scenario, name, j.get(figure), limit, unit)

@@ -119,8 +119,8 @@ func (v *volume) fillTo(share float64) error {
 	return errors.Join(unix.Fallocate(int(f.Fd()), 0, 0, missing), f.Close())
 }
 
-// losePower drops all that has not reached the device, and mounts the volume again.
-// Whoever wrote to it must be dead.
+// losePower drops all that has not reached the device, and mounts the volume again. Every process that wrote to the
+// volume must have ended.
 func (v *volume) losePower() error {
 	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH
 	f, err := os.Open(v.dir)

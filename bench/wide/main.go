@@ -1,13 +1,13 @@
 //go:build linux
 
-// Wide measures what each host pays for being one of many. It runs a whole fleet on this machine, with a supervisor, a door
+// Wide measures what each host pays for being one of many. It runs a whole fleet on this machine, with a supervisor, a proxy
 // and a host process for each host, stores in memory and no load. It takes that fleet through its life, and prints a line a step:
 //
 //	wall s     how long the step took
-//	cpu ms     the CPU time of all supervisors, doors and hosts, divided by the number of hosts
+//	cpu ms     the CPU time of all supervisors, proxies and hosts, divided by the number of hosts
 //	work ms    the same, less what they would have used meanwhile at the rate of the last idle step
 //	admin kB   the packets to and from all admin ports, divided likewise
-//	client kB  those of all client ports, over which doors learn where the groups are
+//	client kB  those of all client ports, over which proxies learn where the groups are
 //	driver ms  the CPU time of the operator's commands, divided likewise
 //	dials      the TCP connections that anyone has dialled, beyond the rate of the last idle step, and divided likewise
 //	open       those that are open at the end, for each host
@@ -15,7 +15,7 @@
 //	dir ms     the same for hosts 1 to 5, which hold the directory
 //
 // The step "one" restarts hosts 6 to 10 in turn, and is divided by five. The step "idle" is for one second, but for four in the last two columns.
-// In the step "use", a client writes and reads a few keys at every door. The step "blackout" is "restart" with the watermarks gone, as after a reboot.
+// In the step "use", a client writes and reads a few keys at every proxy. The step "blackout" is "restart" with the watermarks gone, as after a reboot.
 // The program needs ip and nft, and runs in namespaces of its own, so all that it counts is its own, and ends with it.
 package main
 

@@ -106,7 +106,7 @@ func (r *rig) used() (usage, error) {
 	}, err
 }
 
-// tcpCounters returns the kernel's, for this network namespace.
+// tcpCounters returns the kernel's TCP counters for this network namespace.
 func tcpCounters() (map[string]int64, error) {
 	text, err := os.ReadFile("/proc/net/snmp")
 	_, table, _ := strings.Cut(string(text), "\nTcp:")
@@ -141,7 +141,8 @@ func othersCPU() (time.Duration, error) {
 	return total, err
 }
 
-// processCPU includes the children that the process has reaped. It is 0 for a process that has just been reaped itself.
+// processCPU returns the CPU time of a process, and of the children that it has reaped. It is 0 for a process that has
+// just been reaped itself.
 func processCPU(pid int) time.Duration {
 	const schedulerClock, tick = 2, 10 * time.Millisecond
 	var own unix.Timespec

@@ -26,7 +26,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
-// A step returns the number by which its cost is divided.
+// A step is one operation on the fleet. It returns the number by which its cost is divided, usually that of the hosts.
 type step func(*rig, context.Context) (shares int, err error)
 
 var steps = map[string]step{
@@ -107,7 +107,7 @@ func (r *rig) onAll(ctx context.Context, do func(context.Context, afloat.HostID)
 
 func (r *rig) startHost(ctx context.Context, id afloat.HostID) error { return r.Start(ctx, id, "") }
 
-// killMachine kills a host with its supervisor and its door.
+// killMachine kills a host with its supervisor and its proxy.
 func (r *rig) killMachine(ctx context.Context, id afloat.HostID) error {
 	return errors.Join(r.Kill(ctx, id), r.StopDoor(ctx, id))
 }
@@ -116,7 +116,7 @@ func (r *rig) start(ctx context.Context) (int, error) { return len(r.live), r.on
 
 var initToken = regexp.MustCompile(`token: (\S+)`)
 
-// bootstrap gives init the token of a dry run. The init of version 0.0.4 has neither.
+// bootstrap runs `afloat init`, with the token that a dry run prints. Version 0.0.4 has neither dry runs nor tokens.
 func (r *rig) bootstrap(ctx context.Context) (int, error) {
 	args := []string{"init"}
 	out, _ := r.operate(ctx, "init", "--dry-run") // whatever else makes this fail makes the real run fail
@@ -128,7 +128,7 @@ func (r *rig) bootstrap(ctx context.Context) (int, error) {
 	return len(r.live), err
 }
 
-// settleTime lets the doors learn the topology, so that a step pays for all that it has caused.
+// settleTime is a wait in which the proxies learn the topology, so that a step is charged for all that it has caused.
 const settleTime = 2 * time.Second
 
 func (r *rig) idle(context.Context) (int, error) {
@@ -187,7 +187,8 @@ func (r *rig) askForSlots(ctx context.Context) (int, error) {
 	})
 }
 
-// useDoors writes some keys at each door, and checks what it reads back. It then waits for whatever a door does after its first command.
+// useDoors writes some keys at each proxy, and checks what it reads back. It then waits for whatever a proxy does after
+// its first command.
 func (r *rig) useDoors(ctx context.Context) (int, error) {
 	const keys = 8
 	err := r.onAll(ctx, func(ctx context.Context, id afloat.HostID) error {
@@ -228,7 +229,7 @@ func (r *rig) converse(ctx context.Context, id afloat.HostID, commands string) (
 	return nil, errors.Join(fmt.Errorf("host %d answers %q", id, lines.Text()), lines.Err())
 }
 
-// repair loses the last host for good.
+// repair kills the last host permanently, and repairs the fleet.
 func (r *rig) repair(ctx context.Context) (int, error) {
 	dead := r.live[len(r.live)-1].ID
 	r.live = r.live[:len(r.live)-1]
