@@ -16,16 +16,16 @@ import (
 // checkTimeout ends a check that hangs. That is a failure of the check, not a catch.
 const checkTimeout = 10 * time.Minute
 
-// A check has caught a bug only if it says so in its own words. Any other
-// failure, such as a port in use, would pass for a catch with every mutant.
+// verdicts has the output by which each kind of check reports a broken promise. Only that counts as catching a bug.
+// Otherwise any other failure, such as a port in use, would look like a catch of every mutant.
 var verdicts = map[string]*regexp.Regexp{
 	"afloat-lab sim":     regexp.MustCompile(`seed \d+: .*`),
 	"afloat-lab torture": regexp.MustCompile(`BROKEN P\d: .*`),
 	"go test":            regexp.MustCompile(`--- FAIL: \S+`),
 }
 
-// build is the tree with some files replaced. They are laid over it by the go
-// command, so that all builds share one copy, and its compiled packages.
+// build is the source tree with some files replaced. The go command's -overlay replaces them, so that all builds share
+// one copy of the tree, and its compiled packages.
 type build struct {
 	tree, dir string
 	flags     string

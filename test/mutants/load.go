@@ -16,7 +16,7 @@ import (
 	"strings"
 )
 
-// checked is a package with its types, which tell what may stand for what.
+// checked is a parsed and type-checked package. Its types say which expression may replace which.
 type checked struct {
 	files  *token.FileSet
 	syntax []*ast.File

@@ -28,7 +28,7 @@ const (
 	complaintColumns = 150
 )
 
-// trial is one build and its checks. Without hunks it is a control, and they must pass.
+// trial is one build and its checks. A trial whose mutant has no hunks is a control, and its checks must pass.
 type trial struct {
 	*mutant
 	report string

@@ -20,10 +20,11 @@ import (
 //go:embed switches.go.txt
 var switches string
 
-// uninteresting matches statements whose loss says nothing about the checks.
+// uninteresting matches statements, such as logging and locking, whose removal says nothing about the quality of the
+// checks.
 var uninteresting = regexp.MustCompile(`^panic\(|(?i:log(ger)?(\(\))?)\.(Debug|Info|Warn|Error)\(|\.R?(Lock|Unlock)\(\)$`)
 
-// makesError matches calls that only put an error into words.
+// makesError matches calls that only construct an error.
 var makesError = regexp.MustCompile(`^(fmt\.Errorf|errors\.New)\(`)
 
 // mutation is one small change to one function. It is compiled in together with
@@ -45,7 +46,7 @@ type edit struct {
 	order int
 }
 
-// Of two edits that wrap the same bytes, the one in the later layer is outside.
+// These are the layers of edits. Of two edits that wrap the same bytes, the one in the later layer is outside.
 const (
 	innermost = iota
 	swapped   // and the next, since an argument may be swapped with either neighbour

@@ -106,7 +106,7 @@ func judge(ctx context.Context, m *mutation, suites []*suite, seeds int) (verdic
 			if failure == "" {
 				break
 			}
-			// A test on the real clock may fail for another reason, so it must fail twice.
+			// A test on the real clock may fail for a reason other than the mutation, so it must fail twice to count.
 			if !s.realTime || !slices.Contains(tests, failure) || s.run(ctx, []string{failure}, "AFLOAT_MUTATION="+m.id).failure != "" {
 				return fmt.Sprintf("caught in %s by %s", s.folder, failure), true
 			}

@@ -8,7 +8,8 @@ import (
 
 // The mutations in this file leave out part of the work, and report success all the same.
 
-// returnEarly returns before each of a function's own statements but the last, with zero values.
+// returnEarly adds, for each top-level statement of a function but the last, a mutation that returns zero values before
+// it.
 func (f *finder) returnEarly(function *ast.FuncDecl) {
 	statements := function.Body.List
 	for _, statement := range statements[:max(0, len(statements)-1)] {

@@ -12,7 +12,8 @@ import (
 
 // The mutations in this file put a wrong value in the place of the right one, as a slip of the hand would.
 
-// wrongValues mutates expressions whose values are read: each variable, field or constant becomes its neighbour.
+// wrongValues mutates expressions whose values are read: each variable, field or constant is replaced by another of the
+// same type that is declared nearby.
 func (f *finder) wrongValues(values ...ast.Expr) {
 	for _, value := range values {
 		t := f.typeOf(value)
@@ -42,7 +43,8 @@ func (f *finder) swapArguments(call *ast.CallExpr) {
 	}
 }
 
-// picker returns the start of a call that chooses between a value and a wrong one, if that compiles at the value's place.
+// picker returns the start of a call that chooses between a value and a wrong one. ok is false if that would not
+// compile at the value's place.
 func (f *finder) picker(value ast.Expr, wrong string) (call string, ok bool) {
 	name := types.TypeString(f.typeOf(value), func(p *types.Package) string {
 		if p == f.pkg {

@@ -1,6 +1,6 @@
 package main
 
-// This file follows the feed of examples/payments, and holds it against the payers' history.
+// This file follows the feed of examples/payments, and checks it against the payers' history.
 
 import (
 	"encoding/json"
@@ -30,7 +30,8 @@ func (f *feed) crash() {
 	f.resume()
 }
 
-// replay returns what each payer had spent after each of its transfers, by the order in which the events first came, and the first fault in them.
+// replay returns what each payer had spent after each of its transfers, taking the events in the order in which they
+// first came. It also returns the first inconsistency in those events, or "".
 func (f *feed) replay() (spentAfter map[[2]string]int64, fault string) {
 	spentAfter = map[[2]string]int64{}
 	seen, spent := map[[2]uint64]event{}, map[string]int64{}
@@ -54,7 +55,8 @@ func (f *feed) replay() (spentAfter map[[2]string]int64, fault string) {
 	return spentAfter, ""
 }
 
-// check waits until the feed has every transfer that was answered. A payer's events must add up to each answer, so they are in order too.
+// check waits until the feed has every transfer that was answered. A payer's events must add up to each answer, which
+// also shows that they are in order.
 func (f *feed) check() {
 	r, fault := f.r, ""
 	for deadline := now() + readBackLimit; now() < deadline; sleep(1) {

@@ -120,7 +120,7 @@ func (r *run) ordinaryLoad(ballastMiB int) *load {
 	return l
 }
 
-// writeBallast makes copies and snapshots take long enough to be hit.
+// writeBallast fills the groups with data, so that copies and snapshots take long enough for a fault to hit them.
 func (l *load) writeBallast(mib int) {
 	each(l.groups, func(g *group) { l.weighDown(g, mib<<20/len(l.groups)) })
 }
@@ -133,7 +133,8 @@ func (l *load) weighDown(g *group, bytes int) {
 	}
 }
 
-// startClients adds to the writers a reader for each host and group, and in each group two clients of doors, one of which pipelines.
+// startClients starts the writers, a reader for each host and group, and in each group two clients of proxies, one of
+// which pipelines.
 func (l *load) startClients() {
 	for _, g := range l.groups {
 		for _, h := range l.r.all {
@@ -183,9 +184,10 @@ type request struct {
 	args []string
 }
 
-// A client has one request in flight, to one group. One that roams goes to the leader that its home last named, and follows MOVED.
-// One that does not stays with its home, so it keeps asking a replica that is cut off, removed, or has just come back.
-// Both reach the hosts themselves. A third kind uses doors, and takes another after a failure.
+// A client has one request in flight, to one group. There are three kinds. One that roams goes to the leader that its
+// home host last named, and follows MOVED. One that does not roam stays with its home, so it keeps asking a replica
+// that is cut off, removed, or has just come back. Both of those connect directly to the hosts. The third kind uses
+// proxies, and takes another proxy after a failure.
 type client struct {
 	*load
 	ctx    context.Context
@@ -250,7 +252,7 @@ func (c *client) runOrdinary() {
 	}
 }
 
-// draw picks the next request. Now and then a read goes to a key of the past.
+// draw picks the next request. Now and then a read goes to a key that the clients have stopped writing.
 func (c *client) draw() *request {
 	age := int64(now() / keyLife)
 	value := strconv.FormatUint(c.random.Uint64(), 36)
@@ -319,7 +321,7 @@ func (c *client) request(op, key, value string) *request {
 	return r
 }
 
-// digest stands for a long value in the history.
+// digest returns a hash that stands for a long value in the history, or a short value itself.
 func digest(value string) string {
 	if len(value) <= 64 {
 		return value
@@ -333,7 +335,7 @@ func number(text string) int64 {
 	return n
 }
 
-// identify gives a write the next request id, and gives up the earlier ones.
+// identify gives a write the next request id, and tells the group that the earlier ids will not be sent again.
 func (c *client) identify(r *request) *request {
 	c.seq++
 	id, seq := strconv.FormatUint(c.id, 10), strconv.FormatUint(c.seq, 10)
@@ -393,7 +395,7 @@ func (c *client) send(r *request, h *host) *attempt {
 	return a
 }
 
-// lineTo leads to the host itself.
+// lineTo returns a connection that goes to the host itself, and not to its proxy.
 func (r *run) lineTo(h *host) *line { return &line{addr: h.ip() + ":7001", unmarked: r.probe} }
 
 func (c *client) line(h *host) *line {
@@ -466,8 +468,9 @@ func (l *load) record(r *request, h *host, call time.Duration, got reply, err er
 	return &a
 }
 
-// runReader asks its host five times a second for the group's last saved write, and does not wait for the answers.
-// Ordinary clients of a host that is frozen or cut off are soon all waiting, so they would seldom catch it with old data.
+// runReader asks its host five times a second for the group's last acknowledged write, and does not wait for the
+// answers. Ordinary clients of a host that is frozen or cut off are soon all waiting, so they would seldom catch it
+// with old data.
 func (c *client) runReader() {
 	var reads sync.WaitGroup
 	idle := make(chan *line, 1000)
@@ -507,8 +510,9 @@ func (c *client) runLarge() {
 	}
 }
 
-// runPiped sends pipelines that add 1, 2 and 4, without request ids. So the remainder by 7 tells which of them ran.
-// After any failure it takes a new connection and a new key, so a key has at most one pipeline that is not whole.
+// runPiped sends pipelines that add 1, 2 and 4 to a key, without request ids. So the sum modulo 7 tells which of those
+// commands ran. After any failure it takes a new connection and a new key, so a key has at most one pipeline that ran
+// only in part.
 func (c *client) runPiped() {
 	for c.rest(pipedThink) {
 		var requests []*request
@@ -547,7 +551,8 @@ type offer struct {
 	perSecond, bytes int
 }
 
-// offer takes a new connection whenever all are waiting. It returns once every write has ended.
+// offer sends an offer's writes for so many seconds, and opens a new connection whenever all are waiting. It returns
+// once every write has ended.
 func (l *load) offer(lasting float64, o offer) {
 	var writes sync.WaitGroup
 	n := int(lasting * float64(o.perSecond))
@@ -574,7 +579,7 @@ func (l *load) offer(lasting float64, o offer) {
 	}
 }
 
-// writeAlone is a writer who waits for each answer.
+// writeAlone starts a single writer, which waits for each answer before it writes again.
 func (l *load) writeAlone(g *group, through *host, bytes int) {
 	l.spawn(l.newClient(g, through, false, streamOffered), func(c *client) {
 		for c.rest(5 * time.Millisecond) {
@@ -617,7 +622,7 @@ func (l *load) readBack() {
 	})
 }
 
-// soFar returns the history, while clients add to it.
+// soFar returns a copy of the history, and may be called while clients add to it.
 func (l *load) soFar() []*attempt {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -51,7 +51,8 @@ func askServer(h *host, r *request) (reply, error) {
 	}
 }
 
-// runCashier stays with one server, and gives up a payment that is refused. One that is in doubt it takes to any server, until that answers.
+// runCashier is a client that stays with one server, and gives up a payment that is refused. If a payment's outcome is
+// unknown, it retries that at any server until one answers.
 func (c *client) runCashier() {
 	for c.rest(think) {
 		if c.random.IntN(20) == 0 {

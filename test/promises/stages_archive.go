@@ -15,7 +15,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// archivedCut is one that the archiver has called restorable. Its interval is from its instant until it was stored.
+// archivedCut is a cut that the archiver has reported as restorable. Its interval runs from the cut's instant until it
+// was stored.
 type archivedCut struct {
 	interval
 	number, time string
@@ -34,7 +35,8 @@ func cutsIn(said string) (cuts []archivedCut) {
 	return cuts
 }
 
-// newKey returns the name of its two files, without their endings.
+// newKey makes a key pair for the archive's encryption, and returns the path of its two files, without their
+// extensions.
 func (r *run) newKey(name string) string {
 	identity, err := age.GenerateHybridIdentity()
 	must(err)
@@ -107,7 +109,7 @@ func archivedPayments(r *run) {
 	r.expectSealed(folder)
 }
 
-// promote kills every host. The old fleet comes back once the standby serves.
+// promote kills every host, and promotes the standby. The old fleet comes back once the standby serves.
 func (r *run) promote(archiver, standby *operation, reading string) {
 	var up func(*host)
 	r.drill(shape{groups: r.groups, payments: true, programs: r.programs[1:]}, func(d *run) {

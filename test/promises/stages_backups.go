@@ -25,7 +25,8 @@ func (r *run) nightly(h *host, when string) (succeeded bool) {
 		r.expect(pWholeBackup, bytes.Equal(before, after), "the backup of host %d, which %s, failed and yet replaced the good file: %v", h.id, when, err)
 		return false
 	}
-	// The canonical form has each key and value as they are, in a log entry or in a snapshot, and the value is near its key.
+	// The canonical form has each key and value as plain bytes, in a log entry or in a snapshot, and the value is near
+	// its key.
 	var near []byte
 	for _, piece := range bytes.Split(unframed(after), []byte(keyMark+"sole"))[1:] {
 		near = append(near, piece[:min(len(piece), 100)]...)

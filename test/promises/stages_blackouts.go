@@ -10,13 +10,14 @@ import (
 	"time"
 )
 
-// blackoutLimit is the time from the start of the last host within which each group serves that has all of its voters.
+// blackoutLimit is how soon after the last host's start a group must serve, if it has all of its voters.
 const blackoutLimit = 10 * time.Second
 
 var vouchingCommand = regexp.MustCompile("`afloat (host vouch [^`]*)`")
 
-// blackouts has a fleet of cells of five, with a group in each, and in the first also the directory. It is founded on the current release
-// with default settings. One host in a hundred is dead throughout, and at least two. With anchors, a majority of a group's voters is enough.
+// blackouts returns a stage whose fleet has copysets of five hosts. Each copyset has one group, and the first also has
+// the directory. The fleet is bootstrapped on the current release with default settings. One host in a hundred, and at
+// least two, are dead throughout. With anchors, a majority of a group's voters is enough to serve.
 func blackouts(size int, anchored bool) func(*run) {
 	return func(r *run) {
 		size = cmp.Or(int(number(os.Getenv("HOSTS"))), size)
@@ -62,7 +63,8 @@ func blackouts(size int, anchored bool) func(*run) {
 	}
 }
 
-// blackOut cuts the power of some hosts, and starts them again. The groups that then lack an awaited voter must be revived by status's one command.
+// blackOut cuts the power of some hosts, and starts them again. If groups then wait for a voter, the one command that
+// status prints must make them all serve again.
 func (r *run) blackOut(what string, hosts, dead, awaited []*host) {
 	cellOf := func(h *host) int { return (h.id-1)/founders + 1 }
 	var whole, short []*group

@@ -47,7 +47,7 @@ func (r *run) clusterFileOf(party string) string {
 // auditor takes trial balances one after another, until it is stopped. One may fail only if every host has gone down meanwhile, which loses the cut.
 type auditor struct {
 	balances, withMoneyInFlight atomic.Int64
-	// blackouts is odd during one.
+	// blackouts is odd while a blackout is under way.
 	blackouts atomic.Int64
 	stopped   atomic.Bool
 	working   sync.WaitGroup

@@ -25,8 +25,9 @@ type crowdCounts struct {
 	cause                atomic.Value // of one of the others
 }
 
-// crowd keeps so many writes in flight on each of so many connections for each group and its leader, and sends each that is refused again at once.
-// Each connection adds to a counter of its own, which must end at the number of its writes that were done. It returns how many were done in each second.
+// crowd opens so many connections to each group's leader, and keeps depth writes in flight on each. It sends a refused
+// write again at once. Each connection adds to a counter of its own, which must end at the number of its writes that
+// were done. It returns the writes done a second.
 func (r *run) crowd(connections, depth int, lasting float64, sum *crowdCounts) (perSecond float64) {
 	var over atomic.Bool
 	var clients sync.WaitGroup

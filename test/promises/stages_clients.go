@@ -22,8 +22,8 @@ import (
 	"github.com/afloat-raft/afloat/clients/goredis"
 )
 
-// stalledClients has clients stall at one host, in the middle of a command or of its replies, while others of that host go on.
-// All of them are the door's clients, or all are the host's own.
+// stalledClients has clients stall at one host, in the middle of a command or of its replies, while other clients of
+// that host go on. With door set, all of them use the host's proxy, and otherwise all connect directly.
 func stalledClients(door bool) func(*run) { return func(r *run) { r.stallClients(door) } }
 
 func (r *run) stallClients(door bool) {
@@ -148,7 +148,8 @@ func plannedClients(r *run) {
 	cancel()
 	callers.Wait()
 
-	// The command holds each sum against what its client said was done, and not applied. With one host hit at a time, none may fail.
+	// `afloat bench` checks each sum against the writes that its client reported as done, and as not applied. With one
+	// host hit at a time, no write may fail.
 	ended := make(chan error, 1)
 	from := now()
 	go func() { ended <- r.afloat("bench --for 30s --rate 300 --keys 200 --accounts 50 --watch=false --quiet") }()
@@ -160,7 +161,8 @@ func plannedClients(r *run) {
 	r.expectInTime(pGoClient, interval{from, now()}, err == nil, "under faults, `afloat bench` said: %v", err)
 }
 
-// commands holds single commands against docs/reference/redis.md, on both sides of a blackout. The fleet commits on flat, which the old release could read.
+// commands checks single commands against docs/reference/redis.md, before and after a blackout. The fleet commits on
+// flat, which the old release could read.
 func commands(r *run) {
 	r.found(shape{groups: 1, size: 3, voters: 3, start: "v1"})
 	r.insist(pRunAgain, "rollout forward --to-release v2 --to-backend flat")
@@ -220,7 +222,8 @@ func commands(r *run) {
 	r.heal()
 }
 
-// doors gives orders with every credential but the operator's, and has the operator name a command line as a release.
+// doors tests access control. It sends an operator's commands with every credential but the operator's, and has the
+// operator name a command line as a release.
 func doors(r *run) {
 	r.found(shape{groups: 2, size: 3, spares: 1, voters: 3, tls: true, start: pick(r, "v1", "v2")})
 	r.ordinaryLoad(1)
@@ -268,7 +271,8 @@ func doors(r *run) {
 		must(err)
 		defer conn.Close()
 		conn.SetDeadline(time.Now().Add(replyTimeout))
-		// A stranger is answered in full, so that it can report whom it met. Then the connection must end.
+		// A host of another cluster is answered in full, so that it can report whom it met. Then the connection must
+		// end.
 		conn.Write(hello(cluster, id, peer, h))
 		if !welcomed(conn) {
 			return false

@@ -23,7 +23,8 @@ func monotonic() int64 {
 func clocks(r *run) {
 	r.found(shape{groups: 4, start: pick(r, "v2-flat", "committed"), programs: []string{r.bin + "/" + oldProgram, r.bin + "/afloat-clocked"}})
 	all := make([]clock, len(r.hosts)+1)
-	// bend changes a host's clock, while that host stands still for some time. Its monotonic clock sees none of that time, but the jump.
+	// bend freezes a host for the time still, and changes its clocks. Its monotonic clock shows none of that time, and
+	// advances only by jump.
 	bend := func(h *host, still, jump time.Duration, rate int64, wall time.Duration) {
 		r.standStill([]*host{h}, func(h *host) {
 			c := &all[h.id]

@@ -24,7 +24,7 @@ func (r *run) becomes(limit time.Duration, ok func(fleetStatus) bool) bool {
 func movedToVolumes(r *run) {
 	r.found(shape{groups: 4, start: pick(r, "v1", "v2", "committed")})
 	l := r.ordinaryLoad(2)
-	// Folders that change places stand in for the mount.
+	// Renaming the folders stands in for mounting and unmounting the volume.
 	show := func(h *host, shown, hidden string) {
 		shell("cd %s; mv store %s; mv %s store; sync -f .", h.disk.dir(), hidden, shown)
 	}
@@ -162,8 +162,9 @@ func restoredAuthority(r *run) {
 	r.splitAndHeal("one authority is restored", victim, pick(r, true, false), restore, pSeenOld)
 }
 
-// wrongFolder has groups of three with one host down. For two seconds another store speaks for one of the other two.
-// Both of those have lost nothing, so writes must go on with no command.
+// wrongFolder has groups of three with one host down. For two seconds a second process with another store runs under
+// the id of one of the other two hosts. Neither of those two has lost anything, so writes must go on without any
+// command.
 func wrongFolder(r *run) {
 	r.found(shape{groups: 4, size: 3, voters: 3, spares: 1, start: pick(r, "v1", "v2", "committed")})
 	l := r.ordinaryLoad(2)
@@ -213,7 +214,7 @@ func wrongFolder(r *run) {
 	}
 }
 
-// startStray runs a second process for a host on another machine, which has no mark of it.
+// startStray runs a second process under a host's id on another machine, which has no watermark of that host.
 func (r *run) startStray(h, machine *host) {
 	program := map[string]string{"v1": oldProgram, "v2": newProgram}[r.status().of(h).Release]
 	shell("rm -rf %[1]s; mkdir -m 700 %[1]s", machine.runtime())

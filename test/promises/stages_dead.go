@@ -39,8 +39,9 @@ func peersOf(h *host, groups [][]int) (peers []int) {
 	return peers
 }
 
-// sparseLoad has a few clients for each group, where the ordinary load has some for each host and group. As there, one writer stays
-// with each member. Those that roam can all be waiting for dead hosts, and a group that nobody asks would seem to have paused.
+// sparseLoad starts a few clients for each group, whereas the ordinary load has some for each host and group. As in the
+// ordinary load, one writer stays with each member. Clients that roam can all be waiting for dead hosts, and a group
+// that nobody asks would seem to have paused.
 func (r *run) sparseLoad() {
 	l, groups := r.connect(), r.placements()
 	for _, g := range l.groups {

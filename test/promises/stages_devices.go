@@ -1,6 +1,6 @@
 package main
 
-// In these stages a device fails a sync, or turns a bit while its host is down.
+// In these stages a device fails a sync, or flips a bit while its host is down.
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ import (
 	"syscall"
 )
 
-// flip turns one bit of a file.
+// flip flips one bit of a file.
 func flip(name string, at int) {
 	f, err := os.OpenFile(name, os.O_RDWR, 0)
 	must(err)
@@ -26,7 +26,7 @@ func flip(name string, at int) {
 	must(errors.Join(err, f.Sync(), f.Close()))
 }
 
-// flipInLog turns one bit where a backend's log has a key, and reports whether it has.
+// flipInLog flips one bit of a key in a backend's log, and reports whether it found the key.
 func flipInLog(h *host, backend, key string) bool {
 	name, at := findInLog(h, backend, key)
 	if name != "" {
@@ -49,7 +49,7 @@ func findInLog(h *host, backend, key string) (file string, at int) {
 	return "", 0
 }
 
-// stop ends a host in good order.
+// stop shuts a host down gracefully.
 func (r *run) stop(h *host) {
 	syscall.Kill(r.processes(h)[0], syscall.SIGTERM)
 	for deadline := now() + healLimit; len(r.processes(h)) > 0 && now() < deadline; {
@@ -58,8 +58,9 @@ func (r *run) stop(h *host) {
 	r.kill(h)
 }
 
-// rotWhileDown turns one bit in STORE or in the newest log of a host that is down, on flat and on Pebble. The host must come back
-// with no command. The last bit is in a write that is saved only with this host, so it must not vote as if it had never had that.
+// rotWhileDown flips one bit in STORE or in the newest log of a host that is down, on flat and on Pebble. The host must
+// come back without any command. The last bit is in a write whose quorum needed this host, so the host must not vote as
+// if it had never had that write.
 func rotWhileDown(r *run) {
 	r.found(shape{groups: 2, start: "v1"})
 	l := r.ordinaryLoad(2)
@@ -159,7 +160,8 @@ func failedSync(r *run) {
 	}
 }
 
-// oldAlone has the old program take hosts back after a power loss, with no flag: one whose vote would lose writes, and then all.
+// oldAlone has the old program roll hosts back after a power loss, without --allow-stale: first one host whose vote
+// could lose writes, and then all.
 func oldAlone(r *run) {
 	r.found(shape{groups: 8, start: "v2"})
 	r.ordinaryLoad(12)
@@ -190,7 +192,8 @@ func oldAlone(r *run) {
 	}
 }
 
-// garble turns a bit in each of 32 bytes wherever Pebble's own files have a text, and counts those files.
+// garble flips a bit in each of 32 bytes wherever Pebble's own files have a text, and returns the number of those
+// files.
 func garble(h *host, text string) (files int) {
 	must(filepath.WalkDir(h.store(), func(name string, entry fs.DirEntry, err error) error {
 		var s syscall.Stat_t
@@ -209,9 +212,9 @@ func garble(h *host, text string) (files int) {
 	return files
 }
 
-// damagedWayBack garbles one entry in Pebble on every host, so that only the flat files have it. With enough written
-// behind it, it has left Pebble's log for a table, and the hosts stop in good order and reboot.
-// The new release is started on that, and the fleet must still go back with every write.
+// damagedWayBack garbles one entry in Pebble on every host, so that only the flat files have it. If enough is written
+// after the entry (laterMiB), it has moved from Pebble's log to a table, and the hosts stop gracefully and reboot. The
+// new release is started on the damaged stores, and the fleet must still roll back with every write.
 func damagedWayBack(laterMiB int) func(*run) {
 	return func(r *run) {
 		r.found(shape{groups: 2, start: "v2", flags: []string{"--keep-log", "256MiB"}})

@@ -1,6 +1,6 @@
 package main
 
-// In these stages stock clients stay behind doors, and must notice nothing but a delay.
+// In these stages stock clients use proxies (doors), and must notice nothing but a delay.
 
 import (
 	"fmt"
@@ -16,7 +16,7 @@ import (
 
 const sideDoor, sidePort, sideMetrics = "127.0.0.1", 6379, "127.0.0.1:6380"
 
-// These hit the host's process, and leave its door alone.
+// These faults hit the host's process, and leave its proxy alone.
 var (
 	hostKilled = fault{name: "kill behind a door", bound: pOneElection, strike: func(r *run, h *host) {
 		h.mayDie = true
@@ -31,7 +31,7 @@ var (
 	}}
 )
 
-// openSideDoor starts a door beside the rig, and a crowd that has no callers yet.
+// openSideDoor starts a proxy on the rig's own machine, and returns a crowd that has no callers yet.
 func (r *run) openSideDoor() *crowd {
 	line := fmt.Sprintf("door --listen %s:%d --metrics %s --pidfile %s/door.pid", sideDoor, sidePort, sideMetrics, r.scratch())
 	if r.tls {
@@ -52,7 +52,8 @@ func (r *run) openSideDoor() *crowd {
 	return r.newCrowd()
 }
 
-// openDoors starts stock clients at a door beside the rig, and at the hosts' doors. Those at the hosts' can be sent away.
+// openDoors starts stock clients at a proxy on the rig's own machine, and at the hosts' proxies. The function that it
+// returns stops the latter clients.
 func (r *run) openDoors() (leaveHosts func()) {
 	var doors []string
 	for _, h := range r.hosts {
@@ -72,7 +73,7 @@ func (r *run) sideDoorProcess() int {
 
 var batchesLine = regexp.MustCompile(`(?m)^\w+_batches_total\S* (\d+)`)
 
-// batches is how many the door beside the rig says that it has sent, or -1.
+// batches returns how many batches the rig's own proxy says that it has sent, or -1.
 func (r *run) batches() int64 {
 	resp, err := (&http.Client{Timeout: replyTimeout}).Get("http://" + sideMetrics + "/metrics")
 	if err != nil {
@@ -86,7 +87,7 @@ func (r *run) batches() int64 {
 	return -1
 }
 
-// upgradeDoors has every door hand over to a new process, while a host is frozen, so that commands are in flight.
+// upgradeDoors has every proxy hand over to a new process, while a host is frozen, so that commands are in flight.
 func (r *run) upgradeDoors(phase string) {
 	r.inject(phase, fault{name: "upgrade of all doors", bound: pImpaired, strike: func(r *run, frozen *host) {
 		pid := r.process(frozen)
@@ -102,7 +103,7 @@ func (r *run) upgradeDoors(phase string) {
 		}
 		syscall.Kill(side, syscall.SIGHUP)
 		from := now()
-		// An old door stays for its TLS connections.
+		// An old proxy process stays as long as it has TLS connections.
 		done := r.becomes(2*returnLimit, func(fleetStatus) bool {
 			return r.sideDoorProcess() != side && !slices.ContainsFunc(r.hosts, func(h *host) bool {
 				doors := r.running(h, "door")
@@ -125,7 +126,7 @@ func (r *run) strikeBehindDoors(phase string) {
 	r.upgradeDoors(phase)
 }
 
-// strikeMachines takes hosts' doors with them, so only the door beside the rig may have clients.
+// strikeMachines injects faults that also take down the hosts' proxies, so only the rig's own proxy may have clients.
 func (r *run) strikeMachines(phase string) {
 	for _, f := range shuffled(r, killed, paused, unpowered, cut, mute, deaf) {
 		sleep(1)
@@ -163,8 +164,9 @@ func behindDoors(r *run) {
 	r.withoutQuorum()
 }
 
-// behindDoorsAtLevel has a fleet that the earlier build has committed to protocol level 2, and which then comes to today's build and to level 3.
-// That build commits kv's level 4. For level 2, at which older builds have left their fleets, run.sh makes one that knows no higher.
+// behindDoorsAtLevel has a fleet that the earlier build has committed to protocol level 2, and which then rolls to
+// today's build and to level 3. The earlier build commits kv's level 4. Still older builds have left their fleets at
+// kv's level 2, so run.sh makes a build that knows no higher level.
 func behindDoorsAtLevel(level int) func(*run) {
 	return func(r *run) {
 		program := earlier + newProgram
@@ -206,7 +208,8 @@ func behindDoorsWithTLS(r *run) {
 	r.strikeMachines("level 3")
 }
 
-// withoutQuorum sends the clients away, and asks a door while three of five hosts are frozen. It must answer before a client would send again.
+// withoutQuorum stops the clients, and asks a proxy while three of five hosts are frozen. The proxy must answer before
+// a client would time out and send again.
 func (r *run) withoutQuorum() {
 	r.mark("three hosts are frozen", 0)
 	r.load.stop()

@@ -15,7 +15,7 @@ const (
 	patience       = "--patience 8s" // after which the driver gives up on a host or a group
 )
 
-// foundFaulty founds a fleet on v1 whose v2 has the fault, and whose v3 is mended.
+// foundFaulty bootstraps a fleet on v1, whose release v2 has the fault, and whose v3 does not.
 func (r *run) foundFaulty(s shape) {
 	s.start, s.programs = "v1", []string{r.install("v1", oldProgram, ""), r.install("v2", plantedProgram, ""), r.install("v3", plantedProgram, "v3")}
 	r.found(s)
@@ -30,8 +30,9 @@ func (r *run) install(release, program, mendedName string) string {
 	return name
 }
 
-// slowly runs a command while a start takes longer than a pause may, so that any restart that costs a majority shows.
-// If it fails, and has not achieved enough, an operator would try again.
+// slowly runs a command while each start of a host takes longer than a pause may, so that any restart which costs a
+// group its majority shows as a pause. If the command fails and enough returns false, it is run again, as an operator
+// would.
 func (r *run) slowly(line string, enough func() bool) (err error) {
 	shell("touch %s/slow", r.scratch())
 	defer shell("rm %s/slow", r.scratch())
@@ -44,7 +45,8 @@ func (r *run) slowly(line string, enough func() bool) (err error) {
 	return err
 }
 
-// bait sends a group a write at which the state machines of these hosts "stop" or "hang".
+// bait sends a group a write that triggers the planted fault on these hosts. effect says whether their state machines
+// "stop" or "hang".
 func (r *run) bait(effect string, group int, hosts ...*host) {
 	c := r.load.newClient(r.load.groups[group-1], r.leader(group), false, streamBallast)
 	defer c.close()
@@ -70,7 +72,8 @@ func (r *run) bait(effect string, group int, hosts ...*host) {
 // disarm makes all baits harmless.
 func (r *run) disarm() { shell("rm -rf %s/baits", r.scratch()) }
 
-// startAfresh leaves a healthy fleet, whatever the driver has achieved, and rolls some hosts or all to the faulty release.
+// startAfresh makes the fleet healthy, whatever the last rollout has achieved, and rolls the given hosts, or all, to
+// the faulty release.
 func (r *run) startAfresh(hosts ...*host) {
 	r.mark("the operator starts afresh", 0)
 	r.disarm()
@@ -88,7 +91,8 @@ func (r *run) startAfresh(hosts ...*host) {
 	r.settle()
 }
 
-// commitRefuses tries the commit itself only if the dry run objects, since the stage needs the way back.
+// commitRefuses demands that a commit is refused. It tries the real commit only if the dry run objects, since the stage
+// must still be able to roll back.
 func (r *run) commitRefuses() {
 	where := r.spanAt(now()).Text
 	plan, err := r.offline(newProgram, "rollout commit --dry-run %s", patience)
@@ -191,7 +195,7 @@ func faultyRelease(r *run) {
 	r.insist(pRunAgain, "rollout commit --yes")
 }
 
-// faultyCells has three cells of three hosts, with a group each. The first also has the directory, and no fault.
+// faultyCells has three copysets of three hosts, with a group each. The first also has the directory, and no fault.
 func faultyCells(r *run) {
 	r.foundFaulty(shape{groups: 3, size: 9, voters: 3, placement: threeCells})
 	first, second, third := r.all[:3], r.all[3:6], r.all[6:]

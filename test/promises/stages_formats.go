@@ -1,6 +1,7 @@
 package main
 
-// These stages are about the two formats of a store. A fleet that today's command founds on today's hosts has the second.
+// These stages are about the two formats of a store. A fleet that today's command bootstraps on today's hosts has
+// format 2.
 
 import (
 	"fmt"
@@ -8,7 +9,8 @@ import (
 	"time"
 )
 
-// inFormat1 runs a stage on today's hosts, with stores such as a fleet from the earlier build has until its commit.
+// inFormat1 runs a stage on today's hosts with stores of format 1, as a fleet from the earlier build has until its
+// commit.
 func inFormat1(stage func(*run)) func(*run) {
 	return func(r *run) {
 		r.format1 = true
@@ -81,7 +83,8 @@ func switchCuts(r *run) {
 	r.allInFormat(format)
 }
 
-// reaches says whether the host was seen at a stage of its switch. Only "following" counts after the switch. It gives up after half a minute.
+// reaches returns a channel that says whether the host was seen at a stage of its switch within half a minute. Only the
+// stage "following" counts after the switch.
 func (h *host) reaches(stage, target string) <-chan bool {
 	reached := make(chan bool, 1)
 	go func() {

@@ -1,6 +1,7 @@
 package main
 
-// In these stages the fleet looks after itself: it repairs, takes hosts in, follows them, and says when they are ready.
+// In these stages the fleet looks after itself: it repairs, admits new hosts, follows hosts to new addresses, and says
+// when hosts are ready.
 
 import (
 	"fmt"
@@ -265,7 +266,7 @@ func daemons(r *run) {
 	}
 }
 
-// statusOf returns 0 if there is no answer.
+// statusOf returns the HTTP status of a GET, or 0 if there is no answer.
 func statusOf(client *http.Client, url string) int {
 	resp, err := client.Get(url)
 	if err != nil {
@@ -275,7 +276,7 @@ func statusOf(client *http.Client, url string) int {
 	return resp.StatusCode
 }
 
-// shutDown stops hosts in good order, and then turns their machines off.
+// shutDown stops hosts gracefully, and then turns their machines off.
 func (r *run) shutDown(hosts ...*host) {
 	each(hosts, r.stop)
 	r.count("planned reboot")

@@ -1,6 +1,6 @@
 package main
 
-// In these stages the only hosts that have heard a group's newer disks share no group with it.
+// In these stages the only hosts that know of a group's newer disks are keepers, which share no group with it.
 
 import (
 	"fmt"
@@ -49,7 +49,7 @@ func restoredCells(r *run) {
 	r.heal(pKeepers)
 }
 
-// largeFleet is the smallest that may have two silent hosts. Those two are dead throughout.
+// largeFleet has the smallest fleet that may serve after a reboot with two hosts silent. Those two are dead throughout.
 func largeFleet(r *run) {
 	r.found(shape{groups: 3, size: 15, voters: 3, start: "committed", diskMiB: 512, placement: threeCells})
 	l := r.ordinaryLoad(1)

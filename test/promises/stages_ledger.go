@@ -27,7 +27,8 @@ func callHTTP(method string, h *host, path, body string) (status int, answer []b
 	return resp.StatusCode, answer, err
 }
 
-// askLedger makes an attempt, and words its answer as a reply. A key is an account, and its value the sum of its credits.
+// askLedger makes an attempt, and translates its answer into a Redis reply. A key is an account, and its value is the
+// sum of its credits.
 func askLedger(h *host, r *request) (reply, error) {
 	method, path, body := "GET", strconv.Itoa(r.Group), ""
 	if r.Op == opCredit {
@@ -85,7 +86,8 @@ func (r *run) foundLedger(diskMiB int, laterReleases ...string) *load {
 	return l
 }
 
-// ledger rolls the ledger forward, back and forward, and commits, with faults that part its books from its log.
+// ledger rolls the ledger forward, back and forward, and commits, with faults that leave its books out of step with its
+// log.
 func ledger(r *run) {
 	r.foundLedger(0)
 	down := func(name, script string) fault {

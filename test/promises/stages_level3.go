@@ -1,6 +1,7 @@
 package main
 
-// These stages try what makes a committed fleet cheap to run: runs of entries, sleep, late followers and streams.
+// These stages test what makes a committed fleet cheap to run: several entries under one key in Pebble (runs), sleeping
+// groups, late followers and streamed snapshots.
 
 import (
 	"fmt"
@@ -14,7 +15,8 @@ import (
 	"time"
 )
 
-// pebbleRuns has new leaders cut a follower's log inside a run of entries. That follower then rebuilds its state from the log.
+// pebbleRuns has new leaders truncate a follower's log inside a run of entries. That follower then rebuilds its state
+// from the log.
 func pebbleRuns(r *run) {
 	r.found(shape{groups: 2, start: "committed", placement: map[string]any{"leaders": "concentrated"}, flags: []string{"--keep-log", "64MiB"}})
 	l := r.ordinaryLoad(2)
@@ -25,7 +27,8 @@ func pebbleRuns(r *run) {
 		var paying sync.WaitGroup
 		paying.Go(func() { l.pay(1, 400, l.groups, []*host{leader}) })
 		sleep(0.5)
-		// The follower wakes to entries from before the cut, which are committed, and from after it, which never will be. It stores them together.
+		// The follower wakes to entries from before the partition, which are committed, and from after it, which never
+		// will be. It stores them in one run.
 		r.mark(fmt.Sprintf("hosts %v and %v cut off with entries of their own", leader, follower), pTwoSilent, pRuns)
 		r.count("log cut by a new leader")
 		r.standStill([]*host{follower}, func(*host) {
@@ -45,7 +48,7 @@ func pebbleRuns(r *run) {
 	}
 }
 
-// streamWaker writes too seldom for its gaps to be pauses.
+// streamWaker names the stream of the client that wakes groups. It writes too seldom for its gaps to count as pauses.
 const streamWaker = "waker"
 
 // wake writes to a group through each of some hosts, and returns how long the first answer took.
@@ -66,7 +69,7 @@ func (l *load) wake(g *group, through []*host) (took interval) {
 	return took
 }
 
-// askLast asks each of some hosts, once, for a group's last saved write.
+// askLast asks each of some hosts, once, for a group's last acknowledged write.
 func (l *load) askLast(g *group, hosts ...*host) {
 	each(hosts, func(h *host) {
 		c := l.newClient(g, h, false, streamWaker)
@@ -75,7 +78,8 @@ func (l *load) askLast(g *group, hosts ...*host) {
 	})
 }
 
-// asleepOn leaves room for the directory, which the operator's commands keep awake.
+// asleepOn returns a condition that all groups sleep on these hosts. It does not count the directory, which the
+// operator's commands keep awake.
 func (r *run) asleepOn(hosts []*host) func(fleetStatus) bool {
 	return func(s fleetStatus) bool {
 		return s.all(hosts, func(h hostStatus) bool { return h.Replicas.Asleep >= r.groups })
@@ -162,7 +166,8 @@ func sleepingDisks(r *run) {
 	}
 }
 
-// lateFollowers freezes each pair of followers, so also the two that the leader has chosen as its quorum. Then the leader fails with each follower.
+// lateFollowers freezes each pair of followers in turn, which includes the two that the leader has chosen as its
+// quorum. Then the leader fails together with each follower.
 func lateFollowers(r *run) {
 	r.found(shape{groups: 1, start: pick(r, "v2", "committed")})
 	l := r.connect() // A follower with clients of its own would not be left late.
@@ -231,7 +236,8 @@ func (r *run) largestBlob() (size int64) {
 	return size
 }
 
-// streams refills a host of the ledger that has lost all its files, over narrow links. A fault hits either end while a large book is on its way.
+// streams refills a host of the ledger that has lost all its files, over slow links. A fault hits the sender or the
+// receiver while a large book is on its way.
 func streams(r *run) {
 	const clerks, transfers, kbit = 40, 800, 24000 // The book has about 8 MiB.
 	l := r.foundLedger(0)

@@ -53,7 +53,7 @@ func stored(file string) (groups []uint64, entries []storedEntry) {
 	return groups, entries
 }
 
-// voters returns those of a membership before it and after it. They differ if it is joint.
+// voters returns the old and the new voters of a membership entry. They differ if the membership is joint.
 func (e storedEntry) voters() (before, after []uint64) {
 	for range e.data.next() {
 		host, role, _ := e.data.next(), e.data.next(), e.data.next()
@@ -205,7 +205,7 @@ func unreadableGroup(r *run) {
 	}
 }
 
-// setAside is a checksum of each file that a host has set aside.
+// setAside returns a checksum of each file that a host has quarantined.
 func setAside(h *host) []string {
 	names, _ := filepath.Glob(h.store() + "/set-aside/group-*")
 	for i, name := range names {

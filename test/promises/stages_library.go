@@ -147,7 +147,7 @@ func libraryCalls(r *run) {
 	})
 }
 
-// foundings founds groups on a first state, with a fault in the first call. Each later call names another state.
+// foundings bootstraps groups on a first state, with a fault in the first call. Each later call names another state.
 func foundings(r *run) {
 	r.foundProbe(shape{groups: 1, size: 3, voters: 3})
 	type plan struct {
@@ -187,7 +187,7 @@ func foundings(r *run) {
 		for deadline := now() + healLimit; last != "OK" && !strings.HasPrefix(last, "-EXISTS") && now() < deadline; sleep(0.05) {
 			last = create()
 		}
-		// A call that is told that the group exists has not founded it, so an earlier one has.
+		// A call that is told that the group exists has not bootstrapped it, so an earlier one has.
 		allowed := []string{fmt.Sprint("call", len(calls)-1)}
 		if last != "OK" {
 			allowed = nil
@@ -211,8 +211,9 @@ func foundings(r *run) {
 	r.note("groups were founded thus: %s", show(ends))
 }
 
-// brokenRecoveries begins recoveries on a leader that is cut off, and so has writes that nobody else has. None gets its snapshot stored.
-// At last such a leader has a Dissolve too, and is the only survivor.
+// brokenRecoveries begins forced recoveries on a leader that is cut off, and so has writes that nobody else has. Each
+// is interrupted before its snapshot is stored. In the last case such a leader also has an uncommitted Dissolve, and is
+// the only survivor.
 func brokenRecoveries(r *run) {
 	l := r.foundProbe(shape{groups: 1, size: 3, voters: 3})
 	r.leader(1)
@@ -253,7 +254,7 @@ func brokenRecoveries(r *run) {
 		r.expect(pCutOffRecovery, v.Incarnation == incarnation && len(v.Members) == 3, "after a recovery whose host %s, the group is %+v", end, v)
 	}
 
-	// The clients stop first, so the survivor has every saved write.
+	// The clients stop first, so the survivor has every acknowledged write.
 	r.settle()
 	r.mark("a leader is cut off with a Dissolve, and is recovered", 0, pCarefulRecovery)
 	l.stop()

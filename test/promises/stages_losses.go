@@ -1,6 +1,6 @@
 package main
 
-// In these stages a store loses a sector, or a machine is put back with its memory.
+// In these stages a store loses a sector, or a machine is restored together with its memory.
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 
 const sector = 512
 
-// loseSector zeroes the first whole sector behind a text in a backend's log, and reports whether that has the text.
+// loseSector zeroes the first whole sector after a text in a backend's log, and reports whether it found the text.
 func loseSector(h *host, backend, text string) bool {
 	name, at := findInLog(h, backend, text)
 	if name == "" {
@@ -30,7 +30,7 @@ func loseSector(h *host, backend, text string) bool {
 }
 
 // lostSectors zeroes a sector in the middle of a stopped host's log, inside one group's entry, on flat and on Pebble.
-// The entry is saved only with this host, whose vote would therefore lose it. The host must come back with no command.
+// The entry's quorum needed this host, whose vote could therefore lose it. The host must come back without any command.
 func lostSectors(r *run) {
 	r.found(shape{groups: 4, start: "v2-flat", flags: []string{"--keep-log", "256MiB"}})
 	l := r.ordinaryLoad(1)
@@ -103,7 +103,8 @@ func (r *run) exportDamaged(h *host, backend string, stopped time.Duration) {
 	})
 }
 
-// restoredMemory puts a host back with its disk and its runtime folder, as a snapshot of a whole machine would, where its vote would lose writes.
+// restoredMemory restores a host's disk together with its runtime folder, as a snapshot of a whole machine would, in a
+// position where its vote would lose writes.
 func restoredMemory(r *run) {
 	r.found(shape{groups: 4, start: pick(r, "v1", "v2", "committed")})
 	r.ordinaryLoad(1)
@@ -158,7 +159,7 @@ func restoredMemory(r *run) {
 	}
 }
 
-// saidMemory reports whether a host has ever taken itself for a machine that was put back.
+// saidMemory reports whether a host has ever logged that its machine was restored with its memory.
 func (r *run) saidMemory(h *host) bool {
 	log, _ := os.ReadFile(r.logFile(h)) // a spare may have none
 	return bytes.Contains(log, []byte("put back together with its memory"))

@@ -1,6 +1,6 @@
 package main
 
-// These stages bring together what the others try apart.
+// These stages combine what the other stages test separately.
 
 import (
 	"fmt"
@@ -11,8 +11,9 @@ import (
 	"time"
 )
 
-// recoveryInRollout loses three of five hosts in the middle of a rollout. The groups are recovered, the three are added again,
-// and the rollout must go both ways, and be committed. What they have set aside must outlast all that.
+// recoveryInRollout loses three of five hosts in the middle of a rollout. The groups are recovered and the three are
+// added again. The rollout must then go both ways, and be committed. The replicas that the three have quarantined must
+// survive all that.
 func recoveryInRollout(r *run) {
 	r.found(shape{groups: 2, start: "v1", diskMiB: 1024})
 	r.ordinaryLoad(8)
@@ -23,7 +24,8 @@ func recoveryInRollout(r *run) {
 	driver.reach(pick(r, "catching-up", "copying"))
 	time.Sleep(r.between(0, 0.1))
 
-	// The driver lives on. One survivor misses the last writes, and one of the lost hosts too, so the other survivor has them all.
+	// The rollout's controller keeps running. One survivor misses the last writes, and so does one of the lost hosts,
+	// so the other survivor has them all.
 	hosts := shuffled(r, r.hosts...)
 	lost, behind, best := hosts[:3], hosts[3], hosts[4]
 	r.mark(fmt.Sprintf("hosts %v and %v cut off", lost[0], behind), 0, pRecovery)
@@ -152,8 +154,9 @@ func (r *run) builds() (list []string) {
 	return list
 }
 
-// earlierFleet has a fleet that the earlier build has founded, on one of its releases. It rolls to today's build of that
-// same release, which the supervisors list as v3, and back, forward again, and commits. Faults meet it with both builds running.
+// earlierFleet has a fleet that the earlier build has bootstrapped, on one of its releases. The fleet rolls to today's
+// build of that same release, which the supervisors list as v3, then back, then forward again, and commits. Faults
+// strike while both builds are running.
 func earlierFleet(program string) func(*run) {
 	return func(r *run) {
 		name, start := "v1", "v1"
@@ -202,7 +205,8 @@ func earlierFleet(program string) func(*run) {
 	}
 }
 
-// earlierAlone has the earlier build's old program take hosts back after power losses: at the instant of a switch, of one host whose vote matters, and of all.
+// earlierAlone has the earlier build's old program roll hosts back after power losses: at the instant of a switch, on
+// one host whose vote matters, and on all hosts.
 func earlierAlone(r *run) {
 	r.found(shape{groups: 8, start: "v1", lacksDoors: true, founder: earlier + newProgram, programs: []string{r.bin + "/" + earlier + oldProgram, r.bin + "/" + newProgram}})
 	r.ordinaryLoad(8)

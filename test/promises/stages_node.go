@@ -15,8 +15,8 @@ import (
 //go:embed relay.js
 var relayScript string
 
-// startRelay runs one Node client, which any number of callers share. That may send a command
-// several times, and to any host, so none of its errors says that a write took no effect.
+// startRelay runs one Node client, which any number of callers share. That client may send a command several times, and
+// to any host, so none of its errors means that a write took no effect.
 func (r *run) startRelay(kind string) (do func(key string, args []string) (reply, error)) {
 	cmd := exec.Command("node", "-e", relayScript, kind, r.hosts[0].ip())
 	cmd.Env, cmd.Stderr = append(os.Environ(), "NODE_PATH="+r.bin+"/node_modules"), r.commands
@@ -83,7 +83,8 @@ func nodeClients(r *run) {
 						if w.Op != opGet && !w.Sole {
 							c.identify(w)
 						}
-						// A write with an id is sent until it is answered, since each that stays unknown doubles the search.
+						// A write with an id is sent until it is answered, since each write whose outcome stays unknown
+						// doubles the checker's search.
 						for again := true; again; {
 							call := now()
 							got, err := do(key, w.args)

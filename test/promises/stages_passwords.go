@@ -24,14 +24,14 @@ func currentPassword() string {
 
 func (r *run) passwordFile() string { return r.scratch() + "/password" }
 
-// awaitPasswordFiles is the manual's wait for every process to read them.
+// awaitPasswordFiles waits for as long as the manual says that every process needs to read the password files.
 func awaitPasswordFiles() interval {
 	from := now()
 	sleep(2)
 	return interval{from, now()}
 }
 
-// ports returns an open connection to each host, and to its door.
+// ports returns an open connection to each host, and one to its proxy.
 func (r *run) ports() (lines []*line) {
 	for _, h := range r.hosts {
 		for _, door := range []bool{false, true} {

@@ -87,7 +87,8 @@ func (c *client) runPositions() {
 	}
 }
 
-// addsUp waits until every payer and its payees together have just its funds. No transfer may begin meanwhile.
+// addsUp waits until every payer and its payees together have exactly the payer's initial funds. No transfer may begin
+// meanwhile.
 func (r *run) addsUp() {
 	each(r.load.groups, func(g *group) {
 		accounts, sum := []string{g.tag}, int64(0)
@@ -261,7 +262,8 @@ func (r *run) restorePayments() {
 	})
 }
 
-// checkRestoredPayments judges a restored fleet as a read of the live one that has lasted for some time.
+// checkRestoredPayments checks a restored fleet by treating it as a read of the live fleet, which lasted for the
+// interval saved.
 func (r *run) checkRestoredPayments(d *run, saved interval, p promise) {
 	d.heal(p)
 	d.mark("the restored payments", 0, p)

@@ -1,6 +1,6 @@
 package main
 
-// These stages leave a group with a majority only if it counts something that it must not.
+// In these stages a group could reach a majority only by counting a disk that must not count.
 
 import (
 	"fmt"
@@ -50,7 +50,8 @@ func hiddenOldDisk(r *run) {
 	}
 }
 
-// replacedStore gives a host a new store. Later the former one returns with its mark, and joins two voters that know of the new one, but lack writes.
+// replacedStore gives a host a new store. Later the former store returns with its watermark, and joins two voters that
+// know of the new store, but lack writes.
 func replacedStore(r *run) {
 	r.found(shape{groups: 4, start: pick(r, "v1", "v2", "committed")})
 	r.ordinaryLoad(1)
@@ -106,7 +107,8 @@ func mirrorAlone(r *run) {
 	}
 }
 
-// staleMirrors takes up mirrors that lack writes, where only their being stale keeps those from being lost. The former authorities must be kept.
+// staleMirrors rolls stores back to mirrors that lack writes. Only the fact that those replicas become stale keeps the
+// writes from being lost. The former authorities must be kept.
 func staleMirrors(r *run) {
 	r.found(shape{groups: 4, start: "v2", diskMiB: 1024})
 	r.ordinaryLoad(2)
@@ -121,7 +123,8 @@ func staleMirrors(r *run) {
 		h.release = "v1"
 	}
 
-	// After a blackout a quorum is every voter, so here nothing else speaks against the mirrors.
+	// After a blackout a quorum needs every voter, and all are here, so only their being stale keeps the mirrors from
+	// serving.
 	r.mark("every mirror is paused, and is taken up after a blackout", 0, pStaleTakeUp, pUndoTakeUp)
 	each(r.hosts, func(h *host) { r.insist(pRunAgain, "storage pause --host %d", h.id) })
 	sleep(1.5)
@@ -165,7 +168,7 @@ func staleMirrors(r *run) {
 	each(r.hosts, r.boot)
 	r.heal(pUndoTakeUp)
 
-	// A host that was only killed has its mark, and would count at once.
+	// A host that was only killed has its watermark, and would count at once.
 	victim := hosts[0]
 	r.mark("one mirror is paused", pOneElection)
 	r.afloat("storage resume --host %d", victim.id) // it may no longer be paused

@@ -17,7 +17,7 @@ func givenUpHosts(r *run) {
 	l := r.ordinaryLoad(1)
 	hosts := shuffled(r, r.hosts[3:]...)
 	lost, survivor := hosts[:2], hosts[2]
-	// One is lost first, so every saved write is on the survivor.
+	// One host is lost first, so every acknowledged write is on the survivor.
 	r.mark(fmt.Sprint("host ", lost[0], " is lost"), pOneElection, pRecovery)
 	r.kill(lost[0])
 	sleep(2)
@@ -41,7 +41,8 @@ func givenUpHosts(r *run) {
 		h.mayDie = true
 		shell("cd %s; mkdir copy; cp -a disk/store runtime copy", h.disk.root)
 	})
-	// Whom a host asks first is chance, so the first return is played several times. The last lasts. See recovery for the tallies.
+	// Which peer a host asks first is a matter of chance, so the first return is played several times, and the last
+	// time for longer. The stage recovery explains what is restored for each.
 	for _, lasting := range []float64{1.5, 1.5, 1.5, 1.5, 1.5, 1.5, 6} {
 		each(lost, r.start)
 		r.count("return of hosts that were given up")
@@ -116,7 +117,7 @@ func cutOffRecovery(r *run) {
 		for _, h := range hosts {
 			h.mayDie = true
 		}
-		// One is lost first, so every saved write is on the survivor.
+		// One host is lost first, so every acknowledged write is on the survivor.
 		r.mark(fmt.Sprint("host ", lost[0], " is lost"), pOneElection)
 		r.kill(lost[0])
 		sleep(2)

@@ -83,7 +83,8 @@ func (r *run) leaveFree(h *host, mib int) {
 	}
 }
 
-// tightRepair has a dead host's replicas fit on no other host, and then the disks of the directory's cell full.
+// tightRepair first has a dead host whose replicas fit on no other host, and then fills the disks of the directory's
+// hosts.
 func tightRepair(r *run) {
 	r.found(shape{groups: 8, size: 6, voters: 3, spares: 2, diskMiB: 1536, start: pick(r, "v1", "committed"),
 		placement: map[string]any{"directory": []int{1, 2, 3}, "groups": append(slices.Repeat([][]int{{4, 5, 6}}, 6), []int{1, 2, 3}, []int{2, 3, 1})}})

@@ -23,7 +23,7 @@ func (r *run) savedBackups() []string {
 	return list
 }
 
-// saveFleet runs `afloat backup` once, and returns when that ran.
+// saveFleet runs `afloat backup` once, and returns the interval in which it ran.
 func (r *run) saveFleet(p promise) interval {
 	from := now()
 	if err := r.afloat("backup --to %s", r.backupFolder()); err != nil {
@@ -153,7 +153,8 @@ func fleetBackup(r *run) {
 	})
 }
 
-// saveAndDrill takes a backup just after two hosts have failed, one of them a leader. Its restore is cut off, and is read from its first moment on.
+// saveAndDrill takes a backup just after two hosts have failed, one of them a leader. The restore of that backup is
+// interrupted, and clients try to read the restored fleet from its first moment on.
 func (r *run) saveAndDrill(s shape, backend, how string, fail, mend func(...*host)) {
 	var paid []*request
 	for _, g := range r.load.groups {
@@ -218,7 +219,8 @@ func (r *run) saveAndDrill(s shape, backend, how string, fail, mend func(...*hos
 	r.expect(pLiveDrill, r.settle().ClusterID == r.clusterID, "after the drill, the live fleet has another id")
 }
 
-// refusesDamage turns a bit in a file of the last backup, and then hides a file. It mends both.
+// refusesDamage demands that a restore is refused if a file of the last backup has a flipped bit, and if a file is
+// missing. It undoes both faults.
 func (r *run) refusesDamage(restore string) {
 	var files []string
 	must(filepath.WalkDir(slices.Max(r.savedBackups()), func(name string, entry os.DirEntry, err error) error {
@@ -243,7 +245,7 @@ func (r *run) refusesDamage(restore string) {
 	}
 }
 
-// vouchIfAsked lets a restore go on that has given up for want of a vouching, so that the rest of the drill is checked too.
+// vouchIfAsked vouches if a restore has failed and asks for that, so that the rest of the drill is checked too.
 func (r *run) vouchIfAsked(restore *operation) {
 	asks := regexp.MustCompile(`Error: .*vouch`)
 	for deadline := now() + healLimit; now() < deadline && !asks.MatchString(restore.out.String()); {

@@ -32,7 +32,7 @@ type directory struct {
 	Groups    []struct{ Hosts []int }
 }
 
-// directory returns a host's copy, or an empty one.
+// directory returns a host's copy of the directory, or an empty one.
 func (h *host) directory() (d directory) {
 	h.get("directory", &d)
 	return d
@@ -126,7 +126,8 @@ var operatorTLS *tls.Config
 
 func (r *run) certs() string { return r.scratch() + "/certs" }
 
-// credential does not check the other end: the hosts are on trial here, and not their callers.
+// credential returns a party's TLS configuration. It does not verify the other end, since these stages test whom the
+// hosts admit.
 func (r *run) credential(party string) *tls.Config {
 	pair, err := tls.LoadX509KeyPair(r.certs()+"/"+party+"/tls.crt", r.certs()+"/"+party+"/tls.key")
 	must(err)
@@ -142,7 +143,8 @@ func (r *run) makeCerts() {
 	admin.Transport = &http.Transport{DisableKeepAlives: true, TLSClientConfig: operatorTLS}
 }
 
-// retireOne founds a fleet of three under TLS, and replaces one host. It returns once all others know of that.
+// retireOne bootstraps a fleet of three under TLS, and replaces one host. It returns once all other hosts know of the
+// retirement.
 func (r *run) retireOne(moreGroups int) (retired, taker *host) {
 	r.found(shape{groups: 2, size: 3, voters: 3, spares: 1, tls: true, start: pick(r, "v1", "v2-flat", "committed")})
 	r.ordinaryLoad(1)
@@ -172,7 +174,7 @@ func frame(body []byte) []byte {
 
 const magic = "AFLOAT\r\n"
 
-// hello offers dialect 1 and level 1, on the control lane.
+// hello returns a handshake that offers dialect 1 and level 1, on the control lane.
 func hello(cluster string, clusterID uint64, from, to *host) []byte {
 	body := append([]byte{byte(len(cluster))}, cluster...)
 	body = append(body, byte(from.id), byte(to.id), 0, 0, 0, 1, 1, 1, 0, 0)
@@ -208,7 +210,7 @@ func welcomed(conn net.Conn) bool {
 	return len(text()) == 0 // the refusal
 }
 
-// dissolved says that a group has ended everywhere.
+// dissolved returns a message which says that a group has been dissolved.
 func dissolved(group, incarnation uint64) []byte {
 	const removed = 15
 	body := make([]byte, 128)
@@ -219,7 +221,8 @@ func dissolved(group, incarnation uint64) []byte {
 	return frame(body)
 }
 
-// retiredCalls has the retired key knock at hosts while they restart, and say that group 1 is dissolved. Many groups make a start long.
+// retiredCalls dials hosts with the retired key while they restart, and tells them that group 1 is dissolved. The fleet
+// has many groups, so that a start takes long.
 func retiredCalls(r *run) {
 	retired, _ := r.retireOne(400)
 	clusterID, err := strconv.ParseUint(r.hosts[0].directory().ClusterID, 16, 64)

@@ -128,7 +128,8 @@ func readOnlyReplicas(probe bool) func(*run) {
 	}
 }
 
-// growing founds kv with two groups, and ends with sixteen. The rig's groups are eight hash tags, spread over the slots, which follow their slots.
+// growing bootstraps kv with two groups, and splits them into sixteen. What the rig calls groups are here eight hash
+// tags, spread over the slots, and each moves with its slot.
 func growing(r *run) {
 	const tags, slots = 8, 1 << 14
 	r.found(shape{groups: 2, start: "committed"})

@@ -36,7 +36,8 @@ func slowMachineLeader(r *run) {
 	r.replacesIn(g, leader, followers, "leader whose state machine takes 50 ms", r.slowMachine)
 }
 
-// allSlow gives every host the faults of which one would cost a leader its place. No follower would do better, so the leader must stay.
+// allSlow gives every host the kind of slowness that would make a leader give up its leadership. No follower would do
+// better, so the leader must stay.
 func allSlow(r *run) {
 	g, _, followers := r.onePlantedGroup()
 	for _, f := range []struct {

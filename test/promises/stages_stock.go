@@ -77,7 +77,8 @@ func sendWithRedisPy(ctx context.Context, through *host, commands [][]string) (o
 
 const inRollout = "in a rollout"
 
-// A plan is a pipeline of so many INCRs, which go round some counters. If it has bytes, a GET and a SET of that size follow each.
+// A plan is a pipeline of incrs INCRs, which go to so many counters in turn. If bytes is not 0, a GET and a SET of that
+// size follow each INCR.
 type plan struct{ incrs, counters, bytes int }
 
 // pipeline has a stock client carry out a plan on fresh keys. The server may refuse any part of it, but a counter must
@@ -193,7 +194,8 @@ func goClient(r *run) {
 	r.found(shape{groups: 4, size: 6, voters: 3, start: pick(r, "v1", "v2")})
 	l := r.connect()
 	l.age()
-	// The rig's own clients never say what index they have seen, so these groups would refuse their ids, and they send none.
+	// The rig's own clients never say what index they have seen, so these groups would refuse their request ids. So
+	// here they send no ids.
 	for _, g := range l.groups {
 		for _, h := range r.hosts {
 			l.spawn(l.newClient(g, h, false, ""), func(c *client) {

@@ -86,13 +86,15 @@ func (l *load) flood(g *group, clients int, next func(*client) *request) {
 	}
 }
 
-// judgeFlood demands that every payment is done, 99 in 100 within an election timeout, and that what reaches a host of the flood is done or refused.
+// judgeFlood demands that every payment is done, and 99 in 100 within an election timeout. Each request of the flood
+// that reaches a host must be done or refused.
 func (r *run) judgeFlood(s *span) {
 	r.count("flood")
 	r.judges = append(r.judges, func(history []*attempt) {
 		payments, total := outcomes(history, s.interval, offered)
 		flood, flooded := outcomes(history, s.interval, func(a *attempt) bool {
-			// A planned stop closes its connections. checkSoleWrite demands that a write which met that was not applied.
+			// A planned stop closes its connections. checkSoleWrite demands that a write whose connection was closed in
+			// that way was not applied.
 			closed := a.Error == noReply && a.Return-a.Call < harmlessStall && slices.Contains(s.About, pPlannedStop)
 			return a.Stream == streamFlood && !closed
 		})
@@ -206,7 +208,7 @@ func (r *run) replacesIn(g *group, leader *host, followers []*host, what string,
 	r.expectInTime(pBetterLeader, s.interval, len(changes) == 1 && changes[0] <= 3*electionTimeout, "a %s was replaced after %v", what, changes)
 }
 
-// watchLeaders returns after what times the answers of a host have named another leader.
+// watchLeaders watches a host's answers for so many seconds, and returns the times at which they named a new leader.
 func (r *run) watchLeaders(g *group, at *host, lasting float64) (changes []time.Duration) {
 	last, _ := g.leaders.Load(at)
 	for from := now(); now() < from+seconds(lasting); sleep(0.01) {

@@ -25,7 +25,7 @@ func (r *run) running(h *host, command string) []int {
 	})
 }
 
-// process returns the host itself, and not its supervisor or its door.
+// process returns the id of the host's own process, and not of its supervisor or its proxy.
 func (r *run) process(h *host) (pid int) {
 	if persist(func() error {
 		if pids := r.running(h, "host"); len(pids) > 0 {
@@ -70,7 +70,8 @@ func (s *stalling) Write(p []byte) (int, error) {
 	return len(p), err
 }
 
-// strangers have a route to a host, and no credential. The host has 4,096 descriptors, the kernel's default limit.
+// strangers has clients without a credential crowd a host's ports. The host has 4,096 descriptors, the kernel's default
+// limit.
 func strangers(r *run) {
 	r.found(shape{groups: 2, size: 3, voters: 3, tls: true, openFiles: 4096, start: pick(r, "v1", "v2")})
 	l := r.ordinaryLoad(1)
@@ -137,7 +138,8 @@ func (r *run) churn(mib int) {
 	}
 }
 
-// noDescriptors refuses a follower every new descriptor while it takes enough writes to need new files. It is on Pebble, with the way back open.
+// noDescriptors refuses a follower every new descriptor while it takes enough writes to need new files. It is on
+// Pebble, and still has its rollback mirror.
 func noDescriptors(r *run) {
 	r.found(shape{groups: 1, start: "v2"})
 	r.ordinaryLoad(1)

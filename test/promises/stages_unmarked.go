@@ -31,7 +31,7 @@ func (c *client) runUnmarked() {
 	}
 }
 
-// unmarkedWrites sends those to doors and to the hosts themselves, through a rollout and faults.
+// unmarkedWrites sends unmarked writes to proxies and to the hosts themselves, through a rollout and faults.
 func unmarkedWrites(r *run) {
 	r.found(shape{groups: 4, start: "v1"})
 	l := r.ordinaryLoad(1)

@@ -8,18 +8,19 @@ import (
 	"strings"
 )
 
-// The first takes a fee from each INCRBY. The second stores the right sum, and answers 0.
+// The build wrongAmount takes a fee from each INCRBY. The build wrongResult stores the right sum, and answers 0.
 const wrongAmount, wrongResult = "afloat-fee", "afloat-result"
 
-// alarm is called with whatever says that replicas differ. Only a wrong build may cause that.
+// alarm is called with any report that replicas differ. Unless a wrong build is running, that breaks a promise.
 func (r *run) alarm(format string, args ...any) {
 	if !r.wrongBuild.Load() {
 		r.falseAlarm.Do(func() { r.broke([]promise{pNoFalseAlarm}, format, args...) })
 	}
 }
 
-// rollWrongBuild rolls towards a wrong build, with faults while its canary is on probation and two after the halt, and goes back.
-// The former hit so many of the other hosts in turn, and each gives the canary a chance to win elections.
+// rollWrongBuild starts a rollout to a wrong build, and rolls back after it has halted. While the canary is on
+// probation, faults hit victims of the other hosts in turn, and each gives the canary a chance to win elections. Two
+// more faults follow the halt.
 func (r *run) rollWrongBuild(flags string, victims int) {
 	before, phase := r.settle(), "forward "+flags
 	r.wrongBuild.Store(true)
@@ -178,7 +179,7 @@ func wrongPayments(r *run) {
 	feed.check()
 }
 
-// controlNoCompare rolls to the build with the wrong message, and tells the driver not to look.
+// controlNoCompare rolls to the build with the wrong message, with --no-compare.
 func controlNoCompare(r *run) {
 	r.foundPayments(wrongPaymentBuilds[0]).startAuditedPayers()
 	r.wrongBuild.Store(true)

@@ -1,7 +1,7 @@
 package main
 
-// This file has the stock clients that stay behind doors. Each caller is the only writer of two keys in
-// one slot, so every command has one right answer, however many are sent together.
+// This file has the stock clients that use proxies. Each caller is the only writer of two keys in one slot, so every
+// command has one right answer, however many are sent together.
 
 import (
 	"context"
@@ -30,13 +30,13 @@ var (
 	stockPython string
 )
 
-// resendTimeout is when the most impatient of these clients, at its newest, sends a command again.
+// resendTimeout is the shortest time after which the newest version of any of these libraries sends a command again.
 const resendTimeout = 5 * time.Second
 
 // A pipeline of up to this many commands must be done at any level.
 const shortPipeline = 40
 
-// A route is a stock client, and the door that it is given.
+// A route is a stock client, and the proxy that it is given.
 type route struct {
 	Library  string
 	Cluster  bool
@@ -59,7 +59,8 @@ type exchange struct {
 	Call, Return time.Duration
 }
 
-// startLibrary runs a script that takes exchanges, and returns the way to have one carried out.
+// startLibrary runs a script that drives a client library, and returns a function that has the script carry out one
+// exchange.
 func (r *run) startLibrary(command ...string) func(*exchange) []string {
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "NODE_PATH="+r.bin+"/node_modules", "CERTS="), r.commands
@@ -159,7 +160,8 @@ func (r *run) newCrowd() *crowd {
 	return c
 }
 
-// enter starts two callers of each library, plain and in cluster mode, at one of these doors. They end with the load, or when leave is called.
+// enter starts two callers of each library, plain and in cluster mode, at one of these proxies. They end with the load,
+// or when leave is called.
 func (c *crowd) enter(port int, doors ...string) (leave func()) {
 	ctx, cancel := context.WithCancel(c.r.load.ctx)
 	var running sync.WaitGroup
@@ -191,8 +193,8 @@ func (c *crowd) enter(port int, doors ...string) (leave func()) {
 	}
 }
 
-// call goes round INCR a, GET a, SET b to that sum, and GET b, in pipelines of 1 to 400 commands, until one fails.
-// Now and then, and at its end, it reads both keys from a host, past the door.
+// call repeats the cycle INCR a, GET a, SET b to that sum, and GET b, in pipelines of 1 to 400 commands, until one
+// fails. Now and then, and at its end, it reads both keys directly from a host.
 func (c *crowd) call(ctx context.Context, w route, send func(*exchange) []string) {
 	caller := int(c.callers.Add(1))
 	random := rand.New(rand.NewPCG(c.r.Seed, uint64(caller)))
@@ -249,7 +251,8 @@ func (c *crowd) watch(w route, h *host, key func(string) string) {
 	c.r.expect(pBehindDoors, read[0] <= read[1], "behind %v, host %v read %s as %d, and then %s as %d", w, h, key("b"), read[0], key("a"), read[1])
 }
 
-// judge replays each caller's commands. An error ends a caller, so it is held against its door once.
+// judge replays each caller's commands, and checks their replies. An error ends a caller, so each error is counted
+// once.
 func (c *crowd) judge() {
 	r, values, told := c.r, map[string]string{}, map[string]bool{}
 	first := func(kind string, e *exchange) bool {

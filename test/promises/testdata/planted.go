@@ -12,7 +12,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// plant plants the fault, unless this is to be the mended release.
+// plant plants the fault, unless MENDED_RELEASE names this as the release without it.
 func plant(c afloat.Config) afloat.Config {
 	mended := os.Getenv("MENDED_RELEASE")
 	if c.Release.Name = cmp.Or(mended, c.Release.Name); mended == "" {
@@ -22,8 +22,8 @@ func plant(c afloat.Config) afloat.Config {
 	return c
 }
 
-// A planted machine chokes on a command that ends with "~bait~" and a path, on those hosts for which that path has a file.
-// It is slow on those for which the folder SLOW_MACHINES has one.
+// A planted machine stops or hangs at a command that ends with "~bait~" and a path, on each host that has a file under
+// that path. It is slow on each host that has a file in the folder SLOW_MACHINES.
 type planted struct {
 	afloat.StateMachine
 	host afloat.HostID

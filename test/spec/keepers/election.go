@@ -2,8 +2,9 @@ package main
 
 import "fmt"
 
-// candidates returns the members by which a candidate may count, if it has so many committed entries. A deposed leader may have
-// given it one more change. The next leader has then begun with an entry that changes nothing.
+// candidates returns each membership by which a candidate with so many committed entries may count votes. A deposed
+// leader may have given the candidate one more change, if the next leader then began with an entry that changes
+// nothing.
 func (md *model) candidates(s *state, length uint8) []members {
 	if m := s.log[length]; s.log[length+1] == m {
 		return md.next(m, 1<<md.hosts-1)
@@ -11,9 +12,10 @@ func (md *model) candidates(s *state, length uint8) []members {
 	return []members{s.log[length]}
 }
 
-// elects returns how a log of some length is elected, or "". It takes the worst case: whoever would refuse is silent if the quorum
-// allows that, and is otherwise put back to just that length. The old disks are a minority of the present voters. Any number of
-// other hosts may be on old disks, or may have missed their removal.
+// elects describes how a log of the given length can be elected, or returns "" if it cannot. It takes the worst case: a
+// host that would refuse its vote is silent if the quorum allows that, and is otherwise restored to just that length.
+// The old disks are a minority of the present voters. Any number of other hosts may be on old disks, or may have missed
+// their removal.
 func (md *model) elects(s *state, length uint8, m members) string {
 	var behind set
 	for h := range md.hosts {
@@ -49,7 +51,8 @@ func (md *model) elects(s *state, length uint8, m members) string {
 	return fmt.Sprint("by every voter, with the old disks ", old)
 }
 
-// mayHide reports whether a learner can be put back to a disk that is not found out, and shows no more than some length.
+// mayHide reports whether a learner can be restored to a disk that no note exposes, and that shows no more than the
+// given length.
 func (md *model) mayHide(s *state, host int, length uint8) bool {
 	for copied := s.noted[host]; copied < s.last[host]; copied++ {
 		if md.shows(s, host, copied) <= length {
@@ -59,8 +62,8 @@ func (md *model) mayHide(s *state, host int, length uint8) bool {
 	return false
 }
 
-// shows returns the least that a disk of some length shows to a roll call. A learner by its own log shows only what it knows to be
-// committed, which is every change of members but its last.
+// shows returns the shortest log that a disk of the given length may show to a roll call. A host that is a learner by
+// its own log shows only what it knows to be committed, which is every change of members but its last.
 func (md *model) shows(s *state, host int, length uint8) uint8 {
 	if s.log[length].all().has(host) {
 		return length

@@ -29,8 +29,9 @@ func (s set) subsets(yield func(set) bool) {
 	}
 }
 
-// members has outgoing equal to voters, unless it is joint. A learner on standby is none of them: it is asked nothing, and is
-// made one of the learners before it is promoted. It differs from any other host only in that it may take entries.
+// members is a membership. outgoing equals voters, unless the membership is joint. A learner on standby is in none of
+// the sets: it is asked nothing, and is made one of the learners before it is promoted. It differs from any other host
+// only in that it may take entries.
 type members struct{ voters, outgoing, learners set }
 
 func plain(voters, learners set) members { return members{voters, voters, learners} }
@@ -45,11 +46,12 @@ func (m members) minority(s set) bool {
 	return 2*(s&m.voters).size() < m.voters.size() && 2*(s&m.outgoing).size() < m.outgoing.size()
 }
 
-// state has the committed log, which is one sequence, so a disk is a length. An entry that changes nothing stands for the first
-// of a term, and for all the writes that follow it.
+// state has the committed log, which is one sequence, so a disk's content is given by its length. An entry that changes
+// nothing stands for the first entry of a term, and for all the writes that follow it.
 type state struct {
 	log [maxEntries + 1]members
-	// last is each disk's length. A disk that is put back to less than its noted length is found out when its host asks.
+	// last is the length of each disk's log, and noted is the length that its peers have noted. A disk that is restored
+	// to less than its noted length is exposed when its host asks them.
 	last, noted [maxHosts]uint8
 	head        uint8
 }

@@ -2,7 +2,7 @@ package main
 
 import "slices"
 
-// The kinds of action. Each says what it makes of the fields i, c and x.
+// The kinds of action. Each one's comment says what the action's fields i, c and x mean.
 const (
 	doStand   = iota // store i campaigns for term x
 	doVote           // store i votes for campaign c
@@ -153,8 +153,9 @@ func (m *model) mayFork(s *state, t *store) bool {
 	return m.manyForks || others == 0 || (m.most.changes == 0 && others < (m.voters-1)/2)
 }
 
-// mayGoBy reports whether a vouching may go by the log that ends at an entry. For safety any log that ever existed will do.
-// Healing relies on the engine's choice: the log is not older than the replica's own, and under a leader the proof does not move back.
+// mayGoBy reports whether a replica that is vouched for may take its proof from the log that ends at an entry. For
+// safety any log that ever existed will do. Healing relies on the engine's choice: the log is not older than the
+// replica's own, and under a leader the proof does not move back.
 func (m *model) mayGoBy(s *state, t *store, last uint8) bool {
 	if last > s.nEntries || !m.heal {
 		return last <= s.nEntries
@@ -275,7 +276,7 @@ func (m *model) act(s *state, c *campaign, a action) {
 	}
 }
 
-// befall takes the actions that need no message.
+// befall applies the actions that need no message, such as faults and an operator's commands.
 func (m *model) befall(s *state, t *store, a action) {
 	defer func(boot uint8) {
 		if t.boot != boot {

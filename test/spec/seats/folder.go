@@ -1,15 +1,17 @@
 package main
 
-// With folders, each store and each copy has a folder of its own, and the rule is that of internal/raft/folder.go.
-// Without, all have one, as copies of a whole device do.
+// With the option folders, each store and each copy has a folder of its own, and the rule is that of
+// internal/raft/folder.go. Without it, all have the same folder, as copies of a whole device do.
 
-// toVolume is the x of a doCopy by which a host moves to the copy, with its mark, and leaves the original beneath it.
+// toVolume is the x of a doCopy by which a host moves to the copy, with its watermark, and leaves the original beneath
+// the volume's mount point.
 const toVolume = 2
 
 // newFolder returns the folder of the store that is about to be added.
 func (m *model) newFolder(s *state) uint8 { return bit(m.folders) * s.nStores }
 
-// moveToVolume lets store i be the copy, since the two are alike.
+// moveToVolume moves a host to a copy of store i. Since the two are alike, store i becomes the copy, and the original
+// is added as a new store.
 func (m *model) moveToVolume(s *state, i uint8) {
 	original := s.stores[i]
 	original.asleep, original.beneath = true, true
@@ -26,13 +28,14 @@ func (m *model) moveIsCommitted(s *state, original *store) bool {
 	return r.accepted && r.folder != original.folder && s.newer(r.proof, original.proof)
 }
 
-// wasLeft reports whether a host has gone on in another folder than that of a replica which has no mark.
+// wasLeft reports whether a replica without a watermark is an original that its host has left: the seat has a later
+// proof, from another folder.
 func (m *model) wasLeft(s *state, r record, p *peer) bool {
 	return p.standing == unproven && r.seat != noRecord && r.folder != p.folder && s.newer(r.proof, p.proof) && !m.leftKeepsSeat
 }
 
-// noteSupplanted takes a store's acceptance, if its log has a later accepted store of its host in another folder.
-// One without a ticket judges only once it has caught up with a leader, or has its own Rejoin.
+// noteSupplanted withdraws a store's acceptance, if its log has a later accepted store of its host in another folder. A
+// store without a ticket decides that only once it has caught up with a leader, or has its own Rejoin.
 func (m *model) noteSupplanted(s *state, t *store, c *campaign) {
 	if !m.folders || m.leftStaysAccepted || t.acceptedAfresh || t.acceptedLast && t.seat == noSeat || m.ownStanding(s, t) != stale {
 		return
@@ -48,7 +51,8 @@ func (m *model) noteSupplanted(s *state, t *store, c *campaign) {
 	}
 }
 
-// inheritRecord follows a start. An accepted store that has an accepted record for its seat was copied with that.
+// inheritRecord is called after a start. If an accepted store finds an accepted record of its seat with a later proof,
+// it was copied together with that record, so it takes that proof.
 func (m *model) inheritRecord(s *state, t *store) {
 	p := t.says()
 	if r := m.record(s, t.log, t.host); m.wasLeft(s, r, &p) && r.seat == t.seat && r.accepted && (t.accepted || m.anyStoreInherits) {
@@ -56,7 +60,8 @@ func (m *model) inheritRecord(s *state, t *store) {
 	}
 }
 
-// mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it.
+// mayNotKnowItIsSupplanted reports whether a stale peer may not have seen that its seat is held by a store in another
+// folder. A new seat for the peer could then hide that from it.
 func (m *model) mayNotKnowItIsSupplanted(s *state, c *campaign, r record, p *peer) bool {
 	known := c.last
 	for known > c.base && s.entries[known].kind == write {
@@ -65,13 +70,15 @@ func (m *model) mayNotKnowItIsSupplanted(s *state, c *campaign, r record, p *pee
 	return p.accepted && r.accepted && r.folder != p.folder && p.match < known && !m.seatsBeforeItKnows
 }
 
-// mayRevoke is hasLostAcceptance, for any member with an accepted seat, whatever that has said.
+// mayRevoke models hasLostAcceptance of internal/raft. It allows a revocation for any member with an accepted seat,
+// whatever that member has said.
 func (m *model) mayRevoke(s *state, c *campaign, host uint8) bool {
 	return m.record(s, c.log, host).accepted && m.withinLimit(s, c, s.entries[c.last].config, only(host))
 }
 
-// mayReseat is what f331ca7 did about that. The model has no other group that could take a store's acceptance,
-// so a leader may give any proven member a new seat, whatever that has said, if the group can spare it.
+// mayReseat models the build f331ca7, which gave a member a new seat in place of revoking its acceptance. The model has
+// no other group that could take a store's acceptance, so a leader may give any proven member a new seat, whatever that
+// member has said, if the group can spare it.
 func (m *model) mayReseat(s *state, c *campaign, host uint8) bool {
 	p, in := s.peer(c, host), s.entries[c.last].config
 	return in.members.has(host) && m.standing(s, c, host, &p) == proven &&

@@ -25,7 +25,8 @@ const (
 	firstFence = 2 // the term after the proposer's
 )
 
-// foundingRule is Afloat's rule when it is zero. Each field breaks a clause.
+// foundingRule selects a variant of the rule for a bootstrap. The zero value is Afloat's rule, and each field breaks
+// one clause of it.
 type foundingRule struct {
 	noToken          bool // an attempt believes the answers to another
 	noFence          bool // a replica that says blank stays in its term
@@ -66,7 +67,8 @@ type foundingModel struct {
 	heal, always                          bool // see foundingModel.check
 }
 
-// replica is zero if the disk has none. It is blank until it has the entry at index 2.
+// replica is a disk's replica of the group, and is zero if the disk has none. It is blank until it has the entry at
+// index 2.
 type replica struct {
 	incarnation uint8 // the number of the attempt that founded it, plus 1
 	proven      bool

@@ -32,7 +32,8 @@ func (m *model) mend(s *state) verdict {
 	return v
 }
 
-// vouchAll vouches for the given stores. Each goes by the newest log among its own and those of them that ask for its vote.
+// vouchAll vouches for the given stores. Each takes its proof from the newest log among its own and those of the given
+// stores that ask for its vote.
 func (m *model) vouchAll(s *state, on []uint8) {
 	for _, i := range on {
 		t := &s.stores[i]

@@ -1,13 +1,16 @@
-// Command seats models how a host is refilled on another store, and what happens when its
-// earlier stores return. ../README.md has the rule, the assumptions and the results.
+// Command seats models how a host is refilled on another store, and what happens when its earlier stores return.
+// ../README.md has the rule, the assumptions and the results.
 //
-// Every store that a host ever had is a process that may act at any time, even beside
-// the host's other stores. That covers missing volumes, other machines, crashes and
-// partitions. A campaign's requests stay deliverable for ever, to anyone, in any order.
-// A reply is heard, lost, or held back and then heard any number of times.
+// A seat is the record, in a group's log, of which store is a member's. A Rejoin entry gives or confirms it, and a
+// ticket is a replica's copy of that entry. A boot is one start of a replica, a mark is a host's watermark, and a
+// founding is a group's bootstrap.
+//
+// Every store that a host ever had is a process that may act at any time, even beside the host's other stores. That
+// covers missing volumes, other machines, crashes and partitions. A campaign's requests stay deliverable for ever, to
+// anyone, in any order. A reply is heard, lost, or held back and then heard any number of times.
 //
 // Read state.go, rule.go, raft.go and actions.go for the model, and heal.go for what it must do once faults end.
-// search.go and walk.go explore it. Founding has a model of its own, in founding.go.
+// search.go and walk.go explore it. The bootstrap has a model of its own, in founding.go.
 //
 // Its arguments are a line of ../checks.txt without the first two words, such as
 //

@@ -2,7 +2,7 @@ package main
 
 import "slices"
 
-// record is what a log says of a host.
+// record is a host's seat, as some log has it.
 type record struct {
 	ticket
 	boot, id, folder     uint8
@@ -10,7 +10,8 @@ type record struct {
 	revokedAt            uint8 // unless 0, the entry that has taken its acceptance
 }
 
-// record returns what a log says of a host: its last Rejoin, committed or not, unless it has been removed since.
+// record returns a host's seat in a log. That comes from the host's last Rejoin, committed or not, unless the host has
+// been removed since.
 func (m *model) record(s *state, l log, host uint8) (r record) {
 	for at := l.last; ; at = s.entries[at].parent {
 		if at == l.base && at != 0 && !r.inSnapshot {
@@ -34,7 +35,7 @@ func (m *model) record(s *state, l log, host uint8) (r record) {
 	}
 }
 
-// judge returns what a reply counts for, by a log.
+// judge returns the standing with which a host's reply counts, when its ticket is compared with its seat in the log l.
 func (m *model) judge(s *state, l log, host uint8, p *peer) uint8 {
 	if p.standing == stale {
 		return stale
@@ -74,8 +75,9 @@ func (m *model) standing(s *state, c *campaign, host uint8, p *peer) uint8 {
 	return m.judge(s, c.log, host, p)
 }
 
-// quorum reports whether enough voters agree, in both halves of the configuration. Enough is a
-// majority of proven voters, or every one of three or more, counting unproven boots that are older than the campaign.
+// quorum reports whether enough voters agree, in both halves of the configuration. That takes either a majority of the
+// voters, all proven, or every voter if there are three or more. In the second case an unproven voter counts too, if
+// its boot began before the campaign.
 func (m *model) quorum(s *state, c *campaign, judged bool, agrees func(host uint8, p peer) bool) bool {
 	var sure, counted set
 	for h := range m.hosts {
@@ -127,12 +129,13 @@ func (m *model) keepsSeat(s *state, p *peer, r record) bool {
 	return p.seat == r.seat && !m.wasLeft(s, r, p)
 }
 
-// awaitsTicket reports whether a record was made for a boot that has yet to take it as its ticket.
+// awaitsTicket reports whether a seat names the given boot, and that boot has yet to take it as its ticket.
 func (s *state) awaitsTicket(r record, boot uint8, t ticket) bool {
 	return r.boot == boot && s.newer(r.proof, t.proof)
 }
 
-// vouchedProof returns the proof that a vouching gives a replica, if the newest log that it knows of ends at an entry.
+// vouchedProof returns the proof that a replica's ticket gets when an operator vouches for it. newest is the last entry
+// of the newest log that the replica knows of.
 func (m *model) vouchedProof(s *state, t *store, newest uint8) uint8 {
 	if m.vouchesByOwnLog {
 		newest = t.last
@@ -167,16 +170,18 @@ func (m *model) mayRejoin(s *state, c *campaign, host uint8) bool {
 	return m.withinLimit(s, c, in, only(host)) && !m.mayNotKnowItIsSupplanted(s, c, r, &p)
 }
 
-// mayCampaign goes by the durable standing. A replica that its own log makes stale does not count itself, but
-// must campaign all the same: it may have the longest log, and so refuse its vote to everyone else.
-// For the same reason a former voter campaigns until it knows the change to be committed, and so does a learner that is asked to vote.
+// mayCampaign reports whether a replica may campaign, which depends on its durable standing. A replica that its own log
+// makes stale does not count itself, but must campaign all the same: it may have the longest log, and so refuse its
+// vote to everyone else. For the same reason a former voter campaigns until it knows that its removal is committed, and
+// so does a learner that is asked to vote.
 func (m *model) mayCampaign(s *state, t *store) bool {
 	e := &s.entries[t.last]
 	return t.standing != stale && (e.votes(t.host) || s.entries[s.entries[e.changed].parent].votes(t.host) || m.askedToVote(s, t, nil)) &&
 		(!m.staleNeverCampaigns || m.ownStanding(s, t) != stale)
 }
 
-// askedToVote reports whether a member is a voter in the older log of a replica that campaigns: one on the given stores, or with nil on any.
+// askedToVote reports whether t is a voter in the older log of some replica that may campaign. It considers the
+// replicas on the stores in on, or on all stores if on is nil.
 func (m *model) askedToVote(s *state, t *store, on []uint8) bool {
 	for i := range s.nStores {
 		o := &s.stores[i]
@@ -244,8 +249,8 @@ func (s *state) afterJoint(c *campaign) config {
 	return config{e.members &^ (e.before &^ e.after), e.after, e.after}
 }
 
-// learn has a replica learn what is committed up to an entry. It takes the ticket
-// on its own record, if that names its boot and is committed, as all in a snapshot is.
+// learn has a replica learn what is committed up to an entry. The replica takes its own seat as its ticket, if that
+// seat names its boot and is committed. Every seat in a snapshot is committed.
 func (m *model) learn(s *state, t *store, upTo, term uint8) {
 	upTo = s.committed(upTo, term)
 	if m.committedOnly {
@@ -260,8 +265,9 @@ func (m *model) learn(s *state, t *store, upTo, term uint8) {
 	}
 }
 
-// refusesRecovery is Recover's guard: a replica that is not stale answers with a newer log, or a majority of the voters answers and is
-// not stale. It counts that by the asker's log, and again by the part of that log which each other replica would campaign with.
+// refusesRecovery models the guard of Recover. It refuses if a replica that is not stale answers with a newer log, or
+// if a majority of the voters answers and is not stale. It counts that majority by the asker's log, and again by the
+// part of that log which each other replica would campaign with.
 func (m *model) refusesRecovery(s *state, asker *store, on []uint8) bool {
 	var able set
 	for _, i := range on {
@@ -286,7 +292,7 @@ func (m *model) refusesRecovery(s *state, asker *store, on []uint8) bool {
 	return s.entries[asker.last].majority(able)
 }
 
-// couldWin reports whether a majority could vote for a log that ends at last, for all that a newer log can tell.
+// couldWin reports whether a majority could vote for a log that ends at last, as far as the newer log l can tell.
 func (m *model) couldWin(s *state, l log, last uint8, on []uint8) bool {
 	for l.last > l.base && s.newer(l.last, last) {
 		l.last = s.entries[l.last].parent

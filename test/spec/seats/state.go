@@ -64,8 +64,9 @@ func (c config) spares(host uint8) bool { return c.majority(c.members &^ only(ho
 
 func (c config) majority(s set) bool { return s.majorityOf(c.before) && s.majorityOf(c.after) }
 
-// ticket is what a replica shows: the Rejoin that began its seat, and as proof the last Rejoin for one
-// of its boots that it knows to be committed, or the one that a vouching took. Founders show 0 and 0.
+// ticket is what a replica shows to prove its seat. seat is the Rejoin entry that began the seat. proof is the last
+// Rejoin for one of the replica's boots that it knows to be committed, or the one that it took when it was vouched for.
+// Initial members show 0 and 0.
 type ticket struct{ seat, proof uint8 }
 
 // log is a log and the snapshot beneath it. Each field is the number of an entry.
@@ -180,8 +181,8 @@ func (v verdict) String() string {
 	}[v]
 }
 
-// start is a group that has just been founded or recovered: host 0 leads term 1, and every member has an accepted seat.
-// The remaining hosts have an empty store that nobody has accepted.
+// start returns a group that has just been bootstrapped or recovered: host 0 leads term 1, and every member has an
+// accepted seat. The remaining hosts have an empty store that nobody has accepted.
 func (m *model) start() (s state) {
 	voters, members := only(m.voters)-1, only(m.voters+m.learners)-1
 	s.entries[0] = entry{term: 1, config: config{members, voters, voters}}

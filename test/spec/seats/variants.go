@@ -1,6 +1,7 @@
 package main
 
-// rule is Afloat's rule when it is zero. Each field departs from it in one way.
+// rule selects a variant of the rule on seats. The zero value is Afloat's rule, and each field departs from it in one
+// way.
 type rule struct {
 	// Quorums.
 	majorityPlusOne bool // unproven voters count in any quorum that is one more than a majority
@@ -69,7 +70,7 @@ type rule struct {
 
 }
 
-// variants names the fields.
+// variants maps each variant's name on the command line to its field.
 func (r *rule) variants() map[string]*bool {
 	return map[string]*bool{
 		"MAJORITY_PLUS_ONE":        &r.majorityPlusOne,

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 )
 
-// walk is one random schedule. It goes by spells, in each of which some stores reach each other.
+// walk is one random schedule. It is a series of periods (spells), in each of which only some stores reach each other.
 type walk struct {
 	*model
 	s     state

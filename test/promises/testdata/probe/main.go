@@ -161,7 +161,7 @@ func answer(host *afloat.Host, args []string) string {
 		return "+" + text
 	}
 
-	// The library promises to copy what it is given, so that is overwritten at once.
+	// The library promises to copy the data that it is given, so the data is overwritten at once to test that.
 	data, _ := json.Marshal(args)
 	result, err := await(func(done func(afloat.Result, error)) {
 		defer clear(data)
