@@ -11,7 +11,7 @@ So we swept fresh seeds, and traced each failure. None lost a write or gave a wr
 | 280019310 | A group paused for 2.3 timeouts under a leader that was restoring. | After a transfer the former leader kept its permit until its own state machine had caught up, or for a timeout. So a host with a stuck state machine gave away one busy group for each permit and timeout. | It gives the permit back once it follows. |
 | 280037869 | A replica answered a read after its disk had turned out to be old. | The read had been confirmed and handed to a slow job before that, so its answer was linearizable. Making a replica stale ended every request but those of a running job. | It ends that job's reads too. |
 | 280000536 | No leader. | A trusted disk waited for its keepers, and also lacked a committed entry. Status named only the second wait, whose remedy did not help. | Status names both. |
-| 280035829, 280038985 | No leader. | Under `TrustDisk` a replica waited for two hosts on empty folders, and status asked for a vouching. The simulated operator vouched only for unproven replicas. | The operator's: see [the changed checks](changed-checks-outages.md). |
+| 280035829, 280038985 | No leader. | Under `TrustDisk` a replica waited for two hosts on empty folders, and status asked for a vouching. The simulated operator vouched only for unproven replicas. | **None.** The operator was made to vouch for these too, but the second reader found that check looser, so it was undone. The seeds are an expected failure. |
 
 ## The two other seeds on record, at their own commits
 
@@ -42,4 +42,4 @@ So we swept fresh seeds, and traced each failure. None lost a write or gave a wr
 | 284008556 | No leader while one host stayed down. | A vouched learner had been shown the dead host's newer log, and refused a candidate whose log had promoted it. A voter's status names that wait and its remedy, but a learner's was empty. | A learner's status names it too. |
 | 284011002 | A group paused for four timeouts under a leader that could receive no large packet. | One follower found the path failing, and needed the other's vote. The other's connection was replaced just as the leader found it failing, and neither of the next verdicts came for three timeouts. Why they did not is not traced. | **None.** |
 
-**In all,** 13 of 193,000 seeds failed, for twelve causes. Ten seeds' causes are mended and three are not. Since nearly every failure had a cause of its own, expect a few more in any 200,000.
+**In all,** 13 of 193,000 seeds failed, for twelve causes. Eight seeds' causes are mended and five are not. The sweeps after the first had the looser operator. Since nearly every failure had a cause of its own, expect a few more in any 200,000.

@@ -167,9 +167,8 @@ func (p *process) awaitsDialFrom(before time.Duration) bool {
 	})
 }
 
-// isDue reports whether the operator should now vouch for a host. That is so if the host has an unproven replica in a
-// group that cannot elect a leader by itself (see paysThePrice), or a replica whose status asks for it (see
-// asksInVain).
+// isDue reports whether the operator should now vouch for a host. That is so if the host has an unproven replica whose
+// group cannot elect a leader by itself (see paysThePrice), or whose status asks for a vouching (see asksInVain).
 func (v *vouchings) isDue(h *host) (due bool) {
 	w := h.world
 	isGiven := func(g *group, final bool) bool {
@@ -179,7 +178,7 @@ func (v *vouchings) isDue(h *host) (due bool) {
 	for _, g := range w.groups {
 		final := w.now >= max(v.settledAt, v.ledAt[g])+2*w.electionTimeout
 		st, _ := h.running.shard.Status(g.id)
-		if h.deservesVouching() && (st.Standing == status.Unproven && g.paysThePrice() || h.running.asksInVain(&st)) && !isGiven(g, true) && !isGiven(g, final) {
+		if st.Standing == status.Unproven && h.deservesVouching() && (g.paysThePrice() || h.running.asksInVain(&st)) && !isGiven(g, true) && !isGiven(g, final) {
 			if isGiven(g, false) {
 				w.reach("second vouching is needed")
 			}

@@ -16,3 +16,12 @@ func TestGroupsHealAfterMovesAmidRejoins(t *testing.T) {
 		}
 	}
 }
+
+// In these seeds a rebooted replica waits for two hosts whose stores are not accepted, and nobody vouches for it.
+func TestAGroupUnderTrustDiskElectsALeaderWithoutAVouching(t *testing.T) {
+	for _, seed := range []uint64{280035829, 280038985} {
+		if err := Run(seed, options).Err; err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -113,7 +113,7 @@ func TestAReplicaThatIsToBeSetAsideTakesNoMoreEntries(t *testing.T) {
 
 // Each failed for a cause that journal/testing/the-last-seeds.md has traced.
 func TestSeedsThatOnceMissedTheirLimitsPass(t *testing.T) {
-	for _, seed := range []uint64{280000536, 280019310, 280035829, 280038985, 282003403, 282020858, 283012812, 284008556} {
+	for _, seed := range []uint64{280000536, 280019310, 282003403, 282020858, 283012812, 284008556} {
 		if err := Run(seed, options).Err; err != nil {
 			t.Error(err)
 		}
