@@ -31,7 +31,7 @@ A folder that is really damaged is still refused whole. That is a known issue.
 | [the archive's three](changed-checks-archive.md) | As strict. The refused promotion is stricter. | Read. |
 | [placement after a repair](changed-checks-scale.md#a-repair-shares-a-dead-hosts-replicas-out) | **Weaker on peers and waves, as its author says:** 16 peers for 8, and a sixth wave. It is stricter on load. | The old limit could be met only by doubling one host, so no test can have both. The fleet also grew from 60 hosts to 600, so no test now bounds the peers of a small fleet without spares. |
 | [the load of `earlier-dead-hosts`](changed-checks-outages.md) | As strict for a group that pauses. **It no longer fails if only the clients that dial dead hosts wait.** | P5 excludes that wait. Read, and not run. |
-| the simulated operator's vouching | **Looser:** under `TrustDisk`, seeds that had no leader now get a vouching. No check of safety changed. | It vouches only when status asks, and only for a disk that is no old copy. The known issues state that wait. |
+| the simulated operator's vouching | **Looser, and undone in 446d9a8c8.** Under `TrustDisk`, seeds that had no leader got a vouching. | The rule is again that of fcf84218b, and the two seeds are an expected failure. |
 | the simulated operator's recovery | As strict. | A recovery that never ends still fails at the same limit. Read. |
 | the model of founding, and the flood of reads | Stricter. | One more refuted rule, and one more case that must pass. |
 | not listed: `serving` in `test/scripts/fleet/drive.sh` | As strict, unless `LOST` is set. | It then excuses those hosts' groups, and the step `vouch` demands a leader for all. |
