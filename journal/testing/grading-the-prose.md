@@ -1,6 +1,6 @@
 # Grading the prose
 
-The aim is that a stranger who knows Raft and Go finds eight in ten comments, and eight in ten paragraphs of the manual, clear. **At 0756b0a3f both shares missed it.** All grades are model-labelled, by one reader who had seen nothing of the project but the three grades' names and two example rewrites.
+The aim is that a stranger who knows Raft and Go finds eight in ten comments, and eight in ten paragraphs of the manual, clear. **At 0756b0a3f both shares missed it.** All grades are model-labelled, by one reader who had seen nothing of the project but a summary of its purpose and two example rewrites.
 
 ## Method
 
